@@ -1,0 +1,94 @@
+package merkle
+
+import (
+	"bytes"
+	"encoding/binary"
+)
+
+// A leaf page is tagLeafPage and then entries in increasing key order. An entry
+// is the key, the value's length as a uvarint, and the value. The functions in
+// this file take encoded entries that are already validated.
+
+// newLeaf copies entries into a leaf, or returns nil if there are none.
+func newLeaf(entries []byte, entryCount uint64) *node {
+	if entryCount == 0 {
+		return nil
+	}
+	return &node{
+		ref: Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)},
+		// Unlike make, Join does not clear the memory before it copies.
+		page: bytes.Join([][]byte{{tagLeafPage}, entries}, nil),
+	}
+}
+
+// cutEntry splits the first entry from entries.
+func (l Layout) cutEntry(entries []byte) (key, value, rest []byte) {
+	valueSize, prefixSize := binary.Uvarint(entries[l.KeySize:])
+	start := int(l.KeySize) + prefixSize
+	end := start + int(valueSize)
+	return entries[:l.KeySize:l.KeySize], entries[start:end:end], entries[end:]
+}
+
+// seekEntry returns the offset of the first entry whose key is at least key,
+// and whether the keys are equal.
+func seekEntry(entries, key []byte) (offset int, found bool) {
+	keySize, target := len(key), binary.BigEndian.Uint64(key)
+	for offset < len(entries) {
+		if binary.BigEndian.Uint64(entries[offset:]) >= target {
+			if order := bytes.Compare(entries[offset:offset+keySize], key); order >= 0 {
+				return offset, order == 0
+			}
+		}
+		valueSize, prefixSize := binary.Uvarint(entries[offset+keySize:])
+		offset += keySize + prefixSize + int(valueSize)
+	}
+	return offset, false
+}
+
+// findEntryRange returns the offsets that enclose the entries with keys from
+// first to last inclusive; nil means unbounded.
+func (l Layout) findEntryRange(entries, first, last []byte) (start, end int) {
+	if first != nil {
+		start, _ = seekEntry(entries, first)
+	}
+	if last == nil {
+		return start, len(entries)
+	}
+	length, found := seekEntry(entries[start:], last)
+	rest := entries[start+length:]
+	if found {
+		_, _, rest = l.cutEntry(rest)
+	}
+	return start, len(entries) - len(rest)
+}
+
+// buildSubtree returns the canonical subtree that holds a copy of entries.
+func (l Layout) buildSubtree(entries []byte, entryCount uint64) *node {
+	if l.fitsLeaf(uint64(len(entries)), entryCount) {
+		return newLeaf(entries, entryCount)
+	}
+	var lastKey []byte
+	for rest := entries; len(rest) > 0; {
+		lastKey, _, rest = l.cutEntry(rest)
+	}
+	n := newEmptyBranch(lastKey, countSharedNibbles(entries, lastKey, 2*len(lastKey)))
+	l.fillSpan(n.branch, 0, slotCount, entries, entryCount)
+	return n.summarizeChildren()
+}
+
+// fillSpan makes entries the content of the span [start, end) of b, and halves
+// the span until each part is canonical.
+func (l Layout) fillSpan(b *branch, start, end int, entries []byte, entryCount uint64) {
+	if end-start == 1 || l.fitsLeaf(uint64(len(entries)), entryCount) {
+		b.children[start] = l.buildSubtree(entries, entryCount)
+		return
+	}
+	middle, upper, lowerCount := (start+end)/2, entries, uint64(0)
+	for len(upper) > 0 && getNibble(upper, int(b.depth)) < middle {
+		_, _, upper = l.cutEntry(upper)
+		lowerCount++
+	}
+	b.spanStarts |= 1 << middle
+	l.fillSpan(b, start, middle, entries[:len(entries)-len(upper)], lowerCount)
+	l.fillSpan(b, middle, end, upper, entryCount-lowerCount)
+}

@@ -1,0 +1,241 @@
+package merkle
+
+import (
+	"bytes"
+	"slices"
+)
+
+// Set returns a version in which key has value. Use Apply for several keys.
+func (m Map) Set(key, value []byte) (Map, error) {
+	var batch Batch
+	batch.Set(key, value)
+	return m.Apply(&batch)
+}
+
+// Delete returns a version without key.
+func (m Map) Delete(key []byte) (Map, error) {
+	var batch Batch
+	batch.Delete(key)
+	return m.Apply(&batch)
+}
+
+// Apply returns a version with the edits of batch, copying each affected page
+// once. It resets batch, also on failure.
+func (m Map) Apply(batch *Batch) (Map, error) {
+	if batch.Len() == 0 {
+		return m, nil
+	}
+	defer batch.Reset()
+	if err := batch.sortEdits(m.layout); err != nil {
+		return m, err
+	}
+	u := updater{Map: m, batch: batch}
+	root, err := u.updateSubtree(m.root, batch.edits)
+	if err != nil {
+		return m, err
+	}
+	return m.replaceRoot(root)
+}
+
+// DeleteRange returns a version without the keys from first to last inclusive;
+// nil means unbounded. It reads only the pages at the ends of the range.
+func (m Map) DeleteRange(first, last []byte) (Map, error) {
+	if err := m.layout.checkBounds(first, last); err != nil {
+		return m, err
+	}
+	if last != nil && bytes.Compare(first, last) > 0 {
+		return m, nil
+	}
+	root, err := m.deleteFromSubtree(m.root, first, last)
+	if err != nil || root == m.root {
+		return m, err
+	}
+	return m.replaceRoot(root)
+}
+
+// replaceRoot loads a stub that has become the root: an owner that stores root
+// pages separately will delete that page from the source.
+func (m Map) replaceRoot(root *node) (Map, error) {
+	root, err := m.loadNode(root)
+	if err == nil {
+		m.root = root
+	}
+	return m, err
+}
+
+// updater is the state of one Apply.
+type updater struct {
+	Map
+	batch *Batch
+	// hasShrunk is set once an entry is removed or shortened, after which
+	// neighboring spans may have to be merged.
+	hasShrunk bool
+}
+
+// updateSubtree applies edits, which are sorted and not empty, to n.
+func (u *updater) updateSubtree(n *node, edits []edit) (*node, error) {
+	if u.layout.fitsLeaf(n.getSize()) {
+		entries, entryCount, err := u.editLeaf(n, edits)
+		return u.layout.buildSubtree(entries, entryCount), err
+	}
+	n, err := u.copyBranch(n, edits)
+	if err != nil {
+		return nil, err
+	}
+	b := n.branch
+	for len(edits) > 0 {
+		start, end := b.findSpan(getNibble(u.batch.getKey(edits[0]), int(b.depth)))
+		editCount := 1
+		for editCount < len(edits) && getNibble(u.batch.getKey(edits[editCount]), int(b.depth)) < end {
+			editCount++
+		}
+		if err := u.updateSpan(b, start, end, edits[:editCount]); err != nil {
+			return nil, err
+		}
+		edits = edits[editCount:]
+	}
+	if u.hasShrunk {
+		if err := u.mergeSpans(b); err != nil {
+			return nil, err
+		}
+	}
+	return n.summarizeChildren(), nil
+}
+
+func (u *updater) updateSpan(b *branch, start, end int, edits []edit) (err error) {
+	child := b.children[start]
+	if !u.layout.fitsLeaf(child.getSize()) {
+		b.children[start], err = u.updateSubtree(child, edits)
+		return err
+	}
+	entries, entryCount, err := u.editLeaf(child, edits)
+	u.layout.fillSpan(b, start, end, entries, entryCount)
+	return err
+}
+
+// copyBranch returns a modifiable branch with the entries of n and a prefix
+// that all edits share: a copy of n, or else a new parent of n.
+func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
+	loaded, err := u.loadNode(n)
+	if err != nil {
+		return nil, err
+	}
+	prefix := loaded.branch.prefix[:]
+	depth := countSharedNibbles(prefix, u.batch.getKey(edits[0]), int(loaded.branch.depth))
+	depth = countSharedNibbles(prefix, u.batch.getKey(edits[len(edits)-1]), depth)
+	if depth == int(loaded.branch.depth) {
+		return newBranchNode(loaded.branch), nil
+	}
+	parent, slot := newEmptyBranch(prefix, depth), getNibble(prefix, depth)
+	for width := slotCount; width > 1; width /= 2 {
+		parent.branch.spanStarts |= 1 << (slot - slot%width + width/2)
+	}
+	parent.branch.children[slot] = n
+	return parent, nil
+}
+
+// editLeaf merges edits into the entries of a leaf or an empty subtree. The
+// result may exceed a page, and is valid until the next call.
+func (u *updater) editLeaf(n *node, edits []edit) (entries []byte, entryCount uint64, err error) {
+	if n, err = u.loadNode(n); err != nil {
+		return nil, 0, err
+	}
+	_, entryCount = n.getSize()
+	entries, rest := u.batch.scratch[:0], n.getEntries()
+	for _, e := range edits {
+		offset, found := seekEntry(rest, u.batch.getKey(e))
+		entries, rest = append(entries, rest[:offset]...), rest[offset:]
+		if found {
+			_, _, following := u.layout.cutEntry(rest)
+			u.hasShrunk = u.hasShrunk || e.end-e.start < len(rest)-len(following)
+			rest, entryCount = following, entryCount-1
+		}
+		if !e.isDeletion() {
+			entries, entryCount = append(entries, u.batch.data[e.start:e.end]...), entryCount+1
+		}
+	}
+	u.batch.scratch = append(entries, rest...) //nolint:gocritic // entries is the scratch buffer.
+	return u.batch.scratch, entryCount, nil
+}
+
+// mergeSpans joins, bottom-up, each pair of sibling spans that fits one leaf.
+func (m Map) mergeSpans(b *branch) error {
+	for half := 1; half < slotCount; half *= 2 {
+		for start := 0; start < slotCount; start += 2 * half {
+			if int(b.spanStarts)>>start&(1<<(2*half)-1) != 1|1<<half {
+				continue // the range is not exactly two spans
+			}
+			lower, upper := b.children[start], b.children[start+half]
+			lowerBytes, lowerCount := lower.getSize()
+			upperBytes, upperCount := upper.getSize()
+			if !m.layout.fitsLeaf(lowerBytes+upperBytes, lowerCount+upperCount) {
+				continue
+			}
+			merged, err := m.concatenateLeaves(lower, upper)
+			if err != nil {
+				return err
+			}
+			b.children[start], b.children[start+half] = merged, nil
+			b.spanStarts &^= 1 << (start + half)
+		}
+	}
+	return nil
+}
+
+func (m Map) concatenateLeaves(lower, upper *node) (*node, error) {
+	if lower == nil {
+		return upper, nil
+	}
+	if upper == nil {
+		return lower, nil
+	}
+	lower, err := m.loadNode(lower)
+	if err != nil {
+		return nil, err
+	}
+	if upper, err = m.loadNode(upper); err != nil {
+		return nil, err
+	}
+	return newLeaf(slices.Concat(lower.getEntries(), upper.getEntries()), lower.ref.Count+upper.ref.Count), nil
+}
+
+// deleteFromSubtree returns n itself if it has no key in the range.
+func (m Map) deleteFromSubtree(n *node, first, last []byte) (*node, error) {
+	loaded, err := m.loadNode(n)
+	if loaded == nil {
+		return nil, err
+	}
+	if loaded.branch == nil {
+		entries, entryCount := loaded.getEntries(), loaded.ref.Count
+		start, end := m.layout.findEntryRange(entries, first, last)
+		if start == end {
+			return n, nil
+		}
+		for rest := entries[start:end]; len(rest) > 0; entryCount-- {
+			_, _, rest = m.layout.cutEntry(rest)
+		}
+		remaining := entries[end:]
+		if start > 0 {
+			remaining = slices.Concat(entries[:start], remaining)
+		}
+		return newLeaf(remaining, entryCount), nil
+	}
+	b := *loaded.branch
+	firstSlot, lastSlot := b.findSlotRange(first, last)
+	for slot := max(firstSlot, 0); slot <= min(lastSlot, slotCount-1); {
+		start, end := b.findSpan(slot)
+		if firstSlot < start && end <= lastSlot {
+			b.children[start] = nil
+		} else if b.children[start], err = m.deleteFromSubtree(b.children[start], first, last); err != nil {
+			return nil, err
+		}
+		slot = end
+	}
+	if b.children == loaded.branch.children {
+		return n, nil
+	}
+	if err := m.mergeSpans(&b); err != nil {
+		return nil, err
+	}
+	return newBranchNode(&b).summarizeChildren(), nil
+}
