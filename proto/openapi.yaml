@@ -1,0 +1,2470 @@
+openapi: 3.1.0
+info:
+  title: Cairn client API
+  version: v1
+  description: The unary methods of cairn.v1.CairnService as JSON over HTTP. See docs/reference/api.md.
+paths:
+  /cairn.v1.CairnService/CheckpointChain:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: CheckpointChain
+      description: CheckpointChain returns once a checkpoint covers the chain's current state.
+      operationId: cairn.v1.CairnService.CheckpointChain
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.CheckpointChainRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.CheckpointChainResponse'
+  /cairn.v1.CairnService/CheckpointPartition:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: CheckpointPartition
+      description: CheckpointPartition does the same for every chain of a partition.
+      operationId: cairn.v1.CairnService.CheckpointPartition
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.CheckpointPartitionRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.CheckpointPartitionResponse'
+  /cairn.v1.CairnService/GetChain:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetChain
+      description: GetChain returns a chain's current state.
+      operationId: cairn.v1.CairnService.GetChain
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetChainRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetChainResponse'
+  /cairn.v1.CairnService/GetChannels:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetChannels
+      description: GetChannels returns channel sequence numbers of chains in one partition.
+      operationId: cairn.v1.CairnService.GetChannels
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetChannelsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetChannelsResponse'
+  /cairn.v1.CairnService/GetNetwork:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetNetwork
+      description: GetNetwork returns the network's parameters, committee and node addresses.
+      operationId: cairn.v1.CairnService.GetNetwork
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetNetworkRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetNetworkResponse'
+  /cairn.v1.CairnService/GetRecord:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetRecord
+      description: GetRecord returns one record of a chain.
+      operationId: cairn.v1.CairnService.GetRecord
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetRecordRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetRecordResponse'
+  /cairn.v1.CairnService/GetStatus:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetStatus
+      description: |-
+        GetStatus returns the state of the node itself, also while it is starting or
+         stopped. It is never forwarded.
+      operationId: cairn.v1.CairnService.GetStatus
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetStatusRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetStatusResponse'
+  /cairn.v1.CairnService/ListChains:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: ListChains
+      description: ListChains returns one page of a partition's chains.
+      operationId: cairn.v1.CairnService.ListChains
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.ListChainsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.ListChainsResponse'
+  /cairn.v1.CairnService/ListEpochChanges:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: ListEpochChanges
+      description: ListEpochChanges returns committee changes with their proofs.
+      operationId: cairn.v1.CairnService.ListEpochChanges
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.ListEpochChangesRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.ListEpochChangesResponse'
+  /cairn.v1.CairnService/ListOutbox:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: ListOutbox
+      description: ListOutbox returns one page of a chain's unacknowledged messages.
+      operationId: cairn.v1.CairnService.ListOutbox
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.ListOutboxRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.ListOutboxResponse'
+  /cairn.v1.CairnService/ListRecords:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: ListRecords
+      description: ListRecords returns one page of a chain's records.
+      operationId: cairn.v1.CairnService.ListRecords
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.ListRecordsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.ListRecordsResponse'
+  /cairn.v1.CairnService/StreamBatches: {}
+  /cairn.v1.CairnService/Submit:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: Submit
+      description: |-
+        Submit executes operations and returns when all of them have a result.
+         Repeating a submission with the same operation ID is always safe.
+      operationId: cairn.v1.CairnService.Submit
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.SubmitRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.SubmitResponse'
+  /cairn.v1.CairnService/SubmitStream: {}
+  /cairn.v1.CairnService/WaitCredits:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: WaitCredits
+      description: WaitCredits waits until legs of sent transfers are credited or refunded.
+      operationId: cairn.v1.CairnService.WaitCredits
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.WaitCreditsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.WaitCreditsResponse'
+  /cairn.v1.CairnService/WatchChain: {}
+components:
+  schemas:
+    cairn.v1.Ack:
+      type: object
+      properties:
+        sender:
+          type:
+            - integer
+            - string
+          title: sender
+          format: int64
+        recipient:
+          type:
+            - integer
+            - string
+          title: recipient
+          format: int64
+        sequence:
+          type:
+            - integer
+            - string
+          title: sequence
+          format: int64
+      title: Ack
+      additionalProperties: false
+      description: Ack acknowledges the messages from sender to recipient up to sequence.
+    cairn.v1.Batch:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        height:
+          type:
+            - integer
+            - string
+          title: height
+          format: int64
+        epoch:
+          type:
+            - integer
+            - string
+          title: epoch
+          format: int64
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+        hash:
+          type: string
+          title: hash
+        parentHash:
+          type: string
+          title: parent_hash
+        signers:
+          type: array
+          items:
+            type: integer
+          title: signers
+          description: The committee indexes of the members in the certificate.
+        incomingAcks:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Ack'
+          title: incoming_acks
+        blocks:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Block'
+          title: blocks
+          description: The ordinary blocks, then the checkpoint blocks, each sorted by chain.
+        emittedAcks:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Ack'
+          title: emitted_acks
+      title: Batch
+      additionalProperties: false
+      description: Batch is a certified batch of one partition, decoded.
+    cairn.v1.Block:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        height:
+          type:
+            - integer
+            - string
+          title: height
+          format: int64
+        hash:
+          type: string
+          title: hash
+        previousHash:
+          type: string
+          title: previous_hash
+        previousBatchHeight:
+          type:
+            - integer
+            - string
+          title: previous_batch_height
+          format: int64
+          description: The batch that holds the chain's previous block.
+        consumed:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Message'
+          title: consumed
+        operations:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.ExecutedOperation'
+          title: operations
+        outgoing:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Message'
+          title: outgoing
+        stateHash:
+          type: string
+          title: state_hash
+        checkpoint:
+          title: checkpoint
+          description: Set on a checkpoint block, which has no messages or operations.
+          $ref: '#/components/schemas/cairn.v1.Checkpoint'
+      title: Block
+      additionalProperties: false
+      description: Block is one step of one chain.
+    cairn.v1.Chain:
+      type: object
+      properties:
+        id:
+          type:
+            - integer
+            - string
+          title: id
+          format: int64
+        kind:
+          title: kind
+          $ref: '#/components/schemas/cairn.v1.ChainKind'
+        owner:
+          type: string
+          title: owner
+        balance:
+          type:
+            - integer
+            - string
+          title: balance
+          format: int64
+        height:
+          type:
+            - integer
+            - string
+          title: height
+          format: int64
+        blockHash:
+          type: string
+          title: block_hash
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+          description: The batch that holds the latest block.
+        stateHash:
+          type: string
+          title: state_hash
+        checkpointHeight:
+          type:
+            - integer
+            - string
+          title: checkpoint_height
+          format: int64
+        outboxMessages:
+          type:
+            - integer
+            - string
+          title: outbox_messages
+          format: int64
+          description: The number of messages sent and not yet acknowledged.
+        subscribers:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: subscribers
+      title: Chain
+      additionalProperties: false
+      description: Chain is the current state of one chain.
+    cairn.v1.ChainKind:
+      type: string
+      title: ChainKind
+      enum:
+        - CHAIN_KIND_UNSPECIFIED
+        - CHAIN_KIND_ACCOUNT
+        - CHAIN_KIND_RELAY
+        - CHAIN_KIND_ADMIN
+        - CHAIN_KIND_PLACEHOLDER
+      description: ChainKind says how a chain treats the messages that it consumes.
+    cairn.v1.ChainProof:
+      type: object
+      properties:
+        state:
+          type: string
+          title: state
+          format: byte
+          description: The bytes whose hash is the state hash.
+        blockProof:
+          type: string
+          title: block_proof
+          format: byte
+          description: The proof of the latest block, unless that is a checkpoint.
+        checkpointBlock:
+          type: string
+          title: checkpoint_block
+          format: byte
+          description: Otherwise, the checkpoint block.
+        manifestProof:
+          type: string
+          title: manifest_proof
+          format: byte
+          description: The manifest pages from the position's certificate to checkpoint_block.
+      title: ChainProof
+      additionalProperties: false
+      description: |-
+        ChainProof ties a chain's state to a certificate. All fields are in canonical
+         encoding.
+    cairn.v1.ChannelQuery:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        sender:
+          type:
+            - integer
+            - string
+            - "null"
+          title: sender
+          format: int64
+        recipient:
+          type:
+            - integer
+            - string
+            - "null"
+          title: recipient
+          format: int64
+        operationId:
+          type: string
+          title: operation_id
+          format: byte
+          description: 'If set, with payer and leg: the credit whose sequence number is requested.'
+        payer:
+          type:
+            - integer
+            - string
+          title: payer
+          format: int64
+        leg:
+          type: integer
+          title: leg
+      title: ChannelQuery
+      additionalProperties: false
+      description: |-
+        ChannelQuery asks about the channels from sender to chain and from chain to
+         recipient.
+    cairn.v1.ChannelState:
+      type: object
+      properties:
+        error:
+          title: error
+          description: Set if the node cannot read the chain.
+          $ref: '#/components/schemas/cairn.v1.Error'
+        kind:
+          title: kind
+          $ref: '#/components/schemas/cairn.v1.ChainKind'
+        lastRefundMs:
+          type:
+            - integer
+            - string
+          title: last_refund_ms
+          format: int64
+          description: When the chain, as a placeholder, last refunded sender; 0 if it never did.
+        outboxMessages:
+          type:
+            - integer
+            - string
+          title: outbox_messages
+          format: int64
+          description: The size of the chain's whole outbox.
+        received:
+          type:
+            - integer
+            - string
+          title: received
+          format: int64
+          description: The last sequence number consumed from sender.
+        sent:
+          type:
+            - integer
+            - string
+          title: sent
+          format: int64
+          description: The last sequence number sent to recipient.
+        backlog:
+          type:
+            - integer
+            - string
+          title: backlog
+          format: int64
+          description: The number of unacknowledged messages to recipient.
+        creditSequence:
+          type:
+            - integer
+            - string
+          title: credit_sequence
+          format: int64
+          description: An upper bound on the credit's sequence number, if the chain has sent it.
+      title: ChannelState
+      additionalProperties: false
+      description: ChannelState answers one ChannelQuery.
+    cairn.v1.Checkpoint:
+      type: object
+      properties:
+        unfinishedMessages:
+          type:
+            - integer
+            - string
+          title: unfinished_messages
+          format: int64
+        snapshotBytes:
+          type:
+            - integer
+            - string
+          title: snapshot_bytes
+          format: int64
+      title: Checkpoint
+      additionalProperties: false
+      description: Checkpoint summarizes a checkpoint block.
+    cairn.v1.CheckpointChainRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: CheckpointChainRequest
+      additionalProperties: false
+    cairn.v1.CheckpointChainResponse:
+      type: object
+      properties:
+        height:
+          type:
+            - integer
+            - string
+          title: height
+          format: int64
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+        blockHash:
+          type: string
+          title: block_hash
+        unfinishedBlocks:
+          type:
+            - integer
+            - string
+          title: unfinished_blocks
+          format: int64
+        unfinishedMessages:
+          type:
+            - integer
+            - string
+          title: unfinished_messages
+          format: int64
+        snapshotBytes:
+          type:
+            - integer
+            - string
+          title: snapshot_bytes
+          format: int64
+      title: CheckpointChainResponse
+      additionalProperties: false
+    cairn.v1.CheckpointPartitionRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: CheckpointPartitionRequest
+      additionalProperties: false
+    cairn.v1.CheckpointPartitionResponse:
+      type: object
+      properties:
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+          description: A batch whose manifest covers every change made before the request.
+      title: CheckpointPartitionResponse
+      additionalProperties: false
+    cairn.v1.Committee:
+      type: object
+      properties:
+        epoch:
+          type:
+            - integer
+            - string
+          title: epoch
+          format: int64
+        members:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Member'
+          title: members
+        quorum:
+          type: integer
+          title: quorum
+        governanceKeys:
+          type: array
+          items:
+            type: string
+          title: governance_keys
+        governanceThreshold:
+          type: integer
+          title: governance_threshold
+        registrarKey:
+          type: string
+          title: registrar_key
+        protocolVersion:
+          type: integer
+          title: protocol_version
+      title: Committee
+      additionalProperties: false
+      description: Committee is an epoch record, decoded.
+    cairn.v1.ConsensusStatus:
+      type: object
+      properties:
+        epoch:
+          type:
+            - integer
+            - string
+          title: epoch
+          format: int64
+        round:
+          type: integer
+          title: round
+        certifiedHeight:
+          type:
+            - integer
+            - string
+          title: certified_height
+          format: int64
+          description: The highest certificate that the node knows.
+        leader:
+          type: string
+          title: leader
+        member:
+          type: boolean
+          title: member
+        voting:
+          type: boolean
+          title: voting
+        intact:
+          type: boolean
+          title: intact
+          description: False from a start with an empty or damaged disk until the fence is passed.
+        fence:
+          type: string
+          title: fence
+          description: 'The state of the signing fence: querying, waiting or passed.'
+        fenceHeight:
+          type:
+            - integer
+            - string
+          title: fence_height
+          format: int64
+        waitingFor:
+          type: array
+          items:
+            type: string
+          title: waiting_for
+          description: The peers whose answers the node lacks while that keeps it from voting.
+        activeMembers:
+          type: integer
+          title: active_members
+        marginMissed:
+          type: boolean
+          title: margin_missed
+      title: ConsensusStatus
+      additionalProperties: false
+      description: ConsensusStatus describes a node's part in voting. Peers are named by key.
+    cairn.v1.CreditQuery:
+      type: object
+      properties:
+        tag:
+          type:
+            - integer
+            - string
+          title: tag
+          format: int64
+          description: Chosen by the caller and repeated in the result.
+        payer:
+          type:
+            - integer
+            - string
+          title: payer
+          format: int64
+        operationId:
+          type: string
+          title: operation_id
+          format: byte
+          description: The 16 bytes of the operation ID.
+        leg:
+          type: integer
+          title: leg
+        recipient:
+          type:
+            - integer
+            - string
+          title: recipient
+          format: int64
+        via:
+          type:
+            - integer
+            - string
+            - "null"
+          title: via
+          format: int64
+        sentBatchHeight:
+          type:
+            - integer
+            - string
+          title: sent_batch_height
+          format: int64
+          description: The batch height in the transfer's SubmitResult.
+        includeProof:
+          type: boolean
+          title: include_proof
+      title: CreditQuery
+      additionalProperties: false
+      description: |-
+        CreditQuery asks for the credit of one leg of a transfer that the caller knows
+         to be sent. The answer for any other transfer is undefined.
+    cairn.v1.CreditResult:
+      type: object
+      properties:
+        tag:
+          type:
+            - integer
+            - string
+          title: tag
+          format: int64
+        status:
+          title: status
+          description: STATUS_CREDITED or STATUS_REFUNDED, unless error is set.
+          $ref: '#/components/schemas/cairn.v1.Status'
+        error:
+          title: error
+          $ref: '#/components/schemas/cairn.v1.Error'
+        blockHeight:
+          type:
+            - integer
+            - string
+          title: block_height
+          format: int64
+          description: |-
+            The recipient's block that consumed the credit. It is 0 if the node inferred
+             the credit from channel sequence numbers, as it does for older credits.
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+          description: A batch height of the recipient's partition whose state includes the credit.
+        proof:
+          type: string
+          title: proof
+          format: byte
+          description: The proof of the block at block_height in canonical encoding.
+      title: CreditResult
+      additionalProperties: false
+      description: CreditResult answers one CreditQuery.
+    cairn.v1.Encoding:
+      type: string
+      title: Encoding
+      enum:
+        - ENCODING_UNSPECIFIED
+        - ENCODING_DECODED
+        - ENCODING_CANONICAL
+        - ENCODING_BOTH
+      description: Encoding selects the forms in which history is returned.
+    cairn.v1.EpochChange:
+      type: object
+      properties:
+        committee:
+          title: committee
+          $ref: '#/components/schemas/cairn.v1.Committee'
+        proof:
+          type: string
+          title: proof
+          format: byte
+          description: In canonical encoding.
+      title: EpochChange
+      additionalProperties: false
+      description: EpochChange is a committee and the proof that the previous one certified it.
+    cairn.v1.Error:
+      type: object
+      properties:
+        reason:
+          title: reason
+          $ref: '#/components/schemas/cairn.v1.ErrorReason'
+        effect:
+          title: effect
+          $ref: '#/components/schemas/cairn.v1.ErrorEffect'
+        retryable:
+          type: boolean
+          title: retryable
+          description: |-
+            Whether the same request, with the same operation ID, can succeed later or
+             on another node.
+        message:
+          type: string
+          title: message
+        firstAvailableBatchHeight:
+          type:
+            - integer
+            - string
+          title: first_available_batch_height
+          format: int64
+          description: 'With ERROR_REASON_PRUNED: the lowest batch height that the node still has.'
+      title: Error
+      additionalProperties: false
+      description: |-
+        Error describes a failed call or a failed operation. A failed call carries it
+         as a status detail.
+    cairn.v1.ErrorEffect:
+      type: string
+      title: ErrorEffect
+      enum:
+        - ERROR_EFFECT_UNSPECIFIED
+        - ERROR_EFFECT_NOT_APPLIED
+        - ERROR_EFFECT_FINAL
+        - ERROR_EFFECT_UNKNOWN
+      description: ErrorEffect says what an error implies about the operation.
+    cairn.v1.ErrorReason:
+      type: string
+      title: ErrorReason
+      enum:
+        - ERROR_REASON_UNSPECIFIED
+        - ERROR_REASON_INVALID_REQUEST
+        - ERROR_REASON_INVALID_SIGNATURE
+        - ERROR_REASON_UNKNOWN_CHAIN
+        - ERROR_REASON_UNKNOWN_RECIPIENT
+        - ERROR_REASON_EXPIRED
+        - ERROR_REASON_CONFLICT
+        - ERROR_REASON_OUTCOME_UNKNOWN
+        - ERROR_REASON_OVERLOADED
+        - ERROR_REASON_BACKPRESSURE
+        - ERROR_REASON_RATE_LIMITED
+        - ERROR_REASON_NOT_READY
+        - ERROR_REASON_STOPPED
+        - ERROR_REASON_CHAIN_REFUSED
+        - ERROR_REASON_NOT_HOSTED
+        - ERROR_REASON_PRUNED
+        - ERROR_REASON_NOT_FOUND
+        - ERROR_REASON_UNAVAILABLE
+        - ERROR_REASON_INVALID_PROOF
+      description: ErrorReason is the machine-readable cause of an error.
+    cairn.v1.ExecutedOperation:
+      type: object
+      properties:
+        operation:
+          title: operation
+          $ref: '#/components/schemas/cairn.v1.Operation'
+        declineReason:
+          type: string
+          title: decline_reason
+          description: Empty if the operation was applied.
+      title: ExecutedOperation
+      additionalProperties: false
+      description: ExecutedOperation is an operation in a block.
+    cairn.v1.GetChainRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        minHeight:
+          type:
+            - integer
+            - string
+          title: min_height
+          format: int64
+          description: The answer shows at least this block height.
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: GetChainRequest
+      additionalProperties: false
+    cairn.v1.GetChainResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        chain:
+          title: chain
+          $ref: '#/components/schemas/cairn.v1.Chain'
+        proof:
+          title: proof
+          $ref: '#/components/schemas/cairn.v1.ChainProof'
+      title: GetChainResponse
+      additionalProperties: false
+    cairn.v1.GetChannelsRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+          description: The partition of every query's chain.
+        queries:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.ChannelQuery'
+          title: queries
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: GetChannelsRequest
+      additionalProperties: false
+    cairn.v1.GetChannelsResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        states:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.ChannelState'
+          title: states
+          description: In the order of the queries.
+      title: GetChannelsResponse
+      additionalProperties: false
+    cairn.v1.GetNetworkRequest:
+      type: object
+      title: GetNetworkRequest
+      additionalProperties: false
+    cairn.v1.GetNetworkResponse:
+      type: object
+      properties:
+        networkId:
+          type: string
+          title: network_id
+          description: The hash of the genesis file. Every signature is bound to it.
+        name:
+          type: string
+          title: name
+        currency:
+          type: string
+          title: currency
+        scale:
+          type: integer
+          title: scale
+          description: The number of decimal digits of the currency's smallest unit.
+        partitionCount:
+          type: integer
+          title: partition_count
+        operationTtlMs:
+          type:
+            - integer
+            - string
+          title: operation_ttl_ms
+          format: int64
+        committee:
+          title: committee
+          description: The latest committee that the node knows.
+          $ref: '#/components/schemas/cairn.v1.Committee'
+        self:
+          title: self
+          description: The node that answered.
+          $ref: '#/components/schemas/cairn.v1.Node'
+        nodes:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Node'
+          title: nodes
+        genesisJson:
+          type: string
+          title: genesis_json
+        timeMs:
+          type:
+            - integer
+            - string
+          title: time_ms
+          format: int64
+          description: The node's clock in Unix milliseconds.
+      title: GetNetworkResponse
+      additionalProperties: false
+    cairn.v1.GetRecordRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        key:
+          type: string
+          title: key
+          format: byte
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: GetRecordRequest
+      additionalProperties: false
+    cairn.v1.GetRecordResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        value:
+          type: string
+          title: value
+          format: byte
+      title: GetRecordResponse
+      additionalProperties: false
+    cairn.v1.GetStatusRequest:
+      type: object
+      title: GetStatusRequest
+      additionalProperties: false
+    cairn.v1.GetStatusResponse:
+      type: object
+      properties:
+        status:
+          title: status
+          $ref: '#/components/schemas/cairn.v1.NodeStatus'
+      title: GetStatusResponse
+      additionalProperties: false
+    cairn.v1.LedgerStatus:
+      type: object
+      properties:
+        chainCount:
+          type:
+            - integer
+            - string
+          title: chain_count
+          format: int64
+        outboxMessages:
+          type:
+            - integer
+            - string
+          title: outbox_messages
+          format: int64
+        rebuiltOutboxMessages:
+          type:
+            - integer
+            - string
+          title: rebuilt_outbox_messages
+          format: int64
+          description: The outbox messages rebuilt from checkpoints when the node started.
+        oldestUndeliveredMs:
+          type:
+            - integer
+            - string
+          title: oldest_undelivered_ms
+          format: int64
+        oldestUncoveredMs:
+          type:
+            - integer
+            - string
+          title: oldest_uncovered_ms
+          format: int64
+          description: The age of the oldest change that no checkpoint covers.
+        unavailableChainCount:
+          type:
+            - integer
+            - string
+          title: unavailable_chain_count
+          format: int64
+        unavailableChains:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.UnavailableChain'
+          title: unavailable_chains
+          description: The first 100 of the chains that are stopped, refused or restoring.
+      title: LedgerStatus
+      additionalProperties: false
+      description: LedgerStatus describes a partition's chains and outboxes.
+    cairn.v1.Leg:
+      type: object
+      properties:
+        recipient:
+          type:
+            - integer
+            - string
+          title: recipient
+          format: int64
+        amount:
+          type:
+            - integer
+            - string
+          title: amount
+          format: int64
+          description: In the currency's smallest unit.
+        via:
+          type:
+            - integer
+            - string
+            - "null"
+          title: via
+          format: int64
+          description: The relay that forwards the payment.
+        reference:
+          type: string
+          title: reference
+          format: byte
+          description: Data for the recipient, such as an invoice number.
+      title: Leg
+      additionalProperties: false
+      description: Leg is one payment of a transfer.
+    cairn.v1.ListChainsRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        startChain:
+          type:
+            - integer
+            - string
+          title: start_chain
+          format: int64
+          description: The lowest chain ID to return.
+        limit:
+          type: integer
+          title: limit
+          description: The default and maximum is 1,000.
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: ListChainsRequest
+      additionalProperties: false
+    cairn.v1.ListChainsResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        chains:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Chain'
+          title: chains
+          description: Sorted by ID.
+        nextChain:
+          type:
+            - integer
+            - string
+            - "null"
+          title: next_chain
+          format: int64
+          description: The start_chain of the next page. It is absent on the last page.
+      title: ListChainsResponse
+      additionalProperties: false
+    cairn.v1.ListEpochChangesRequest:
+      type: object
+      properties:
+        afterEpoch:
+          type:
+            - integer
+            - string
+          title: after_epoch
+          format: int64
+      title: ListEpochChangesRequest
+      additionalProperties: false
+    cairn.v1.ListEpochChangesResponse:
+      type: object
+      properties:
+        changes:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.EpochChange'
+          title: changes
+          description: At most 64, in epoch order. Repeat the call until it returns none.
+      title: ListEpochChangesResponse
+      additionalProperties: false
+    cairn.v1.ListOutboxRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        startRecipient:
+          type:
+            - integer
+            - string
+          title: start_recipient
+          format: int64
+          description: |-
+            The first entry to return is the lowest at or after this recipient and
+             sequence.
+        startSequence:
+          type:
+            - integer
+            - string
+          title: start_sequence
+          format: int64
+        limit:
+          type: integer
+          title: limit
+          description: The default and maximum is 1,000.
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: ListOutboxRequest
+      additionalProperties: false
+    cairn.v1.ListOutboxResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        entries:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.OutboxEntry'
+          title: entries
+          description: Sorted by recipient and sequence.
+        hasMore:
+          type: boolean
+          title: has_more
+      title: ListOutboxResponse
+      additionalProperties: false
+    cairn.v1.ListRecordsRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        pageToken:
+          type: string
+          title: page_token
+          format: byte
+        limit:
+          type: integer
+          title: limit
+          description: The default and maximum is 1,000.
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: ListRecordsRequest
+      additionalProperties: false
+    cairn.v1.ListRecordsResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        records:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Record'
+          title: records
+          description: Sorted by the hash of the key.
+        nextPageToken:
+          type: string
+          title: next_page_token
+          format: byte
+          description: Empty on the last page.
+      title: ListRecordsResponse
+      additionalProperties: false
+    cairn.v1.LogStatus:
+      type: object
+      properties:
+        firstBatchHeight:
+          type:
+            - integer
+            - string
+          title: first_batch_height
+          format: int64
+          description: The log is empty if last_batch_height is below first_batch_height.
+        lastBatchHeight:
+          type:
+            - integer
+            - string
+          title: last_batch_height
+          format: int64
+        sizeBytes:
+          type:
+            - integer
+            - string
+          title: size_bytes
+          format: int64
+        archivedBatchHeight:
+          type:
+            - integer
+            - string
+          title: archived_batch_height
+          format: int64
+          description: The height up to which enough archives have confirmed that they store batches.
+      title: LogStatus
+      additionalProperties: false
+      description: LogStatus describes the batches that a node stores.
+    cairn.v1.Member:
+      type: object
+      properties:
+        name:
+          type: string
+          title: name
+        key:
+          type: string
+          title: key
+      title: Member
+      additionalProperties: false
+      description: Member is one validator of a committee.
+    cairn.v1.Message:
+      type: object
+      properties:
+        sender:
+          type:
+            - integer
+            - string
+          title: sender
+          format: int64
+        recipient:
+          type:
+            - integer
+            - string
+          title: recipient
+          format: int64
+        sequence:
+          type:
+            - integer
+            - string
+          title: sequence
+          format: int64
+          description: The message's number on its channel, from 1.
+        kind:
+          title: kind
+          $ref: '#/components/schemas/cairn.v1.MessageKind'
+        operationId:
+          type: string
+          title: operation_id
+        payer:
+          type:
+            - integer
+            - string
+          title: payer
+          format: int64
+          description: The chain that executed the operation and receives any refund.
+        leg:
+          type: integer
+          title: leg
+          description: The index of the leg in the transfer.
+        amount:
+          type:
+            - integer
+            - string
+          title: amount
+          format: int64
+        finalRecipient:
+          type:
+            - integer
+            - string
+            - "null"
+          title: final_recipient
+          format: int64
+          description: Set on a credit that the recipient, a relay, is to forward.
+        data:
+          type: string
+          title: data
+          format: byte
+          description: The payment's reference or the event.
+      title: Message
+      additionalProperties: false
+      description: Message travels on the channel from sender to recipient.
+    cairn.v1.MessageKind:
+      type: string
+      title: MessageKind
+      enum:
+        - MESSAGE_KIND_UNSPECIFIED
+        - MESSAGE_KIND_CREDIT
+        - MESSAGE_KIND_REFUND
+        - MESSAGE_KIND_EVENT
+        - MESSAGE_KIND_SUBSCRIBE
+        - MESSAGE_KIND_UNSUBSCRIBE
+      description: MessageKind says what a Message does to its recipient.
+    cairn.v1.Node:
+      type: object
+      properties:
+        name:
+          type: string
+          title: name
+          description: The name of the validator or archive.
+        key:
+          type: string
+          title: key
+          description: The public key of the validator or archive.
+        address:
+          type: string
+          title: address
+          description: 'The client API address: host:port, or https://host:port with TLS.'
+        partitions:
+          type: array
+          items:
+            type: integer
+          title: partitions
+        archive:
+          type: boolean
+          title: archive
+      title: Node
+      additionalProperties: false
+      description: Node is one process of a validator or an archive.
+    cairn.v1.NodeStatus:
+      type: object
+      properties:
+        node:
+          title: node
+          $ref: '#/components/schemas/cairn.v1.Node'
+        networkId:
+          type: string
+          title: network_id
+        version:
+          type: string
+          title: version
+        timeMs:
+          type:
+            - integer
+            - string
+          title: time_ms
+          format: int64
+          description: The node's clock in Unix milliseconds.
+        startTimeMs:
+          type:
+            - integer
+            - string
+          title: start_time_ms
+          format: int64
+        ready:
+          type: boolean
+          title: ready
+          description: Whether every hosted partition is ready.
+        warnings:
+          type: array
+          items:
+            type: string
+          title: warnings
+          description: Problems of the whole node, such as a failed store or a duplicate key.
+        partitions:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.PartitionStatus'
+          title: partitions
+      title: NodeStatus
+      additionalProperties: false
+      description: NodeStatus is what one node reports about itself.
+    cairn.v1.Operation:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        id:
+          type: string
+          title: id
+          description: A UUIDv7 chosen by the caller. Its timestamp starts the time to live.
+        kind:
+          title: kind
+          $ref: '#/components/schemas/cairn.v1.OperationKind'
+        legs:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Leg'
+          title: legs
+          description: For a transfer. All legs apply or none does.
+        key:
+          type: string
+          title: key
+          format: byte
+          description: The record's name, to set or delete a record.
+        value:
+          type: string
+          title: value
+          format: byte
+          description: The record's value, or the event to publish.
+        target:
+          type:
+            - integer
+            - string
+          title: target
+          format: int64
+          description: The publisher, to subscribe or unsubscribe.
+        owner:
+          type: string
+          title: owner
+          description: The new owner's public key, to change the owner or open a chain.
+        chainKind:
+          title: chain_kind
+          description: The kind of the chain to open.
+          $ref: '#/components/schemas/cairn.v1.ChainKind'
+        committeeChange:
+          type: string
+          title: committee_change
+          format: byte
+          description: The committee change in canonical encoding.
+        signature:
+          type: string
+          title: signature
+          description: The Ed25519 signature of the operation's digest.
+      title: Operation
+      additionalProperties: false
+      description: |-
+        Operation is a signed instruction to one chain. Keys, hashes and signatures
+         are hexadecimal throughout the API.
+    cairn.v1.OperationKind:
+      type: string
+      title: OperationKind
+      enum:
+        - OPERATION_KIND_UNSPECIFIED
+        - OPERATION_KIND_TRANSFER
+        - OPERATION_KIND_SET_RECORD
+        - OPERATION_KIND_DELETE_RECORD
+        - OPERATION_KIND_PUBLISH
+        - OPERATION_KIND_SUBSCRIBE
+        - OPERATION_KIND_UNSUBSCRIBE
+        - OPERATION_KIND_CHANGE_OWNER
+        - OPERATION_KIND_OPEN_CHAIN
+        - OPERATION_KIND_CHANGE_COMMITTEE
+      description: OperationKind selects the fields of an Operation that are used.
+    cairn.v1.OutboxEntry:
+      type: object
+      properties:
+        message:
+          title: message
+          $ref: '#/components/schemas/cairn.v1.Message'
+        blockHeight:
+          type:
+            - integer
+            - string
+          title: block_height
+          format: int64
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+      title: OutboxEntry
+      additionalProperties: false
+      description: OutboxEntry is an unacknowledged message and the block that sent it.
+    cairn.v1.PartitionStatus:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        phase:
+          type: string
+          title: phase
+        ready:
+          type: boolean
+          title: ready
+        reasons:
+          type: array
+          items:
+            type: string
+          title: reasons
+          description: Why the partition is not ready.
+        failure:
+          type: string
+          title: failure
+          description: The error that stopped or halted the partition.
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+          description: The latest batch that is durable and applied.
+        batchTimestampMs:
+          type:
+            - integer
+            - string
+          title: batch_timestamp_ms
+          format: int64
+        replayFrom:
+          type:
+            - integer
+            - string
+          title: replay_from
+          format: int64
+          description: The oldest batch with effects that no checkpoint covers.
+        log:
+          title: log
+          $ref: '#/components/schemas/cairn.v1.LogStatus'
+        consensus:
+          title: consensus
+          $ref: '#/components/schemas/cairn.v1.ConsensusStatus'
+        ledger:
+          title: ledger
+          $ref: '#/components/schemas/cairn.v1.LedgerStatus'
+        restore:
+          title: restore
+          description: Absent unless the node has downloaded snapshots since it started.
+          $ref: '#/components/schemas/cairn.v1.RestoreStatus'
+      title: PartitionStatus
+      additionalProperties: false
+      description: PartitionStatus is the state of one partition on one node.
+    cairn.v1.Position:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+          description: The batch's timestamp in Unix milliseconds.
+        validator:
+          type: string
+          title: validator
+          description: The name of the validator or archive that answered.
+        certificate:
+          type: string
+          title: certificate
+          format: byte
+          description: The batch's certificate in canonical encoding, if a proof was requested.
+      title: Position
+      additionalProperties: false
+      description: Position names the certified batch whose state a read shows.
+    cairn.v1.ReadOptions:
+      type: object
+      properties:
+        minBatchHeight:
+          type:
+            - integer
+            - string
+          title: min_batch_height
+          format: int64
+          description: |-
+            The answer reflects at least this batch height of the partition. A node that
+             is behind waits briefly, then fails with ERROR_REASON_NOT_READY.
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+        includeProof:
+          type: boolean
+          title: include_proof
+          description: Adds the certificate of the batch and, for a chain, a proof of its state.
+      title: ReadOptions
+      additionalProperties: false
+      description: ReadOptions are common to all reads of current state.
+    cairn.v1.Record:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+          format: byte
+        value:
+          type: string
+          title: value
+          format: byte
+      title: Record
+      additionalProperties: false
+      description: Record is an owner-written name and value.
+    cairn.v1.RestoreStatus:
+      type: object
+      properties:
+        pivotBatchHeight:
+          type:
+            - integer
+            - string
+          title: pivot_batch_height
+          format: int64
+        totalBytes:
+          type:
+            - integer
+            - string
+          title: total_bytes
+          format: int64
+        doneBytes:
+          type:
+            - integer
+            - string
+          title: done_bytes
+          format: int64
+        downloadedBytes:
+          type:
+            - integer
+            - string
+          title: downloaded_bytes
+          format: int64
+          description: The part of done_bytes that came from peers.
+        totalChains:
+          type:
+            - integer
+            - string
+          title: total_chains
+          format: int64
+        doneChains:
+          type:
+            - integer
+            - string
+          title: done_chains
+          format: int64
+        etaMs:
+          type:
+            - integer
+            - string
+          title: eta_ms
+          format: int64
+      title: RestoreStatus
+      additionalProperties: false
+      description: RestoreStatus is the progress of a snapshot download.
+    cairn.v1.Routing:
+      type: string
+      title: Routing
+      enum:
+        - ROUTING_UNSPECIFIED
+        - ROUTING_VALIDATOR
+        - ROUTING_LOCAL
+      description: Routing limits the nodes to which a request may be forwarded.
+    cairn.v1.Status:
+      type: string
+      title: Status
+      enum:
+        - STATUS_UNSPECIFIED
+        - STATUS_SENT
+        - STATUS_CREDITED
+        - STATUS_DECLINED
+        - STATUS_REFUNDED
+      description: Status is the progress of an operation or of one leg.
+    cairn.v1.StreamBatchesRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        afterBatchHeight:
+          type:
+            - integer
+            - string
+          title: after_batch_height
+          format: int64
+          description: 'The cursor: the stream starts with the next batch. 0 is genesis.'
+        lastBatchHeight:
+          type:
+            - integer
+            - string
+          title: last_batch_height
+          format: int64
+          description: If positive, the stream ends after this batch and waits for it if needed.
+        follow:
+          type: boolean
+          title: follow
+          description: |-
+            Keeps the stream open for new batches. Without follow and last_batch_height,
+             the stream ends at the height that the node had when the call arrived.
+        encoding:
+          title: encoding
+          $ref: '#/components/schemas/cairn.v1.Encoding'
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: StreamBatchesRequest
+      additionalProperties: false
+    cairn.v1.StreamBatchesResponse:
+      type: object
+      properties:
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+          description: The cursor at which to resume.
+        batch:
+          title: batch
+          $ref: '#/components/schemas/cairn.v1.Batch'
+        certificate:
+          type: string
+          title: certificate
+          format: byte
+        body:
+          type: string
+          title: body
+          format: byte
+      title: StreamBatchesResponse
+      additionalProperties: false
+    cairn.v1.Submission:
+      type: object
+      properties:
+        tag:
+          type:
+            - integer
+            - string
+          title: tag
+          format: int64
+          description: Chosen by the caller and repeated in the result.
+        operation:
+          title: operation
+          description: Exactly one of operation and encoded_operation is set.
+          $ref: '#/components/schemas/cairn.v1.Operation'
+        encodedOperation:
+          type: string
+          title: encoded_operation
+          format: byte
+          description: The signed operation in canonical encoding.
+        wait:
+          title: wait
+          $ref: '#/components/schemas/cairn.v1.Wait'
+        includeProof:
+          type: boolean
+          title: include_proof
+          description: Adds block proofs to the result, if the node's log has the batches.
+        skipRecipientCheck:
+          type: boolean
+          title: skip_recipient_check
+          description: Skips the check that recipients exist. An unknown recipient then refunds.
+      title: Submission
+      additionalProperties: false
+      description: Submission is one operation with its options.
+    cairn.v1.SubmitRequest:
+      type: object
+      properties:
+        submissions:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Submission'
+          title: submissions
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: SubmitRequest
+      additionalProperties: false
+    cairn.v1.SubmitResponse:
+      type: object
+      properties:
+        results:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.SubmitResult'
+          title: results
+          description: In the order of the submissions.
+      title: SubmitResponse
+      additionalProperties: false
+    cairn.v1.SubmitResult:
+      type: object
+      properties:
+        tag:
+          type:
+            - integer
+            - string
+          title: tag
+          format: int64
+        status:
+          title: status
+          $ref: '#/components/schemas/cairn.v1.Status'
+        error:
+          title: error
+          description: |-
+            Set if the requested wait did not complete. The status is then unspecified,
+             or STATUS_SENT if only the wait for credits failed.
+          $ref: '#/components/schemas/cairn.v1.Error'
+        declineReason:
+          type: string
+          title: decline_reason
+        blockHeight:
+          type:
+            - integer
+            - string
+          title: block_height
+          format: int64
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+        repeated:
+          type: boolean
+          title: repeated
+          description: Whether the operation had executed before this submission.
+        proof:
+          type: string
+          title: proof
+          format: byte
+          description: The proof of the operation's block in canonical encoding.
+        credits:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.CreditResult'
+          title: credits
+          description: 'With WAIT_CREDITED: one result for each leg, in order.'
+      title: SubmitResult
+      additionalProperties: false
+      description: SubmitResult answers one Submission.
+    cairn.v1.SubmitStreamRequest:
+      type: object
+      properties:
+        submissions:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Submission'
+          title: submissions
+        creditQueries:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.CreditQuery'
+          title: credit_queries
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+        monitoredPartition:
+          type:
+            - integer
+            - "null"
+          title: monitored_partition
+          description: Selects the partition that idle_ms describes, and is answered immediately.
+      title: SubmitStreamRequest
+      additionalProperties: false
+    cairn.v1.SubmitStreamResponse:
+      type: object
+      properties:
+        results:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.SubmitResult'
+          title: results
+        credits:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.CreditResult'
+          title: credits
+        idleMs:
+          type: integer
+          title: idle_ms
+          description: |-
+            The time since the node applied a batch of the monitored partition. A high
+             value shows that the node is cut off or that there is no quorum.
+      title: SubmitStreamResponse
+      additionalProperties: false
+      description: |-
+        SubmitStreamResponse carries results in the order of their completion. While
+         results are outstanding, the node sends one at least every 100 ms.
+    cairn.v1.UnavailableChain:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        state:
+          type: string
+          title: state
+        cause:
+          type: string
+          title: cause
+      title: UnavailableChain
+      additionalProperties: false
+      description: UnavailableChain is a chain that the node neither serves nor signs for.
+    cairn.v1.Wait:
+      type: string
+      title: Wait
+      enum:
+        - WAIT_UNSPECIFIED
+        - WAIT_SENT
+        - WAIT_CREDITED
+      description: Wait selects when a submission is answered.
+    cairn.v1.WaitCreditsRequest:
+      type: object
+      properties:
+        queries:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.CreditQuery'
+          title: queries
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: WaitCreditsRequest
+      additionalProperties: false
+    cairn.v1.WaitCreditsResponse:
+      type: object
+      properties:
+        results:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.CreditResult'
+          title: results
+          description: In the order of the queries.
+      title: WaitCreditsResponse
+      additionalProperties: false
+    cairn.v1.WatchChainRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        afterBatchHeight:
+          type:
+            - integer
+            - string
+          title: after_batch_height
+          format: int64
+          description: 'The cursor: the stream starts with the chain''s first block in a later batch.'
+        follow:
+          type: boolean
+          title: follow
+          description: Keeps the stream open for new blocks.
+        encoding:
+          title: encoding
+          $ref: '#/components/schemas/cairn.v1.Encoding'
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: WatchChainRequest
+      additionalProperties: false
+    cairn.v1.WatchChainResponse:
+      type: object
+      properties:
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+          description: The cursor at which to resume.
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+        blocks:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Block'
+          title: blocks
+        proofs:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: proofs
+          description: The same blocks as block proofs in canonical encoding.
+      title: WatchChainResponse
+      additionalProperties: false
+      description: |-
+        WatchChainResponse holds all of the chain's blocks in one batch. A response
+         without blocks only advances the cursor; one is sent about every second.
+    connect-protocol-version:
+      type: number
+      title: Connect-Protocol-Version
+      enum:
+        - 1
+      description: Define the version of the Connect protocol
+      const: 1
+    connect-timeout-header:
+      type: number
+      title: Connect-Timeout-Ms
+      description: Define the timeout, in ms
+    connect.error:
+      type: object
+      properties:
+        code:
+          type: string
+          examples:
+            - not_found
+          enum:
+            - canceled
+            - unknown
+            - invalid_argument
+            - deadline_exceeded
+            - not_found
+            - already_exists
+            - permission_denied
+            - resource_exhausted
+            - failed_precondition
+            - aborted
+            - out_of_range
+            - unimplemented
+            - internal
+            - unavailable
+            - data_loss
+            - unauthenticated
+          description: The status code, which should be an enum value of [google.rpc.Code][google.rpc.Code].
+        message:
+          type: string
+          description: A developer-facing error message, which should be in English. Any user-facing error message should be localized and sent in the [google.rpc.Status.details][google.rpc.Status.details] field, or localized by the client.
+        details:
+          type: array
+          items:
+            $ref: '#/components/schemas/connect.error_details.Any'
+          description: A list of messages that carry the error details. There is no limit on the number of messages.
+      title: Connect Error
+      additionalProperties: true
+      description: 'Error type returned by Connect: https://connectrpc.com/docs/go/errors/#http-representation'
+    connect.error_details.Any:
+      type: object
+      properties:
+        type:
+          type: string
+          description: 'A URL that acts as a globally unique identifier for the type of the serialized message. For example: `type.googleapis.com/google.rpc.ErrorInfo`. This is used to determine the schema of the data in the `value` field and is the discriminator for the `debug` field.'
+        value:
+          type: string
+          format: binary
+          description: The Protobuf message, serialized as bytes and base64-encoded. The specific message type is identified by the `type` field.
+        debug:
+          oneOf:
+            - type: object
+              title: Any
+              additionalProperties: true
+              description: Detailed error information.
+          discriminator:
+            propertyName: type
+          title: Debug
+          description: Deserialized error detail payload. The 'type' field indicates the schema. This field is for easier debugging and should not be relied upon for application logic.
+      additionalProperties: true
+      description: Contains an arbitrary serialized message along with a @type that describes the type of the serialized message, with an additional debug field for ConnectRPC error details.
+security: []
+tags:
+  - name: cairn.v1.CairnService
+    description: |-
+      CairnService is the client API. Every node serves all of it, and forwards what
+       it cannot answer to a node that hosts the partition.
