@@ -1,0 +1,215 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+)
+
+// ErrUnauthorized reports too few valid governance signatures.
+var ErrUnauthorized = errors.New("governance threshold not met")
+
+// Member is one validator of a committee.
+type Member struct {
+	Name string    `json:"name"`
+	Key  PublicKey `json:"key"`
+}
+
+// AppendTo implements codec.Encoder.
+func (m *Member) AppendTo(buffer []byte) []byte {
+	return append(codec.AppendString(buffer, m.Name), m.Key[:]...)
+}
+
+// Decode reads a value written by AppendTo.
+func (m *Member) Decode(reader *codec.Reader) {
+	m.Name = reader.ReadString(MaxNameBytes)
+	reader.ReadFixed(m.Key[:])
+}
+
+// EpochRecord names every key that has authority during one epoch.
+type EpochRecord struct {
+	Epoch               Epoch       `json:"epoch"`
+	Members             []Member    `json:"members"`
+	GovernanceKeys      []PublicKey `json:"governance_keys"`
+	GovernanceThreshold int         `json:"governance_threshold"`
+	RegistrarKey        PublicKey   `json:"registrar_key"`
+	ProtocolVersion     uint32      `json:"protocol_version"`
+}
+
+// FaultLimit returns f, the number of faulty members that the committee tolerates.
+func (r *EpochRecord) FaultLimit() int { return (len(r.Members) - 1) / 3 }
+
+// Quorum returns n - f.
+func (r *EpochRecord) Quorum() int { return len(r.Members) - r.FaultLimit() }
+
+// Margin returns the number of votes that a collector waits for when it can.
+func (r *EpochRecord) Margin() int { return max(3*len(r.Members)/4+1, r.Quorum()) }
+
+// FindMember returns the index of the member with key.
+func (r *EpochRecord) FindMember(key PublicKey) (MemberIndex, bool) {
+	index := slices.IndexFunc(r.Members, func(member Member) bool { return member.Key == key })
+	return MemberIndex(max(index, 0)), index >= 0
+}
+
+// Validate reports the first field that is out of range or repeated.
+func (r *EpochRecord) Validate() error {
+	switch {
+	case len(r.Members) == 0 || len(r.Members) > MaxMembers:
+		return fmt.Errorf("committee has %d members, expected 1 to %d", len(r.Members), MaxMembers)
+	case len(r.GovernanceKeys) == 0 || len(r.GovernanceKeys) > MaxGovernanceKeys:
+		return fmt.Errorf("committee has %d governance keys, expected 1 to %d", len(r.GovernanceKeys), MaxGovernanceKeys)
+	case r.GovernanceThreshold < 1 || r.GovernanceThreshold > len(r.GovernanceKeys):
+		return fmt.Errorf("governance threshold is %d, expected 1 to %d", r.GovernanceThreshold, len(r.GovernanceKeys))
+	case r.RegistrarKey.IsZero():
+		return errors.New("registrar key is missing")
+	case r.ProtocolVersion == 0:
+		return errors.New("protocol version is 0, expected at least 1")
+	}
+	for index, member := range r.Members {
+		if err := checkLength("name", len(member.Name), 1, MaxNameBytes); err != nil {
+			return fmt.Errorf("member %d: %w", index, err)
+		}
+		isRepeated := slices.ContainsFunc(r.Members[:index], func(earlier Member) bool {
+			return earlier.Key == member.Key || earlier.Name == member.Name
+		})
+		if isRepeated || member.Key.IsZero() {
+			return fmt.Errorf("member %q has no key, or repeats the name or key of another member", member.Name)
+		}
+	}
+	for index, key := range r.GovernanceKeys {
+		if key.IsZero() || slices.Contains(r.GovernanceKeys[:index], key) {
+			return fmt.Errorf("governance key %s is zero or repeated", key)
+		}
+	}
+	return nil
+}
+
+// ComputeDigest returns the hash that governance keys sign to authorize r.
+func (r *EpochRecord) ComputeDigest(networkID Hash) Hash {
+	return computeHash(domainEpochRecord, r.AppendTo(slices.Clone(networkID[:])))
+}
+
+// VerifyGovernanceSignatures checks that a threshold of r's governance keys signed digest.
+func (r *EpochRecord) VerifyGovernanceSignatures(scheme Scheme, digest Hash, signatures []GovernanceSignature) error {
+	signers := map[PublicKey]bool{}
+	for _, signed := range signatures {
+		if slices.Contains(r.GovernanceKeys, signed.Key) && scheme.Verify(signed.Key, digest, signed.Signature) {
+			signers[signed.Key] = true
+		}
+	}
+	if len(signers) < r.GovernanceThreshold {
+		return fmt.Errorf("%w: %d governance keys of epoch %d signed, expected %d",
+			ErrUnauthorized, len(signers), r.Epoch, r.GovernanceThreshold)
+	}
+	return nil
+}
+
+// AppendTo implements codec.Encoder.
+func (r *EpochRecord) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendList(codec.AppendUvarint(buffer, r.Epoch), r.Members)
+	buffer = codec.AppendCount(codec.AppendArrays(buffer, r.GovernanceKeys), r.GovernanceThreshold)
+	return codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.ProtocolVersion)
+}
+
+// Decode reads a value written by AppendTo.
+func (r *EpochRecord) Decode(reader *codec.Reader) {
+	r.Epoch = Epoch(reader.ReadUvarint())
+	r.Members = codec.ReadList[Member](reader, MaxMembers)
+	r.GovernanceKeys = codec.ReadArrays[PublicKey](reader, MaxGovernanceKeys)
+	r.GovernanceThreshold = int(codec.ReadUnsigned[uint8](reader))
+	reader.ReadFixed(r.RegistrarKey[:])
+	r.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
+}
+
+// GovernanceSignature is one governance key's approval.
+type GovernanceSignature struct {
+	Key       PublicKey `json:"key"`
+	Signature Signature `json:"signature"`
+}
+
+// AppendTo implements codec.Encoder.
+func (s *GovernanceSignature) AppendTo(buffer []byte) []byte {
+	return append(append(buffer, s.Key[:]...), s.Signature[:]...)
+}
+
+// Decode reads a value written by AppendTo.
+func (s *GovernanceSignature) Decode(reader *codec.Reader) {
+	reader.ReadFixed(s.Key[:])
+	reader.ReadFixed(s.Signature[:])
+}
+
+// CommitteeChange asks the admin chain to start the epoch of Record.
+type CommitteeChange struct {
+	Record EpochRecord
+	// GovernanceSignatures sign Record.ComputeDigest with keys of the previous epoch.
+	GovernanceSignatures []GovernanceSignature
+	// Readiness holds a certificate of the previous epoch from each partition, in
+	// partition order, so that no partition is ever two epochs behind.
+	Readiness []Certificate
+}
+
+// AppendTo implements codec.Encoder.
+func (c *CommitteeChange) AppendTo(buffer []byte) []byte {
+	return c.appendAuthorization(c.Record.AppendTo(buffer))
+}
+
+// appendAuthorization encodes into a new slice, so that buffer can stay on its caller's stack.
+func (c *CommitteeChange) appendAuthorization(buffer []byte) []byte {
+	return append(buffer, codec.AppendList(codec.AppendList(nil, c.GovernanceSignatures), c.Readiness)...)
+}
+
+// Decode reads a value written by AppendTo.
+func (c *CommitteeChange) Decode(reader *codec.Reader) {
+	c.Record.Decode(reader)
+	c.GovernanceSignatures = codec.ReadList[GovernanceSignature](reader, MaxGovernanceKeys)
+	c.Readiness = codec.ReadList[Certificate](reader, MaxPartitions)
+}
+
+// EpochChange is the proof of an admin block that applied a committee change.
+type EpochChange = BlockProof
+
+// FindCommitteeChange returns the committee change that b applied, or nil.
+func (b *Block) FindCommitteeChange() *CommitteeChange {
+	if b.Chain != AdminChain {
+		return nil
+	}
+	for index := range b.Operations {
+		if executed := &b.Operations[index]; executed.Result == ResultApplied {
+			return executed.Operation.Change
+		}
+	}
+	return nil
+}
+
+// LostDiskStatement is governance's statement that Member has lost its disk and
+// does not run between NotBefore and NotAfter.
+type LostDiskStatement struct {
+	Member     PublicKey             `json:"member"`
+	NotBefore  Timestamp             `json:"not_before_ms"`
+	NotAfter   Timestamp             `json:"not_after_ms"`
+	Signatures []GovernanceSignature `json:"signatures"`
+}
+
+// ComputeDigest returns the hash that governance keys sign.
+func (s *LostDiskStatement) ComputeDigest(networkID Hash) Hash {
+	return computeHash(domainLostDisk, s.appendSignedFields(slices.Clone(networkID[:])))
+}
+
+func (s *LostDiskStatement) appendSignedFields(buffer []byte) []byte {
+	return codec.AppendInt64(codec.AppendInt64(append(buffer, s.Member[:]...), s.NotBefore), s.NotAfter)
+}
+
+// AppendTo implements codec.Encoder.
+func (s *LostDiskStatement) AppendTo(buffer []byte) []byte {
+	return codec.AppendList(s.appendSignedFields(buffer), s.Signatures)
+}
+
+// Decode reads a value written by AppendTo.
+func (s *LostDiskStatement) Decode(reader *codec.Reader) {
+	reader.ReadFixed(s.Member[:])
+	s.NotBefore = Timestamp(reader.ReadInt64())
+	s.NotAfter = Timestamp(reader.ReadInt64())
+	s.Signatures = codec.ReadList[GovernanceSignature](reader, MaxGovernanceKeys)
+}

@@ -1,0 +1,42 @@
+package protocol
+
+import (
+	"crypto/sha256"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+)
+
+// formatVersion is the second byte of every hashed encoding.
+const formatVersion = 1
+
+// domain is the first byte of every hashed encoding. Package merkle uses 0xF0 to 0xFF.
+type domain byte
+
+const (
+	domainGenesis domain = iota + 1
+	domainOperation
+	domainBlock
+	domainBody
+	domainBundle
+	domainHeader
+	domainVote
+	domainEpochRecord
+	domainLostDisk
+	domainCertificate
+)
+
+func computeHash(tag domain, encoded []byte) (digest Hash) {
+	hasher := sha256.New()
+	hasher.Write([]byte{byte(tag), formatVersion})
+	hasher.Write(encoded)
+	hasher.Sum(digest[:0])
+	return digest
+}
+
+func readEnum[T ~uint8](reader *codec.Reader, names []string) T {
+	value := reader.ReadUint8()
+	if int(value) >= len(names) || names[value] == "" {
+		reader.Failf("unknown %T %d", T(0), value)
+	}
+	return T(value)
+}

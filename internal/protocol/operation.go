@@ -1,0 +1,254 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+)
+
+// ChainKind selects how a chain treats the messages that it consumes.
+type ChainKind uint8
+
+// The kinds of chain. A placeholder has no owner and refunds every credit.
+const (
+	ChainPlaceholder ChainKind = iota
+	ChainAccount
+	ChainRelay
+	ChainAdmin
+)
+
+var chainKindNames = []string{"placeholder", "account", "relay", "admin"}
+
+func (k ChainKind) String() string { return formatEnum(chainKindNames, k) }
+
+// OperationKind selects which fields of an Operation are encoded and used.
+type OperationKind uint8
+
+// The kinds of operation.
+const (
+	OperationTransfer        OperationKind = iota + 1 // Legs
+	OperationSetRecord                                // Key, Value
+	OperationDeleteRecord                             // Key
+	OperationPublish                                  // Value
+	OperationSubscribe                                // Target
+	OperationUnsubscribe                              // Target
+	OperationChangeOwner                              // Owner
+	OperationOpenChain                                // Owner, ChainKind; the registrar signs
+	OperationChangeCommittee                          // Change; governance keys sign the record instead
+)
+
+var operationKindNames = []string{
+	"", "transfer", "set_record", "delete_record", "publish", "subscribe", "unsubscribe",
+	"change_owner", "open_chain", "change_committee",
+}
+
+func (k OperationKind) String() string { return formatEnum(operationKindNames, k) }
+
+// Leg is one payment of a transfer.
+type Leg struct {
+	Recipient ChainID
+	Amount    Amount
+	HasVia    bool
+	Via       ChainID
+	Reference []byte
+}
+
+// FirstHop returns the chain to which the payer sends the credit.
+func (l *Leg) FirstHop() ChainID {
+	if l.HasVia {
+		return l.Via
+	}
+	return l.Recipient
+}
+
+// AppendTo implements codec.Encoder.
+func (l *Leg) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, l.Recipient)
+	buffer = codec.AppendUvarint(buffer, l.Amount)
+	if buffer = codec.AppendBool(buffer, l.HasVia); l.HasVia {
+		buffer = codec.AppendUvarint(buffer, l.Via)
+	}
+	return codec.AppendBytes(buffer, l.Reference)
+}
+
+// Decode reads a value written by AppendTo.
+func (l *Leg) Decode(reader *codec.Reader) {
+	l.Recipient = ChainID(reader.ReadUvarint())
+	l.Amount = Amount(reader.ReadUvarint())
+	if l.HasVia = reader.ReadBool(); l.HasVia {
+		l.Via = ChainID(reader.ReadUvarint())
+	}
+	l.Reference = reader.ReadBytes(MaxReferenceBytes)
+}
+
+// Operation is a signed request to change one chain.
+type Operation struct {
+	Chain     ChainID
+	ID        OperationID
+	Kind      OperationKind
+	ChainKind ChainKind
+	Legs      []Leg
+	Key       []byte
+	Value     []byte
+	Change    *CommitteeChange
+	Target    ChainID
+	Owner     PublicKey
+	Signature Signature
+}
+
+// ComputeDigest returns the hash that Signature signs.
+func (o *Operation) ComputeDigest(networkID Hash) Hash {
+	buffer := append(make([]byte, 0, 256), networkID[:]...)
+	return computeHash(domainOperation, o.appendSignedFields(buffer))
+}
+
+func (o *Operation) appendSignedFields(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, o.Chain)
+	buffer = append(buffer, o.ID[:]...)
+	buffer = append(buffer, byte(o.Kind))
+	switch o.Kind {
+	case OperationTransfer:
+		buffer = codec.AppendCount(buffer, len(o.Legs))
+		for index := range o.Legs {
+			buffer = o.Legs[index].AppendTo(buffer)
+		}
+	case OperationSetRecord:
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, o.Key), o.Value)
+	case OperationDeleteRecord:
+		buffer = codec.AppendBytes(buffer, o.Key)
+	case OperationPublish:
+		buffer = codec.AppendBytes(buffer, o.Value)
+	case OperationSubscribe, OperationUnsubscribe:
+		buffer = codec.AppendUvarint(buffer, o.Target)
+	case OperationChangeOwner:
+		buffer = append(buffer, o.Owner[:]...)
+	case OperationOpenChain:
+		buffer = append(append(buffer, o.Owner[:]...), byte(o.ChainKind))
+	case OperationChangeCommittee:
+		buffer = append(buffer, codec.Encode(&o.Change.Record)...)
+	}
+	return buffer
+}
+
+// AppendTo implements codec.Encoder.
+func (o *Operation) AppendTo(buffer []byte) []byte {
+	buffer = o.appendSignedFields(buffer)
+	if o.Kind == OperationChangeCommittee {
+		return o.Change.appendAuthorization(buffer)
+	}
+	return append(buffer, o.Signature[:]...)
+}
+
+// Decode reads a value written by AppendTo.
+func (o *Operation) Decode(reader *codec.Reader) {
+	o.Chain = ChainID(reader.ReadUvarint())
+	reader.ReadFixed(o.ID[:])
+	switch o.Kind = readEnum[OperationKind](reader, operationKindNames); o.Kind {
+	case OperationTransfer:
+		o.Legs = codec.ReadList[Leg](reader, MaxLegs)
+	case OperationSetRecord:
+		o.Key = reader.ReadBytes(MaxRecordKeyBytes)
+		o.Value = reader.ReadBytes(MaxRecordValueBytes)
+	case OperationDeleteRecord:
+		o.Key = reader.ReadBytes(MaxRecordKeyBytes)
+	case OperationPublish:
+		o.Value = reader.ReadBytes(MaxEventBytes)
+	case OperationSubscribe, OperationUnsubscribe:
+		o.Target = ChainID(reader.ReadUvarint())
+	case OperationChangeOwner:
+		reader.ReadFixed(o.Owner[:])
+	case OperationOpenChain:
+		reader.ReadFixed(o.Owner[:])
+		o.ChainKind = readEnum[ChainKind](reader, chainKindNames)
+	case OperationChangeCommittee:
+		o.Change = &CommitteeChange{}
+		o.Change.Decode(reader)
+		return
+	}
+	reader.ReadFixed(o.Signature[:])
+}
+
+// EncodedSize returns an upper bound on the length of the encoding.
+func (o *Operation) EncodedSize() int {
+	const fixedBytes, legBytes = 128, 33
+	size := fixedBytes + len(o.Key) + len(o.Value)
+	for index := range o.Legs {
+		size += legBytes + len(o.Legs[index].Reference)
+	}
+	if o.Change != nil {
+		size += len(codec.Encode(o.Change))
+	}
+	return size
+}
+
+// Validate applies every check that needs neither state nor a signature.
+func (o *Operation) Validate() error {
+	if !o.ID.IsValid() {
+		return fmt.Errorf("operation ID %s is not a UUIDv7", o.ID)
+	}
+	if (o.Chain == AdminChain) != (o.Kind == OperationChangeCommittee) {
+		return fmt.Errorf("chain %d does not accept a %s operation", o.Chain, o.Kind)
+	}
+	if err := checkLength("operation", o.EncodedSize(), 0, MaxOperationBytes); err != nil {
+		return err
+	}
+	switch o.Kind {
+	case OperationTransfer:
+		return validateLegs(o.Legs)
+	case OperationSetRecord, OperationDeleteRecord:
+		return errors.Join(checkLength("record key", len(o.Key), 1, MaxRecordKeyBytes),
+			checkLength("record value", len(o.Value), 0, MaxRecordValueBytes))
+	case OperationPublish:
+		return checkLength("event", len(o.Value), 0, MaxEventBytes)
+	case OperationSubscribe, OperationUnsubscribe:
+		if o.Target == AdminChain {
+			return errors.New("the admin chain has no subscribers")
+		}
+	case OperationChangeOwner, OperationOpenChain:
+		if o.Kind == OperationOpenChain && o.ChainKind != ChainAccount && o.ChainKind != ChainRelay {
+			return fmt.Errorf("chain kind is %s, expected account or relay", o.ChainKind)
+		}
+		if o.Owner.IsZero() {
+			return errors.New("owner key is missing")
+		}
+	case OperationChangeCommittee:
+		if o.Change == nil {
+			return errors.New("committee change is missing")
+		}
+		return o.Change.Record.Validate()
+	default:
+		return fmt.Errorf("operation kind is %s", o.Kind)
+	}
+	return nil
+}
+
+func validateLegs(legs []Leg) error {
+	if len(legs) == 0 || len(legs) > MaxLegs {
+		return fmt.Errorf("transfer has %d legs, expected 1 to %d", len(legs), MaxLegs)
+	}
+	var total, carry uint64
+	for index := range legs {
+		leg := &legs[index]
+		total, carry = bits.Add64(total, uint64(leg.Amount), 0)
+		switch {
+		case leg.Amount == 0:
+			return fmt.Errorf("leg %d has amount 0, expected at least 1", index)
+		case carry != 0:
+			return fmt.Errorf("the total of legs 0 to %d exceeds 64 bits", index)
+		case leg.Recipient == AdminChain || leg.FirstHop() == AdminChain:
+			return fmt.Errorf("leg %d pays the admin chain", index)
+		case len(leg.Reference) > MaxReferenceBytes:
+			return fmt.Errorf("leg %d: %w", index, checkLength("reference", len(leg.Reference), 0, MaxReferenceBytes))
+		}
+	}
+	return nil
+}
+
+func checkLength(name string, length, minimum, maximum int) error {
+	if length < minimum || length > maximum {
+		return fmt.Errorf("%s has %d bytes, expected %d to %d", name, length, minimum, maximum)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package protocol
+
+import (
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Signer signs digests with one private key.
+type Signer interface {
+	PublicKey() PublicKey
+	Sign(digest Hash) Signature
+}
+
+// SignatureCheck is one element of a batch verification.
+type SignatureCheck struct {
+	Key       PublicKey
+	Digest    Hash
+	Signature Signature
+}
+
+// Scheme verifies signatures. It is safe for concurrent use.
+type Scheme interface {
+	Verify(key PublicKey, digest Hash, signature Signature) bool
+	// VerifyBatch reports whether every check passes and, only if not, which do.
+	VerifyBatch(checks []SignatureCheck) (allValid bool, valid []bool)
+}
+
+// Ed25519 is the production Scheme. It applies the ZIP-215 rules to single and
+// batch verification alike, so that all validators agree on every signature.
+var Ed25519 Scheme = ed25519Scheme{}
+
+var (
+	zip215Options  = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+	batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+)
+
+type ed25519Scheme struct{}
+
+func (ed25519Scheme) Verify(key PublicKey, digest Hash, signature Signature) bool {
+	return ed25519.VerifyWithOptions(key[:], digest[:], signature[:], zip215Options)
+}
+
+func (s ed25519Scheme) VerifyBatch(checks []SignatureCheck) (bool, []bool) {
+	if len(checks) > 1 && verifyCombined(checks) {
+		return true, nil
+	}
+	allValid, valid := true, make([]bool, len(checks))
+	for index, check := range checks {
+		valid[index] = s.Verify(check.Key, check.Digest, check.Signature)
+		allValid = allValid && valid[index]
+	}
+	return allValid, valid
+}
+
+func verifyCombined(checks []SignatureCheck) bool {
+	verifier := batchVerifiers.Get().(*ed25519.BatchVerifier)
+	defer batchVerifiers.Put(verifier)
+	verifier.Reset().ForceNoPublicKeyExpansion()
+	for index := range checks {
+		check := &checks[index]
+		verifier.AddWithOptions(check.Key[:], check.Digest[:], check.Signature[:], zip215Options)
+	}
+	return verifier.VerifyBatchOnly(nil)
+}
+
+type ed25519Signer struct{ key ed25519.PrivateKey }
+
+// NewSigner returns the Ed25519 signer for a private key seed.
+func NewSigner(seed [32]byte) Signer { return ed25519Signer{ed25519.NewKeyFromSeed(seed[:])} }
+
+func (s ed25519Signer) PublicKey() PublicKey { return PublicKey(s.key[ed25519.SeedSize:]) }
+
+func (s ed25519Signer) Sign(digest Hash) Signature { return Signature(ed25519.Sign(s.key, digest[:])) }
