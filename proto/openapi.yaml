@@ -76,6 +76,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.CheckpointPartitionResponse'
+  /cairn.v1.CairnService/GetBlock:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetBlock
+      description: GetBlock returns one certified block.
+      operationId: cairn.v1.CairnService.GetBlock
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetBlockRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetBlockResponse'
   /cairn.v1.CairnService/GetChain:
     post:
       tags:
@@ -1040,9 +1076,12 @@ components:
           title: sent_batch_height
           format: int64
           description: The batch height in the transfer's SubmitResult.
-        includeProof:
+        retry:
           type: boolean
-          title: include_proof
+          title: retry
+          description: |-
+            Set it if the credit may be more than a second old. It only speeds up the
+             answer.
       title: CreditQuery
       additionalProperties: false
       description: |-
@@ -1187,6 +1226,55 @@ components:
       title: ExecutedOperation
       additionalProperties: false
       description: ExecutedOperation is an operation in a block.
+    cairn.v1.GetBlockRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        height:
+          type:
+            - integer
+            - string
+          title: height
+          format: int64
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+          description: The batch that holds the block, from a result or from the next block.
+        encoding:
+          title: encoding
+          $ref: '#/components/schemas/cairn.v1.Encoding'
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: GetBlockRequest
+      additionalProperties: false
+    cairn.v1.GetBlockResponse:
+      type: object
+      properties:
+        block:
+          title: block
+          $ref: '#/components/schemas/cairn.v1.Block'
+        proof:
+          type: string
+          title: proof
+          format: byte
+          description: The block, its certificate and its Merkle path in canonical encoding.
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+      title: GetBlockResponse
+      additionalProperties: false
     cairn.v1.GetChainRequest:
       type: object
       properties:
@@ -2148,10 +2236,6 @@ components:
         wait:
           title: wait
           $ref: '#/components/schemas/cairn.v1.Wait'
-        includeProof:
-          type: boolean
-          title: include_proof
-          description: Adds block proofs to the result, if the node's log has the batches.
         skipRecipientCheck:
           type: boolean
           title: skip_recipient_check
@@ -2170,6 +2254,12 @@ components:
         routing:
           title: routing
           $ref: '#/components/schemas/cairn.v1.Routing'
+        includeProofs:
+          type: boolean
+          title: include_proofs
+          description: |-
+            Adds block proofs to the results, up to 16 MiB in all. GetBlock returns the
+             others.
       title: SubmitRequest
       additionalProperties: false
     cairn.v1.SubmitResponse:

@@ -76,6 +76,144 @@ func (Encoding) EnumDescriptor() ([]byte, []int) {
 	return file_cairn_v1_history_proto_rawDescGZIP(), []int{0}
 }
 
+type GetBlockRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Chain  uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	// The batch that holds the block, from a result or from the next block.
+	BatchHeight   uint64   `protobuf:"varint,3,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
+	Encoding      Encoding `protobuf:"varint,4,opt,name=encoding,proto3,enum=cairn.v1.Encoding" json:"encoding,omitempty"`
+	Routing       Routing  `protobuf:"varint,5,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBlockRequest) Reset() {
+	*x = GetBlockRequest{}
+	mi := &file_cairn_v1_history_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBlockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBlockRequest) ProtoMessage() {}
+
+func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_history_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
+func (*GetBlockRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetBlockRequest) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *GetBlockRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetBlockRequest) GetBatchHeight() uint64 {
+	if x != nil {
+		return x.BatchHeight
+	}
+	return 0
+}
+
+func (x *GetBlockRequest) GetEncoding() Encoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return Encoding_ENCODING_UNSPECIFIED
+}
+
+func (x *GetBlockRequest) GetRouting() Routing {
+	if x != nil {
+		return x.Routing
+	}
+	return Routing_ROUTING_UNSPECIFIED
+}
+
+type GetBlockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// The block, its certificate and its Merkle path in canonical encoding.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	TimestampMs   int64  `protobuf:"varint,3,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBlockResponse) Reset() {
+	*x = GetBlockResponse{}
+	mi := &file_cairn_v1_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBlockResponse) ProtoMessage() {}
+
+func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
+func (*GetBlockResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetBlockResponse) GetBlock() *Block {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *GetBlockResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
+func (x *GetBlockResponse) GetTimestampMs() int64 {
+	if x != nil {
+		return x.TimestampMs
+	}
+	return 0
+}
+
 type StreamBatchesRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -94,7 +232,7 @@ type StreamBatchesRequest struct {
 
 func (x *StreamBatchesRequest) Reset() {
 	*x = StreamBatchesRequest{}
-	mi := &file_cairn_v1_history_proto_msgTypes[0]
+	mi := &file_cairn_v1_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -106,7 +244,7 @@ func (x *StreamBatchesRequest) String() string {
 func (*StreamBatchesRequest) ProtoMessage() {}
 
 func (x *StreamBatchesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_history_proto_msgTypes[0]
+	mi := &file_cairn_v1_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -119,7 +257,7 @@ func (x *StreamBatchesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatchesRequest.ProtoReflect.Descriptor instead.
 func (*StreamBatchesRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_history_proto_rawDescGZIP(), []int{0}
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StreamBatchesRequest) GetPartition() uint32 {
@@ -177,7 +315,7 @@ type StreamBatchesResponse struct {
 
 func (x *StreamBatchesResponse) Reset() {
 	*x = StreamBatchesResponse{}
-	mi := &file_cairn_v1_history_proto_msgTypes[1]
+	mi := &file_cairn_v1_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +327,7 @@ func (x *StreamBatchesResponse) String() string {
 func (*StreamBatchesResponse) ProtoMessage() {}
 
 func (x *StreamBatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_history_proto_msgTypes[1]
+	mi := &file_cairn_v1_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +340,7 @@ func (x *StreamBatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBatchesResponse.ProtoReflect.Descriptor instead.
 func (*StreamBatchesResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_history_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StreamBatchesResponse) GetBatchHeight() uint64 {
@@ -248,7 +386,7 @@ type WatchChainRequest struct {
 
 func (x *WatchChainRequest) Reset() {
 	*x = WatchChainRequest{}
-	mi := &file_cairn_v1_history_proto_msgTypes[2]
+	mi := &file_cairn_v1_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +398,7 @@ func (x *WatchChainRequest) String() string {
 func (*WatchChainRequest) ProtoMessage() {}
 
 func (x *WatchChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_history_proto_msgTypes[2]
+	mi := &file_cairn_v1_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +411,7 @@ func (x *WatchChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchChainRequest.ProtoReflect.Descriptor instead.
 func (*WatchChainRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_history_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *WatchChainRequest) GetChain() uint64 {
@@ -327,7 +465,7 @@ type WatchChainResponse struct {
 
 func (x *WatchChainResponse) Reset() {
 	*x = WatchChainResponse{}
-	mi := &file_cairn_v1_history_proto_msgTypes[3]
+	mi := &file_cairn_v1_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +477,7 @@ func (x *WatchChainResponse) String() string {
 func (*WatchChainResponse) ProtoMessage() {}
 
 func (x *WatchChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_history_proto_msgTypes[3]
+	mi := &file_cairn_v1_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +490,7 @@ func (x *WatchChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchChainResponse.ProtoReflect.Descriptor instead.
 func (*WatchChainResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_history_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WatchChainResponse) GetBatchHeight() uint64 {
@@ -387,7 +525,17 @@ var File_cairn_v1_history_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/history.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"\x83\x02\n" +
+	"\x16cairn/v1/history.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"\xbf\x01\n" +
+	"\x0fGetBlockRequest\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12!\n" +
+	"\fbatch_height\x18\x03 \x01(\x04R\vbatchHeight\x12.\n" +
+	"\bencoding\x18\x04 \x01(\x0e2\x12.cairn.v1.EncodingR\bencoding\x12+\n" +
+	"\arouting\x18\x05 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"r\n" +
+	"\x10GetBlockResponse\x12%\n" +
+	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockR\x05block\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
+	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMs\"\x83\x02\n" +
 	"\x14StreamBatchesRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12,\n" +
 	"\x12after_batch_height\x18\x02 \x01(\x04R\x10afterBatchHeight\x12*\n" +
@@ -430,29 +578,34 @@ func file_cairn_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cairn_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cairn_v1_history_proto_goTypes = []any{
 	(Encoding)(0),                 // 0: cairn.v1.Encoding
-	(*StreamBatchesRequest)(nil),  // 1: cairn.v1.StreamBatchesRequest
-	(*StreamBatchesResponse)(nil), // 2: cairn.v1.StreamBatchesResponse
-	(*WatchChainRequest)(nil),     // 3: cairn.v1.WatchChainRequest
-	(*WatchChainResponse)(nil),    // 4: cairn.v1.WatchChainResponse
-	(Routing)(0),                  // 5: cairn.v1.Routing
-	(*Batch)(nil),                 // 6: cairn.v1.Batch
-	(*Block)(nil),                 // 7: cairn.v1.Block
+	(*GetBlockRequest)(nil),       // 1: cairn.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),      // 2: cairn.v1.GetBlockResponse
+	(*StreamBatchesRequest)(nil),  // 3: cairn.v1.StreamBatchesRequest
+	(*StreamBatchesResponse)(nil), // 4: cairn.v1.StreamBatchesResponse
+	(*WatchChainRequest)(nil),     // 5: cairn.v1.WatchChainRequest
+	(*WatchChainResponse)(nil),    // 6: cairn.v1.WatchChainResponse
+	(Routing)(0),                  // 7: cairn.v1.Routing
+	(*Block)(nil),                 // 8: cairn.v1.Block
+	(*Batch)(nil),                 // 9: cairn.v1.Batch
 }
 var file_cairn_v1_history_proto_depIdxs = []int32{
-	0, // 0: cairn.v1.StreamBatchesRequest.encoding:type_name -> cairn.v1.Encoding
-	5, // 1: cairn.v1.StreamBatchesRequest.routing:type_name -> cairn.v1.Routing
-	6, // 2: cairn.v1.StreamBatchesResponse.batch:type_name -> cairn.v1.Batch
-	0, // 3: cairn.v1.WatchChainRequest.encoding:type_name -> cairn.v1.Encoding
-	5, // 4: cairn.v1.WatchChainRequest.routing:type_name -> cairn.v1.Routing
-	7, // 5: cairn.v1.WatchChainResponse.blocks:type_name -> cairn.v1.Block
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 0: cairn.v1.GetBlockRequest.encoding:type_name -> cairn.v1.Encoding
+	7, // 1: cairn.v1.GetBlockRequest.routing:type_name -> cairn.v1.Routing
+	8, // 2: cairn.v1.GetBlockResponse.block:type_name -> cairn.v1.Block
+	0, // 3: cairn.v1.StreamBatchesRequest.encoding:type_name -> cairn.v1.Encoding
+	7, // 4: cairn.v1.StreamBatchesRequest.routing:type_name -> cairn.v1.Routing
+	9, // 5: cairn.v1.StreamBatchesResponse.batch:type_name -> cairn.v1.Batch
+	0, // 6: cairn.v1.WatchChainRequest.encoding:type_name -> cairn.v1.Encoding
+	7, // 7: cairn.v1.WatchChainRequest.routing:type_name -> cairn.v1.Routing
+	8, // 8: cairn.v1.WatchChainResponse.blocks:type_name -> cairn.v1.Block
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_history_proto_init() }
@@ -468,7 +621,7 @@ func file_cairn_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_history_proto_rawDesc), len(file_cairn_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,6 +54,8 @@ const (
 	// CairnServiceGetChannelsProcedure is the fully-qualified name of the CairnService's GetChannels
 	// RPC.
 	CairnServiceGetChannelsProcedure = "/cairn.v1.CairnService/GetChannels"
+	// CairnServiceGetBlockProcedure is the fully-qualified name of the CairnService's GetBlock RPC.
+	CairnServiceGetBlockProcedure = "/cairn.v1.CairnService/GetBlock"
 	// CairnServiceStreamBatchesProcedure is the fully-qualified name of the CairnService's
 	// StreamBatches RPC.
 	CairnServiceStreamBatchesProcedure = "/cairn.v1.CairnService/StreamBatches"
@@ -95,6 +97,8 @@ type CairnServiceClient interface {
 	ListOutbox(context.Context, *ListOutboxRequest) (*ListOutboxResponse, error)
 	// GetChannels returns channel sequence numbers of chains in one partition.
 	GetChannels(context.Context, *GetChannelsRequest) (*GetChannelsResponse, error)
+	// GetBlock returns one certified block.
+	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// StreamBatches returns a partition's certified batches in order, without gaps.
 	StreamBatches(context.Context, *StreamBatchesRequest) (*connect.ServerStreamForClient[StreamBatchesResponse], error)
 	// WatchChain returns a chain's blocks in order, without gaps.
@@ -177,6 +181,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(cairnServiceMethods.ByName("GetChannels")),
 			connect.WithClientOptions(opts...),
 		),
+		getBlock: connect.NewClient[GetBlockRequest, GetBlockResponse](
+			httpClient,
+			baseURL+CairnServiceGetBlockProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("GetBlock")),
+			connect.WithClientOptions(opts...),
+		),
 		streamBatches: connect.NewClient[StreamBatchesRequest, StreamBatchesResponse](
 			httpClient,
 			baseURL+CairnServiceStreamBatchesProcedure,
@@ -233,6 +243,7 @@ type cairnServiceClient struct {
 	listRecords         *connect.Client[ListRecordsRequest, ListRecordsResponse]
 	listOutbox          *connect.Client[ListOutboxRequest, ListOutboxResponse]
 	getChannels         *connect.Client[GetChannelsRequest, GetChannelsResponse]
+	getBlock            *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBatches       *connect.Client[StreamBatchesRequest, StreamBatchesResponse]
 	watchChain          *connect.Client[WatchChainRequest, WatchChainResponse]
 	checkpointChain     *connect.Client[CheckpointChainRequest, CheckpointChainResponse]
@@ -319,6 +330,15 @@ func (c *cairnServiceClient) GetChannels(ctx context.Context, req *GetChannelsRe
 	return nil, err
 }
 
+// GetBlock calls cairn.v1.CairnService.GetBlock.
+func (c *cairnServiceClient) GetBlock(ctx context.Context, req *GetBlockRequest) (*GetBlockResponse, error) {
+	response, err := c.getBlock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StreamBatches calls cairn.v1.CairnService.StreamBatches.
 func (c *cairnServiceClient) StreamBatches(ctx context.Context, req *StreamBatchesRequest) (*connect.ServerStreamForClient[StreamBatchesResponse], error) {
 	return c.streamBatches.CallServerStream(ctx, connect.NewRequest(req))
@@ -395,6 +415,8 @@ type CairnServiceHandler interface {
 	ListOutbox(context.Context, *ListOutboxRequest) (*ListOutboxResponse, error)
 	// GetChannels returns channel sequence numbers of chains in one partition.
 	GetChannels(context.Context, *GetChannelsRequest) (*GetChannelsResponse, error)
+	// GetBlock returns one certified block.
+	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// StreamBatches returns a partition's certified batches in order, without gaps.
 	StreamBatches(context.Context, *StreamBatchesRequest, *connect.ServerStream[StreamBatchesResponse]) error
 	// WatchChain returns a chain's blocks in order, without gaps.
@@ -473,6 +495,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(cairnServiceMethods.ByName("GetChannels")),
 		connect.WithHandlerOptions(opts...),
 	)
+	cairnServiceGetBlockHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceGetBlockProcedure,
+		svc.GetBlock,
+		connect.WithSchema(cairnServiceMethods.ByName("GetBlock")),
+		connect.WithHandlerOptions(opts...),
+	)
 	cairnServiceStreamBatchesHandler := connect.NewServerStreamHandlerSimple(
 		CairnServiceStreamBatchesProcedure,
 		svc.StreamBatches,
@@ -535,6 +563,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceListOutboxHandler.ServeHTTP(w, r)
 		case CairnServiceGetChannelsProcedure:
 			cairnServiceGetChannelsHandler.ServeHTTP(w, r)
+		case CairnServiceGetBlockProcedure:
+			cairnServiceGetBlockHandler.ServeHTTP(w, r)
 		case CairnServiceStreamBatchesProcedure:
 			cairnServiceStreamBatchesHandler.ServeHTTP(w, r)
 		case CairnServiceWatchChainProcedure:
@@ -592,6 +622,10 @@ func (UnimplementedCairnServiceHandler) ListOutbox(context.Context, *ListOutboxR
 
 func (UnimplementedCairnServiceHandler) GetChannels(context.Context, *GetChannelsRequest) (*GetChannelsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetChannels is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetBlock is not implemented"))
 }
 
 func (UnimplementedCairnServiceHandler) StreamBatches(context.Context, *StreamBatchesRequest, *connect.ServerStream[StreamBatchesResponse]) error {

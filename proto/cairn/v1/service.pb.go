@@ -24,7 +24,8 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x16cairn/v1/network.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xe2\t\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x16cairn/v1/network.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xa5\n" +
+	"\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
@@ -36,7 +37,8 @@ const file_cairn_v1_service_proto_rawDesc = "" +
 	"\vListRecords\x12\x1c.cairn.v1.ListRecordsRequest\x1a\x1d.cairn.v1.ListRecordsResponse\x12G\n" +
 	"\n" +
 	"ListOutbox\x12\x1b.cairn.v1.ListOutboxRequest\x1a\x1c.cairn.v1.ListOutboxResponse\x12J\n" +
-	"\vGetChannels\x12\x1c.cairn.v1.GetChannelsRequest\x1a\x1d.cairn.v1.GetChannelsResponse\x12R\n" +
+	"\vGetChannels\x12\x1c.cairn.v1.GetChannelsRequest\x1a\x1d.cairn.v1.GetChannelsResponse\x12A\n" +
+	"\bGetBlock\x12\x19.cairn.v1.GetBlockRequest\x1a\x1a.cairn.v1.GetBlockResponse\x12R\n" +
 	"\rStreamBatches\x12\x1e.cairn.v1.StreamBatchesRequest\x1a\x1f.cairn.v1.StreamBatchesResponse0\x01\x12I\n" +
 	"\n" +
 	"WatchChain\x12\x1b.cairn.v1.WatchChainRequest\x1a\x1c.cairn.v1.WatchChainResponse0\x01\x12V\n" +
@@ -57,29 +59,31 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*ListRecordsRequest)(nil),          // 6: cairn.v1.ListRecordsRequest
 	(*ListOutboxRequest)(nil),           // 7: cairn.v1.ListOutboxRequest
 	(*GetChannelsRequest)(nil),          // 8: cairn.v1.GetChannelsRequest
-	(*StreamBatchesRequest)(nil),        // 9: cairn.v1.StreamBatchesRequest
-	(*WatchChainRequest)(nil),           // 10: cairn.v1.WatchChainRequest
-	(*CheckpointChainRequest)(nil),      // 11: cairn.v1.CheckpointChainRequest
-	(*CheckpointPartitionRequest)(nil),  // 12: cairn.v1.CheckpointPartitionRequest
-	(*GetNetworkRequest)(nil),           // 13: cairn.v1.GetNetworkRequest
-	(*ListEpochChangesRequest)(nil),     // 14: cairn.v1.ListEpochChangesRequest
-	(*GetStatusRequest)(nil),            // 15: cairn.v1.GetStatusRequest
-	(*SubmitResponse)(nil),              // 16: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 17: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 18: cairn.v1.SubmitStreamResponse
-	(*GetChainResponse)(nil),            // 19: cairn.v1.GetChainResponse
-	(*ListChainsResponse)(nil),          // 20: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 21: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 22: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 23: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 24: cairn.v1.GetChannelsResponse
-	(*StreamBatchesResponse)(nil),       // 25: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 26: cairn.v1.WatchChainResponse
-	(*CheckpointChainResponse)(nil),     // 27: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 28: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 29: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 30: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 31: cairn.v1.GetStatusResponse
+	(*GetBlockRequest)(nil),             // 9: cairn.v1.GetBlockRequest
+	(*StreamBatchesRequest)(nil),        // 10: cairn.v1.StreamBatchesRequest
+	(*WatchChainRequest)(nil),           // 11: cairn.v1.WatchChainRequest
+	(*CheckpointChainRequest)(nil),      // 12: cairn.v1.CheckpointChainRequest
+	(*CheckpointPartitionRequest)(nil),  // 13: cairn.v1.CheckpointPartitionRequest
+	(*GetNetworkRequest)(nil),           // 14: cairn.v1.GetNetworkRequest
+	(*ListEpochChangesRequest)(nil),     // 15: cairn.v1.ListEpochChangesRequest
+	(*GetStatusRequest)(nil),            // 16: cairn.v1.GetStatusRequest
+	(*SubmitResponse)(nil),              // 17: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 18: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 19: cairn.v1.SubmitStreamResponse
+	(*GetChainResponse)(nil),            // 20: cairn.v1.GetChainResponse
+	(*ListChainsResponse)(nil),          // 21: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 22: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 23: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 24: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 25: cairn.v1.GetChannelsResponse
+	(*GetBlockResponse)(nil),            // 26: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 27: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 28: cairn.v1.WatchChainResponse
+	(*CheckpointChainResponse)(nil),     // 29: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 30: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 31: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 32: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 33: cairn.v1.GetStatusResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
@@ -91,31 +95,33 @@ var file_cairn_v1_service_proto_depIdxs = []int32{
 	6,  // 6: cairn.v1.CairnService.ListRecords:input_type -> cairn.v1.ListRecordsRequest
 	7,  // 7: cairn.v1.CairnService.ListOutbox:input_type -> cairn.v1.ListOutboxRequest
 	8,  // 8: cairn.v1.CairnService.GetChannels:input_type -> cairn.v1.GetChannelsRequest
-	9,  // 9: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
-	10, // 10: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
-	11, // 11: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
-	12, // 12: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
-	13, // 13: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
-	14, // 14: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
-	15, // 15: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
-	16, // 16: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	17, // 17: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	18, // 18: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	19, // 19: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	20, // 20: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	21, // 21: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	22, // 22: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	23, // 23: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	24, // 24: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	25, // 25: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	26, // 26: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	27, // 27: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	28, // 28: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	29, // 29: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	30, // 30: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	31, // 31: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	16, // [16:32] is the sub-list for method output_type
-	0,  // [0:16] is the sub-list for method input_type
+	9,  // 9: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
+	10, // 10: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
+	11, // 11: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
+	12, // 12: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
+	13, // 13: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
+	14, // 14: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
+	15, // 15: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
+	16, // 16: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
+	17, // 17: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	18, // 18: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	19, // 19: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	20, // 20: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	21, // 21: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	22, // 22: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	23, // 23: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	24, // 24: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	25, // 25: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	26, // 26: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	27, // 27: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	28, // 28: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	29, // 29: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	30, // 30: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	31, // 31: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	32, // 32: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	33, // 33: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	17, // [17:34] is the sub-list for method output_type
+	0,  // [0:17] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -145,10 +145,8 @@ type Submission struct {
 	// The signed operation in canonical encoding.
 	EncodedOperation []byte `protobuf:"bytes,3,opt,name=encoded_operation,json=encodedOperation,proto3" json:"encoded_operation,omitempty"`
 	Wait             Wait   `protobuf:"varint,4,opt,name=wait,proto3,enum=cairn.v1.Wait" json:"wait,omitempty"`
-	// Adds block proofs to the result, if the node's log has the batches.
-	IncludeProof bool `protobuf:"varint,5,opt,name=include_proof,json=includeProof,proto3" json:"include_proof,omitempty"`
 	// Skips the check that recipients exist. An unknown recipient then refunds.
-	SkipRecipientCheck bool `protobuf:"varint,6,opt,name=skip_recipient_check,json=skipRecipientCheck,proto3" json:"skip_recipient_check,omitempty"`
+	SkipRecipientCheck bool `protobuf:"varint,5,opt,name=skip_recipient_check,json=skipRecipientCheck,proto3" json:"skip_recipient_check,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -209,13 +207,6 @@ func (x *Submission) GetWait() Wait {
 		return x.Wait
 	}
 	return Wait_WAIT_UNSPECIFIED
-}
-
-func (x *Submission) GetIncludeProof() bool {
-	if x != nil {
-		return x.IncludeProof
-	}
-	return false
 }
 
 func (x *Submission) GetSkipRecipientCheck() bool {
@@ -340,9 +331,12 @@ func (x *SubmitResult) GetCredits() []*CreditResult {
 }
 
 type SubmitRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Submissions   []*Submission          `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	Routing       Routing                `protobuf:"varint,2,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Submissions []*Submission          `protobuf:"bytes,1,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Routing     Routing                `protobuf:"varint,2,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	// Adds block proofs to the results, up to 16 MiB in all. GetBlock returns the
+	// others.
+	IncludeProofs bool `protobuf:"varint,3,opt,name=include_proofs,json=includeProofs,proto3" json:"include_proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -389,6 +383,13 @@ func (x *SubmitRequest) GetRouting() Routing {
 		return x.Routing
 	}
 	return Routing_ROUTING_UNSPECIFIED
+}
+
+func (x *SubmitRequest) GetIncludeProofs() bool {
+	if x != nil {
+		return x.IncludeProofs
+	}
+	return false
 }
 
 type SubmitResponse struct {
@@ -450,9 +451,11 @@ type CreditQuery struct {
 	Via         *uint64 `protobuf:"varint,6,opt,name=via,proto3,oneof" json:"via,omitempty"`
 	// The batch height in the transfer's SubmitResult.
 	SentBatchHeight uint64 `protobuf:"varint,7,opt,name=sent_batch_height,json=sentBatchHeight,proto3" json:"sent_batch_height,omitempty"`
-	IncludeProof    bool   `protobuf:"varint,8,opt,name=include_proof,json=includeProof,proto3" json:"include_proof,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set it if the credit may be more than a second old. It only speeds up the
+	// answer.
+	Retry         bool `protobuf:"varint,8,opt,name=retry,proto3" json:"retry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreditQuery) Reset() {
@@ -534,9 +537,9 @@ func (x *CreditQuery) GetSentBatchHeight() uint64 {
 	return 0
 }
 
-func (x *CreditQuery) GetIncludeProof() bool {
+func (x *CreditQuery) GetRetry() bool {
 	if x != nil {
-		return x.IncludeProof
+		return x.Retry
 	}
 	return false
 }
@@ -865,15 +868,14 @@ var File_cairn_v1_submit_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/submit.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"\xf9\x01\n" +
+	"\x15cairn/v1/submit.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"\xd4\x01\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x121\n" +
 	"\toperation\x18\x02 \x01(\v2\x13.cairn.v1.OperationR\toperation\x12+\n" +
 	"\x11encoded_operation\x18\x03 \x01(\fR\x10encodedOperation\x12\"\n" +
-	"\x04wait\x18\x04 \x01(\x0e2\x0e.cairn.v1.WaitR\x04wait\x12#\n" +
-	"\rinclude_proof\x18\x05 \x01(\bR\fincludeProof\x120\n" +
-	"\x14skip_recipient_check\x18\x06 \x01(\bR\x12skipRecipientCheck\"\xc2\x02\n" +
+	"\x04wait\x18\x04 \x01(\x0e2\x0e.cairn.v1.WaitR\x04wait\x120\n" +
+	"\x14skip_recipient_check\x18\x05 \x01(\bR\x12skipRecipientCheck\"\xc2\x02\n" +
 	"\fSubmitResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.cairn.v1.StatusR\x06status\x12%\n" +
@@ -883,12 +885,13 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\fbatch_height\x18\x06 \x01(\x04R\vbatchHeight\x12\x1a\n" +
 	"\brepeated\x18\a \x01(\bR\brepeated\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x120\n" +
-	"\acredits\x18\t \x03(\v2\x16.cairn.v1.CreditResultR\acredits\"t\n" +
+	"\acredits\x18\t \x03(\v2\x16.cairn.v1.CreditResultR\acredits\"\x9b\x01\n" +
 	"\rSubmitRequest\x126\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x14.cairn.v1.SubmissionR\vsubmissions\x12+\n" +
-	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"B\n" +
+	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12%\n" +
+	"\x0einclude_proofs\x18\x03 \x01(\bR\rincludeProofs\"B\n" +
 	"\x0eSubmitResponse\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.cairn.v1.SubmitResultR\aresults\"\xf8\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.cairn.v1.SubmitResultR\aresults\"\xe9\x01\n" +
 	"\vCreditQuery\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05payer\x18\x02 \x01(\x04R\x05payer\x12!\n" +
@@ -896,8 +899,8 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\x03leg\x18\x04 \x01(\rR\x03leg\x12\x1c\n" +
 	"\trecipient\x18\x05 \x01(\x04R\trecipient\x12\x15\n" +
 	"\x03via\x18\x06 \x01(\x04H\x00R\x03via\x88\x01\x01\x12*\n" +
-	"\x11sent_batch_height\x18\a \x01(\x04R\x0fsentBatchHeight\x12#\n" +
-	"\rinclude_proof\x18\b \x01(\bR\fincludeProofB\x06\n" +
+	"\x11sent_batch_height\x18\a \x01(\x04R\x0fsentBatchHeight\x12\x14\n" +
+	"\x05retry\x18\b \x01(\bR\x05retryB\x06\n" +
 	"\x04_via\"\xcd\x01\n" +
 	"\fCreditResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Config selects a network and how far its nodes are trusted.
+type Config struct {
+	// Genesis or NetworkID is the trust root. With only the ID, New downloads the
+	// genesis file and checks its hash.
+	Genesis   *Genesis
+	NetworkID Hash
+	// TrustedEpoch, if not nil, replaces the genesis committee as the trust root, so
+	// that the keys of earlier committees authorize nothing.
+	TrustedEpoch *EpochRecord
+
+	// Nodes lists nodes whose identity the caller knows.
+	Nodes []Node
+	// Addresses lists nodes or load balancers from which the other nodes are discovered.
+	Addresses []string
+	// DisableDiscovery limits the client to Nodes and Addresses.
+	DisableDiscovery bool
+	// TLS applies to https addresses. Nil trusts the system roots.
+	TLS *tls.Config
+
+	// TrustNodes accepts every answer without verification. It saves a round trip
+	// and a certificate check for each result (journal/client-api.md). It is off because a
+	// faulty node could then lie; turn it on for the caller's own nodes or to generate load.
+	TrustNodes bool
+	// FlushInterval is the least time between two messages on a stream. The default is 2 ms.
+	FlushInterval time.Duration
+	// MaxPending bounds the operations without a result. The default is 1,048,576.
+	MaxPending int
+}
+
+// Client is a connection to a network.
+type Client struct {
+	config    Config
+	network   *Network
+	verifier  *protocol.Verifier
+	pool      *nodepool.Pool
+	pipelines []*pipeline
+	// heights holds the highest batch height seen in each partition.
+	heights []atomic.Uint64
+	// pending has one element for each operation without a result.
+	pending chan struct{}
+	// fetches merges concurrent requests for one block proof or for new epochs.
+	fetches singleflight.Group
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+// New returns a Client, which the caller must close. It uses the network only if
+// config lacks Genesis or Nodes. ctx bounds only this call.
+func New(ctx context.Context, config Config) (*Client, error) {
+	if config.Genesis == nil && config.NetworkID == (Hash{}) {
+		return nil, errors.New("client configuration needs a trust root: set Genesis or NetworkID")
+	}
+	if len(config.Nodes)+len(config.Addresses) == 0 {
+		return nil, errors.New("client configuration needs Nodes or Addresses")
+	}
+	c := &Client{config: config, pool: nodepool.New(config.TLS, nil)}
+	if err := c.joinNetwork(ctx); err != nil {
+		c.pool.Close()
+		return nil, err
+	}
+	c.heights = make([]atomic.Uint64, c.network.PartitionCount)
+	c.pending = make(chan struct{}, cmp.Or(config.MaxPending, defaultMaxPending))
+	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	for partition := range c.heights {
+		p := &pipeline{
+			pool: c.pool, partition: PartitionID(partition), flushInterval: cmp.Or(config.FlushInterval, defaultFlushInterval),
+			notify: make(chan struct{}, 1), inFlight: map[uint64]*request{},
+		}
+		c.pipelines = append(c.pipelines, p)
+		c.tasks.Go(func() { p.runSessions(c.ctx) })
+	}
+	c.startTicker(timerInterval, c.visitPipelines((*pipeline).checkTimers))
+	c.startTicker(deadlineInterval, c.visitPipelines((*pipeline).checkDeadlines))
+	if !config.DisableDiscovery {
+		// After a failure the known nodes stay in use until the next attempt.
+		c.startTicker(discoveryInterval, func() { _ = c.DiscoverNodes(c.ctx) })
+	}
+	return c, nil
+}
+
+func (c *Client) visitPipelines(visit func(*pipeline, time.Time)) func() {
+	return func() {
+		for _, p := range c.pipelines {
+			visit(p, time.Now())
+		}
+	}
+}
+
+func (c *Client) startTicker(interval time.Duration, task func()) {
+	c.tasks.Go(func() {
+		for sleepContext(c.ctx, interval); c.ctx.Err() == nil; sleepContext(c.ctx, interval) {
+			task()
+		}
+	})
+}
+
+// Close fails the pending operations and waits for their callbacks.
+func (c *Client) Close() {
+	c.cancel()
+	c.tasks.Wait()
+	c.pool.Close()
+}
+
+// Genesis returns the network's genesis file.
+func (c *Client) Genesis() *Genesis { return c.config.Genesis }
+
+// Network returns the network's parameters.
+func (c *Client) Network() *Network { return c.network }
+
+// LatestEpoch returns the latest committee that the client has verified.
+func (c *Client) LatestEpoch() *EpochRecord { return c.verifier.LatestEpoch() }
+
+// SignOperation sets the signature of operation for this network.
+func (c *Client) SignOperation(operation *Operation, signer Signer) {
+	operation.Signature = signer.Sign(operation.ComputeDigest(c.network.ID))
+}
+
+// observeHeight makes later reads of partition show at least the batch at height.
+func (c *Client) observeHeight(partition PartitionID, height uint64) {
+	highest := &c.heights[partition]
+	for current := highest.Load(); current < height && !highest.CompareAndSwap(current, height); {
+		current = highest.Load()
+	}
+}

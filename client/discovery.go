@@ -1,0 +1,203 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// joinNetwork sets the node list, the genesis file and the verifier.
+func (c *Client) joinNetwork(ctx context.Context) (err error) {
+	config := &c.config
+	c.mergeNodes(nil)
+	if config.Genesis == nil {
+		if config.Genesis, err = c.fetchGenesis(ctx); err != nil {
+			return fmt.Errorf("download the genesis file: %w", err)
+		}
+	}
+	if c.verifier, err = protocol.NewVerifier(config.Genesis, protocol.Ed25519, config.TrustedEpoch); err != nil {
+		return err
+	}
+	if c.network = c.verifier.Network(); config.NetworkID != (Hash{}) && config.NetworkID != c.network.ID {
+		return fmt.Errorf("genesis file is that of network %v, but NetworkID is %v", c.network.ID, config.NetworkID)
+	}
+	if len(config.Nodes) == 0 && !config.DisableDiscovery {
+		return c.DiscoverNodes(ctx)
+	}
+	return nil
+}
+
+func (c *Client) fetchGenesis(ctx context.Context) (*Genesis, error) {
+	return callAnyNode(ctx, c, func(ctx context.Context, endpoint *nodepool.Endpoint) (*Genesis, error) {
+		response, err := endpoint.Service.GetNetwork(ctx, &cairnv1.GetNetworkRequest{})
+		if err != nil {
+			return nil, err
+		}
+		genesis := &Genesis{}
+		if err := json.Unmarshal([]byte(response.GenesisJson), genesis); err != nil {
+			return nil, err
+		}
+		if actual := genesis.Network().ID; actual != c.config.NetworkID {
+			return nil, newProofError("node is in network %v, expected %v", actual, c.config.NetworkID)
+		}
+		return genesis, nil
+	})
+}
+
+// callAnyNode makes a call that does not depend on a partition.
+func callAnyNode[T any](ctx context.Context, c *Client, invoke func(context.Context, *nodepool.Endpoint) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	endpoints := c.pool.ListEndpoints()
+	rand.Shuffle(len(endpoints), reflect.Swapper(endpoints))
+	return nodepool.Call(ctx, endpoints, nodepool.ReadHedgeDelay, invoke)
+}
+
+// DiscoverNodes replaces the discovered nodes with those that a random node lists.
+// The client does this periodically unless Config.DisableDiscovery is set.
+func (c *Client) DiscoverNodes(ctx context.Context) error {
+	nodes, err := callAnyNode(ctx, c, func(ctx context.Context, endpoint *nodepool.Endpoint) ([]Node, error) {
+		response, err := endpoint.Service.GetNetwork(ctx, &cairnv1.GetNetworkRequest{})
+		if err != nil {
+			return nil, err
+		}
+		if response.NetworkId != c.network.ID.String() {
+			return nil, newProofError("node is in network %s, expected %v", response.NetworkId, c.network.ID)
+		}
+		nodes := make([]Node, len(response.Nodes))
+		for index, described := range response.Nodes {
+			if nodes[index], err = apiconv.ParseNode(described); err != nil {
+				return nil, err
+			}
+		}
+		return nodes, nil
+	})
+	if err != nil {
+		return fmt.Errorf("discover nodes: %w", err)
+	}
+	c.mergeNodes(nodes)
+	return nil
+}
+
+// mergeNodes sets the pool to the configured nodes, the discovered nodes of other
+// validators, and the configured addresses that neither list has. Discovery is not
+// authenticated, so it never adds an address for a configured validator.
+func (c *Client) mergeNodes(discovered []Node) {
+	nodes := slices.Clone(c.config.Nodes)
+	configuredKeys, addresses := map[PublicKey]bool{}, map[string]bool{}
+	for _, node := range nodes {
+		configuredKeys[node.Key], addresses[node.Address] = true, true
+	}
+	for _, node := range discovered {
+		if !configuredKeys[node.Key] && !addresses[node.Address] {
+			nodes, addresses[node.Address] = append(nodes, node), true
+		}
+	}
+	for _, address := range c.config.Addresses {
+		if !addresses[address] {
+			nodes = append(nodes, Node{Name: "node", Address: address})
+		}
+	}
+	c.pool.SetNodes(nodes)
+}
+
+// ListNodes returns the configured and the discovered nodes.
+func (c *Client) ListNodes() []Node {
+	var nodes []Node
+	for _, endpoint := range c.pool.ListEndpoints() {
+		nodes = append(nodes, endpoint.Node)
+	}
+	return nodes
+}
+
+// ConnectNode returns the plain RPC client of node: no failover and no verification.
+func (c *Client) ConnectNode(node Node) cairnv1.CairnServiceClient {
+	return c.pool.NewEndpoint(node).Service
+}
+
+// GetNodeStatus returns what node reports about itself.
+func (c *Client) GetNodeStatus(ctx context.Context, node Node) (*cairnv1.NodeStatus, error) {
+	response, err := c.ConnectNode(node).GetStatus(ctx, &cairnv1.GetStatusRequest{})
+	if err != nil {
+		return nil, cairnv1.ConvertError(err)
+	}
+	if actual := response.Status.GetNetworkId(); actual != c.network.ID.String() {
+		return nil, newProofError("node at %s is in network %s, expected %v", node.Address, actual, c.network.ID)
+	}
+	if actual := response.Status.Node.GetKey(); !node.Key.IsZero() && actual != node.Key.String() {
+		return nil, newProofError("node at %s has key %s, expected %v", node.Address, actual, node.Key)
+	}
+	return response.Status, nil
+}
+
+// SyncEpochs verifies the committee changes that a node knows, and returns the
+// latest committee. If minimum is positive, it tries nodes until one proves that epoch.
+func (c *Client) SyncEpochs(ctx context.Context, minimum uint64) (*EpochRecord, error) {
+	return callAnyNode(ctx, c, func(ctx context.Context, endpoint *nodepool.Endpoint) (*EpochRecord, error) {
+		for {
+			latest := c.verifier.LatestEpoch()
+			response, err := endpoint.Service.ListEpochChanges(ctx, &cairnv1.ListEpochChangesRequest{AfterEpoch: uint64(latest.Epoch)})
+			if err != nil {
+				return nil, err
+			}
+			for _, described := range response.Changes {
+				change, err := codec.Decode[protocol.EpochChange](described.Proof)
+				if err == nil {
+					err = c.verifier.AddEpochChange(change)
+				}
+				if err != nil {
+					return nil, newProofError("committee change after epoch %d: %v", c.verifier.LatestEpoch().Epoch, err)
+				}
+			}
+			if c.verifier.LatestEpoch().Epoch > latest.Epoch {
+				continue
+			}
+			if uint64(latest.Epoch) < minimum {
+				return nil, newProofError("no committee change proves epoch %d; the latest is %d", minimum, latest.Epoch)
+			}
+			return latest, nil
+		}
+	})
+}
+
+// verifyWithEpochs runs verify, after fetching committee changes
+// if certificate is from an epoch that the client has not seen.
+func (c *Client) verifyWithEpochs(ctx context.Context, certificate *protocol.Certificate, verify func() error) error {
+	if epoch := certificate.Header.Epoch; epoch > c.verifier.LatestEpoch().Epoch {
+		_, err := shareFetch(ctx, c, fmt.Sprint("epoch ", epoch), func(ctx context.Context) (*EpochRecord, error) {
+			return c.SyncEpochs(ctx, uint64(epoch))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := verify(); err != nil {
+		return newProofError("batch %d of partition %d: %v", certificate.Header.Height, certificate.Header.Partition, err)
+	}
+	return nil
+}
+
+// shareFetch runs fetch once for all concurrent callers with the same key.
+func shareFetch[T any](ctx context.Context, c *Client, key string, fetch func(context.Context) (T, error)) (value T, err error) {
+	results := c.fetches.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout)
+		defer cancel()
+		return fetch(ctx)
+	})
+	select {
+	case result := <-results:
+		value, _ = result.Val.(T)
+		return value, result.Err
+	case <-ctx.Done():
+		return value, cairnv1.ConvertError(ctx.Err())
+	}
+}

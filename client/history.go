@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// GetBlock returns a block of chain id from the batch at batchHeight, from any node
+// that has it. The caller must not modify the result.
+func (c *Client) GetBlock(ctx context.Context, id ChainID, height BlockHeight, batchHeight BatchHeight) (*BlockProof, error) {
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*BlockProof, error) {
+		response, err := endpoint.Service.GetBlock(ctx, &cairnv1.GetBlockRequest{
+			Chain: uint64(id), Height: uint64(height), BatchHeight: uint64(batchHeight),
+			Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
+		})
+		if err != nil {
+			return nil, err
+		}
+		proof, err := c.decodeBlockProof(ctx, response.Proof, id, batchHeight)
+		if err == nil && proof.Block.Height != height {
+			err = newProofError("proof is for height %d of chain %d, expected %d", proof.Block.Height, id, height)
+		}
+		return proof, err
+	}
+	return shareFetch(ctx, c, fmt.Sprintln("block", id, height, batchHeight), func(ctx context.Context) (*BlockProof, error) {
+		return nodepool.Call(ctx, c.pool.ListCandidates(c.network.PartitionOf(id)), nodepool.ReadHedgeDelay, invoke)
+	})
+}
+
+// decodeBlockProof decodes and verifies the proof of a block of chain id in the batch at batchHeight.
+func (c *Client) decodeBlockProof(ctx context.Context, encoded []byte, id ChainID, batchHeight BatchHeight) (*BlockProof, error) {
+	proof, err := codec.Decode[BlockProof](encoded)
+	if err != nil {
+		return nil, newProofError("proof of a block of chain %d: %v", id, err)
+	}
+	if proof.Block.Chain != id || proof.Certificate.Header.Height != batchHeight {
+		return nil, newProofError("proof is for chain %d in batch %d, expected chain %d in batch %d",
+			proof.Block.Chain, proof.Certificate.Header.Height, id, batchHeight)
+	}
+	if c.config.TrustNodes {
+		return proof, nil
+	}
+	return proof, c.verifyWithEpochs(ctx, proof.Certificate, func() error { return c.verifier.VerifyBlockProof(proof) })
+}
+
+// StreamOptions select a range of history.
+type StreamOptions struct {
+	// After is the cursor: the stream starts in the next batch. 0 is genesis.
+	After BatchHeight
+	// Last, if positive, is the last batch that StreamBatches returns.
+	Last BatchHeight
+	// Follow waits for new batches, and retries through outages, until the context
+	// ends. Otherwise the stream ends at Last or at the node's current height.
+	Follow bool
+	// Validator, if not nil, is the only validator or archive that is asked.
+	Validator *PublicKey
+}
+
+// StreamBatches calls visit for each batch of partition, in order and without gaps,
+// changing nodes as needed. It returns ErrPruned if no node has the next batch, and
+// the error of visit if that fails.
+func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, options StreamOptions, visit func(*CertifiedBatch) error) error {
+	if err := c.checkPartition(partition); err != nil {
+		return err
+	}
+	cursor := uint64(options.After)
+	err := receiveStream(ctx, c, partition, options, visit,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.StreamBatchesResponse], error) {
+			return endpoint.Service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{
+				Partition: uint32(partition), AfterBatchHeight: cursor, LastBatchHeight: uint64(options.Last), Follow: options.Follow,
+				Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
+			})
+		},
+		func(response *cairnv1.StreamBatchesResponse) (*CertifiedBatch, error) {
+			certificate, err := c.decodeCertificate(ctx, response.Certificate, partition, cursor+1)
+			if err != nil {
+				return nil, err
+			}
+			body, summary, err := protocol.DecodeBody(c.network, partition, response.Body)
+			if err == nil {
+				err = summary.Check(&certificate.Header)
+			}
+			if err != nil {
+				return nil, newProofError("body of batch %d of partition %d: %v", cursor+1, partition, err)
+			}
+			cursor++
+			return &CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
+		})
+	if err == nil && cursor < uint64(options.Last) {
+		return newProofError("stream of partition %d ended at batch %d, before batch %d", partition, cursor, options.Last)
+	}
+	return err
+}
+
+// ChainUpdate is what one batch added to a watched chain.
+type ChainUpdate struct {
+	// Cursor is the value of StreamOptions.After that resumes after this update.
+	Cursor BatchHeight
+	// Blocks is empty if the update only advances the cursor. Payments and events
+	// that arrived are in Consumed, and those that left are in Outgoing.
+	Blocks []*cairnv1.Block
+	// Timestamp is that of the batch that holds Blocks.
+	Timestamp time.Time
+}
+
+// WatchChain calls visit for the blocks of chain id, in order, with the failover
+// and the errors of StreamBatches. Each block links to the batch of the previous one,
+// so an omitted block is detected when the next one arrives. A node's claim that a
+// chain has no new block has no proof, so only with Config.TrustNodes does an update
+// without blocks advance the cursor.
+func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptions, visit func(ChainUpdate) error) error {
+	cursor := options.After
+	return receiveStream(ctx, c, c.network.PartitionOf(id), options, visit,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.WatchChainResponse], error) {
+			return endpoint.Service.WatchChain(ctx, &cairnv1.WatchChainRequest{
+				Chain: uint64(id), AfterBatchHeight: uint64(cursor), Follow: options.Follow,
+				Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
+			})
+		},
+		func(response *cairnv1.WatchChainResponse) (ChainUpdate, error) {
+			update, height := ChainUpdate{Cursor: cursor}, BatchHeight(response.BatchHeight)
+			for _, encoded := range response.Proofs {
+				proof, err := c.decodeBlockProof(ctx, encoded, id, height)
+				if err != nil {
+					return update, err
+				}
+				block, count := proof.Block, len(update.Blocks)
+				if height <= cursor || block.PreviousBatch > update.Cursor || count > 0 && uint64(block.Height) != update.Blocks[count-1].Height+1 {
+					return update, newProofError("block %d of chain %d in batch %d does not follow cursor %d", block.Height, id, height, cursor)
+				}
+				update.Blocks = append(update.Blocks, apiconv.DescribeBlock(block, block.ComputeHash()))
+				update.Cursor, update.Timestamp = height, proof.Certificate.Header.Timestamp.Time()
+			}
+			if c.config.TrustNodes {
+				update.Cursor = height
+			}
+			cursor = update.Cursor
+			return update, nil
+		})
+}
+
+// receiveStream passes each response through decode to visit. open must resume after
+// the last response that decode accepted.
+func receiveStream[Response, T any](ctx context.Context, c *Client, partition PartitionID, options StreamOptions, visit func(T) error,
+	open func(context.Context, *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error), decode func(*Response) (T, error),
+) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stream := nodepool.Stream[Response]{Open: open, Handle: func(response *Response) error {
+		value, err := decode(response)
+		if err != nil {
+			return err
+		}
+		if err = visit(value); err != nil {
+			cancel(err)
+		}
+		return err
+	}}
+	for {
+		err := stream.Receive(ctx, c.listCandidates(partition, options.Validator))
+		if err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !options.Follow || !cairnv1.ConvertError(err).GetRetryable() {
+			return err
+		}
+		sleepContext(ctx, reconnectDelay)
+	}
+}

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"time"
+)
+
+// Batching.
+const (
+	defaultFlushInterval = 2 * time.Millisecond
+	defaultMaxPending    = 1 << 20
+	maxMessageRequests   = 2048
+	// targetMessageBytes ends a message. One operation may exceed it.
+	targetMessageBytes = 1 << 20
+)
+
+// Failover and retries.
+const (
+	// silenceTimeout detects a paused node. A node with outstanding requests sends
+	// a response every 100 ms.
+	silenceTimeout = 500 * time.Millisecond
+	// progressTimeout detects a node that is cut off from the other validators. It
+	// exceeds a leader change, during which no other node would do better.
+	progressTimeout = 900 * time.Millisecond
+	// resultTimeout detects a node that drops single operations.
+	resultTimeout       = 10 * time.Second
+	maxTimeoutDoublings = 3
+	// reconnectDelay separates attempts once every node has failed.
+	reconnectDelay    = 100 * time.Millisecond
+	minRetryDelay     = 50 * time.Millisecond
+	maxRetryDoublings = 4
+	// metadataTimeout bounds a call for a block proof, epoch changes or the node list.
+	metadataTimeout = 10 * time.Second
+)
+
+// Background work.
+const (
+	timerInterval = 25 * time.Millisecond
+	// deadlineInterval is how often every pending operation's context is polled,
+	// which costs less than one context.AfterFunc per operation.
+	deadlineInterval  = 250 * time.Millisecond
+	discoveryInterval = 30 * time.Second
+)

@@ -1,0 +1,170 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// pipeline carries one partition's submissions and credit queries over one stream
+// at a time, and moves the unanswered ones to another node when that stream fails.
+// A request is in exactly one of queued, inFlight and delayed, and whoever removes
+// it from all three completes it.
+type pipeline struct {
+	pool          *nodepool.Pool
+	partition     PartitionID
+	flushInterval time.Duration
+	// notify signals that queued is not empty.
+	notify chan struct{}
+
+	mutex    sync.Mutex
+	closed   bool
+	queued   []*request
+	inFlight map[uint64]*request
+	delayed  []*request
+	lastTag  uint64
+	session  *session
+	// failedSessions counts the sessions that have ended since the latest result.
+	failedSessions int
+	// sessionError is why the latest of them ended.
+	sessionError error
+}
+
+// enqueue takes ownership of request.
+func (p *pipeline) enqueue(request *request) {
+	p.mutex.Lock()
+	closed := p.closed
+	if !closed {
+		p.queued = append(p.queued, request)
+	}
+	p.mutex.Unlock()
+	if closed {
+		request.abandon(errClosed, nil)
+		return
+	}
+	p.signalQueued()
+}
+
+func (p *pipeline) signalQueued() {
+	select {
+	case p.notify <- struct{}{}:
+	default:
+	}
+}
+
+// runSessions opens one session after another while there is work, until ctx ends.
+func (p *pipeline) runSessions(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			p.mutex.Lock()
+			p.closed = true
+			p.mutex.Unlock()
+			p.abandonRequests(func(*request) error { return errClosed })
+			return
+		case <-p.notify:
+		}
+		var err error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "no known node hosts partition %d", p.partition)
+		candidates := slices.DeleteFunc(p.pool.ListCandidates(p.partition), func(e *nodepool.Endpoint) bool { return e.Archive })
+		if len(candidates) > 0 {
+			err = candidates[0].WrapError(p.runSession(ctx, candidates[0]))
+			candidates[0].MarkFailed()
+		}
+		if p.endSession(err) >= len(candidates) {
+			sleepContext(ctx, reconnectDelay)
+		}
+	}
+}
+
+// endSession queues the unanswered requests again, in their original order, and
+// returns the number of consecutive failed sessions.
+func (p *pipeline) endSession(cause error) int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	unanswered := make([]*request, 0, len(p.inFlight)+len(p.queued))
+	for _, request := range p.inFlight {
+		request.ambiguous = true
+		unanswered = append(unanswered, request)
+	}
+	slices.SortFunc(unanswered, compareTags)
+	p.queued = append(unanswered, p.queued...) //nolint:gocritic // The unanswered requests go first.
+	clear(p.inFlight)
+	p.session, p.sessionError = nil, cause
+	p.failedSessions++
+	if len(p.queued) > 0 {
+		p.signalQueued()
+	}
+	return p.failedSessions
+}
+
+// checkTimers queues the retries that are due and ends a stalled session.
+func (p *pipeline) checkTimers(now time.Time) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.delayed = slices.DeleteFunc(p.delayed, func(request *request) bool {
+		due := !now.Before(request.retryAt)
+		if due {
+			p.queued = append(p.queued, request)
+			p.signalQueued()
+		}
+		return due
+	})
+	if p.session != nil && (len(p.inFlight) > 0 || !p.session.established) {
+		if err := p.session.detectStall(now, p.failedSessions); err != nil {
+			p.session.cancel(err)
+		}
+	}
+}
+
+// checkDeadlines completes the requests whose context has ended, and ends a
+// session that leaves a request unanswered while it answers others.
+func (p *pipeline) checkDeadlines(now time.Time) {
+	p.abandonRequests(func(request *request) error { return request.submission.ctx.Err() })
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, request := range p.inFlight {
+		if request.leg == wholeOperation && now.Sub(request.sentAt) > resultTimeout {
+			p.session.cancel(errors.New("an operation has had no result for " + resultTimeout.String()))
+			return
+		}
+	}
+}
+
+// abandonRequests completes each request for which findCause returns an error.
+func (p *pipeline) abandonRequests(findCause func(*request) error) {
+	var abandoned []*request
+	remove := func(request *request) bool {
+		ended := findCause(request) != nil
+		if ended {
+			abandoned = append(abandoned, request)
+		}
+		return ended
+	}
+	p.mutex.Lock()
+	p.queued = slices.DeleteFunc(p.queued, remove)
+	p.delayed = slices.DeleteFunc(p.delayed, remove)
+	for tag, request := range p.inFlight {
+		if remove(request) {
+			request.ambiguous = true
+			delete(p.inFlight, tag)
+		}
+	}
+	sessionError := p.sessionError
+	p.mutex.Unlock()
+	for _, request := range abandoned {
+		request.abandon(findCause(request), sessionError)
+	}
+}
+
+// sleepContext returns after delay or when ctx ends.
+func sleepContext(ctx context.Context, delay time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}

@@ -1,0 +1,240 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// ReadOptions apply to one read.
+type ReadOptions struct {
+	// MinBatchHeight raises the minimum above the highest batch that the client has seen.
+	MinBatchHeight BatchHeight
+	// MinHeight is the least block height that GetChain accepts.
+	MinHeight BlockHeight
+	// Validator, if not nil, is the only validator or archive that is asked. The read
+	// then shows that validator's state, even if the client has seen a later one.
+	Validator *PublicKey
+}
+
+// listCandidates returns the nodes that may answer for partition.
+func (c *Client) listCandidates(partition PartitionID, validator *PublicKey) []*nodepool.Endpoint {
+	return slices.DeleteFunc(c.pool.ListCandidates(partition), func(e *nodepool.Endpoint) bool { return validator != nil && e.Key != *validator })
+}
+
+func (c *Client) checkPartition(partition PartitionID) error {
+	if int(partition) >= len(c.heights) {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST, "partition %d does not exist: the network has %d", partition, len(c.heights))
+	}
+	return nil
+}
+
+type positionedResponse interface{ GetPosition() *cairnv1.Position }
+
+// readState calls invoke on nodes until one returns a response whose position is
+// certified and recent enough, and that verify, if not nil, accepts.
+func readState[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions,
+	invoke func(context.Context, cairnv1.CairnServiceClient, *cairnv1.ReadOptions) (T, error),
+	verify func(context.Context, T, *protocol.Certificate) error,
+) (response T, err error) {
+	if err := c.checkPartition(partition); err != nil {
+		return response, err
+	}
+	minimum := uint64(options.MinBatchHeight)
+	if options.Validator == nil {
+		minimum = max(minimum, c.heights[partition].Load())
+	}
+	response, err = nodepool.Call(ctx, c.listCandidates(partition, options.Validator), nodepool.ReadHedgeDelay,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (T, error) {
+			response, err := invoke(ctx, endpoint.Service,
+				&cairnv1.ReadOptions{MinBatchHeight: minimum, Routing: endpoint.SelectRouting(), IncludeProof: !c.config.TrustNodes})
+			if err != nil || c.config.TrustNodes {
+				return response, err
+			}
+			certificate, err := c.verifyPosition(ctx, response.GetPosition(), partition, minimum)
+			if err == nil && verify != nil {
+				err = verify(ctx, response, certificate)
+			}
+			return response, err
+		})
+	c.observeHeight(partition, response.GetPosition().GetBatchHeight())
+	return response, err
+}
+
+func (c *Client) verifyPosition(ctx context.Context, position *cairnv1.Position, partition PartitionID, minimum uint64) (*protocol.Certificate, error) {
+	certificate, err := c.decodeCertificate(ctx, position.GetCertificate(), partition, position.GetBatchHeight())
+	if err == nil && (position.BatchHeight < minimum || position.TimestampMs != int64(certificate.Header.Timestamp)) {
+		err = newProofError("position at batch %d is below the minimum %d or has the wrong timestamp", position.BatchHeight, minimum)
+	}
+	return certificate, err
+}
+
+// decodeCertificate decodes and verifies the certificate of the batch at height.
+func (c *Client) decodeCertificate(ctx context.Context, encoded []byte, partition PartitionID, height uint64) (*protocol.Certificate, error) {
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return nil, newProofError("certificate of batch %d of partition %d: %v", height, partition, err)
+	}
+	if header := &certificate.Header; header.Partition != partition || uint64(header.Height) != height {
+		return nil, newProofError("certificate is for batch %d of partition %d, expected batch %d of partition %d",
+			header.Height, header.Partition, height, partition)
+	}
+	if c.config.TrustNodes {
+		return certificate, nil
+	}
+	return certificate, c.verifyWithEpochs(ctx, certificate, func() error { return c.verifier.VerifyCertificate(certificate) })
+}
+
+// GetBatchHeight returns the current batch height of partition, such as for the
+// cursor of a stream that starts now.
+func (c *Client) GetBatchHeight(ctx context.Context, partition PartitionID, options ReadOptions) (BatchHeight, error) {
+	response, err := readState(ctx, c, partition, options,
+		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChannelsResponse, error) {
+			return service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: common})
+		}, nil)
+	return BatchHeight(response.GetPosition().GetBatchHeight()), err
+}
+
+// GetChain returns the state of chain id. The proof shows that the chain had this
+// state at this height. It does not cover CheckpointHeight and OutboxMessages.
+func (c *Client) GetChain(ctx context.Context, id ChainID, options ReadOptions) (*cairnv1.GetChainResponse, error) {
+	return readState(ctx, c, c.network.PartitionOf(id), options,
+		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChainResponse, error) {
+			return service.GetChain(ctx, &cairnv1.GetChainRequest{Chain: uint64(id), MinHeight: uint64(options.MinHeight), Options: common})
+		},
+		func(ctx context.Context, response *cairnv1.GetChainResponse, certificate *protocol.Certificate) error {
+			if err := c.verifyChain(ctx, id, response, certificate); err != nil {
+				return newProofError("state of chain %d: %v", id, err)
+			}
+			if response.Chain.Height < uint64(options.MinHeight) {
+				return newProofError("chain %d is at height %d, below the minimum %d", id, response.Chain.Height, options.MinHeight)
+			}
+			return nil
+		})
+}
+
+func (c *Client) verifyChain(ctx context.Context, id ChainID, response *cairnv1.GetChainResponse, certificate *protocol.Certificate) error {
+	reported := response.Chain
+	block, batchHeight, err := c.verifyLatestBlock(ctx, id, response, certificate)
+	if err != nil {
+		return err
+	}
+	state, stateHash, err := chain.DecodeState(id, response.Proof.GetState())
+	if err != nil {
+		return err
+	}
+	proven := apiconv.DescribeState(id, state, stateHash)
+	proven.Height, proven.BlockHash, proven.BatchHeight = uint64(block.Height), block.ComputeHash().String(), uint64(batchHeight)
+	proven.CheckpointHeight, proven.OutboxMessages = reported.GetCheckpointHeight(), reported.GetOutboxMessages()
+	if stateHash != block.StateHash || !proto.Equal(proven, reported) {
+		return fmt.Errorf("it differs from the certified block at height %d", block.Height)
+	}
+	return nil
+}
+
+// verifyLatestBlock returns the block that a ChainProof certifies, and its batch height.
+func (c *Client) verifyLatestBlock(ctx context.Context, id ChainID, response *cairnv1.GetChainResponse, certificate *protocol.Certificate,
+) (*protocol.Block, BatchHeight, error) {
+	if encoded := response.Proof.GetBlockProof(); len(encoded) > 0 {
+		batchHeight := BatchHeight(response.Chain.GetBatchHeight())
+		if batchHeight < certificate.Header.ReplayFrom {
+			return nil, 0, fmt.Errorf("a checkpoint has followed the block in batch %d", batchHeight)
+		}
+		proof, err := c.decodeBlockProof(ctx, encoded, id, batchHeight)
+		if err != nil {
+			return nil, 0, err
+		}
+		return proof.Block, batchHeight, nil
+	}
+	block, err := codec.Decode[protocol.Block](response.Proof.GetCheckpointBlock())
+	if err != nil {
+		return nil, 0, err
+	}
+	pages, err := codec.Decode[merkle.MapProof](response.Proof.GetManifestProof())
+	if err != nil {
+		return nil, 0, err
+	}
+	entry, err := protocol.VerifyManifestProof(*pages, certificate.Header.ManifestRoot, id)
+	if err != nil {
+		return nil, 0, err
+	}
+	if entry.BlockHash != block.ComputeHash() {
+		return nil, 0, errors.New("the manifest lists another checkpoint block")
+	}
+	return block, entry.BatchHeight, nil
+}
+
+// ListChains calls visit for each page of the chains of partition, in ID order. Pages
+// may be from different batch heights. Only their positions are verified.
+func (c *Client) ListChains(ctx context.Context, partition PartitionID, options ReadOptions, visit func(*cairnv1.ListChainsResponse) error) error {
+	for start := new(uint64); start != nil; {
+		page, err := readState(ctx, c, partition, options,
+			func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListChainsResponse, error) {
+				return service.ListChains(ctx, &cairnv1.ListChainsRequest{Partition: uint32(partition), StartChain: *start, Options: common})
+			}, nil)
+		if err == nil {
+			err = visit(page)
+		}
+		if err != nil {
+			return err
+		}
+		start = page.NextChain
+	}
+	return nil
+}
+
+// GetRecord returns a record of chain id, or ErrNotFound. Only the position is verified.
+func (c *Client) GetRecord(ctx context.Context, id ChainID, key []byte, options ReadOptions) (*cairnv1.GetRecordResponse, error) {
+	return readState(ctx, c, c.network.PartitionOf(id), options,
+		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetRecordResponse, error) {
+			return service.GetRecord(ctx, &cairnv1.GetRecordRequest{Chain: uint64(id), Key: key, Options: common})
+		}, nil)
+}
+
+// ListRecords returns the page of records at pageToken, which is nil for the first.
+// Only the position is verified.
+func (c *Client) ListRecords(ctx context.Context, id ChainID, pageToken []byte, options ReadOptions) (*cairnv1.ListRecordsResponse, error) {
+	return readState(ctx, c, c.network.PartitionOf(id), options,
+		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListRecordsResponse, error) {
+			return service.ListRecords(ctx, &cairnv1.ListRecordsRequest{Chain: uint64(id), PageToken: pageToken, Options: common})
+		}, nil)
+}
+
+// ListOutbox returns the page of outbox entries that follows the message after,
+// which is nil for the first page. Only the position is verified.
+func (c *Client) ListOutbox(ctx context.Context, id ChainID, after *cairnv1.Message, options ReadOptions) (*cairnv1.ListOutboxResponse, error) {
+	return readState(ctx, c, c.network.PartitionOf(id), options,
+		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListOutboxResponse, error) {
+			return service.ListOutbox(ctx, &cairnv1.ListOutboxRequest{
+				Chain: uint64(id), StartRecipient: after.GetRecipient(), StartSequence: after.GetSequence() + 1, Options: common,
+			})
+		}, nil)
+}
+
+// CheckpointChain returns once a certified checkpoint covers the current state of chain id.
+func (c *Client) CheckpointChain(ctx context.Context, id ChainID) (*cairnv1.CheckpointChainResponse, error) {
+	return nodepool.Call(ctx, c.pool.ListCandidates(c.network.PartitionOf(id)), nodepool.WaitHedgeDelay,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.CheckpointChainResponse, error) {
+			return endpoint.Service.CheckpointChain(ctx, &cairnv1.CheckpointChainRequest{Chain: uint64(id), Routing: endpoint.SelectRouting()})
+		})
+}
+
+// CheckpointPartition is CheckpointChain for every chain of partition.
+func (c *Client) CheckpointPartition(ctx context.Context, partition PartitionID) (*cairnv1.CheckpointPartitionResponse, error) {
+	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.WaitHedgeDelay,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.CheckpointPartitionResponse, error) {
+			return endpoint.Service.CheckpointPartition(ctx,
+				&cairnv1.CheckpointPartitionRequest{Partition: uint32(partition), Routing: endpoint.SelectRouting()})
+		})
+}

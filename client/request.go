@@ -1,0 +1,85 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/apiconv"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// wholeOperation is the leg index of the request that submits the operation.
+const wholeOperation = -1
+
+// request is one unit of work in a pipeline: the submission of an operation, or
+// the wait for the credit of one of its legs.
+type request struct {
+	submission *submission
+	leg        int
+
+	tag             uint64
+	sentAt, retryAt time.Time
+	retryCount      int
+	// lastFailure is the latest retryable error that a node returned.
+	lastFailure *Error
+	// ambiguous reports that an attempt has ended with an unknown effect.
+	ambiguous bool
+}
+
+func compareTags(a, b *request) int { return cmp.Compare(a.tag, b.tag) }
+
+// appendTo adds the request to message and returns the size of its variable part.
+func (r *request) appendTo(message *cairnv1.SubmitStreamRequest) int {
+	s := r.submission
+	if r.leg != wholeOperation {
+		query := apiconv.BuildCreditQuery(s.operation, r.leg, BatchHeight(s.answer.BatchHeight))
+		query.Tag, query.Retry = r.tag, s.answer.Repeated || r.ambiguous
+		message.CreditQueries = append(message.CreditQueries, query)
+		return 0
+	}
+	message.Submissions = append(message.Submissions,
+		&cairnv1.Submission{Tag: r.tag, EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck})
+	return len(s.encoded)
+}
+
+// scheduleRetry reports whether failure, which may be nil, calls for a retry, and
+// if so sets its time with exponential backoff and jitter.
+func (r *request) scheduleRetry(now time.Time, failure *Error) bool {
+	if !failure.GetRetryable() {
+		return false
+	}
+	r.ambiguous = r.ambiguous || failure.Effect != EffectNotApplied
+	overloaded := failure.Is(ErrOverloaded) || failure.Is(ErrBackpressure) || failure.Is(ErrRateLimited)
+	if overloaded && r.submission.options.FailOnOverload && r.leg == wholeOperation && !r.ambiguous {
+		return false
+	}
+	delay := minRetryDelay << min(r.retryCount, maxRetryDoublings)
+	r.retryAt, r.lastFailure = now.Add(delay+rand.N(delay)), failure
+	r.retryCount++
+	return true
+}
+
+// abandon completes the request without an answer, because of cause. sessionError,
+// which may be nil, is the latest failure of its pipeline.
+func (r *request) abandon(cause, sessionError error) {
+	failure := cairnv1.ConvertError(cause)
+	if r.lastFailure != nil {
+		failure = cairnv1.NewError(r.lastFailure.Reason, "%v; last error: %v", cause, r.lastFailure)
+	} else if sessionError != nil {
+		failure.Message += "; last error: " + sessionError.Error()
+	}
+	failure.Effect = EffectNotApplied
+	if r.ambiguous {
+		failure.Effect = EffectUnknown
+	}
+	r.fail(failure)
+}
+
+func (r *request) fail(failure *Error) {
+	if r.leg == wholeOperation {
+		r.submission.handleResult("", &cairnv1.SubmitResult{Error: failure}, r.ambiguous)
+	} else {
+		r.submission.handleCredit(r.leg, &cairnv1.CreditResult{Error: failure})
+	}
+}

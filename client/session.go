@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+type submitStream = connect.BidiStreamForClientSimple[cairnv1.SubmitStreamRequest, cairnv1.SubmitStreamResponse]
+
+// session is the health of one SubmitStream call. The pipeline's mutex guards it.
+type session struct {
+	cancel context.CancelCauseFunc
+	// established reports that the node has answered the opening message.
+	established bool
+	startedAt   time.Time
+	// responseAt and resultAt are the times of the latest response and of the
+	// latest one with results. Both restart when an idle session gets work.
+	responseAt, resultAt time.Time
+	// nodeIdle is the time for which the node reports having applied no batch.
+	nodeIdle time.Duration
+}
+
+// detectStall returns an error if another node is likely to do better. The limits
+// on progress double with failedSessions, so that a network without a quorum does
+// not receive every request again each second.
+func (s *session) detectStall(now time.Time, failedSessions int) error {
+	if silence := now.Sub(s.responseAt); silence > silenceTimeout<<min(failedSessions/2, maxTimeoutDoublings) {
+		return fmt.Errorf("no response for %v", silence.Round(time.Millisecond))
+	}
+	limit := progressTimeout << min(failedSessions, maxTimeoutDoublings)
+	// A node that is restoring or stopped still delivers results, by forwarding.
+	if min(s.nodeIdle, now.Sub(s.resultAt)) > limit || min(s.nodeIdle, now.Sub(s.startedAt)) > resultTimeout {
+		return fmt.Errorf("no batch certified for %v", s.nodeIdle)
+	}
+	return nil
+}
+
+// runSession exchanges requests and results with endpoint and returns why it ended.
+func (p *pipeline) runSession(ctx context.Context, endpoint *nodepool.Endpoint) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	now := time.Now()
+	p.mutex.Lock()
+	p.session = &session{cancel: cancel, startedAt: now, responseAt: now, resultAt: now}
+	p.mutex.Unlock()
+
+	stream, err := endpoint.Service.SubmitStream(ctx)
+	if err != nil {
+		cancel(err)
+		return context.Cause(ctx)
+	}
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		// The transport notices the cancellation only once the request body ends.
+		<-ctx.Done()
+		_, _ = stream.CloseRequest(), stream.CloseResponse()
+	})
+	// Operations are sent only to a node that has answered, so a dead or paused
+	// node does not make their effect unknown.
+	err = stream.Send(&cairnv1.SubmitStreamRequest{MonitoredPartition: new(uint32(p.partition))})
+	if err == nil {
+		err = p.receiveResponse(stream, endpoint)
+	}
+	if err == nil {
+		tasks.Go(func() { cancel(p.sendRequests(ctx, stream)) })
+	}
+	for err == nil {
+		err = p.receiveResponse(stream, endpoint)
+	}
+	cancel(err)
+	return context.Cause(ctx)
+}
+
+// sendRequests sends a lone request immediately, and under load one message per
+// flush interval.
+func (p *pipeline) sendRequests(ctx context.Context, stream *submitStream) error {
+	for ctx.Err() == nil {
+		message, hasMore := p.takeMessage()
+		if message == nil {
+			select {
+			case <-ctx.Done():
+			case <-p.notify:
+			}
+			continue
+		}
+		if err := stream.Send(message); err != nil {
+			return err
+		}
+		if !hasMore {
+			sleepContext(ctx, p.flushInterval)
+		}
+	}
+	return ctx.Err()
+}
+
+// takeMessage moves as many queued requests as fit one message to inFlight.
+func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.queued) == 0 {
+		return nil, false
+	}
+	now := time.Now()
+	if len(p.inFlight) == 0 {
+		p.session.responseAt, p.session.resultAt = now, now
+	}
+	message = &cairnv1.SubmitStreamRequest{}
+	count := 0
+	for size := 0; count < min(len(p.queued), maxMessageRequests) && size < targetMessageBytes; count++ {
+		request := p.queued[count]
+		p.lastTag++
+		request.tag, request.sentAt = p.lastTag, now
+		p.inFlight[request.tag] = request
+		size += request.appendTo(message)
+	}
+	clear(p.queued[:count])
+	p.queued = p.queued[count:]
+	return message, len(p.queued) > 0
+}
+
+// receiveResponse reads one response and completes or retries its requests.
+func (p *pipeline) receiveResponse(stream *submitStream, endpoint *nodepool.Endpoint) error {
+	response, err := stream.Receive()
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	p.mutex.Lock()
+	p.session.established, p.session.responseAt = true, now
+	p.session.nodeIdle = time.Duration(response.IdleMs) * time.Millisecond
+	completed := make([]*request, 0, len(response.Results)+len(response.Credits))
+	for _, result := range response.Results {
+		completed = append(completed, p.takeAnswered(now, result.Tag, result.Error))
+	}
+	for _, credit := range response.Credits {
+		completed = append(completed, p.takeAnswered(now, credit.Tag, credit.Error))
+	}
+	p.mutex.Unlock()
+
+	for index, request := range completed {
+		switch isResult := index < len(response.Results); {
+		case request == nil:
+		case isResult != (request.leg == wholeOperation):
+			request.fail(newProofError("%s answered tag %d with the wrong kind of result", endpoint.Name, request.tag))
+		case isResult:
+			request.submission.handleResult(endpoint.Name, response.Results[index], request.ambiguous)
+		default:
+			request.submission.handleCredit(request.leg, response.Credits[index-len(response.Results)])
+		}
+	}
+	return nil
+}
+
+// takeAnswered removes the request with tag from inFlight and returns it. It returns
+// nil if the request has been abandoned, or if failure has scheduled a retry.
+func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *request {
+	request := p.inFlight[tag]
+	delete(p.inFlight, tag)
+	if request != nil && request.scheduleRetry(now, failure) {
+		p.delayed = append(p.delayed, request)
+		if failure.Is(ErrNotReady) || failure.Is(ErrNotHosted) || failure.Is(ErrUnavailable) {
+			p.session.cancel(failure)
+		}
+		return nil
+	}
+	p.session.resultAt, p.failedSessions, p.sessionError = now, 0, nil
+	return request
+}

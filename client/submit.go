@@ -1,0 +1,218 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// Wait selects when a submission completes.
+type Wait uint8
+
+const (
+	// WaitSent completes when the operation's block is certified.
+	WaitSent Wait = iota
+	// WaitCredited completes when each leg's credit is certified too.
+	WaitCredited
+)
+
+// Status is what is known about an operation.
+type Status string
+
+// The first four statuses come without an error, except that StatusSent comes with
+// one if only the wait for credits failed.
+const (
+	// StatusSent means that the operation was applied in a certified block.
+	StatusSent Status = "sent"
+	// StatusCredited means that every leg has reached its recipient.
+	StatusCredited Status = "credited"
+	// StatusDeclined means that the operation was certified without effect.
+	StatusDeclined Status = "declined"
+	// StatusRefunded means that at least one leg was returned to the payer.
+	StatusRefunded Status = "refunded"
+	// StatusExpired means that the time to live ended before the operation executed.
+	StatusExpired Status = "expired"
+	// StatusRejected means any other error with EffectNotApplied or EffectFinal.
+	StatusRejected Status = "rejected"
+	// StatusUnknown means an error with EffectUnknown.
+	StatusUnknown Status = "unknown"
+)
+
+var statuses = map[cairnv1.Status]Status{
+	cairnv1.Status_STATUS_SENT:     StatusSent,
+	cairnv1.Status_STATUS_CREDITED: StatusCredited,
+	cairnv1.Status_STATUS_DECLINED: StatusDeclined,
+	cairnv1.Status_STATUS_REFUNDED: StatusRefunded,
+}
+
+// SubmitOptions apply to one operation.
+type SubmitOptions struct {
+	Wait Wait
+	// OnSent, if not nil, receives the unverified result with StatusSent before the
+	// wait for credits begins. It must not block.
+	OnSent func(Result)
+	// SkipRecipientCheck makes a payment to an unopened chain end in a refund
+	// instead of ErrUnknownRecipient.
+	SkipRecipientCheck bool
+	// FailOnOverload returns ErrOverloaded, ErrBackpressure and ErrRateLimited instead
+	// of retrying, unless an earlier attempt has an unknown effect.
+	FailOnOverload bool
+}
+
+// Result is the state of an operation when its submission completed.
+type Result struct {
+	Status        Status
+	DeclineReason string
+	// BlockHeight and BatchHeight locate the operation's block.
+	BlockHeight BlockHeight
+	BatchHeight BatchHeight
+	// Repeated reports that an earlier attempt executed the operation.
+	Repeated bool
+	// Validator names the node that reported the operation's outcome.
+	Validator string
+	// Credits has one element per leg after a wait for credits.
+	Credits []*cairnv1.CreditResult
+}
+
+// Submit executes a signed operation and retries it until it has a result or ctx
+// ends. The Result is valid even with an error. A declined or refunded operation
+// is not an error: check Result.Status.
+func (c *Client) Submit(ctx context.Context, operation *Operation, options SubmitOptions) (result Result, err error) {
+	completed := make(chan struct{})
+	c.SubmitAsync(ctx, operation, options, func(finalResult Result, finalError error) {
+		result, err = finalResult, finalError
+		close(completed)
+	})
+	<-completed
+	return result, err
+}
+
+// SubmitAsync is Submit without waiting. It calls done exactly once, possibly before
+// it returns, and done must not block. It blocks only while Config.MaxPending
+// operations are pending. The caller must not modify operation until done is
+// called. Pending operations may execute in any order.
+func (c *Client) SubmitAsync(ctx context.Context, operation *Operation, options SubmitOptions, done func(Result, error)) {
+	if err := operation.Validate(); err != nil {
+		done(Result{Status: StatusRejected}, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST, "%v", err))
+		return
+	}
+	if ctx.Err() == nil {
+		select {
+		case c.pending <- struct{}{}:
+			s := &submission{client: c, ctx: ctx, operation: operation, encoded: codec.Encode(operation), options: options, done: done}
+			c.findPipeline(operation.Chain).enqueue(&request{submission: s, leg: wholeOperation})
+			return
+		case <-ctx.Done():
+		}
+	}
+	failure := cairnv1.ConvertError(ctx.Err())
+	failure.Effect = EffectNotApplied
+	done(Result{Status: StatusRejected}, failure)
+}
+
+func (c *Client) findPipeline(chain ChainID) *pipeline {
+	return c.pipelines[c.network.PartitionOf(chain)]
+}
+
+// submission is one pending operation. It is submitted in its sender's pipeline,
+// and its credits are awaited in its recipients' pipelines, so no node calls another.
+type submission struct {
+	client    *Client
+	ctx       context.Context
+	operation *Operation
+	encoded   []byte
+	options   SubmitOptions
+	done      func(Result, error)
+
+	validator   string
+	answer      *cairnv1.SubmitResult
+	creditCount atomic.Int64
+}
+
+func (s *submission) waitsForCredits() bool {
+	return s.options.Wait == WaitCredited && s.operation.Kind == protocol.OperationTransfer
+}
+
+// handleResult takes a node's answer. ambiguous reports an earlier attempt with an unknown effect.
+func (s *submission) handleResult(validator string, answer *cairnv1.SubmitResult, ambiguous bool) {
+	switch {
+	case answer.Error != nil:
+		answer = &cairnv1.SubmitResult{Error: answer.Error}
+	case answer.Status != cairnv1.Status_STATUS_SENT && answer.Status != cairnv1.Status_STATUS_DECLINED || len(answer.Credits) > 0:
+		answer = &cairnv1.SubmitResult{Error: newProofError("%s reported the unexpected status %v", validator, answer.Status)}
+	}
+	if ambiguous {
+		answer.Error = answer.Error.AssumeEarlierAttempt()
+	}
+	s.validator, s.answer = validator, answer
+	if answer.Status != cairnv1.Status_STATUS_SENT || !s.waitsForCredits() {
+		s.finish()
+		return
+	}
+	if s.options.OnSent != nil {
+		s.options.OnSent(s.buildResult())
+	}
+	legs := s.operation.Legs
+	answer.Credits = make([]*cairnv1.CreditResult, len(legs))
+	for index := range legs {
+		s.client.findPipeline(legs[index].Recipient).enqueue(&request{submission: s, leg: index})
+	}
+}
+
+// handleCredit may run concurrently for different legs.
+func (s *submission) handleCredit(leg int, credit *cairnv1.CreditResult) {
+	credits := s.answer.Credits
+	credits[leg] = credit
+	if s.creditCount.Add(1) == int64(len(credits)) {
+		s.answer.Status, s.answer.Error = apiconv.CombineCredits(credits)
+		s.finish()
+	}
+}
+
+// finish verifies the answer, if it claims anything final, and reports it.
+func (s *submission) finish() {
+	if s.client.config.TrustNodes || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED && s.answer.Error.Effect != EffectFinal {
+		s.reportResult()
+		return
+	}
+	s.client.tasks.Go(func() {
+		s.answer = s.verifyAnswer()
+		s.reportResult()
+	})
+}
+
+func (s *submission) reportResult() {
+	c := s.client
+	c.observeHeight(c.network.PartitionOf(s.operation.Chain), s.answer.BatchHeight)
+	for leg, credit := range s.answer.Credits {
+		c.observeHeight(c.network.PartitionOf(s.operation.Legs[leg].Recipient), credit.BatchHeight)
+	}
+	<-c.pending
+	if s.answer.Error != nil {
+		s.done(s.buildResult(), s.answer.Error)
+	} else {
+		s.done(s.buildResult(), nil)
+	}
+}
+
+func (s *submission) buildResult() Result {
+	answer := s.answer
+	status, known := statuses[answer.Status]
+	switch effect := answer.Error.GetEffect(); {
+	case known:
+	case effect == EffectFinal && answer.Error.Is(ErrExpired):
+		status = StatusExpired
+	case effect == EffectFinal || effect == EffectNotApplied:
+		status = StatusRejected
+	default:
+		status = StatusUnknown
+	}
+	return Result{
+		Status: status, DeclineReason: answer.DeclineReason, BlockHeight: BlockHeight(answer.BlockHeight),
+		BatchHeight: BatchHeight(answer.BatchHeight), Repeated: answer.Repeated, Validator: s.validator, Credits: answer.Credits,
+	}
+}

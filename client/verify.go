@@ -1,0 +1,168 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// maxConcurrentProofs bounds the proofs that one transfer fetches at a time.
+const maxConcurrentProofs = 32
+
+// verifyAnswer returns the answer if block proofs support it, and otherwise the
+// answer on which f+1 validators agree.
+func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
+	// The caller's context may have ended the wait for credits; "sent" still needs its proof.
+	ctx, cancel := context.WithTimeout(s.client.ctx, metadataTimeout)
+	defer cancel()
+	if s.answer.Error != nil {
+		s.answer.Credits = nil
+	}
+	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED && s.checkProofs(ctx) == nil {
+		return s.answer
+	}
+	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil
+	confirmed, err := s.collectConfirmations(ctx, s.waitsForCredits() && !creditsFailed)
+	if err != nil {
+		return &cairnv1.SubmitResult{Error: newProofError("the answer of %s for operation %v is neither proven nor confirmed by f+1 validators: %v",
+			s.validator, s.operation.ID, err)}
+	}
+	confirmed.Repeated = s.answer.Repeated
+	if creditsFailed && confirmed.Status == cairnv1.Status_STATUS_SENT {
+		confirmed.Error = s.answer.Error
+	}
+	return confirmed
+}
+
+// checkProofs checks the operation's block and each credit's block against the answer.
+func (s *submission) checkProofs(ctx context.Context) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(maxConcurrentProofs)
+	checks.Go(func() error { return s.checkOperationProof(ctx) })
+	for leg := range s.answer.Credits {
+		checks.Go(func() error { return s.checkCreditProof(ctx, leg) })
+	}
+	return checks.Wait()
+}
+
+func (s *submission) checkOperationProof(ctx context.Context) error {
+	answer, networkID := s.answer, s.client.network.ID
+	proof, err := s.client.GetBlock(ctx, s.operation.Chain, BlockHeight(answer.BlockHeight), BatchHeight(answer.BatchHeight))
+	if err != nil {
+		return err
+	}
+	for index := range proof.Block.Operations {
+		executed := &proof.Block.Operations[index]
+		if executed.Operation.ID != s.operation.ID || executed.Operation.ComputeDigest(networkID) != s.operation.ComputeDigest(networkID) {
+			continue
+		}
+		reason := apiconv.FormatDeclineReason(executed.Result)
+		if reason == answer.DeclineReason && (reason != "") == (answer.Status == cairnv1.Status_STATUS_DECLINED) {
+			return nil
+		}
+	}
+	return newProofError("block %d of chain %d lacks the reported outcome", answer.BlockHeight, s.operation.Chain)
+}
+
+func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
+	credit := s.answer.Credits[leg]
+	if credit.BlockHeight == 0 {
+		return newProofError("the credit of leg %d names no block", leg)
+	}
+	expected := apiconv.GetCreditKey(apiconv.BuildCreditQuery(s.operation, leg, 0))
+	proof, err := s.client.GetBlock(ctx, expected.Recipient, BlockHeight(credit.BlockHeight), BatchHeight(credit.BatchHeight))
+	if err != nil {
+		return err
+	}
+	for key, status := range apiconv.IterateCredits(proof.Block) {
+		if key == expected && status == credit.Status {
+			return nil
+		}
+	}
+	return newProofError("block %d of chain %d lacks the credit of leg %d", credit.BlockHeight, expected.Recipient, leg)
+}
+
+// verdict is the part of an answer on which honest validators agree.
+type verdict struct {
+	status                   cairnv1.Status
+	declineReason            string
+	blockHeight, batchHeight uint64
+	reason                   cairnv1.ErrorReason
+	// legStatuses has one byte per credit.
+	legStatuses string
+}
+
+// collectConfirmations repeats the submission on one committee member after another
+// until f+1 of them, and so at least one honest one, give the same answer.
+func (s *submission) collectConfirmations(ctx context.Context, waitForCredits bool) (*cairnv1.SubmitResult, error) {
+	committee, err := s.client.SyncEpochs(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	repeated := &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck}
+	if waitForCredits {
+		repeated.Wait = cairnv1.Wait_WAIT_CREDITED
+	}
+	request := &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{repeated}, Routing: cairnv1.Routing_ROUTING_LOCAL}
+	type confirmation struct {
+		member PublicKey
+		answer *cairnv1.SubmitResult
+	}
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (confirmation, error) {
+		response, err := endpoint.Service.Submit(ctx, request)
+		switch {
+		case err != nil:
+			return confirmation{}, err
+		case len(response.Results) != 1:
+			return confirmation{}, newProofError("node returned %d results for one submission", len(response.Results))
+		case response.Results[0].Error.GetRetryable():
+			return confirmation{}, response.Results[0].Error
+		}
+		return confirmation{endpoint.Key, response.Results[0]}, nil
+	}
+	candidates := slices.DeleteFunc(s.client.pool.ListCandidates(s.client.network.PartitionOf(s.operation.Chain)), func(e *nodepool.Endpoint) bool {
+		_, isMember := committee.FindMember(e.Key)
+		return !isMember
+	})
+	for counts := map[verdict]int{}; len(candidates) > 0; {
+		next, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, invoke)
+		if err != nil {
+			return nil, err
+		}
+		key := extractVerdict(next.answer)
+		if counts[key]++; counts[key] > committee.FaultLimit() {
+			return key.buildAnswer(next.answer.Error.GetMessage()), nil
+		}
+		candidates = slices.DeleteFunc(candidates, func(e *nodepool.Endpoint) bool { return e.Key == next.member })
+	}
+	return nil, fmt.Errorf("fewer than %d of the known committee members agree", committee.FaultLimit()+1)
+}
+
+func extractVerdict(answer *cairnv1.SubmitResult) verdict {
+	legStatuses := make([]byte, len(answer.Credits))
+	for leg, credit := range answer.Credits {
+		legStatuses[leg] = byte(credit.Status)
+	}
+	return verdict{answer.Status, answer.DeclineReason, answer.BlockHeight, answer.BatchHeight, answer.Error.GetReason(), string(legStatuses)}
+}
+
+// buildAnswer returns an answer with no field that only one validator vouches for,
+// except errorMessage.
+func (v verdict) buildAnswer(errorMessage string) *cairnv1.SubmitResult {
+	answer := &cairnv1.SubmitResult{
+		Status: v.status, DeclineReason: v.declineReason, BlockHeight: v.blockHeight, BatchHeight: v.batchHeight,
+	}
+	if v.reason != cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+		answer.Error = cairnv1.NewError(v.reason, "%s", errorMessage).AssumeEarlierAttempt()
+	}
+	for _, status := range []byte(v.legStatuses) {
+		answer.Credits = append(answer.Credits, &cairnv1.CreditResult{Status: cairnv1.Status(status)})
+	}
+	return answer
+}

@@ -1,0 +1,120 @@
+package netstatus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// PartitionSummary is one partition as its most advanced ready node sees it.
+type PartitionSummary struct {
+	Partition           int    `json:"partition"`
+	BatchHeight         uint64 `json:"batch_height"`
+	Leader              string `json:"leader"`
+	VoterCount          int    `json:"voters"`
+	HasQuorum           bool   `json:"has_quorum"`
+	HasMargin           bool   `json:"has_margin"`
+	ChainCount          uint64 `json:"chains"`
+	OutboxMessages      uint64 `json:"outbox_messages"`
+	OldestUndeliveredMs int64  `json:"oldest_undelivered_ms"`
+	OldestUncoveredMs   int64  `json:"oldest_uncovered_ms"`
+}
+
+// SummarizePartitions returns one summary for each partition.
+func (s *Survey) SummarizePartitions() []PartitionSummary {
+	summaries := make([]PartitionSummary, s.PartitionCount)
+	for partition := range summaries {
+		var latest *cairnv1.PartitionStatus
+		voterCount := 0
+		for report, status := range s.iterateReplicas(partition) {
+			if s.isVoter(report, status) {
+				voterCount++
+			}
+			if status.Ready == latest.GetReady() && status.BatchHeight >= latest.GetBatchHeight() || status.Ready && !latest.GetReady() {
+				latest = status
+			}
+		}
+		ledger := latest.GetLedger()
+		summaries[partition] = PartitionSummary{
+			Partition: partition, BatchHeight: latest.GetBatchHeight(), Leader: s.findName(latest.GetConsensus().GetLeader()),
+			VoterCount: voterCount, HasQuorum: voterCount >= s.Committee.Quorum(), HasMargin: voterCount >= s.Committee.Margin(),
+			ChainCount: ledger.GetChainCount(), OutboxMessages: ledger.GetOutboxMessages(),
+			OldestUndeliveredMs: ledger.GetOldestUndeliveredMs(), OldestUncoveredMs: ledger.GetOldestUncoveredMs(),
+		}
+	}
+	return summaries
+}
+
+// ValidatorSummary adds up the nodes of one validator or archive.
+type ValidatorSummary struct {
+	Name    string             `json:"name"`
+	Key     protocol.PublicKey `json:"key"`
+	Archive bool               `json:"archive"`
+	Member  bool               `json:"member"`
+	// Ready reports that every partition is ready.
+	Ready                 bool   `json:"ready"`
+	ReadyPartitions       int    `json:"ready_partitions"`
+	VotingPartitions      int    `json:"voting_partitions"`
+	OutboxMessages        uint64 `json:"outbox_messages"`
+	RebuiltOutboxMessages uint64 `json:"rebuilt_outbox_messages"`
+	// WaitingFor names the peers whose answers a starting node lacks.
+	WaitingFor []string `json:"waiting_for"`
+	Problems   []string `json:"problems"`
+}
+
+// SummarizeValidators returns one summary for each key, in the order of the nodes.
+func (s *Survey) SummarizeValidators() []*ValidatorSummary {
+	var summaries []*ValidatorSummary
+	byKey := map[protocol.PublicKey]*ValidatorSummary{}
+	for _, report := range s.Nodes {
+		node := report.Node
+		summary := byKey[node.Key]
+		if summary == nil {
+			summary = &ValidatorSummary{Name: node.Name, Key: node.Key, Archive: node.Archive, WaitingFor: []string{}, Problems: []string{}}
+			_, summary.Member = s.Committee.FindMember(node.Key)
+			summaries, byKey[node.Key] = append(summaries, summary), summary
+		}
+		if report.Err != nil {
+			summary.Problems = append(summary.Problems, fmt.Sprintf("node at %s gave no status: %v", node.Address, report.Err))
+		}
+		summary.Problems = append(summary.Problems, report.Status.GetWarnings()...)
+		for _, status := range report.Status.GetPartitions() {
+			s.addPartition(summary, &report, status)
+		}
+		summary.Ready = summary.ReadyPartitions >= s.PartitionCount
+	}
+	return summaries
+}
+
+func (s *Survey) addPartition(summary *ValidatorSummary, report *NodeReport, status *cairnv1.PartitionStatus) {
+	summary.OutboxMessages += status.Ledger.GetOutboxMessages()
+	summary.RebuiltOutboxMessages += status.Ledger.GetRebuiltOutboxMessages()
+	if s.isVoter(report, status) {
+		summary.VotingPartitions++
+	}
+	for _, key := range status.Consensus.GetWaitingFor() {
+		if name := s.findName(key); !slices.Contains(summary.WaitingFor, name) {
+			summary.WaitingFor = append(summary.WaitingFor, name)
+		}
+	}
+	problems := slices.Clone(status.Reasons)
+	if restore := status.Restore; !status.Ready && restore.GetDoneBytes() < restore.GetTotalBytes() {
+		problems = append(problems, fmt.Sprintf("%d%% restored, %v left",
+			100*restore.DoneBytes/restore.TotalBytes, (time.Duration(restore.EtaMs)*time.Millisecond).Round(time.Second)))
+	}
+	if status.Ready {
+		summary.ReadyPartitions++
+		if age := measureBatchAge(report, status); age > maxBatchAge {
+			problems = append(problems, fmt.Sprintf("the latest batch is %v old", age.Round(time.Second)))
+		}
+	}
+	for _, unavailable := range status.Ledger.GetUnavailableChains() {
+		problems = append(problems, fmt.Sprintf("chain %d is %s: %s", unavailable.Chain, unavailable.State, unavailable.Cause))
+	}
+	for _, problem := range problems {
+		summary.Problems = append(summary.Problems, fmt.Sprintf("partition %d: %s", status.Partition, problem))
+	}
+}

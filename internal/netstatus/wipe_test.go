@@ -1,0 +1,98 @@
+package netstatus
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const testTimeMs = 1_000_000
+
+// newHealthySurvey returns one partition with memberCount validators that hold
+// batches 50 to 100, followed by an archive that holds all.
+func newHealthySurvey(memberCount int) *Survey {
+	survey := &Survey{Committee: &protocol.EpochRecord{}, PartitionCount: 1}
+	for index := range memberCount + 1 {
+		node := client.Node{Name: fmt.Sprint("node-", index), Key: protocol.PublicKey{byte(index + 1)}, Archive: index == memberCount}
+		status := &cairnv1.PartitionStatus{
+			Ready: true, BatchHeight: 100, BatchTimestampMs: testTimeMs, Log: &cairnv1.LogStatus{FirstBatchHeight: 1, LastBatchHeight: 100},
+			Consensus: &cairnv1.ConsensusStatus{Voting: !node.Archive, Intact: true},
+		}
+		if !node.Archive {
+			status.Log.FirstBatchHeight = 50
+			survey.Committee.Members = append(survey.Committee.Members, protocol.Member{Name: node.Name, Key: node.Key})
+		}
+		survey.Nodes = append(survey.Nodes,
+			NodeReport{Node: node, Status: &cairnv1.NodeStatus{TimeMs: testTimeMs, Partitions: []*cairnv1.PartitionStatus{status}}})
+	}
+	return survey
+}
+
+func getPartition(survey *Survey, nodeIndex int) *cairnv1.PartitionStatus {
+	return survey.Nodes[nodeIndex].Status.Partitions[0]
+}
+
+func stopChain(survey *Survey, nodeIndex int, id uint64) {
+	getPartition(survey, nodeIndex).Ledger = &cairnv1.LedgerStatus{UnavailableChainCount: 1, UnavailableChains: []*cairnv1.UnavailableChain{{Chain: id}}}
+}
+
+func TestAssessWipe(t *testing.T) {
+	const archiveIndex = 7 // A committee of 7 has quorum 5 and margin 6.
+	safe := WipeAssessment{Safe: true, KeepsQuorum: true, KeepsMargin: true, KeepsHistory: true}
+	losesMargin := WipeAssessment{KeepsQuorum: true, KeepsHistory: true}
+	losesQuorum := WipeAssessment{KeepsHistory: true}
+	losesHistory := WipeAssessment{KeepsQuorum: true, KeepsMargin: true}
+	for name, test := range map[string]struct {
+		change   func(*Survey)
+		expected WipeAssessment
+	}{
+		"healthy":                             {func(*Survey) {}, safe},
+		"asked after the others":              {func(s *Survey) { getPartition(s, 0).Log.LastBatchHeight++ }, safe},
+		"another is unreachable":              {func(s *Survey) { s.Nodes[1].Status = nil }, losesMargin},
+		"another is not intact":               {func(s *Survey) { getPartition(s, 1).Consensus.Intact = false }, losesMargin},
+		"two others are cut off":              {func(s *Survey) { s.Nodes[1].Status.TimeMs *= 2; s.Nodes[2].Status.TimeMs *= 2 }, losesQuorum},
+		"two others stopped different chains": {func(s *Survey) { stopChain(s, 1, 8); stopChain(s, 2, 9) }, losesMargin},
+		"two others stopped the same chain":   {func(s *Survey) { stopChain(s, 1, 9); stopChain(s, 2, 9) }, losesQuorum},
+		"longest log is archived":             {func(s *Survey) { getPartition(s, 0).Log.FirstBatchHeight = 10 }, safe},
+		"longest log has one unarchived batch": {func(s *Survey) {
+			getPartition(s, 0).Log.FirstBatchHeight, getPartition(s, archiveIndex).Log.LastBatchHeight = 10, 48
+		}, losesHistory},
+		"longest log and no archive": {func(s *Survey) { getPartition(s, 0).Log.FirstBatchHeight, s.Nodes[archiveIndex].Status = 10, nil }, losesHistory},
+	} {
+		t.Run(name, func(t *testing.T) {
+			survey := newHealthySurvey(archiveIndex)
+			test.change(survey)
+			actual := survey.AssessWipe(survey.Nodes[0].Node.Key)
+			require.Equal(t, actual.Safe, len(actual.Reasons) == 0)
+			actual.Reasons = nil
+			require.Equal(t, test.expected, actual)
+		})
+	}
+}
+
+func TestOneOfFourCanBeWipedButNotTwo(t *testing.T) {
+	survey := newHealthySurvey(4)
+	require.True(t, survey.AssessWipe(survey.Nodes[0].Node.Key).Safe)
+	require.False(t, survey.AssessWipe(survey.Nodes[0].Node.Key, survey.Nodes[1].Node.Key).Safe)
+}
+
+func TestSummariesNameWhomAStartingNodeWaitsFor(t *testing.T) {
+	survey := newHealthySurvey(4)
+	starting := getPartition(survey, 0)
+	starting.Ready, starting.Reasons = false, []string{"querying the fence"}
+	starting.Consensus.WaitingFor = []string{survey.Nodes[2].Node.Key.String(), survey.Nodes[4].Node.Key.String()}
+	survey.Nodes[2].Status, survey.Nodes[2].Err = nil, errors.New("connection refused")
+
+	validators := survey.SummarizeValidators()
+	require.Equal(t, []string{"node-2", "node-4"}, validators[0].WaitingFor)
+	require.Equal(t, []string{"partition 0: querying the fence"}, validators[0].Problems)
+	require.True(t, validators[1].Ready)
+	require.Contains(t, validators[2].Problems[0], "connection refused")
+	require.Equal(t, []PartitionSummary{{BatchHeight: 100, VoterCount: 2}}, survey.SummarizePartitions())
+}

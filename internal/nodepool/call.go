@@ -1,0 +1,91 @@
+package nodepool
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// Hedge delays for Call.
+const (
+	// ReadHedgeDelay suits calls that a healthy node answers immediately.
+	ReadHedgeDelay = 250 * time.Millisecond
+	// WaitHedgeDelay suits calls that wait for a certificate.
+	WaitHedgeDelay = time.Second
+	// maxHedgeFactor caps the growth of the hedge delay.
+	maxHedgeFactor = 8
+)
+
+var errNoCandidates = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "no eligible node hosts the partition")
+
+// Call returns the first success or non-retryable error that invoke gets from
+// candidates. It starts the next candidate when one fails or has pruned the data
+// or, without cancelling the earlier ones, when none has answered for hedgeDelay. So a paused node costs
+// hedgeDelay, and a slow answer is never discarded. The delay doubles each time to
+// bound the extra load. Every error wraps a *cairnv1.Error.
+func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
+	invoke func(context.Context, *Endpoint) (T, error),
+) (T, error) {
+	type answer struct {
+		index int
+		value T
+		err   error
+	}
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var (
+		answers        = make(chan answer, len(candidates))
+		answered       = make([]bool, len(candidates))
+		delay          = hedgeDelay
+		failure  error = errNoCandidates
+		zero     T
+	)
+	for started, finished := 0, 0; finished < len(candidates); {
+		if index := started; index < len(candidates) {
+			started++
+			attempts.Go(func() {
+				value, err := invoke(ctx, candidates[index])
+				answers <- answer{index, value, err}
+			})
+		}
+		select {
+		case <-time.After(delay):
+			delay = min(2*delay, maxHedgeFactor*hedgeDelay)
+		case result := <-answers:
+			finished++
+			answered[result.index] = true
+			if result.err == nil {
+				for index, slower := range candidates[:result.index] {
+					if !answered[index] {
+						slower.MarkFailed()
+					}
+				}
+				return result.value, nil
+			}
+			endpoint, cause := candidates[result.index], cairnv1.ConvertError(result.err)
+			// A node's own refusal says more than another node's connection failure.
+			if finished == 1 || cause.Reason != cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE {
+				failure = endpoint.WrapError(cause)
+			}
+			if cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
+				continue
+			}
+			if !cause.Retryable || ctx.Err() != nil {
+				return zero, failure
+			}
+			endpoint.MarkFailed()
+		}
+	}
+	return zero, failure
+}
+
+// WrapError converts err to a *cairnv1.Error and prefixes the node's name and address.
+func (e *Endpoint) WrapError(err error) error {
+	return fmt.Errorf("%s at %s: %w", e.Name, e.Address, cairnv1.ConvertError(err))
+}

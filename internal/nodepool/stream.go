@@ -1,0 +1,74 @@
+package nodepool
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// streamIdleTimeout ends a history stream that carries no message. A healthy node
+// sends about one per second even when its partition is idle.
+const streamIdleTimeout = 3 * time.Second
+
+// Stream is a server stream that can resume on any node.
+type Stream[T any] struct {
+	// Open starts the stream at the cursor that Handle last advanced to.
+	Open func(context.Context, *Endpoint) (*connect.ServerStreamForClient[T], error)
+	// Handle consumes one message. A retryable error moves on to the next node.
+	Handle func(*T) error
+}
+
+// Receive reads the stream to its end, trying each candidate once. It moves on
+// when a node fails, is silent, or has pruned the cursor. The error is
+// ERROR_REASON_PRUNED only if no candidate can still have the cursor.
+func (s Stream[T]) Receive(ctx context.Context, candidates []*Endpoint) error {
+	var pruned, transient error
+	for _, endpoint := range candidates {
+		cause := cairnv1.ConvertError(s.receiveFrom(ctx, endpoint))
+		switch {
+		case cause == nil:
+			return nil
+		case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
+			pruned = endpoint.WrapError(cause)
+		case !cause.Retryable || ctx.Err() != nil:
+			return endpoint.WrapError(cause)
+		default:
+			endpoint.MarkFailed()
+			transient = endpoint.WrapError(cause)
+		}
+	}
+	switch {
+	case transient != nil:
+		return transient
+	case pruned != nil:
+		return pruned
+	default:
+		return errNoCandidates
+	}
+}
+
+func (s Stream[T]) receiveFrom(ctx context.Context, endpoint *Endpoint) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(streamIdleTimeout, cancel)
+	defer watchdog.Stop()
+	stream, err := s.Open(ctx, endpoint)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		cancel() // Close would otherwise wait for the end of the stream.
+		_ = stream.Close()
+	}()
+	for stream.Receive() {
+		watchdog.Stop()
+		if err := s.Handle(stream.Msg()); err != nil {
+			return err
+		}
+		watchdog.Reset(streamIdleTimeout)
+	}
+	return stream.Err()
+}
