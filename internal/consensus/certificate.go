@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func (m *Machine) getLatestEpoch() protocol.Epoch { return m.config.Verifier.LatestEpoch().Epoch }
+
+// handleCertificate verifies a commit certificate if it is above the highest known
+// one or conflicts with a known one. Others are ignored.
+func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protocol.Certificate) error {
+	header := &certificate.Header
+	if header.Partition != m.config.Partition {
+		return fmt.Errorf("certificate of height %d is for partition %d", header.Height, header.Partition)
+	}
+	received := hashCertificate(certificate)
+	conflicts := m.hasConflict(received)
+	if !conflicts && !m.supersedesHighest(header) {
+		return nil
+	}
+	switch err := m.config.Verifier.VerifyCertificate(certificate); {
+	case errors.Is(err, protocol.ErrUnknownEpoch):
+		m.requestEpochs(from)
+	case err != nil:
+		return fmt.Errorf("certificate of height %d: %w", header.Height, err)
+	case conflicts:
+		m.haltOnConflict(received, from)
+	default:
+		m.raiseHighest(from, received)
+	}
+	return nil
+}
+
+// isRetired reports whether this partition is known to have left epoch. The
+// signatures of a retired committee can neither advance nor halt it.
+func (m *Machine) isRetired(epoch protocol.Epoch) bool {
+	return epoch < m.highest.Header.NextEpoch() || epoch+1 < m.getLatestEpoch()
+}
+
+func (m *Machine) supersedesHighest(header *protocol.Header) bool {
+	highest := &m.highest.Header
+	return !m.isRetired(header.Epoch) && header.Height > m.tip.Header.Height &&
+		(header.Height > highest.Height || header.Epoch > highest.Epoch)
+}
+
+// hasConflict reports whether received cannot be in one history with the tip or
+// with the highest certificate.
+func (m *Machine) hasConflict(received *hashedCertificate) bool {
+	header := &received.Header
+	for _, known := range [...]*hashedCertificate{m.tip, m.highest} {
+		if header.Height == known.Header.Height && received.hash != known.hash ||
+			header.Height == known.Header.Height+1 && header.Parent != known.hash ||
+			header.Height+1 == known.Header.Height && received.hash != known.Header.Parent {
+			if !m.isRetired(header.Epoch) && (known == m.tip || header.Epoch == known.Header.Epoch) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// haltOnConflict stops the partition on this node, and passes the evidence on so
+// that the other nodes stop too.
+func (m *Machine) haltOnConflict(received *hashedCertificate, from protocol.PublicKey) {
+	m.haltErr = fmt.Errorf("partition %d: header %s at height %d from peer %s, against header %s at height %d: %w",
+		m.config.Partition, received.hash, received.Header.Height, from,
+		m.highest.hash, m.highest.Header.Height, ErrConflictingCertificates)
+	for _, certificate := range slices.Compact([]*hashedCertificate{m.tip, m.highest, received}) {
+		m.broadcastImmediately(&commitMessage{*certificate.Certificate})
+	}
+}
+
+func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCertificate) {
+	certified := Certified{Certificate: certificate.Certificate, HeaderHash: certificate.hash, Source: from}
+	recovered, logged := m.height.logged[certificate.hash]
+	if found := m.findCandidate(certificate.hash); recovered != nil {
+		certified.Body, certified.Logged = recovered, true
+	} else if found != nil {
+		certified.Body, certified.Logged = found.body, logged && found.state == candidateValid
+	} else {
+		certified.Body = m.findDeferredBody(certificate)
+	}
+	m.output.Certified = append(m.output.Certified, certified)
+	m.highest = certificate
+	m.pruneDeferredMessages()
+	if certificate.Header.NextEpoch() > m.getLatestEpoch() {
+		m.requestEpochs(from)
+	}
+}
+
+func (m *Machine) requestEpochs(peer protocol.PublicKey) {
+	if !slices.Contains(m.output.UnknownEpochFrom, peer) {
+		m.output.UnknownEpochFrom = append(m.output.UnknownEpochFrom, peer)
+	}
+}

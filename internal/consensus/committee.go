@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// committee is the epoch that certifies the current height, with what this node
+// has observed of its members. It has no members while the epoch is unknown.
+type committee struct {
+	epoch  protocol.Epoch
+	record *protocol.EpochRecord
+	// keys and members are indexed by member index.
+	keys    []protocol.PublicKey
+	members []memberState
+	// otherKeys is keys without this node's key.
+	otherKeys []protocol.PublicKey
+	isMember  bool
+	self      protocol.MemberIndex
+}
+
+// memberState is the local view of one member. It affects only liveness.
+type memberState struct {
+	lastVoteHeight   protocol.BatchHeight
+	lastVoteTime     time.Time
+	unreachableUntil time.Time
+	// lastPrepare and lastCommit are kept to detect double votes.
+	lastPrepare, lastCommit *voteMessage
+	// lastBodyTime is when a batch body was last sent at the member's request.
+	lastBodyTime time.Time
+	// nonce is that of the member's latest fence query.
+	nonce      Nonce
+	report     reportMessage
+	reportTime time.Time
+}
+
+func (m *Machine) newCommittee(epoch protocol.Epoch) *committee {
+	record, known := m.config.Verifier.FindEpoch(epoch)
+	if !known {
+		return &committee{epoch: epoch, record: &protocol.EpochRecord{}}
+	}
+	c := &committee{epoch: epoch, record: record, members: make([]memberState, len(record.Members))}
+	c.self, c.isMember = record.FindMember(m.key)
+	for _, member := range record.Members {
+		c.keys = append(c.keys, member.Key)
+		if member.Key != m.key {
+			c.otherKeys = append(c.otherKeys, member.Key)
+		}
+	}
+	return c
+}
+
+// loadMissingCommittee restarts the height once the Verifier has learned its epoch.
+func (m *Machine) loadMissingCommittee() {
+	if len(m.committee.keys) > 0 {
+		return
+	}
+	if _, known := m.config.Verifier.FindEpoch(m.committee.epoch); known {
+		m.enterHeight(m.tip)
+	}
+}
+
+// HandleUnreachable reports that peer refused a connection. If peer is the
+// leader, the node times out at once.
+func (m *Machine) HandleUnreachable(now time.Time, peer protocol.PublicKey) {
+	m.now = now
+	if member, ok := m.committee.record.FindMember(peer); ok && peer != m.key {
+		m.markUnreachable(member)
+	}
+	m.applyRules()
+}
+
+func (m *Machine) markUnreachable(member protocol.MemberIndex) {
+	m.committee.members[member].unreachableUntil = m.now.Add(m.config.Timing.ActivityWindow)
+}
+
+func (m *Machine) markReachable(member protocol.MemberIndex) {
+	m.committee.members[member].unreachableUntil = time.Time{}
+}
+
+func (m *Machine) isUnreachable(member protocol.MemberIndex) bool {
+	return m.now.Before(m.committee.members[member].unreachableUntil)
+}
+
+func (m *Machine) recordActivity(member protocol.MemberIndex, height protocol.BatchHeight) {
+	state := &m.committee.members[member]
+	state.lastVoteHeight = max(state.lastVoteHeight, height)
+	state.lastVoteTime = m.now
+}
+
+// inheritActivity copies the view of the tip's proposer, since only a leader
+// receives votes.
+func (m *Machine) inheritActivity() {
+	header := &m.tip.Header
+	for member := range protocol.MemberIndex(len(m.committee.keys)) {
+		if isActive(header, member) {
+			m.recordActivity(member, header.Height)
+		}
+	}
+}
+
+// isActive reports whether header records member, of its next epoch, as voting.
+func isActive(header *protocol.Header, member protocol.MemberIndex) bool {
+	return header.Height == 0 || header.Leadership.Active.Contains(member)
+}
+
+// isVoting reports whether member can be expected to vote on the next batch.
+func (m *Machine) isVoting(member protocol.MemberIndex) bool {
+	state := &m.committee.members[member]
+	recent := state.lastVoteHeight+activityHeights >= m.position.Height ||
+		m.now.Sub(state.lastVoteTime) < m.config.Timing.ActivityWindow
+	return recent && !m.isUnreachable(member)
+}
+
+// isMarginExpected reports whether enough members are voting to wait for the
+// durability margin.
+func (m *Machine) isMarginExpected() bool {
+	votingCount := 0
+	for member := range protocol.MemberIndex(len(m.committee.keys)) {
+		if m.isVoting(member) {
+			votingCount++
+		}
+	}
+	return votingCount >= m.committee.record.Margin()
+}
+
+// IsChainBlocked reports whether too few voting members run chain for a quorum,
+// so that a leader must leave it out of its batches.
+func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool {
+	if !m.reports.anyUnavailable {
+		return false
+	}
+	runningCount, reported := 0, false
+	for member := range protocol.MemberIndex(len(m.committee.keys)) {
+		_, unavailable := slices.BinarySearch(m.committee.members[member].report.unavailable, chain)
+		if unavailable {
+			reported = true
+		} else if m.isVoting(member) {
+			runningCount++
+		}
+	}
+	return reported && runningCount < m.committee.record.Quorum()
+}

@@ -1,0 +1,95 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Nonce ties fence answers to one start of a node.
+type Nonce [16]byte
+
+// Config holds the parameters of a Machine that never change.
+type Config struct {
+	Partition protocol.PartitionID
+	Signer    protocol.Signer
+	Verifier  *protocol.Verifier
+	// Archives must all answer the fence query when too few members are intact.
+	Archives []protocol.PublicKey
+	// LaunchDeadline is the last time at which a start from genesis is accepted.
+	LaunchDeadline protocol.Timestamp
+	// Nonce must be drawn at random for every Machine.
+	Nonce  Nonce
+	Timing Timing
+	// ListExcluded returns, in ascending order, the chains of a batch whose
+	// workers are not running now. The Machine calls it just before it sends a
+	// vote, and only for a header at the current height that was passed to
+	// Propose or reported valid. It must not call the Machine.
+	ListExcluded func(headerHash protocol.Hash) []protocol.ChainID
+	// ObserveVotes makes the Machine fill Output.ObservedVotes.
+	ObserveVotes bool
+}
+
+// Timing holds every interval of the protocol. Safety within the fault model
+// depends on none of them.
+type Timing struct {
+	// RoundTimeout is the shortest time without progress that ends a round. The
+	// timeout in use grows with observed delays, up to MaxRoundTimeout.
+	RoundTimeout    time.Duration
+	MaxRoundTimeout time.Duration
+	// HeartbeatInterval is the period of a leader's heartbeats until it proposes.
+	HeartbeatInterval time.Duration
+	// MaxIdle is how long heartbeats extend a round that has no proposal. It must
+	// exceed the interval at which the driver proposes empty batches.
+	MaxIdle time.Duration
+	// RetransmitInterval is the time without progress after which messages are
+	// sent again. It grows in proportion to the round timeout.
+	RetransmitInterval time.Duration
+	// MarginWait bounds the wait for the durability margin once a quorum exists.
+	// It grows in proportion to the round timeout.
+	MarginWait time.Duration
+	// ActivityWindow is how long a member counts as voting after its last vote,
+	// and as unreachable after a refused connection.
+	ActivityWindow time.Duration
+	// ReportInterval is the period at which a member repeats its unavailable
+	// chains and its suspicion of the leader.
+	ReportInterval time.Duration
+	// Term is the period of the leader schedule. Voters check the schedule, so
+	// Term must be equal on all members.
+	Term time.Duration
+	// ShortFenceGrace is the wait for the remaining fence answers once a
+	// sufficient set exists. LongFenceGrace replaces it if a member has not
+	// answered and at most f answerers have passed their own fence.
+	ShortFenceGrace time.Duration
+	LongFenceGrace  time.Duration
+}
+
+// DefaultTiming returns the production intervals.
+func DefaultTiming() Timing {
+	return Timing{
+		RoundTimeout:       500 * time.Millisecond,
+		MaxRoundTimeout:    16 * time.Second,
+		HeartbeatInterval:  150 * time.Millisecond,
+		MaxIdle:            1500 * time.Millisecond,
+		RetransmitInterval: 220 * time.Millisecond,
+		MarginWait:         80 * time.Millisecond,
+		ActivityWindow:     time.Second,
+		ReportInterval:     time.Second,
+		Term:               10 * time.Second,
+		ShortFenceGrace:    200 * time.Millisecond,
+		LongFenceGrace:     30 * time.Second,
+	}
+}
+
+// Recovered is the durable state that a Machine starts from.
+type Recovered struct {
+	// Tip is the certificate of the highest durable batch, or the genesis
+	// certificate. The ledger may still be replaying up to it: see SetReady.
+	Tip *protocol.Certificate
+	// VotingState is the last durable Output.VotingState, or nil.
+	VotingState []byte
+	// Bodies holds the logged bodies above Tip, by header hash.
+	Bodies map[protocol.Hash][]byte
+	// Empty and Damaged report a log that was absent or that lost entries.
+	Empty, Damaged bool
+}

@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// deferredMessage is a message for a height that the tip has not reached. The
+// next proposal usually arrives while the driver is still applying a batch.
+type deferredMessage struct {
+	from        protocol.PublicKey
+	message     roundMessage
+	receiveTime time.Time
+}
+
+func (m *Machine) dispatchMessage(from protocol.PublicKey, received message) error {
+	switch message := received.(type) {
+	case *voteMessage:
+		return m.handleVote(from, message)
+	case *commitMessage:
+		return m.handleCertificate(from, &message.Certificate)
+	case *fenceAnswer:
+		return m.handleFenceAnswer(from, message)
+	case *fenceQuery:
+		m.handleFenceQuery(from, message)
+	case *positionMessage:
+		m.handlePosition(from, message)
+	case *reportMessage:
+		m.handleReport(from, message)
+	case *bodyRequest:
+		m.handleBodyRequest(from, message)
+	case *bodyResponse:
+		m.handleBodyResponse(from, message)
+	case roundMessage:
+		return m.routeRoundMessage(from, message, m.now)
+	}
+	return nil
+}
+
+// routeRoundMessage handles, defers or discards message, according to its height.
+func (m *Machine) routeRoundMessage(from protocol.PublicKey, message roundMessage, receiveTime time.Time) error {
+	position := message.getPosition()
+	var err error
+	switch {
+	case position.Height <= m.highest.Header.Height:
+		if message.getKind() == kindTimeout {
+			m.sendPositionProof(from, position)
+		}
+		return nil
+	case position.Height == m.position.Height:
+		err = m.handleRoundMessage(from, message, receiveTime)
+	case position.Height <= m.highest.Header.Height+maxDeferredHeights:
+		m.deferred = slices.DeleteFunc(m.deferred, func(d deferredMessage) bool {
+			return d.from == from && d.message.getKind() == message.getKind() && d.message.getPosition().Height == position.Height
+		})
+		m.deferred = append(m.deferred, deferredMessage{from: from, message: message, receiveTime: receiveTime})
+	}
+	m.requestPositionProof(from, position)
+	return err
+}
+
+func (m *Machine) handleRoundMessage(from protocol.PublicKey, received roundMessage, receiveTime time.Time) error {
+	member, ok := m.committee.record.FindMember(from)
+	if !ok {
+		return nil
+	}
+	if certificate, ok := received.(*timeoutCertificate); ok {
+		return m.handleTimeoutCertificate(certificate)
+	}
+	m.markReachable(member)
+	switch message := received.(type) {
+	case *proposalMessage:
+		return m.handleProposal(member, message, receiveTime)
+	case *lockMessage:
+		return m.offerLock(member, &message.Certificate)
+	case *timeoutMessage:
+		return m.handleTimeout(member, message)
+	}
+	return nil
+}
+
+func (m *Machine) replayDeferredMessages() {
+	m.pruneDeferredMessages()
+	deferred := m.deferred
+	m.deferred = nil
+	for _, d := range deferred {
+		if m.routeRoundMessage(d.from, d.message, d.receiveTime) != nil {
+			m.counters.InvalidMessages++
+		}
+	}
+}
+
+func (m *Machine) pruneDeferredMessages() {
+	m.deferred = slices.DeleteFunc(m.deferred, func(d deferredMessage) bool {
+		return d.message.getPosition().Height <= m.highest.Header.Height
+	})
+}
+
+// findDeferredBody returns the body of a deferred proposal that certificate certifies.
+func (m *Machine) findDeferredBody(certificate *hashedCertificate) []byte {
+	for _, d := range m.deferred {
+		if proposal, ok := d.message.(*proposalMessage); ok && proposal.header.ComputeHash() == certificate.hash {
+			return proposal.body
+		}
+	}
+	return nil
+}

@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// A header's Leadership refers to the members of the header's next epoch. It
+// names the leader of round 0 at the next height, the time at which that leader's
+// term began, and the members that the proposer saw voting.
+//
+// Time is divided into slots of Timing.Term. The first batch of a slot names the
+// member that the schedule gives for the slot and the partition. The schedule is
+// a function of time, not of the previous leader, so the leaders of different
+// partitions are spread over the committee again after every failover.
+
+// rotation is a cyclic order of the members. Consecutive entries are more than a
+// third of the committee apart, because members with adjacent indexes tend to
+// fail together.
+type rotation struct{ size, stride uint64 }
+
+func newRotation(memberCount int) rotation {
+	r := rotation{size: uint64(memberCount), stride: uint64(memberCount)/3 + 1}
+	for !areCoprime(r.size, r.stride) {
+		r.stride++
+	}
+	return r
+}
+
+func areCoprime(first, second uint64) bool {
+	for second != 0 {
+		first, second = second, first%second
+	}
+	return first == 1
+}
+
+// getSuccessor returns the member that is stepCount entries after member.
+func (r rotation) getSuccessor(member protocol.MemberIndex, stepCount uint64) protocol.MemberIndex {
+	return protocol.MemberIndex((uint64(member) + stepCount%r.size*r.stride) % r.size)
+}
+
+// findActive returns the first member, from start on, that header records as active.
+func (r rotation) findActive(header *protocol.Header, start protocol.MemberIndex) protocol.MemberIndex {
+	for step := range r.size {
+		if member := r.getSuccessor(start, step); isActive(header, member) {
+			return member
+		}
+	}
+	return start
+}
+
+// findLeader returns the leader of round at the height above parent: the named
+// leader, then the other active members, then the inactive ones, cyclically.
+func (c *committee) findLeader(parent *protocol.Header, round protocol.Round) protocol.MemberIndex {
+	if len(c.keys) == 0 {
+		return 0
+	}
+	order := newRotation(len(c.keys))
+	first := order.getSuccessor(parent.Leadership.Leader, 0)
+	remaining := uint64(round) % order.size
+	for _, active := range [...]bool{true, false} {
+		for step := uint64(1); step < order.size && remaining > 0; step++ {
+			if member := order.getSuccessor(first, step); isActive(parent, member) == active {
+				if remaining--; remaining == 0 {
+					return member
+				}
+			}
+		}
+	}
+	return first
+}
+
+// Leader returns the leader at the highest known position, or the zero key if
+// its epoch is unknown.
+func (m *Machine) Leader() protocol.PublicKey {
+	leader := m.highest.Header.Leadership.Leader
+	if m.isCurrent() {
+		leader = m.round.leader
+	}
+	record, known := m.config.Verifier.FindEpoch(m.highest.Header.NextEpoch())
+	if !known || int(leader) >= len(record.Members) {
+		return protocol.PublicKey{}
+	}
+	return record.Members[leader].Key
+}
+
+// ResignLeadership makes this node's next proposal name another leader. It has
+// no effect on a node that does not lead.
+func (m *Machine) ResignLeadership() { m.resigning = m.isLeader() }
+
+func (m *Machine) isLeader() bool { return m.committee.isMember && m.round.leader == m.committee.self }
+
+// listActive returns the members of next that this node sees voting, or all of
+// them if it sees less than a quorum.
+func (m *Machine) listActive(next *protocol.EpochRecord) protocol.MemberSet {
+	var active, all protocol.MemberSet
+	for index, member := range next.Members {
+		all.Add(protocol.MemberIndex(index))
+		current, ok := m.committee.record.FindMember(member.Key)
+		if ok && (member.Key == m.key || m.isVoting(current)) {
+			active.Add(protocol.MemberIndex(index))
+		}
+	}
+	if active.Count() < next.Quorum() {
+		return all
+	}
+	return active
+}
+
+// computeTerm returns the leader and the term start that header must carry if it
+// is first proposed in round. The header's Active set must be filled.
+func (m *Machine) computeTerm(
+	header *protocol.Header, next *protocol.EpochRecord, round protocol.Round, resign bool,
+) (protocol.MemberIndex, protocol.Timestamp) {
+	parent := &m.tip.Header
+	order := newRotation(len(next.Members))
+	slotLength := protocol.Timestamp(m.config.Timing.Term.Milliseconds())
+	slot := header.Timestamp / slotLength
+	proposer := m.committee.findLeader(parent, round)
+	switch {
+	case header.SwitchesEpoch || parent.Height == 0 || slot != parent.Timestamp/slotLength:
+		spacing := max(1, order.size/uint64(m.network.PartitionCount))
+		scheduled := order.getSuccessor(0, uint64(slot)+uint64(header.Partition)*spacing)
+		return order.findActive(header, scheduled), header.Timestamp
+	case resign:
+		return order.findActive(header, order.getSuccessor(proposer, 1)), header.Timestamp
+	case round > 0:
+		return proposer, header.Timestamp
+	default:
+		return proposer, parent.Leadership.TermStart
+	}
+}
+
+// checkLeadership checks the Leadership of a header first proposed in round.
+func (m *Machine) checkLeadership(header *protocol.Header, round protocol.Round) error {
+	next, known := m.config.Verifier.FindEpoch(header.NextEpoch())
+	if !known {
+		return fmt.Errorf("header switches to epoch %d: %w", header.NextEpoch(), protocol.ErrUnknownEpoch)
+	}
+	activeCount := len(listActiveKeys(header, next))
+	if activeCount < next.Quorum() || activeCount != header.Leadership.Active.Count() {
+		return fmt.Errorf("header has %d active members of %d, or unknown ones", activeCount, len(next.Members))
+	}
+	for _, resign := range [...]bool{false, true} {
+		leader, termStart := m.computeTerm(header, next, round, resign)
+		if leader == header.Leadership.Leader && termStart == header.Leadership.TermStart {
+			return nil
+		}
+	}
+	return fmt.Errorf("header names leader %d against the schedule", header.Leadership.Leader)
+}
+
+func listActiveKeys(header *protocol.Header, next *protocol.EpochRecord) []protocol.PublicKey {
+	keys := make([]protocol.PublicKey, 0, len(next.Members))
+	for index, member := range next.Members {
+		if isActive(header, protocol.MemberIndex(index)) {
+			keys = append(keys, member.Key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,33 @@
+package consensus
+
+// formatVersion starts every wire message and every voting state.
+const formatVersion = 1
+
+const (
+	// smallMessageBytes is an encoding buffer size that fits a vote.
+	smallMessageBytes = 128
+	// maxDeferredHeights bounds how far above the highest certificate a buffered
+	// message may be. One message per peer, kind and height is buffered.
+	maxDeferredHeights = 2
+	// activityHeights is the number of heights for which a member counts as
+	// voting after its last vote, if they last longer than Timing.ActivityWindow.
+	activityHeights = 2
+	// reportLifetimeIntervals is the lifetime of a report, in Timing.ReportInterval.
+	reportLifetimeIntervals = 3
+)
+
+// Ratios between the round timeout and the intervals derived from it.
+const (
+	// timeoutToStepRatio sets the timeout from the slowest observed protocol step.
+	timeoutToStepRatio = 3
+	// decayPeriodTimeouts is the period, in timeouts, at which the timeout halves.
+	decayPeriodTimeouts = 4
+	// silentLeaderDivisor shortens the timeout for a leader that took no part in
+	// the round change that selected it.
+	silentLeaderDivisor = 4
+	// lockedBodyWaitDivisor bounds a leader's wait for the body of a higher lock.
+	lockedBodyWaitDivisor = 2
+	// roundPacingDivisor gives the minimum duration of a round per round number,
+	// so that rounds that fail at once do not become a busy loop.
+	roundPacingDivisor = 100
+)

@@ -1,0 +1,126 @@
+package consensus
+
+import "github.com/corvane-pay/cairn/internal/protocol"
+
+// Output is the work that a Machine gives to its driver.
+type Output struct {
+	// Bodies and then VotingState, unless it is nil, must be appended to the log.
+	Bodies      []Body
+	VotingState []byte
+	// Messages may be sent only when the writes of this Output and of all
+	// earlier ones are durable. A node addresses its own votes to its own key,
+	// so that they too count only when they are durable.
+	Messages []Message
+	// ImmediateMessages depend on no write and should be sent at once.
+	ImmediateMessages []Message
+	// Validate lists batches that each need one call of HandleValidation, unless
+	// Advance or SetReady(false) comes first.
+	Validate []Validation
+	// Certified lists each verified certificate that was the highest known when
+	// it arrived. Heights may be skipped: the driver fetches what is missing,
+	// applies it and calls Advance.
+	Certified []Certified
+	// UnknownEpochFrom lists peers that referred to an epoch that the Verifier
+	// lacks. The driver asks them for their epoch changes.
+	UnknownEpochFrom []protocol.PublicKey
+	// ObservedVotes lists every vote received, if Config.ObserveVotes is set.
+	ObservedVotes []ObservedVote
+	// Conflicts lists equivocations to log and count.
+	Conflicts []Conflict
+}
+
+// Message is a payload for HandleMessage on other nodes. The driver must modify
+// neither To nor Payload.
+type Message struct {
+	// To lists the recipients. It may include the node's own key.
+	To []protocol.PublicKey
+	// Broadcast replaces To with every other known peer, including archives and
+	// validators outside the committee.
+	Broadcast bool
+	Payload   []byte
+}
+
+// Body is a validated batch body. Each is output once.
+type Body struct {
+	Height     protocol.BatchHeight
+	HeaderHash protocol.Hash
+	Encoded    []byte
+}
+
+// Validation asks the driver whether Body matches Header and executes correctly
+// on the tip. The Machine itself checks the header's network, partition, epoch,
+// height, parent, timestamp order, clock skew, EpochStart and Leadership. If the
+// header switches the epoch, the driver must add the body's epoch change to the
+// Verifier before it reports the batch valid.
+type Validation struct {
+	Header     *protocol.Header
+	HeaderHash protocol.Hash
+	Body       []byte
+	Evidence   []byte
+	// Prepared reports that a quorum has already validated the batch. It has no
+	// Evidence and needs no check of proofs or owner signatures.
+	Prepared bool
+}
+
+// Certified is a verified commit certificate above the tip.
+type Certified struct {
+	Certificate *protocol.Certificate
+	HeaderHash  protocol.Hash
+	// Body is nil if no proposal with this header was received. Unless Logged is
+	// set, it has not been checked against the header.
+	Body []byte
+	// Logged reports that Body was in Recovered.Bodies or in Output.Bodies.
+	Logged bool
+	// Source is the peer that sent the certificate, or the node's own key.
+	Source protocol.PublicKey
+}
+
+// ObservedVote is a vote as its authenticated sender transmitted it. Its
+// signature may not have been verified.
+type ObservedVote struct {
+	Voter      protocol.PublicKey
+	Position   Position
+	Phase      protocol.Phase
+	HeaderHash protocol.Hash
+	Vote       protocol.Vote
+}
+
+// Conflict reports that Member sent two different proposals, or two different
+// votes of one phase, at Position. The member is Byzantine, or two processes
+// use its key.
+type Conflict struct {
+	Member   protocol.PublicKey
+	Position Position
+	// Kind is "proposal" or "vote".
+	Kind          string
+	First, Second protocol.Hash
+}
+
+// TakeOutput returns the work accumulated since the last call.
+func (m *Machine) TakeOutput() Output {
+	output := m.output
+	if m.stateChanged {
+		output.VotingState = m.encodeVotingState()
+	}
+	m.output, m.stateChanged = Output{}, false
+	return output
+}
+
+// sendDurably queues a message that carries a signature of this node.
+func (m *Machine) sendDurably(signed message, to ...protocol.PublicKey) {
+	m.output.Messages = append(m.output.Messages, Message{To: to, Payload: encodeMessage(signed)})
+}
+
+func (m *Machine) sendImmediately(sent message, to ...protocol.PublicKey) {
+	m.sendPayload(encodeMessage(sent), to...)
+}
+
+func (m *Machine) sendPayload(payload []byte, to ...protocol.PublicKey) {
+	if len(to) > 0 {
+		m.output.ImmediateMessages = append(m.output.ImmediateMessages, Message{To: to, Payload: payload})
+	}
+}
+
+func (m *Machine) broadcastImmediately(sent message) {
+	m.output.ImmediateMessages = append(m.output.ImmediateMessages, Message{Broadcast: true, Payload: encodeMessage(sent)})
+}

@@ -1,0 +1,126 @@
+package consensus
+
+import (
+	"errors"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+var (
+	// ErrConflictingCertificates halts a partition whose committee certified two
+	// different histories.
+	ErrConflictingCertificates = errors.New("conflicting certificates")
+	// ErrLaunchWindowClosed reports that no member has any certified batch and
+	// that the time for a first launch has passed.
+	ErrLaunchWindowClosed = errors.New("refusing to start from genesis after the launch window")
+)
+
+// FenceState is a node's progress through its signing fence.
+type FenceState string
+
+// The states of the signing fence, in order.
+const (
+	// FenceQuerying means that the node is collecting answers and signs nothing.
+	FenceQuerying FenceState = "querying"
+	// FenceWaiting means that the fence position is known, and that an earlier
+	// incarnation may have signed at the current height or the next one.
+	FenceWaiting FenceState = "waiting"
+	// FencePassed means that the fence restricts the node no longer.
+	FencePassed FenceState = "passed"
+)
+
+// Status is a snapshot of a Machine.
+type Status struct {
+	// Epoch is the epoch that certifies Position.Height, the height above the tip.
+	Epoch    protocol.Epoch
+	Position Position
+	// CertifiedHeight is the height of the highest known certificate.
+	CertifiedHeight protocol.BatchHeight
+	Leader          protocol.PublicKey
+	Member          bool
+	// Voting reports a member that is ready and has passed its fence.
+	Voting bool
+	Intact bool
+
+	Fence FenceState
+	// FencePosition is the highest position that the fence answers proved.
+	FencePosition Position
+	// FirstLaunch reports that the fence accepted a start from genesis.
+	FirstLaunch bool
+	// WaitingFor lists the peers whose fence answer or timeout the node lacks
+	// while that keeps it from voting.
+	WaitingFor []protocol.PublicKey
+
+	// ActiveMembers lists the members that the tip's header records as voting.
+	ActiveMembers []protocol.PublicKey
+	// MarginMissed reports that fewer members than the durability margin are
+	// voting, or that this node collected the tip's certificate without it.
+	MarginMissed bool
+	RoundTimeout time.Duration
+	// TimeoutReason is the cause of this node's latest timeout.
+	TimeoutReason string
+	Counters      Counters
+
+	// Err wraps ErrConflictingCertificates, which is permanent, or
+	// ErrLaunchWindowClosed, which ends if a peer returns with a certificate.
+	Err error
+}
+
+// Counters count events since the Machine was created.
+type Counters struct {
+	// Timeouts counts the rounds in which this node timed out.
+	Timeouts uint64
+	// RoundChanges counts the rounds entered through a timeout certificate.
+	RoundChanges uint64
+	// MarginMisses counts the commit and timeout certificates that this node
+	// collected with fewer signers than the durability margin.
+	MarginMisses uint64
+	// LockAdoptions counts the heights at which the node adopted a lock, or the
+	// absence of one, in order to vote before passing its fence.
+	LockAdoptions uint64
+	// Reproposals counts the locked batches that this node proposed again.
+	Reproposals uint64
+	// BodyRequests counts requests for the body of a locked batch.
+	BodyRequests uint64
+	// InvalidMessages counts the messages that HandleMessage rejected.
+	InvalidMessages uint64
+}
+
+// Err returns Status().Err without allocating.
+func (m *Machine) Err() error {
+	if m.haltErr != nil {
+		return m.haltErr
+	}
+	return m.fence.launchErr
+}
+
+// Status returns a snapshot of the Machine.
+func (m *Machine) Status() Status {
+	active := listActiveKeys(&m.tip.Header, m.committee.record)
+	status := Status{
+		Epoch:           m.committee.epoch,
+		Position:        m.position,
+		CertifiedHeight: m.highest.Header.Height,
+		Leader:          m.Leader(),
+		Member:          m.committee.isMember,
+		Voting:          m.committee.isMember && m.ready && m.fence.state == FencePassed && m.haltErr == nil,
+		Intact:          m.intact,
+		Fence:           m.fence.state,
+		FencePosition:   m.fence.position,
+		FirstLaunch:     m.fence.firstLaunch,
+		ActiveMembers:   active,
+		MarginMissed: len(active) < m.committee.record.Margin() ||
+			m.marginMissHeight > 0 && m.marginMissHeight == m.tip.Header.Height,
+		RoundTimeout:  m.timer.timeout,
+		TimeoutReason: m.timeoutReason,
+		Counters:      m.counters,
+		Err:           m.Err(),
+	}
+	if m.fence.state == FenceQuerying {
+		status.WaitingFor = m.summarizeFenceAnswers().missing
+	} else if m.canSign() && m.needsAdoption() {
+		status.WaitingFor = m.summarizeTimeouts().missing
+	}
+	return status
+}

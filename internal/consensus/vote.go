@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// castVote signs a commit vote for a lock of the current round, or else a prepare
+// vote for the round's proposal unless the node is locked on another batch.
+func (m *Machine) castVote() {
+	lock, previous := m.height.lock, m.round.vote
+	switch {
+	case !m.canVote():
+	case lock != nil && lock.Round == m.position.Round:
+		if previous == nil || previous.phase == protocol.PhasePrepare {
+			m.signVote(protocol.PhaseCommit, lock.hash)
+		}
+	case previous == nil && (lock == nil || lock.hash == m.round.proposalHash):
+		m.signVote(protocol.PhasePrepare, m.round.proposalHash)
+	}
+}
+
+// signVote votes for headerHash if the driver has validated that batch.
+func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash) {
+	if m.findValidCandidate(headerHash) == nil {
+		return
+	}
+	excluded := m.config.ListExcluded(headerHash)
+	if len(excluded) > protocol.MaxExcludedChains {
+		return
+	}
+	message := &voteMessage{
+		position: m.position, phase: phase, headerHash: headerHash,
+		vote: protocol.Vote{Member: m.committee.self, Excluded: slices.Clone(excluded)},
+	}
+	message.vote.Signature = m.config.Signer.Sign(m.computeVoteDigest(phase, headerHash, excluded))
+	m.round.vote, m.stateChanged = message, true
+	m.sendDurably(message, m.committee.keys[m.round.leader])
+}
+
+// resendVote repeats the node's latest vote, unless a chain that the vote covers
+// has stopped since. A second vote with another excluded list would be a conflict.
+func (m *Machine) resendVote() {
+	message := m.round.vote
+	if message == nil || m.findValidCandidate(message.headerHash) == nil {
+		return
+	}
+	for _, chain := range m.config.ListExcluded(message.headerHash) {
+		if _, excluded := slices.BinarySearch(message.vote.Excluded, chain); !excluded {
+			return
+		}
+	}
+	m.sendDurably(message, m.committee.keys[m.round.leader])
+}
+
+func (m *Machine) computeVoteDigest(phase protocol.Phase, headerHash protocol.Hash, excluded []protocol.ChainID) protocol.Hash {
+	return protocol.ComputeVoteDigest(m.network.ID, m.committee.epoch, m.config.Partition,
+		m.position.Height, m.position.Round, phase, headerHash, excluded)
+}
+
+func (m *Machine) handleVote(from protocol.PublicKey, message *voteMessage) error {
+	if m.config.ObserveVotes {
+		m.output.ObservedVotes = append(m.output.ObservedVotes, ObservedVote{
+			Voter: from, Position: message.position, Phase: message.phase, HeaderHash: message.headerHash, Vote: message.vote,
+		})
+	}
+	member, ok := m.committee.record.FindMember(from)
+	if !ok || message.position.Height > m.position.Height {
+		return nil
+	}
+	// A vote that comes too late for its certificate still shows that its sender
+	// counts towards the margin.
+	m.markReachable(member)
+	m.recordActivity(member, message.position.Height)
+	m.detectDoubleVote(member, message)
+	if message.position != m.position || m.round.proposalPayload == nil || message.headerHash != m.round.proposalHash {
+		return nil
+	}
+	if message.vote.Member != member {
+		return fmt.Errorf("vote names member %d, but its sender is member %d", message.vote.Member, member)
+	}
+	if message.phase == protocol.PhasePrepare {
+		m.round.prepares.addVote(message.vote)
+	} else {
+		m.round.commits.addVote(message.vote)
+	}
+	return nil
+}
+
+func (m *Machine) detectDoubleVote(member protocol.MemberIndex, message *voteMessage) {
+	last := &m.committee.members[member].lastPrepare
+	if message.phase == protocol.PhaseCommit {
+		last = &m.committee.members[member].lastCommit
+	}
+	previous := *last
+	*last = message
+	if previous == nil || previous.position != message.position {
+		return
+	}
+	if previous.headerHash != message.headerHash || !slices.Equal(previous.vote.Excluded, message.vote.Excluded) {
+		m.output.Conflicts = append(m.output.Conflicts, Conflict{
+			Member: m.committee.keys[member], Position: message.position, Kind: "vote",
+			First: previous.headerHash, Second: message.headerHash,
+		})
+	}
+}
+
+// collectVotes turns the votes for this leader's proposal into certificates. Every
+// vote, the leader's own included, was durable before it arrived, so the
+// certificates wait for no write.
+func (m *Machine) collectVotes() {
+	proposal := m.findCandidate(m.round.proposalHash)
+	if m.round.proposalPayload == nil || proposal == nil {
+		return
+	}
+	// A lock moves no member's position, so it needs no durability margin.
+	if lock := m.buildCertificate(&m.round.prepares, protocol.PhasePrepare, proposal); lock != nil {
+		m.height.offeredLocks[m.committee.self] = lock
+		m.timer.recordProgress(m.now)
+		m.sendImmediately(&lockMessage{*lock.Certificate}, m.committee.otherKeys...)
+	}
+	if certificate := m.buildCertificate(&m.round.commits, protocol.PhaseCommit, proposal); certificate != nil {
+		if len(m.round.commits.votes) < m.committee.record.Margin() {
+			m.marginMissHeight = m.position.Height
+		}
+		m.config.Verifier.MarkVerified(certificate.Certificate)
+		m.broadcastImmediately(&commitMessage{*certificate.Certificate})
+		m.raiseHighest(m.key, certificate)
+	}
+}
+
+func (m *Machine) buildCertificate(votes *collector, phase protocol.Phase, proposal *candidate) *hashedCertificate {
+	quorum := m.finishCollection(votes, phase == protocol.PhaseCommit, func(vote *protocol.Vote) protocol.Hash {
+		return m.computeVoteDigest(phase, proposal.hash, vote.Excluded)
+	})
+	if quorum == nil {
+		return nil
+	}
+	return &hashedCertificate{
+		Certificate: &protocol.Certificate{Header: *proposal.header, Round: m.position.Round, Phase: phase, Votes: quorum},
+		hash:        proposal.hash,
+	}
+}
