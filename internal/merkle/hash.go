@@ -11,7 +11,7 @@ import (
 const HashSize = sha256.Size
 
 // The first byte of every input that this package hashes. A new format
-// version takes a new tag. Other packages must not use 0xF0 to 0xFF.
+// version takes a new tag. Other packages must not use 0xF0 to 0xF7.
 const (
 	tagListNode   byte = 0xF0
 	tagListRoot   byte = 0xF1

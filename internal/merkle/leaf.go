@@ -33,14 +33,20 @@ func (l Layout) cutEntry(entries []byte) (key, value, rest []byte) {
 // and whether the keys are equal.
 func seekEntry(entries, key []byte) (offset int, found bool) {
 	keySize, target := len(key), binary.BigEndian.Uint64(key)
-	for offset < len(entries) {
-		if binary.BigEndian.Uint64(entries[offset:]) >= target {
-			if order := bytes.Compare(entries[offset:offset+keySize], key); order >= 0 {
+	// Neighboring entries usually have the same size. Keeping entrySize until a
+	// length byte differs takes the load off the loop's dependency chain.
+	lengthByte, entrySize := byte(0), keySize+1
+	for ; offset < len(entries); offset += entrySize {
+		entry := entries[offset:]
+		if binary.BigEndian.Uint64(entry) >= target {
+			if order := bytes.Compare(entry[:keySize], key); order >= 0 {
 				return offset, order == 0
 			}
 		}
-		valueSize, prefixSize := binary.Uvarint(entries[offset+keySize:])
-		offset += keySize + prefixSize + int(valueSize)
+		if entry[keySize] != lengthByte || lengthByte >= 0x80 {
+			valueSize, prefixSize := binary.Uvarint(entry[keySize:])
+			lengthByte, entrySize = entry[keySize], keySize+prefixSize+int(valueSize)
+		}
 	}
 	return offset, false
 }

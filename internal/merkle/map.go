@@ -189,6 +189,15 @@ func (m Map) Release(saved Map) Map {
 	return m
 }
 
+// ReleaseWithRoot is Release for a source that also holds the root page of
+// saved. It drops the root page from memory if m is unchanged since saved.
+func (m Map) ReleaseWithRoot(saved Map) Map {
+	if root := saved.Root(); m.root != nil && !m.root.isStub() && m.root.ref == root {
+		return OpenMap(m.layout, root, m.source)
+	}
+	return m.Release(saved)
+}
+
 func collectDescendants(n *node, descendants map[*node]bool) {
 	if n.branch == nil {
 		return

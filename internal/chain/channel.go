@@ -1,0 +1,72 @@
+package chain
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Channel is a chain's position in the message streams to and from one peer.
+type Channel struct {
+	// Sent is the last sequence sent to the peer. Sequences start at 1.
+	Sent protocol.Sequence
+	// Received is the last sequence consumed from the peer.
+	Received protocol.Sequence
+	// RefundedAt is the timestamp of the last block that refunded a credit from
+	// the peer, or 0. A consumed credit that was sent after it was not refunded.
+	RefundedAt protocol.Timestamp
+}
+
+func (c Channel) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, c.Sent), c.Received)
+	if c.RefundedAt != 0 {
+		buffer = codec.AppendInt64(buffer, c.RefundedAt)
+	}
+	return buffer
+}
+
+func decodeChannel(encoded []byte) (channel Channel, err error) {
+	reader := codec.NewReader(encoded)
+	channel.Sent = protocol.Sequence(reader.ReadUvarint())
+	channel.Received = protocol.Sequence(reader.ReadUvarint())
+	if reader.Remaining() > 0 {
+		channel.RefundedAt = protocol.Timestamp(reader.ReadInt64())
+	}
+	return channel, reader.Finish()
+}
+
+// ReadChannel returns the channel with peer, which is zero if it was never used.
+func (c *Chain) ReadChannel(peer protocol.ChainID) (channel Channel, err error) {
+	key := encodeChannelKey(peer)
+	encoded, found, err := c.maps[MapChannels].Get(key[:])
+	if found {
+		channel, err = decodeChannel(encoded)
+	}
+	return channel, c.wrapMapError(MapChannels, err)
+}
+
+// IterateChannels calls visit, in order and until it returns false, for each
+// channel with a peer of at least fromPeer.
+func (c *Chain) IterateChannels(fromPeer protocol.ChainID, visit func(protocol.ChainID, Channel) bool) error {
+	first := encodeChannelKey(fromPeer)
+	return c.iterateMap(MapChannels, first[:], nil, func(key, encoded []byte) (bool, error) {
+		channel, err := decodeChannel(encoded)
+		return err == nil && visit(protocol.ChainID(binary.BigEndian.Uint64(key)), channel), err
+	})
+}
+
+// CheckAck verifies that c may emit ack: it must name the last sequence that c
+// has consumed from ack.Sender.
+func (c *Chain) CheckAck(ack protocol.Ack) error {
+	channel, err := c.ReadChannel(ack.Sender)
+	if err != nil {
+		return err
+	}
+	if ack.Recipient != c.id || ack.Sequence == 0 || ack.Sequence != channel.Received {
+		return fmt.Errorf("%w: ack of sequence %d from chain %d to chain %d, but chain %d at height %d has received %d",
+			ErrBlockMismatch, ack.Sequence, ack.Sender, ack.Recipient, c.id, c.height, channel.Received)
+	}
+	return nil
+}

@@ -1,0 +1,19 @@
+// Package chain owns the ledger rules of a single chain: execution of messages
+// and operations, the outbox, checkpoints, and the snapshot format.
+//
+// A *Chain is an immutable version. A leader derives the next version with
+// Execute or Checkpoint. Every other node derives it with VerifyBlock, which
+// runs the same rules on the block's inputs and compares the result. ApplyAcks
+// shortens the outbox without a block. Export, DecodeHead and Restore move a
+// checkpointed version through a store or a peer.
+//
+// The package checks no signatures and no delivery proofs. Callers must verify
+// that each consumed message and ack is certified, and that each operation is
+// signed by the key in its Request.
+//
+// Bad input is skipped or reported as ErrBlockMismatch. Any other error from a
+// Chain method means that a local page is unreadable or corrupt.
+//
+// The package reads no clock and does no I/O except through a caller's
+// PageSource. It may import codec, merkle and protocol.
+package chain

@@ -1,0 +1,159 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Context is what execution knows about the batch that contains the block.
+type Context struct {
+	Network *protocol.Network
+	// Epoch is the record of the epoch that certifies the batch.
+	Epoch       *protocol.EpochRecord
+	BatchHeight protocol.BatchHeight
+	Timestamp   protocol.Timestamp
+	// MaxBlockBytes, if positive, lowers the protocol's limit on the encoded size
+	// of a block that Execute builds. VerifyBlock ignores it.
+	MaxBlockBytes int
+}
+
+// Request is an operation together with its signed digest and the signing key.
+type Request struct {
+	Operation *protocol.Operation
+	Digest    protocol.Hash
+	Key       protocol.PublicKey
+}
+
+// Effects is what a block implies for the rest of its batch.
+type Effects struct {
+	// Acks are the emitted acks, sorted by sender within each block.
+	Acks []protocol.Ack
+	// Authorizations has one element for each operation, in block order.
+	Authorizations []Request
+}
+
+// Execution is the result of Execute.
+type Execution struct {
+	// Chain is the version after Block, or the same version if Block is nil.
+	Chain *Chain
+	// Block is nil if no input was applied. It aliases the inputs' byte slices.
+	Block *protocol.Block
+	// BlockBytes is an upper bound on the encoded size of Block.
+	BlockBytes int
+	Effects
+}
+
+// Execute builds the next block from messages and then requests, each in the
+// given order. Request.Key is the key that the signature was verified against.
+//
+// It skips every input that cannot apply now: a message that is not the next of
+// its channel (a duplicate emits the ack again); an operation that is invalid,
+// has executed, is outside its ID's time window or needs another key; and
+// whatever exceeds the block limits.
+func (c *Chain) Execute(context *Context, messages []protocol.Message, requests []Request) (Execution, error) {
+	e := acquireExecutor(c, context)
+	defer e.release()
+	if context.MaxBlockBytes > 0 {
+		e.limitBytes = min(e.limitBytes, context.MaxBlockBytes)
+	}
+	if err := e.applyInputs(messages, requests); err != nil {
+		return Execution{}, err
+	}
+	execution := Execution{Chain: c}
+	e.appendEffects(&execution.Effects)
+	if len(e.consumed)+len(e.executed) == 0 {
+		return execution, nil
+	}
+	next, err := e.buildNextState()
+	if err != nil {
+		return Execution{}, err
+	}
+	block := c.newBlock(next.ComputeStateHash())
+	block.Consumed = slices.Grow(block.Consumed, len(e.consumed))
+	for _, message := range e.consumed {
+		block.Consumed = append(block.Consumed, *message)
+	}
+	block.Operations = slices.Grow(block.Operations, len(e.executed))
+	for i, result := range e.results {
+		block.Operations = append(block.Operations, protocol.ExecutedOperation{Operation: *e.executed[i].Operation, Result: result})
+	}
+	block.Outgoing = append(block.Outgoing, e.outgoing...)
+	if err := e.finishBlock(next, block.ComputeHash()); err != nil {
+		return Execution{}, err
+	}
+	execution.Chain, execution.Block, execution.BlockBytes = next, &block, e.usedBytes
+	return execution, nil
+}
+
+// VerifyBlock re-executes an ordinary or checkpoint block, whose hash the caller
+// has computed, and returns the version after it. On success it appends to
+// effects, which may be nil. The error wraps ErrBlockMismatch if Execute or
+// Checkpoint would not build exactly this block.
+func (c *Chain) VerifyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash, effects *Effects) (*Chain, error) {
+	if block.Chain != c.id || block.Height != c.height+1 || block.Previous != c.blockHash || block.PreviousBatch != c.batchHeight {
+		return nil, newMismatchError(block, "it does not follow block %s of chain %d at height %d in batch %d",
+			c.blockHash, c.id, c.height, c.batchHeight)
+	}
+	if block.Checkpoint != nil {
+		return c.verifyCheckpoint(context, block, blockHash)
+	}
+	e := acquireExecutor(c, context)
+	defer e.release()
+	for i := range block.Operations {
+		operation := &block.Operations[i].Operation
+		e.requests = append(e.requests, Request{Operation: operation, Digest: operation.ComputeDigest(context.Network.ID)})
+	}
+	e.derivesKeys = true
+	if err := e.applyInputs(block.Consumed, e.requests); err != nil {
+		return nil, err
+	}
+	if err := e.compareBlock(block); err != nil {
+		return nil, err
+	}
+	next, err := e.buildNextState()
+	if err != nil {
+		return nil, err
+	}
+	if expected := next.ComputeStateHash(); block.StateHash != expected {
+		return nil, newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected)
+	}
+	if err := e.finishBlock(next, blockHash); err != nil {
+		return nil, err
+	}
+	if effects != nil {
+		e.appendEffects(effects)
+	}
+	return next, nil
+}
+
+// compareBlock checks that e has applied every input of block, with the same
+// results and outgoing messages.
+func (e *executor) compareBlock(block *protocol.Block) error {
+	switch {
+	case len(block.Consumed)+len(block.Operations) == 0:
+		return newMismatchError(block, "it has no messages and no operations")
+	case len(e.consumed) != len(block.Consumed):
+		return newMismatchError(block, "only %d of its %d messages can be consumed", len(e.consumed), len(block.Consumed))
+	case len(e.executed) != len(block.Operations):
+		return newMismatchError(block, "only %d of its %d operations can execute", len(e.executed), len(block.Operations))
+	case len(e.outgoing) != len(block.Outgoing):
+		return newMismatchError(block, "it has %d outgoing messages, expected %d", len(block.Outgoing), len(e.outgoing))
+	}
+	for i, expected := range e.results {
+		if result := block.Operations[i].Result; result != expected {
+			return newMismatchError(block, "operation %d has result %v, expected %v", i, result, expected)
+		}
+	}
+	for i := range e.outgoing {
+		if !block.Outgoing[i].Equal(&e.outgoing[i]) {
+			return newMismatchError(block, "outgoing message %d is %+v, expected %+v", i, block.Outgoing[i], e.outgoing[i])
+		}
+	}
+	return nil
+}
+
+func newMismatchError(block *protocol.Block, format string, arguments ...any) error {
+	return fmt.Errorf("%w: chain %d, height %d: %s", ErrBlockMismatch, block.Chain, block.Height, fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,18 @@
+package chain
+
+const (
+	// MaxBlockBytes bounds a block, as the sum of the EncodedSize of its messages
+	// and operations. It also keeps every list below protocol.MaxListItems.
+	MaxBlockBytes = 8 << 20
+	// messageShareDivisor limits consumption to a quarter of a block that has
+	// operations. The rest holds the largest operation with its messages.
+	messageShareDivisor = 4
+	// maxRecentOutcomes bounds Chain.recentOutcomes. It affects state hashes.
+	maxRecentOutcomes = 32
+	// blockOverheadBytes bounds the encoded size of a block without its messages
+	// and operations.
+	blockOverheadBytes = 128
+	// typicalStateBytes is a buffer size that usually holds a state hash preimage
+	// and a checkpoint block.
+	typicalStateBytes = 448
+)

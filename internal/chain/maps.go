@@ -1,0 +1,109 @@
+package chain
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// MapKind names one of a chain's authenticated maps. The values appear in store
+// keys and peer messages.
+type MapKind uint8
+
+const (
+	// MapChannels maps a peer's chain ID to a Channel.
+	MapChannels MapKind = iota
+	// MapOutcomes maps an operation ID to its Outcome.
+	MapOutcomes
+	// MapRecords maps the hash of a record's name to the record.
+	MapRecords
+	// MapOutbox maps recipient and sequence to a protocol.OutboxEntry. It is not
+	// part of the state hash. Its version at a checkpoint is the unfinished record.
+	MapOutbox
+
+	// MapKindCount is the number of map kinds.
+	MapKindCount = iota
+)
+
+// The page sizes trade hashing per block against store keys per checkpoint. See
+// journal/authenticated-map.md.
+var mapLayouts = [MapKindCount]merkle.Layout{
+	MapChannels: {KeySize: 8, PageBytes: 2 << 10},
+	MapOutcomes: {KeySize: 16, PageBytes: 8 << 10},
+	MapRecords:  {KeySize: merkle.HashSize, PageBytes: 32 << 10},
+	MapOutbox:   protocol.OutboxLayout,
+}
+
+// Layout returns the layout of the map. k must be less than MapKindCount.
+func (k MapKind) Layout() merkle.Layout { return mapLayouts[k] }
+
+// String returns the name of the map.
+func (k MapKind) String() string {
+	if k >= MapKindCount {
+		return fmt.Sprintf("MapKind(%d)", uint8(k))
+	}
+	return [MapKindCount]string{"channels", "outcomes", "records", "outbox"}[k]
+}
+
+// hasInlineRoot reports whether the map's root page is stored in the head.
+// Records are large and change rarely, so a checkpoint should not rewrite them.
+func (k MapKind) hasInlineRoot() bool { return k != MapRecords }
+
+// PageSource supplies the stored pages of chains.
+type PageSource interface {
+	// ReadPage returns the data of a page that Export added. The chain verifies it
+	// and may retain it, so the source must never modify it afterwards.
+	ReadPage(id protocol.ChainID, kind MapKind, ref merkle.Ref) ([]byte, error)
+}
+
+// mapSource adapts a PageSource to one map of one chain.
+type mapSource struct {
+	source PageSource
+	id     protocol.ChainID
+	kind   MapKind
+}
+
+func (s *mapSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	return s.source.ReadPage(s.id, s.kind, ref)
+}
+
+// newMapSources allocates the adapters of all maps as one object.
+func newMapSources(id protocol.ChainID, source PageSource) *[MapKindCount]mapSource {
+	var sources [MapKindCount]mapSource
+	for kind := range MapKind(MapKindCount) {
+		sources[kind] = mapSource{source: source, id: id, kind: kind}
+	}
+	return &sources
+}
+
+func encodeChannelKey(peer protocol.ChainID) (key [8]byte) {
+	binary.BigEndian.PutUint64(key[:], uint64(peer))
+	return key
+}
+
+// wrapMapError adds the chain, height and map to err, which may be nil.
+func (c *Chain) wrapMapError(kind MapKind, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s of chain %d at height %d: %w", kind, c.id, c.height, err)
+}
+
+// iterateMap is merkle.Map.IterateRange with a visit function that can fail.
+func (c *Chain) iterateMap(kind MapKind, first, last []byte, visit func(key, value []byte) (bool, error)) error {
+	var visitErr error
+	err := c.maps[kind].IterateRange(first, last, func(key, value []byte) (shouldContinue bool) {
+		shouldContinue, visitErr = visit(key, value)
+		return shouldContinue && visitErr == nil
+	})
+	return c.wrapMapError(kind, cmp.Or(err, visitErr))
+}
+
+// applyBatch updates one map of a new copy of a chain.
+func (c *Chain) applyBatch(kind MapKind, batch *merkle.Batch) (err error) {
+	c.maps[kind], err = c.maps[kind].Apply(batch)
+	return c.wrapMapError(kind, err)
+}

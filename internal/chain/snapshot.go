@@ -1,0 +1,203 @@
+package chain
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// A head is headVersion, the checkpoint block, the state hash preimage, and the
+// root page of each map with an inline root. For a typical chain without
+// records it is the whole snapshot.
+const headVersion = 1
+
+// PageRef identifies a stored page of a chain.
+type PageRef struct {
+	Kind MapKind
+	Ref  merkle.Ref
+}
+
+// Page is a page of a chain that is stored outside the head.
+type Page struct {
+	Kind MapKind
+	Ref  merkle.Ref
+	Data []byte
+}
+
+// Snapshot is the difference between two stored checkpoints of a chain.
+type Snapshot struct {
+	// Head replaces the previous head.
+	Head []byte
+	// Added lists the new pages, children before parents.
+	Added []Page
+	// Removed lists the pages that only the previous checkpoint needs.
+	Removed []PageRef
+}
+
+// Export returns what a store that holds previous must change to hold c instead.
+// checkpoint must be the latest block of c. A nil previous exports every page.
+func (c *Chain) Export(checkpoint *protocol.Block, previous *Chain) (Snapshot, error) {
+	head, err := c.EncodeHead(checkpoint)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	snapshot := Snapshot{Head: head}
+	if previous == nil {
+		previous = &Chain{}
+	}
+	for kind := range MapKind(MapKindCount) {
+		computeDiff := merkle.Diff
+		if kind.hasInlineRoot() {
+			computeDiff = merkle.DiffBelowRoots
+		}
+		added, removed, err := computeDiff(previous.maps[kind], c.maps[kind])
+		if err != nil {
+			return Snapshot{}, c.wrapMapError(kind, err)
+		}
+		for _, page := range added {
+			snapshot.Added = append(snapshot.Added, Page{kind, page.Ref, page.Data})
+		}
+		for _, ref := range removed {
+			snapshot.Removed = append(snapshot.Removed, PageRef{kind, ref})
+		}
+	}
+	return snapshot, nil
+}
+
+// EncodeHead returns the head of c, whose latest block must be checkpoint.
+func (c *Chain) EncodeHead(checkpoint *protocol.Block) ([]byte, error) {
+	if checkpoint.Checkpoint == nil || checkpoint.Chain != c.id || checkpoint.Height != c.height ||
+		checkpoint.Checkpoint.Unfinished.Count != c.OutboxCount() {
+		return nil, fmt.Errorf("export chain %d: the version at height %d is not that of checkpoint block %d of chain %d",
+			c.id, c.height, checkpoint.Height, checkpoint.Chain)
+	}
+	rootPages, size := make([][]byte, 0, MapKindCount), typicalStateBytes
+	for kind := range MapKind(MapKindCount) {
+		if !kind.hasInlineRoot() {
+			continue
+		}
+		page, err := c.maps[kind].ReadRootPage()
+		if err != nil {
+			return nil, c.wrapMapError(kind, err)
+		}
+		rootPages, size = append(rootPages, page.Data), size+len(page.Data)
+	}
+	head := c.appendState(checkpoint.AppendTo(append(make([]byte, 0, size), headVersion)))
+	for _, page := range rootPages {
+		head = codec.AppendBytes(head, page)
+	}
+	return head, nil
+}
+
+// Head is a verified head. It aliases the data that it was decoded from.
+type Head struct {
+	// Block is the checkpoint block.
+	Block *protocol.Block
+	// Children lists the stored pages that the head refers to directly. With their
+	// descendants (see merkle.VerifyPage) they complete the snapshot.
+	Children []PageRef
+
+	entry      protocol.ManifestEntry
+	commitment stateCommitment
+	rootPages  [MapKindCount][]byte
+}
+
+// State returns the scalar execution state at the checkpoint.
+func (h *Head) State() State { return h.commitment.state }
+
+func (h *Head) getRoot(kind MapKind) merkle.Ref {
+	if kind == MapOutbox {
+		return h.Block.Checkpoint.Unfinished
+	}
+	return h.commitment.roots[kind]
+}
+
+// DecodeHead verifies every byte of data against the manifest entry of chain id.
+// The error wraps ErrInvalidSnapshot.
+func DecodeHead(id protocol.ChainID, entry protocol.ManifestEntry, data []byte) (*Head, error) {
+	head := &Head{Block: new(protocol.Block), entry: entry}
+	if err := head.decodeAndVerify(id, data); err != nil {
+		return nil, fmt.Errorf("%w: head of chain %d at height %d: %w", ErrInvalidSnapshot, id, entry.Height, err)
+	}
+	return head, nil
+}
+
+func (h *Head) decodeAndVerify(id protocol.ChainID, data []byte) error {
+	reader := codec.NewReader(data)
+	if version := reader.ReadUint8(); version != headVersion {
+		reader.Failf("format version is %d, expected %d", version, headVersion)
+	}
+	h.Block.Decode(reader)
+	stateOffset := reader.Offset()
+	h.commitment.Decode(reader)
+	stateHash := merkle.ComputeHash(reader.SliceFrom(stateOffset))
+	for kind := range MapKind(MapKindCount) {
+		if kind.hasInlineRoot() {
+			h.rootPages[kind] = reader.ReadBytes(math.MaxInt)
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	switch blockHash := h.Block.ComputeHash(); {
+	case blockHash != h.entry.BlockHash:
+		return fmt.Errorf("block hash is %s, expected %s", blockHash, h.entry.BlockHash)
+	case h.Block.Checkpoint == nil || h.Block.Chain != id || h.Block.Height != h.entry.Height:
+		return fmt.Errorf("block %d of chain %d is not the expected checkpoint", h.Block.Height, h.Block.Chain)
+	case stateHash != h.Block.StateHash:
+		return fmt.Errorf("state hash is %s, expected %s", stateHash, h.Block.StateHash)
+	}
+	return h.verifyRootPages()
+}
+
+// verifyRootPages checks the inline pages and sets h.Children.
+func (h *Head) verifyRootPages() error {
+	for kind := range MapKind(MapKindCount) {
+		root, page := h.getRoot(kind), h.rootPages[kind]
+		if root.IsZero() && len(page) == 0 {
+			continue
+		}
+		if !kind.hasInlineRoot() {
+			h.Children = append(h.Children, PageRef{kind, root})
+			continue
+		}
+		children, err := merkle.VerifyPage(kind.Layout(), root, page)
+		if err != nil {
+			return fmt.Errorf("root page of %s: %w", kind, err)
+		}
+		for _, child := range children {
+			h.Children = append(h.Children, PageRef{kind, child})
+		}
+	}
+	return nil
+}
+
+// Restore returns the chain at the checkpoint of head, with its outbox rebuilt
+// from the unfinished record. It reads no page and does not retain the head's data.
+func Restore(head *Head, source PageSource) (*Chain, error) {
+	c := &Chain{
+		id: head.Block.Chain, height: head.Block.Height, batchHeight: head.entry.BatchHeight,
+		blockHash: head.entry.BlockHash, state: head.commitment.state, recentOutcomes: newRecentOutcomes(),
+	}
+	sources := newMapSources(c.id, source)
+	for kind := range MapKind(MapKindCount) {
+		if !kind.hasInlineRoot() {
+			c.maps[kind] = merkle.OpenMap(kind.Layout(), head.getRoot(kind), &sources[kind])
+			continue
+		}
+		var err error
+		page := merkle.Page{Ref: head.getRoot(kind), Data: bytes.Clone(head.rootPages[kind])}
+		if c.maps[kind], err = merkle.OpenMapFromRootPage(kind.Layout(), page, &sources[kind]); err != nil {
+			return nil, c.wrapMapError(kind, err)
+		}
+	}
+	if c.OutboxCount() != head.entry.UnfinishedMessages {
+		return nil, fmt.Errorf("%w: rebuilt outbox of chain %d at height %d has %d messages, expected %d",
+			ErrInvalidSnapshot, c.id, c.height, c.OutboxCount(), head.entry.UnfinishedMessages)
+	}
+	return c, nil
+}
