@@ -1,0 +1,79 @@
+package delivery
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/eventloop"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// maxDeliveryBundles keeps the largest delivery below protocol.MaxEvidenceBytes.
+	maxDeliveryBundles = 8
+	maxDeliveryBytes   = protocol.MaxEvidenceBytes / 2
+	// maxProvenEntries bounds the key range of one checkpoint proof.
+	maxProvenEntries = 1024
+	maxInboxBytes    = 32 << 20
+	// A retry tick reads at most maxScannedEntries outbox entries, of which at
+	// most maxScannedChainEntries belong to one chain, and maxRetriedBatches batches.
+	maxScannedEntries      = 1 << 14
+	maxScannedChainEntries = 1 << 13
+	maxRetriedBatches      = 64
+	ticksPerRetryInterval  = 10
+)
+
+// Options holds the intervals of a Service.
+type Options struct {
+	// RetryInterval is the age at which an unacknowledged message is sent again,
+	// and the period of further retries.
+	RetryInterval time.Duration
+	// Retention is how long a source keeps batches for a destination whose
+	// leader fails, and how long an inbox keeps messages that wait for earlier ones.
+	Retention time.Duration
+}
+
+// DefaultOptions returns the production intervals.
+func DefaultOptions() Options { return Options{RetryInterval: time.Second, Retention: 3 * time.Second} }
+
+// Ledger is the certified state of the partition, at the latest batch passed to the Service.
+type Ledger interface {
+	// ReadChainOrPlaceholder fails only for a chain that is not running.
+	ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error)
+	// ReadCheckpoint returns the version and block that the manifest names.
+	ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error)
+	Manifest() merkle.Map
+}
+
+// Config connects a Service to its partition.
+type Config struct {
+	Partition protocol.PartitionID
+	Self      protocol.PublicKey
+	Verifier  *protocol.Verifier
+	Loop      eventloop.Loop
+	Ledger    Ledger
+	// Send transmits payload to HandleMessage of a validator's Service for partition.
+	Send func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
+	// ReadBatch reads the log. It is called outside the loop.
+	ReadBatch func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
+	Faults    *fault.Injector
+	Logger    *slog.Logger
+	Rand      *rand.Rand
+	Options   Options
+}
+
+// Status is a snapshot of a Service.
+type Status struct {
+	// OldestUndelivered is the timestamp of the oldest message that has had no
+	// ack for a RetryInterval, or 0. OldestSender is the chain that sent it.
+	OldestUndelivered protocol.Timestamp
+	OldestSender      protocol.ChainID
+	InboxDeliveries   int
+	// BatchRetries and CheckpointRetries count retried deliveries by kind of proof.
+	BatchRetries      uint64
+	CheckpointRetries uint64
+}

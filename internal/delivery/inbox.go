@@ -1,0 +1,204 @@
+package delivery
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// inbox holds verified deliveries until a certified batch has used them.
+type inbox struct {
+	entries []*inboxEntry
+	known   map[protocol.Hash]*inboxEntry
+	bytes   int
+	hasWork bool
+}
+
+type inboxEntry struct {
+	hash     protocol.Hash
+	encoded  []byte
+	delivery *Delivery
+	content  protocol.Bundle
+	// usedAt is when a certified batch last took the entry's acks and answered
+	// its duplicates. It is zero until then, and again after a retry.
+	usedAt  time.Time
+	removed bool
+}
+
+func (i *inbox) takeEntries() []*inboxEntry {
+	entries := i.entries
+	*i = inbox{known: map[protocol.Hash]*inboxEntry{}}
+	return entries
+}
+
+func (i *inbox) dropRemoved() {
+	i.entries = slices.DeleteFunc(i.entries, func(entry *inboxEntry) bool {
+		if entry.removed {
+			i.bytes -= len(entry.encoded)
+			delete(i.known, entry.hash)
+		}
+		return entry.removed
+	})
+}
+
+// compareEntries orders entries so that each channel's sequences ascend.
+// Checkpoint proofs come first, because they hold the oldest messages.
+func compareEntries(a, b *inboxEntry) int {
+	first, second := a.delivery, b.delivery
+	switch {
+	case first.Checkpoint != nil && second.Checkpoint != nil:
+		return slices.Compare(first.Checkpoint.First[:], second.Checkpoint.First[:])
+	case first.Checkpoint != nil:
+		return -1
+	case second.Checkpoint != nil:
+		return 1
+	}
+	return cmp.Or(cmp.Compare(first.Certificate.Header.Timestamp, second.Certificate.Header.Timestamp),
+		cmp.Compare(first.Certificate.Header.Height, second.Certificate.Header.Height), cmp.Compare(first.Path.Start, second.Path.Start))
+}
+
+func (s *Service) admitDelivery(delivery *Delivery, encoded []byte) error {
+	hash := merkle.ComputeHash(encoded)
+	if entry := s.inbox.known[hash]; entry != nil {
+		entry.usedAt, s.inbox.hasWork = time.Time{}, true
+		return nil
+	}
+	if s.inbox.bytes+len(encoded) > maxInboxBytes {
+		return nil // The source retries.
+	}
+	content, err := delivery.Open(s.network, s.config.Partition)
+	if err != nil {
+		return err
+	}
+	// Voters may lack the header, so these exact votes must be valid.
+	if err := s.config.Verifier.VerifyCertificate(&delivery.Certificate); err != nil {
+		return err
+	}
+	entry := &inboxEntry{hash: hash, encoded: encoded, delivery: delivery, content: content}
+	s.inbox.entries, s.inbox.known[hash] = append(s.inbox.entries, entry), entry
+	s.inbox.bytes += len(encoded)
+	s.inbox.hasWork = true
+	return nil
+}
+
+// HasWork reports whether Select may return a message or an ack.
+func (s *Service) HasWork() bool { return s.inbox.hasWork }
+
+// Selection is the input from other chains for one proposal.
+type Selection struct {
+	// Messages is in channel order. It includes duplicates, whose acks are to be emitted again.
+	Messages []protocol.Message
+	Acks     []protocol.Ack
+	// Evidence is the argument of VerifyEvidence.
+	Evidence []byte
+	// MinimumTimestamp is the earliest timestamp that the batch may have.
+	MinimumTimestamp protocol.Timestamp
+
+	used []*inboxEntry
+	// complete lists the used entries that have no message left if all
+	// consumableCount selected messages are consumed.
+	complete        []*inboxEntry
+	consumableCount int
+}
+
+type channelID struct{ sender, recipient protocol.ChainID }
+
+// channelPosition is the last sequence that the ledger has consumed, and the last one selected.
+type channelPosition struct {
+	consumed, selected protocol.Sequence
+	isAvailable        bool
+}
+
+// Select returns about maxItems messages and acks, oldest first, without
+// messages for the chains that skip reports. They stay in the inbox until
+// ConfirmSelection.
+func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Selection {
+	slices.SortStableFunc(s.inbox.entries, compareEntries)
+	selection, next := &Selection{}, s.describeNextBatch()
+	expiry := s.config.Loop.Now().Add(-s.config.Options.Retention)
+	positions := map[channelID]channelPosition{}
+	var proofs []byte
+	proofCount := 0
+	for _, entry := range s.inbox.entries {
+		source := &entry.delivery.Certificate.Header
+		if len(selection.Messages)+len(selection.Acks) >= maxItems || proofCount == protocol.MaxEvidenceDeliveries ||
+			len(proofs)+len(entry.encoded) > maxDeliveryBytes {
+			break
+		}
+		isUsed := !entry.usedAt.IsZero()
+		if entry.removed = isUsed && entry.usedAt.Before(expiry) || !isEpochAccepted(s.network, source.Epoch, next); entry.removed {
+			continue
+		}
+		provenCount := selection.consumableCount + len(selection.Acks)
+		s.selectEntry(selection, entry, positions, skip)
+		if selection.consumableCount+len(selection.Acks) > provenCount {
+			proofs, proofCount = append(proofs, entry.encoded...), proofCount+1
+			selection.MinimumTimestamp = max(selection.MinimumTimestamp, source.Timestamp)
+		}
+	}
+	s.inbox.dropRemoved()
+	selection.Evidence = append(codec.AppendCount(nil, proofCount), proofs...)
+	return selection
+}
+
+func (s *Service) selectEntry(
+	selection *Selection, entry *inboxEntry, positions map[channelID]channelPosition, skip func(protocol.ChainID) bool,
+) {
+	isComplete := true
+	for index := range entry.content.Messages {
+		message := &entry.content.Messages[index]
+		id := channelID{message.Sender, message.Recipient}
+		position, known := positions[id]
+		if !known && !skip(id.recipient) {
+			position = s.readChannelPosition(id)
+		}
+		switch {
+		case !position.isAvailable || message.Sequence > position.selected+1:
+			isComplete = false
+		case message.Sequence == position.selected+1:
+			position.selected++
+			selection.consumableCount++
+			selection.Messages = append(selection.Messages, *message)
+		case message.Sequence <= position.consumed && entry.usedAt.IsZero():
+			selection.Messages = append(selection.Messages, *message)
+		}
+		positions[id] = position
+	}
+	if entry.usedAt.IsZero() {
+		selection.Acks = append(selection.Acks, entry.content.Acks...)
+		selection.used = append(selection.used, entry)
+	}
+	if isComplete {
+		selection.complete = append(selection.complete, entry)
+	}
+}
+
+func (s *Service) readChannelPosition(id channelID) channelPosition {
+	recipient, err := s.config.Ledger.ReadChainOrPlaceholder(id.recipient)
+	if err != nil {
+		return channelPosition{}
+	}
+	channel, err := recipient.ReadChannel(id.sender)
+	return channelPosition{consumed: channel.Received, selected: channel.Received, isAvailable: err == nil}
+}
+
+// ConfirmSelection reports that body, built from selection, was certified.
+func (s *Service) ConfirmSelection(selection *Selection, body *protocol.Body) {
+	consumedCount := 0
+	for index := range body.Blocks {
+		consumedCount += len(body.Blocks[index].Consumed)
+	}
+	isConsumed := consumedCount == selection.consumableCount
+	for _, entry := range selection.used {
+		entry.usedAt = s.config.Loop.Now()
+	}
+	for _, entry := range selection.complete {
+		entry.removed = isConsumed
+	}
+	s.inbox.dropRemoved()
+	s.inbox.hasWork = !isConsumed || slices.ContainsFunc(s.inbox.entries, func(entry *inboxEntry) bool { return entry.usedAt.IsZero() })
+}

@@ -1,0 +1,246 @@
+package delivery
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// retrySchedule visits each chain whose outbox may be non-empty once per retry
+// interval, for as long as it is. Every node scans, so that all report a stall.
+// The leader, and one member at a time in rotation, also send.
+type retrySchedule struct {
+	queue   []scheduledVisit
+	tracked map[protocol.ChainID]bool
+	overdue map[protocol.ChainID]*scanProgress
+	// batches holds the destinations to which each batch is to be sent again.
+	batches   map[protocol.BatchHeight][]protocol.PartitionID
+	isReading bool
+	counters  Status
+}
+
+type scheduledVisit struct {
+	chain protocol.ChainID
+	due   time.Time
+}
+
+// scanProgress follows an outbox with overdue entries, which may take several visits to read.
+type scanProgress struct {
+	nextRecipient protocol.ChainID
+	// oldest is the oldest overdue timestamp of the previous pass and the current one.
+	oldest, oldestInPass protocol.Timestamp
+}
+
+func newRetrySchedule() retrySchedule {
+	return retrySchedule{
+		tracked: map[protocol.ChainID]bool{}, overdue: map[protocol.ChainID]*scanProgress{},
+		batches: map[protocol.BatchHeight][]protocol.PartitionID{},
+	}
+}
+
+func (r *retrySchedule) trackSender(id protocol.ChainID, due time.Time) {
+	if !r.tracked[id] {
+		r.tracked[id] = true
+		r.queue = append(r.queue, scheduledVisit{id, due})
+	}
+}
+
+// TrackSender starts retries for a chain whose outbox was rebuilt.
+func (s *Service) TrackSender(id protocol.ChainID) { s.retries.trackSender(id, s.config.Loop.Now()) }
+
+func (s *Service) runRetryTick() {
+	if s.closed {
+		return
+	}
+	retries, now, interval := &s.retries, s.config.Loop.Now(), s.config.Options.RetryInterval
+	isSending := s.isRetryTurn(now) && !s.config.Faults.IsDeliveryHeld()
+	for scanned := 0; scanned < maxScannedEntries && len(retries.queue) > 0 && !retries.queue[0].due.After(now); scanned++ {
+		id := retries.queue[0].chain
+		retries.queue = retries.queue[1:]
+		sender, err := s.config.Ledger.ReadChainOrPlaceholder(id)
+		if err == nil && sender.OutboxCount() == 0 {
+			delete(retries.tracked, id)
+			delete(retries.overdue, id)
+			continue
+		}
+		retries.queue = append(retries.queue, scheduledVisit{id, now.Add(interval)})
+		if err != nil {
+			continue // The chain is not running here. Other validators retry for it.
+		}
+		entries, count := s.scanOutbox(sender, protocol.NewTimestamp(now.Add(-interval)))
+		if scanned += count; isSending {
+			s.retryEntries(id, entries)
+		}
+	}
+	s.retryBatches()
+	s.config.Loop.Schedule(interval/ticksPerRetryInterval, s.runRetryTick)
+}
+
+func (s *Service) isRetryTurn(now time.Time) bool {
+	// A turn lasts two intervals, so that it includes a visit of every chain.
+	turn := now.UnixNano()/int64(2*s.config.Options.RetryInterval) + int64(s.config.Partition)
+	members := s.config.Verifier.LatestEpoch().Members
+	return s.isLeader() || members[turn%int64(len(members))].Key == s.config.Self
+}
+
+// chooseRetryTarget alternates at random between the known leader and a
+// forwarder, so that delivery does not depend on a correct route.
+func (s *Service) chooseRetryTarget(partition protocol.PartitionID) protocol.PublicKey {
+	const forwarderOdds = 4
+	if s.config.Rand.IntN(forwarderOdds) == 0 {
+		return s.chooseForwarder(partition)
+	}
+	return s.findLeader(partition)
+}
+
+// scanOutbox continues the pass over an outbox. It returns the entries of the
+// channels whose first entry is not newer than deadline, and how many it read.
+func (s *Service) scanOutbox(sender *chain.Chain, deadline protocol.Timestamp) (entries []*protocol.OutboxEntry, count int) {
+	progress := s.retries.overdue[sender.ID()]
+	if progress == nil {
+		progress = &scanProgress{}
+	}
+	var first *protocol.OutboxEntry
+	err := sender.IterateOutbox(progress.nextRecipient, 0, func(entry *protocol.OutboxEntry) bool {
+		if first == nil || first.Message.Recipient != entry.Message.Recipient {
+			first = entry
+		}
+		if first.Timestamp <= deadline {
+			entries = append(entries, entry)
+			progress.oldestInPass = selectOlder(progress.oldestInPass, first.Timestamp)
+		}
+		count++
+		return count < maxScannedChainEntries
+	})
+	if err != nil {
+		s.config.Logger.Warn("cannot read outbox", "chain", sender.ID(), "error", err)
+	}
+	if count == maxScannedChainEntries {
+		// The rest of this channel cannot be consumed before the entries just read.
+		progress.nextRecipient, progress.oldest = first.Message.Recipient+1, selectOlder(progress.oldest, progress.oldestInPass)
+	} else {
+		*progress = scanProgress{oldest: progress.oldestInPass}
+	}
+	if s.retries.overdue[sender.ID()] = progress; *progress == (scanProgress{}) {
+		delete(s.retries.overdue, sender.ID())
+	}
+	return entries, count
+}
+
+// selectOlder returns the older of two timestamps, of which 0 means none.
+func selectOlder(a, b protocol.Timestamp) protocol.Timestamp {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
+
+// retryEntries proves each entry through its batch while every log must hold
+// that batch, and through the sender's checkpoint afterwards.
+func (s *Service) retryEntries(sender protocol.ChainID, entries []*protocol.OutboxEntry) {
+	var covered []*protocol.OutboxEntry
+	for _, entry := range entries {
+		destination := s.network.PartitionOf(entry.Message.Recipient)
+		if entry.BatchHeight < s.tip.Header.ReplayFrom || entry.BatchHeight <= s.unprovableHeight {
+			covered = append(covered, entry)
+		} else if destinations := s.retries.batches[entry.BatchHeight]; !slices.Contains(destinations, destination) {
+			s.retries.batches[entry.BatchHeight] = append(destinations, destination)
+		}
+	}
+	if len(covered) == 0 {
+		return
+	}
+	if err := s.sendCheckpointProofs(sender, covered); err != nil {
+		s.config.Logger.Warn("cannot prove unfinished messages", "chain", sender, "error", err)
+	}
+}
+
+// sendCheckpointProofs sends proofs of the ranges of the unfinished record that
+// hold entries, which must be in key order.
+func (s *Service) sendCheckpointProofs(sender protocol.ChainID, entries []*protocol.OutboxEntry) error {
+	version, block, err := s.config.Ledger.ReadCheckpoint(sender)
+	if err != nil {
+		return err
+	}
+	proof := CheckpointProof{Block: *block}
+	manifestKey := protocol.EncodeManifestKey(sender)
+	if proof.Manifest, err = s.config.Ledger.Manifest().ProveRange(manifestKey, manifestKey); err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(entry *protocol.OutboxEntry) bool { return entry.BlockHeight > block.Height })
+	for len(entries) > 0 {
+		// The record also holds entries that were acknowledged since, so it decides where a range ends.
+		proof.First = encodeEntryKey(entries[0])
+		limit, count := proof.First, 0
+		err := version.IterateOutbox(entries[0].Message.Recipient, entries[0].Message.Sequence, func(entry *protocol.OutboxEntry) bool {
+			limit, count = encodeEntryKey(entry), count+1
+			return count < maxProvenEntries
+		})
+		if err != nil {
+			return err
+		}
+		var destinations []protocol.PartitionID
+		for ; len(entries) > 0; entries = entries[1:] {
+			key := encodeEntryKey(entries[0])
+			if slices.Compare(key[:], limit[:]) > 0 {
+				break
+			}
+			proof.Last, destinations = key, append(destinations, s.network.PartitionOf(entries[0].Message.Recipient))
+		}
+		if proof.Unfinished, err = version.ProveOutbox(proof.First[:], proof.Last[:]); err != nil {
+			return err
+		}
+		slices.Sort(destinations)
+		for _, destination := range slices.Compact(destinations) {
+			s.sendDelivery(s.chooseRetryTarget(destination), destination, &Delivery{Certificate: *s.tip, Checkpoint: &proof})
+			s.retries.counters.CheckpointRetries++
+		}
+	}
+	return nil
+}
+
+func encodeEntryKey(entry *protocol.OutboxEntry) [16]byte {
+	return protocol.EncodeOutboxKey(entry.Message.Recipient, entry.Message.Sequence)
+}
+
+// retryBatches reads the oldest requested batches from the log and sends them again.
+func (s *Service) retryBatches() {
+	retries := &s.retries
+	if retries.isReading || len(retries.batches) == 0 {
+		return
+	}
+	heights := slices.Sorted(maps.Keys(retries.batches))
+	heights = heights[:min(len(heights), maxRetriedBatches)]
+	sources := make([]sourceBatch, len(heights))
+	retries.isReading = true
+	s.config.Loop.Offload(func() {
+		for index, height := range heights {
+			// The log holds fetched certificates whose votes were never checked.
+			batch, err := s.config.ReadBatch(height)
+			if err == nil && s.config.Verifier.VerifyCertificate(batch.Certificate) == nil {
+				sources[index] = newSourceBatch(batch)
+			}
+		}
+	}, func() {
+		retries.isReading = false
+		for index, height := range heights {
+			s.resendBatch(height, sources[index], retries.batches[height])
+			delete(retries.batches, height)
+		}
+	})
+}
+
+func (s *Service) resendBatch(height protocol.BatchHeight, source sourceBatch, destinations []protocol.PartitionID) {
+	switch {
+	case s.closed:
+	case source.certificate == nil || !isEpochAccepted(s.network, source.certificate.Header.Epoch, s.describeNextBatch()):
+		s.unprovableHeight = max(s.unprovableHeight, height)
+	default:
+		isSelected := func(destination protocol.PartitionID) bool { return slices.Contains(destinations, destination) }
+		s.sendBundles(source, isSelected, s.chooseRetryTarget)
+		s.retries.counters.BatchRetries += uint64(len(destinations))
+	}
+}
