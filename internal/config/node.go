@@ -1,0 +1,197 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// The ports on which a node listens by default.
+const (
+	DefaultPeerPort  = 7400
+	DefaultAPIPort   = 7401
+	DefaultAdminPort = 7402
+)
+
+// MinMemoryLimit is the lowest memory_limit that a node accepts.
+const MinMemoryLimit ByteSize = 64 << 20
+
+// Node is the configuration file of one node. The comment tags become the
+// comments of the file that Save writes.
+type Node struct {
+	KeyFile          string                 `toml:"key_file" comment:"Cairn node configuration. Relative paths start at the directory of this file.\n\nThe private key of this validator or archive. Keep it outside data_directory, with mode 0600."`
+	DataDirectory    string                 `toml:"data_directory" comment:"The batch logs and the checkpoint store. If it is empty, the node restores it from its peers."`
+	GenesisFile      string                 `toml:"genesis_file" comment:"The genesis file, which defines the network and is the default trust root."`
+	AccountsFile     string                 `toml:"accounts_file" comment:"The genesis accounts. Only the first launch of a network and a new archive read this file."`
+	NodesFile        string                 `toml:"nodes_file" comment:"The addresses of the network's nodes. Changes take effect without a restart."`
+	TrustedEpochFile string                 `toml:"trusted_epoch_file" comment:"Optional: a recent epoch record to trust instead of the genesis committee."`
+	Partitions       []protocol.PartitionID `toml:"partitions" comment:"The partitions that this node hosts. An empty list means all of them."`
+	Archive          bool                   `toml:"archive" comment:"An archive re-executes every batch from genesis, keeps all history and does not vote."`
+	MemoryLimit      ByteSize               `toml:"memory_limit" comment:"The memory that the process aims to stay within. Cache sizes derive from it."`
+	LogLevel         slog.Level             `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error."`
+
+	Peer    Peer    `toml:"peer" comment:"Connections from other nodes, with mutual TLS."`
+	API     API     `toml:"api" comment:"The client API: gRPC, and JSON over HTTP."`
+	Admin   Admin   `toml:"admin" comment:"Health checks, metrics, profiles and operator actions. There is no authentication."`
+	History History `toml:"history" comment:"When a validator may delete batches that checkpoints cover."`
+	Testing Testing `toml:"testing" comment:"For test networks only."`
+	Tuning  Tuning  `toml:"tuning" comment:"Overrides of internal intervals and limits. \"cairn node tuning\" lists the keys and their defaults."`
+}
+
+// Peer configures the listener for other nodes.
+type Peer struct {
+	Listen string `toml:"listen" comment:"Use an address that other machines can reach, such as \"0.0.0.0:7400\"."`
+}
+
+// API configures the listener for clients.
+type API struct {
+	Listen              string         `toml:"listen"`
+	TLSCertificateFile  string         `toml:"tls_certificate_file" comment:"Set both PEM files to serve TLS."`
+	TLSKeyFile          string         `toml:"tls_key_file"`
+	RequestsPerSecond   int            `toml:"requests_per_second" comment:"Limits per client address. 0 means no limit."`
+	OperationsPerSecond int            `toml:"operations_per_second"`
+	ExemptClients       []netip.Prefix `toml:"exempt_clients" comment:"Address prefixes without limits, such as \"10.0.0.0/24\". List this validator's other nodes, which forward requests."`
+}
+
+// Admin configures the listener for operators.
+type Admin struct {
+	Listen string `toml:"listen"`
+}
+
+// History configures pruning.
+type History struct {
+	ArchiveQuorum       int  `toml:"archive_quorum" comment:"How many of the archives in nodes_file must have stored a batch before it is deleted."`
+	PruneWithoutArchive bool `toml:"prune_without_archive" comment:"Delete batches that no archive has stored. That history is lost for ever."`
+}
+
+// Testing holds the settings of test networks.
+type Testing struct {
+	FaultInjection bool   `toml:"fault_injection" comment:"Accept injected faults on the admin listener."`
+	FaultFile      string `toml:"fault_file" comment:"Where injected faults persist across restarts and wipes."`
+	TraceFile      string `toml:"trace_file" comment:"Optional: append received votes and chain state changes to this file, as JSON lines."`
+}
+
+// DefaultNode returns the value of every key that a file omits.
+func DefaultNode() Node {
+	return Node{
+		KeyFile:       "node.key",
+		DataDirectory: "data",
+		GenesisFile:   "genesis.json",
+		AccountsFile:  "accounts.bin",
+		NodesFile:     "nodes.toml",
+		MemoryLimit:   4 << 30,
+		LogLevel:      slog.LevelInfo,
+		Peer:          Peer{Listen: FormatLoopbackAddress(DefaultPeerPort)},
+		API:           API{Listen: FormatLoopbackAddress(DefaultAPIPort), RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000},
+		Admin:         Admin{Listen: FormatLoopbackAddress(DefaultAdminPort)},
+		History:       History{ArchiveQuorum: 1},
+		Testing:       Testing{FaultFile: "faults.json"},
+		Tuning:        Tuning{},
+	}
+}
+
+// LoadNode reads and validates the file at path. Every path in the result is absolute.
+func LoadNode(path string) (Node, error) {
+	node := DefaultNode()
+	if err := ReadTOML(path, &node); err != nil {
+		return Node{}, err
+	}
+	directory, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Node{}, err
+	}
+	node.DataDirectory = resolvePath(directory, node.DataDirectory)
+	for _, file := range node.listFiles() {
+		*file.path = resolvePath(directory, *file.path)
+	}
+	if err := node.validate(); err != nil {
+		return Node{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return node, nil
+}
+
+// Save writes the configuration to path, with comments.
+func (n *Node) Save(path string) error {
+	return WriteTOML(path, n, PublicFileMode)
+}
+
+type fileSetting struct {
+	key      string
+	path     *string
+	required bool
+}
+
+func (n *Node) listFiles() []fileSetting {
+	return []fileSetting{
+		{"key_file", &n.KeyFile, true},
+		{"genesis_file", &n.GenesisFile, true},
+		{"accounts_file", &n.AccountsFile, false},
+		{"nodes_file", &n.NodesFile, true},
+		{"trusted_epoch_file", &n.TrustedEpochFile, false},
+		{"api.tls_certificate_file", &n.API.TLSCertificateFile, n.API.TLSKeyFile != ""},
+		{"api.tls_key_file", &n.API.TLSKeyFile, n.API.TLSCertificateFile != ""},
+		{"testing.fault_file", &n.Testing.FaultFile, n.Testing.FaultInjection},
+		{"testing.trace_file", &n.Testing.TraceFile, false},
+	}
+}
+
+func (n *Node) validate() error {
+	switch {
+	case n.DataDirectory == "":
+		return errors.New("data_directory is empty")
+	case n.MemoryLimit < MinMemoryLimit:
+		return fmt.Errorf("memory_limit is %s, expected at least %s", n.MemoryLimit, MinMemoryLimit)
+	case n.History.ArchiveQuorum < 1:
+		return fmt.Errorf("history.archive_quorum is %d, expected at least 1", n.History.ArchiveQuorum)
+	case n.Archive && n.History.PruneWithoutArchive:
+		return errors.New("history.prune_without_archive is set, but an archive never prunes")
+	case n.API.RequestsPerSecond < 0 || n.API.OperationsPerSecond < 0:
+		return errors.New("api.requests_per_second and api.operations_per_second must be at least 0")
+	case len(slices.Compact(slices.Sorted(slices.Values(n.Partitions)))) != len(n.Partitions):
+		return fmt.Errorf("partitions %v has a duplicate", n.Partitions)
+	}
+	for _, file := range n.listFiles() {
+		if *file.path == "" && file.required {
+			return fmt.Errorf("%s is empty", file.key)
+		}
+		if relative, err := filepath.Rel(n.DataDirectory, *file.path); err == nil && filepath.IsLocal(relative) {
+			return fmt.Errorf("%s %s is inside data_directory, where a wipe would delete it", file.key, *file.path)
+		}
+	}
+	return errors.Join(
+		ValidateAddress("peer.listen", n.Peer.Listen),
+		ValidateAddress("api.listen", n.API.Listen),
+		ValidateAddress("admin.listen", n.Admin.Listen),
+	)
+}
+
+// ValidateAddress checks that the value of key has the form host:port.
+func ValidateAddress(key, address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return fmt.Errorf("%s is %q, expected host:port", key, address)
+	}
+	return nil
+}
+
+// FormatLoopbackAddress returns the host:port address of port on the loopback interface.
+func FormatLoopbackAddress(port int) string {
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+}
+
+func resolvePath(directory, path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(directory, path)
+}

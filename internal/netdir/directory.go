@@ -1,0 +1,58 @@
+// Package netdir reads and writes a network directory: the genesis file, the
+// node addresses and the keyring with which commands reach a network. It also
+// owns the format of key files. It may import config and protocol.
+package netdir
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// The names of the files in a network directory. Only the first two are required.
+const (
+	GenesisFile   = "genesis.json"
+	NodesFile     = "nodes.toml"
+	AccountsFile  = "accounts.bin"
+	KeyringFile   = "keyring.toml"
+	OwnerKeysFile = "owner-keys.csv"
+)
+
+// Directory is the public content of a network directory.
+type Directory struct {
+	Path    string
+	Genesis *protocol.Genesis
+	Nodes   []Node
+}
+
+// Open reads the genesis file and the node addresses of the directory at path.
+func Open(path string) (*Directory, error) {
+	genesis, err := ReadGenesis(filepath.Join(path, GenesisFile))
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := ReadNodes(filepath.Join(path, NodesFile), int(genesis.PartitionCount))
+	if err != nil {
+		return nil, err
+	}
+	return &Directory{Path: path, Genesis: genesis, Nodes: nodes}, nil
+}
+
+// ReadGenesis reads and validates the genesis file at path.
+func ReadGenesis(path string) (*protocol.Genesis, error) {
+	var genesis protocol.Genesis
+	if err := config.ReadJSON(path, &genesis); err != nil {
+		return nil, fmt.Errorf("read genesis: %w", err)
+	}
+	if err := genesis.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &genesis, nil
+}
+
+// WriteGenesis writes the genesis file at path.
+func WriteGenesis(path string, genesis *protocol.Genesis) error {
+	return config.WriteJSON(path, genesis, config.PublicFileMode)
+}
