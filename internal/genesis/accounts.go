@@ -1,0 +1,123 @@
+// Package genesis builds the state at batch height 0. It owns the accounts file,
+// derives the genesis document's supply and manifest roots from it, and imports
+// a partition into a store. It may import storage, chain and the packages below them.
+package genesis
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// An accounts file is fileHeader followed by fixed-size accounts in ascending ID order.
+const (
+	fileHeader   = "cairn accounts 1\n"
+	accountBytes = 57
+)
+
+// maxRecordBytes bounds the generated records of one chain.
+const maxRecordBytes = 64 << 30
+
+// Account describes a chain that exists at genesis.
+type Account struct {
+	ID      protocol.ChainID
+	Owner   protocol.PublicKey
+	Kind    protocol.ChainKind
+	Balance protocol.Amount
+	// RecordBytes, in test networks, is the size of the chain's pseudorandom
+	// records. They derive from ID and Owner, so a small file defines a large state.
+	RecordBytes uint64
+}
+
+// Accounts yields accounts in ascending ID order and ends after an error. It can
+// be iterated many times, concurrently too.
+type Accounts iter.Seq2[Account, error]
+
+// IterateSlice returns the accounts in a slice.
+func IterateSlice(accounts []Account) Accounts {
+	return func(yield func(Account, error) bool) {
+		for _, account := range accounts {
+			if !yield(account, nil) {
+				return
+			}
+		}
+	}
+}
+
+// IterateFile returns the accounts in the file at path. Each iteration reads the
+// file again, in constant memory.
+func IterateFile(path string) Accounts {
+	return func(yield func(Account, error) bool) {
+		file, err := os.Open(path)
+		if err != nil {
+			yield(Account{}, fmt.Errorf("read genesis accounts: %w", err))
+			return
+		}
+		defer file.Close()
+		if err := readAccounts(bufio.NewReader(file), yield); err != nil {
+			yield(Account{}, fmt.Errorf("read genesis accounts from %s: %w", path, err))
+		}
+	}
+}
+
+func readAccounts(source io.Reader, yield func(Account, error) bool) error {
+	var header [len(fileHeader)]byte
+	if _, err := io.ReadFull(source, header[:]); err != nil {
+		return fmt.Errorf("file header: %w", err)
+	}
+	if string(header[:]) != fileHeader {
+		return fmt.Errorf("unknown format: expected the header %q", fileHeader)
+	}
+	var encoded [accountBytes]byte
+	for {
+		if _, err := io.ReadFull(source, encoded[:]); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		account := Account{
+			ID:          protocol.ChainID(binary.BigEndian.Uint64(encoded[0:])),
+			Balance:     protocol.Amount(binary.BigEndian.Uint64(encoded[8:])),
+			RecordBytes: binary.BigEndian.Uint64(encoded[16:]),
+			Kind:        protocol.ChainKind(encoded[24]),
+			Owner:       protocol.PublicKey(encoded[25:]),
+		}
+		if !yield(account, nil) {
+			return nil
+		}
+	}
+}
+
+// EncodeAccounts returns the contents of the accounts file for accounts, which
+// must be in ascending ID order.
+func EncodeAccounts(accounts []Account) []byte {
+	encoded := append(make([]byte, 0, len(fileHeader)+len(accounts)*accountBytes), fileHeader...)
+	for _, account := range accounts {
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(account.ID))
+		encoded = binary.BigEndian.AppendUint64(encoded, uint64(account.Balance))
+		encoded = binary.BigEndian.AppendUint64(encoded, account.RecordBytes)
+		encoded = append(append(encoded, byte(account.Kind)), account.Owner[:]...)
+	}
+	return encoded
+}
+
+// Validate reports why the account cannot be in a genesis.
+func (a *Account) Validate() error {
+	switch {
+	case a.ID == protocol.AdminChain:
+		return fmt.Errorf("chain ID %d is reserved for the admin chain", a.ID)
+	case a.Kind != protocol.ChainAccount && a.Kind != protocol.ChainRelay:
+		return fmt.Errorf("chain %d has kind %s, expected account or relay", a.ID, a.Kind)
+	case a.Owner == protocol.PublicKey{}:
+		return fmt.Errorf("chain %d has no owner key", a.ID)
+	case a.RecordBytes > maxRecordBytes:
+		return fmt.Errorf("chain %d has %d bytes of records, expected at most %d", a.ID, a.RecordBytes, uint64(maxRecordBytes))
+	}
+	return nil
+}

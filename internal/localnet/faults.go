@@ -1,0 +1,75 @@
+package localnet
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/url"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/testnet"
+)
+
+// UpdateFaults calls change, concurrently, on the fault settings of each node. It
+// returns when every running node has applied the result. A stopped or paused
+// node applies it when it starts or resumes.
+func (n *Network) UpdateFaults(ctx context.Context, nodes []Node, change func(*fault.Settings)) error {
+	return applyToNodes(nodes, func(node Node) error {
+		lock, err := lockDirectory(node.Directory)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		path := node.GetPath(testnet.FaultFile)
+		var settings fault.Settings
+		if err := config.ReadJSON(path, &settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		change(&settings)
+		if err := settings.Validate(); err != nil {
+			return err
+		}
+		if err := config.WriteJSON(path, settings, config.PublicFileMode); err != nil {
+			return err
+		}
+		return node.sendFaults(ctx, settings)
+	})
+}
+
+// sendFaults retries while the process is starting and not yet listening.
+func (n Node) sendFaults(ctx context.Context, settings fault.Settings) error {
+	return pollUntil(ctx, statusPollInterval, func() (bool, error) {
+		if !n.IsRunning() || n.isPaused() {
+			return true, nil
+		}
+		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		err := n.Admin().SetFaults(requestContext, settings)
+		if _, isUnreachable := errors.AsType[*url.Error](err); isUnreachable {
+			return false, nil
+		}
+		return true, err
+	})
+}
+
+// Isolate cuts nodes off, in both directions, from every validator and archive
+// that has no node among them. Clients can still reach them.
+func (n *Network) Isolate(ctx context.Context, nodes []Node) error {
+	others := slices.DeleteFunc(n.ListNodes(), func(other Node) bool {
+		return slices.ContainsFunc(nodes, func(node Node) bool { return node.Key == other.Key })
+	})
+	return n.UpdateFaults(ctx, nodes, func(settings *fault.Settings) {
+		for _, other := range others {
+			if !slices.Contains(settings.CutPeers, other.Key) {
+				settings.CutPeers = append(settings.CutPeers, other.Key)
+			}
+		}
+	})
+}
+
+// Reconnect ends the effect of Isolate on nodes.
+func (n *Network) Reconnect(ctx context.Context, nodes []Node) error {
+	return n.UpdateFaults(ctx, nodes, func(settings *fault.Settings) { settings.CutPeers = nil })
+}

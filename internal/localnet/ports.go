@@ -1,0 +1,103 @@
+package localnet
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"github.com/corvane-pay/cairn/internal/config"
+)
+
+// Ports come from below the ephemeral range, so that no outgoing connection can
+// take the port of a node while it is stopped.
+const (
+	firstPort     = 10240
+	portLimit     = 32768
+	portBlockSize = 16
+)
+
+// reservationPattern names the file in a network directory whose existence keeps
+// that network's ports reserved.
+const reservationPattern = "ports-*.reserved"
+
+// reservePorts returns count free loopback ports that no other local network of
+// this user will choose until releasePorts is called or directory is deleted.
+//
+// A registry directory holds one symbolic link per reserved block of ports. Each
+// link points to a file in the network's directory, so a dangling link marks a
+// free block and a crashed test leaks nothing beyond its own directory.
+func reservePorts(directory string, count int) ([]int, error) {
+	registry, err := lockPortRegistry()
+	if err != nil {
+		return nil, fmt.Errorf("lock the port registry: %w", err)
+	}
+	defer registry.Close()
+	reservation, err := os.CreateTemp(directory, reservationPattern)
+	if err != nil {
+		return nil, err
+	}
+	defer reservation.Close()
+
+	var ports []int
+	for _, block := range rand.Perm((portLimit - firstPort) / portBlockSize) {
+		blockStart := firstPort + block*portBlockSize
+		link := filepath.Join(registry.Name(), strconv.Itoa(blockStart))
+		if _, err := os.Stat(link); !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err := errors.Join(os.RemoveAll(link), os.Symlink(reservation.Name(), link)); err != nil {
+			return nil, fmt.Errorf("reserve ports from %d: %w", blockStart, err)
+		}
+		for port := blockStart; port < blockStart+portBlockSize; port++ {
+			if isPortFree(port) {
+				ports = append(ports, port)
+			}
+		}
+		if len(ports) >= count {
+			return ports[:count], nil
+		}
+	}
+	return nil, fmt.Errorf("found %d free ports from %d to %d, expected %d: stop other local networks",
+		len(ports), firstPort, portLimit-1, count)
+}
+
+// releasePorts ends the reservations of the network in directory.
+func releasePorts(directory string) error {
+	names, err := fs.Glob(os.DirFS(directory), reservationPattern)
+	for _, name := range names {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(directory, name)))
+	}
+	return err
+}
+
+// lockPortRegistry returns the registry directory, locked until it is closed.
+func lockPortRegistry() (*os.File, error) {
+	path := filepath.Join(os.TempDir(), "cairn-ports-"+strconv.Itoa(os.Getuid()))
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	return lockDirectory(path)
+}
+
+// lockDirectory waits for an exclusive lock on path, which lasts until the result is closed.
+func lockDirectory(path string) (*os.File, error) {
+	directory, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}
+
+func isPortFree(port int) bool {
+	listener, err := net.Listen("tcp", config.FormatLoopbackAddress(port))
+	return err == nil && listener.Close() == nil
+}
