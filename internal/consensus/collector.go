@@ -40,7 +40,7 @@ func (m *Machine) finishCollection(
 			c.quorumTime = m.now
 		}
 		marginMissed := withMargin && len(c.votes) < record.Margin()
-		marginDeadline := c.quorumTime.Add(m.timer.scaleInterval(m.config.Timing.MarginWait))
+		marginDeadline := c.quorumTime.Add(m.timer.getMarginWait())
 		if marginMissed && m.isMarginExpected() && !m.isDue(marginDeadline) {
 			break
 		}

@@ -43,7 +43,7 @@ type Timing struct {
 	// exceed the interval at which the driver proposes empty batches.
 	MaxIdle time.Duration
 	// RetransmitInterval is the time without progress after which messages are
-	// sent again. It grows in proportion to the round timeout.
+	// sent again. It grows slowly with the round timeout.
 	RetransmitInterval time.Duration
 	// MarginWait bounds the wait for the durability margin once a quorum exists.
 	// It grows in proportion to the round timeout.

@@ -190,6 +190,10 @@ func (m *Machine) establishFence() {
 	}
 
 	fence.raisePosition(m.position)
+	if summary.fewIntact {
+		// A member that answered with an empty disk may have restored a backup since.
+		fence.raisePosition(m.getKnownPosition())
+	}
 	// A higher position can only have come from a retired committee's certificate,
 	// which a certificate of a later epoch has replaced since.
 	fence.position.Height = min(fence.position.Height, m.highest.Header.Height+2)

@@ -21,7 +21,11 @@ const (
 	// timeoutToStepRatio sets the timeout from the slowest observed protocol step.
 	timeoutToStepRatio = 3
 	// decayPeriodTimeouts is the period, in timeouts, at which the timeout halves.
+	// The period is at most Timing.Term.
 	decayPeriodTimeouts = 4
+	// retransmitGrowthDivisor makes the retransmit interval grow more slowly than
+	// the timeout, so that a longer round also allows more attempts.
+	retransmitGrowthDivisor = 16
 	// silentLeaderDivisor shortens the timeout for a leader that took no part in
 	// the round change that selected it.
 	silentLeaderDivisor = 4

@@ -21,7 +21,8 @@ type recoveryState struct {
 }
 
 func (m *Machine) getRetransmitInterval() time.Duration {
-	return m.timer.scaleInterval(m.config.Timing.RetransmitInterval)
+	timing := &m.config.Timing
+	return timing.RetransmitInterval + (m.timer.timeout-timing.RoundTimeout)/retransmitGrowthDivisor
 }
 
 // getKnownPosition returns the highest position that the node can prove.

@@ -37,7 +37,7 @@ func (t *roundTimer) recordExpiry(now time.Time) { t.setTimeout(now, t.timeout+t
 // decayTimeout halves the timeout once per decay period. It is called only when
 // a batch is certified, so the timeout never falls while rounds are failing.
 func (t *roundTimer) decayTimeout(now time.Time) {
-	if now.Sub(t.changeTime) >= decayPeriodTimeouts*t.timeout {
+	if now.Sub(t.changeTime) >= min(decayPeriodTimeouts*t.timeout, t.timing.Term) {
 		t.setTimeout(now, max(t.timeout/2, timeoutToStepRatio*t.slowestStep))
 	}
 }
@@ -47,7 +47,7 @@ func (t *roundTimer) setTimeout(now time.Time, timeout time.Duration) {
 	t.changeTime, t.slowestStep = now, 0
 }
 
-// scaleInterval multiplies interval by the factor by which the timeout has grown.
-func (t *roundTimer) scaleInterval(interval time.Duration) time.Duration {
-	return time.Duration(float64(interval) * float64(t.timeout) / float64(t.timing.RoundTimeout))
+// getMarginWait returns MarginWait times the factor by which the timeout has grown.
+func (t *roundTimer) getMarginWait() time.Duration {
+	return time.Duration(float64(t.timing.MarginWait) * float64(t.timeout) / float64(t.timing.RoundTimeout))
 }
