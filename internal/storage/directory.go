@@ -1,0 +1,123 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// The entries of a data directory.
+const (
+	lockName      = "LOCK"
+	identityName  = "IDENTITY"
+	reserveName   = "RESERVE"
+	storeName     = "store"
+	logNameFormat = "log-%d"
+)
+
+// formatVersion covers every file of a data directory.
+const formatVersion = 1
+
+// Options holds the sizes of a Directory.
+type Options struct {
+	// SegmentBytes is the size at which a log starts a new file. A start rewrites one segment per log.
+	SegmentBytes int
+	// ReserveBytes is the disk space that a running node holds for its next start.
+	ReserveBytes int64
+}
+
+// DefaultOptions returns the sizes for a validator.
+func DefaultOptions() Options { return Options{SegmentBytes: 16 << 20, ReserveBytes: 64 << 20} }
+
+// Directory is a node's locked data directory.
+type Directory struct {
+	Store *Store
+
+	files   vfs.FS
+	path    string
+	options Options
+	closers []io.Closer
+}
+
+// OpenDirectory locks or creates the data directory of network at path, releases
+// its reserve and opens its store. faults may be nil.
+func OpenDirectory(
+	files vfs.FS, path string, network protocol.Hash, options Options, faults *fault.Injector, logger *slog.Logger,
+) (*Directory, error) {
+	if err := createDirectory(files, path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := files.Lock(files.PathJoin(path, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("%w: another process may be using %s: %w", ErrIncompatible, path, err)
+	}
+	d := &Directory{files: InjectFaults(files, faults), path: path, options: options, closers: []io.Closer{lock}}
+	if err := errors.Join(files.RemoveAll(files.PathJoin(path, reserveName)), d.checkIdentity(network)); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	engine, err := OpenPebbleEngine(d.files, files.PathJoin(path, storeName), logger)
+	if err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	d.Store, d.closers = NewStore(engine, faults), append(d.closers, engine)
+	return d, nil
+}
+
+func (d *Directory) checkIdentity(network protocol.Hash) error {
+	path := d.files.PathJoin(d.path, identityName)
+	expected := fmt.Sprintf("cairn format %d network %s\n", formatVersion, network)
+	stored, err := readFile(d.files, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err := replaceFile(d.files, path, []byte(expected))
+		if err != nil {
+			return err
+		}
+		return file.Close()
+	}
+	if err == nil && string(stored) != expected {
+		return fmt.Errorf("%w: %s holds %q, expected %q", ErrIncompatible, path, stored, expected)
+	}
+	return err
+}
+
+// OpenLog opens the batch log of partition. Close closes it. It is not safe for concurrent use.
+func (d *Directory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, error) {
+	path := d.files.PathJoin(d.path, fmt.Sprintf(logNameFormat, partition))
+	log, recovered, err := OpenLog(d.files, path, d.options.SegmentBytes, d.Store.faults)
+	if err == nil {
+		d.closers = append(d.closers, log)
+	}
+	return log, recovered, err
+}
+
+// AllocateReserve takes the reserve again once every log is open. It does
+// nothing while that would use more than a quarter of the free space.
+func (d *Directory) AllocateReserve() error {
+	usage, err := d.MeasureUsage()
+	if err != nil || d.options.ReserveBytes == 0 || usage.AvailBytes/4 < uint64(d.options.ReserveBytes) {
+		return err
+	}
+	file, err := d.files.Create(d.files.PathJoin(d.path, reserveName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("allocate disk reserve: %w", err)
+	}
+	return errors.Join(file.Preallocate(0, d.options.ReserveBytes), file.Close())
+}
+
+// MeasureUsage returns the size and free space of the directory's file system.
+func (d *Directory) MeasureUsage() (vfs.DiskUsage, error) { return d.files.GetDiskUsage(d.path) }
+
+// Close closes the logs and the store, and then releases the lock.
+func (d *Directory) Close() (err error) {
+	for index := len(d.closers) - 1; index >= 0; index-- {
+		err = errors.Join(err, d.closers[index].Close())
+	}
+	return err
+}

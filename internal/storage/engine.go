@@ -1,0 +1,22 @@
+package storage
+
+// Mutation sets Key to Value, or deletes Key if Value is nil.
+type Mutation struct{ Key, Value []byte }
+
+// Engine is an ordered key-value store. After a crash it holds a prefix of its
+// writes that includes every write before the last successful Sync.
+type Engine interface {
+	// Get returns a value that the caller may retain but not modify, or ErrNotFound.
+	Get(key []byte) ([]byte, error)
+	// Scan visits the keys that start with prefix, in order. The arguments of
+	// visit are valid only during the call.
+	Scan(prefix []byte, visit func(key, value []byte) error) error
+	// Write applies mutations atomically and in order.
+	Write(mutations []Mutation) error
+	// Ingest is Write for a large set of distinct keys in ascending order, none deleted.
+	Ingest(mutations []Mutation) error
+	Sync() error
+	// Err returns the error that made the engine unusable, if any.
+	Err() error
+	Close() error
+}

@@ -1,0 +1,60 @@
+package storage
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	temporaryName = "temporary"
+	directoryMode = 0o700
+)
+
+func readFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}
+
+// replaceFile atomically and durably sets the content of path, and returns the
+// file, open for appending. It may modify content.
+func replaceFile(files vfs.FS, path string, content []byte) (vfs.File, error) {
+	temporaryPath := files.PathJoin(files.PathDir(path), temporaryName)
+	file, err := files.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.Write(content); err == nil {
+		err = file.Sync()
+	}
+	if err == nil {
+		err = files.Rename(temporaryPath, path)
+	}
+	if err == nil {
+		err = syncDirectory(files, files.PathDir(path))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func createDirectory(files vfs.FS, path string) error {
+	if err := files.MkdirAll(path, directoryMode); err != nil {
+		return err
+	}
+	return syncDirectory(files, files.PathDir(path))
+}
+
+func syncDirectory(files vfs.FS, path string) error {
+	directory, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

@@ -1,0 +1,62 @@
+package storage
+
+import (
+	"encoding/binary"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// keySpace is the first byte of a key. Record pages, which are most of the
+// bytes and rarely change, sort last, so that no flush of other keys overlaps
+// them and compactions leave them alone.
+type keySpace byte
+
+const (
+	spaceEpochChange keySpace = iota + 1
+	spaceSavepoint
+	spaceGarbage
+	spaceManifestPage
+	spacePage
+	spaceHead
+	spaceRecordPage
+)
+
+// Key locates a head or a page. The key of a page ends in a prefix of its hash, of
+// at least 26 bytes.
+type Key [40]byte
+
+func (k Key) isHead() bool { return keySpace(k[0]) == spaceHead }
+
+func (p *PartitionStore) appendPrefix(buffer []byte, space keySpace) []byte {
+	return binary.BigEndian.AppendUint16(append(buffer, byte(space)), uint16(p.partition))
+}
+
+func (p *PartitionStore) encodeNumberedKey(space keySpace, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(p.appendPrefix(nil, space), number)
+}
+
+// LocateHead returns the key of the head of the checkpoint that chain id has in
+// the batch at height. Heads sort by batch, so a partition only appends new ones.
+func (p *PartitionStore) LocateHead(id protocol.ChainID, height protocol.BatchHeight) (key Key) {
+	binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(p.appendPrefix(key[:0], spaceHead), uint64(height)), uint64(id))
+	return key
+}
+
+// LocatePage returns the key of a page of chain id. The pages of a subtree are adjacent.
+func (p *PartitionStore) LocatePage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) (key Key) {
+	space := spacePage
+	if kind == chain.MapRecords {
+		space = spaceRecordPage
+	}
+	prefix := append(binary.BigEndian.AppendUint64(p.appendPrefix(key[:0], space), uint64(id)), byte(kind))
+	copy(key[len(binary.BigEndian.AppendUint16(prefix, ref.Locator)):], ref.Hash[:])
+	return key
+}
+
+// LocateManifestPage returns the key of a page of the manifest.
+func (p *PartitionStore) LocateManifestPage(ref merkle.Ref) (key Key) {
+	copy(key[len(p.appendPrefix(key[:0], spaceManifestPage)):], ref.Hash[:])
+	return key
+}

@@ -1,0 +1,336 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// segmentNameFormat holds the generation, which Reset increments, and the first height.
+	segmentNameFormat = "%08d-%020d.log"
+	cachedIndexCount  = 64
+)
+
+// segmentID names a segment file.
+type segmentID struct {
+	generation uint64
+	first      protocol.BatchHeight
+}
+
+// logView is an immutable list of the durable batches, for readers.
+type logView struct {
+	generation uint64
+	// firsts holds the first height of each segment; batches indexes the last segment.
+	firsts  []protocol.BatchHeight
+	batches []batchExtents
+}
+
+// Log is the append-only batch log of one partition.
+type Log struct {
+	files        vfs.FS
+	directory    string
+	segmentBytes int
+	faults       *fault.Injector
+	view         atomic.Pointer[logView]
+	indexes      *lru.Cache[segmentID, []batchExtents]
+
+	writeMutex sync.Mutex
+	file       vfs.File
+	active     segmentIndex
+	buffer     []byte
+	err        error
+}
+
+// Recovered is what OpenLog found beside the certified batches.
+type Recovered struct {
+	VotingState []byte
+	// Bodies holds the uncertified bodies by header hash.
+	Bodies map[protocol.Hash][]byte
+	// Empty reports a new log. Damaged reports that records which had been synced
+	// were lost. The voting state is then dropped, so that the loss stays visible.
+	Empty, Damaged bool
+}
+
+// OpenLog opens or creates the log in directory. It rewrites the valid part of
+// the last segment, because the page cache can hold bytes whose fsync failed.
+func OpenLog(files vfs.FS, directory string, segmentBytes int, faults *fault.Injector) (*Log, Recovered, error) {
+	indexes, err := lru.New[segmentID, []batchExtents](cachedIndexCount)
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	log := &Log{files: files, directory: directory, segmentBytes: segmentBytes, faults: faults, indexes: indexes}
+	recovered, err := log.recoverSegments()
+	if err != nil {
+		return nil, Recovered{}, fmt.Errorf("open batch log %s: %w", directory, err)
+	}
+	return log, recovered, nil
+}
+
+func (l *Log) recoverSegments() (Recovered, error) {
+	if err := createDirectory(l.files, l.directory); err != nil {
+		return Recovered{}, err
+	}
+	view, err := l.listSegments()
+	if err != nil {
+		return Recovered{}, err
+	}
+	if len(view.firsts) == 0 {
+		return Recovered{Empty: true}, l.startSegment(logView{firsts: []protocol.BatchHeight{1}}, nil)
+	}
+	first := view.firsts[len(view.firsts)-1]
+	content, err := readFile(l.files, l.getPath(segmentID{view.generation, first}))
+	if err != nil {
+		return Recovered{}, err
+	}
+	validBytes := indexSegment(first, content).size
+	recovered := Recovered{Bodies: map[protocol.Hash][]byte{}, Damaged: hasMarkerAfter(content, validBytes)}
+	var entries []Entry
+	for offset := 0; offset < validBytes; {
+		entry, _ := parseRecord(content[offset:])
+		offset += recordHeaderBytes + len(entry.Data)
+		if !recovered.Damaged || entry.Kind != EntryVotingState {
+			entries = append(entries, entry)
+		}
+	}
+	if err := l.startSegment(view, entries); err != nil {
+		return Recovered{}, err
+	}
+	recovered.VotingState = slices.Clone(l.active.votingState)
+	for _, body := range l.active.uncertified {
+		recovered.Bodies[body.entry.HeaderHash] = slices.Clone(body.entry.Data)
+	}
+	return recovered, nil
+}
+
+// listSegments returns the segments of the latest generation, and deletes the others.
+func (l *Log) listSegments() (view logView, err error) {
+	names, err := l.files.List(l.directory)
+	if err != nil {
+		return view, err
+	}
+	slices.Sort(names)
+	for _, name := range slices.Backward(names) {
+		var id segmentID
+		if _, parseErr := fmt.Sscanf(name, segmentNameFormat, &id.generation, &id.first); parseErr != nil {
+			continue
+		}
+		if len(view.firsts) == 0 || id.generation == view.generation {
+			view.generation, view.firsts = id.generation, append(view.firsts, id.first)
+		} else if err := l.files.Remove(l.getPath(id)); err != nil {
+			return view, err
+		}
+	}
+	slices.Reverse(view.firsts)
+	return view, nil
+}
+
+func (l *Log) getPath(id segmentID) string {
+	return l.files.PathJoin(l.directory, fmt.Sprintf(segmentNameFormat, id.generation, id.first))
+}
+
+// startSegment atomically creates or replaces the last segment of view.
+func (l *Log) startSegment(view logView, entries []Entry) error {
+	l.active = segmentIndex{first: view.firsts[len(view.firsts)-1]}
+	content, err := l.encodeEntries(nil, entries)
+	if err != nil {
+		return err
+	}
+	file, err := replaceFile(l.files, l.getPath(segmentID{view.generation, l.active.first}), content)
+	if err != nil {
+		return err
+	}
+	if l.file != nil {
+		err = l.file.Close()
+	}
+	l.file, view.batches = file, l.active.batches
+	l.view.Store(&view)
+	return err
+}
+
+func (l *Log) encodeEntries(buffer []byte, entries []Entry) ([]byte, error) {
+	for _, entry := range entries {
+		if entry.Kind == entryMarker {
+			entry.Height = protocol.BatchHeight(l.active.size)
+		}
+		if err := l.active.addEntry(entry); err != nil {
+			return nil, err
+		}
+		buffer = appendRecord(buffer, entry)
+	}
+	return buffer, nil
+}
+
+// listCarriedEntries returns what a new segment must repeat.
+func (l *Log) listCarriedEntries() []Entry {
+	var entries []Entry
+	for _, body := range l.active.uncertified {
+		entries = append(entries, body.entry)
+	}
+	if l.active.votingState != nil {
+		entries = append(entries, Entry{Kind: EntryVotingState, Data: l.active.votingState})
+	}
+	return entries
+}
+
+func (l *Log) rotateSegment() error {
+	view := *l.view.Load()
+	if len(view.batches) > 0 {
+		l.indexes.Add(segmentID{view.generation, l.active.first}, view.batches)
+		view.firsts = append(view.firsts, l.active.getNextHeight())
+	}
+	return l.startSegment(view, l.listCarriedEntries())
+}
+
+// runWrite runs write unless an earlier one failed, and makes its failure permanent.
+func (l *Log) runWrite(write func() error) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	if l.err != nil {
+		return l.err
+	}
+	if err := applyWrite(l.faults.DrawWrite(), write); err != nil {
+		l.err = fmt.Errorf("write batch log %s: %w", l.directory, err)
+	}
+	return l.err
+}
+
+// Append makes entries durable with one write and one fsync. It retains the
+// data of the voting state and of uncertified bodies.
+func (l *Log) Append(entries []Entry) error {
+	return l.runWrite(func() (err error) {
+		if l.active.size >= l.segmentBytes && len(l.active.batches) > 0 {
+			if err := l.rotateSegment(); err != nil {
+				return err
+			}
+		}
+		if l.buffer, err = l.encodeEntries(l.buffer[:0], append([]Entry{{Kind: entryMarker}}, entries...)); err != nil {
+			return err
+		}
+		if _, err := l.file.Write(l.buffer); err != nil {
+			return err
+		}
+		if err := l.file.SyncData(); err != nil {
+			return err
+		}
+		view := *l.view.Load()
+		view.batches = l.active.batches
+		l.view.Store(&view)
+		return nil
+	})
+}
+
+// Reset discards every certified batch, so that the next one has height next.
+func (l *Log) Reset(next protocol.BatchHeight) error {
+	return l.runWrite(func() error {
+		view := logView{generation: l.view.Load().generation + 1, firsts: []protocol.BatchHeight{next}}
+		if err := l.startSegment(view, l.listCarriedEntries()); err != nil {
+			return err
+		}
+		_, err := l.listSegments()
+		return err
+	})
+}
+
+// Prune deletes the segments that hold only batches below height, except the
+// last batch. It closes a segment that holds some, so that a later call can.
+func (l *Log) Prune(height protocol.BatchHeight) error {
+	var obsolete []segmentID
+	err := l.runWrite(func() error {
+		height = min(height, l.active.getNextHeight()-1)
+		if l.active.first < height {
+			if err := l.rotateSegment(); err != nil {
+				return err
+			}
+		}
+		view := *l.view.Load()
+		for ; len(view.firsts) > 1 && view.firsts[1] <= height; view.firsts = view.firsts[1:] {
+			obsolete = append(obsolete, segmentID{view.generation, view.firsts[0]})
+		}
+		l.view.Store(&view)
+		return nil
+	})
+	// Deleting can be slow, so it does not block Append.
+	for _, id := range obsolete {
+		if removeErr := l.files.Remove(l.getPath(id)); !errors.Is(removeErr, fs.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}
+
+// Bounds returns the first and last durable heights. An empty log has last = first - 1.
+func (l *Log) Bounds() (first, last protocol.BatchHeight) {
+	view := l.view.Load()
+	return view.firsts[0], view.firsts[len(view.firsts)-1] + protocol.BatchHeight(len(view.batches)) - 1
+}
+
+// ReadBatch returns the encoded certificate and body at height. The error wraps
+// ErrPruned, ErrNotFound or ErrCorrupt, unless the file system fails.
+func (l *Log) ReadBatch(height protocol.BatchHeight) (certificate, body []byte, err error) {
+	if certificate, body, err = l.readBatchInView(l.view.Load(), height); err == nil {
+		return certificate, body, nil
+	}
+	if first, _ := l.Bounds(); height < first {
+		err = ErrPruned
+	} else if errors.Is(err, fs.ErrNotExist) {
+		err = errors.Join(ErrCorrupt, err)
+	}
+	return nil, nil, fmt.Errorf("read batch %d of %s: %w", height, l.files.PathBase(l.directory), err)
+}
+
+func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certificate, body []byte, err error) {
+	segmentCount, _ := slices.BinarySearch(view.firsts, height+1)
+	if segmentCount == 0 {
+		return nil, nil, ErrNotFound
+	}
+	id, batches, missing := segmentID{view.generation, view.firsts[segmentCount-1]}, view.batches, ErrNotFound
+	if segmentCount < len(view.firsts) {
+		if batches, err = l.loadIndex(id); err != nil {
+			return nil, nil, err
+		}
+		missing = ErrCorrupt
+	}
+	if height-id.first >= protocol.BatchHeight(len(batches)) {
+		l.indexes.Remove(id)
+		return nil, nil, missing
+	}
+	file, err := l.files.Open(l.getPath(id))
+	if err != nil {
+		return nil, nil, err
+	}
+	extents := batches[height-id.first]
+	certificate, certificateErr := extents.certificate.readData(file)
+	body, bodyErr := extents.body.readData(file)
+	return certificate, body, errors.Join(certificateErr, bodyErr, file.Close())
+}
+
+func (l *Log) loadIndex(id segmentID) ([]batchExtents, error) {
+	if batches, found := l.indexes.Get(id); found {
+		return batches, nil
+	}
+	content, err := readFile(l.files, l.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	batches := indexSegment(id.first, content).batches
+	l.indexes.Add(id, batches)
+	return batches, nil
+}
+
+// Close closes the log's file.
+func (l *Log) Close() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.err = fs.ErrClosed
+	return l.file.Close()
+}

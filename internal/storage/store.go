@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Store is a node's checkpoint store.
+type Store struct {
+	engine Engine
+	faults *fault.Injector
+}
+
+// NewStore returns a Store on engine. faults may be nil.
+func NewStore(engine Engine, faults *fault.Injector) *Store { return &Store{engine, faults} }
+
+// Err returns the error that made the store unusable, if any.
+func (s *Store) Err() error { return s.engine.Err() }
+
+// SaveEpochChange durably stores a verified committee change.
+func (s *Store) SaveEpochChange(change *protocol.EpochChange) error {
+	epoch := change.Certificate.Header.Epoch + 1
+	key := binary.BigEndian.AppendUint64([]byte{byte(spaceEpochChange)}, uint64(epoch))
+	err := s.engine.Write([]Mutation{{key, codec.Encode(change)}})
+	if err == nil {
+		err = s.engine.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("save epoch %d: %w", epoch, err)
+	}
+	return nil
+}
+
+// LoadEpochChanges adds to verifier the stored changes that follow its latest epoch.
+func (s *Store) LoadEpochChanges(verifier *protocol.Verifier) error {
+	return scanValues(s.engine, []byte{byte(spaceEpochChange)}, func(_ []byte, change *protocol.EpochChange) error {
+		if change.Certificate.Header.Epoch != verifier.LatestEpoch().Epoch {
+			return nil
+		}
+		return verifier.AddEpochChange(change)
+	})
+}
+
+func scanValues[T any, P codec.DecoderPointer[T]](engine Engine, prefix []byte, visit func(key []byte, value *T) error) error {
+	return engine.Scan(prefix, func(key, encoded []byte) error {
+		value, err := codec.Decode[T, P](slices.Clone(encoded))
+		if err != nil {
+			return fmt.Errorf("%w: store key %x: %w", ErrCorrupt, key, err)
+		}
+		return visit(key, value)
+	})
+}
+
+// applyWrite runs write under an injected outcome.
+func applyWrite(outcome fault.WriteOutcome, write func() error) error {
+	if outcome == fault.WriteLost {
+		return ErrInjected
+	}
+	if err := write(); err != nil || outcome == fault.WriteSucceeds {
+		return err
+	}
+	return ErrInjected
+}
