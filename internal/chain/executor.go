@@ -51,7 +51,7 @@ var executorPool = sync.Pool{New: func() any {
 func acquireExecutor(c *Chain, context *Context) *executor {
 	e := executorPool.Get().(*executor)
 	e.previous, e.context, e.state, e.derivesKeys = c, *context, c.state, false
-	e.usedBytes, e.limitBytes, e.sequencedCount = blockOverheadBytes, MaxBlockBytes, 0
+	e.usedBytes, e.limitBytes, e.sequencedCount = blockOverheadBytes, protocol.MaxBlockBytes, 0
 	return e
 }
 
@@ -82,13 +82,13 @@ func (e *executor) applyInputs(messages []protocol.Message, requests []Request) 
 	if len(requests) > 0 {
 		e.limitBytes /= messageShareDivisor
 	}
-	for i := range messages {
+	for i := 0; i < len(messages) && len(e.consumed) < protocol.MaxBlockConsumed; i++ {
 		if err := e.consumeMessage(&messages[i]); err != nil {
 			return err
 		}
 	}
 	e.limitBytes = blockLimit
-	for i := range requests {
+	for i := 0; i < len(requests) && len(e.executed) < protocol.MaxBlockOperations; i++ {
 		if err := e.executeRequest(requests[i]); err != nil {
 			return err
 		}
@@ -106,7 +106,7 @@ func (e *executor) admitInput(inputBytes int) (bool, error) {
 		added[i].Sender = e.previous.id
 		usedBytes += added[i].EncodedSize()
 	}
-	if usedBytes > e.limitBytes {
+	if usedBytes > e.limitBytes || len(e.outgoing) > protocol.MaxBlockOutgoing {
 		e.outgoing = slices.Delete(e.outgoing, e.sequencedCount, len(e.outgoing))
 		return false, nil
 	}

@@ -1,9 +1,6 @@
 package chain
 
 const (
-	// MaxBlockBytes bounds a block, as the sum of the EncodedSize of its messages
-	// and operations. It also keeps every list below protocol.MaxListItems.
-	MaxBlockBytes = 8 << 20
 	// messageShareDivisor limits consumption to a quarter of a block that has
 	// operations. The rest holds the largest operation with its messages.
 	messageShareDivisor = 4

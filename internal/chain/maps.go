@@ -107,3 +107,13 @@ func (c *Chain) applyBatch(kind MapKind, batch *merkle.Batch) (err error) {
 	c.maps[kind], err = c.maps[kind].Apply(batch)
 	return c.wrapMapError(kind, err)
 }
+
+// VerifyPages reads and verifies every page of c that is not in memory.
+func (c *Chain) VerifyPages() error {
+	for kind := range MapKind(MapKindCount) {
+		if err := c.iterateMap(kind, nil, nil, func(_, _ []byte) (bool, error) { return true, nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

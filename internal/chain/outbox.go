@@ -12,6 +12,9 @@ func (c *Chain) OutboxCount() uint64 { return c.maps[MapOutbox].Count() }
 // ApplyAcks returns a version without the outbox entries that acks cover, or c
 // itself if there are none. It ignores acks for other senders.
 func (c *Chain) ApplyAcks(acks []protocol.Ack) (*Chain, error) {
+	if len(acks) == 0 {
+		return c, nil
+	}
 	e := acquireExecutor(c, &Context{})
 	defer e.release()
 	for _, ack := range acks {

@@ -53,6 +53,30 @@ func OpenMapFromRootPage(layout Layout, root Page, source PageSource) (Map, erro
 	return m, err
 }
 
+// LoadMap reads and verifies every page of the map with the given root, and
+// returns a map that is entirely in memory.
+func LoadMap(layout Layout, root Ref, source PageSource) (Map, error) {
+	m := OpenMap(layout, root, source)
+	var err error
+	m.root, err = m.loadSubtree(m.root)
+	return m, err
+}
+
+func (m Map) loadSubtree(stub *node) (*node, error) {
+	n, err := m.loadNode(stub)
+	if n == nil || n.branch == nil {
+		return n, err
+	}
+	for slot, child := range &n.branch.children {
+		if n.branch.children[slot], err = m.loadSubtree(child); err != nil {
+			return nil, err
+		}
+	}
+	loaded := newBranchNode(n.branch).summarizeChildren()
+	loaded.ref.Hash = stub.ref.Hash
+	return loaded, nil
+}
+
 // Count returns the number of entries.
 func (m Map) Count() uint64 {
 	_, entryCount := m.root.getSize()

@@ -1,0 +1,135 @@
+package worker
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// pageSource reads chain pages through the store's bounded cache. It refuses a
+// chain with a bad page, whichever goroutine or package reads it.
+type pageSource struct{ ledger *Ledger }
+
+func (s *pageSource) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) ([]byte, error) {
+	l := s.ledger
+	data, err := l.config.Store.ReadPage(id, kind, ref)
+	if err == nil && merkle.ComputeHash(data) != ref.Hash {
+		err = merkle.ErrInvalidPage
+	}
+	if err != nil {
+		cause := fmt.Errorf("read %s page %s: %w", kind, ref.Hash, err)
+		l.config.Loop.Post(func() {
+			if l.isActive() {
+				l.refuseChain(l.findWorker(id), cause)
+			}
+		})
+	}
+	return data, err
+}
+
+// findWorker returns the worker of a chain, or a new one that is not registered
+// or loaded. It does not modify the ledger, so parallel tasks may call it.
+func (l *Ledger) findWorker(id protocol.ChainID) *worker {
+	if w := l.workers[id]; w != nil {
+		return w
+	}
+	entry, found, err := l.FindManifestEntry(id)
+	if err != nil {
+		panic(err) // The manifest is in memory, and Open has decoded every entry.
+	}
+	w := &worker{id: id}
+	if found {
+		w.latest = &checkpoint{entry: entry}
+		w.stored = w.latest
+	}
+	return w
+}
+
+// loadWorker loads the chain of a worker that is not registered. Like
+// findWorker, it does not modify the ledger.
+func (l *Ledger) loadWorker(w *worker) error {
+	if w.stored == nil {
+		w.current = chain.NewPlaceholder(w.id, l.pages)
+		return nil
+	}
+	loaded, err := l.loadCheckpoint(w.id, w.stored.entry)
+	if err == nil {
+		w.current, w.latest, w.stored = loaded.version, loaded, loaded
+	}
+	return err
+}
+
+// loadCheckpoint reads a head and verifies it against entry. It is safe from any goroutine.
+func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry) (*checkpoint, error) {
+	data, err := l.config.Store.ReadHead(id, entry)
+	if err != nil {
+		return nil, fmt.Errorf("read checkpoint %d of chain %d: %w", entry.Height, id, err)
+	}
+	head, err := chain.DecodeHead(id, entry, data)
+	if err != nil {
+		return nil, err
+	}
+	version, err := chain.Restore(head, l.pages)
+	return &checkpoint{entry: entry, block: head.Block, version: version}, err
+}
+
+// registerWorker makes w, a result of findWorker, the worker of its chain.
+func (l *Ledger) registerWorker(w *worker) {
+	if w.isReferenced = true; w.isRegistered {
+		return
+	}
+	current := w.current
+	w.isRegistered, w.current = true, nil
+	l.setCurrent(w, current)
+	l.workers[w.id] = w
+	l.evictionQueue = append(l.evictionQueue, w)
+}
+
+// ensureLoaded loads and registers w, and reports whether it is running.
+func (l *Ledger) ensureLoaded(w *worker) bool {
+	if !w.isRegistered {
+		if err := l.loadWorker(w); err != nil {
+			l.refuseChain(w, err)
+		}
+	}
+	l.registerWorker(w)
+	return w.state == StateRunning
+}
+
+// trimCache examines at most scanLimit workers, by the CLOCK algorithm, while the
+// cache exceeds its budget.
+func (l *Ledger) trimCache(scanLimit int) {
+	for range min(scanLimit, len(l.evictionQueue)) {
+		if l.residentBytes+len(l.workers)*workerOverheadBytes <= l.config.CacheBytes {
+			return
+		}
+		w := l.evictionQueue[0]
+		l.evictionQueue[0], l.evictionQueue = nil, l.evictionQueue[1:]
+		switch {
+		case w.queuedSaves > 0 || l.unsaved[w.id] != nil || w.stored == nil:
+			// The store cannot replace this worker's memory, or its failure state.
+		case w.isReferenced || w.uncoveredSince != 0 || w.current.OutboxCount() > 0:
+			l.releasePages(w)
+		default:
+			l.setCurrent(w, nil)
+			delete(l.workers, w.id)
+			w.isRegistered = false
+			continue
+		}
+		w.isReferenced = false
+		l.evictionQueue = append(l.evictionQueue, w)
+	}
+}
+
+// releasePages drops the stored pages of a large chain that must stay loaded.
+func (l *Ledger) releasePages(w *worker) {
+	if w.current.ResidentBytes() < l.config.CacheBytes/releaseThresholdDivisor {
+		return
+	}
+	saved := w.stored.version
+	l.setCurrent(w, w.current.Release(saved))
+	w.stored = &checkpoint{entry: w.stored.entry, block: w.stored.block, version: saved.Release(saved)}
+	w.latest = w.stored
+}

@@ -1,0 +1,91 @@
+package worker
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Commit applies execution and queues the saves of its checkpoints. The batch
+// and its certificate must already be durable and readable by Config.ReadBatch.
+func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate) error {
+	header := &certificate.Header
+	if err := cmp.Or(l.failure, l.checkHeight(header.Height), l.checkHeight(execution.context.BatchHeight)); err != nil {
+		return err
+	}
+	if header.BodyHash != execution.Summary.BodyHash || header.Timestamp != execution.context.Timestamp {
+		return fmt.Errorf("certificate %d of partition %d is not that of the executed batch", header.Height, l.config.Partition)
+	}
+	for i := range execution.changes {
+		if c := &execution.changes[i]; !c.isCovered {
+			l.commitChange(execution.context, c)
+		}
+	}
+	isSavepoint := header.Height > l.pivot.Height && l.findSavepointPeriod(header.Timestamp) > l.findSavepointPeriod(l.timestamp)
+	l.height, l.timestamp, l.manifest = header.Height, header.Timestamp, execution.manifest
+	if isSavepoint {
+		l.saver.queue = append(l.saver.queue, queuedSave{savepoint: &queuedSavepoint{certificate, l.manifest}})
+	}
+	l.startSave()
+	l.startRepairStep()
+	l.trimCache(evictionScanFactor * (len(execution.changes) + 1))
+	return nil
+}
+
+// findSavepointPeriod numbers the savepoint intervals. Partitions are offset from
+// each other, so that a node does not write all its manifests at once.
+func (l *Ledger) findSavepointPeriod(timestamp protocol.Timestamp) int64 {
+	interval := l.config.Network.SavepointInterval.Milliseconds()
+	offset := interval * int64(l.config.Partition) / int64(l.config.Network.PartitionCount)
+	return (int64(timestamp) + offset) / interval
+}
+
+func (l *Ledger) commitChange(context *chain.Context, c *change) {
+	w := c.worker
+	if !w.isRegistered {
+		w = l.findWorker(c.id) // The chain is new, or was evicted after execution.
+	}
+	if l.ensureLoaded(w) && c.next == nil {
+		// The chain was repaired after the batch had been executed without it.
+		if c.next, c.err = c.verifyEffects(context, w.current, &chain.Effects{}); c.err != nil {
+			l.refuseChain(w, c.err)
+		}
+	}
+	if w.state == StateRunning {
+		l.setCurrent(w, c.next)
+	}
+	if w.unsavedSince == 0 && (c.hasEffects() || c.checkpoint != nil) {
+		w.unsavedSince = context.BatchHeight
+	}
+	switch {
+	case c.checkpoint != nil:
+		if w.queueElement != nil {
+			l.uncovered.Remove(w.queueElement)
+		}
+		w.uncoveredSince, w.queueElement = 0, nil
+		delete(l.newChains, w.id)
+		if w.latest = c.newCheckpoint(context.BatchHeight, w.current); w.state == StateRunning {
+			l.queueSave(w, w.latest)
+		}
+	case c.hasEffects() && w.uncoveredSince == 0:
+		w.uncoveredSince, w.uncoveredAt, w.queueElement = context.BatchHeight, context.Timestamp, l.uncovered.PushBack(w)
+		if w.latest == nil {
+			l.newChains[w.id] = struct{}{}
+		}
+	}
+}
+
+// newCheckpoint copies the checkpoint block, so that it does not retain the body.
+func (c *change) newCheckpoint(height protocol.BatchHeight, version *chain.Chain) *checkpoint {
+	return &checkpoint{entry: protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height), block: new(*c.checkpoint), version: version}
+}
+
+func (l *Ledger) iterateUncovered(yield func(*worker) bool) {
+	for element := l.uncovered.Front(); element != nil; element = element.Next() {
+		if !yield(element.Value.(*worker)) {
+			return
+		}
+	}
+}

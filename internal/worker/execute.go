@@ -1,0 +1,172 @@
+package worker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Execution is the speculative result of one batch. It is valid until the next Commit.
+type Execution struct {
+	Body         *protocol.Body
+	Summary      *protocol.Summary
+	ManifestRoot merkle.Ref
+	ReplayFrom   protocol.BatchHeight
+	// Authorizations lists the operations of the executed chains, each with the
+	// key that must have signed it. The key of a committee change is zero.
+	Authorizations []chain.Request
+
+	context  *chain.Context
+	changes  []change // in chain order
+	manifest merkle.Map
+}
+
+// Execute re-executes the batch at NextHeight and compares every block, emitted
+// ack and root. The caller has checked summary against header. A chain that is
+// not running is taken on trust; see ListExcluded. The error wraps
+// ErrInvalidBatch if the batch is wrong.
+func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *protocol.Summary) (*Execution, error) {
+	if err := cmp.Or(l.failure, l.checkHeight(header.Height)); err != nil {
+		return nil, err
+	}
+	context, err := l.newContext(header)
+	if err != nil {
+		return nil, err
+	}
+	execution := &Execution{Body: body, Summary: summary, context: context, changes: splitBody(body, summary)}
+	taskEffects := make([]chain.Effects, countTasks(len(execution.changes)))
+	l.runChanges(execution.changes, func(index int) {
+		c := &execution.changes[index]
+		if l.prepareChange(c, header.Height) {
+			c.next, c.err = c.verifyEffects(context, c.worker.current, &taskEffects[index/changesPerTask])
+		}
+	})
+	execution.Authorizations = make([]chain.Request, 0, len(body.Blocks))
+	for i := range taskEffects {
+		execution.Authorizations = append(execution.Authorizations, taskEffects[i].Authorizations...)
+	}
+	if err := l.checkExecution(execution, header); err != nil {
+		return nil, fmt.Errorf("%w %d of partition %d: %w", ErrInvalidBatch, header.Height, l.config.Partition, err)
+	}
+	return execution, nil
+}
+
+func (l *Ledger) checkHeight(height protocol.BatchHeight) error {
+	if height != l.NextHeight() {
+		return fmt.Errorf("batch of partition %d has height %d, expected %d", l.config.Partition, height, l.NextHeight())
+	}
+	return nil
+}
+
+func (l *Ledger) newContext(header *protocol.Header) (*chain.Context, error) {
+	epoch, found := l.config.Verifier.FindEpoch(header.Epoch)
+	if !found {
+		return nil, fmt.Errorf("%w %d in batch %d", protocol.ErrUnknownEpoch, header.Epoch, header.Height)
+	}
+	return &chain.Context{Network: l.config.Network, Epoch: epoch, BatchHeight: header.Height, Timestamp: header.Timestamp}, nil
+}
+
+func countTasks(changeCount int) int { return (changeCount + changesPerTask - 1) / changesPerTask }
+
+// runChanges calls work in parallel for each index of changes. It then registers
+// the loaded workers and refuses the chains whose local data has failed, so that
+// only errors that condemn the batch remain in changes.
+func (l *Ledger) runChanges(changes []change, work func(index int)) {
+	l.config.Loop.RunParallel(countTasks(len(changes)), func(task int) {
+		for index := task * changesPerTask; index < min((task+1)*changesPerTask, len(changes)); index++ {
+			work(index)
+		}
+	})
+	for i := range changes {
+		c := &changes[i]
+		if c.err != nil && !errors.Is(c.err, chain.ErrBlockMismatch) {
+			l.refuseChain(c.worker, c.err)
+			c.next, c.err = nil, nil
+		} else if c.worker.current != nil && c.worker.latest != nil {
+			l.registerWorker(c.worker)
+		}
+	}
+}
+
+// prepareChange sets the worker of c and reports whether the chain is loaded and
+// must execute at height. Parallel tasks call it.
+func (l *Ledger) prepareChange(c *change, height protocol.BatchHeight) bool {
+	c.worker = l.findWorker(c.id)
+	if c.isCovered = c.worker.latest != nil && c.worker.latest.entry.BatchHeight >= height; c.isCovered {
+		return false
+	}
+	if !c.worker.isRegistered {
+		c.err = l.loadWorker(c.worker)
+	}
+	return c.worker.current != nil
+}
+
+func (l *Ledger) checkExecution(execution *Execution, header *protocol.Header) error {
+	for i := range execution.changes {
+		c := &execution.changes[i]
+		if c.err != nil {
+			return c.err
+		}
+		if c.block == nil && !c.worker.exists() {
+			return fmt.Errorf("it has an ack or a checkpoint of chain %d, which has no block", c.id)
+		}
+	}
+	if err := l.computeRoots(execution); err != nil {
+		return err
+	}
+	switch {
+	case header.Height < l.pivot.Height:
+		// The ledger has only the pivot's manifest, which covers later checkpoints.
+	case execution.ManifestRoot != header.ManifestRoot:
+		return fmt.Errorf("manifest root is %v, expected %v", header.ManifestRoot, execution.ManifestRoot)
+	case execution.ReplayFrom != header.ReplayFrom:
+		return fmt.Errorf("replay starts at batch %d, expected %d", header.ReplayFrom, execution.ReplayFrom)
+	}
+	return nil
+}
+
+// computeRoots sets the manifest and ReplayFrom, which need no chain's state.
+func (l *Ledger) computeRoots(execution *Execution) (err error) {
+	height := execution.context.BatchHeight
+	execution.ReplayFrom = height + 1
+	var value []byte
+	for i := range execution.changes {
+		switch c := &execution.changes[i]; {
+		case c.isCovered:
+		case c.checkpoint != nil:
+			entry := protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height)
+			value = entry.AppendTo(value[:0])
+			l.manifestEdits.Set(protocol.EncodeManifestKey(c.id), value)
+		case c.hasEffects():
+			execution.ReplayFrom = height
+		}
+	}
+	for w := range l.iterateUncovered {
+		if index, found := findChange(execution.changes, w.id); !found || execution.changes[index].checkpoint == nil {
+			execution.ReplayFrom = w.uncoveredSince
+			break
+		}
+	}
+	execution.manifest, err = l.manifest.Apply(&l.manifestEdits)
+	execution.ManifestRoot = execution.manifest.Root()
+	return err
+}
+
+// ListExcluded returns, in order, the chains that a vote for execution must
+// exclude now: those with a block or an emitted ack that were not executed, or
+// that have stopped running since.
+func (l *Ledger) ListExcluded(execution *Execution) []protocol.ChainID {
+	var excluded []protocol.ChainID
+	for i := range execution.changes {
+		c := &execution.changes[i]
+		isSigned := c.block != nil || c.checkpoint != nil || len(c.emittedAcks) > 0
+		if isSigned && (c.next == nil || !l.IsRunning(c.id)) {
+			excluded = append(excluded, c.id)
+		}
+	}
+	return excluded
+}

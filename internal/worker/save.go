@@ -1,0 +1,192 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+var errWriteFailed = errors.New("the store reported a failed write")
+
+// saver writes checkpoints and savepoints in commit order, one write at a time.
+//
+// It never merges two checkpoints of a chain into one save. After a crash, replay
+// must repeat the same differences, or a page that the earlier run made obsolete
+// could be needed again without being written again.
+type saver struct {
+	queue           []queuedSave
+	isWriting       bool
+	durable         *storage.Savepoint
+	durableManifest merkle.Map
+}
+
+// queuedSave is a savepoint, or else a checkpoint of one chain.
+type queuedSave struct {
+	savepoint *queuedSavepoint
+
+	worker               *worker
+	generation           uint32
+	checkpoint, previous *checkpoint
+	exportErr            error
+}
+
+type queuedSavepoint struct {
+	certificate *protocol.Certificate
+	manifest    merkle.Map
+}
+
+func (l *Ledger) queueSave(w *worker, saved *checkpoint) {
+	w.queuedSaves++
+	l.saver.queue = append(l.saver.queue, queuedSave{worker: w, generation: w.generation, checkpoint: saved})
+}
+
+func (s *saver) popSave() queuedSave {
+	save := s.queue[0]
+	s.queue[0], s.queue = queuedSave{}, s.queue[1:]
+	return save
+}
+
+// startSave starts the next write unless one is in progress.
+func (l *Ledger) startSave() {
+	s := &l.saver
+	if s.isWriting || !l.isActive() {
+		return
+	}
+	var saves []queuedSave
+	for len(s.queue) > 0 && len(saves) < maxSavesPerWrite && s.queue[0].savepoint == nil && !s.queue[0].worker.isSaving {
+		if save := s.popSave(); save.generation == save.worker.generation {
+			save.worker.isSaving, save.previous = true, save.worker.stored
+			saves = append(saves, save)
+		}
+	}
+	switch {
+	case len(saves) > 0:
+		var failed []protocol.ChainID
+		l.offloadWrite(func() (err error) {
+			failed, err = l.config.Store.SaveChains(exportSaves(saves))
+			return err
+		}, func() { l.finishSaves(saves, failed) })
+	case len(s.queue) > 0:
+		l.startSavepoint(s.popSave().savepoint)
+	}
+}
+
+// offloadWrite runs write outside the loop. An error stops every chain.
+func (l *Ledger) offloadWrite(write func() error, onSuccess func()) {
+	var err error
+	l.saver.isWriting = true
+	l.config.Loop.Offload(func() { err = write() }, func() {
+		if !l.isActive() {
+			return
+		}
+		if err != nil {
+			l.Stop(err)
+			return
+		}
+		onSuccess()
+		l.saver.isWriting = false
+		l.startSave()
+	})
+}
+
+func exportSaves(saves []queuedSave) []storage.ChainSave {
+	exported := make([]storage.ChainSave, 0, len(saves))
+	for i := range saves {
+		save := &saves[i]
+		chainSave := storage.ChainSave{Chain: save.checkpoint.block.Chain, BatchHeight: save.checkpoint.entry.BatchHeight}
+		var previous *chain.Chain
+		if save.previous != nil {
+			previous, chainSave.Previous = save.previous.version, &save.previous.entry
+		}
+		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Export(save.checkpoint.block, previous); save.exportErr == nil {
+			exported = append(exported, chainSave)
+		}
+	}
+	return exported
+}
+
+func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
+	slices.Sort(failed)
+	for i := range saves {
+		save, w := &saves[i], saves[i].worker
+		w.isSaving = false
+		switch _, hasFailed := slices.BinarySearch(failed, w.id); {
+		case hasFailed:
+			l.disableChain(w, StateStopped, fmt.Errorf("save checkpoint %d: %w", save.checkpoint.entry.Height, errWriteFailed))
+		case save.generation != w.generation:
+		case save.exportErr != nil:
+			l.disableChain(w, StateRefused, save.exportErr)
+			l.scheduleRepair(w)
+		default:
+			w.stored, w.unsavedSince = save.checkpoint, save.checkpoint.entry.BatchHeight+1
+			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
+				w.unsavedSince = w.uncoveredSince
+			}
+		}
+	}
+}
+
+// startSavepoint writes a savepoint after every earlier checkpoint's write has ended.
+func (l *Ledger) startSavepoint(queued *queuedSavepoint) {
+	savepoint := &storage.Savepoint{Certificate: queued.certificate, Unsaved: l.collectUnsaved(queued.manifest)}
+	previousManifest := l.saver.durableManifest
+	l.offloadWrite(func() error {
+		added, removed, err := merkle.Diff(previousManifest, queued.manifest)
+		if err != nil {
+			return err
+		}
+		if err := l.config.Store.SaveSavepoint(savepoint, added, removed); err != nil {
+			return err
+		}
+		return l.config.Store.Sync()
+	}, func() {
+		l.saver.durable, l.saver.durableManifest = savepoint, queued.manifest
+		if l.config.OnSavepoint != nil {
+			l.config.OnSavepoint(savepoint)
+		}
+	})
+}
+
+// collectUnsaved returns the chains whose checkpoint in manifest the store lacks,
+// and stops tracking those that are running and saved again.
+func (l *Ledger) collectUnsaved(manifest merkle.Map) (unsaved []storage.UnsavedChain) {
+	for _, id := range slices.Sorted(maps.Keys(l.unsaved)) {
+		w := l.unsaved[id]
+		entry, _, err := findManifestEntry(manifest, id)
+		switch {
+		case err != nil || entry != w.stored.getEntry() || w.state == StateRefused:
+			missing := storage.UnsavedChain{Chain: id, ReplayFrom: w.unsavedSince}
+			if w.stored != nil {
+				missing.Stored = new(w.stored.entry)
+			}
+			unsaved = append(unsaved, missing)
+		case w.state == StateRunning:
+			delete(l.unsaved, id)
+		}
+	}
+	return unsaved
+}
+
+// RetentionFloor returns the lowest batch that the log must keep for a restart.
+func (l *Ledger) RetentionFloor() protocol.BatchHeight {
+	return min(l.saver.durable.Certificate.Header.ReplayFrom, l.GarbageFloor()+1)
+}
+
+// GarbageFloor returns the greatest height that may be passed to the store's
+// CollectGarbage. A save that was reported as failed may have been applied, and
+// then has marked as obsolete the checkpoint that a restart will start from.
+func (l *Ledger) GarbageFloor() protocol.BatchHeight {
+	floor := l.saver.durable.Height()
+	for _, unsaved := range l.saver.durable.Unsaved {
+		if unsaved.ReplayFrom != 0 {
+			floor = min(floor, unsaved.ReplayFrom-1)
+		}
+	}
+	return floor
+}

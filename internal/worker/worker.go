@@ -1,0 +1,146 @@
+package worker
+
+import (
+	"container/list"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// ChainState is the state of a chain's worker.
+type ChainState uint8
+
+// The states of a worker. Only a running worker reads, executes or is voted for.
+const (
+	StateRunning ChainState = iota
+	StateRestoring
+	StateRefused
+	StateStopped
+)
+
+// String returns the name of the state.
+func (s ChainState) String() string {
+	return [...]string{"running", "restoring", "refused", "stopped"}[s]
+}
+
+// checkpoint is a chain's version at a checkpoint block.
+type checkpoint struct {
+	entry   protocol.ManifestEntry
+	block   *protocol.Block
+	version *chain.Chain // nil, as is block, if it is not loaded
+}
+
+// getEntry returns the manifest entry of c, which is zero if c is nil.
+func (c *checkpoint) getEntry() protocol.ManifestEntry {
+	if c == nil {
+		return protocol.ManifestEntry{}
+	}
+	return c.entry
+}
+
+// worker is the only path to one chain. A chain in the manifest that has no
+// worker is running, saved, covered by its checkpoint, and has an empty outbox.
+type worker struct {
+	id    protocol.ChainID
+	state ChainState
+	cause error
+	// generation increases when queued saves and repair steps become void.
+	generation uint32
+
+	current *chain.Chain // nil unless the chain is running and loaded
+	latest  *checkpoint  // the one in the manifest; nil if there is none
+	stored  *checkpoint  // the last one known to be in the store; nil if there is none
+
+	// uncoveredSince is the first batch with an effect after latest, or 0.
+	uncoveredSince protocol.BatchHeight
+	uncoveredAt    protocol.Timestamp
+	queueElement   *list.Element // in Ledger.uncovered
+	// unsavedSince is at most the first batch with an effect after stored, or 0.
+	unsavedSince protocol.BatchHeight
+	queuedSaves  int
+	isSaving     bool
+
+	isRegistered bool // in Ledger.workers
+	isReferenced bool // used since the last eviction scan
+}
+
+// exists reports whether the chain has a committed block.
+func (w *worker) exists() bool { return w.latest != nil || w.uncoveredSince != 0 }
+
+// checkRunning returns the error with which w refuses requests, if any.
+func (w *worker) checkRunning() error {
+	if w.state == StateRunning {
+		return nil
+	}
+	sentinel := [...]error{StateRestoring: ErrChainRestoring, StateRefused: ErrChainRefused, StateStopped: ErrChainStopped}[w.state]
+	return fmt.Errorf("%w: chain %d: %w", sentinel, w.id, w.cause)
+}
+
+// unloadCheckpoint returns c without its version and block.
+func unloadCheckpoint(c *checkpoint) *checkpoint {
+	if c == nil {
+		return nil
+	}
+	return &checkpoint{entry: c.entry}
+}
+
+// setCurrent replaces the version of w and maintains the ledger's totals.
+func (l *Ledger) setCurrent(w *worker, next *chain.Chain) {
+	var previousCount, nextCount uint64
+	if w.current != nil {
+		previousCount = w.current.OutboxCount()
+		l.residentBytes -= w.current.ResidentBytes()
+	}
+	if next != nil {
+		nextCount = next.OutboxCount()
+		l.residentBytes += next.ResidentBytes()
+	}
+	l.outboxMessages += nextCount - previousCount
+	if previousCount == 0 && nextCount > 0 {
+		l.senders[w.id] = struct{}{}
+	} else if previousCount > 0 && nextCount == 0 {
+		delete(l.senders, w.id)
+	}
+	w.current = next
+}
+
+// disableChain discards the memory of w and makes it refuse requests. Nothing but
+// a restart changes a stopped worker.
+func (l *Ledger) disableChain(w *worker, state ChainState, cause error) {
+	if w.state == StateStopped {
+		return
+	}
+	l.registerWorker(w)
+	l.setCurrent(w, nil)
+	w.latest, w.stored = unloadCheckpoint(w.latest), unloadCheckpoint(w.stored)
+	w.generation++
+	w.queuedSaves = 0
+	l.unsaved[w.id] = w
+	l.setState(w, state, cause)
+}
+
+// refuseChain disables a running chain whose local data is unusable, and starts
+// its repair.
+func (l *Ledger) refuseChain(w *worker, cause error) {
+	if w.state == StateRunning {
+		l.disableChain(w, StateRefused, cause)
+		l.queueRepair(w, false)
+	}
+}
+
+func (l *Ledger) setState(w *worker, state ChainState, cause error) {
+	hasChanged := w.state != state
+	w.state, w.cause = state, cause
+	if !hasChanged {
+		return
+	}
+	if state == StateRunning {
+		l.config.Logger.Info("chain is running again", "chain", w.id, "height", w.current.Height())
+	} else {
+		l.config.Logger.Warn("chain is unavailable", "chain", w.id, "state", state.String(), "cause", cause)
+	}
+	if notify := l.config.OnChainStateChange; notify != nil {
+		notify(w.id, state, cause)
+	}
+}
