@@ -1,0 +1,95 @@
+package genesis
+
+import (
+	"bytes"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func newDocument() *protocol.Genesis {
+	document := &protocol.Genesis{
+		Name: "test", Currency: "XTS", Parameters: protocol.DefaultParameters(),
+		Committee: protocol.EpochRecord{
+			Members:        []protocol.Member{{Name: "validator", Key: protocol.PublicKey{1}}},
+			GovernanceKeys: []protocol.PublicKey{{2}}, GovernanceThreshold: 1,
+			RegistrarKey: protocol.PublicKey{3}, ProtocolVersion: protocol.Version,
+		},
+	}
+	document.PartitionCount = 3
+	return document
+}
+
+func newAccounts(count int) []Account {
+	accounts := make([]Account, count)
+	for index := range accounts {
+		accounts[index] = Account{ID: protocol.ChainID(index), Owner: protocol.PublicKey{9}, Kind: protocol.ChainAccount, Balance: 10}
+	}
+	return accounts
+}
+
+func TestFileAndSliceGiveTheSameGenesis(t *testing.T) {
+	accounts := newAccounts(500)
+	DistributeRecordBytes(accounts, 1<<20, 1)
+	path := filepath.Join(t.TempDir(), "accounts.bin")
+	encoded := EncodeAccounts(accounts)
+	require.NoError(t, os.WriteFile(path, encoded, 0o600))
+	expected, actual := newDocument(), newDocument()
+	require.NoError(t, CommitAccounts(expected, IterateSlice(accounts)))
+	require.NoError(t, CommitAccounts(actual, IterateFile(path)))
+	require.Equal(t, expected, actual)
+	require.EqualValues(t, 5000, actual.Supply)
+	require.EqualValues(t, 500, actual.ChainCount)
+
+	require.NoError(t, os.WriteFile(path, encoded[:len(encoded)-1], 0o600))
+	require.ErrorContains(t, CommitAccounts(actual, IterateFile(path)), "unexpected EOF")
+}
+
+func TestInvalidAccountsAreRefused(t *testing.T) {
+	for expected, change := range map[string]func(*Account){
+		"expected distinct IDs": func(account *Account) { account.ID = 0 },
+		"admin chain":           func(account *Account) { account.ID = protocol.AdminChain },
+		"exceeds 64 bits":       func(account *Account) { account.Balance = math.MaxUint64 },
+		"no owner key":          func(account *Account) { account.Owner = protocol.PublicKey{} },
+		"kind placeholder":      func(account *Account) { account.Kind = protocol.ChainPlaceholder },
+		"bytes of records":      func(account *Account) { account.RecordBytes = math.MaxUint64 },
+	} {
+		accounts := newAccounts(2)
+		change(&accounts[1])
+		require.ErrorContains(t, CommitAccounts(newDocument(), IterateSlice(accounts)), expected)
+	}
+}
+
+func TestDistributedRecordBytesSumToTheTotal(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		accounts := newAccounts(rapid.IntRange(1, 100).Draw(t, "count"))
+		expected := rapid.Uint64Max(1<<40).Draw(t, "total")
+		DistributeRecordBytes(accounts, expected, rapid.Uint64().Draw(t, "seed"))
+		var actual uint64
+		for _, account := range accounts {
+			require.LessOrEqual(t, account.RecordBytes, expected)
+			actual += account.RecordBytes
+		}
+		require.Equal(t, expected, actual)
+	})
+}
+
+func FuzzReadAccounts(f *testing.F) {
+	f.Add(EncodeAccounts(newAccounts(2)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var accounts []Account
+		err := readAccounts(bytes.NewReader(data), func(account Account, _ error) bool {
+			accounts = append(accounts, account)
+			return true
+		})
+		if err == nil {
+			require.Equal(t, data, EncodeAccounts(accounts))
+		}
+	})
+}
