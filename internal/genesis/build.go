@@ -16,16 +16,16 @@ import (
 // stateWriter receives the stored form of a partition at height 0, chain by chain
 // in ascending ID order. It may retain the data.
 type stateWriter interface {
-	writeHead(id protocol.ChainID, blockHash protocol.Hash, head []byte) error
+	writeHead(id protocol.ChainID, head []byte) error
 	writeRecordPage(id protocol.ChainID, page merkle.Page) error
 	writeManifestPage(page merkle.Page) error
 }
 
 type discardWriter struct{}
 
-func (discardWriter) writeHead(protocol.ChainID, protocol.Hash, []byte) error { return nil }
-func (discardWriter) writeRecordPage(protocol.ChainID, merkle.Page) error     { return nil }
-func (discardWriter) writeManifestPage(merkle.Page) error                     { return nil }
+func (discardWriter) writeHead(protocol.ChainID, []byte) error            { return nil }
+func (discardWriter) writeRecordPage(protocol.ChainID, merkle.Page) error { return nil }
+func (discardWriter) writeManifestPage(merkle.Page) error                 { return nil }
 
 // CommitAccounts validates accounts and sets the fields of document that depend
 // on them: Supply, ChainCount and ManifestRoots. It then validates document.
@@ -104,5 +104,5 @@ func buildChain(account *Account, writer stateWriter) (protocol.ManifestEntry, e
 	if err != nil {
 		return protocol.ManifestEntry{}, err
 	}
-	return protocol.NewManifestEntry(checkpoint, initial.BlockHash(), 0), writer.writeHead(account.ID, initial.BlockHash(), head)
+	return protocol.NewManifestEntry(checkpoint, initial.BlockHash(), 0), writer.writeHead(account.ID, head)
 }

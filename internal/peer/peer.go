@@ -10,7 +10,7 @@ import (
 )
 
 // Lane names the subsystem that a message belongs to. Messages of one lane to one
-// node arrive in order, if they arrive. Lower lanes are sent first.
+// node keep their order while its connection lasts. Lower lanes are sent first.
 type Lane uint8
 
 // The lanes. The last two use a separate connection, so that they never delay a vote.

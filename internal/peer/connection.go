@@ -1,0 +1,131 @@
+package peer
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Write buffers are shared, so that an idle connection holds none.
+var (
+	recordBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tlsRecordBytes) }}
+	socketBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBatchBytes) }}
+)
+
+// connection is an authenticated stream of frames in both directions.
+type connection struct {
+	socket *batchingSocket
+	stream *tls.Conn
+	peer   *hello
+
+	wakeup        chan struct{}
+	controlFrames chan frame
+	closed        chan struct{}
+	close         func()
+	// isActive is set by each read and write, and cleared by maintenance.
+	isActive atomic.Bool
+	// pendingAddressRequests counts the unanswered requests. Unsolicited addresses are refused.
+	pendingAddressRequests atomic.Int64
+
+	// The peer's process started before establishedAt, and ran after aliveAfter.
+	// Transport.mutex guards these fields.
+	establishedAt time.Time
+	aliveAfter    time.Time
+	lastActiveAt  time.Time
+}
+
+func newConnection(socket net.Conn) *connection {
+	c := &connection{
+		socket:        &batchingSocket{Conn: socket},
+		wakeup:        make(chan struct{}, 1),
+		controlFrames: make(chan frame, maxPendingControlFrames),
+		closed:        make(chan struct{}),
+	}
+	c.close = sync.OnceFunc(func() {
+		close(c.closed)
+		_ = socket.Close() // Messages are best effort, so unsent data may be lost.
+	})
+	return c
+}
+
+func (c *connection) wakeWriter() {
+	select {
+	case c.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// sendControlFrame queues a frame on this connection, unless too many are pending.
+func (c *connection) sendControlFrame(kind frameKind, payload []byte) {
+	select {
+	case c.controlFrames <- frame{kind: kind, payload: payload}:
+	default:
+	}
+}
+
+// runWriter sends control frames and, while c is its connection, the queue of source.
+func (c *connection) runWriter(source *link) {
+	defer c.close()
+	var frames []frame
+	for {
+		select {
+		case <-c.closed:
+			return
+		case control := <-c.controlFrames:
+			frames = append(frames[:0], control)
+		case <-c.wakeup:
+			frames = source.takeFrames(c, frames[:0])
+		}
+		if len(frames) > 0 && c.writeBatch(frames) != nil {
+			return
+		}
+		clear(frames)
+	}
+}
+
+// writeBatch packs frames into full TLS records, and the records into few system calls.
+func (c *connection) writeBatch(frames []frame) error {
+	c.isActive.Store(true)
+	records := recordBuffers.Get().(*bufio.Writer)
+	defer recordBuffers.Put(records)
+	records.Reset(c.stream)
+	c.socket.beginBatch()
+	return errors.Join(writeFrames(records, frames...), c.socket.endBatch())
+}
+
+// batchingSocket buffers the writes between beginBatch and endBatch. It needs a
+// lock because TLS also writes, to send alerts and key updates, while it reads.
+type batchingSocket struct {
+	net.Conn
+	mutex  sync.Mutex
+	buffer *bufio.Writer
+}
+
+func (s *batchingSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.buffer != nil {
+		return s.buffer.Write(data)
+	}
+	return s.Conn.Write(data)
+}
+
+func (s *batchingSocket) beginBatch() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.buffer = socketBuffers.Get().(*bufio.Writer)
+	s.buffer.Reset(s.Conn)
+}
+
+func (s *batchingSocket) endBatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err := s.buffer.Flush()
+	socketBuffers.Put(s.buffer)
+	s.buffer = nil
+	return err
+}

@@ -1,0 +1,213 @@
+package peer
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// probeAttempts bounds the dials that try to find out why a connection ended. The
+// first can reach the listener of a process that is still being torn down.
+const probeAttempts = 4
+
+// remote is another process, with one link for small messages and one for bulk data.
+type remote struct {
+	endpoint
+	control, bulk link
+}
+
+func newRemote(transport *Transport, address endpoint) *remote {
+	r := &remote{endpoint: address}
+	r.control = link{transport: transport, remote: r, carriesVotes: address.sharesPartition(&transport.self.endpoint)}
+	r.bulk = link{transport: transport, remote: r, bulk: true}
+	r.control.failureLog.Interval, r.bulk.failureLog.Interval = failureLogInterval, failureLogInterval
+	return r
+}
+
+func (r *remote) selectLink(bulk bool) *link {
+	if bulk {
+		return &r.bulk
+	}
+	return &r.control
+}
+
+// link queues the messages to a remote and sends them on its newest connection,
+// whichever side opened it. It dials only when it has something to do.
+type link struct {
+	transport    *Transport
+	remote       *remote
+	bulk         bool
+	carriesVotes bool
+
+	mutex      sync.Mutex
+	lanes      [LaneCount]laneQueue
+	connection *connection
+	isDialing  bool
+	// remainingProbes is how many more dials to try although nothing is queued.
+	remainingProbes int
+
+	// Only the running dialer uses these.
+	redialDelay time.Duration
+	failureLog  rate.Sometimes
+}
+
+type laneQueue struct {
+	frames []frame
+	bytes  int
+}
+
+func (l *link) enqueueFrame(queued frame) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queue := &l.lanes[queued.kind]
+	if queue.bytes >= l.transport.options.QueueBytes {
+		l.transport.counters[queued.kind].dropped.Add(1)
+		return
+	}
+	queue.frames = append(queue.frames, queued)
+	queue.bytes += len(queued.payload) + frameOverheadBytes
+	if l.connection != nil {
+		l.connection.wakeWriter()
+	} else {
+		l.startDialing()
+	}
+}
+
+// takeFrames moves about writeBatchBytes from the queue to frames, lower lanes first.
+func (l *link) takeFrames(writer *connection, frames []frame) []frame {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection != writer {
+		return frames
+	}
+	takenBytes := 0
+	for lane := range l.lanes {
+		queue, count, laneBytes := &l.lanes[lane], 0, 0
+		for ; count < len(queue.frames) && takenBytes+laneBytes < writeBatchBytes; count++ {
+			laneBytes += len(queue.frames[count].payload)
+		}
+		if count > 0 {
+			frames = append(frames, queue.frames[:count]...)
+			queue.frames = slices.Delete(queue.frames, 0, count)
+			queue.bytes -= laneBytes + count*frameOverheadBytes
+			takenBytes += laneBytes
+			l.transport.counters[lane].sent.add(count, laneBytes)
+		}
+	}
+	if l.hasFrames() {
+		writer.wakeWriter()
+	}
+	return frames
+}
+
+func (l *link) hasFrames() bool {
+	return slices.ContainsFunc(l.lanes[:], func(queue laneQueue) bool { return len(queue.frames) > 0 })
+}
+
+func (l *link) attachConnection(attached *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.connection, l.remainingProbes = attached, 0
+	attached.wakeWriter()
+}
+
+func (l *link) detachConnection(detached *connection) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.connection != detached {
+		return
+	}
+	l.connection = nil
+	if l.carriesVotes {
+		l.remainingProbes = probeAttempts
+	}
+	l.startDialing()
+}
+
+// isVotingConnection reports whether candidate must stay open while it is idle.
+func (l *link) isVotingConnection(candidate *connection) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.carriesVotes && l.connection == candidate
+}
+
+func (l *link) startDialing() {
+	if !l.isDialing {
+		l.isDialing = l.transport.startTask(l.runDialer)
+	}
+}
+
+func (l *link) runDialer() {
+	t := l.transport
+	for l.continueDialing() {
+		if err := l.dialRemote(); err == nil {
+			l.redialDelay = 0
+		} else if t.ctx.Err() == nil {
+			l.handleDialFailure(err)
+		}
+		// A delay also follows a success, in case the peer closes the connection at once.
+		l.redialDelay = max(minRedialDelay, min(2*l.redialDelay, t.options.MaxRedialDelay))
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-time.After(l.redialDelay):
+		}
+	}
+}
+
+func (l *link) continueDialing() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isDialing = l.connection == nil && (l.hasFrames() || l.remainingProbes > 0)
+	if l.remainingProbes == probeAttempts {
+		l.redialDelay = 0
+	}
+	l.remainingProbes--
+	return l.isDialing
+}
+
+func (l *link) dialRemote() error {
+	t := l.transport
+	dialer := net.Dialer{Timeout: t.options.DialTimeout}
+	socket, err := dialer.DialContext(t.ctx, "tcp", l.remote.address)
+	if err != nil {
+		return err
+	}
+	established, err := t.performHandshake(socket, l)
+	if err != nil {
+		return err
+	}
+	return t.addConnection(established, l)
+}
+
+// handleDialFailure drops the queue: senders repeat what still matters.
+func (l *link) handleDialFailure(cause error) {
+	t, isRefused := l.transport, errors.Is(cause, syscall.ECONNREFUSED)
+	l.mutex.Lock()
+	if l.connection != nil {
+		l.mutex.Unlock()
+		return
+	}
+	for lane, queue := range l.lanes {
+		t.counters[lane].dropped.Add(uint64(len(queue.frames)))
+	}
+	clear(l.lanes[:])
+	if isRefused {
+		l.remainingProbes = 0
+	}
+	l.mutex.Unlock()
+
+	t.dialFailures.Add(1)
+	l.failureLog.Do(func() { t.logger.Warn("cannot connect to peer", "peer", t.describePeer(l.remote.key), "error", cause) })
+	for _, partition := range l.remote.partitions {
+		if isRefused && t.findRemote(route{l.remote.key, partition}) == l.remote {
+			t.receiver.HandleUnreachable(l.remote.key, partition)
+		}
+	}
+	t.forgetLearnedRemote(l.remote)
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package peer
+
+import (
+	"net"
+	"time"
+)
+
+// setAckTimeout leaves the system's retransmission timeout in effect.
+func setAckTimeout(net.Conn, time.Duration) error { return nil }
