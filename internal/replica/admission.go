@@ -1,0 +1,209 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/worker"
+)
+
+// Result is the answer to a submitted operation.
+type Result struct {
+	// Outcome is certified and durable, if Err is nil.
+	Outcome chain.Outcome
+	// Repeated reports that the operation had executed before it was submitted.
+	Repeated bool
+	Err      error
+}
+
+// Submit calls done once for each operation. The replica retains the operations,
+// and forwards an admitted one to each leader until it is certified or expires.
+func (r *Replica) Submit(operations []*protocol.Operation, done func(index int, result Result)) {
+	r.config.Loop.Post(func() {
+		for index, operation := range operations {
+			if result, isDecided := r.admitOperation(operation, []resultWaiter{{done, index}}); isDecided {
+				done(index, result)
+			}
+		}
+		r.runTask(r.verifyAdmitted)
+	})
+}
+
+func (r *Replica) handleForwardedOperations(message *forwardedOperations) {
+	for index := range message.operations {
+		r.admitOperation(&message.operations[index], nil)
+	}
+	r.verifyAdmitted()
+}
+
+// admitOperation queues operation for its signature check, unless its result is already known.
+func (r *Replica) admitOperation(operation *protocol.Operation, waiters []resultWaiter) (result Result, isDecided bool) {
+	if err := r.checkServing(); err != nil {
+		return Result{Err: err}, true
+	}
+	if err := operation.Validate(); err != nil {
+		return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
+	}
+	request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(r.network.ID)}
+	if entry := r.mempool.entries[request.Digest]; entry != nil && entry.Operation.Signature == operation.Signature {
+		entry.waiters = append(entry.waiters, waiters...)
+		return Result{}, false
+	}
+	if err := r.checkCapacity(waiters != nil); err != nil {
+		return Result{Err: err}, true
+	}
+	sender, result, isDecided := r.findResult(&request)
+	if isDecided {
+		return result, true
+	}
+	if err := r.checkAdmission(sender, operation); err != nil {
+		return Result{Err: err}, true
+	}
+	r.mempool.addUnverified(&mempoolEntry{Request: request, waiters: waiters, arrivalTime: r.config.Loop.Now()})
+	return Result{}, false
+}
+
+// findResult decides request from the certified state if it can. Otherwise it
+// returns the sender and sets request.Key, which must be zero or still current.
+func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, result Result, isDecided bool) {
+	operation, header := request.Operation, &r.follower.applied.Header
+	sender, err := r.ledger.ReadChainOrPlaceholder(operation.Chain)
+	if err != nil {
+		return nil, Result{Err: err}, true
+	}
+	outcome, hasOutcome, err := sender.FindOutcome(operation.ID)
+	key, hasKey := sender.FindSigningKey(operation, r.config.Verifier.LatestEpoch())
+	switch {
+	case err != nil:
+		err = fmt.Errorf("%w: chain %d: %w", worker.ErrChainRefused, operation.Chain, err)
+	case hasOutcome && outcome.MatchesDigest(request.Digest):
+		return nil, Result{Outcome: outcome, Repeated: true}, true
+	case hasOutcome:
+		err = fmt.Errorf("%w: %s in block %d of chain %d", ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain)
+	case sender.IsOutcomeDropped(operation.ID):
+		err = ErrOutcomeUnknown
+	case header.Timestamp > operation.ID.Timestamp().Add(r.network.OperationTTL):
+		err = ErrExpired
+	case !hasKey:
+		err = fmt.Errorf("%w: chain %d is not open", worker.ErrUnknownChain, operation.Chain)
+	case !request.Key.IsZero() && request.Key != key:
+		err = fmt.Errorf("%w: chain %d now requires key %s", ErrInvalidSignature, operation.Chain, key)
+	default:
+		request.Key = key
+		return sender, Result{}, false
+	}
+	return nil, Result{Err: err}, true
+}
+
+// checkCapacity refuses clients earlier than peers, so that admitted operations are not delayed by new ones.
+func (r *Replica) checkCapacity(isFromClient bool) error {
+	pool := &r.mempool
+	if pool.count >= r.options.MaxPendingOperations || pool.bytes >= r.options.MaxPendingBytes ||
+		isFromClient && (pool.count >= r.options.MaxPendingOperations/2 || pool.overdueCount >= r.options.MaxBatchOperations/8) {
+		return ErrOverloaded
+	}
+	if r.config.CheckResources != nil && isFromClient {
+		if err := r.config.CheckResources(); err != nil {
+			return fmt.Errorf("%w: %w", ErrOverloaded, err)
+		}
+	}
+	return nil
+}
+
+func (r *Replica) checkAdmission(sender *chain.Chain, operation *protocol.Operation) error {
+	if lead := operation.ID.Timestamp().Sub(protocol.NewTimestamp(r.config.Loop.Now())); lead > r.network.OperationTTL/2 {
+		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the node's clock", ErrInvalidOperation, operation.ID, lead)
+	}
+	if sender.OutboxCount() < r.options.MaxChannelBacklog {
+		return nil
+	}
+	var recipients []protocol.ChainID
+	switch operation.Kind {
+	case protocol.OperationPublish:
+		recipients = sender.State().Subscribers
+	case protocol.OperationSubscribe, protocol.OperationUnsubscribe:
+		recipients = append(recipients, operation.Target)
+	case protocol.OperationTransfer:
+		for index := range operation.Legs {
+			recipients = append(recipients, operation.Legs[index].FirstHop())
+		}
+	}
+	for _, recipient := range recipients {
+		if err := r.checkBacklog(sender, recipient); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Replica) checkBacklog(sender *chain.Chain, recipient protocol.ChainID) error {
+	backlog, err := sender.CountBacklog(recipient)
+	if err == nil && backlog >= r.options.MaxChannelBacklog {
+		return fmt.Errorf("%w: %d from chain %d to chain %d", ErrBackpressure, backlog, sender.ID(), recipient)
+	}
+	return err
+}
+
+// verifyAdmitted checks, as one batch, the signatures that arrived during the previous check.
+func (r *Replica) verifyAdmitted() {
+	pool := &r.mempool
+	if pool.verifying != nil || len(pool.unverified) == 0 {
+		return
+	}
+	entries := pool.unverified
+	pool.unverified, pool.verifying = nil, entries
+	requests := make([]chain.Request, len(entries))
+	for index, entry := range entries {
+		requests[index] = entry.Request
+	}
+	var results []error
+	r.offloadTask(func() { results = r.verifyAuthorizations(requests) }, func() {
+		pool.verifying = nil
+		added := entries[:0]
+		for index, entry := range entries {
+			switch {
+			case entry.isFinished:
+			case results[index] != nil:
+				pool.finishEntry(entry, Result{Err: results[index]})
+			case pool.addVerified(entry):
+				added = append(added, entry)
+			}
+		}
+		r.forwardOperations(added, r.proposer.leader)
+		r.verifyAdmitted()
+	})
+}
+
+// resolveOperations answers the operations that an applied batch executed.
+func (r *Replica) resolveOperations(authorizations []chain.Request) {
+	if len(authorizations) >= r.options.MaxBatchOperations/2 {
+		r.proposer.leaderTime = r.config.Loop.Now()
+	}
+	if len(r.mempool.entries) == 0 {
+		return
+	}
+	for _, request := range authorizations {
+		if entry := r.mempool.entries[request.Digest]; entry != nil {
+			r.finishIfDecided(entry)
+		}
+	}
+}
+
+// finishIfDecided ends an admitted operation that the certified state decides,
+// or that this node can no longer follow.
+func (r *Replica) finishIfDecided(entry *mempoolEntry) bool {
+	_, result, isDecided := r.findResult(&entry.Request)
+	if !isDecided {
+		return false
+	}
+	if err := result.Err; err != nil && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrConflict) {
+		result.Err = newInterruption(err)
+	}
+	result.Repeated = false
+	r.mempool.finishEntry(entry, result)
+	return true
+}
+
+func newInterruption(cause error) error { return fmt.Errorf("%w: %s", ErrInterrupted, cause.Error()) }

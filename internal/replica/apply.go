@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// maxQueuedSaves is the backlog of checkpoint saves at which the ledger waits for the store.
+	maxQueuedSaves   = 1 << 16
+	saveBacklogDelay = 10 * time.Millisecond
+)
+
+// applyNextBatch applies one durable batch, and schedules itself while more
+// wait, so that a replay does not starve the loop.
+func (r *Replica) applyNextBatch() {
+	follower := &r.follower
+	if !r.hasUnappliedBatches() {
+		return
+	}
+	if r.ledger.Status().QueuedSaves > maxQueuedSaves {
+		r.scheduleApply(saveBacklogDelay)
+		return
+	}
+	height := r.ledger.NextHeight()
+	batch := follower.decoded[height]
+	if r.readAhead(); batch == nil {
+		return
+	}
+	delete(follower.decoded, height)
+	if err := r.applyBatch(batch); err != nil {
+		// Below the pivot, a batch is authenticated only once the log reaches the pivot.
+		if err = fmt.Errorf("apply batch %d: %w", height, err); follower.nextHeight <= r.startup.pivot.Header.Height {
+			r.discardLog(err)
+		} else {
+			r.stopPartition(err)
+		}
+	}
+	if r.hasUnappliedBatches() {
+		r.scheduleApply(0)
+	}
+}
+
+func (r *Replica) hasUnappliedBatches() bool {
+	return r.ledger != nil && r.startup.pendingResets == 0 && r.ledger.NextHeight() <= r.follower.durableHeight
+}
+
+func (r *Replica) scheduleApply(delay time.Duration) {
+	if r.follower.isApplyScheduled {
+		return
+	}
+	r.follower.isApplyScheduled = true
+	r.config.Loop.Schedule(delay, func() {
+		r.follower.isApplyScheduled = false
+		r.runTask(r.applyNextBatch)
+	})
+}
+
+// readAhead decodes, outside the loop, the logged batches that the ledger needs next.
+func (r *Replica) readAhead() {
+	follower, ledger := &r.follower, r.ledger
+	first := ledger.NextHeight()
+	for follower.decoded[first] != nil {
+		first++
+	}
+	last := min(follower.durableHeight, ledger.NextHeight()+maxBufferedBatches)
+	if follower.isReading || first > last || first > ledger.NextHeight()+maxBufferedBatches/2 {
+		return
+	}
+	follower.isReading = true
+	batches := make([]*protocol.CertifiedBatch, last-first+1)
+	var err error
+	r.offloadTask(func() {
+		for index := 0; index < len(batches) && err == nil; index++ {
+			batches[index], err = r.ReadBatch(first + protocol.BatchHeight(index))
+		}
+	}, func() {
+		follower.isReading = false
+		switch {
+		case r.ledger != ledger:
+		case err != nil:
+			r.discardLog(err)
+		default:
+			for _, batch := range batches {
+				follower.decoded[batch.Certificate.Header.Height] = batch
+			}
+		}
+		r.applyNextBatch()
+	})
+}
+
+func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
+	header := &batch.Certificate.Header
+	if err := r.checkProtocolVersion(header.Epoch); err != nil {
+		return err
+	}
+	executed := r.proposer.candidates[header.ComputeHash()]
+	if executed == nil {
+		execution, err := r.ledger.Execute(header, batch.Body, batch.Summary)
+		if err != nil {
+			return err
+		}
+		executed = &candidate{execution: execution}
+	}
+	if err := r.ledger.Commit(executed.execution, batch.Certificate); err != nil {
+		return err
+	}
+	r.learnEpochs(batch)
+	if err := r.checkProtocolVersion(header.NextEpoch()); err != nil {
+		return err
+	}
+	if header.Height >= r.startup.pivot.Header.Height {
+		r.advanceMachine(batch.Certificate)
+	}
+	if !r.isServing() {
+		return nil
+	}
+	if executed.selection != nil {
+		r.delivery.ConfirmSelection(executed.selection, batch.Body)
+	}
+	r.resolveOperations(executed.execution.Authorizations)
+	r.followLeader()
+	r.delivery.HandleBatch(batch)
+	r.resolveCheckpointRequests()
+	r.notifySubscribers(batch)
+	r.publishStatus()
+	return nil
+}
+
+// advanceMachine tells the machine that the ledger is at certificate, and starts
+// to serve once the fence allows it.
+func (r *Replica) advanceMachine(certificate *protocol.Certificate) {
+	follower, now := &r.follower, r.config.Loop.Now()
+	follower.applied = certificate
+	if certificate.Header.Height < follower.machineTip.Header.Height {
+		return
+	}
+	if certificate.Header.Height > follower.machineTip.Header.Height {
+		follower.machineTip = certificate
+		r.machine.Advance(now, certificate)
+		clear(r.proposer.candidates)
+	}
+	r.machine.SetReady(now, true)
+	r.startServing()
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// checkpointRequests holds the requests of this node's clients and, on the
+// leader, those of every node.
+type checkpointRequests struct {
+	waiters   []checkpointWaiter
+	requested checkpointRequest
+}
+
+// checkpointWaiter waits for a checkpoint above height: of one chain, or of
+// every chain that has changed if chain is nil.
+type checkpointWaiter struct {
+	chain  *protocol.ChainID
+	height protocol.BatchHeight
+	done   func(protocol.ManifestEntry, error)
+}
+
+// RequestCheckpoint calls done with the next certified checkpoint of a chain.
+func (r *Replica) RequestCheckpoint(id protocol.ChainID, done func(protocol.ManifestEntry, error)) {
+	r.config.Loop.Post(func() { r.addCheckpointWaiter(checkpointWaiter{chain: &id, done: done}) })
+}
+
+// RequestFullCheckpoint calls done once checkpoints cover every batch applied so far.
+func (r *Replica) RequestFullCheckpoint(done func(error)) {
+	r.config.Loop.Post(func() {
+		r.addCheckpointWaiter(checkpointWaiter{done: func(_ protocol.ManifestEntry, err error) { done(err) }})
+	})
+}
+
+func (r *Replica) addCheckpointWaiter(waiter checkpointWaiter) {
+	err := r.checkServing()
+	if err == nil && waiter.chain != nil {
+		_, err = r.ledger.ReadChain(*waiter.chain)
+	}
+	if err == nil && len(r.checkpoints.waiters) >= maxCheckpointRequests {
+		err = ErrOverloaded
+	}
+	if err != nil {
+		waiter.done(protocol.ManifestEntry{}, err)
+		return
+	}
+	waiter.height = r.follower.applied.Header.Height
+	r.checkpoints.waiters = append(r.checkpoints.waiters, waiter)
+	r.sendCheckpointRequest([]checkpointWaiter{waiter})
+}
+
+func (r *Replica) forwardCheckpointRequests() { r.sendCheckpointRequest(r.checkpoints.waiters) }
+
+func (r *Replica) sendCheckpointRequest(waiters []checkpointWaiter) {
+	if len(waiters) == 0 {
+		return
+	}
+	var request checkpointRequest
+	for _, waiter := range waiters {
+		if waiter.chain != nil {
+			request.chains = append(request.chains, *waiter.chain)
+		} else {
+			request.coverHeight = waiter.height
+		}
+	}
+	r.sendMessage(r.proposer.leader, peer.LaneReplica, encodeMessage(kindCheckpointRequest, &request))
+}
+
+func (r *Replica) handleCheckpointRequest(request *checkpointRequest) {
+	requested := &r.checkpoints.requested
+	if !r.isServing() || len(requested.chains) >= maxCheckpointRequests {
+		return
+	}
+	for _, id := range request.chains {
+		if r.network.PartitionOf(id) == r.config.Partition {
+			requested.chains = append(requested.chains, id)
+		}
+	}
+	requested.coverHeight = max(requested.coverHeight, min(request.coverHeight, r.follower.nextHeight))
+}
+
+func (r *Replica) hasRequestedCheckpoints() bool {
+	requested := &r.checkpoints.requested
+	return len(requested.chains) > 0 || requested.coverHeight >= r.follower.applied.Header.ReplayFrom
+}
+
+func (r *Replica) takeRequestedCheckpoints() []protocol.ChainID {
+	requested := &r.checkpoints.requested
+	chains := requested.chains
+	if requested.chains = nil; requested.coverHeight >= r.follower.applied.Header.ReplayFrom {
+		chains = append(chains, r.ledger.ListUncovered()...)
+	}
+	return chains
+}
+
+func (r *Replica) resolveCheckpointRequests() {
+	r.checkpoints.waiters = slices.DeleteFunc(r.checkpoints.waiters, func(waiter checkpointWaiter) bool {
+		var entry protocol.ManifestEntry
+		var err error
+		isDone := r.follower.applied.Header.ReplayFrom > waiter.height
+		if waiter.chain != nil {
+			if _, err = r.ledger.ReadChain(*waiter.chain); err == nil {
+				entry, _, err = r.ledger.FindManifestEntry(*waiter.chain)
+			}
+			isDone = err != nil || entry.BatchHeight > waiter.height
+		}
+		if isDone {
+			waiter.done(entry, err)
+		}
+		return isDone
+	})
+}
+
+func (r *Replica) failCheckpointRequests(cause error) {
+	for _, waiter := range r.checkpoints.waiters {
+		waiter.done(protocol.ManifestEntry{}, cause)
+	}
+	r.checkpoints = checkpointRequests{}
+}
+
+// checkCheckpointAge suspects a leader that withholds checkpoints.
+func (r *Replica) checkCheckpointAge() {
+	now := r.config.Loop.Now()
+	oldest, found := r.ledger.FindOldestUncovered(r.machine.IsChainBlocked)
+	limit := r.network.CheckpointInterval + r.network.CheckpointInterval/2 + r.options.CensorshipTimeout
+	if found && r.follower.applied.Header.Timestamp.Sub(oldest) > limit && now.Sub(r.proposer.leaderTime) > r.options.CensorshipTimeout {
+		r.machine.SuspectLeader(now)
+	}
+}

@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/delivery"
+	"github.com/corvane-pay/cairn/internal/eventloop"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/worker"
+)
+
+// Options holds the intervals and limits of a Replica and of its parts.
+type Options struct {
+	// BatchInterval is the shortest time between two proposals. It bounds the
+	// fixed cost per second. IdleInterval applies while there is no work.
+	BatchInterval time.Duration
+	IdleInterval  time.Duration
+	// MaxBatchOperations and MaxBatchMessages bound the input of one proposal.
+	// Acks count as messages.
+	MaxBatchOperations int
+	MaxBatchMessages   int
+	// MaxPendingOperations and MaxPendingBytes bound the mempool.
+	MaxPendingOperations int
+	MaxPendingBytes      int
+	// MaxChannelBacklog is the number of undelivered messages at which a channel
+	// admits no more payments.
+	MaxChannelBacklog uint64
+	// MaintenanceInterval is the period of forwarding again, pruning and polling for epochs.
+	MaintenanceInterval time.Duration
+	// CensorshipTimeout is how long a leader with spare capacity may leave out an operation.
+	CensorshipTimeout time.Duration
+	// FetchTimeout is the wait for a peer's batches before another peer is asked.
+	FetchTimeout time.Duration
+	// FetchBytes is the size at which a response with batches ends.
+	FetchBytes int
+
+	Consensus consensus.Timing
+	Ledger    worker.Options
+	Delivery  delivery.Options
+	StateSync statesync.Options
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		BatchInterval:        40 * time.Millisecond,
+		IdleInterval:         time.Second,
+		MaxBatchOperations:   2048,
+		MaxBatchMessages:     16384,
+		MaxPendingOperations: 8192,
+		MaxPendingBytes:      32 << 20,
+		MaxChannelBacklog:    10_000,
+		MaintenanceInterval:  500 * time.Millisecond,
+		CensorshipTimeout:    3 * time.Second,
+		FetchTimeout:         time.Second,
+		FetchBytes:           4 << 20,
+		Consensus:            consensus.DefaultTiming(),
+		Ledger:               worker.DefaultOptions(),
+		Delivery:             delivery.DefaultOptions(),
+		StateSync:            statesync.DefaultOptions(),
+	}
+}
+
+// Observer receives, on the loop, the events that an independent checker needs.
+type Observer interface {
+	ObserveVote(partition protocol.PartitionID, vote consensus.ObservedVote)
+	ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state worker.ChainState, cause error)
+	ObserveFailure(partition protocol.PartitionID, cause error)
+}
+
+// Config connects a Replica to its node.
+type Config struct {
+	Genesis   *protocol.Genesis
+	Verifier  *protocol.Verifier
+	Partition protocol.PartitionID
+	Signer    protocol.Signer
+	Loop      eventloop.Loop
+	Sender    peer.Sender
+	Store     *storage.PartitionStore
+	Log       *storage.Log
+	Recovered storage.Recovered
+	// RestoreBudget is shared by the replicas of a node.
+	RestoreBudget *statesync.Budget
+
+	// Archive makes the replica execute and keep every batch from genesis.
+	Archive bool
+	// A validator keeps a batch until ArchiveQuorum of Archives hold it. Without
+	// archives it keeps every batch, unless PruneWithoutArchive is set.
+	Archives            []protocol.PublicKey
+	ArchiveQuorum       int
+	PruneWithoutArchive bool
+
+	// ImportGenesis stores the partition's savepoint at height 0. It runs outside the loop.
+	ImportGenesis func() error
+	// CheckResources, if set, returns an error while the node is short of disk
+	// or memory. The replica then admits no operations.
+	CheckResources func() error
+
+	// Faults and Observer may be nil.
+	Faults   *fault.Injector
+	Observer Observer
+	Logger   *slog.Logger
+	// Rand must be unpredictable outside a simulation: it draws the fence nonce.
+	Rand    *rand.Rand
+	Options Options
+}

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// learnEpochs gives the verifier the committee changes that a certified batch
+// switches to or decides. A decided one also goes to the validator's other partitions.
+func (r *Replica) learnEpochs(batch *protocol.CertifiedBatch) {
+	if change := batch.Body.EpochChange; change != nil {
+		r.addEpochChange(change)
+	}
+	adminIndex := len(batch.Body.Blocks) - 1
+	if adminIndex < 0 || batch.Body.Blocks[adminIndex].FindCommitteeChange() == nil {
+		return
+	}
+	change := batch.ProveBlock(adminIndex)
+	if r.addEpochChange(change) && r.isServing() {
+		payload := encodeMessage(kindEpochResponse, &epochResponse{[]protocol.EpochChange{*change}})
+		for partition := range r.network.PartitionCount {
+			r.config.Sender.Send(r.self, protocol.PartitionID(partition), peer.LaneReplica, payload)
+		}
+	}
+}
+
+// addEpochChange reports whether change started a new latest epoch.
+func (r *Replica) addEpochChange(change *protocol.EpochChange) bool {
+	if change.Certificate.Header.Epoch != r.config.Verifier.LatestEpoch().Epoch {
+		return false
+	}
+	if err := r.config.Verifier.AddEpochChange(change); err != nil {
+		r.config.Logger.Warn("ignoring a committee change", "error", err)
+		return false
+	}
+	r.config.Logger.Info("learned a committee change", "epoch", change.Certificate.Header.Epoch+1)
+	return true
+}
+
+func (r *Replica) requestEpochs(from protocol.PublicKey, partition protocol.PartitionID) {
+	request := &epochRequest{after: r.config.Verifier.LatestEpoch().Epoch, replyPartition: r.config.Partition}
+	r.config.Sender.Send(from, partition, peer.LaneReplica, encodeMessage(kindEpochRequest, request))
+}
+
+// pollEpochs stores new committee changes and looks for missed ones. It asks a
+// peer's admin partition only now and then, since that can open a connection.
+func (r *Replica) pollEpochs() {
+	const adminPollOdds = 16
+	if keys := r.listPeerKeys(); len(keys) > 0 {
+		partition := r.config.Partition
+		if r.proposer.leader == r.self || r.config.Rand.IntN(adminPollOdds*len(keys)) == 0 {
+			partition = r.network.PartitionOf(protocol.AdminChain)
+		}
+		r.requestEpochs(keys[r.config.Rand.IntN(len(keys))], partition)
+	}
+	changes := r.config.Verifier.ListEpochChanges(r.savedEpoch)
+	if len(changes) == 0 {
+		return
+	}
+	r.savedEpoch += protocol.Epoch(len(changes))
+	var err error
+	r.offloadTask(func() {
+		for _, change := range changes {
+			err = errors.Join(err, r.config.Store.SaveEpochChange(change))
+		}
+	}, func() {
+		if err != nil {
+			r.stopPartition(err)
+		}
+	})
+}
+
+func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequest) {
+	var response epochResponse
+	changes := r.config.Verifier.ListEpochChanges(request.after)
+	for _, change := range changes[:min(len(changes), maxEpochChanges)] {
+		response.changes = append(response.changes, *change)
+	}
+	if len(changes) > 0 && int(request.replyPartition) < r.network.PartitionCount {
+		r.config.Sender.Send(from, request.replyPartition, peer.LaneReplica, encodeMessage(kindEpochResponse, &response))
+	}
+}
+
+func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochResponse) {
+	isNew := false
+	for index := range response.changes {
+		isNew = r.addEpochChange(&response.changes[index]) || isNew
+	}
+	if isNew && len(response.changes) == maxEpochChanges {
+		r.requestEpochs(from, r.config.Partition)
+	}
+	r.machine.Tick(r.config.Loop.Now())
+}
+
+func (r *Replica) checkProtocolVersion(epoch protocol.Epoch) error {
+	if record, known := r.config.Verifier.FindEpoch(epoch); known && record.ProtocolVersion > protocol.Version {
+		return fmt.Errorf("epoch %d activates protocol version %d, but this build supports only %d: upgrade cairn and restart",
+			epoch, record.ProtocolVersion, protocol.Version)
+	}
+	return nil
+}

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"fmt"
+	"maps"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// maxBufferedBatches bounds the batches held in memory ahead of the log, and ahead of the ledger.
+const maxBufferedBatches = 16
+
+// follower tracks certified batches on their way through the log to the ledger.
+type follower struct {
+	// firstHeight and nextHeight bound the log, including queued writes. tip is
+	// the certificate before nextHeight; it is nil just after a reset.
+	firstHeight, nextHeight protocol.BatchHeight
+	tip                     *protocol.Certificate
+	durableHeight           protocol.BatchHeight
+	// applied is the certificate of the ledger's latest batch, once that is at or above the pivot.
+	applied *protocol.Certificate
+	// machineTip is the tip of the consensus machine.
+	machineTip *protocol.Certificate
+
+	// ahead holds the certified batches with bodies above nextHeight.
+	ahead map[protocol.BatchHeight]consensus.Certified
+	// decoded holds logged batches that the ledger is about to apply.
+	decoded          map[protocol.BatchHeight]*protocol.CertifiedBatch
+	isReading        bool
+	isApplyScheduled bool
+}
+
+func (r *Replica) handleCertified(certified consensus.Certified) {
+	follower, height := &r.follower, certified.Certificate.Header.Height
+	if height < follower.nextHeight {
+		return
+	}
+	if certified.Body == nil {
+		r.fetcher.hint = certified.Source
+		return
+	}
+	follower.ahead[height] = certified
+	maps.DeleteFunc(follower.ahead, func(other protocol.BatchHeight, _ consensus.Certified) bool {
+		return other < follower.nextHeight || other+maxBufferedBatches <= height
+	})
+	r.appendBufferedBatches()
+}
+
+func (r *Replica) appendBufferedBatches() {
+	for follower := &r.follower; r.startup.pivot != nil; {
+		certified, found := follower.ahead[follower.nextHeight]
+		if !found {
+			return
+		}
+		delete(follower.ahead, follower.nextHeight)
+		if !certified.Logged && protocol.ComputeBodyHash(certified.Body) != certified.Certificate.Header.BodyHash {
+			return
+		}
+		batch := encodedBatch{certificate: codec.Encode(certified.Certificate)}
+		if !certified.Logged {
+			batch.body = certified.Body
+		}
+		if !r.appendBatch(certified.Certificate, certified.HeaderHash, batch) {
+			return
+		}
+	}
+}
+
+// appendBatch queues the certified batch at nextHeight for the log. Its body is
+// nil if the log already has it. It reports whether the batch extends the log.
+func (r *Replica) appendBatch(certificate *protocol.Certificate, headerHash protocol.Hash, batch encodedBatch) bool {
+	follower, header, pivot := &r.follower, &certificate.Header, &r.startup.pivot.Header
+	if follower.tip != nil && header.Epoch != follower.tip.Header.NextEpoch() && header.Height > pivot.Height {
+		return false // A retired committee can sign anything.
+	}
+	if follower.tip != nil && header.Parent != follower.tip.Header.ComputeHash() || header.Height == pivot.Height && *header != *pivot {
+		err := fmt.Errorf("%w: batch %d does not extend the log", consensus.ErrConflictingCertificates, header.Height)
+		if header.Height <= pivot.Height {
+			r.discardLog(err)
+		} else {
+			r.stopPartition(err)
+		}
+		return false
+	}
+	if batch.body != nil {
+		r.writer.appendEntry(storage.Entry{Kind: storage.EntryBody, Height: header.Height, HeaderHash: headerHash, Data: batch.body})
+	}
+	r.writer.appendEntry(storage.Entry{Kind: storage.EntryCertificate, Height: header.Height, HeaderHash: headerHash, Data: batch.certificate})
+	if floor := r.writer.state.floor; floor != nil && floor.Header.Height <= header.Height {
+		r.writer.state.floor = nil
+	}
+	if executed := r.proposer.candidates[headerHash]; executed != nil {
+		follower.decoded[header.Height] = &protocol.CertifiedBatch{
+			Certificate: certificate, Body: executed.execution.Body, Summary: executed.execution.Summary,
+		}
+	}
+	follower.tip, follower.nextHeight = certificate, header.Height+1
+	r.writer.runWhenDurable(func() {
+		follower.durableHeight = header.Height
+		r.serveWaitingRequests()
+		r.applyNextBatch()
+	})
+	return true
+}
+
+// resetLog discards the log, so that it can be filled from the pivot's ReplayFrom.
+func (r *Replica) resetLog() {
+	follower, pivot := &r.follower, r.startup.pivot
+	first := pivot.Header.ReplayFrom
+	r.writer.state.floor = selectHighest(r.writer.state.floor, follower.machineTip, follower.tip)
+	r.writer.appendState()
+	write := r.writer.getOpenWrite()
+	write.resetHeight = first
+	r.startup.pendingResets++
+	write.callbacks = append(write.callbacks, func() {
+		follower.durableHeight = first - 1
+		r.startup.pendingResets--
+	})
+	follower.firstHeight, follower.nextHeight, follower.tip = first, first, nil
+	if first > pivot.Header.Height {
+		follower.tip = pivot
+	}
+}
+
+// selectHighest returns the highest of the certificates that are not nil.
+func selectHighest(certificates ...*protocol.Certificate) (highest *protocol.Certificate) {
+	for _, certificate := range certificates {
+		if highest == nil || certificate != nil && certificate.Header.Height > highest.Header.Height {
+			highest = certificate
+		}
+	}
+	return highest
+}
+
+// ReadBatch reads a durable batch from the log. It blocks, and its error may
+// wrap storage.ErrPruned or storage.ErrNotFound.
+func (r *Replica) ReadBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+	encoded, body, err := r.config.Log.ReadBatch(height)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return nil, fmt.Errorf("certificate %d of partition %d: %w", height, r.config.Partition, err)
+	}
+	return r.decodeBatch(certificate, body)
+}
+
+func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {
+	body, summary, err := protocol.DecodeBody(r.network, r.config.Partition, encodedBody)
+	if err == nil {
+		err = summary.Check(&certificate.Header)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("batch %d of partition %d: %w", certificate.Header.Height, r.config.Partition, err)
+	}
+	return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
+}

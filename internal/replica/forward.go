@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// maxCensoredOperations bounds the overdue operations that one sweep shows to every member.
+const maxCensoredOperations = 4
+
+func (r *Replica) forwardOperations(entries []*mempoolEntry, to protocol.PublicKey) {
+	if to == r.self || to.IsZero() {
+		return
+	}
+	var message forwardedOperations
+	size := 0
+	for index, entry := range entries {
+		message.operations, size = append(message.operations, *entry.Operation), size+entry.Operation.EncodedSize()
+		if index == len(entries)-1 || len(message.operations) == maxForwardedOperations || size >= maxForwardedBytes {
+			r.sendMessage(to, peer.LaneReplica, encodeMessage(kindOperations, &message))
+			message.operations, size = message.operations[:0], 0
+		}
+	}
+}
+
+// sweepMempool ends the waiting operations that are decided and forwards the
+// others again. If the leader keeps leaving some out, it sends them to every
+// member, so that all of them see the same wait and replace the leader.
+func (r *Replica) sweepMempool() {
+	now := r.config.Loop.Now()
+	var overdue []*mempoolEntry
+	for _, entry := range r.mempool.listEntries() {
+		if now.Sub(entry.arrivalTime) < r.options.MaintenanceInterval {
+			break
+		}
+		if !r.finishIfDecided(entry) && !r.machine.IsChainBlocked(entry.Operation.Chain) {
+			overdue = append(overdue, entry)
+		}
+	}
+	r.mempool.overdueCount = len(overdue)
+	r.forwardOperations(overdue, r.proposer.leader)
+	timeout := r.options.CensorshipTimeout
+	if len(overdue) == 0 || now.Sub(overdue[0].arrivalTime) < timeout || now.Sub(r.proposer.leaderTime) < timeout {
+		return
+	}
+	r.machine.SuspectLeader(now)
+	for _, member := range r.config.Verifier.LatestEpoch().Members {
+		r.forwardOperations(overdue[:min(len(overdue), maxCensoredOperations)], member.Key)
+	}
+}

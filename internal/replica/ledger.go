@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/delivery"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/worker"
+)
+
+// openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
+func (r *Replica) openLedger() error {
+	savepoints := r.config.Store.ListSavepoints()
+	savepoint := savepoints[len(savepoints)-1]
+	pivot := savepoint.Certificate
+	if !r.canLogReplay(pivot) {
+		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
+			savepoint.Height(), pivot.Header.ReplayFrom, r.follower.firstHeight, r.follower.nextHeight-1)
+	}
+	ledger, err := worker.Open(worker.Config{
+		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
+		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
+		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.FetchChain, OnChainStateChange: r.handleChainStateChange,
+		OnFailure: r.stopPartition,
+	}, savepoint)
+	if err != nil {
+		return err
+	}
+	r.ledger, r.startup.pivot = ledger, pivot
+	status := ledger.Status()
+	r.config.Logger.Info("opened a savepoint", "height", savepoint.Height(), "replay_from", pivot.Header.ReplayFrom,
+		"chains", status.ChainCount, "rebuilt_outbox_messages", status.RebuiltOutboxMessages)
+	r.announceUnavailableChains()
+	if ledger.NextHeight() > pivot.Header.Height {
+		r.advanceMachine(pivot)
+	}
+	r.appendBufferedBatches()
+	r.scheduleApply(0)
+	return r.checkProtocolVersion(pivot.Header.NextEpoch())
+}
+
+// closeLedger ends every request that waits for the ledger.
+func (r *Replica) closeLedger(cause error) {
+	r.machine.SetReady(r.config.Loop.Now(), false)
+	if r.ledger != nil {
+		r.ledger.Close()
+	}
+	if r.delivery != nil {
+		r.delivery.Close()
+	}
+	r.ledger, r.delivery, r.follower.applied, r.proposer.leader = nil, nil, nil, protocol.PublicKey{}
+	clear(r.follower.decoded)
+	clear(r.proposer.candidates)
+	r.mempool.finishAll(newInterruption(cause))
+	r.failCheckpointRequests(cause)
+	r.publishStatus()
+}
+
+// startServing opens reads, admission and delivery once the ledger has reached
+// every height that an earlier incarnation can have acknowledged (P5).
+func (r *Replica) startServing() {
+	applied := r.follower.applied
+	if r.isServing() || applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height || !r.machine.CanServeReads() {
+		return
+	}
+	r.config.Logger.Info("serving", "height", applied.Header.Height)
+	r.delivery = delivery.Start(delivery.Config{
+		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
+		Send: func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
+			r.config.Sender.Send(to, partition, peer.LaneDelivery, payload)
+		},
+		ReadBatch: r.ReadBatch, Faults: r.config.Faults, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
+	}, applied, r.ledger.ListSenders())
+	r.publishStatus()
+}
+
+// handleChainStateChange runs inside calls to the ledger, so it defers its use of the ledger.
+func (r *Replica) handleChainStateChange(id protocol.ChainID, state worker.ChainState, cause error) {
+	if r.config.Observer != nil {
+		r.config.Observer.ObserveChainState(r.config.Partition, id, state, cause)
+	}
+	if state == worker.StateRunning && r.isServing() {
+		r.delivery.TrackSender(id)
+	}
+	if !r.isAnnouncementPosted {
+		r.isAnnouncementPosted = true
+		r.postTask(r.announceUnavailableChains)
+	}
+}
+
+func (r *Replica) announceUnavailableChains() {
+	if r.isAnnouncementPosted = false; r.ledger == nil {
+		return
+	}
+	r.unavailableChains = r.ledger.ListUnavailable()
+	ids := make([]protocol.ChainID, len(r.unavailableChains))
+	for index, unavailable := range r.unavailableChains {
+		ids[index] = unavailable.Chain
+	}
+	r.machine.SetUnavailableChains(r.config.Loop.Now(), ids)
+	r.stateSync.SetUnavailableChains(ids)
+	r.publishStatus()
+}

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// mempool holds admitted operations, in order of arrival, until a certified
+// batch decides them or they expire.
+type mempool struct {
+	entries map[protocol.Hash]*mempoolEntry
+	// queue may still hold finished entries.
+	queue []*mempoolEntry
+	// unverified waits for the signature check that precedes entries, and verifying is in it.
+	unverified, verifying []*mempoolEntry
+	// count and bytes include the entries that are not verified yet.
+	count, bytes int
+	// overdueCount is the number of entries that the last sweep forwarded again.
+	overdueCount int
+}
+
+type mempoolEntry struct {
+	chain.Request
+	waiters     []resultWaiter
+	arrivalTime time.Time
+	isFinished  bool
+}
+
+type resultWaiter struct {
+	done  func(index int, result Result)
+	index int
+}
+
+func newMempool() mempool { return mempool{entries: map[protocol.Hash]*mempoolEntry{}} }
+
+func (m *mempool) addUnverified(entry *mempoolEntry) {
+	m.unverified = append(m.unverified, entry)
+	m.count, m.bytes = m.count+1, m.bytes+entry.Operation.EncodedSize()
+}
+
+// addVerified reports whether entry is new. If not, its waiters join the earlier entry.
+func (m *mempool) addVerified(entry *mempoolEntry) bool {
+	if earlier := m.entries[entry.Digest]; earlier != nil {
+		earlier.waiters, entry.waiters = append(earlier.waiters, entry.waiters...), nil
+		m.finishEntry(entry, Result{})
+		return false
+	}
+	m.entries[entry.Digest], m.queue = entry, append(m.queue, entry)
+	return true
+}
+
+func (m *mempool) finishEntry(entry *mempoolEntry, result Result) {
+	if m.entries[entry.Digest] == entry {
+		delete(m.entries, entry.Digest)
+	}
+	m.count, m.bytes, entry.isFinished = m.count-1, m.bytes-entry.Operation.EncodedSize(), true
+	for _, waiter := range entry.waiters {
+		waiter.done(waiter.index, result)
+	}
+}
+
+// finishAll ends every operation, verified or not, with err.
+func (m *mempool) finishAll(err error) {
+	for _, entry := range slices.Concat(m.queue, m.verifying, m.unverified) {
+		if !entry.isFinished {
+			m.finishEntry(entry, Result{Err: err})
+		}
+	}
+	m.queue, m.unverified, m.overdueCount = nil, nil, 0
+}
+
+// listEntries returns the verified entries, oldest first.
+func (m *mempool) listEntries() []*mempoolEntry {
+	m.queue = slices.DeleteFunc(m.queue, func(entry *mempoolEntry) bool { return entry.isFinished })
+	return m.queue
+}
+
+func (m *mempool) selectRequests(limit int, skip func(protocol.ChainID) bool) []chain.Request {
+	requests := make([]chain.Request, 0, min(limit, len(m.entries)))
+	for _, entry := range m.listEntries() {
+		if len(requests) < limit && !skip(entry.Operation.Chain) {
+			requests = append(requests, entry.Request)
+		}
+	}
+	return requests
+}
+
+// isVerified reports whether admission has checked the owner signature of request.
+func (m *mempool) isVerified(request chain.Request) bool {
+	entry := m.entries[request.Digest]
+	return entry != nil && request.Operation.Change == nil && entry.Key == request.Key &&
+		entry.Operation.Signature == request.Operation.Signature
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// processOutput acts on the machine's output: it persists, then sends. It
+// reports whether it gave the machine new input.
+func (r *Replica) processOutput() bool {
+	if err := r.machine.Err(); errors.Is(err, consensus.ErrConflictingCertificates) {
+		r.stopPartition(err)
+		return false
+	}
+	output := r.machine.TakeOutput()
+	for _, body := range output.Bodies {
+		r.writer.appendEntry(storage.Entry{Kind: storage.EntryBody, Height: body.Height, HeaderHash: body.HeaderHash, Data: body.Encoded})
+	}
+	if output.VotingState != nil {
+		r.writer.state.machineState = output.VotingState
+		r.writer.appendState()
+	}
+	if messages := output.Messages; len(messages) > 0 {
+		r.writer.runWhenDurable(func() { r.sendConsensusMessages(messages) })
+	}
+	r.sendConsensusMessages(output.ImmediateMessages)
+	for _, certified := range output.Certified {
+		r.handleCertified(certified)
+	}
+	for _, key := range output.UnknownEpochFrom {
+		r.requestEpochs(key, r.config.Partition)
+	}
+	for _, vote := range output.ObservedVotes {
+		r.config.Observer.ObserveVote(r.config.Partition, vote)
+	}
+	for _, conflict := range output.Conflicts {
+		r.proposer.equivocationCount++
+		r.config.Logger.Error("a member signed two different batches", "member", conflict.Member, "kind", conflict.Kind,
+			"height", conflict.Position.Height, "round", conflict.Position.Round)
+	}
+	r.flushLog()
+	for _, validation := range output.Validate {
+		err := r.validateProposal(validation)
+		if err != nil {
+			r.config.Logger.Warn("rejecting a proposal", "height", validation.Header.Height, "error", err)
+		}
+		r.machine.HandleValidation(r.config.Loop.Now(), validation.HeaderHash, err == nil)
+	}
+	return len(output.Validate) > 0
+}
+
+func (r *Replica) sendConsensusMessages(messages []consensus.Message) {
+	for _, message := range messages {
+		if message.Broadcast {
+			r.broadcastMessage(peer.LaneConsensus, message.Payload)
+			continue
+		}
+		for _, key := range message.To {
+			r.sendMessage(key, peer.LaneConsensus, message.Payload)
+		}
+	}
+}

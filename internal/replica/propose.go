@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/delivery"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/worker"
+)
+
+// proposer is the state of the height that is being decided.
+type proposer struct {
+	// candidates holds the batches that this node proposed or found valid.
+	candidates       map[protocol.Hash]*candidate
+	lastProposalTime time.Time
+	// deadline is when the node's next proposal is due, or zero.
+	deadline time.Time
+
+	leader protocol.PublicKey
+	// leaderTime is when the leader last changed or certified a full batch. An
+	// operation's wait counts as censorship only from then.
+	leaderTime        time.Time
+	equivocationCount uint64
+}
+
+type candidate struct {
+	execution *worker.Execution
+	// selection is nil unless this node built the batch.
+	selection *delivery.Selection
+}
+
+// proposeIfDue reports whether it proposed a batch.
+func (r *Replica) proposeIfDue() bool {
+	r.proposer.deadline = time.Time{}
+	round, canPropose := r.machine.CanPropose()
+	if !canPropose || !r.isServing() {
+		return false
+	}
+	r.followLeader()
+	now := r.config.Loop.Now()
+	due := r.proposer.lastProposalTime.Add(r.options.BatchInterval)
+	if !now.Before(due) && !r.hasWork(now) {
+		due = r.proposer.lastProposalTime.Add(r.options.IdleInterval)
+	}
+	if round == 0 && now.Before(due) {
+		r.proposer.deadline = due
+		return false
+	}
+	r.proposer.lastProposalTime = now
+	if err := r.proposeBatch(now); err != nil {
+		r.stopPartition(fmt.Errorf("propose batch %d: %w", r.follower.applied.Header.Height+1, err))
+	}
+	return true
+}
+
+func (r *Replica) hasWork(now time.Time) bool {
+	return len(r.mempool.entries) > 0 || r.delivery.HasWork() || r.machine.IsBatchAwaited() || r.hasRequestedCheckpoints() ||
+		r.config.Verifier.LatestEpoch().Epoch > r.follower.applied.Header.Epoch ||
+		r.ledger.HasDueCheckpoints(protocol.NewTimestamp(now), r.machine.IsChainBlocked)
+}
+
+func (r *Replica) proposeBatch(now time.Time) error {
+	parent := &r.follower.applied.Header
+	epoch, known := r.config.Verifier.FindEpoch(parent.NextEpoch())
+	if !known {
+		return fmt.Errorf("%w %d", protocol.ErrUnknownEpoch, parent.NextEpoch())
+	}
+	// A leader that cannot serve a chain with waiting work ends its term.
+	skipChain := func(id protocol.ChainID) bool {
+		isBlocked, isRunning := r.machine.IsChainBlocked(id), r.ledger.IsRunning(id)
+		if !isBlocked && !isRunning {
+			r.machine.ResignLeadership()
+		}
+		return isBlocked || !isRunning
+	}
+	selection := r.delivery.Select(r.options.MaxBatchMessages, skipChain)
+	input := worker.Input{
+		Timestamp:   max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
+		Epoch:       epoch,
+		Operations:  r.mempool.selectRequests(r.options.MaxBatchOperations, skipChain),
+		Messages:    selection.Messages,
+		Acks:        selection.Acks,
+		Checkpoints: r.takeRequestedCheckpoints(),
+		Skip:        skipChain,
+	}
+	if changes := r.config.Verifier.ListEpochChanges(epoch.Epoch); len(changes) > 0 {
+		input.EpochChange = changes[0]
+	}
+	execution, err := r.ledger.Build(input)
+	if err != nil {
+		return err
+	}
+	summary := execution.Summary
+	header := &protocol.Header{
+		Timestamp: input.Timestamp, BodyHash: summary.BodyHash, BlocksRoot: summary.BlocksRoot, MessagesRoot: summary.MessagesRoot,
+		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: summary.SwitchesEpoch,
+	}
+	// Propose votes, and so lists the excluded chains, before it returns the header's hash.
+	built := &candidate{execution, selection}
+	r.proposer.candidates[protocol.Hash{}] = built
+	headerHash, err := r.machine.Propose(now, header, summary.Encoded, selection.Evidence)
+	r.proposer.candidates[headerHash] = built
+	return err
+}
+
+func (r *Replica) listExcluded(headerHash protocol.Hash) []protocol.ChainID {
+	voted := r.proposer.candidates[headerHash]
+	if voted == nil {
+		voted = r.proposer.candidates[protocol.Hash{}]
+	}
+	return r.ledger.ListExcluded(voted.execution)
+}
+
+// followLeader hands the waiting work to a new leader.
+func (r *Replica) followLeader() {
+	leader := r.machine.Leader()
+	if !r.isServing() || leader == r.proposer.leader || leader.IsZero() {
+		return
+	}
+	r.proposer.leader, r.proposer.leaderTime = leader, r.config.Loop.Now()
+	r.delivery.SetLeader(leader, r.machine.Status().Position.Round > 0 || r.machine.HighestCertificate().Round > 0)
+	r.forwardOperations(r.mempool.listEntries(), leader)
+	r.forwardCheckpointRequests()
+}

@@ -1,0 +1,80 @@
+package replica
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// retainedSavepoints is the number of durable savepoints that a joiner can choose from.
+const retainedSavepoints = 2
+
+type retentionState struct {
+	// archived holds the height that each archive last reported.
+	archived map[protocol.PublicKey]protocol.BatchHeight
+	// collectedHeight is the argument of the latest garbage collection.
+	collectedHeight protocol.BatchHeight
+	isPruning       bool
+}
+
+func (r *Replica) announceArchivedHeight() {
+	if r.config.Archive && r.follower.firstHeight == 1 {
+		r.broadcastMessage(peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{r.follower.durableHeight}))
+	}
+}
+
+// findArchivedHeight returns the height up to which this log is not needed as history.
+func (r *Replica) findArchivedHeight() protocol.BatchHeight {
+	quorum := r.config.ArchiveQuorum
+	switch {
+	case r.config.Archive:
+		return 0
+	case r.config.PruneWithoutArchive:
+		return math.MaxInt64
+	case quorum < 1 || quorum > len(r.config.Archives):
+		return 0
+	}
+	heights := make([]protocol.BatchHeight, len(r.config.Archives))
+	for index, key := range r.config.Archives {
+		heights[index] = r.retention.archived[key]
+	}
+	slices.Sort(heights)
+	return heights[len(heights)-quorum]
+}
+
+// findOldestRetainedSavepoint returns the oldest savepoint that a restart or a joiner may need.
+func (r *Replica) findOldestRetainedSavepoint() *storage.Savepoint {
+	savepoints := r.config.Store.ListSavepoints()
+	durableHeight, leasedHeight := r.ledger.Status().SavepointHeight, r.stateSync.FindLeasedHeight()
+	for len(savepoints) > retainedSavepoints && savepoints[retainedSavepoints].Height() <= durableHeight && savepoints[1].Height() <= leasedHeight {
+		savepoints = savepoints[1:]
+	}
+	return savepoints[0]
+}
+
+func (r *Replica) pruneStorage() {
+	retention := &r.retention
+	if r.ledger == nil || retention.isPruning || r.startup.pendingResets > 0 {
+		return
+	}
+	oldest := r.findOldestRetainedSavepoint()
+	garbageHeight := min(oldest.Height(), r.ledger.GarbageFloor())
+	logHeight := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.findArchivedHeight()+1, r.follower.durableHeight)
+	if garbageHeight <= retention.collectedHeight && logHeight <= r.follower.firstHeight {
+		return
+	}
+	retention.isPruning, retention.collectedHeight = true, garbageHeight
+	r.follower.firstHeight = max(r.follower.firstHeight, logHeight)
+	var err error
+	r.startup.storeLoop.Offload(func() {
+		err = errors.Join(r.config.Store.CollectGarbage(garbageHeight), r.config.Log.Prune(logHeight))
+	}, func() {
+		if retention.isPruning = false; err != nil {
+			r.stopPartition(err)
+		}
+	})
+}

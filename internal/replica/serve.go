@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// batchServer answers one request per peer at a time.
+type batchServer struct {
+	// waiting holds each peer's latest request that is not being read yet.
+	waiting []waitingRequest
+	reading []protocol.PublicKey
+}
+
+type waitingRequest struct {
+	peer protocol.PublicKey
+	from protocol.BatchHeight
+}
+
+func (r *Replica) handleBatchRequest(requester protocol.PublicKey, from protocol.BatchHeight) {
+	waiting := slices.DeleteFunc(r.server.waiting, func(request waitingRequest) bool { return request.peer == requester })
+	r.server.waiting = append(waiting, waitingRequest{requester, from})
+	r.serveWaitingRequests()
+}
+
+// serveWaitingRequests delays a request only for a batch that is queued for the log.
+func (r *Replica) serveWaitingRequests() {
+	server := &r.server
+	server.waiting = slices.DeleteFunc(server.waiting, func(request waitingRequest) bool {
+		if r.follower.durableHeight < request.from && request.from < r.follower.nextHeight || slices.Contains(server.reading, request.peer) {
+			return false
+		}
+		server.reading = append(server.reading, request.peer)
+		var payload []byte
+		r.offloadTask(func() { payload = r.encodeBatchResponse(request.from) }, func() {
+			server.reading = slices.DeleteFunc(server.reading, func(key protocol.PublicKey) bool { return key == request.peer })
+			r.sendMessage(request.peer, peer.LaneBatches, payload)
+			r.serveWaitingRequests()
+		})
+		return true
+	})
+}
+
+// encodeBatchResponse reports an unreadable batch as pruned: the peer must look elsewhere.
+func (r *Replica) encodeBatchResponse(from protocol.BatchHeight) []byte {
+	const framingBytes = 16
+	response, size := &batchResponse{from: from}, framingBytes
+	_, last := r.config.Log.Bounds()
+	for height := from; height <= last && size < r.options.FetchBytes && len(response.batches) < maxFetchedBatches; height++ {
+		certificate, body, err := r.config.Log.ReadBatch(height)
+		if err != nil {
+			response.pruned = height == from
+			break
+		}
+		response.batches = append(response.batches, encodedBatch{certificate, body})
+		size += len(certificate) + len(body) + framingBytes
+	}
+	return response.AppendTo(append(make([]byte, 0, size), byte(kindBatchResponse)))
+}

@@ -1,0 +1,183 @@
+package replica
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/statesync"
+)
+
+// startupState is the progress toward an open ledger. Every start takes one
+// path: get a savepoint (from the disk, from peers, or from the genesis accounts
+// at first launch), open it, and apply the log from its ReplayFrom.
+type startupState struct {
+	// pivot is the certificate of the savepoint that is open or being downloaded.
+	pivot *protocol.Certificate
+	// isRestoring covers the search for a pivot and its download.
+	isRestoring     bool
+	isImporting     bool
+	hasTriedGenesis bool
+	pendingResets   int
+	storeLoop       countingLoop
+}
+
+// recoverLog initializes the follower and the consensus machine from the disk.
+func (r *Replica) recoverLog() error {
+	config, follower := &r.config, &r.follower
+	first, last := config.Log.Bounds()
+	*follower = newFollower(first, last)
+	if encoded := config.Recovered.VotingState; encoded != nil {
+		state, err := codec.Decode[durableState](encoded)
+		if err != nil {
+			return fmt.Errorf("voting state: %w", err)
+		}
+		r.writer.state = *state
+	}
+	known := []*protocol.Certificate{config.Genesis.Certificate(config.Partition), r.writer.state.floor}
+	for _, savepoint := range config.Store.ListSavepoints() {
+		known = append(known, savepoint.Certificate)
+	}
+	if last >= first {
+		batch, err := r.ReadBatch(last)
+		if err != nil {
+			return err
+		}
+		known = append(known, batch.Certificate)
+		r.learnEpochs(batch)
+	}
+	for _, certificate := range known {
+		if certificate != nil && certificate.Header.Height == last {
+			follower.tip = certificate
+		}
+	}
+	follower.machineTip = selectHighest(known...)
+
+	var nonce consensus.Nonce
+	binary.BigEndian.PutUint64(nonce[:], config.Rand.Uint64())
+	binary.BigEndian.PutUint64(nonce[8:], config.Rand.Uint64())
+	var err error
+	r.machine, err = consensus.New(consensus.Config{
+		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, Archives: config.Archives,
+		LaunchDeadline: config.Genesis.LaunchDeadline, Nonce: nonce, Timing: r.options.Consensus,
+		ListExcluded: r.listExcluded, ObserveVotes: config.Observer != nil,
+	}, consensus.Recovered{
+		Tip: follower.machineTip, VotingState: r.writer.state.machineState, Bodies: config.Recovered.Bodies,
+		Empty: config.Recovered.Empty, Damaged: config.Recovered.Damaged,
+	}, config.Loop.Now())
+	return err
+}
+
+func newFollower(first, last protocol.BatchHeight) follower {
+	return follower{
+		firstHeight: first, nextHeight: last + 1, durableHeight: last,
+		ahead: map[protocol.BatchHeight]consensus.Certified{}, decoded: map[protocol.BatchHeight]*protocol.CertifiedBatch{},
+	}
+}
+
+// canLogReplay reports whether the log holds, or continues with, the first batch that pivot needs.
+func (r *Replica) canLogReplay(pivot *protocol.Certificate) bool {
+	return r.follower.firstHeight <= pivot.Header.ReplayFrom && pivot.Header.ReplayFrom <= r.follower.nextHeight
+}
+
+// continueStartup chooses where a replica without a ledger gets its savepoint.
+func (r *Replica) continueStartup() {
+	startup := &r.startup
+	switch {
+	case r.ledger != nil:
+		r.startServing()
+	case startup.isRestoring || startup.isImporting:
+	case r.config.Archive:
+		r.importGenesis()
+	case r.machine.HighestCertificate().Header.Height > 0 || startup.hasTriedGenesis:
+		r.startRestore()
+	case r.machine.Fence() != consensus.FenceQuerying && r.machine.Err() == nil:
+		r.importGenesis()
+	}
+}
+
+func (r *Replica) importGenesis() {
+	r.startup.isImporting, r.startup.hasTriedGenesis = true, true
+	var err error
+	r.offloadTask(func() { err = r.config.ImportGenesis() }, func() {
+		if r.startup.isImporting = false; err == nil {
+			err = r.openLedger()
+		}
+		if err != nil && r.config.Archive {
+			r.stopPartition(fmt.Errorf("an archive executes from genesis: %w", err))
+		} else if err != nil {
+			r.config.Logger.Warn("cannot import the genesis accounts; downloading them from peers", "error", err)
+		}
+	})
+}
+
+func (r *Replica) openLocalSavepoint() {
+	if len(r.config.Store.ListSavepoints()) == 0 {
+		return
+	}
+	if err := r.openLedger(); err != nil {
+		r.config.Logger.Warn("the local savepoint is unusable", "error", err)
+	}
+}
+
+// startRestore searches for a pivot. An open ledger keeps running until one is found.
+func (r *Replica) startRestore() {
+	if r.startup.isRestoring {
+		return
+	}
+	r.startup.isRestoring = true
+	r.stateSync.Restore(statesync.RestoreCallbacks{
+		IsAcceptable: r.isPivotAcceptable,
+		OnPivot: func(pivot *protocol.Certificate, proceed func()) {
+			r.runTask(func() {
+				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom)
+				r.closeLedger(ErrNotReady)
+				if r.startup.pivot = pivot; !r.canLogReplay(pivot) {
+					r.resetLog()
+				}
+				r.fetcher = fetcher{isVerifying: r.fetcher.isVerifying}
+				r.startup.storeLoop.runAfterPending(proceed)
+			})
+		},
+		OnDone: func(err error) {
+			r.runTask(func() {
+				if r.startup.isRestoring = false; err == nil {
+					err = r.openLedger()
+				}
+				if err != nil {
+					r.stopPartition(err)
+				}
+			})
+		},
+	})
+}
+
+// isPivotAcceptable requires a pivot that gives up no certified batch of the
+// log, and whose committee has not been retired for longer than the epoch grace.
+func (r *Replica) isPivotAcceptable(pivot *protocol.Certificate) bool {
+	height := pivot.Header.Height
+	switch {
+	case pivot.Header.Epoch+1 < r.config.Verifier.LatestEpoch().Epoch,
+		!r.network.IsEpochAccepted(pivot.Header.Epoch, &r.machine.HighestCertificate().Header):
+		return false
+	case r.ledger != nil:
+		return height >= r.follower.nextHeight && height > r.startup.pivot.Header.Height
+	default:
+		return height+1 >= r.follower.nextHeight || r.canLogReplay(pivot)
+	}
+}
+
+// discardLog replaces an unreadable or forged log with the batches of peers.
+func (r *Replica) discardLog(cause error) {
+	if r.config.Archive {
+		r.stopPartition(cause)
+		return
+	}
+	r.config.Logger.Error("discarding the batch log; fetching it from peers", "error", cause)
+	r.resetLog()
+	if r.ledger != nil {
+		r.closeLedger(ErrNotReady)
+	}
+}

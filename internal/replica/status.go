@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/delivery"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/worker"
+)
+
+const (
+	// maxReadyLag is the number of certified batches that a ready replica may not have applied.
+	maxReadyLag = 3
+	// maxFailedPasses is the number of passes over all peers after which a missing batch is reported.
+	maxFailedPasses = 20
+)
+
+// Phase is a replica's progress from its start to voting.
+type Phase string
+
+// The phases, in order.
+const (
+	PhaseStarting  Phase = "starting"
+	PhaseRestoring Phase = "restoring"
+	PhaseReplaying Phase = "replaying"
+	PhaseFenced    Phase = "fenced"
+	PhaseReady     Phase = "ready"
+	PhaseStopped   Phase = "stopped"
+)
+
+// Status is a snapshot of a Replica, taken after each batch and each MaintenanceInterval.
+type Status struct {
+	Partition protocol.PartitionID
+	Phase     Phase
+	// Serving reports that the replica answers reads.
+	Serving bool
+	// Applied is the certificate of the ledger's latest batch, or nil before the pivot.
+	Applied *protocol.Certificate
+	// AppliedHeight also advances during the replay below the pivot.
+	AppliedHeight protocol.BatchHeight
+	// FirstLogHeight and LastLogHeight bound the batches on disk.
+	FirstLogHeight, LastLogHeight protocol.BatchHeight
+	// ArchivedHeight is the height up to which the log is not needed as history.
+	ArchivedHeight    protocol.BatchHeight
+	PendingOperations int
+	// Equivocations counts the conflicting proposals and votes received.
+	Equivocations     uint64
+	UnavailableChains []worker.UnavailableChain
+
+	Consensus consensus.Status
+	Ledger    worker.Status
+	Delivery  delivery.Status
+	Restore   statesync.Progress
+
+	// Err says why the partition is stopped, or cannot proceed without an operator.
+	Err error
+}
+
+// Status returns the latest snapshot, which the caller must not modify.
+func (r *Replica) Status() *Status { return r.status.Load() }
+
+func (r *Replica) getPhase() Phase {
+	applied := r.follower.applied
+	switch {
+	case r.failure != nil:
+		return PhaseStopped
+	case r.ledger == nil && !r.startup.isRestoring && !r.startup.isImporting:
+		return PhaseStarting
+	case r.ledger == nil:
+		return PhaseRestoring
+	case applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height ||
+		applied.Header.Height+maxReadyLag < r.getTargetCertificate().Header.Height:
+		return PhaseReplaying
+	}
+	if status := r.machine.Status(); !r.isServing() || status.Member && !status.Voting {
+		return PhaseFenced
+	}
+	return PhaseReady
+}
+
+func (r *Replica) publishStatus() {
+	status := &Status{
+		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
+		PendingOperations: r.mempool.count, Equivocations: r.proposer.equivocationCount,
+		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.machine.Err()),
+	}
+	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()
+	status.ArchivedHeight = min(r.findArchivedHeight(), status.LastLogHeight)
+	if r.ledger != nil {
+		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains
+	}
+	if r.isServing() {
+		status.Delivery = r.delivery.Status()
+	}
+	if status.Err == nil && r.fetcher.failedPasses >= maxFailedPasses {
+		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.follower.nextHeight)
+	}
+	r.status.Store(status)
+}

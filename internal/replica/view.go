@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// LedgerReader is the read-only part of a worker.Ledger.
+type LedgerReader interface {
+	ReadChain(id protocol.ChainID) (*chain.Chain, error)
+	ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error)
+	FindManifestEntry(id protocol.ChainID) (entry protocol.ManifestEntry, found bool, err error)
+	ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error)
+	Manifest() merkle.Map
+}
+
+// View is the certified, durable state of a partition. It is valid only during
+// the callback that receives it; the chain versions that it returns stay valid.
+type View struct {
+	LedgerReader
+	replica *Replica
+}
+
+// Certificate returns the certificate of the latest applied batch.
+func (v *View) Certificate() *protocol.Certificate { return v.replica.follower.applied }
+
+// IsChainBlocked reports whether too few validators run the chain for a quorum.
+func (v *View) IsChainBlocked(id protocol.ChainID) bool { return v.replica.machine.IsChainBlocked(id) }
+
+// CheckBacklog returns ErrBackpressure if the channel from sender to recipient admits no payments.
+func (v *View) CheckBacklog(sender *chain.Chain, recipient protocol.ChainID) error {
+	return v.replica.checkBacklog(sender, recipient)
+}
+
+// Read calls read with a view, or with ErrNotReady or ErrStopped.
+func (r *Replica) Read(read func(view *View, err error)) {
+	r.config.Loop.Post(func() {
+		if err := r.checkServing(); err != nil {
+			read(nil, err)
+			return
+		}
+		read(&View{r.ledger, r}, nil)
+	})
+}
+
+type subscriber struct {
+	notify     func(*protocol.CertifiedBatch)
+	isCanceled atomic.Bool
+}
+
+// Subscribe calls notify with each batch that is applied while the replica
+// serves. Heights ascend, and skip only across a restore.
+func (r *Replica) Subscribe(notify func(*protocol.CertifiedBatch)) (cancel func()) {
+	added := &subscriber{notify: notify}
+	r.config.Loop.Post(func() { r.subscribers = append(r.subscribers, added) })
+	return func() { added.isCanceled.Store(true) }
+}
+
+func (r *Replica) notifySubscribers(batch *protocol.CertifiedBatch) {
+	r.subscribers = slices.DeleteFunc(r.subscribers, func(each *subscriber) bool { return each.isCanceled.Load() })
+	for _, each := range r.subscribers {
+		each.notify(batch)
+	}
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Limits on the messages between replicas.
+const (
+	maxForwardedOperations = 1024
+	maxForwardedBytes      = 1 << 20
+	maxCheckpointRequests  = 4096
+	maxFetchedBatches      = 1024
+	maxFetchedItemBytes    = 64 << 20
+	maxEpochChanges        = 16
+)
+
+// messageKind is the first byte of a payload on LaneReplica and LaneBatches.
+type messageKind uint8
+
+const (
+	kindOperations messageKind = iota + 1
+	kindCheckpointRequest
+	kindBatchRequest
+	kindBatchResponse
+	kindEpochRequest
+	kindEpochResponse
+	kindArchived
+)
+
+type message interface {
+	codec.Encoder
+	Decode(reader *codec.Reader)
+}
+
+func encodeMessage(kind messageKind, content message) []byte {
+	return content.AppendTo([]byte{byte(kind)})
+}
+
+func decodeMessage(payload []byte) (message, error) {
+	reader := codec.NewReader(payload)
+	var content message
+	switch kind := messageKind(reader.ReadUint8()); kind {
+	case kindOperations:
+		content = &forwardedOperations{}
+	case kindCheckpointRequest:
+		content = &checkpointRequest{}
+	case kindBatchRequest:
+		content = &batchRequest{}
+	case kindBatchResponse:
+		content = &batchResponse{}
+	case kindEpochRequest:
+		content = &epochRequest{}
+	case kindEpochResponse:
+		content = &epochResponse{}
+	case kindArchived:
+		content = &archivedNotice{}
+	default:
+		reader.Failf("unknown replica message kind %d", kind)
+		return nil, reader.Err()
+	}
+	content.Decode(reader)
+	return content, reader.Finish()
+}
+
+// forwardedOperations carries admitted operations to the leader, or overdue
+// ones to every member.
+type forwardedOperations struct {
+	operations []protocol.Operation
+}
+
+func (m *forwardedOperations) AppendTo(buffer []byte) []byte {
+	return codec.AppendList(buffer, m.operations)
+}
+
+func (m *forwardedOperations) Decode(reader *codec.Reader) {
+	m.operations = codec.ReadList[protocol.Operation](reader, maxForwardedOperations)
+}
+
+// checkpointRequest asks the leader to checkpoint chains, and every chain with
+// an uncovered change at or below coverHeight.
+type checkpointRequest struct {
+	chains      []protocol.ChainID
+	coverHeight protocol.BatchHeight
+}
+
+func (m *checkpointRequest) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarints(buffer, m.chains), m.coverHeight)
+}
+
+func (m *checkpointRequest) Decode(reader *codec.Reader) {
+	m.chains = codec.ReadUvarints[protocol.ChainID](reader, maxCheckpointRequests)
+	m.coverHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
+}
+
+// batchRequest asks for consecutive certified batches.
+type batchRequest struct {
+	from protocol.BatchHeight
+}
+
+func (m *batchRequest) AppendTo(buffer []byte) []byte { return codec.AppendUvarint(buffer, m.from) }
+
+func (m *batchRequest) Decode(reader *codec.Reader) {
+	m.from = codec.ReadUnsigned[protocol.BatchHeight](reader)
+}
+
+// batchResponse answers a batchRequest. Without batches, the peer has either
+// pruned the height or not reached it.
+type batchResponse struct {
+	from    protocol.BatchHeight
+	pruned  bool
+	batches []encodedBatch
+}
+
+func (m *batchResponse) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendUvarint(buffer, m.from), m.pruned)
+	return codec.AppendList(buffer, m.batches)
+}
+
+func (m *batchResponse) Decode(reader *codec.Reader) {
+	m.from = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	m.pruned = reader.ReadBool()
+	m.batches = codec.ReadList[encodedBatch](reader, maxFetchedBatches)
+}
+
+// encodedBatch is a certified batch as the log stores it.
+type encodedBatch struct {
+	certificate, body []byte
+}
+
+func (b *encodedBatch) AppendTo(buffer []byte) []byte {
+	return codec.AppendBytes(codec.AppendBytes(buffer, b.certificate), b.body)
+}
+
+func (b *encodedBatch) Decode(reader *codec.Reader) {
+	b.certificate = reader.ReadBytes(maxFetchedItemBytes)
+	b.body = reader.ReadBytes(maxFetchedItemBytes)
+}
+
+// epochRequest asks for the committee changes that follow an epoch. The answer
+// goes to the sender's replica of replyPartition.
+type epochRequest struct {
+	after          protocol.Epoch
+	replyPartition protocol.PartitionID
+}
+
+func (m *epochRequest) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, m.after), m.replyPartition)
+}
+
+func (m *epochRequest) Decode(reader *codec.Reader) {
+	m.after = codec.ReadUnsigned[protocol.Epoch](reader)
+	m.replyPartition = codec.ReadUnsigned[protocol.PartitionID](reader)
+}
+
+// epochResponse carries consecutive committee changes.
+type epochResponse struct {
+	changes []protocol.EpochChange
+}
+
+func (m *epochResponse) AppendTo(buffer []byte) []byte { return codec.AppendList(buffer, m.changes) }
+
+func (m *epochResponse) Decode(reader *codec.Reader) {
+	m.changes = codec.ReadList[protocol.EpochChange](reader, maxEpochChanges)
+}
+
+// archivedNotice states that an archive durably holds every batch up to height.
+type archivedNotice struct {
+	height protocol.BatchHeight
+}
+
+func (m *archivedNotice) AppendTo(buffer []byte) []byte { return codec.AppendUvarint(buffer, m.height) }
+
+func (m *archivedNotice) Decode(reader *codec.Reader) {
+	m.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
+}

@@ -1,0 +1,56 @@
+package statesync
+
+import (
+	"slices"
+	"sync"
+)
+
+// Budget bounds the chunks that all partitions of a node hold in memory. It is
+// safe for concurrent use.
+type Budget struct{ downloads, uploads semaphore }
+
+// NewBudget returns a Budget for the given numbers of concurrent chunks.
+func NewBudget(downloadSlots, uploadSlots int) *Budget {
+	return &Budget{semaphore{free: downloadSlots}, semaphore{free: uploadSlots}}
+}
+
+// NewDefaultBudget returns the production Budget.
+func NewDefaultBudget() *Budget { return NewBudget(12, 2) }
+
+// semaphore grants slots by callback, lowest rank first, then in order of arrival.
+type semaphore struct {
+	mutex   sync.Mutex
+	free    int
+	waiters []slotWaiter
+}
+
+type slotWaiter struct {
+	rank  int
+	grant func()
+}
+
+func (s *semaphore) acquireSlot(rank int, grant func()) {
+	s.mutex.Lock()
+	index := slices.IndexFunc(s.waiters, func(waiter slotWaiter) bool { return waiter.rank > rank })
+	if index < 0 {
+		index = len(s.waiters)
+	}
+	s.waiters = slices.Insert(s.waiters, index, slotWaiter{rank, grant})
+	s.grantAndUnlock()
+}
+
+func (s *semaphore) releaseSlot() {
+	s.mutex.Lock()
+	s.free++
+	s.grantAndUnlock()
+}
+
+func (s *semaphore) grantAndUnlock() {
+	grant := func() {}
+	if s.free > 0 && len(s.waiters) > 0 {
+		grant, s.waiters = s.waiters[0].grant, s.waiters[1:]
+		s.free--
+	}
+	s.mutex.Unlock()
+	grant()
+}

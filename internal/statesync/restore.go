@@ -1,0 +1,202 @@
+package statesync
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// RestoreCallbacks connect a restore to the replica. They run on the loop.
+type RestoreCallbacks struct {
+	// IsAcceptable reports whether the replica can continue from pivot, which may not be verified yet.
+	IsAcceptable func(pivot *protocol.Certificate) bool
+	// OnPivot reports the chosen pivot, and again each one that replaces an
+	// expired one. It must call proceed once nothing else writes to the store.
+	OnPivot func(pivot *protocol.Certificate, proceed func())
+	// OnDone reports that the pivot is the store's durable savepoint, or a failed write.
+	OnDone func(error)
+}
+
+// restore is one attempt to download one pivot.
+type restore struct {
+	callbacks  RestoreCallbacks
+	candidates []*candidate
+	// chosen and download are nil during the search.
+	chosen   *candidate
+	download *download
+	// formerSources no longer hold the chosen pivot. They still serve the items that have not changed since.
+	formerSources []protocol.PublicKey
+}
+
+// candidate is an offered pivot and the peers that hold it.
+type candidate struct {
+	header protocol.Header
+	// certificates holds each source's copy, since only some may have valid votes.
+	certificates []*protocol.Certificate
+	sources      []protocol.PublicKey
+}
+
+// Restore searches for a pivot until it finds one, and downloads it.
+func (s *Service) Restore(callbacks RestoreCallbacks) {
+	if s.restore == nil {
+		s.progress.StartTime = s.config.Loop.Now()
+	}
+	s.restore = &restore{callbacks: callbacks}
+	s.pollOffers(s.restore, s.config.Options.OfferInterval)
+}
+
+// CancelRestore ends the current restore, if any, without a callback.
+func (s *Service) CancelRestore() {
+	if s.restore != nil && s.restore.download != nil {
+		s.restore.download.isStopped = true
+	}
+	s.restore = nil
+}
+
+// pollOffers asks all peers for offers, with a delay that doubles up to the
+// period of lease renewal. Once a pivot is chosen, offers name new sources,
+// such as joiners that have finished it.
+func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
+	if s.restore != attempt {
+		return
+	}
+	if attempt.chosen == nil {
+		s.choosePivot(attempt)
+	}
+	var request offerRequest
+	if attempt.chosen != nil {
+		request = offerRequest{true, attempt.chosen.header.Height}
+	}
+	payload := request.AppendTo([]byte{kindOfferRequest})
+	for _, info := range s.config.Sender.ListPeers() {
+		s.sendPayload(info.Key, payload)
+	}
+	s.config.Loop.Schedule(delay, func() { s.pollOffers(attempt, min(2*delay, s.config.Options.LeaseDuration/5)) })
+}
+
+func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
+	attempt := s.restore
+	if attempt == nil {
+		return
+	}
+	for index := range offered.pivots {
+		pivot := &offered.pivots[index]
+		position := slices.IndexFunc(attempt.candidates, func(known *candidate) bool { return known.header == pivot.Header })
+		if position < 0 {
+			if attempt.chosen != nil || pivot.Header.Partition != s.config.Partition || attempt.countOffers(from) >= maxOfferedPivots {
+				continue
+			}
+			position, attempt.candidates = len(attempt.candidates), append(attempt.candidates, &candidate{header: pivot.Header})
+		}
+		if known := attempt.candidates[position]; !slices.Contains(known.sources, from) {
+			known.sources, known.certificates = append(known.sources, from), append(known.certificates, pivot)
+		}
+	}
+	if attempt.chosen == nil {
+		return
+	}
+	isHeld := slices.ContainsFunc(offered.pivots, func(pivot protocol.Certificate) bool { return pivot.Header == attempt.chosen.header })
+	if !isHeld && slices.Contains(attempt.chosen.sources, from) && !slices.Contains(attempt.formerSources, from) {
+		attempt.formerSources = append(attempt.formerSources, from)
+	}
+	if len(attempt.formerSources) == len(attempt.chosen.sources) && attempt.download.unfinishedCount > 0 {
+		attempt.download.finishFetch(fmt.Errorf("%w: every source has dropped the pivot", ErrNoSource))
+	} else {
+		attempt.download.sources, s.progress.SourceCount = attempt.chosen.sources, len(attempt.chosen.sources)
+		attempt.download.requestChunks()
+	}
+}
+
+func (r *restore) countOffers(source protocol.PublicKey) (count int) {
+	for _, known := range r.candidates {
+		if slices.Contains(known.sources, source) {
+			count++
+		}
+	}
+	return count
+}
+
+// choosePivot takes the newest valid pivot that has more than half as many
+// sources as the most widely held one, so that a few peers cannot force theirs.
+func (s *Service) choosePivot(attempt *restore) {
+	candidates := slices.DeleteFunc(attempt.candidates, func(offered *candidate) bool {
+		return !attempt.callbacks.IsAcceptable(offered.certificates[0])
+	})
+	attempt.candidates = nil
+	mostSources := 0
+	for _, offered := range candidates {
+		mostSources = max(mostSources, len(offered.sources))
+	}
+	slices.SortStableFunc(candidates, func(a, b *candidate) int {
+		threshold := mostSources/2 + 1
+		return cmp.Or(min(len(b.sources), threshold)-min(len(a.sources), threshold), cmp.Compare(b.header.Height, a.header.Height))
+	})
+	for _, offered := range candidates {
+		for _, pivot := range offered.certificates {
+			if s.config.Verifier.VerifyCertificate(pivot) == nil {
+				attempt.chosen, attempt.candidates, attempt.download = offered, []*candidate{offered}, s.newDownload(offered.sources)
+				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)
+				attempt.callbacks.OnPivot(pivot, func() { s.downloadPivot(attempt, pivot) })
+				return
+			}
+		}
+	}
+}
+
+// downloadPivot fetches the manifest, then every chain, and then commits the savepoint.
+func (s *Service) downloadPivot(attempt *restore, pivot *protocol.Certificate) {
+	d, root := attempt.download, pivot.Header.ManifestRoot
+	listManifest := func() ([]item, error) {
+		if err := d.planner.loadLocalKeys(); err != nil || root.IsZero() {
+			return nil, err
+		}
+		return []item{{kind: itemManifestPage, ref: root}}, nil
+	}
+	listHeads := func() ([]item, error) {
+		heads, totalBytes, err := d.planner.listHeads(root)
+		s.config.Loop.Post(func() { s.progress.TotalBytes = totalBytes + root.Bytes })
+		return heads, err
+	}
+	d.fetchItems(listManifest, func(err error) {
+		if err != nil {
+			s.finishRestore(attempt, err)
+			return
+		}
+		d.fetchItems(listHeads, func(err error) {
+			if err != nil {
+				s.finishRestore(attempt, err)
+				return
+			}
+			s.commitPivot(attempt, pivot)
+		})
+	})
+}
+
+func (s *Service) commitPivot(attempt *restore, pivot *protocol.Certificate) {
+	d, savepoint := attempt.download, &storage.Savepoint{Certificate: pivot}
+	s.progress.ReusedBytes = d.planner.reusedBytes
+	slices.Sort(d.refused)
+	for _, id := range slices.Compact(d.refused) {
+		savepoint.Unsaved = append(savepoint.Unsaved, storage.UnsavedChain{Chain: id})
+	}
+	var err error
+	s.config.Loop.Offload(func() { err = s.config.Store.CommitRestore(savepoint, d.planner.listUnreferenced()) },
+		func() { s.finishRestore(attempt, err) })
+}
+
+func (s *Service) finishRestore(attempt *restore, err error) {
+	switch {
+	case s.restore != attempt:
+	case errors.Is(err, ErrNoSource):
+		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.chosen.header.Height, "error", err)
+		s.Restore(attempt.callbacks)
+	default:
+		s.restore = nil
+		attempt.callbacks.OnDone(err)
+	}
+}

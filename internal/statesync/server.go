@@ -1,0 +1,120 @@
+package statesync
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// lease keeps a savepoint and its log tail for one joiner.
+type lease struct {
+	height        protocol.BatchHeight
+	start, expiry time.Time
+}
+
+// FindLeasedHeight returns the height of the oldest leased savepoint, or the maximum height.
+func (s *Service) FindLeasedHeight() protocol.BatchHeight {
+	height, now := protocol.BatchHeight(math.MaxUint64), s.config.Loop.Now()
+	for _, held := range s.leases {
+		if now.Before(held.expiry) {
+			height = min(height, held.height)
+		}
+	}
+	return height
+}
+
+func (s *Service) handleOfferRequest(from protocol.PublicKey, request *offerRequest) {
+	var response offer
+	savepoints := s.config.Store.ListSavepoints()
+	for index, savepoint := range savepoints {
+		isRequested := request.hasLease && savepoint.Height() == request.leaseHeight
+		if isRequested {
+			s.renewLease(from, request.leaseHeight)
+		}
+		if isRequested || index > len(savepoints)-maxOfferedPivots {
+			response.pivots = append(response.pivots, *savepoint.Certificate)
+		}
+	}
+	s.sendPayload(from, response.AppendTo([]byte{kindOffer}))
+}
+
+func (s *Service) renewLease(holder protocol.PublicKey, height protocol.BatchHeight) {
+	now := s.config.Loop.Now()
+	held, found := s.leases[holder]
+	if !found || held.height != height {
+		held = lease{height: height, start: now}
+	}
+	if now.Sub(held.start) < s.config.Options.MaxLeaseAge {
+		held.expiry = now.Add(s.config.Options.LeaseDuration)
+	}
+	s.leases[holder] = held
+}
+
+func (s *Service) handleChunkRequest(from protocol.PublicKey, request *chunkRequest) {
+	// A restore and several chain repairs can overlap.
+	if s.servedChunks[from] >= 16*maxSourceRequests {
+		return
+	}
+	s.servedChunks[from]++
+	loop, uploads := s.config.Loop, &s.config.Budget.uploads
+	uploads.acquireSlot(0, func() {
+		loop.Post(func() {
+			start := loop.Now()
+			var payload []byte
+			loop.Offload(func() { payload = s.readChunk(request) }, func() {
+				s.servedChunks[from]--
+				s.sendPayload(from, payload)
+				var duration time.Duration
+				if rate := s.config.Options.ServeBytesPerSecond; rate > 0 {
+					duration = time.Duration(len(payload)) * time.Second / time.Duration(rate)
+				}
+				loop.Schedule(start.Add(duration).Sub(loop.Now()), uploads.releaseSlot)
+			})
+		})
+	})
+}
+
+// readChunk returns an encoded chunkResponse. It runs outside the loop.
+func (s *Service) readChunk(request *chunkRequest) []byte {
+	const itemOverheadBytes = 256
+	capacity := 0
+	for index := range request.items {
+		capacity += min(max(request.items[index].estimateBytes(), 0), maxResponseBytes) + itemOverheadBytes
+	}
+	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, maxResponseBytes)), kindChunkResponse), request.id)
+	unavailable := *s.unavailable.Load()
+	var answer []byte
+	for index := 0; index < len(request.items) && len(payload) < maxResponseBytes; index++ {
+		requested := &request.items[index]
+		answer = answer[:0]
+		_, isUnavailable := slices.BinarySearch(unavailable, requested.chain)
+		if (!isUnavailable || requested.kind == itemManifestPage) && (!requested.isSubtree || requested.ref.Bytes <= maxResponseBytes) {
+			answer = s.appendPages(answer, requested)
+		}
+		payload = codec.AppendBytes(payload, answer)
+	}
+	return payload
+}
+
+func (s *Service) appendPages(answer []byte, requested *item) []byte {
+	_, err := requested.walkPages(true, func(page *item) ([]byte, error) {
+		data, err := s.config.Store.Read(page.locateKey(s.config.Store))
+		answer = codec.AppendBytes(answer, data)
+		return data, err
+	})
+	if err != nil {
+		return answer[:0]
+	}
+	faults := s.config.Faults
+	if requested.kind == itemManifestPage && faults.DrawManifestCorruption() ||
+		requested.kind != itemManifestPage && faults.DrawSnapshotCorruption(requested.chain) {
+		answer[faults.DrawIndex(len(answer))] ^= 1
+	}
+	return answer
+}
+
+// SetUnavailableChains names, in ascending order, the chains whose snapshots are not served (P3).
+func (s *Service) SetUnavailableChains(ids []protocol.ChainID) { s.unavailable.Store(&ids) }
