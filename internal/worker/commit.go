@@ -56,21 +56,21 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	if w.state == StateRunning {
 		l.setCurrent(w, c.next)
 	}
-	if w.unsavedSince == 0 && (c.hasEffects() || c.checkpoint != nil) {
-		w.unsavedSince = context.BatchHeight
+	if c.hasEffects() || c.checkpoint != nil {
+		w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
 	}
 	switch {
 	case c.checkpoint != nil:
-		if w.queueElement != nil {
-			l.uncovered.Remove(w.queueElement)
+		if w.latest != nil {
+			w.latest.nextEffect = cmp.Or(w.uncoveredSince, context.BatchHeight)
 		}
-		w.uncoveredSince, w.queueElement = 0, nil
+		l.markCovered(w)
 		delete(l.newChains, w.id)
 		if w.latest = c.newCheckpoint(context.BatchHeight, w.current); w.state == StateRunning {
 			l.queueSave(w, w.latest)
 		}
 	case c.hasEffects() && w.uncoveredSince == 0:
-		w.uncoveredSince, w.uncoveredAt, w.queueElement = context.BatchHeight, context.Timestamp, l.uncovered.PushBack(w)
+		l.markUncovered(w, context.BatchHeight, context.Timestamp)
 		if w.latest == nil {
 			l.newChains[w.id] = struct{}{}
 		}
@@ -80,12 +80,4 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 // newCheckpoint copies the checkpoint block, so that it does not retain the body.
 func (c *change) newCheckpoint(height protocol.BatchHeight, version *chain.Chain) *checkpoint {
 	return &checkpoint{entry: protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height), block: new(*c.checkpoint), version: version}
-}
-
-func (l *Ledger) iterateUncovered(yield func(*worker) bool) {
-	for element := l.uncovered.Front(); element != nil; element = element.Next() {
-		if !yield(element.Value.(*worker)) {
-			return
-		}
-	}
 }

@@ -28,6 +28,7 @@ type Ledger struct {
 	workers map[protocol.ChainID]*worker
 	// uncovered lists the workers with uncovered effects, oldest first.
 	uncovered list.List
+	cohorts   []*cohort // of the workers in uncovered, oldest first
 	// senders holds the chains whose outbox is not empty.
 	senders map[protocol.ChainID]struct{}
 	// newChains holds the chains that have a block and no checkpoint.

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -124,7 +125,7 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 			l.disableChain(w, StateRefused, save.exportErr)
 			l.scheduleRepair(w)
 		default:
-			w.stored, w.unsavedSince = save.checkpoint, save.checkpoint.entry.BatchHeight+1
+			w.stored, w.unsavedSince = save.checkpoint, cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
 			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
 				w.unsavedSince = w.uncoveredSince
 			}
@@ -153,14 +154,14 @@ func (l *Ledger) startSavepoint(queued *queuedSavepoint) {
 	})
 }
 
-// collectUnsaved returns the chains whose checkpoint in manifest the store lacks,
-// and stops tracking those that are running and saved again.
+// collectUnsaved returns the chains whose checkpoint in manifest the store lacks
+// or has not verified, and stops tracking those that are running and saved again.
 func (l *Ledger) collectUnsaved(manifest merkle.Map) (unsaved []storage.UnsavedChain) {
 	for _, id := range slices.Sorted(maps.Keys(l.unsaved)) {
 		w := l.unsaved[id]
 		entry, _, err := findManifestEntry(manifest, id)
 		switch {
-		case err != nil || entry != w.stored.getEntry() || w.state == StateRefused:
+		case err != nil || entry != w.stored.getEntry() || w.state == StateRefused || w.state == StateRestoring:
 			missing := storage.UnsavedChain{Chain: id, ReplayFrom: w.unsavedSince}
 			if w.stored != nil {
 				missing.Stored = new(w.stored.entry)

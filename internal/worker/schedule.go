@@ -7,23 +7,69 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// targetAgeShare is the share of the checkpoint interval at which changes are
-// checkpointed under a steady load.
-const targetAgeShare = 0.9
+// cohort counts the uncovered chains that first changed at one timestamp.
+type cohort struct {
+	timestamp  protocol.Timestamp
+	chainCount int
+}
+
+func (l *Ledger) markUncovered(w *worker, height protocol.BatchHeight, timestamp protocol.Timestamp) {
+	if len(l.cohorts) == 0 || l.cohorts[len(l.cohorts)-1].timestamp != timestamp {
+		l.cohorts = append(l.cohorts, &cohort{timestamp: timestamp})
+	}
+	w.uncoveredSince, w.cohort, w.queueElement = height, l.cohorts[len(l.cohorts)-1], l.uncovered.PushBack(w)
+	w.cohort.chainCount++
+}
+
+func (l *Ledger) markCovered(w *worker) {
+	if w.uncoveredSince == 0 {
+		return
+	}
+	l.uncovered.Remove(w.queueElement)
+	w.cohort.chainCount--
+	w.uncoveredSince, w.cohort, w.queueElement = 0, nil, nil
+	if len(l.cohorts) > 2*l.uncovered.Len() { // Empty cohorts accumulate behind a chain that is down.
+		l.cohorts = slices.DeleteFunc(l.cohorts, func(c *cohort) bool { return c.chainCount == 0 })
+	}
+	for len(l.cohorts) > 0 && l.cohorts[0].chainCount == 0 {
+		l.cohorts = l.cohorts[1:]
+	}
+}
+
+func (l *Ledger) iterateUncovered(yield func(*worker) bool) {
+	for element := l.uncovered.Front(); element != nil; element = element.Next() {
+		if !yield(element.Value.(*worker)) {
+			return
+		}
+	}
+}
+
+// computeCheckpointRate returns the lowest constant rate, per second, that covers
+// every change which is not overdue by its deadline.
+func (l *Ledger) computeCheckpointRate(timestamp protocol.Timestamp) (rate float64) {
+	chainCount := 0
+	for _, c := range l.cohorts {
+		if deadline := c.timestamp.Add(l.config.Network.CheckpointInterval); deadline > timestamp {
+			chainCount += c.chainCount
+			rate = max(rate, float64(chainCount)/deadline.Sub(l.timestamp).Seconds())
+		}
+	}
+	return rate
+}
 
 // selectCheckpoints returns, sorted, the chains to checkpoint at timestamp: those
 // that are due, oldest first, and then the requested ones.
 //
 // A change may be checkpointed after half the interval and must be after the
-// whole. In between, the rate is the queue length over the target age, so a burst
-// of changes does not return as a burst of checkpoints one interval later.
+// whole. The rate in between keeps a burst of changes from returning as a burst
+// of checkpoints one interval later.
 func (l *Ledger) selectCheckpoints(timestamp protocol.Timestamp, requested []protocol.ChainID, skip func(protocol.ChainID) bool) []protocol.ChainID {
 	interval, limit := l.config.Network.CheckpointInterval, min(l.config.MaxBatchCheckpoints, maxCheckpoints)
-	quota := math.Ceil(float64(l.uncovered.Len()) * timestamp.Sub(l.timestamp).Seconds() / (targetAgeShare * interval.Seconds()))
+	quota := math.Ceil(l.computeCheckpointRate(timestamp) * timestamp.Sub(l.timestamp).Seconds())
 	isEligible := func(id protocol.ChainID) bool { return l.IsRunning(id) && (skip == nil || !skip(id)) }
 	var selected []protocol.ChainID
 	for w := range l.iterateUncovered {
-		age := timestamp.Sub(w.uncoveredAt)
+		age := timestamp.Sub(w.cohort.timestamp)
 		if len(selected) == limit || age < interval/2 || age < interval && float64(len(selected)) >= quota {
 			break
 		}
@@ -53,7 +99,7 @@ func (l *Ledger) HasDueCheckpoints(timestamp protocol.Timestamp, skip func(proto
 func (l *Ledger) FindOldestUncovered(skip func(protocol.ChainID) bool) (timestamp protocol.Timestamp, found bool) {
 	for w := range l.iterateUncovered {
 		if skip == nil || !skip(w.id) {
-			return w.uncoveredAt, true
+			return w.cohort.timestamp, true
 		}
 	}
 	return 0, false

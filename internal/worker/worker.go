@@ -29,6 +29,9 @@ type checkpoint struct {
 	entry   protocol.ManifestEntry
 	block   *protocol.Block
 	version *chain.Chain // nil, as is block, if it is not loaded
+	// nextEffect is the first batch with an effect after the checkpoint. It is 0
+	// until Commit applies the next checkpoint. Only the loop accesses it.
+	nextEffect protocol.BatchHeight
 }
 
 // getEntry returns the manifest entry of c, which is zero if c is nil.
@@ -54,7 +57,7 @@ type worker struct {
 
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
-	uncoveredAt    protocol.Timestamp
+	cohort         *cohort
 	queueElement   *list.Element // in Ledger.uncovered
 	// unsavedSince is at most the first batch with an effect after stored, or 0.
 	unsavedSince protocol.BatchHeight
