@@ -17,14 +17,20 @@ const (
 	maxDeliveryBundles = 8
 	maxDeliveryBytes   = protocol.MaxEvidenceBytes / 2
 	// maxProvenEntries bounds the key range of one checkpoint proof.
-	maxProvenEntries = 1024
-	maxInboxBytes    = 32 << 20
+	maxProvenEntries    = 1024
+	maxInboxBytes       = 32 << 20
+	maxMisdirectedBytes = 8 << 20
 	// A retry tick reads at most maxScannedEntries outbox entries, of which at
 	// most maxScannedChainEntries belong to one chain, and maxRetriedBatches batches.
 	maxScannedEntries      = 1 << 14
 	maxScannedChainEntries = 1 << 13
 	maxRetriedBatches      = 64
 	ticksPerRetryInterval  = 10
+	// maxRetryTickBytes bounds the average bytes that a retry tick sends.
+	maxRetryTickBytes = 2 << 20
+	// See probeLimiter.
+	maxProbeEntries    = 64
+	maxPartitionProbes = 16
 )
 
 // Options holds the intervals of a Service.
@@ -73,7 +79,7 @@ type Status struct {
 	OldestUndelivered protocol.Timestamp
 	OldestSender      protocol.ChainID
 	InboxDeliveries   int
-	// BatchRetries and CheckpointRetries count retried deliveries by kind of proof.
+	// BatchRetries and CheckpointRetries count the batches and the checkpoint proofs that were sent again.
 	BatchRetries      uint64
 	CheckpointRetries uint64
 }

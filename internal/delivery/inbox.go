@@ -19,10 +19,9 @@ type inbox struct {
 }
 
 type inboxEntry struct {
-	hash     protocol.Hash
-	encoded  []byte
-	delivery *Delivery
-	content  protocol.Bundle
+	*envelope
+	hash    protocol.Hash
+	content protocol.Bundle
 	// usedAt is when a certified batch last took the entry's acks and answered
 	// its duplicates. It is zero until then, and again after a retry.
 	usedAt  time.Time
@@ -38,7 +37,7 @@ func (i *inbox) takeEntries() []*inboxEntry {
 func (i *inbox) dropRemoved() {
 	i.entries = slices.DeleteFunc(i.entries, func(entry *inboxEntry) bool {
 		if entry.removed {
-			i.bytes -= len(entry.encoded)
+			i.bytes -= len(entry.encodedDelivery)
 			delete(i.known, entry.hash)
 		}
 		return entry.removed
@@ -48,7 +47,7 @@ func (i *inbox) dropRemoved() {
 // compareEntries orders entries so that each channel's sequences ascend.
 // Checkpoint proofs come first, because they hold the oldest messages.
 func compareEntries(a, b *inboxEntry) int {
-	first, second := a.delivery, b.delivery
+	first, second := &a.delivery, &b.delivery
 	switch {
 	case first.Checkpoint != nil && second.Checkpoint != nil:
 		return slices.Compare(first.Checkpoint.First[:], second.Checkpoint.First[:])
@@ -61,13 +60,29 @@ func compareEntries(a, b *inboxEntry) int {
 		cmp.Compare(first.Certificate.Header.Height, second.Certificate.Header.Height), cmp.Compare(first.Path.Start, second.Path.Start))
 }
 
-func (s *Service) admitDelivery(delivery *Delivery, encoded []byte) error {
+// reserveBytes reports whether size more bytes fit. If necessary it evicts the
+// entries that only wait, for an earlier message or for a chain that is down.
+func (i *inbox) reserveBytes(size int) bool {
+	if i.bytes+size > maxInboxBytes {
+		for _, entry := range i.entries {
+			entry.removed = !entry.usedAt.IsZero()
+		}
+		i.dropRemoved()
+	}
+	return i.bytes+size <= maxInboxBytes
+}
+
+func (s *Service) admitEnvelope(received *envelope) error {
+	delivery, encoded := &received.delivery, received.encodedDelivery
+	slices.SortFunc(received.overdue, protocol.CompareEmittedAcks)
 	hash := merkle.ComputeHash(encoded)
 	if entry := s.inbox.known[hash]; entry != nil {
-		entry.usedAt, s.inbox.hasWork = time.Time{}, true
+		if len(received.overdue) > 0 {
+			entry.overdue, entry.usedAt, s.inbox.hasWork = received.overdue, time.Time{}, true
+		}
 		return nil
 	}
-	if s.inbox.bytes+len(encoded) > maxInboxBytes {
+	if !s.inbox.reserveBytes(len(encoded)) {
 		return nil // The source retries.
 	}
 	content, err := delivery.Open(s.network, s.config.Partition)
@@ -78,7 +93,8 @@ func (s *Service) admitDelivery(delivery *Delivery, encoded []byte) error {
 	if err := s.config.Verifier.VerifyCertificate(&delivery.Certificate); err != nil {
 		return err
 	}
-	entry := &inboxEntry{hash: hash, encoded: encoded, delivery: delivery, content: content}
+	s.learnRoute(&delivery.Certificate.Header)
+	entry := &inboxEntry{envelope: received, hash: hash, content: content}
 	s.inbox.entries, s.inbox.known[hash] = append(s.inbox.entries, entry), entry
 	s.inbox.bytes += len(encoded)
 	s.inbox.hasWork = true
@@ -126,7 +142,7 @@ func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Select
 	for _, entry := range s.inbox.entries {
 		source := &entry.delivery.Certificate.Header
 		if len(selection.Messages)+len(selection.Acks) >= maxItems || proofCount == protocol.MaxEvidenceDeliveries ||
-			len(proofs)+len(entry.encoded) > maxDeliveryBytes {
+			len(proofs)+len(entry.encodedDelivery) > maxDeliveryBytes {
 			break
 		}
 		isUsed := !entry.usedAt.IsZero()
@@ -136,7 +152,7 @@ func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Select
 		provenCount := selection.consumableCount + len(selection.Acks)
 		s.selectEntry(selection, entry, positions, skip)
 		if selection.consumableCount+len(selection.Acks) > provenCount {
-			proofs, proofCount = append(proofs, entry.encoded...), proofCount+1
+			proofs, proofCount = append(proofs, entry.encodedDelivery...), proofCount+1
 			selection.MinimumTimestamp = max(selection.MinimumTimestamp, source.Timestamp)
 		}
 	}
@@ -163,18 +179,42 @@ func (s *Service) selectEntry(
 			position.selected++
 			selection.consumableCount++
 			selection.Messages = append(selection.Messages, *message)
-		case message.Sequence <= position.consumed && entry.usedAt.IsZero():
+		case message.Sequence <= position.consumed && entry.usedAt.IsZero() && entry.isOverdue(message):
 			selection.Messages = append(selection.Messages, *message)
 		}
 		positions[id] = position
 	}
 	if entry.usedAt.IsZero() {
-		selection.Acks = append(selection.Acks, entry.content.Acks...)
+		for _, ack := range entry.content.Acks {
+			if !s.isAckApplied(ack) {
+				selection.Acks = append(selection.Acks, ack)
+			}
+		}
 		selection.used = append(selection.used, entry)
 	}
 	if isComplete {
 		selection.complete = append(selection.complete, entry)
 	}
+}
+
+func (e *inboxEntry) isOverdue(message *protocol.Message) bool {
+	index, found := slices.BinarySearchFunc(e.overdue, identifyMessage(message), protocol.CompareEmittedAcks)
+	return found && e.overdue[index].Sequence == message.Sequence
+}
+
+// isAckApplied reports whether ack is known to remove nothing from its outbox.
+// Including it again would only make the sender due for another checkpoint.
+func (s *Service) isAckApplied(ack protocol.Ack) bool {
+	sender, err := s.config.Ledger.ReadChainOrPlaceholder(ack.Sender)
+	if err != nil {
+		return false
+	}
+	isPending := false
+	err = sender.IterateOutbox(ack.Recipient, 0, func(oldest *protocol.OutboxEntry) bool {
+		isPending = oldest.Message.Recipient == ack.Recipient && oldest.Message.Sequence <= ack.Sequence
+		return false
+	})
+	return err == nil && !isPending
 }
 
 func (s *Service) readChannelPosition(id channelID) channelPosition {

@@ -119,8 +119,9 @@ func (d *Delivery) openCheckpoint(network *protocol.Network, content *protocol.B
 }
 
 // isEpochAccepted reports whether a certificate of sourceEpoch proves messages
-// in a batch with the Epoch, EpochStart and Timestamp of target.
+// in the batch with header target. In a batch that switches epoch, EpochStart
+// already refers to the next epoch and must not renew the previous one's grace.
 func isEpochAccepted(network *protocol.Network, sourceEpoch protocol.Epoch, target *protocol.Header) bool {
 	return sourceEpoch >= target.Epoch ||
-		sourceEpoch+1 == target.Epoch && target.Timestamp <= target.EpochStart.Add(network.EpochGrace)
+		sourceEpoch+1 == target.NextEpoch() && target.Timestamp <= target.EpochStart.Add(network.EpochGrace)
 }

@@ -16,10 +16,23 @@ type retrySchedule struct {
 	queue   []scheduledVisit
 	tracked map[protocol.ChainID]bool
 	overdue map[protocol.ChainID]*scanProgress
-	// batches holds the destinations to which each batch is to be sent again.
-	batches   map[protocol.BatchHeight][]protocol.PartitionID
-	isReading bool
-	counters  Status
+	// batches holds the batches that are to be sent again.
+	batches map[protocol.BatchHeight]*batchRetry
+	// byteBudget is what retries may still send. An excess carries over to later ticks.
+	byteBudget int
+	isReading  bool
+	counters   Status
+}
+
+type batchRetry struct {
+	destinations [protocol.MaxPartitions]bool
+	overdue      map[protocol.Ack]bool
+}
+
+// retriedEntry is an outbox entry to send again. isOldest marks the first of its channel.
+type retriedEntry struct {
+	*protocol.OutboxEntry
+	isOldest bool
 }
 
 type scheduledVisit struct {
@@ -37,7 +50,7 @@ type scanProgress struct {
 func newRetrySchedule() retrySchedule {
 	return retrySchedule{
 		tracked: map[protocol.ChainID]bool{}, overdue: map[protocol.ChainID]*scanProgress{},
-		batches: map[protocol.BatchHeight][]protocol.PartitionID{},
+		batches: map[protocol.BatchHeight]*batchRetry{},
 	}
 }
 
@@ -46,6 +59,10 @@ func (r *retrySchedule) trackSender(id protocol.ChainID, due time.Time) {
 		r.tracked[id] = true
 		r.queue = append(r.queue, scheduledVisit{id, due})
 	}
+}
+
+func (r *retrySchedule) isVisitDue(now time.Time) bool {
+	return len(r.queue) > 0 && !r.queue[0].due.After(now)
 }
 
 // TrackSender starts retries for a chain whose outbox was rebuilt.
@@ -57,7 +74,10 @@ func (s *Service) runRetryTick() {
 	}
 	retries, now, interval := &s.retries, s.config.Loop.Now(), s.config.Options.RetryInterval
 	isSending := s.isRetryTurn(now) && !s.config.Faults.IsDeliveryHeld()
-	for scanned := 0; scanned < maxScannedEntries && len(retries.queue) > 0 && !retries.queue[0].due.After(now); scanned++ {
+	retries.byteBudget = min(retries.byteBudget, 0) + maxRetryTickBytes
+	s.probes.advanceWindow(now, interval)
+	s.misdirected.dropOldest(now.Add(-s.config.Options.Retention))
+	for scanned := 0; scanned < maxScannedEntries && retries.byteBudget > 0 && retries.isVisitDue(now); scanned++ {
 		id := retries.queue[0].chain
 		retries.queue = retries.queue[1:]
 		sender, err := s.config.Ledger.ReadChainOrPlaceholder(id)
@@ -72,7 +92,7 @@ func (s *Service) runRetryTick() {
 		}
 		entries, count := s.scanOutbox(sender, protocol.NewTimestamp(now.Add(-interval)))
 		if scanned += count; isSending {
-			s.retryEntries(id, entries)
+			s.retryEntries(id, s.limitEntries(entries, now))
 		}
 	}
 	s.retryBatches()
@@ -138,16 +158,43 @@ func selectOlder(a, b protocol.Timestamp) protocol.Timestamp {
 	return min(a, b)
 }
 
+// limitEntries chooses which overdue entries of one outbox to send. A channel's
+// first retry is complete. Later ones are subject to the probeLimiter.
+func (s *Service) limitEntries(entries []*protocol.OutboxEntry, now time.Time) (limited []retriedEntry) {
+	firstRetryStart := protocol.NewTimestamp(now.Add(-2 * s.config.Options.RetryInterval))
+	remainingCount := 0
+	for index, entry := range entries {
+		recipient := entry.Message.Recipient
+		isOldest := index == 0 || entries[index-1].Message.Recipient != recipient
+		if isOldest && entry.Timestamp > firstRetryStart {
+			remainingCount = maxScannedChainEntries
+		} else if isOldest {
+			remainingCount = s.probes.reserveEntries(recipient, s.network.PartitionOf(recipient), s.config.Rand)
+		}
+		if remainingCount > 0 {
+			limited, remainingCount = append(limited, retriedEntry{entry, isOldest}), remainingCount-1
+		}
+	}
+	return limited
+}
+
 // retryEntries proves each entry through its batch while every log must hold
 // that batch, and through the sender's checkpoint afterwards.
-func (s *Service) retryEntries(sender protocol.ChainID, entries []*protocol.OutboxEntry) {
-	var covered []*protocol.OutboxEntry
+func (s *Service) retryEntries(sender protocol.ChainID, entries []retriedEntry) {
+	var covered []retriedEntry
 	for _, entry := range entries {
-		destination := s.network.PartitionOf(entry.Message.Recipient)
 		if entry.BatchHeight < s.tip.Header.ReplayFrom || entry.BatchHeight <= s.unprovableHeight {
 			covered = append(covered, entry)
-		} else if destinations := s.retries.batches[entry.BatchHeight]; !slices.Contains(destinations, destination) {
-			s.retries.batches[entry.BatchHeight] = append(destinations, destination)
+			continue
+		}
+		retry := s.retries.batches[entry.BatchHeight]
+		if retry == nil {
+			retry = &batchRetry{overdue: map[protocol.Ack]bool{}}
+			s.retries.batches[entry.BatchHeight] = retry
+		}
+		retry.destinations[s.network.PartitionOf(entry.Message.Recipient)] = true
+		if entry.isOldest {
+			retry.overdue[identifyMessage(&entry.Message)] = true
 		}
 	}
 	if len(covered) == 0 {
@@ -160,7 +207,7 @@ func (s *Service) retryEntries(sender protocol.ChainID, entries []*protocol.Outb
 
 // sendCheckpointProofs sends proofs of the ranges of the unfinished record that
 // hold entries, which must be in key order.
-func (s *Service) sendCheckpointProofs(sender protocol.ChainID, entries []*protocol.OutboxEntry) error {
+func (s *Service) sendCheckpointProofs(sender protocol.ChainID, entries []retriedEntry) error {
 	version, block, err := s.config.Ledger.ReadCheckpoint(sender)
 	if err != nil {
 		return err
@@ -170,10 +217,10 @@ func (s *Service) sendCheckpointProofs(sender protocol.ChainID, entries []*proto
 	if proof.Manifest, err = s.config.Ledger.Manifest().ProveRange(manifestKey, manifestKey); err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry *protocol.OutboxEntry) bool { return entry.BlockHeight > block.Height })
+	entries = slices.DeleteFunc(entries, func(entry retriedEntry) bool { return entry.BlockHeight > block.Height })
 	for len(entries) > 0 {
 		// The record also holds entries that were acknowledged since, so it decides where a range ends.
-		proof.First = encodeEntryKey(entries[0])
+		proof.First = encodeEntryKey(entries[0].OutboxEntry)
 		limit, count := proof.First, 0
 		err := version.IterateOutbox(entries[0].Message.Recipient, entries[0].Message.Sequence, func(entry *protocol.OutboxEntry) bool {
 			limit, count = encodeEntryKey(entry), count+1
@@ -182,24 +229,39 @@ func (s *Service) sendCheckpointProofs(sender protocol.ChainID, entries []*proto
 		if err != nil {
 			return err
 		}
-		var destinations []protocol.PartitionID
-		for ; len(entries) > 0; entries = entries[1:] {
-			key := encodeEntryKey(entries[0])
+		end := 1
+		for proof.Last = proof.First; end < len(entries); end++ {
+			key := encodeEntryKey(entries[end].OutboxEntry)
 			if slices.Compare(key[:], limit[:]) > 0 {
 				break
 			}
-			proof.Last, destinations = key, append(destinations, s.network.PartitionOf(entries[0].Message.Recipient))
+			proof.Last = key
 		}
 		if proof.Unfinished, err = version.ProveOutbox(proof.First[:], proof.Last[:]); err != nil {
 			return err
 		}
-		slices.Sort(destinations)
-		for _, destination := range slices.Compact(destinations) {
-			s.sendDelivery(s.chooseRetryTarget(destination), destination, &Delivery{Certificate: *s.tip, Checkpoint: &proof})
-			s.retries.counters.CheckpointRetries++
-		}
+		s.sendCheckpointProof(&proof, entries[:end])
+		entries = entries[end:]
 	}
 	return nil
+}
+
+// sendCheckpointProof sends proof to the partition of each of the entries that it covers.
+func (s *Service) sendCheckpointProof(proof *CheckpointProof, entries []retriedEntry) {
+	overdue := map[protocol.PartitionID][]protocol.Ack{}
+	for _, entry := range entries {
+		destination := s.network.PartitionOf(entry.Message.Recipient)
+		identities := overdue[destination]
+		if entry.isOldest {
+			identities = append(identities, identifyMessage(&entry.Message))
+		}
+		overdue[destination] = identities
+	}
+	for _, destination := range slices.Sorted(maps.Keys(overdue)) {
+		outgoing := envelope{overdue: overdue[destination], delivery: Delivery{Certificate: *s.tip, Checkpoint: proof}}
+		s.retries.byteBudget -= s.sendEnvelope(s.chooseRetryTarget(destination), destination, &outgoing)
+		s.retries.counters.CheckpointRetries++
+	}
 }
 
 func encodeEntryKey(entry *protocol.OutboxEntry) [16]byte {
@@ -227,20 +289,24 @@ func (s *Service) retryBatches() {
 	}, func() {
 		retries.isReading = false
 		for index, height := range heights {
+			// The first is sent whatever the budget, so checkpoint proofs cannot starve batches.
+			if index > 0 && retries.byteBudget <= 0 {
+				break
+			}
 			s.resendBatch(height, sources[index], retries.batches[height])
 			delete(retries.batches, height)
 		}
 	})
 }
 
-func (s *Service) resendBatch(height protocol.BatchHeight, source sourceBatch, destinations []protocol.PartitionID) {
+func (s *Service) resendBatch(height protocol.BatchHeight, source sourceBatch, retry *batchRetry) {
 	switch {
 	case s.closed:
 	case source.certificate == nil || !isEpochAccepted(s.network, source.certificate.Header.Epoch, s.describeNextBatch()):
 		s.unprovableHeight = max(s.unprovableHeight, height)
 	default:
-		isSelected := func(destination protocol.PartitionID) bool { return slices.Contains(destinations, destination) }
-		s.sendBundles(source, isSelected, s.chooseRetryTarget)
-		s.retries.counters.BatchRetries += uint64(len(destinations))
+		isSelected := func(destination protocol.PartitionID) bool { return retry.destinations[destination] }
+		s.retries.byteBudget -= s.sendBundles(source, isSelected, s.chooseRetryTarget, retry.overdue)
+		s.retries.counters.BatchRetries++
 	}
 }

@@ -1,46 +1,11 @@
 package delivery
 
 import (
-	"fmt"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
-
-// The first byte of a payload.
-const (
-	kindDelivery = iota + 1
-	// kindForwardedDelivery is not forwarded again, so routing cannot loop.
-	kindForwardedDelivery
-	kindLeaderNotice
-)
-
-// leaderNotice names the leader of a partition. It is only a routing hint.
-type leaderNotice struct {
-	partition protocol.PartitionID
-	leader    protocol.PublicKey
-	// lostSince, unless 0, is the time from which a failed leader may have lost deliveries.
-	lostSince protocol.Timestamp
-}
-
-func (n *leaderNotice) AppendTo(buffer []byte) []byte {
-	return codec.AppendInt64(append(codec.AppendUvarint(buffer, n.partition), n.leader[:]...), n.lostSince)
-}
-
-func (n *leaderNotice) Decode(reader *codec.Reader) {
-	n.partition = codec.ReadUnsigned[protocol.PartitionID](reader)
-	reader.ReadFixed(n.leader[:])
-	n.lostSince = protocol.Timestamp(reader.ReadInt64())
-}
-
-// route is where deliveries for one partition go.
-type route struct {
-	leader protocol.PublicKey
-	// forwarder is the member that received the latest retry.
-	forwarder protocol.PublicKey
-}
 
 // sourceBatch is the part of a certified batch that proves its messages.
 type sourceBatch struct {
@@ -55,13 +20,15 @@ func newSourceBatch(batch *protocol.CertifiedBatch) sourceBatch {
 
 // Service is both ends of delivery for one partition on one node.
 type Service struct {
-	config  Config
-	network *protocol.Network
-	tip     *protocol.Certificate
-	routes  []route
-	recent  []sourceBatch
-	inbox   inbox
-	retries retrySchedule
+	config      Config
+	network     *protocol.Network
+	tip         *protocol.Certificate
+	routes      []route
+	recent      []sourceBatch
+	inbox       inbox
+	misdirected misdirectedQueue
+	retries     retrySchedule
+	probes      probeLimiter
 	// unprovableHeight is the highest batch found to be unusable as a proof.
 	unprovableHeight protocol.BatchHeight
 	closed           bool
@@ -94,80 +61,15 @@ func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 			s.retries.trackSender(block.Chain, due)
 		}
 	}
+	for _, ack := range batch.Body.IncomingAcks {
+		s.probes.recordAck(ack.Recipient, s.network.PartitionOf(ack.Recipient))
+	}
 	expiry := s.tip.Header.Timestamp.Add(-s.config.Options.Retention)
 	s.recent = slices.DeleteFunc(s.recent, func(old sourceBatch) bool { return old.certificate.Header.Timestamp < expiry })
 	s.recent = append(s.recent, newSourceBatch(batch))
 	if s.isLeader() {
-		s.sendBundles(newSourceBatch(batch), selectEveryPartition, s.findLeader)
+		s.sendBundles(newSourceBatch(batch), selectEveryPartition, s.findLeader, nil)
 	}
-}
-
-// SetLeader records this partition's leader. afterTimeout tells that the
-// previous one failed, and may have lost its inbox and its latest sends.
-func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
-	s.routes[s.config.Partition].leader = leader
-	notice := leaderNotice{partition: s.config.Partition, leader: leader}
-	if afterTimeout {
-		notice.lostSince = s.tip.Header.Timestamp.Add(-s.config.Options.RetryInterval / 4)
-	}
-	payload := notice.AppendTo([]byte{kindLeaderNotice})
-	for partition := range s.routes {
-		s.config.Send(s.config.Self, protocol.PartitionID(partition), payload)
-	}
-	if !s.isLeader() {
-		for _, entry := range s.inbox.takeEntries() {
-			s.config.Send(leader, s.config.Partition, append([]byte{kindForwardedDelivery}, entry.encoded...))
-		}
-	} else if afterTimeout {
-		s.resendRecent(notice.lostSince, selectEveryPartition)
-	}
-}
-
-// HandleMessage processes a payload from another Service and retains it.
-func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
-	if len(payload) == 0 || len(payload) > maxDeliveryBytes {
-		return fmt.Errorf("%w: payload has %d bytes, expected 1 to %d", ErrInvalidDelivery, len(payload), maxDeliveryBytes)
-	}
-	switch kind, encoded := payload[0], payload[1:]; kind {
-	case kindLeaderNotice:
-		return s.handleLeaderNotice(from, encoded)
-	case kindDelivery, kindForwardedDelivery:
-		delivery, err := codec.Decode[Delivery](encoded)
-		if err != nil || s.config.Faults.IsDeliveryHeld() {
-			return err
-		}
-		// A forwarded delivery is kept, because this node may be about to lead.
-		if s.isLeader() || kind == kindForwardedDelivery {
-			return s.admitDelivery(delivery, encoded)
-		}
-		notice := leaderNotice{partition: s.config.Partition, leader: s.findLeader(s.config.Partition)}
-		s.config.Send(notice.leader, notice.partition, append([]byte{kindForwardedDelivery}, encoded...))
-		if source := delivery.Certificate.Header.Partition; int(source) < len(s.routes) {
-			s.config.Send(from, source, notice.AppendTo([]byte{kindLeaderNotice}))
-		}
-		return nil
-	default:
-		return fmt.Errorf("%w: unknown payload kind %d", ErrInvalidDelivery, kind)
-	}
-}
-
-func (s *Service) handleLeaderNotice(from protocol.PublicKey, encoded []byte) error {
-	notice, err := codec.Decode[leaderNotice](encoded)
-	if err != nil {
-		return err
-	}
-	if int(notice.partition) >= len(s.routes) {
-		return fmt.Errorf("%w: leader notice names partition %d", ErrInvalidDelivery, notice.partition)
-	}
-	// Only a peer that was asked can redirect, so a Byzantine one cannot do so at will.
-	route := &s.routes[notice.partition]
-	if notice.partition != s.config.Partition && (from == s.config.Self || from == route.leader || from == route.forwarder) {
-		route.leader = notice.leader
-	}
-	if notice.lostSince != 0 && from == s.config.Self && s.isLeader() {
-		s.resendRecent(notice.lostSince, func(destination protocol.PartitionID) bool { return destination == notice.partition })
-	}
-	return nil
 }
 
 // Status returns a snapshot of s.
@@ -188,14 +90,17 @@ func selectEveryPartition(protocol.PartitionID) bool { return true }
 func (s *Service) resendRecent(since protocol.Timestamp, isSelected func(protocol.PartitionID) bool) {
 	for _, batch := range s.recent {
 		if batch.certificate.Header.Timestamp >= since {
-			s.sendBundles(batch, isSelected, s.findLeader)
+			s.sendBundles(batch, isSelected, s.findLeader, nil)
 		}
 	}
 }
 
+// sendBundles sends the bundles of batch to the selected destinations. overdue
+// identifies the messages whose acks are requested again.
 func (s *Service) sendBundles(
 	batch sourceBatch, isSelected func(protocol.PartitionID) bool, chooseTarget func(protocol.PartitionID) protocol.PublicKey,
-) {
+	overdue map[protocol.Ack]bool,
+) (sentBytes int) {
 	tree := merkle.NewListTree(batch.bundleHashes)
 	for start, end := 0, 0; start < len(batch.bundles); start = end {
 		destination := batch.bundles[start].Destination
@@ -204,41 +109,41 @@ func (s *Service) sendBundles(
 		}
 		if isSelected(destination) {
 			delivery := Delivery{Certificate: *batch.certificate, Bundles: batch.bundles[start:end], Path: tree.ProveRange(start, end)}
-			s.sendDelivery(chooseTarget(destination), destination, &delivery)
+			sentBytes += s.sendEnvelope(chooseTarget(destination), destination,
+				&envelope{overdue: listOverdue(delivery.Bundles, overdue), delivery: delivery})
 		}
 	}
+	return sentBytes
 }
 
-func (s *Service) sendDelivery(to protocol.PublicKey, destination protocol.PartitionID, delivery *Delivery) {
+func listOverdue(bundles []protocol.Bundle, overdue map[protocol.Ack]bool) (identities []protocol.Ack) {
+	for _, bundle := range bundles {
+		for index := range bundle.Messages {
+			if identity := identifyMessage(&bundle.Messages[index]); overdue[identity] {
+				identities = append(identities, identity)
+			}
+		}
+	}
+	return identities
+}
+
+func (s *Service) sendEnvelope(to protocol.PublicKey, destination protocol.PartitionID, outgoing *envelope) (sentBytes int) {
 	const typicalBytes = 4 << 10
-	if !s.config.Faults.IsDeliveryHeld() {
-		s.config.Send(to, destination, delivery.AppendTo(append(make([]byte, 0, typicalBytes), kindDelivery)))
+	if s.config.Faults.IsDeliveryHeld() {
+		return 0
 	}
-}
-
-func (s *Service) isLeader() bool { return s.routes[s.config.Partition].leader == s.config.Self }
-
-func (s *Service) findLeader(partition protocol.PartitionID) protocol.PublicKey {
-	if leader := s.routes[partition].leader; !leader.IsZero() {
-		return leader
-	}
-	return s.chooseForwarder(partition)
-}
-
-// chooseForwarder draws a member, which passes a delivery to its leader.
-func (s *Service) chooseForwarder(partition protocol.PartitionID) protocol.PublicKey {
-	members := s.config.Verifier.LatestEpoch().Members
-	s.routes[partition].forwarder = members[s.config.Rand.IntN(len(members))].Key
-	return s.routes[partition].forwarder
+	payload := outgoing.AppendTo(append(make([]byte, 0, typicalBytes), kindDelivery))
+	s.config.Send(to, destination, payload)
+	return len(payload)
 }
 
 // describeNextBatch returns the header fields that decide which epochs the
 // next batch accepts, with the latest timestamp that it may have.
 func (s *Service) describeNextBatch() *protocol.Header {
 	latest := protocol.NewTimestamp(s.config.Loop.Now().Add(s.network.MaxClockSkew))
-	next := &protocol.Header{Epoch: s.tip.Header.NextEpoch(), EpochStart: s.tip.Header.EpochStart, Timestamp: max(latest, s.tip.Header.Timestamp)}
-	if s.tip.Header.SwitchesEpoch {
-		next.EpochStart = s.tip.Header.Timestamp
+	epoch := s.tip.Header.NextEpoch()
+	return &protocol.Header{
+		Epoch: epoch, SwitchesEpoch: s.config.Verifier.LatestEpoch().Epoch > epoch,
+		EpochStart: s.tip.Header.EpochStart, Timestamp: max(latest, s.tip.Header.Timestamp),
 	}
-	return next
 }

@@ -1,0 +1,152 @@
+package delivery
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// route is where deliveries for one partition go.
+type route struct {
+	leader    protocol.PublicKey
+	updatedAt protocol.Timestamp
+	// forwarder is the member that received the latest retry.
+	forwarder protocol.PublicKey
+}
+
+// misdirectedQueue holds the unverified payloads that arrived while this node
+// was not the leader. Nodes learn of a leader change at different times, so the
+// next leader may have forwarded them to the previous one.
+type misdirectedQueue struct {
+	payloads []timedPayload
+	bytes    int
+}
+
+type timedPayload struct {
+	payload    []byte
+	receivedAt time.Time
+}
+
+// dropOldest removes payloads from before expiry and beyond maxMisdirectedBytes.
+func (q *misdirectedQueue) dropOldest(expiry time.Time) {
+	for len(q.payloads) > 0 && (q.bytes > maxMisdirectedBytes || q.payloads[0].receivedAt.Before(expiry)) {
+		q.bytes -= len(q.payloads[0].payload)
+		q.payloads[0], q.payloads = timedPayload{}, q.payloads[1:]
+	}
+}
+
+// SetLeader records this partition's leader. afterTimeout tells that the
+// previous one failed, and may have lost its inbox and its latest sends.
+func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
+	s.routes[s.config.Partition].leader = leader
+	notice := leaderNotice{partition: s.config.Partition, leader: leader}
+	if afterTimeout {
+		notice.lostSince = s.tip.Header.Timestamp.Add(-s.config.Options.RetryInterval / 4)
+	}
+	payload := notice.AppendTo([]byte{kindLeaderNotice})
+	for partition := range s.routes {
+		s.config.Send(s.config.Self, protocol.PartitionID(partition), payload)
+	}
+	for _, misdirected := range s.misdirected.payloads {
+		s.config.Send(leader, s.config.Partition, misdirected.payload)
+	}
+	s.misdirected = misdirectedQueue{}
+	if !s.isLeader() {
+		for _, entry := range s.inbox.takeEntries() {
+			s.config.Send(leader, s.config.Partition, entry.AppendTo([]byte{kindForwardedDelivery}))
+		}
+	} else if afterTimeout {
+		s.resendRecent(notice.lostSince, selectEveryPartition)
+	}
+}
+
+// HandleMessage processes a payload from another Service and retains it.
+func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
+	if len(payload) == 0 || len(payload) > maxDeliveryBytes {
+		return fmt.Errorf("%w: payload has %d bytes, expected 1 to %d", ErrInvalidDelivery, len(payload), maxDeliveryBytes)
+	}
+	switch kind := payload[0]; kind {
+	case kindLeaderNotice:
+		return s.handleLeaderNotice(from, payload[1:])
+	case kindDelivery, kindForwardedDelivery:
+		return s.handleEnvelope(from, payload[1:], kind == kindForwardedDelivery)
+	default:
+		return fmt.Errorf("%w: unknown payload kind %d", ErrInvalidDelivery, kind)
+	}
+}
+
+func (s *Service) handleEnvelope(from protocol.PublicKey, encoded []byte, isForwarded bool) error {
+	received, err := codec.Decode[envelope](encoded)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %w", ErrInvalidDelivery, err)
+	case s.config.Faults.IsDeliveryHeld():
+		return nil
+	case s.isLeader():
+		return s.admitEnvelope(received)
+	}
+	payload, now := append([]byte{kindForwardedDelivery}, encoded...), s.config.Loop.Now()
+	s.misdirected.payloads = append(s.misdirected.payloads, timedPayload{payload, now})
+	s.misdirected.bytes += len(payload)
+	s.misdirected.dropOldest(now.Add(-s.config.Options.Retention))
+	if isForwarded {
+		return nil
+	}
+	notice := leaderNotice{partition: s.config.Partition, leader: s.findLeader(s.config.Partition)}
+	s.config.Send(notice.leader, notice.partition, payload)
+	if source := received.delivery.Certificate.Header.Partition; int(source) < len(s.routes) {
+		s.config.Send(from, source, notice.AppendTo([]byte{kindLeaderNotice}))
+	}
+	return nil
+}
+
+func (s *Service) handleLeaderNotice(from protocol.PublicKey, encoded []byte) error {
+	notice, err := codec.Decode[leaderNotice](encoded)
+	if err != nil {
+		return fmt.Errorf("%w: leader notice: %w", ErrInvalidDelivery, err)
+	}
+	if int(notice.partition) >= len(s.routes) {
+		return fmt.Errorf("%w: leader notice names partition %d", ErrInvalidDelivery, notice.partition)
+	}
+	// Only a peer that was asked can redirect, so a Byzantine one cannot do so at will.
+	route := &s.routes[notice.partition]
+	if notice.partition != s.config.Partition && (from == s.config.Self || from == route.leader || from == route.forwarder) {
+		route.leader, route.updatedAt = notice.leader, protocol.NewTimestamp(s.config.Loop.Now())
+		route.forwarder = protocol.PublicKey{}
+	}
+	if notice.lostSince != 0 && from == s.config.Self && s.isLeader() {
+		s.resendRecent(notice.lostSince, func(destination protocol.PartitionID) bool { return destination == notice.partition })
+	}
+	return nil
+}
+
+// learnRoute takes a partition's leader from a verified header. That repairs a
+// route while this validator's own node for the partition is down. A header that
+// is not clearly newer than the route may name a leader that has since failed.
+func (s *Service) learnRoute(header *protocol.Header) {
+	route := &s.routes[header.Partition]
+	if header.Partition == s.config.Partition || header.Timestamp <= route.updatedAt.Add(s.config.Options.RetryInterval/4) {
+		return
+	}
+	if record, known := s.config.Verifier.FindEpoch(header.NextEpoch()); known && int(header.Leadership.Leader) < len(record.Members) {
+		route.leader, route.updatedAt = record.Members[header.Leadership.Leader].Key, header.Timestamp
+	}
+}
+
+func (s *Service) isLeader() bool { return s.routes[s.config.Partition].leader == s.config.Self }
+
+func (s *Service) findLeader(partition protocol.PartitionID) protocol.PublicKey {
+	if leader := s.routes[partition].leader; !leader.IsZero() {
+		return leader
+	}
+	return s.chooseForwarder(partition)
+}
+
+// chooseForwarder draws a member, which passes a delivery to its leader.
+func (s *Service) chooseForwarder(partition protocol.PartitionID) protocol.PublicKey {
+	members := s.config.Verifier.LatestEpoch().Members
+	s.routes[partition].forwarder = members[s.config.Rand.IntN(len(members))].Key
+	return s.routes[partition].forwarder
+}
