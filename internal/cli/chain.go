@@ -1,0 +1,191 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func newChainCommand() *cobra.Command {
+	return newCommandGroup("chain", "Read, open and change chains",
+		newChainShowCommand(),
+		newChainOutboxCommand(),
+		newChainWatchCommand(),
+		newChainCheckpointCommand(),
+		newChainOpenCommand(),
+		newChainChangeOwnerCommand(),
+		newChainRecordCommand(),
+		newChainPublishCommand(),
+		newSubscriptionCommand("subscribe", "Subscribe a chain to a publisher's events", client.NewSubscribe),
+		newSubscriptionCommand("unsubscribe", "End a chain's subscription to a publisher", client.NewUnsubscribe),
+	)
+}
+
+// chainRead is a read of the chain that a command's first argument names.
+type chainRead struct {
+	*connection
+	id      protocol.ChainID
+	options client.ReadOptions
+}
+
+// withChainRead is withConnection for a command that reads one chain.
+func withChainRead(command *cobra.Command, run func(ctx context.Context, read chainRead, arguments []string) error) *cobra.Command {
+	validator := command.Flags().String("validator", "", "ask only the validator with this `index` or name")
+	minBatchHeight := addDecimalFlag(command, "min-batch-height", "the least batch `height` of the chain's partition to accept")
+	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		id, err := parseChainID(arguments[0])
+		if err != nil {
+			return err
+		}
+		key, err := network.findValidatorKey(*validator)
+		if err != nil {
+			return err
+		}
+		return run(ctx, chainRead{network, id, client.ReadOptions{Validator: key, MinBatchHeight: client.BatchHeight(*minBatchHeight)}}, arguments)
+	})
+}
+
+type chainReport struct {
+	Chain            uint64   `json:"chain"`
+	Kind             string   `json:"kind"`
+	Owner            string   `json:"owner"`
+	Balance          uint64   `json:"balance"`
+	Height           uint64   `json:"height"`
+	BlockHash        string   `json:"block_hash"`
+	StateHash        string   `json:"state_hash"`
+	CheckpointHeight uint64   `json:"checkpoint_height"`
+	OutboxMessages   uint64   `json:"outbox_messages"`
+	Subscribers      []uint64 `json:"subscribers,omitempty"`
+	Partition        uint32   `json:"partition"`
+	BatchHeight      uint64   `json:"batch_height"`
+	Validator        string   `json:"validator"`
+}
+
+func newChainShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show ID", Short: "Show a chain's certified state", Args: cobra.ExactArgs(1)}
+	minHeight := addDecimalFlag(command, "min-height", "the least block `height` to accept")
+	return withChainRead(command, func(ctx context.Context, read chainRead, _ []string) error {
+		read.options.MinHeight = client.BlockHeight(*minHeight)
+		response, err := read.GetChain(ctx, read.id, read.options)
+		if err != nil {
+			return err
+		}
+		state, position := response.Chain, response.Position
+		report := chainReport{
+			Chain: state.Id, Kind: formatEnum(state.Kind, "CHAIN_KIND_"), Owner: state.Owner, Balance: state.Balance,
+			Height: state.Height, BlockHash: state.BlockHash, StateHash: state.StateHash, CheckpointHeight: state.CheckpointHeight,
+			OutboxMessages: state.OutboxMessages, Subscribers: state.Subscribers,
+			Partition: position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
+		}
+		return printResult(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "chain\t%d (%s)\nowner\t%s\n", report.Chain, report.Kind, report.Owner)
+			fmt.Fprintf(output, "balance\t%d (%s)\n", report.Balance, formatAmount(read.Genesis(), report.Balance))
+			fmt.Fprintf(output, "height\t%d\nstate hash\t%s\n", report.Height, report.StateHash)
+			fmt.Fprintf(output, "checkpoint height\t%d\noutbox messages\t%d\n", report.CheckpointHeight, report.OutboxMessages)
+			fmt.Fprintf(output, "subscribers\t%v\n", report.Subscribers)
+			fmt.Fprintf(output, "read from\t%s at batch %d of partition %d\n", report.Validator, report.BatchHeight, report.Partition)
+		})
+	})
+}
+
+// formatAmount returns an amount of smallest units in the currency's main unit.
+func formatAmount(genesis *protocol.Genesis, amount uint64) string {
+	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(genesis.Scale)), nil)
+	return new(big.Rat).SetFrac(new(big.Int).SetUint64(amount), unit).FloatString(int(genesis.Scale)) + " " + genesis.Currency
+}
+
+func newChainOutboxCommand() *cobra.Command {
+	command := &cobra.Command{Use: "outbox ID", Short: "List a chain's unacknowledged messages", Args: cobra.ExactArgs(1)}
+	return withChainRead(command, func(ctx context.Context, read chainRead, _ []string) error {
+		outbox, err := read.ListOutbox(ctx, read.id, nil, read.options)
+		if err != nil {
+			return err
+		}
+		for outbox.HasMore && len(outbox.Entries) > 0 {
+			page, err := read.ListOutbox(ctx, read.id, outbox.Entries[len(outbox.Entries)-1].Message, read.options)
+			if err != nil {
+				return err
+			}
+			outbox.Entries, outbox.HasMore = append(outbox.Entries, page.Entries...), page.HasMore
+		}
+		return printResult(command, messageJSON{outbox}, func(output io.Writer) {
+			fmt.Fprintln(output, "RECIPIENT\tSEQUENCE\tKIND\tAMOUNT\tBLOCK\tAGE\tOPERATION")
+			for _, entry := range outbox.Entries {
+				message := entry.Message
+				fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%v\t%s\n", message.Recipient, message.Sequence, formatEnum(message.Kind, "MESSAGE_KIND_"),
+					message.Amount, entry.BlockHeight, time.Since(time.UnixMilli(entry.TimestampMs)).Round(time.Millisecond), message.OperationId)
+			}
+		})
+	})
+}
+
+type checkpointReport struct {
+	Chain              uint64 `json:"chain"`
+	Height             uint64 `json:"height"`
+	BatchHeight        uint64 `json:"batch_height"`
+	UnfinishedBlocks   uint64 `json:"unfinished_blocks"`
+	UnfinishedMessages uint64 `json:"unfinished_messages"`
+	SnapshotBytes      uint64 `json:"snapshot_bytes"`
+}
+
+func newChainCheckpointCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "checkpoint (ID | --all)",
+		Short: "Checkpoint a chain now, instead of at its next scheduled time",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	all := command.Flags().Bool("all", false, "checkpoint every chain that has changed")
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		if *all == (len(arguments) == 1) {
+			return errors.New("give either a chain ID or --all")
+		}
+		if *all {
+			return checkpointAllChains(ctx, network)
+		}
+		id, err := parseChainID(arguments[0])
+		if err != nil {
+			return err
+		}
+		checkpoint, err := network.CheckpointChain(ctx, id)
+		if err != nil {
+			return err
+		}
+		report := checkpointReport{
+			uint64(id), checkpoint.Height, checkpoint.BatchHeight, checkpoint.UnfinishedBlocks, checkpoint.UnfinishedMessages, checkpoint.SnapshotBytes,
+		}
+		return printResult(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "height\t%d\nunfinished blocks\t%d\nunfinished messages\t%d\nsnapshot bytes\t%d\n",
+				report.Height, report.UnfinishedBlocks, report.UnfinishedMessages, report.SnapshotBytes)
+		})
+	})
+}
+
+func checkpointAllChains(ctx context.Context, network *connection) error {
+	heights := make([]uint64, network.Network().PartitionCount)
+	requests, ctx := errgroup.WithContext(ctx)
+	for partition := range heights {
+		requests.Go(func() error {
+			response, err := network.CheckpointPartition(ctx, client.PartitionID(partition))
+			if err != nil {
+				return fmt.Errorf("partition %d: %w", partition, err)
+			}
+			heights[partition] = response.BatchHeight
+			return nil
+		})
+	}
+	if err := requests.Wait(); err != nil {
+		return err
+	}
+	return printResult(network.command, map[string]any{"batch_heights": heights}, func(output io.Writer) {
+		fmt.Fprintf(output, "Checkpoints cover every chain of %d partitions.\n", len(heights))
+	})
+}
