@@ -71,12 +71,12 @@ func newFixture(memberCount, observerCount int) *fixture {
 	return f
 }
 
-func (f *fixture) newVerifier(latest protocol.Epoch) *protocol.Verifier {
-	verifier, err := protocol.NewVerifier(f.genesis, fakeScheme{}, nil)
+func (f *fixture) newVerifier(trustRoot *protocol.EpochRecord, latest protocol.Epoch) *protocol.Verifier {
+	verifier, err := protocol.NewVerifier(f.genesis, fakeScheme{}, trustRoot)
 	if err != nil {
 		panic(err)
 	}
-	for epoch := range latest {
+	for epoch := verifier.LatestEpoch().Epoch; epoch < latest; epoch++ {
 		f.addEpoch(verifier, epoch+1)
 	}
 	return verifier

@@ -27,6 +27,17 @@ func addMessageSeeds(f *testing.F) {
 	f.Add(encodeMessage(&reportMessage{suspects: true}))
 }
 
+func TestUnknownFormatVersionIsRefused(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	n, payload := c.nodes[0], encodeMessage(&fenceQuery{})
+	payload[0]++
+	require.ErrorIs(t, n.machine.HandleMessage(c.now, c.nodes[1].signer.PublicKey(), payload), codec.ErrMalformed)
+	n.disk.votingState[0]++
+	_, err := New(n.machine.config, Recovered{Tip: n.machine.tip.Certificate, VotingState: n.disk.votingState}, c.now)
+	require.ErrorIs(t, err, codec.ErrMalformed)
+}
+
 func FuzzDecodeMessage(f *testing.F) {
 	addMessageSeeds(f)
 	f.Fuzz(func(t *testing.T, payload []byte) {
@@ -42,7 +53,7 @@ func FuzzHandleMessage(f *testing.F) {
 	addMessageSeeds(f)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := newCluster(1, 4, 0)
-		if hasValidCertificate(c.newVerifier(0), payload) {
+		if hasValidCertificate(c.newVerifier(nil, 0), payload) {
 			t.Skip("a quorum signed a batch that no node has, which is outside the fault model")
 		}
 		c.startStoppedNodes()

@@ -39,6 +39,8 @@ type node struct {
 	// machine is nil while the process is stopped.
 	machine *Machine
 
+	// trustRoot, if set, replaces genesis as the first epoch that the node knows.
+	trustRoot   *protocol.EpochRecord
 	byzantine   bool
 	side        int
 	clockOffset time.Duration
@@ -59,7 +61,7 @@ func (n *node) canReach(other *node) bool { return other.machine != nil && n.sid
 func (n *node) startProcess() {
 	c := n.cluster
 	config := Config{
-		Signer: n.signer, Verifier: c.newVerifier(n.disk.epoch), Archives: c.archives,
+		Signer: n.signer, Verifier: c.newVerifier(n.trustRoot, n.disk.epoch), Archives: c.archives,
 		LaunchDeadline: c.genesis.LaunchDeadline, Timing: c.timing,
 		ListExcluded: func(protocol.Hash) []protocol.ChainID { return n.excluded },
 	}

@@ -72,6 +72,7 @@ func (s *schedule) runSchedule() error {
 	faults := []func(){
 		s.changeNetwork, s.cutNetwork, s.healNetwork, s.healNetwork, s.pauseNode, s.killNodes,
 		s.startStoppedNodes, s.startStoppedNodes, s.loseDisks, s.loseDisks, s.hideCertificate, s.switchEpoch,
+		s.hideBareQuorumCertificate, s.loseDisksInStalledRound,
 	}
 	for range faultsPerSchedule {
 		if n := s.drawNode(); !slices.Contains(s.recovering, n) {
@@ -168,11 +169,44 @@ func (s *schedule) loseDisks() {
 	}
 }
 
+// loseDisksInStalledRound keeps a round open after its prepare votes, so that nodes
+// return to a position at which they have signed.
+func (s *schedule) loseDisksInStalledRound() {
+	s.restoreProgress()
+	previous := s.filter
+	s.filter = func(from, to *node, sent message) bool {
+		return sent.getKind() != kindLock && sent.getKind() != kindTimeout && (previous == nil || previous(from, to, sent))
+	}
+	s.runFor(2 * s.batchInterval)
+	s.loseDisks()
+	s.runFor(time.Second)
+	s.filter = previous
+}
+
+func (s *schedule) restoreProgress() {
+	s.healNetwork()
+	s.startStoppedNodes()
+	s.runBatches(3, 5*time.Second)
+}
+
 // hideCertificate isolates a leader as it releases a certificate, and then loses disks.
 func (s *schedule) hideCertificate() {
 	s.isolateNextCertificate()
 	s.loseDisks()
 	s.runFor(s.drawDuration(2 * time.Second))
+}
+
+// hideBareQuorumCertificate does the same while f members are cut off, so that they
+// hold no lock, and then reconnects them.
+func (s *schedule) hideBareQuorumCertificate() {
+	s.restoreProgress()
+	for _, index := range s.random.Perm(len(s.nodes))[:s.records[0].FaultLimit()] {
+		s.nodes[index].side = 1
+	}
+	s.isolateNextCertificate()
+	s.loseDisks()
+	s.healNetwork()
+	s.startStoppedNodes()
 }
 
 // isolateNextCertificate runs until a leader forms a commit certificate, which
@@ -268,10 +302,10 @@ func removeReadFence(c *cluster) {
 	c.afterInput = func(n *node) { c.checkRead(n, n.disk.getHeight()) }
 }
 
-// removeLockAdoption hides the locks of other members from a node behind its fence.
+// removeLockAdoption removes the lock from every timeout, so that there is none to adopt.
 func removeLockAdoption(c *cluster) {
-	c.filter = func(_, to *node, sent message) bool {
-		if timeout, ok := sent.(*timeoutMessage); ok && to.machine != nil && to.machine.Fence() != FencePassed {
+	c.filter = func(_, _ *node, sent message) bool {
+		if timeout, ok := sent.(*timeoutMessage); ok {
 			timeout.lock = nil
 		}
 		return true

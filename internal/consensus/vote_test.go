@@ -229,6 +229,18 @@ func TestCommitteeIsReplacedWhileOneFutureMemberIsOffline(t *testing.T) {
 	}
 }
 
+func TestJoinerStartsFromNewerTrustRoot(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 1)
+	c.targetEpoch = 1
+	require.True(t, c.runBatches(3, time.Second))
+	joiner := c.nodes[4]
+	joiner.trustRoot = &c.records[1]
+	joiner.restartWithDisk(disk{epoch: 1})
+	c.nodes[1].killProcess()
+	require.NoError(t, c.runUntilVoting(2*time.Second))
+}
+
 func TestFenceNeedsAnswersOfPendingCommittee(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 1)
