@@ -121,7 +121,6 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
 	}
 	r.resolveOperations(executed.execution.Authorizations)
-	r.followLeader()
 	r.delivery.HandleBatch(batch)
 	r.resolveCheckpointRequests()
 	r.notifySubscribers(batch)
