@@ -125,3 +125,20 @@ func (c *Chain) newBlock(stateHash protocol.Hash) protocol.Block {
 func (c *Chain) advanceHeight(batchHeight protocol.BatchHeight, blockHash protocol.Hash) {
 	c.height, c.batchHeight, c.blockHash = c.height+1, batchHeight, blockHash
 }
+
+// PrefetchChains brings into the processor's cache what executing chains reads
+// first. It follows one level of pointers per loop, so that the cache misses of
+// different chains overlap. The result only keeps the compiler from removing the
+// reads. See journal/chain-execution.md.
+//
+//go:noinline
+func PrefetchChains(chains []*Chain) (sum uint64) {
+	for _, c := range chains {
+		sum += uint64(c.height) + uint64(c.state.Balance) + c.maps[MapChannels].Count() + c.maps[MapOutcomes].Count() +
+			c.maps[MapRecords].Count() + c.maps[MapOutbox].Count() + c.recentOutcomes.Count()
+	}
+	for _, c := range chains {
+		sum += uint64(c.maps[MapChannels].PrefetchRoot() + c.maps[MapOutbox].PrefetchRoot() + c.recentOutcomes.PrefetchRoot())
+	}
+	return sum
+}

@@ -77,7 +77,9 @@ func countTasks(changeCount int) int { return (changeCount + changesPerTask - 1)
 // only errors that condemn the batch remain in changes.
 func (l *Ledger) runChanges(changes []change, work func(index int)) {
 	l.config.Loop.RunParallel(countTasks(len(changes)), func(task int) {
-		for index := task * changesPerTask; index < min((task+1)*changesPerTask, len(changes)); index++ {
+		start, end := task*changesPerTask, min((task+1)*changesPerTask, len(changes))
+		l.assignWorkers(changes[start:end])
+		for index := start; index < end; index++ {
 			work(index)
 		}
 	})
@@ -92,11 +94,24 @@ func (l *Ledger) runChanges(changes []change, work func(index int)) {
 	}
 }
 
-// prepareChange sets the worker of c and reports whether the chain is loaded and
-// must execute at height. Parallel tasks call it.
+// assignWorkers sets the worker of each change of one task and prefetches its chain.
+func (l *Ledger) assignWorkers(changes []change) {
+	for i := range changes {
+		changes[i].worker = l.findWorker(changes[i].id)
+	}
+	loaded := make([]*chain.Chain, 0, changesPerTask)
+	for i := range changes {
+		if current := changes[i].worker.current; current != nil {
+			loaded = append(loaded, current)
+		}
+	}
+	chain.PrefetchChains(loaded)
+}
+
+// prepareChange loads the chain of c and reports whether it is running and must
+// execute at height. Parallel tasks call it.
 func (l *Ledger) prepareChange(c *change, height protocol.BatchHeight) bool {
-	c.worker = l.findWorker(c.id)
-	if c.isCovered = c.worker.latest != nil && c.worker.latest.entry.BatchHeight >= height; c.isCovered {
+	if c.isCovered = height <= l.pivot.Height && c.worker.latest.getEntry().BatchHeight >= height; c.isCovered {
 		return false
 	}
 	if !c.worker.isRegistered {
