@@ -1,0 +1,55 @@
+# Detecting a failed leader without deposing a slow one
+
+## Problem
+
+A paused leader must cost under 1 s and a killed one under 300 ms. But an idle partition certifies only one batch a
+second, and 40 validators on a few cores can take seconds for one protocol step.
+
+All figures are **measured in simulated time** with the test cluster of `internal/consensus`. Unless stated, a
+message, a write and a validation each take 0 to 4 ms, and the batch interval is 50 ms.
+
+## Options
+
+**Timeout on the proposal alone.** It must exceed the 1 s idle interval, so it misses the target. Not built.
+
+**A shorter timeout while the node has pending operations.** Clients may reach fewer than f+1 validators, which
+cannot end a round. Not built.
+
+**Heartbeats with a fixed timeout of 500 ms**, against **heartbeats with an adaptive timeout** (three times the
+slowest recent step, 0.5 to 16 s). Seven members, five minutes:
+
+| Delay per message, write and validation | Fixed: batches / timeouts | Adaptive: batches / timeouts |
+|---|---|---|
+| 0 to 300 ms | 70 / 1,665 | 206 / 7 |
+| 0 to 1,500 ms | 0 / 846 | 40 / 14 |
+
+## Choice
+
+Heartbeats every 150 ms with the adaptive timeout. They cost about 260 small messages a second per idle partition
+of 40 members (estimated), and none while batches are less than 150 ms apart.
+
+| Fault | Longest gap between batches |
+|---|---|
+| Leader killed or wiped, 4 or 40 members (one seed each) | 69 to 74 ms |
+| Leader paused or cut off, 40 members (one seed each) | 505 ms |
+| The same, 4 members, where the timeout certificate also waits for the margin | 629 ms |
+| Leader cut off while idle, 4 members (worst of 30 seeds) | 643 ms |
+| Leader and 12 others of 40 killed / wiped (worst of 20 runs) | 79 / 155 ms |
+| Leader and the next 12 indexes cut off (worst of 10) | 755 ms |
+| Leader and 12 random others cut off (worst of 10) | 1,383 ms |
+
+The last row is over 1 s because several successors in a row are cut off too. Each costs a quarter of the timeout
+and does not raise it. Doubling per round would have made five such leaders cost 15 s (estimated).
+
+## Wrong guess
+
+The retransmit interval first grew in proportion to the timeout, to spare an overloaded network. Every round then
+had about two attempts however long it was, and with 50% loss seven members did not certify ten batches in ten
+minutes. The interval now grows at a sixteenth of the timeout's rate and that test passes. Proposals are resent
+only on request, so the extra attempts are small messages.
+
+## Censorship
+
+Timing out on suspicion does not work. A censoring leader keeps advancing the height, which voids each timeout, and
+a node that times out at every height stops voting and costs the margin. Suspicion is instead an announcement that
+lasts for the term and has no effect until f+1 members make it.
