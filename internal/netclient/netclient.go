@@ -1,0 +1,22 @@
+// Package netclient configures a client from a network directory. It may import
+// client and netdir.
+package netclient
+
+import (
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/netdir"
+)
+
+// BuildConfig returns the configuration of a verifying client for directory.
+func BuildConfig(directory *netdir.Directory) client.Config {
+	config := client.Config{Genesis: directory.Genesis}
+	for _, node := range directory.Nodes {
+		config.Nodes = append(config.Nodes, ConvertNode(node))
+	}
+	return config
+}
+
+// ConvertNode returns the client's description of node.
+func ConvertNode(node netdir.Node) client.Node {
+	return client.Node{Name: node.Name, Key: node.Key, Address: node.APIAddress, Partitions: node.Partitions, Archive: node.Archive}
+}
