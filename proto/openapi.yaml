@@ -76,6 +76,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.CheckpointPartitionResponse'
+  /cairn.v1.CairnService/FindBlock:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: FindBlock
+      description: FindBlock searches history for one step of a payment.
+      operationId: cairn.v1.CairnService.FindBlock
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.FindBlockRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.FindBlockResponse'
   /cairn.v1.CairnService/GetBlock:
     post:
       tags:
@@ -220,6 +256,45 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.GetNetworkResponse'
+  /cairn.v1.CairnService/GetPayment:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetPayment
+      description: |-
+        GetPayment follows an operation through relays and refunds. It fails with
+         ERROR_REASON_NOT_FOUND if the operation has not executed but still can, and with
+         ERROR_REASON_EXPIRED if it never will.
+      operationId: cairn.v1.CairnService.GetPayment
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetPaymentRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetPaymentResponse'
   /cairn.v1.CairnService/GetRecord:
     post:
       tags:
@@ -439,6 +514,7 @@ paths:
               schema:
                 $ref: '#/components/schemas/cairn.v1.ListRecordsResponse'
   /cairn.v1.CairnService/StreamBatches: {}
+  /cairn.v1.CairnService/StreamStatement: {}
   /cairn.v1.CairnService/Submit:
     post:
       tags:
@@ -1029,6 +1105,13 @@ components:
         marginMissed:
           type: boolean
           title: margin_missed
+        equivocations:
+          type:
+            - integer
+            - string
+          title: equivocations
+          format: int64
+          description: The conflicting proposals and votes that the node has received.
       title: ConsensusStatus
       additionalProperties: false
       description: ConsensusStatus describes a node's part in voting. Peers are named by key.
@@ -1136,6 +1219,17 @@ components:
         - ENCODING_CANONICAL
         - ENCODING_BOTH
       description: Encoding selects the forms in which history is returned.
+    cairn.v1.EntryKind:
+      type: string
+      title: EntryKind
+      enum:
+        - ENTRY_KIND_UNSPECIFIED
+        - ENTRY_KIND_SENT
+        - ENTRY_KIND_RECEIVED
+        - ENTRY_KIND_FORWARDED
+        - ENTRY_KIND_REFUND_SENT
+        - ENTRY_KIND_REFUND_RECEIVED
+      description: EntryKind says why money entered or left a chain.
     cairn.v1.EpochChange:
       type: object
       properties:
@@ -1226,6 +1320,56 @@ components:
       title: ExecutedOperation
       additionalProperties: false
       description: ExecutedOperation is an operation in a block.
+    cairn.v1.FindBlockRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        operationId:
+          type: string
+          title: operation_id
+          format: byte
+          description: If set, the 16 bytes of the ID of an operation that the block executed.
+        sender:
+          type:
+            - integer
+            - string
+          title: sender
+          format: int64
+          description: |-
+            Otherwise, the sender and sequence number of a credit or refund that the block
+             consumed, and the timestamp of the batch that sent it.
+        sequence:
+          type:
+            - integer
+            - string
+          title: sequence
+          format: int64
+        sentMs:
+          type:
+            - integer
+            - string
+          title: sent_ms
+          format: int64
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: FindBlockRequest
+      additionalProperties: false
+    cairn.v1.FindBlockResponse:
+      type: object
+      properties:
+        proof:
+          type: string
+          title: proof
+          format: byte
+          description: The block proof in canonical encoding. It is empty if there is no such block yet.
+      title: FindBlockResponse
+      additionalProperties: false
     cairn.v1.GetBlockRequest:
       type: object
       properties:
@@ -1396,6 +1540,34 @@ components:
           description: The node's clock in Unix milliseconds.
       title: GetNetworkResponse
       additionalProperties: false
+    cairn.v1.GetPaymentRequest:
+      type: object
+      properties:
+        sender:
+          type:
+            - integer
+            - string
+          title: sender
+          format: int64
+        id:
+          type: string
+          title: id
+        includeReceipt:
+          type: boolean
+          title: include_receipt
+      title: GetPaymentRequest
+      additionalProperties: false
+    cairn.v1.GetPaymentResponse:
+      type: object
+      properties:
+        payment:
+          title: payment
+          $ref: '#/components/schemas/cairn.v1.Payment'
+        receipt:
+          title: receipt
+          $ref: '#/components/schemas/cairn.v1.Receipt'
+      title: GetPaymentResponse
+      additionalProperties: false
     cairn.v1.GetRecordRequest:
       type: object
       properties:
@@ -1485,6 +1657,13 @@ components:
             $ref: '#/components/schemas/cairn.v1.UnavailableChain'
           title: unavailable_chains
           description: The first 100 of the chains that are stopped, refused or restoring.
+        savepointBatchHeight:
+          type:
+            - integer
+            - string
+          title: savepoint_batch_height
+          format: int64
+          description: The latest batch whose manifest and snapshots are durable in the store.
       title: LedgerStatus
       additionalProperties: false
       description: LedgerStatus describes a partition's chains and outboxes.
@@ -1693,19 +1872,13 @@ components:
             - string
           title: last_batch_height
           format: int64
-        sizeBytes:
-          type:
-            - integer
-            - string
-          title: size_bytes
-          format: int64
         archivedBatchHeight:
           type:
             - integer
             - string
           title: archived_batch_height
           format: int64
-          description: The height up to which enough archives have confirmed that they store batches.
+          description: The height up to which the log is not needed as history.
       title: LogStatus
       additionalProperties: false
       description: LogStatus describes the batches that a node stores.
@@ -2020,9 +2193,137 @@ components:
           title: restore
           description: Absent unless the node has downloaded snapshots since it started.
           $ref: '#/components/schemas/cairn.v1.RestoreStatus'
+        pendingOperations:
+          type:
+            - integer
+            - string
+          title: pending_operations
+          format: int64
+          description: The admitted operations that have no result yet.
       title: PartitionStatus
       additionalProperties: false
       description: PartitionStatus is the state of one partition on one node.
+    cairn.v1.Payment:
+      type: object
+      properties:
+        sender:
+          type:
+            - integer
+            - string
+          title: sender
+          format: int64
+        id:
+          type: string
+          title: id
+        status:
+          title: status
+          description: STATUS_SENT while any leg is neither credited nor refunded.
+          $ref: '#/components/schemas/cairn.v1.Status'
+        declineReason:
+          type: string
+          title: decline_reason
+        blockHeight:
+          type:
+            - integer
+            - string
+          title: block_height
+          format: int64
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+        legs:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.PaymentLeg'
+          title: legs
+        digest:
+          type: string
+          title: digest
+          description: The operation's signed digest.
+      title: Payment
+      additionalProperties: false
+      description: Payment is what certified blocks show about one operation.
+    cairn.v1.PaymentLeg:
+      type: object
+      properties:
+        recipient:
+          type:
+            - integer
+            - string
+          title: recipient
+          format: int64
+        amount:
+          type:
+            - integer
+            - string
+          title: amount
+          format: int64
+        via:
+          type:
+            - integer
+            - string
+            - "null"
+          title: via
+          format: int64
+        reference:
+          type: string
+          title: reference
+          format: byte
+        status:
+          title: status
+          $ref: '#/components/schemas/cairn.v1.Status'
+        steps:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.PaymentStep'
+          title: steps
+          description: The blocks that have consumed the leg's money, in order.
+      title: PaymentLeg
+      additionalProperties: false
+      description: PaymentLeg is the progress of one leg of a transfer.
+    cairn.v1.PaymentStep:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        kind:
+          title: kind
+          description: ENTRY_KIND_RECEIVED, FORWARDED, REFUND_SENT or REFUND_RECEIVED.
+          $ref: '#/components/schemas/cairn.v1.EntryKind'
+        blockHeight:
+          type:
+            - integer
+            - string
+          title: block_height
+          format: int64
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+      title: PaymentStep
+      additionalProperties: false
+      description: PaymentStep is a block that consumed a leg's credit or refund.
     cairn.v1.Position:
       type: object
       properties:
@@ -2076,6 +2377,42 @@ components:
       title: ReadOptions
       additionalProperties: false
       description: ReadOptions are common to all reads of current state.
+    cairn.v1.Receipt:
+      type: object
+      properties:
+        version:
+          type: integer
+          title: version
+          description: The format version, 1.
+        networkId:
+          type: string
+          title: network_id
+        sender:
+          type:
+            - integer
+            - string
+          title: sender
+          format: int64
+        id:
+          type: string
+          title: id
+        blocks:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: blocks
+          description: Block proofs in canonical encoding.
+        epochChanges:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: epoch_changes
+          description: The committee changes up to the blocks' epochs, in canonical encoding.
+      title: Receipt
+      additionalProperties: false
+      description: Receipt proves a Payment to anyone who has the trust root.
     cairn.v1.Record:
       type: object
       properties:
@@ -2117,28 +2454,53 @@ components:
             - string
           title: downloaded_bytes
           format: int64
-          description: The part of done_bytes that came from peers.
-        totalChains:
-          type:
-            - integer
-            - string
-          title: total_chains
-          format: int64
-        doneChains:
-          type:
-            - integer
-            - string
-          title: done_chains
-          format: int64
+          description: The verified bytes from peers since the node started.
+        active:
+          type: boolean
+          title: active
+        sourceCount:
+          type: integer
+          title: source_count
         etaMs:
           type:
             - integer
             - string
           title: eta_ms
           format: int64
+          description: The remaining download time at the average rate so far; 0 if unknown.
+        startTimeMs:
+          type:
+            - integer
+            - string
+          title: start_time_ms
+          format: int64
+        invalidItems:
+          type: object
+          title: invalid_items
+          additionalProperties:
+            type:
+              - integer
+              - string
+            title: value
+            format: int64
+          description: The served items that failed verification, by the key of their source.
       title: RestoreStatus
       additionalProperties: false
       description: RestoreStatus is the progress of a snapshot download.
+    cairn.v1.RestoreStatus.InvalidItemsEntry:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type:
+            - integer
+            - string
+          title: value
+          format: int64
+      title: InvalidItemsEntry
+      additionalProperties: false
     cairn.v1.Routing:
       type: string
       title: Routing
@@ -2147,6 +2509,84 @@ components:
         - ROUTING_VALIDATOR
         - ROUTING_LOCAL
       description: Routing limits the nodes to which a request may be forwarded.
+    cairn.v1.StatementPeriod:
+      type: object
+      properties:
+        toMs:
+          type:
+            - integer
+            - string
+          title: to_ms
+          format: int64
+        openingBalance:
+          type:
+            - integer
+            - string
+          title: opening_balance
+          format: int64
+      title: StatementPeriod
+      additionalProperties: false
+      description: StatementPeriod precedes the rows, and is repeated if the stream changes nodes.
+    cairn.v1.StatementRow:
+      type: object
+      properties:
+        timestampMs:
+          type:
+            - integer
+            - string
+          title: timestamp_ms
+          format: int64
+        blockHeight:
+          type:
+            - integer
+            - string
+          title: block_height
+          format: int64
+        kind:
+          title: kind
+          $ref: '#/components/schemas/cairn.v1.EntryKind'
+        counterparty:
+          type:
+            - integer
+            - string
+          title: counterparty
+          format: int64
+          description: |-
+            The original payer of money received, the final recipient of money sent, or
+             the other chain of a refund.
+        via:
+          type:
+            - integer
+            - string
+            - "null"
+          title: via
+          format: int64
+        amount:
+          type:
+            - integer
+            - string
+          title: amount
+          format: int64
+        balance:
+          type:
+            - integer
+            - string
+          title: balance
+          format: int64
+          description: The balance after this row.
+        operationId:
+          type: string
+          title: operation_id
+        leg:
+          type: integer
+          title: leg
+        reference:
+          type: string
+          title: reference
+          format: byte
+      title: StatementRow
+      additionalProperties: false
+      description: StatementRow is one change of a chain's balance.
     cairn.v1.Status:
       type: string
       title: Status
@@ -2214,6 +2654,56 @@ components:
           format: byte
       title: StreamBatchesResponse
       additionalProperties: false
+    cairn.v1.StreamStatementRequest:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        fromMs:
+          type:
+            - integer
+            - string
+          title: from_ms
+          format: int64
+          description: |-
+            The period includes from_ms and excludes to_ms. A to_ms that is 0 or in the
+             future means now.
+        toMs:
+          type:
+            - integer
+            - string
+          title: to_ms
+          format: int64
+        skipRows:
+          type:
+            - integer
+            - string
+          title: skip_rows
+          format: int64
+          description: To resume on any node, pass the number of rows received and the to_ms returned.
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+      title: StreamStatementRequest
+      additionalProperties: false
+    cairn.v1.StreamStatementResponse:
+      type: object
+      properties:
+        period:
+          title: period
+          $ref: '#/components/schemas/cairn.v1.StatementPeriod'
+        rows:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.StatementRow'
+          title: rows
+      title: StreamStatementResponse
+      additionalProperties: false
+      description: StreamStatementResponse may be empty, to show that a long search is running.
     cairn.v1.Submission:
       type: object
       properties:

@@ -61,6 +61,13 @@ const (
 	CairnServiceStreamBatchesProcedure = "/cairn.v1.CairnService/StreamBatches"
 	// CairnServiceWatchChainProcedure is the fully-qualified name of the CairnService's WatchChain RPC.
 	CairnServiceWatchChainProcedure = "/cairn.v1.CairnService/WatchChain"
+	// CairnServiceGetPaymentProcedure is the fully-qualified name of the CairnService's GetPayment RPC.
+	CairnServiceGetPaymentProcedure = "/cairn.v1.CairnService/GetPayment"
+	// CairnServiceFindBlockProcedure is the fully-qualified name of the CairnService's FindBlock RPC.
+	CairnServiceFindBlockProcedure = "/cairn.v1.CairnService/FindBlock"
+	// CairnServiceStreamStatementProcedure is the fully-qualified name of the CairnService's
+	// StreamStatement RPC.
+	CairnServiceStreamStatementProcedure = "/cairn.v1.CairnService/StreamStatement"
 	// CairnServiceCheckpointChainProcedure is the fully-qualified name of the CairnService's
 	// CheckpointChain RPC.
 	CairnServiceCheckpointChainProcedure = "/cairn.v1.CairnService/CheckpointChain"
@@ -103,6 +110,14 @@ type CairnServiceClient interface {
 	StreamBatches(context.Context, *StreamBatchesRequest) (*connect.ServerStreamForClient[StreamBatchesResponse], error)
 	// WatchChain returns a chain's blocks in order, without gaps.
 	WatchChain(context.Context, *WatchChainRequest) (*connect.ServerStreamForClient[WatchChainResponse], error)
+	// GetPayment follows an operation through relays and refunds. It fails with
+	// ERROR_REASON_NOT_FOUND if the operation has not executed but still can, and with
+	// ERROR_REASON_EXPIRED if it never will.
+	GetPayment(context.Context, *GetPaymentRequest) (*GetPaymentResponse, error)
+	// FindBlock searches history for one step of a payment.
+	FindBlock(context.Context, *FindBlockRequest) (*FindBlockResponse, error)
+	// StreamStatement returns a chain's payments in a period, with running balances.
+	StreamStatement(context.Context, *StreamStatementRequest) (*connect.ServerStreamForClient[StreamStatementResponse], error)
 	// CheckpointChain returns once a checkpoint covers the chain's current state.
 	CheckpointChain(context.Context, *CheckpointChainRequest) (*CheckpointChainResponse, error)
 	// CheckpointPartition does the same for every chain of a partition.
@@ -199,6 +214,24 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(cairnServiceMethods.ByName("WatchChain")),
 			connect.WithClientOptions(opts...),
 		),
+		getPayment: connect.NewClient[GetPaymentRequest, GetPaymentResponse](
+			httpClient,
+			baseURL+CairnServiceGetPaymentProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("GetPayment")),
+			connect.WithClientOptions(opts...),
+		),
+		findBlock: connect.NewClient[FindBlockRequest, FindBlockResponse](
+			httpClient,
+			baseURL+CairnServiceFindBlockProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("FindBlock")),
+			connect.WithClientOptions(opts...),
+		),
+		streamStatement: connect.NewClient[StreamStatementRequest, StreamStatementResponse](
+			httpClient,
+			baseURL+CairnServiceStreamStatementProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("StreamStatement")),
+			connect.WithClientOptions(opts...),
+		),
 		checkpointChain: connect.NewClient[CheckpointChainRequest, CheckpointChainResponse](
 			httpClient,
 			baseURL+CairnServiceCheckpointChainProcedure,
@@ -246,6 +279,9 @@ type cairnServiceClient struct {
 	getBlock            *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBatches       *connect.Client[StreamBatchesRequest, StreamBatchesResponse]
 	watchChain          *connect.Client[WatchChainRequest, WatchChainResponse]
+	getPayment          *connect.Client[GetPaymentRequest, GetPaymentResponse]
+	findBlock           *connect.Client[FindBlockRequest, FindBlockResponse]
+	streamStatement     *connect.Client[StreamStatementRequest, StreamStatementResponse]
 	checkpointChain     *connect.Client[CheckpointChainRequest, CheckpointChainResponse]
 	checkpointPartition *connect.Client[CheckpointPartitionRequest, CheckpointPartitionResponse]
 	getNetwork          *connect.Client[GetNetworkRequest, GetNetworkResponse]
@@ -349,6 +385,29 @@ func (c *cairnServiceClient) WatchChain(ctx context.Context, req *WatchChainRequ
 	return c.watchChain.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// GetPayment calls cairn.v1.CairnService.GetPayment.
+func (c *cairnServiceClient) GetPayment(ctx context.Context, req *GetPaymentRequest) (*GetPaymentResponse, error) {
+	response, err := c.getPayment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindBlock calls cairn.v1.CairnService.FindBlock.
+func (c *cairnServiceClient) FindBlock(ctx context.Context, req *FindBlockRequest) (*FindBlockResponse, error) {
+	response, err := c.findBlock.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StreamStatement calls cairn.v1.CairnService.StreamStatement.
+func (c *cairnServiceClient) StreamStatement(ctx context.Context, req *StreamStatementRequest) (*connect.ServerStreamForClient[StreamStatementResponse], error) {
+	return c.streamStatement.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // CheckpointChain calls cairn.v1.CairnService.CheckpointChain.
 func (c *cairnServiceClient) CheckpointChain(ctx context.Context, req *CheckpointChainRequest) (*CheckpointChainResponse, error) {
 	response, err := c.checkpointChain.CallUnary(ctx, connect.NewRequest(req))
@@ -421,6 +480,14 @@ type CairnServiceHandler interface {
 	StreamBatches(context.Context, *StreamBatchesRequest, *connect.ServerStream[StreamBatchesResponse]) error
 	// WatchChain returns a chain's blocks in order, without gaps.
 	WatchChain(context.Context, *WatchChainRequest, *connect.ServerStream[WatchChainResponse]) error
+	// GetPayment follows an operation through relays and refunds. It fails with
+	// ERROR_REASON_NOT_FOUND if the operation has not executed but still can, and with
+	// ERROR_REASON_EXPIRED if it never will.
+	GetPayment(context.Context, *GetPaymentRequest) (*GetPaymentResponse, error)
+	// FindBlock searches history for one step of a payment.
+	FindBlock(context.Context, *FindBlockRequest) (*FindBlockResponse, error)
+	// StreamStatement returns a chain's payments in a period, with running balances.
+	StreamStatement(context.Context, *StreamStatementRequest, *connect.ServerStream[StreamStatementResponse]) error
 	// CheckpointChain returns once a checkpoint covers the chain's current state.
 	CheckpointChain(context.Context, *CheckpointChainRequest) (*CheckpointChainResponse, error)
 	// CheckpointPartition does the same for every chain of a partition.
@@ -513,6 +580,24 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(cairnServiceMethods.ByName("WatchChain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	cairnServiceGetPaymentHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceGetPaymentProcedure,
+		svc.GetPayment,
+		connect.WithSchema(cairnServiceMethods.ByName("GetPayment")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cairnServiceFindBlockHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceFindBlockProcedure,
+		svc.FindBlock,
+		connect.WithSchema(cairnServiceMethods.ByName("FindBlock")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cairnServiceStreamStatementHandler := connect.NewServerStreamHandlerSimple(
+		CairnServiceStreamStatementProcedure,
+		svc.StreamStatement,
+		connect.WithSchema(cairnServiceMethods.ByName("StreamStatement")),
+		connect.WithHandlerOptions(opts...),
+	)
 	cairnServiceCheckpointChainHandler := connect.NewUnaryHandlerSimple(
 		CairnServiceCheckpointChainProcedure,
 		svc.CheckpointChain,
@@ -569,6 +654,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceStreamBatchesHandler.ServeHTTP(w, r)
 		case CairnServiceWatchChainProcedure:
 			cairnServiceWatchChainHandler.ServeHTTP(w, r)
+		case CairnServiceGetPaymentProcedure:
+			cairnServiceGetPaymentHandler.ServeHTTP(w, r)
+		case CairnServiceFindBlockProcedure:
+			cairnServiceFindBlockHandler.ServeHTTP(w, r)
+		case CairnServiceStreamStatementProcedure:
+			cairnServiceStreamStatementHandler.ServeHTTP(w, r)
 		case CairnServiceCheckpointChainProcedure:
 			cairnServiceCheckpointChainHandler.ServeHTTP(w, r)
 		case CairnServiceCheckpointPartitionProcedure:
@@ -634,6 +725,18 @@ func (UnimplementedCairnServiceHandler) StreamBatches(context.Context, *StreamBa
 
 func (UnimplementedCairnServiceHandler) WatchChain(context.Context, *WatchChainRequest, *connect.ServerStream[WatchChainResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.WatchChain is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) GetPayment(context.Context, *GetPaymentRequest) (*GetPaymentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetPayment is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) FindBlock(context.Context, *FindBlockRequest) (*FindBlockResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.FindBlock is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) StreamStatement(context.Context, *StreamStatementRequest, *connect.ServerStream[StreamStatementResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.StreamStatement is not implemented"))
 }
 
 func (UnimplementedCairnServiceHandler) CheckpointChain(context.Context, *CheckpointChainRequest) (*CheckpointChainResponse, error) {

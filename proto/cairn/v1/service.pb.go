@@ -24,8 +24,7 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x16cairn/v1/network.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xa5\n" +
-	"\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\x8e\f\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
@@ -41,7 +40,11 @@ const file_cairn_v1_service_proto_rawDesc = "" +
 	"\bGetBlock\x12\x19.cairn.v1.GetBlockRequest\x1a\x1a.cairn.v1.GetBlockResponse\x12R\n" +
 	"\rStreamBatches\x12\x1e.cairn.v1.StreamBatchesRequest\x1a\x1f.cairn.v1.StreamBatchesResponse0\x01\x12I\n" +
 	"\n" +
-	"WatchChain\x12\x1b.cairn.v1.WatchChainRequest\x1a\x1c.cairn.v1.WatchChainResponse0\x01\x12V\n" +
+	"WatchChain\x12\x1b.cairn.v1.WatchChainRequest\x1a\x1c.cairn.v1.WatchChainResponse0\x01\x12G\n" +
+	"\n" +
+	"GetPayment\x12\x1b.cairn.v1.GetPaymentRequest\x1a\x1c.cairn.v1.GetPaymentResponse\x12D\n" +
+	"\tFindBlock\x12\x1a.cairn.v1.FindBlockRequest\x1a\x1b.cairn.v1.FindBlockResponse\x12X\n" +
+	"\x0fStreamStatement\x12 .cairn.v1.StreamStatementRequest\x1a!.cairn.v1.StreamStatementResponse0\x01\x12V\n" +
 	"\x0fCheckpointChain\x12 .cairn.v1.CheckpointChainRequest\x1a!.cairn.v1.CheckpointChainResponse\x12b\n" +
 	"\x13CheckpointPartition\x12$.cairn.v1.CheckpointPartitionRequest\x1a%.cairn.v1.CheckpointPartitionResponse\x12G\n" +
 	"\n" +
@@ -62,28 +65,34 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*GetBlockRequest)(nil),             // 9: cairn.v1.GetBlockRequest
 	(*StreamBatchesRequest)(nil),        // 10: cairn.v1.StreamBatchesRequest
 	(*WatchChainRequest)(nil),           // 11: cairn.v1.WatchChainRequest
-	(*CheckpointChainRequest)(nil),      // 12: cairn.v1.CheckpointChainRequest
-	(*CheckpointPartitionRequest)(nil),  // 13: cairn.v1.CheckpointPartitionRequest
-	(*GetNetworkRequest)(nil),           // 14: cairn.v1.GetNetworkRequest
-	(*ListEpochChangesRequest)(nil),     // 15: cairn.v1.ListEpochChangesRequest
-	(*GetStatusRequest)(nil),            // 16: cairn.v1.GetStatusRequest
-	(*SubmitResponse)(nil),              // 17: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 18: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 19: cairn.v1.SubmitStreamResponse
-	(*GetChainResponse)(nil),            // 20: cairn.v1.GetChainResponse
-	(*ListChainsResponse)(nil),          // 21: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 22: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 23: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 24: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 25: cairn.v1.GetChannelsResponse
-	(*GetBlockResponse)(nil),            // 26: cairn.v1.GetBlockResponse
-	(*StreamBatchesResponse)(nil),       // 27: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 28: cairn.v1.WatchChainResponse
-	(*CheckpointChainResponse)(nil),     // 29: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 30: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 31: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 32: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 33: cairn.v1.GetStatusResponse
+	(*GetPaymentRequest)(nil),           // 12: cairn.v1.GetPaymentRequest
+	(*FindBlockRequest)(nil),            // 13: cairn.v1.FindBlockRequest
+	(*StreamStatementRequest)(nil),      // 14: cairn.v1.StreamStatementRequest
+	(*CheckpointChainRequest)(nil),      // 15: cairn.v1.CheckpointChainRequest
+	(*CheckpointPartitionRequest)(nil),  // 16: cairn.v1.CheckpointPartitionRequest
+	(*GetNetworkRequest)(nil),           // 17: cairn.v1.GetNetworkRequest
+	(*ListEpochChangesRequest)(nil),     // 18: cairn.v1.ListEpochChangesRequest
+	(*GetStatusRequest)(nil),            // 19: cairn.v1.GetStatusRequest
+	(*SubmitResponse)(nil),              // 20: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 21: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 22: cairn.v1.SubmitStreamResponse
+	(*GetChainResponse)(nil),            // 23: cairn.v1.GetChainResponse
+	(*ListChainsResponse)(nil),          // 24: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 25: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 26: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 27: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 28: cairn.v1.GetChannelsResponse
+	(*GetBlockResponse)(nil),            // 29: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 30: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 31: cairn.v1.WatchChainResponse
+	(*GetPaymentResponse)(nil),          // 32: cairn.v1.GetPaymentResponse
+	(*FindBlockResponse)(nil),           // 33: cairn.v1.FindBlockResponse
+	(*StreamStatementResponse)(nil),     // 34: cairn.v1.StreamStatementResponse
+	(*CheckpointChainResponse)(nil),     // 35: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 36: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 37: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 38: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 39: cairn.v1.GetStatusResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
@@ -98,30 +107,36 @@ var file_cairn_v1_service_proto_depIdxs = []int32{
 	9,  // 9: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
 	10, // 10: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
 	11, // 11: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
-	12, // 12: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
-	13, // 13: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
-	14, // 14: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
-	15, // 15: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
-	16, // 16: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
-	17, // 17: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	18, // 18: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	19, // 19: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	20, // 20: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	21, // 21: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	22, // 22: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	23, // 23: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	24, // 24: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	25, // 25: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	26, // 26: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
-	27, // 27: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	28, // 28: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	29, // 29: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	30, // 30: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	31, // 31: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	32, // 32: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	33, // 33: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	17, // [17:34] is the sub-list for method output_type
-	0,  // [0:17] is the sub-list for method input_type
+	12, // 12: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
+	13, // 13: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
+	14, // 14: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
+	15, // 15: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
+	16, // 16: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
+	17, // 17: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
+	18, // 18: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
+	19, // 19: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
+	20, // 20: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	21, // 21: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	22, // 22: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	23, // 23: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	24, // 24: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	25, // 25: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	26, // 26: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	27, // 27: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	28, // 28: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	29, // 29: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	30, // 30: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	31, // 31: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	32, // 32: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
+	33, // 33: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
+	34, // 34: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
+	35, // 35: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	36, // 36: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	37, // 37: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	38, // 38: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	39, // 39: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	20, // [20:40] is the sub-list for method output_type
+	0,  // [0:20] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -134,6 +149,7 @@ func file_cairn_v1_service_proto_init() {
 	}
 	file_cairn_v1_history_proto_init()
 	file_cairn_v1_network_proto_init()
+	file_cairn_v1_payment_proto_init()
 	file_cairn_v1_read_proto_init()
 	file_cairn_v1_status_proto_init()
 	file_cairn_v1_submit_proto_init()

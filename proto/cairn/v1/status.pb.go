@@ -224,9 +224,11 @@ type PartitionStatus struct {
 	Consensus  *ConsensusStatus `protobuf:"bytes,10,opt,name=consensus,proto3" json:"consensus,omitempty"`
 	Ledger     *LedgerStatus    `protobuf:"bytes,11,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// Absent unless the node has downloaded snapshots since it started.
-	Restore       *RestoreStatus `protobuf:"bytes,12,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restore *RestoreStatus `protobuf:"bytes,12,opt,name=restore,proto3" json:"restore,omitempty"`
+	// The admitted operations that have no result yet.
+	PendingOperations uint64 `protobuf:"varint,13,opt,name=pending_operations,json=pendingOperations,proto3" json:"pending_operations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -343,15 +345,21 @@ func (x *PartitionStatus) GetRestore() *RestoreStatus {
 	return nil
 }
 
+func (x *PartitionStatus) GetPendingOperations() uint64 {
+	if x != nil {
+		return x.PendingOperations
+	}
+	return 0
+}
+
 // LogStatus describes the batches that a node stores.
 type LogStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log is empty if last_batch_height is below first_batch_height.
 	FirstBatchHeight uint64 `protobuf:"varint,1,opt,name=first_batch_height,json=firstBatchHeight,proto3" json:"first_batch_height,omitempty"`
 	LastBatchHeight  uint64 `protobuf:"varint,2,opt,name=last_batch_height,json=lastBatchHeight,proto3" json:"last_batch_height,omitempty"`
-	SizeBytes        uint64 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	// The height up to which enough archives have confirmed that they store batches.
-	ArchivedBatchHeight uint64 `protobuf:"varint,4,opt,name=archived_batch_height,json=archivedBatchHeight,proto3" json:"archived_batch_height,omitempty"`
+	// The height up to which the log is not needed as history.
+	ArchivedBatchHeight uint64 `protobuf:"varint,3,opt,name=archived_batch_height,json=archivedBatchHeight,proto3" json:"archived_batch_height,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -400,13 +408,6 @@ func (x *LogStatus) GetLastBatchHeight() uint64 {
 	return 0
 }
 
-func (x *LogStatus) GetSizeBytes() uint64 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
-}
-
 func (x *LogStatus) GetArchivedBatchHeight() uint64 {
 	if x != nil {
 		return x.ArchivedBatchHeight
@@ -433,6 +434,8 @@ type ConsensusStatus struct {
 	WaitingFor    []string `protobuf:"bytes,10,rep,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
 	ActiveMembers uint32   `protobuf:"varint,11,opt,name=active_members,json=activeMembers,proto3" json:"active_members,omitempty"`
 	MarginMissed  bool     `protobuf:"varint,12,opt,name=margin_missed,json=marginMissed,proto3" json:"margin_missed,omitempty"`
+	// The conflicting proposals and votes that the node has received.
+	Equivocations uint64 `protobuf:"varint,13,opt,name=equivocations,proto3" json:"equivocations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -551,6 +554,13 @@ func (x *ConsensusStatus) GetMarginMissed() bool {
 	return false
 }
 
+func (x *ConsensusStatus) GetEquivocations() uint64 {
+	if x != nil {
+		return x.Equivocations
+	}
+	return 0
+}
+
 // LedgerStatus describes a partition's chains and outboxes.
 type LedgerStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -564,8 +574,10 @@ type LedgerStatus struct {
 	UnavailableChainCount uint64 `protobuf:"varint,6,opt,name=unavailable_chain_count,json=unavailableChainCount,proto3" json:"unavailable_chain_count,omitempty"`
 	// The first 100 of the chains that are stopped, refused or restoring.
 	UnavailableChains []*UnavailableChain `protobuf:"bytes,7,rep,name=unavailable_chains,json=unavailableChains,proto3" json:"unavailable_chains,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The latest batch whose manifest and snapshots are durable in the store.
+	SavepointBatchHeight uint64 `protobuf:"varint,8,opt,name=savepoint_batch_height,json=savepointBatchHeight,proto3" json:"savepoint_batch_height,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -647,6 +659,13 @@ func (x *LedgerStatus) GetUnavailableChains() []*UnavailableChain {
 	return nil
 }
 
+func (x *LedgerStatus) GetSavepointBatchHeight() uint64 {
+	if x != nil {
+		return x.SavepointBatchHeight
+	}
+	return 0
+}
+
 // UnavailableChain is a chain that the node neither serves nor signs for.
 type UnavailableChain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -714,13 +733,17 @@ type RestoreStatus struct {
 	PivotBatchHeight uint64                 `protobuf:"varint,1,opt,name=pivot_batch_height,json=pivotBatchHeight,proto3" json:"pivot_batch_height,omitempty"`
 	TotalBytes       uint64                 `protobuf:"varint,2,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	DoneBytes        uint64                 `protobuf:"varint,3,opt,name=done_bytes,json=doneBytes,proto3" json:"done_bytes,omitempty"`
-	// The part of done_bytes that came from peers.
+	// The verified bytes from peers since the node started.
 	DownloadedBytes uint64 `protobuf:"varint,4,opt,name=downloaded_bytes,json=downloadedBytes,proto3" json:"downloaded_bytes,omitempty"`
-	TotalChains     uint64 `protobuf:"varint,5,opt,name=total_chains,json=totalChains,proto3" json:"total_chains,omitempty"`
-	DoneChains      uint64 `protobuf:"varint,6,opt,name=done_chains,json=doneChains,proto3" json:"done_chains,omitempty"`
-	EtaMs           int64  `protobuf:"varint,7,opt,name=eta_ms,json=etaMs,proto3" json:"eta_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Active          bool   `protobuf:"varint,5,opt,name=active,proto3" json:"active,omitempty"`
+	SourceCount     uint32 `protobuf:"varint,6,opt,name=source_count,json=sourceCount,proto3" json:"source_count,omitempty"`
+	// The remaining download time at the average rate so far; 0 if unknown.
+	EtaMs       int64 `protobuf:"varint,7,opt,name=eta_ms,json=etaMs,proto3" json:"eta_ms,omitempty"`
+	StartTimeMs int64 `protobuf:"varint,8,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	// The served items that failed verification, by the key of their source.
+	InvalidItems  map[string]uint64 `protobuf:"bytes,9,rep,name=invalid_items,json=invalidItems,proto3" json:"invalid_items,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreStatus) Reset() {
@@ -781,16 +804,16 @@ func (x *RestoreStatus) GetDownloadedBytes() uint64 {
 	return 0
 }
 
-func (x *RestoreStatus) GetTotalChains() uint64 {
+func (x *RestoreStatus) GetActive() bool {
 	if x != nil {
-		return x.TotalChains
+		return x.Active
 	}
-	return 0
+	return false
 }
 
-func (x *RestoreStatus) GetDoneChains() uint64 {
+func (x *RestoreStatus) GetSourceCount() uint32 {
 	if x != nil {
-		return x.DoneChains
+		return x.SourceCount
 	}
 	return 0
 }
@@ -800,6 +823,20 @@ func (x *RestoreStatus) GetEtaMs() int64 {
 		return x.EtaMs
 	}
 	return 0
+}
+
+func (x *RestoreStatus) GetStartTimeMs() int64 {
+	if x != nil {
+		return x.StartTimeMs
+	}
+	return 0
+}
+
+func (x *RestoreStatus) GetInvalidItems() map[string]uint64 {
+	if x != nil {
+		return x.InvalidItems
+	}
+	return nil
 }
 
 var File_cairn_v1_status_proto protoreflect.FileDescriptor
@@ -822,7 +859,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x129\n" +
 	"\n" +
 	"partitions\x18\b \x03(\v2\x19.cairn.v1.PartitionStatusR\n" +
-	"partitions\"\xc4\x03\n" +
+	"partitions\"\xf3\x03\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x14\n" +
@@ -837,13 +874,12 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\tconsensus\x18\n" +
 	" \x01(\v2\x19.cairn.v1.ConsensusStatusR\tconsensus\x12.\n" +
 	"\x06ledger\x18\v \x01(\v2\x16.cairn.v1.LedgerStatusR\x06ledger\x121\n" +
-	"\arestore\x18\f \x01(\v2\x17.cairn.v1.RestoreStatusR\arestore\"\xb8\x01\n" +
+	"\arestore\x18\f \x01(\v2\x17.cairn.v1.RestoreStatusR\arestore\x12-\n" +
+	"\x12pending_operations\x18\r \x01(\x04R\x11pendingOperations\"\x99\x01\n" +
 	"\tLogStatus\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
-	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\x122\n" +
-	"\x15archived_batch_height\x18\x04 \x01(\x04R\x13archivedBatchHeight\"\xee\x02\n" +
+	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\x122\n" +
+	"\x15archived_batch_height\x18\x03 \x01(\x04R\x13archivedBatchHeight\"\x94\x03\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12)\n" +
@@ -858,7 +894,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	" \x03(\tR\n" +
 	"waitingFor\x12%\n" +
 	"\x0eactive_members\x18\v \x01(\rR\ractiveMembers\x12#\n" +
-	"\rmargin_missed\x18\f \x01(\bR\fmarginMissed\"\xf7\x02\n" +
+	"\rmargin_missed\x18\f \x01(\bR\fmarginMissed\x12$\n" +
+	"\requivocations\x18\r \x01(\x04R\requivocations\"\xad\x03\n" +
 	"\fLedgerStatus\x12\x1f\n" +
 	"\vchain_count\x18\x01 \x01(\x04R\n" +
 	"chainCount\x12'\n" +
@@ -867,22 +904,27 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x15oldest_undelivered_ms\x18\x04 \x01(\x03R\x13oldestUndeliveredMs\x12.\n" +
 	"\x13oldest_uncovered_ms\x18\x05 \x01(\x03R\x11oldestUncoveredMs\x126\n" +
 	"\x17unavailable_chain_count\x18\x06 \x01(\x04R\x15unavailableChainCount\x12I\n" +
-	"\x12unavailable_chains\x18\a \x03(\v2\x1a.cairn.v1.UnavailableChainR\x11unavailableChains\"T\n" +
+	"\x12unavailable_chains\x18\a \x03(\v2\x1a.cairn.v1.UnavailableChainR\x11unavailableChains\x124\n" +
+	"\x16savepoint_batch_height\x18\b \x01(\x04R\x14savepointBatchHeight\"T\n" +
 	"\x10UnavailableChain\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"\x83\x02\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\xaf\x03\n" +
 	"\rRestoreStatus\x12,\n" +
 	"\x12pivot_batch_height\x18\x01 \x01(\x04R\x10pivotBatchHeight\x12\x1f\n" +
 	"\vtotal_bytes\x18\x02 \x01(\x04R\n" +
 	"totalBytes\x12\x1d\n" +
 	"\n" +
 	"done_bytes\x18\x03 \x01(\x04R\tdoneBytes\x12)\n" +
-	"\x10downloaded_bytes\x18\x04 \x01(\x04R\x0fdownloadedBytes\x12!\n" +
-	"\ftotal_chains\x18\x05 \x01(\x04R\vtotalChains\x12\x1f\n" +
-	"\vdone_chains\x18\x06 \x01(\x04R\n" +
-	"doneChains\x12\x15\n" +
-	"\x06eta_ms\x18\a \x01(\x03R\x05etaMsB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\x10downloaded_bytes\x18\x04 \x01(\x04R\x0fdownloadedBytes\x12\x16\n" +
+	"\x06active\x18\x05 \x01(\bR\x06active\x12!\n" +
+	"\fsource_count\x18\x06 \x01(\rR\vsourceCount\x12\x15\n" +
+	"\x06eta_ms\x18\a \x01(\x03R\x05etaMs\x12\"\n" +
+	"\rstart_time_ms\x18\b \x01(\x03R\vstartTimeMs\x12N\n" +
+	"\rinvalid_items\x18\t \x03(\v2).cairn.v1.RestoreStatus.InvalidItemsEntryR\finvalidItems\x1a?\n" +
+	"\x11InvalidItemsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_status_proto_rawDescOnce sync.Once
@@ -896,7 +938,7 @@ func file_cairn_v1_status_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_status_proto_rawDescData
 }
 
-var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cairn_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: cairn.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 1: cairn.v1.GetStatusResponse
@@ -907,22 +949,24 @@ var file_cairn_v1_status_proto_goTypes = []any{
 	(*LedgerStatus)(nil),      // 6: cairn.v1.LedgerStatus
 	(*UnavailableChain)(nil),  // 7: cairn.v1.UnavailableChain
 	(*RestoreStatus)(nil),     // 8: cairn.v1.RestoreStatus
-	(*Node)(nil),              // 9: cairn.v1.Node
+	nil,                       // 9: cairn.v1.RestoreStatus.InvalidItemsEntry
+	(*Node)(nil),              // 10: cairn.v1.Node
 }
 var file_cairn_v1_status_proto_depIdxs = []int32{
-	2, // 0: cairn.v1.GetStatusResponse.status:type_name -> cairn.v1.NodeStatus
-	9, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
-	3, // 2: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
-	4, // 3: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
-	5, // 4: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
-	6, // 5: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
-	8, // 6: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
-	7, // 7: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: cairn.v1.GetStatusResponse.status:type_name -> cairn.v1.NodeStatus
+	10, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
+	3,  // 2: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
+	4,  // 3: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
+	5,  // 4: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
+	6,  // 5: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
+	8,  // 6: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
+	7,  // 7: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	9,  // 8: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
@@ -937,7 +981,7 @@ func file_cairn_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_status_proto_rawDesc), len(file_cairn_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,181 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/worker"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// maxScannedMessages bounds the search for one credit in a channel's backlog.
+const maxScannedMessages = 64
+
+// channelLookup is a query and its answer. state stays nil if no node answers.
+type channelLookup struct {
+	query       *cairnv1.ChannelQuery
+	state       *cairnv1.ChannelState
+	batchHeight uint64
+}
+
+func (l *channelLookup) hasState() bool { return l.state != nil && l.state.Error == nil }
+
+// lookUpChannels answers lookups, with concurrent calls to their partitions, and
+// returns within lookupTimeout.
+func (s *Server) lookUpChannels(lookups []*channelLookup) {
+	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
+		calls.Go(func() {
+			for chunk := range slices.Chunk(group, maxPageItems) {
+				response, err := s.fetchChannels(ctx, id, chunk)
+				if err != nil {
+					s.config.Logger.Debug("channel lookup failed", "partition", id, "error", err)
+					return
+				}
+				for index, lookup := range chunk {
+					lookup.state, lookup.batchHeight = response.States[index], response.Position.GetBatchHeight()
+				}
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, lookups []*channelLookup) (response *cairnv1.GetChannelsResponse, err error) {
+	request := &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}}
+	for _, lookup := range lookups {
+		request.Queries = append(request.Queries, lookup.query)
+	}
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
+		response, err := endpoint.Service.GetChannels(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if time.Since(time.UnixMilli(response.Position.GetTimestampMs())) > staleStateAge {
+			endpoint.MarkFailed()
+		}
+		return response, checkItemResults(response.States, len(lookups))
+	}
+	err = s.serveOrForward(destination{partition: id},
+		func(p *partition) (err error) {
+			if response, err = p.getChannels(ctx, request); err != nil {
+				return err
+			}
+			return checkItemResults(response.States, len(lookups))
+		},
+		func(candidates []*nodepool.Endpoint) (err error) {
+			response, err = nodepool.Call(ctx, candidates[:min(len(candidates), maxLookupNodes)], lookupHedgeDelay, invoke)
+			return err
+		})
+	return response, err
+}
+
+// GetChannels implements cairnv1.CairnServiceHandler.
+func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	to, err := s.locatePartition(request.Partition, takeReadRouting(&request.Options))
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Queries) > maxPageItems {
+		return nil, newRequestError("request has %d queries, more than the limit of %d", len(request.Queries), maxPageItems)
+	}
+	for _, query := range request.Queries {
+		if actual := s.network.PartitionOf(protocol.ChainID(query.Chain)); actual != to.partition {
+			return nil, newRequestError("chain %d is in partition %d, not %d", query.Chain, actual, to.partition)
+		}
+	}
+	return routeCall(ctx, s, to, request, (*partition).getChannels, cairnv1.CairnServiceClient.GetChannels)
+}
+
+func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	states, position, err := readState(ctx, p, request.Options, func(view *replica.View) ([]*cairnv1.ChannelState, error) {
+		states := make([]*cairnv1.ChannelState, len(request.Queries))
+		for index, query := range request.Queries {
+			state, err := readChannelState(view, query)
+			if err != nil {
+				state = &cairnv1.ChannelState{Error: convertError(err)}
+			}
+			states[index] = state
+		}
+		return states, nil
+	})
+	return &cairnv1.GetChannelsResponse{Position: position, States: states}, err
+}
+
+func readChainOrPlaceholder(view *replica.View, id uint64) (*chain.Chain, error) {
+	current, err := view.ReadChain(protocol.ChainID(id))
+	if errors.Is(err, worker.ErrUnknownChain) {
+		return chain.NewPlaceholder(protocol.ChainID(id), nil), nil
+	}
+	return current, err
+}
+
+func readChannelState(view *replica.View, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {
+	current, err := readChainOrPlaceholder(view, query.Chain)
+	if err != nil {
+		return nil, err
+	}
+	return describeChannels(current, query)
+}
+
+func describeChannels(current *chain.Chain, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {
+	state := &cairnv1.ChannelState{Kind: apiconv.DescribeChainKind(current.State().Kind), OutboxMessages: current.OutboxCount()}
+	if query.Sender != nil {
+		incoming, err := current.ReadChannel(protocol.ChainID(*query.Sender))
+		if err != nil {
+			return nil, err
+		}
+		state.Received, state.LastRefundMs = uint64(incoming.Received), int64(incoming.RefundedAt)
+	}
+	if query.Recipient == nil {
+		return state, nil
+	}
+	recipient := protocol.ChainID(*query.Recipient)
+	outgoing, err := current.ReadChannel(recipient)
+	if err != nil {
+		return nil, err
+	}
+	backlog, err := current.CountBacklog(recipient)
+	if err != nil {
+		return nil, err
+	}
+	state.Sent, state.Backlog = uint64(outgoing.Sent), backlog
+	if len(query.OperationId) > 0 {
+		state.CreditSequence, err = boundCreditSequence(current, query, state)
+	}
+	return state, err
+}
+
+// boundCreditSequence returns the credit's sequence number if a short search finds
+// it, the last acknowledged one if it has left the outbox, and else the last sent.
+func boundCreditSequence(sender *chain.Chain, query *cairnv1.ChannelQuery, state *cairnv1.ChannelState) (uint64, error) {
+	if state.Backlog == 0 {
+		return state.Sent, nil
+	}
+	bound, remaining := state.Sent-state.Backlog, state.Backlog
+	if remaining > maxScannedMessages {
+		bound, remaining = state.Sent, maxScannedMessages
+	}
+	err := sender.IterateOutbox(protocol.ChainID(*query.Recipient), 0, func(entry *protocol.OutboxEntry) bool {
+		message := &entry.Message
+		if message.Kind == protocol.MessageCredit && bytes.Equal(message.OperationID[:], query.OperationId) &&
+			uint64(message.Payer) == query.Payer && uint32(message.Leg) == query.Leg {
+			bound = uint64(message.Sequence)
+			return false
+		}
+		remaining--
+		return remaining > 0
+	})
+	return bound, err
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/replica"
+)
+
+// Limits on one request or response.
+const (
+	maxRequestBytes = 16 << 20
+	maxHeaderBytes  = 16 << 10
+	// maxRequestItems bounds the submissions and queries in one message.
+	maxRequestItems = 10_000
+	// maxRequestLegs bounds the legs whose credits one message waits for.
+	maxRequestLegs = 100_000
+	// maxStreamItems bounds a stream's unanswered items. The node stops reading above it.
+	maxStreamItems = 1 << 18
+	maxPageItems   = 1000
+	// maxPageBytes ends a page of records.
+	maxPageBytes = 2 << 20
+	// maxProofBytes bounds the proofs in one SubmitResponse.
+	maxProofBytes         = 16 << 20
+	maxEpochChanges       = 64
+	maxReportedChains     = 100
+	maxCallsPerConnection = 1000
+)
+
+// Limits on the server's memory.
+const (
+	maxCreditWaiters  = 1 << 20
+	maxCachedChains   = 1 << 20
+	maxTrackedClients = 1 << 16
+	// recentBatchCount is the number of decoded batches kept per partition, so that
+	// proofs and watches of new blocks do not read the log.
+	recentBatchCount = 4
+)
+
+// Timeouts and intervals.
+const (
+	headerTimeout = 10 * time.Second
+	// idleTimeout closes an unused connection, and probes a silent one.
+	idleTimeout = time.Minute
+	// callTimeout bounds a unary call.
+	callTimeout = 2 * time.Minute
+	// proofTimeout bounds the collection of the proofs for one SubmitResponse.
+	proofTimeout = 5 * time.Second
+	// minHeightTimeout is how long a read waits for its minimum height.
+	minHeightTimeout = time.Second
+	// listTimeSlice ends a page of chains, so that loading them cannot delay a vote.
+	listTimeSlice = 5 * time.Millisecond
+	// lookupTimeout bounds one round of channel lookups on other nodes.
+	lookupTimeout    = 400 * time.Millisecond
+	lookupHedgeDelay = 50 * time.Millisecond
+	maxLookupNodes   = 3
+	// staleStateAge is the batch age above which a lookup's source is taken to be cut off.
+	staleStateAge     = 5 * time.Second
+	heartbeatInterval = 100 * time.Millisecond
+	// flushInterval is the least time between two responses on a SubmitStream.
+	flushInterval       = time.Millisecond
+	cursorInterval      = 500 * time.Millisecond
+	nodeRefreshInterval = time.Second
+)
+
+// Limits are the operator's limits on clients. A client is an IPv4 address or an
+// IPv6 /64 prefix. Zero disables a limit.
+type Limits struct {
+	// RequestsPerSecond limits a client's calls.
+	RequestsPerSecond int
+	// OperationsPerSecond limits a client's submissions and credit queries.
+	OperationsPerSecond int
+	// Exempt lists clients without rate limits, such as the nodes that forward requests.
+	Exempt []netip.Prefix
+	// RelayBacklog is the number of undelivered messages from a relay to one
+	// recipient at which further payments on that route are refused.
+	RelayBacklog uint64
+}
+
+// DefaultLimits returns limits that one load generator stays below.
+func DefaultLimits() Limits {
+	return Limits{RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000, RelayBacklog: replica.DefaultOptions().MaxChannelBacklog}
+}
+
+// checkItemCount refuses a message with more than maxRequestItems items.
+func checkItemCount(count int) error {
+	if count > maxRequestItems {
+		return newRequestError("request has %d items, more than the limit of %d", count, maxRequestItems)
+	}
+	return nil
+}
+
+// resolvePageLimit applies the default and the maximum to a requested page size.
+func resolvePageLimit(requested uint32) int {
+	if requested == 0 {
+		return maxPageItems
+	}
+	return int(min(requested, maxPageItems))
+}

@@ -1,0 +1,198 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/history"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/receipt"
+	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const (
+	// maxConcurrentSearches bounds the blocks that one payment lookup searches for at a time.
+	maxConcurrentSearches = 8
+	// usualClockSkew is how far before an ID's timestamp the search for its operation starts.
+	usualClockSkew = 250 * time.Millisecond
+)
+
+// GetPayment implements cairnv1.CairnServiceHandler.
+func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
+	var id protocol.OperationID
+	if err := id.UnmarshalText([]byte(request.Id)); err != nil || !id.IsValid() {
+		return nil, newRequestError("id %.64q is not a UUIDv7", request.Id)
+	}
+	collector := &proofCollector{
+		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id),
+		receipt:  &cairnv1.Receipt{Version: receipt.Version, NetworkId: s.network.ID.String(), Sender: request.Sender, Id: id.String()},
+		searched: map[receipt.Hop]bool{},
+	}
+	response := &cairnv1.GetPaymentResponse{}
+	for searches := []*cairnv1.FindBlockRequest{{Chain: request.Sender, OperationId: id[:]}}; len(searches) > 0; {
+		if err := collector.runSearches(ctx, s, searches); err != nil {
+			return nil, err
+		}
+		payment, pending, err := collector.evidence.DerivePayment()
+		if err != nil {
+			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "%v yet; it can execute until %v", err, id.Timestamp().Add(s.network.OperationTTL).Time())
+		}
+		response.Payment, searches = payment, collector.planSearches(pending)
+	}
+	if request.IncludeReceipt {
+		response.Receipt = collector.receipt
+		for _, change := range s.config.Verifier.ListEpochChanges(0) {
+			if change.Certificate.Header.Epoch < collector.latestEpoch {
+				response.Receipt.EpochChanges = append(response.Receipt.EpochChanges, codec.Encode(change))
+			}
+		}
+	}
+	return response, nil
+}
+
+// proofCollector gathers the blocks of one payment.
+type proofCollector struct {
+	searched map[receipt.Hop]bool
+
+	mutex       sync.Mutex
+	evidence    *receipt.Evidence
+	receipt     *cairnv1.Receipt
+	byteCount   int
+	latestEpoch protocol.Epoch
+}
+
+// planSearches returns a search for the first pending message of each channel,
+// unless one has already failed to find it. Its block often holds the later ones.
+func (c *proofCollector) planSearches(pending []receipt.PendingHop) (searches []*cairnv1.FindBlockRequest) {
+	slices.SortFunc(pending, func(a, b receipt.PendingHop) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	channels := map[[2]protocol.ChainID]bool{}
+	for _, hop := range pending {
+		channel := [2]protocol.ChainID{hop.Sender, hop.Recipient}
+		if !channels[channel] && !c.searched[hop.Hop] {
+			c.searched[hop.Hop] = true
+			searches = append(searches, &cairnv1.FindBlockRequest{
+				Chain: uint64(hop.Recipient), Sender: uint64(hop.Sender), Sequence: uint64(hop.Sequence), SentMs: int64(hop.SentAt),
+			})
+		}
+		channels[channel] = true
+	}
+	return searches
+}
+
+func (c *proofCollector) runSearches(ctx context.Context, s *Server, searches []*cairnv1.FindBlockRequest) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSearches)
+	for _, search := range searches {
+		group.Go(func() error {
+			response, err := s.FindBlock(ctx, search)
+			if err != nil || len(response.Proof) == 0 {
+				return err
+			}
+			return c.addProof(response.Proof)
+		})
+	}
+	return group.Wait()
+}
+
+func (c *proofCollector) addProof(encoded []byte) error {
+	proof, err := codec.Decode[protocol.BlockProof](encoded)
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.byteCount += len(encoded); c.byteCount > receipt.MaxBytes {
+		return newRequestError("the payment's blocks exceed the limit of %d bytes; use FindBlock for single legs", receipt.MaxBytes)
+	}
+	c.evidence.AddBlock(proof)
+	c.receipt.Blocks, c.latestEpoch = append(c.receipt.Blocks, encoded), max(c.latestEpoch, proof.Certificate.Header.Epoch)
+	return nil
+}
+
+// FindBlock implements cairnv1.CairnServiceHandler.
+func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
+	if size := len(request.OperationId); size != len(protocol.OperationID{}) && (size > 0 || request.Sequence == 0) {
+		return nil, newRequestError("request needs an operation_id of 16 bytes or a positive sequence")
+	}
+	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	return routeCall(ctx, s, to, request, (*partition).findBlock, cairnv1.CairnServiceClient.FindBlock)
+}
+
+func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
+	current, position, err := readState(ctx, p, nil, func(view *replica.View) (*chain.Chain, error) { return readChainOrPlaceholder(view, request.Chain) })
+	if err != nil {
+		return nil, err
+	}
+	search := blockSearch{reader: p.newHistoryReader(position, ctx.Err), current: current}
+	if len(request.OperationId) > 0 {
+		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
+	} else {
+		err = search.findMessage(protocol.ChainID(request.Sender), protocol.Sequence(request.Sequence), protocol.Timestamp(request.SentMs))
+	}
+	if err != nil || search.batchHeight == 0 {
+		return &cairnv1.FindBlockResponse{}, err
+	}
+	block, err := p.readBlock(&cairnv1.GetBlockRequest{
+		Chain: request.Chain, Height: uint64(search.blockHeight), BatchHeight: uint64(search.batchHeight), Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
+	})
+	return &cairnv1.FindBlockResponse{Proof: block.GetProof()}, err
+}
+
+// blockSearch locates one block of a chain. batchHeight stays 0 if there is none yet.
+type blockSearch struct {
+	reader      *history.Reader
+	current     *chain.Chain
+	blockHeight protocol.BlockHeight
+	batchHeight protocol.BatchHeight
+}
+
+// scanPeriod looks for an entry that matches, unless the block has been found.
+func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*history.Entry) bool) error {
+	if b.batchHeight != 0 {
+		return nil
+	}
+	return b.reader.VisitEntries(b.current.ID(), from, to, func(entry *history.Entry) bool {
+		if matches(entry) {
+			b.blockHeight, b.batchHeight = entry.BlockHeight, entry.BatchHeight
+		}
+		return b.batchHeight == 0
+	})
+}
+
+func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.Network, now protocol.Timestamp) error {
+	outcome, _, err := b.current.FindOutcome(id)
+	b.blockHeight, b.batchHeight = outcome.BlockHeight, outcome.BatchHeight
+	expiry := id.Timestamp().Add(network.OperationTTL)
+	if err == nil && b.current.IsOutcomeDropped(id) {
+		matches := func(entry *history.Entry) bool {
+			return entry.Direction.IsOrigin() && entry.Message.OperationID == id
+		}
+		// An operation executes before its ID's timestamp only if the caller's clock is ahead.
+		if err = b.scanPeriod(id.Timestamp().Add(-usualClockSkew), expiry+1, matches); err == nil {
+			err = b.scanPeriod(id.Timestamp().Add(-network.OperationTTL), id.Timestamp(), matches)
+		}
+	}
+	if err == nil && b.batchHeight == 0 && now > expiry {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "chain %d did not execute operation %v, which expired at %v", b.current.ID(), id, expiry.Time())
+	}
+	return err
+}
+
+func (b *blockSearch) findMessage(sender protocol.ChainID, sequence protocol.Sequence, sentAt protocol.Timestamp) error {
+	channel, err := b.current.ReadChannel(sender)
+	if err != nil || channel.Received < sequence {
+		return err
+	}
+	return b.scanPeriod(sentAt, math.MaxInt64, func(entry *history.Entry) bool {
+		return entry.Direction == history.Incoming && entry.Message.Sender == sender && entry.Message.Sequence == sequence
+	})
+}

@@ -1,0 +1,149 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+type submitStream = connect.BidiStream[cairnv1.SubmitStreamRequest, cairnv1.SubmitStreamResponse]
+
+// responseQueue collects a stream's results, from any goroutine and without
+// blocking, so that one message carries the results of a whole batch.
+type responseQueue struct {
+	// capacity counts the items that have been received and not yet answered.
+	capacity *semaphore.Weighted
+	notify   chan struct{}
+
+	mutex     sync.Mutex
+	results   []*cairnv1.SubmitResult
+	credits   []*cairnv1.CreditResult
+	monitored *partition
+}
+
+// SubmitStream implements cairnv1.CairnServiceHandler.
+func (s *Server) SubmitStream(ctx context.Context, stream *submitStream) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	queue := &responseQueue{capacity: semaphore.NewWeighted(maxStreamItems), notify: make(chan struct{}, 1)}
+	sender.Go(func() { cancel(queue.sendResponses(ctx, stream)) })
+	for {
+		request, err := stream.Receive()
+		if errors.Is(err, io.EOF) {
+			return queue.capacity.Acquire(ctx, maxStreamItems)
+		}
+		if err == nil {
+			err = s.handleStreamRequest(ctx, stream.Peer().Addr, request, queue)
+		}
+		if err != nil {
+			// The stream's earlier operations may still execute.
+			return convertError(err).AssumeEarlierAttempt()
+		}
+	}
+}
+
+func (s *Server) handleStreamRequest(ctx context.Context, address string, request *cairnv1.SubmitStreamRequest, queue *responseQueue) error {
+	count := len(request.Submissions) + len(request.CreditQueries)
+	if err := checkItemCount(count); err != nil {
+		return err
+	}
+	if request.MonitoredPartition != nil {
+		to, err := s.locatePartition(*request.MonitoredPartition, request.Routing)
+		if err != nil {
+			return err
+		}
+		queue.update(func() { queue.monitored = s.partitions[to.partition] })
+	}
+	if err := queue.capacity.Acquire(ctx, int64(count)); err != nil {
+		return err
+	}
+	if failure := s.limiter.admitOperations(address, time.Now(), count); failure != nil {
+		for index, refused := range request.Submissions {
+			queue.addResult(index, &cairnv1.SubmitResult{Tag: refused.Tag, Error: failure})
+		}
+		for index, refused := range request.CreditQueries {
+			queue.addCredit(index, &cairnv1.CreditResult{Tag: refused.Tag, Error: failure})
+		}
+		return nil
+	}
+	s.startCreditQueries(ctx, request.CreditQueries, request.Routing, queue.addCredit)
+	s.startSubmissions(ctx, request.Submissions, request.Routing, queue.addResult)
+	return nil
+}
+
+func (q *responseQueue) addResult(_ int, result *cairnv1.SubmitResult) {
+	q.update(func() { q.results = append(q.results, result) })
+}
+
+func (q *responseQueue) addCredit(_ int, credit *cairnv1.CreditResult) {
+	q.update(func() { q.credits = append(q.credits, credit) })
+}
+
+// update applies change under the mutex and causes a response.
+func (q *responseQueue) update(change func()) {
+	q.mutex.Lock()
+	change()
+	q.mutex.Unlock()
+	sendSignal(q.notify)
+}
+
+// sendResponses sends results as they arrive, and heartbeats while any are outstanding.
+func (q *responseQueue) sendResponses(ctx context.Context, stream *submitStream) error {
+	for heartbeats := time.Tick(heartbeatInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-q.notify:
+		case <-heartbeats:
+			if idle := q.capacity.TryAcquire(maxStreamItems); idle {
+				q.capacity.Release(maxStreamItems)
+				continue
+			}
+		}
+		response := q.takeResponse()
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		q.capacity.Release(int64(len(response.Results) + len(response.Credits)))
+		time.Sleep(flushInterval)
+	}
+}
+
+func (q *responseQueue) takeResponse() *cairnv1.SubmitStreamResponse {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	response := &cairnv1.SubmitStreamResponse{Results: takeItems(&q.results), Credits: takeItems(&q.credits)}
+	if len(q.results)+len(q.credits) > 0 {
+		sendSignal(q.notify)
+	}
+	if q.monitored != nil {
+		response.IdleMs = uint32(min(q.monitored.measureIdleTime().Milliseconds(), math.MaxUint32))
+	}
+	return response
+}
+
+// takeItems removes and returns the first maxRequestItems of queue.
+func takeItems[T any](queue *[]T) []T {
+	count := min(len(*queue), maxRequestItems)
+	taken := (*queue)[:count:count]
+	*queue = (*queue)[count:]
+	return taken
+}
+
+// sendSignal sets a channel of capacity 1 without blocking.
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

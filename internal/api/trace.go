@@ -1,0 +1,100 @@
+package api
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// traceHop is the chain on a credit's route whose state is read next.
+type traceHop uint8
+
+const (
+	hopPayer traceHop = iota
+	hopRelay
+	hopRecipient
+)
+
+// traceProgress is how far a credit has been followed.
+type traceProgress struct {
+	hop traceHop
+	// sequence is an upper bound on the credit's number on the channel into hop.
+	sequence uint64
+}
+
+// creditTracer finds the fate of credits from current state alone. A chain that
+// has sent a credit gives an upper bound on its sequence number. Channels are
+// ordered, so once the next chain has consumed that number it has consumed the
+// credit, and a relay has then forwarded it in the same block.
+type creditTracer struct {
+	operationTTL   time.Duration
+	lookUpChannels func([]*channelLookup)
+}
+
+// traceCredits advances every waiter as far as the state allows, with one round of
+// lookups per hop, and calls resolve for those that reach an answer.
+func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*creditWaiter, *cairnv1.CreditResult)) {
+	for len(waiters) > 0 {
+		lookups := make([]*channelLookup, len(waiters))
+		for index, waiter := range waiters {
+			lookups[index] = &channelLookup{query: buildHopQuery(waiter.query, waiter.progress.hop)}
+		}
+		t.lookUpChannels(lookups)
+		var advanced []*creditWaiter
+		for index, waiter := range waiters {
+			lookup, progress := lookups[index], &waiter.progress
+			if !lookup.hasState() || lookup.state.Received < progress.sequence ||
+				progress.hop == hopPayer && lookup.batchHeight < waiter.query.SentBatchHeight {
+				continue
+			}
+			if result := t.findResult(waiter.query, progress.hop, lookup); result != nil {
+				resolve(waiter, result)
+				continue
+			}
+			if progress.hop++; waiter.query.Via == nil {
+				progress.hop = hopRecipient
+			}
+			progress.sequence = lookup.state.CreditSequence
+			advanced = append(advanced, waiter)
+		}
+		waiters = advanced
+	}
+}
+
+func buildHopQuery(credit *cairnv1.CreditQuery, hop traceHop) *cairnv1.ChannelQuery {
+	query := &cairnv1.ChannelQuery{OperationId: credit.OperationId, Payer: credit.Payer, Leg: credit.Leg}
+	switch hop {
+	case hopPayer:
+		query.Chain, query.Recipient = credit.Payer, cmp.Or(credit.Via, &credit.Recipient)
+	case hopRelay:
+		query.Chain, query.Sender, query.Recipient = *credit.Via, &credit.Payer, &credit.Recipient
+	case hopRecipient:
+		query.Chain, query.Sender = credit.Recipient, cmp.Or(credit.Via, &credit.Payer)
+	}
+	return query
+}
+
+// findResult returns the result of a credit that has reached hop, or nil if it went on from there.
+func (t creditTracer) findResult(query *cairnv1.CreditQuery, hop traceHop, lookup *channelLookup) *cairnv1.CreditResult {
+	id, state := protocol.OperationID(query.OperationId), lookup.state
+	earliestExecution := id.Timestamp().Add(-t.operationTTL)
+	switch {
+	case hop == hopPayer && state.CreditSequence == 0:
+		return &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
+			"chain %d has not sent leg %d of operation %v", query.Payer, query.Leg, id)}
+	case hop == hopPayer:
+		return nil
+	case state.Kind == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER, hop == hopRelay && state.Kind != cairnv1.ChainKind_CHAIN_KIND_RELAY:
+		return &cairnv1.CreditResult{Status: cairnv1.Status_STATUS_REFUNDED}
+	case state.LastRefundMs >= int64(earliestExecution):
+		return &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN,
+			"chain %d consumed leg %d of operation %v around the time of a refund: only its blocks show which credit that was",
+			lookup.query.Chain, query.Leg, id)}
+	case hop == hopRelay:
+		return nil
+	default:
+		return &cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED, BatchHeight: lookup.batchHeight}
+	}
+}

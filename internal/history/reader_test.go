@@ -1,0 +1,142 @@
+package history
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// generateBatch returns a batch in which each of chainCount chains may have a block.
+// Three consecutive batches share a timestamp.
+func generateBatch(height protocol.BatchHeight, chainCount int) *protocol.CertifiedBatch {
+	random := rand.New(rand.NewPCG(uint64(height), 0))
+	header := protocol.Header{Height: height, Timestamp: protocol.Timestamp(1 + height/3)}
+	batch := &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: &protocol.Body{}}
+	drawMessages := func() []protocol.Message {
+		messages := make([]protocol.Message, random.IntN(3))
+		for index := range messages {
+			messages[index] = protocol.Message{Kind: protocol.MessageCredit, Amount: protocol.Amount(random.IntN(1000)), Data: []byte("invoice")}
+			binary.BigEndian.PutUint64(messages[index].OperationID[8:], random.Uint64())
+		}
+		return messages
+	}
+	for id := range protocol.ChainID(chainCount) {
+		if random.IntN(4) > 0 {
+			batch.Body.Blocks = append(batch.Body.Blocks, protocol.Block{
+				Chain: id, Consumed: drawMessages(), Outgoing: drawMessages(), Operations: make([]protocol.ExecutedOperation, random.IntN(8)/7),
+			})
+		}
+	}
+	return batch
+}
+
+func newTestReader(index *Index, lastHeight protocol.BatchHeight, chainCount int) *Reader {
+	return &Reader{
+		Index: index, FirstHeight: 1, LastHeight: lastHeight, ReportProgress: func() error { return nil },
+		ReadBatch: func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+			return generateBatch(height, chainCount), nil
+		},
+	}
+}
+
+// extendIndex opens the index in engine and adds the batches up to lastHeight.
+func extendIndex(t testing.TB, engine storage.Engine, lastHeight protocol.BatchHeight, chainCount int) *Index {
+	index, err := OpenIndex(engine, 0)
+	require.NoError(t, err)
+	for index.NextHeight() <= lastHeight {
+		require.NoError(t, index.AddBatch(generateBatch(index.NextHeight(), chainCount)))
+	}
+	return index
+}
+
+func TestReaderAgreesWithAFullScan(t *testing.T) {
+	const batchCount, chainCount = 3*maxWindowBatches + 100, 2
+	engine := storage.NewMemoryEngine(nil)
+	extendIndex(t, engine, batchCount/2, chainCount) // A restart loses the open window.
+	index := extendIndex(t, engine, batchCount, chainCount)
+	var entries []Entry
+	for height := protocol.BatchHeight(1); height <= batchCount; height++ {
+		if batch := generateBatch(height, chainCount); len(batch.Body.Blocks) > 0 && batch.Body.Blocks[0].Chain == 0 {
+			visitBlockEntries(&batch.Certificate.Header, &batch.Body.Blocks[0], &Entry{}, func(entry *Entry) bool { entries = append(entries, *entry); return true })
+		}
+	}
+	nearBoundary := rapid.Custom(func(t *rapid.T) int {
+		return max(1, rapid.IntRange(0, 3).Draw(t, "window")*maxWindowBatches+rapid.IntRange(-6, 6).Draw(t, "offset"))
+	})
+	heights := rapid.OneOf(nearBoundary, rapid.IntRange(1, batchCount))
+	rapid.Check(t, func(t *rapid.T) {
+		reader := newTestReader(nil, protocol.BatchHeight(heights.Draw(t, "last")), chainCount)
+		if rapid.Bool().Draw(t, "indexed") {
+			reader.Index = index
+		}
+		from, to := protocol.Timestamp(heights.Draw(t, "from")/3), protocol.Timestamp(heights.Draw(t, "to")/3)
+		var expected, actual []Entry
+		var expectedSum protocol.Amount
+		for _, entry := range entries {
+			if entry.Timestamp >= from && entry.BatchHeight <= reader.LastHeight {
+				if expectedSum += entry.ComputeBalanceChange(); entry.Timestamp < to {
+					expected = append(expected, entry)
+				}
+			}
+		}
+		require.NoError(t, reader.VisitEntries(0, from, to, func(entry *Entry) bool { actual = append(actual, *entry); return true }))
+		require.Equal(t, expected, actual)
+		sum, err := reader.SumBalanceChanges(0, from)
+		require.NoError(t, err)
+		require.Equal(t, expectedSum, sum)
+	})
+}
+
+func TestPrunedRangeIsReported(t *testing.T) {
+	reader := newTestReader(nil, 100, 1)
+	reader.FirstHeight = 31 // Batches 30 to 32 have timestamp 11.
+	_, err := reader.SumBalanceChanges(0, 11)
+	require.ErrorIs(t, err, storage.ErrPruned)
+	_, err = reader.SumBalanceChanges(0, 12)
+	require.NoError(t, err)
+}
+
+func FuzzEntry(f *testing.F) {
+	f.Add(codec.Encode(&Entry{Message: protocol.Message{Kind: protocol.MessageCredit}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if entry, err := codec.Decode[Entry](encoded); err == nil {
+			require.Equal(t, encoded, codec.Encode(entry))
+		}
+	})
+}
+
+func BenchmarkIndex(b *testing.B) {
+	const batchCount, chainCount = 8 * maxWindowBatches, 400
+	engine, err := storage.OpenPebbleEngine(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(b, err)
+	defer engine.Close()
+	index := extendIndex(b, engine, batchCount, chainCount)
+	b.Run("read", func(b *testing.B) {
+		entryCount := 0
+		for b.Loop() {
+			require.NoError(b, newTestReader(index, batchCount, chainCount).VisitEntries(7, 0, batchCount/4, func(*Entry) bool { entryCount++; return true }))
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(entryCount), "ns/entry")
+	})
+	b.Run("add", func(b *testing.B) {
+		batch, blockCount := generateBatch(1, chainCount), 0
+		for b.Loop() {
+			batch.Certificate.Header.Height = index.NextHeight()
+			for blockIndex := range batch.Body.Blocks {
+				batch.Body.Blocks[blockIndex].Chain = protocol.ChainID(blockCount % 30_000)
+				blockCount++
+			}
+			require.NoError(b, index.AddBatch(batch))
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(blockCount), "ns/block")
+	})
+}
