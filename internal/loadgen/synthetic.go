@@ -1,0 +1,182 @@
+package loadgen
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/client"
+)
+
+// Limits and defaults of a synthetic workload.
+const (
+	maxRate          = 10_000_000
+	maxDuration      = 24 * time.Hour
+	maxMerchantCount = 10_000
+	// accountsPerMerchant sets the default merchant count of a small network.
+	accountsPerMerchant = 10
+	maxDefaultAmount    = 100
+	// runsPerBalance is how many runs the senders' balances last at the default amounts.
+	runsPerBalance = 40
+	// ratePerScheduler keeps each signing goroutine below a third of a core.
+	ratePerScheduler = 8000
+)
+
+// Profile describes a synthetic workload. Start from DefaultProfile.
+type Profile struct {
+	// Rate is the payments per second of all shards together.
+	Rate     float64
+	Duration time.Duration
+	// Seed determines the merchants and every payment.
+	Seed uint64
+	// MerchantCount is the number of recipients. Zero selects a tenth of the
+	// accounts, and at most 10,000.
+	MerchantCount int
+	// Skew is the exponent of the Zipf distribution over the merchants.
+	Skew float64
+	// TopMerchantShare, if positive, replaces the first merchant's share of the payments.
+	TopMerchantShare float64
+	// RelayShare is the share of the payments that go via a relay, if there is one.
+	RelayShare float64
+	// MaxAmount is the largest amount. Zero selects one, from 1 to 100, that the senders can pay.
+	MaxAmount client.Amount
+	// ShardCount generators with one Seed and different ShardIndex values together
+	// submit exactly the payments of a single generator.
+	ShardIndex, ShardCount int
+}
+
+// DefaultProfile returns the traffic mix of the reference workload, with a new seed.
+func DefaultProfile() Profile {
+	return Profile{Seed: uint64(rand.Uint32()), Skew: 1.1, RelayShare: 0.1, ShardCount: 1}
+}
+
+// Validate reports the first field that is out of range.
+func (p *Profile) Validate() error {
+	switch {
+	case !isWithin(p.Rate, math.SmallestNonzeroFloat64, maxRate):
+		return fmt.Errorf("rate is %g payments/s, expected more than 0 and at most %d", p.Rate, maxRate)
+	case !isWithin(p.Duration, 1, maxDuration):
+		return fmt.Errorf("duration is %s, expected more than 0 and at most %s", p.Duration, maxDuration)
+	case p.MerchantCount < 0:
+		return fmt.Errorf("merchant count is %d, expected 0 or more", p.MerchantCount)
+	case !isWithin(p.Skew, 0, 10):
+		return fmt.Errorf("skew is %g, expected 0 to 10", p.Skew)
+	case !isWithin(p.TopMerchantShare, 0, 1):
+		return fmt.Errorf("top merchant share is %g, expected 0 to 1", p.TopMerchantShare)
+	case !isWithin(p.RelayShare, 0, 1):
+		return fmt.Errorf("relay share is %g, expected 0 to 1", p.RelayShare)
+	case !isWithin(p.ShardIndex, 0, p.ShardCount-1):
+		return fmt.Errorf("shard index is %d, expected at least 0 and less than the shard count %d", p.ShardIndex, p.ShardCount)
+	}
+	return nil
+}
+
+// isWithin reports whether value is in [low, high]. NaN is in no range.
+func isWithin[T cmp.Ordered](value, low, high T) bool { return value >= low && value <= high }
+
+// Synthetic is a Workload at a constant rate from users to merchants.
+type Synthetic struct {
+	profile                    Profile
+	senders, merchants, relays []client.ChainID
+	// cumulativeWeights holds the running total of the merchants' Zipf weights.
+	cumulativeWeights []float64
+}
+
+// NewSynthetic divides accounts, which are in ID order, into senders, merchants and relays.
+func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
+	if err := profile.Validate(); err != nil {
+		return nil, err
+	}
+	s := &Synthetic{profile: profile}
+	var candidates []Account
+	for _, account := range accounts {
+		if account.IsRelay {
+			s.relays = append(s.relays, account.ID)
+		} else {
+			candidates = append(candidates, account)
+		}
+	}
+	merchantCount := cmp.Or(profile.MerchantCount, min(max(len(candidates)/accountsPerMerchant, 1), maxMerchantCount))
+	if merchantCount >= len(candidates) {
+		return nil, fmt.Errorf("the network has %d chains that are not relays, expected more than the merchant count %d", len(candidates), merchantCount)
+	}
+	rand.New(rand.NewPCG(profile.Seed, math.MaxUint64)).Shuffle(len(candidates), func(i, j int) {
+		candidates[i], candidates[j] = candidates[j], candidates[i]
+	})
+	var totalWeight, totalBalance float64
+	for rank, account := range candidates {
+		if rank < merchantCount {
+			totalWeight += math.Pow(float64(rank+1), -profile.Skew)
+			s.merchants, s.cumulativeWeights = append(s.merchants, account.ID), append(s.cumulativeWeights, totalWeight)
+		} else if account.HasKey && account.Balance > 0 {
+			totalBalance += float64(account.Balance)
+			s.senders = append(s.senders, account.ID)
+		}
+	}
+	if len(s.senders) == 0 {
+		return nil, errors.New("no chain besides the merchants has both a balance and an owner key in the keyring")
+	}
+	meanAmount := totalBalance / float64(s.CountPayments()) / runsPerBalance
+	s.profile.MaxAmount = cmp.Or(profile.MaxAmount, client.Amount(min(max(2*meanAmount, 1), maxDefaultAmount)))
+	return s, nil
+}
+
+// CountPayments returns the number of payments of all shards together.
+func (s *Synthetic) CountPayments() int {
+	return max(int(math.Round(s.profile.Rate*s.profile.Duration.Seconds())), 1)
+}
+
+// GeneratePayment returns the payment at index. It depends only on the profile, the
+// accounts and index, so any number of goroutines and shards produce the same workload.
+func (s *Synthetic) GeneratePayment(index int) *Payment {
+	random := rand.New(rand.NewPCG(s.profile.Seed, uint64(index)))
+	payment := &Payment{
+		Offset: time.Duration(float64(index) / s.profile.Rate * float64(time.Second)),
+		Sender: s.senders[random.IntN(len(s.senders))],
+		Leg: client.Leg{
+			Recipient: s.merchants[s.drawMerchantRank(random)],
+			Amount:    1 + client.Amount(random.Uint64N(uint64(s.profile.MaxAmount))),
+		},
+	}
+	if len(s.relays) > 0 && random.Float64() < s.profile.RelayShare {
+		payment.HasVia, payment.Via = true, s.relays[random.IntN(len(s.relays))]
+	}
+	return payment
+}
+
+func (s *Synthetic) drawMerchantRank(random *rand.Rand) int {
+	low, high := 0.0, s.cumulativeWeights[len(s.cumulativeWeights)-1]
+	if share := s.profile.TopMerchantShare; share > 0 {
+		if random.Float64() < share {
+			return 0
+		}
+		low = s.cumulativeWeights[0]
+	}
+	rank, _ := slices.BinarySearch(s.cumulativeWeights, high-random.Float64()*(high-low))
+	return rank
+}
+
+func (s *Synthetic) schedulePayments(run *Run) {
+	shardCount, paymentCount := s.profile.ShardCount, s.CountPayments()
+	schedulerCount := min(int(s.profile.Rate)/shardCount/ratePerScheduler+1, runtime.GOMAXPROCS(0))
+	var schedulers sync.WaitGroup
+	for scheduler := range schedulerCount {
+		schedulers.Go(func() {
+			for index := s.profile.ShardIndex + scheduler*shardCount; index < paymentCount; index += schedulerCount * shardCount {
+				payment := s.GeneratePayment(index)
+				if !run.waitUntil(payment.Offset) {
+					return
+				}
+				run.beginPayment(payment)
+				run.submitAttempt(payment, nil, func(result attemptResult) { run.finishPayment(payment, result) })
+			}
+		})
+	}
+	schedulers.Wait()
+}
