@@ -35,9 +35,13 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newDemoCommand(),
+		newNodeCommand(),
+		newLocalnetCommand(),
 		newPayCommand(),
 		newChainCommand(),
 		newStatusCommand(),
+		newLoadCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane-pay/cairn/internal/api"
+	"github.com/corvane-pay/cairn/internal/netclient"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/version"
+)
+
+// historyIndexName is the entry of an archive's data directory that holds its history index.
+const historyIndexName = "history"
+
+func (n *node) startAPI() error {
+	settings := &n.config.API
+	serverConfig := api.Config{
+		Genesis: n.genesis, Verifier: n.verifier, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
+		Replicas: map[protocol.PartitionID]*replica.Replica{}, HistoryIndex: n.openHistoryIndex(),
+		Version: version.Get(), ListWarnings: n.warnings.listWarnings, Limits: api.DefaultLimits(), Logger: n.logger,
+	}
+	serverConfig.Limits.RequestsPerSecond = settings.RequestsPerSecond
+	serverConfig.Limits.OperationsPerSecond = settings.OperationsPerSecond
+	serverConfig.Limits.Exempt = settings.ExemptClients
+	for index, hosted := range n.listPartitions() {
+		serverConfig.Replicas[n.partitionIDs[index]] = hosted.replica
+	}
+	if settings.TLSCertificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
+		if err != nil {
+			return fmt.Errorf("load api.tls_certificate_file and api.tls_key_file: %w", err)
+		}
+		serverConfig.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	}
+	listener, err := net.Listen("tcp", settings.Listen)
+	if err != nil {
+		return fmt.Errorf("api.listen: %w", err)
+	}
+	server := api.NewServer(serverConfig)
+	n.addCloser(server.Close)
+	n.tasks.Go(func() error { return server.Serve(listener) })
+	return nil
+}
+
+// openHistoryIndex returns nil on a validator, and on an archive that must run without its index.
+func (n *node) openHistoryIndex() storage.Engine {
+	if !n.config.Archive || n.replicas.Load() == nil {
+		return nil
+	}
+	path := filepath.Join(n.config.DataDirectory, historyIndexName)
+	index, err := storage.OpenPebbleEngine(storage.InjectFaults(vfs.Default, n.faults), path, n.logger)
+	if err != nil {
+		n.warnings.setWarning(warningHistoryIndex, fmt.Errorf("open the history index: %w", err))
+		return nil
+	}
+	n.addCloser(index.Close)
+	return index
+}
+
+func (n *node) listPoolNodes() []nodepool.Node {
+	entries := n.addresses.listNodes()
+	nodes := make([]nodepool.Node, len(entries))
+	for index, entry := range entries {
+		nodes[index] = netclient.ConvertNode(entry)
+	}
+	return nodes
+}

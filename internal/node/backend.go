@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/corvane-pay/cairn/internal/admin"
+	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+)
+
+// GetStatus implements admin.Backend. A node is ready when it serves every chain
+// of every hosted partition and, if it is a member, votes in each.
+func (n *node) GetStatus() admin.Status {
+	status := admin.Status{Key: n.signer.PublicKey()}
+	partitions := n.listPartitions()
+	if err := n.warnings.getWarning(warningStorage); err != nil {
+		status.Reasons = append(status.Reasons, err.Error())
+	} else if len(partitions) == 0 {
+		status.Reasons = append(status.Reasons, "opening data_directory")
+	}
+	for _, hosted := range partitions {
+		current := hosted.replica.Status()
+		status.Partitions = append(status.Partitions, admin.PartitionStatus{
+			Partition: current.Partition, Height: current.AppliedHeight, OutboxMessages: current.Ledger.OutboxMessages,
+		})
+		if reason := n.explainUnready(current); reason != "" {
+			status.Reasons = append(status.Reasons, reason)
+		}
+	}
+	status.Ready = len(status.Reasons) == 0
+	return status
+}
+
+// explainUnready returns why a partition is not ready, or "" if it is.
+func (n *node) explainUnready(status *replica.Status) string {
+	switch {
+	case status.Err != nil:
+		return status.Err.Error()
+	case status.Phase != replica.PhaseReady && len(status.Consensus.WaitingFor) > 0:
+		var names []string
+		for _, info := range n.replicas.Load().transport.ListPeers() {
+			if slices.Contains(status.Consensus.WaitingFor, info.Key) {
+				names = append(names, info.Name)
+			}
+		}
+		return fmt.Sprintf("partition %d is %s and has no answer from %s", status.Partition, status.Phase, strings.Join(names, ", "))
+	case status.Phase != replica.PhaseReady:
+		return fmt.Sprintf("partition %d is %s at batch height %d of %d",
+			status.Partition, status.Phase, status.AppliedHeight, status.Consensus.CertifiedHeight)
+	case len(status.UnavailableChains) > 0:
+		first := status.UnavailableChains[0]
+		return fmt.Sprintf("partition %d has %d unavailable chains: chain %d is %s: %v",
+			status.Partition, len(status.UnavailableChains), first.Chain, first.State, first.Cause)
+	}
+	return ""
+}
+
+// CheckLiveness implements admin.Backend. A node that has stopped after a storage
+// failure is still live: restarting it is the operator's decision.
+func (n *node) CheckLiveness(ctx context.Context) error {
+	return n.callPartitions(ctx, func(hosted hostedPartition, done func(error)) {
+		hosted.loop.Post(func() { done(nil) })
+	})
+}
+
+// AddLostDiskStatement implements admin.Backend.
+func (n *node) AddLostDiskStatement(statement *protocol.LostDiskStatement) error {
+	if n.replicas.Load() == nil {
+		return errors.New("the node has not opened its data_directory")
+	}
+	return n.callPartitions(context.Background(), func(hosted hostedPartition, done func(error)) {
+		hosted.replica.AddLostDiskStatement(statement, done)
+	})
+}
+
+// callPartitions makes an asynchronous call on each partition in turn and returns the first error.
+func (n *node) callPartitions(ctx context.Context, call func(hosted hostedPartition, done func(error))) error {
+	ctx, cancel := context.WithTimeout(ctx, loopTimeout)
+	defer cancel()
+	for index, hosted := range n.listPartitions() {
+		result := make(chan error, 1)
+		call(hosted, func(err error) { result <- err })
+		select {
+		case err := <-result:
+			if err != nil {
+				return fmt.Errorf("partition %d: %w", n.partitionIDs[index], err)
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("the event loop of partition %d does not respond: %w", n.partitionIDs[index], ctx.Err())
+		}
+	}
+	return nil
+}
+
+func (n *node) loadFaults() error {
+	if !n.config.Testing.FaultInjection {
+		return nil
+	}
+	var settings fault.Settings
+	if err := config.ReadJSON(n.config.Testing.FaultFile, &settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read testing.fault_file: %w", err)
+	}
+	n.faults = fault.NewInjector(rand.Uint64())
+	n.faults.Set(settings)
+	return settings.Validate()
+}
+
+// GetFaults implements admin.Backend.
+func (n *node) GetFaults() (fault.Settings, error) {
+	if n.faults == nil {
+		return fault.Settings{}, admin.ErrFaultInjectionDisabled
+	}
+	return n.faults.Settings(), nil
+}
+
+// SetFaults implements admin.Backend.
+func (n *node) SetFaults(settings fault.Settings) error {
+	if n.faults == nil {
+		return admin.ErrFaultInjectionDisabled
+	}
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	n.faultMutex.Lock()
+	defer n.faultMutex.Unlock()
+	if err := config.WriteJSON(n.config.Testing.FaultFile, settings, config.PublicFileMode); err != nil {
+		return fmt.Errorf("write testing.fault_file: %w", err)
+	}
+	n.faults.Set(settings)
+	n.logger.Warn("injected faults were set", "file", n.config.Testing.FaultFile)
+	return nil
+}

@@ -1,0 +1,182 @@
+package node
+
+import (
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/version"
+	"github.com/corvane-pay/cairn/internal/worker"
+)
+
+func (n *node) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{n})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+// collector converts the status snapshots to metrics at each scrape, so that the
+// protocol code needs no metrics library.
+type collector struct{ node *node }
+
+// Describe sends nothing, because the set of metrics grows while the node starts.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(output chan<- prometheus.Metric) {
+	n, sink := c.node, metricSink{output: output}
+	sink.withLabel("version", version.Get()).add("build_info", "Always 1.", 1)
+	sink.addFlag("ready", "Whether /readyz succeeds.", n.GetStatus().Ready)
+	sink.addFlag("archive", "Whether the node is an archive.", n.config.Archive)
+	sink.add("memory_limit_bytes", "The configured memory_limit.", float64(n.config.MemoryLimit))
+	for kind := range warningKindCount {
+		sink.withLabel("kind", warningNames[kind]).addFlag("warning", "Whether the node has a problem of this kind.", n.warnings.getWarning(kind) != nil)
+	}
+	set := n.replicas.Load()
+	if set == nil {
+		return
+	}
+	if usage, err := set.directory.MeasureUsage(); err == nil {
+		sink.add("disk_free_bytes", "Free space in the file system of data_directory.", float64(usage.AvailBytes))
+		sink.add("disk_size_bytes", "Size of the file system of data_directory.", float64(usage.TotalBytes))
+	}
+	collectTransport(sink, set.transport.Status())
+	for id, hosted := range set.partitions {
+		status, sink := hosted.replica.Status(), sink.withLabel("partition", strconv.Itoa(int(id)))
+		sink.add("loop_busy_seconds_total", "Time that the partition's event loop spent in tasks.", hosted.loop.BusyTime().Seconds())
+		collectReplica(sink, status)
+		collectLedger(sink, status)
+		collectConsensus(sink, &status.Consensus)
+		collectRestore(sink, &status.Restore)
+		if !n.config.Archive {
+			sink.add("unarchived_batches", "Batches that too few archives have stored.", float64(status.LastLogHeight-status.ArchivedHeight))
+		}
+	}
+}
+
+func collectTransport(sink metricSink, status peer.Status) {
+	sink.add("peer_connections", "Open connections with other nodes.", float64(status.Connections))
+	sink.add("peer_dial_failures_total", "Failed outbound connections.", float64(status.DialFailures))
+	sink.add("peer_handshake_failures_total", "Failed inbound connections.", float64(status.HandshakeFailures))
+	for index, lane := range status.Lanes {
+		sink := sink.withLabel("lane", peer.Lane(index).String())
+		sink.add("peer_sent_messages_total", "Messages sent to other nodes.", float64(lane.SentMessages))
+		sink.add("peer_sent_bytes_total", "Payload bytes sent to other nodes.", float64(lane.SentBytes))
+		sink.add("peer_received_messages_total", "Messages received from other nodes.", float64(lane.ReceivedMessages))
+		sink.add("peer_received_bytes_total", "Payload bytes received from other nodes.", float64(lane.ReceivedBytes))
+		sink.add("peer_dropped_messages_total", "Messages with no route, no connection or a full queue.", float64(lane.DroppedMessages))
+	}
+}
+
+func collectReplica(sink metricSink, status *replica.Status) {
+	for _, phase := range []replica.Phase{
+		replica.PhaseStarting, replica.PhaseRestoring, replica.PhaseReplaying, replica.PhaseFenced, replica.PhaseReady, replica.PhaseStopped,
+	} {
+		sink.withLabel("phase", string(phase)).addFlag("partition_phase", "Whether the partition is in this phase.", status.Phase == phase)
+	}
+	sink.addFlag("partition_error", "Whether the partition is stopped or needs an operator.", status.Err != nil)
+	sink.add("applied_height", "Height of the latest applied batch.", float64(status.AppliedHeight))
+	sink.add("log_first_height", "Height of the first batch on disk.", float64(status.FirstLogHeight))
+	sink.add("pending_operations", "Admitted operations that are not yet certified.", float64(status.PendingOperations))
+	sink.add("equivocations_total", "Conflicting proposals and votes received.", float64(status.Equivocations))
+	if status.Applied != nil {
+		sink.addAge("batch_age_seconds", "Age of the latest applied batch.", status.Applied.Header.Timestamp)
+	}
+}
+
+func collectLedger(sink metricSink, status *replica.Status) {
+	ledger, delivery := &status.Ledger, &status.Delivery
+	sink.add("chains", "Chains in the partition.", float64(ledger.ChainCount))
+	sink.add("loaded_chains", "Chains in memory.", float64(ledger.LoadedChains))
+	sink.add("chain_cache_bytes", "Estimated memory of the loaded chains.", float64(ledger.ResidentBytes))
+	unavailableCounts := map[worker.ChainState]int{worker.StateRestoring: 0, worker.StateRefused: 0, worker.StateStopped: 0}
+	for _, chain := range status.UnavailableChains {
+		unavailableCounts[chain.State]++
+	}
+	for state, count := range unavailableCounts {
+		sink.withLabel("state", state.String()).add("unavailable_chains", "Single chains that the node neither serves nor signs for.", float64(count))
+	}
+	sink.add("uncovered_chains", "Chains with a change that no checkpoint covers.", float64(ledger.UncoveredChains))
+	sink.addAge("oldest_uncovered_age_seconds", "Age of the oldest change that no checkpoint covers.", ledger.OldestUncovered)
+	sink.add("queued_saves", "Checkpoints and savepoints that wait for the store.", float64(ledger.QueuedSaves))
+	sink.add("savepoint_height", "Height of the latest durable savepoint.", float64(ledger.SavepointHeight))
+	sink.add("outbox_messages", "Undelivered messages of the running chains.", float64(ledger.OutboxMessages))
+	sink.add("rebuilt_outbox_messages", "Messages that the latest restore rebuilt from checkpoints.", float64(ledger.RebuiltOutboxMessages))
+	sink.addAge("oldest_undelivered_age_seconds", "Age of the oldest message whose ack is overdue.", delivery.OldestUndelivered)
+	sink.add("inbox_deliveries", "Verified deliveries that wait for a batch.", float64(delivery.InboxDeliveries))
+	for proof, count := range map[string]uint64{"batch": delivery.BatchRetries, "checkpoint": delivery.CheckpointRetries} {
+		sink.withLabel("proof", proof).add("delivery_retries_total", "Deliveries that were sent again.", float64(count))
+	}
+}
+
+func collectConsensus(sink metricSink, status *consensus.Status) {
+	sink.add("epoch", "Epoch of the committee that certifies the next batch.", float64(status.Epoch))
+	sink.add("certified_height", "Height of the highest known certificate.", float64(status.CertifiedHeight))
+	sink.addFlag("member", "Whether the node's key is in the committee.", status.Member)
+	sink.addFlag("voting", "Whether the node has passed its signing fence and votes.", status.Voting)
+	sink.add("active_members", "Members that the latest header records as voting.", float64(len(status.ActiveMembers)))
+	sink.addFlag("margin_missed", "Whether certificates lack the durability margin.", status.MarginMissed)
+	sink.add("margin_misses_total", "Certificates that the node collected without the durability margin.", float64(status.Counters.MarginMisses))
+	sink.add("round_timeouts_total", "Rounds in which the node timed out.", float64(status.Counters.Timeouts))
+	sink.add("round_changes_total", "Rounds entered through a timeout certificate.", float64(status.Counters.RoundChanges))
+	sink.add("invalid_messages_total", "Rejected consensus messages.", float64(status.Counters.InvalidMessages))
+}
+
+func collectRestore(sink metricSink, progress *statesync.Progress) {
+	sink.add("restore_size_bytes", "Size of the snapshots of the latest restore.", float64(progress.TotalBytes))
+	sink.add("restore_reused_bytes", "Data of the latest restore that the store already had.", float64(progress.ReusedBytes))
+	sink.add("restore_downloaded_bytes_total", "Verified snapshot data from peers.", float64(progress.DownloadedBytes))
+	var invalidCount uint64
+	for _, count := range progress.InvalidItems {
+		invalidCount += count
+	}
+	sink.add("restore_invalid_items_total", "Snapshot items from peers that failed verification.", float64(invalidCount))
+}
+
+// metricSink emits metrics that share some labels.
+type metricSink struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (s metricSink) withLabel(name, value string) metricSink {
+	labels := prometheus.Labels{name: value}
+	maps.Copy(labels, s.labels)
+	return metricSink{s.output, labels}
+}
+
+// add emits a counter if name ends in _total, and otherwise a gauge.
+func (s metricSink) add(name, help string, value float64) {
+	valueType := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		valueType = prometheus.CounterValue
+	}
+	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cairn_"+name, help, nil, s.labels), valueType, value)
+}
+
+func (s metricSink) addFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	s.add(name, help, value)
+}
+
+// addAge emits the time since timestamp, or 0 if timestamp is 0.
+func (s metricSink) addAge(name, help string, timestamp protocol.Timestamp) {
+	age := 0.0
+	if timestamp != 0 {
+		age = max(0, time.Since(timestamp.Time()).Seconds())
+	}
+	s.add(name, help, age)
+}

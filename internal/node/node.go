@@ -1,0 +1,190 @@
+// Package node assembles one process of a validator or an archive from its
+// configuration: storage, the peer transport, one replica per hosted partition,
+// the client API and the admin listener. It owns their lifecycle and their
+// metrics. It may import every package but the tools and cli.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/internal/admin"
+	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/trace"
+	"github.com/corvane-pay/cairn/internal/version"
+)
+
+const (
+	maintenanceInterval = 250 * time.Millisecond
+	// shutdownTimeout bounds a clean shutdown. Exiting without one loses nothing that was confirmed.
+	shutdownTimeout = 5 * time.Second
+	// loopTimeout is how long an admin request waits for a partition's event loop.
+	loopTimeout        = 10 * time.Second
+	adminHeaderTimeout = 10 * time.Second
+)
+
+type node struct {
+	config       config.Node
+	tuning       Tuning
+	logger       *slog.Logger
+	privateKey   netdir.PrivateKey
+	signer       protocol.Signer
+	genesis      *protocol.Genesis
+	verifier     *protocol.Verifier
+	partitionIDs []protocol.PartitionID
+	// faults and traceWriter are nil unless the configuration enables them.
+	faults      *fault.Injector
+	faultMutex  sync.Mutex
+	traceWriter *trace.Writer
+
+	addresses addressBook
+	warnings  warningSet
+	// replicas is nil while the data directory is being opened, and if that failed.
+	replicas atomic.Pointer[replicaSet]
+
+	tasks *errgroup.Group
+	// closers run in reverse order at shutdown.
+	closers []func() error
+}
+
+// Run runs a node until ctx ends. It returns an error at once if the
+// configuration is unusable. After a storage failure it keeps running, without
+// voting or answering for the affected chains, to report the cause.
+func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) error {
+	n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}}
+	if err := n.loadFiles(); err != nil {
+		return err
+	}
+	n.tuning.Runtime.configureGarbageCollector()
+	ctx, cancel := context.WithCancel(ctx)
+	n.tasks, ctx = errgroup.WithContext(ctx)
+	err := n.startServices(ctx)
+	if err == nil {
+		<-ctx.Done()
+		logger.Info("shutting down")
+	}
+	cancel()
+	return errors.Join(err, n.stopServices())
+}
+
+func (n *node) loadFiles() (err error) {
+	if n.privateKey, err = netdir.ReadKeyFile(n.config.KeyFile); err != nil {
+		return fmt.Errorf("read key_file: %w", err)
+	}
+	n.signer = n.privateKey.NewSigner()
+	if n.genesis, err = netdir.ReadGenesis(n.config.GenesisFile); err != nil {
+		return err
+	}
+	var trusted *protocol.EpochRecord
+	if n.config.TrustedEpochFile != "" {
+		if err := config.ReadJSON(n.config.TrustedEpochFile, &trusted); err != nil {
+			return fmt.Errorf("read trusted_epoch_file: %w", err)
+		}
+	}
+	if n.verifier, err = protocol.NewVerifier(n.genesis, protocol.Ed25519, trusted); err != nil {
+		return err
+	}
+	if n.partitionIDs, err = netdir.ResolvePartitions(n.config.Partitions, n.genesis.PartitionCount); err != nil {
+		return err
+	}
+	if n.tuning, err = ResolveTuning(n.config, len(n.partitionIDs)); err != nil {
+		return err
+	}
+	return errors.Join(n.loadFaults(), n.ReloadNodes())
+}
+
+func (n *node) startServices(ctx context.Context) error {
+	n.logger.Info("starting", "version", version.Get(), "name", n.findOwnEntry().Name, "key", n.signer.PublicKey(),
+		"network", n.verifier.Network().ID, "partitions", n.partitionIDs,
+		"peer", n.config.Peer.Listen, "api", n.config.API.Listen, "admin", n.config.Admin.Listen)
+	if err := n.startAdmin(); err != nil {
+		return err
+	}
+	if err := n.openTrace(); err != nil {
+		return err
+	}
+	replicas, err := n.openReplicas()
+	switch {
+	case errors.Is(err, storage.ErrIncompatible):
+		return err
+	case err != nil:
+		n.warnings.setWarning(warningStorage, fmt.Errorf("every chain is stopped until restart: open data_directory: %w", err))
+	default:
+		if err := n.startReplicas(replicas); err != nil {
+			return err
+		}
+	}
+	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
+	return n.startAPI()
+}
+
+func (n *node) stopServices() error {
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for _, closeService := range slices.Backward(n.closers) {
+			err = errors.Join(err, closeService())
+		}
+		if err != nil {
+			n.logger.Warn("shutdown was not clean; the next start recovers from the batch log", "error", err)
+		}
+		result <- n.tasks.Wait()
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(shutdownTimeout):
+		return fmt.Errorf("shutdown did not finish within %s; the next start recovers from the batch log", shutdownTimeout)
+	}
+}
+
+func (n *node) addCloser(closeService func() error) { n.closers = append(n.closers, closeService) }
+
+func (n *node) addStopper(stopService func()) {
+	n.addCloser(func() error {
+		stopService()
+		return nil
+	})
+}
+
+func (n *node) startAdmin() error {
+	listener, err := net.Listen("tcp", n.config.Admin.Listen)
+	if err != nil {
+		return fmt.Errorf("admin.listen: %w", err)
+	}
+	server := &http.Server{Handler: admin.NewHandler(n, n.newMetricsHandler()), ReadHeaderTimeout: adminHeaderTimeout}
+	n.addCloser(server.Close)
+	n.tasks.Go(func() error {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			return fmt.Errorf("serve the admin listener: %w", err)
+		}
+		return nil
+	})
+	return nil
+}
+
+func (n *node) runMaintenance(ctx context.Context) error {
+	for ticks := time.Tick(maintenanceInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticks:
+			n.reloadNodesIfChanged()
+			n.updateWarnings()
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package node
+
+import (
+	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/trace"
+	"github.com/corvane-pay/cairn/internal/worker"
+)
+
+func (n *node) openTrace() (err error) {
+	if n.config.Testing.TraceFile == "" {
+		return nil
+	}
+	n.traceWriter, err = trace.OpenWriter(n.config.Testing.TraceFile, trace.Start{Key: n.signer.PublicKey(), Partitions: n.partitionIDs})
+	if err == nil {
+		n.addCloser(n.traceWriter.Close)
+	}
+	return err
+}
+
+// newObserver returns nil unless the node writes a trace.
+func (n *node) newObserver() replica.Observer {
+	if n.traceWriter == nil {
+		return nil
+	}
+	return traceObserver{n.traceWriter}
+}
+
+// traceObserver implements replica.Observer.
+type traceObserver struct{ writer *trace.Writer }
+
+func (o traceObserver) ObserveVote(partition protocol.PartitionID, vote consensus.ObservedVote) {
+	o.writer.Append(trace.Record{Vote: &trace.Vote{
+		Voter: vote.Voter, Partition: partition, Height: vote.Position.Height, Round: vote.Position.Round,
+		Phase: vote.Phase.String(), HeaderHash: vote.HeaderHash, Excluded: vote.Vote.Excluded,
+	}})
+}
+
+func (o traceObserver) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state worker.ChainState, cause error) {
+	change := trace.ChainState{Partition: partition, Chain: id, State: state.String()}
+	if cause != nil {
+		change.Cause = cause.Error()
+	}
+	o.writer.Append(trace.Record{ChainState: &change})
+}
+
+func (o traceObserver) ObserveFailure(partition protocol.PartitionID, cause error) {
+	o.writer.Append(trace.Record{Failure: &trace.Failure{Partition: partition, Cause: cause.Error()}})
+}

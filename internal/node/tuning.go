@@ -1,0 +1,72 @@
+package node
+
+import (
+	"runtime/debug"
+
+	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// BatchIntervalKey is the key of replica.Options.BatchInterval in the [tuning] section.
+const BatchIntervalKey = "replica.batch_interval"
+
+// The shares of memory_limit, in percent.
+const (
+	// goMemoryPercent leaves room for the executable and for memory that the Go runtime does not manage.
+	goMemoryPercent   = 85
+	liveHeapPercent   = 75
+	chainCachePercent = 35
+)
+
+// minFreeDiskDivisor caps MinFreeDiskBytes at a fraction of a small disk.
+const minFreeDiskDivisor = 20
+
+// Tuning is what the [tuning] section can override.
+type Tuning struct {
+	Runtime RuntimeOptions
+	Storage storage.Options
+	Peer    peer.Options
+	Replica replica.Options
+}
+
+// RuntimeOptions holds the limits of the process as a whole.
+type RuntimeOptions struct {
+	// GCPercent and GoMemoryBytes replace GOGC and GOMEMLIMIT.
+	GCPercent     int
+	GoMemoryBytes int64
+	// The node admits no operations above MaxLiveHeapBytes or below MinFreeDiskBytes.
+	MaxLiveHeapBytes uint64
+	MinFreeDiskBytes uint64
+	// DownloadSlots and UploadSlots bound the snapshot chunks that all partitions hold in memory.
+	DownloadSlots int
+	UploadSlots   int
+}
+
+// ResolveTuning returns the defaults for a node with the given configuration and
+// number of hosted partitions, with the configuration's overrides applied.
+func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error) {
+	percentBytes := int64(configuration.MemoryLimit) / 100
+	tuning := Tuning{
+		Runtime: RuntimeOptions{
+			GCPercent:        200,
+			GoMemoryBytes:    goMemoryPercent * percentBytes,
+			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
+			MinFreeDiskBytes: 1 << 30,
+			DownloadSlots:    12,
+			UploadSlots:      2,
+		},
+		Storage: storage.DefaultOptions(),
+		Peer:    peer.DefaultOptions(),
+		Replica: replica.DefaultOptions(),
+	}
+	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
+	err := configuration.Tuning.ApplyTo(&tuning)
+	return tuning, err
+}
+
+func (o *RuntimeOptions) configureGarbageCollector() {
+	debug.SetGCPercent(o.GCPercent)
+	debug.SetMemoryLimit(o.GoMemoryBytes)
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime/metrics"
+	"strings"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// warningKind is a problem of the node as a whole.
+type warningKind int
+
+const (
+	warningStorage warningKind = iota
+	warningResources
+	warningDuplicateKey
+	warningNodesFile
+	warningHistoryIndex
+	warningTrace
+	warningKindCount
+)
+
+var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "nodes_file", "history_index", "trace"}
+
+// warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
+type warningSet struct {
+	logger *slog.Logger
+	causes [warningKindCount]atomic.Pointer[error]
+}
+
+// setWarning sets a warning, or clears it if cause is nil, and logs each transition.
+func (s *warningSet) setWarning(kind warningKind, cause error) {
+	if cause == nil {
+		if s.causes[kind].Swap(nil) != nil {
+			s.logger.Info("warning cleared", "kind", warningNames[kind])
+		}
+	} else if s.causes[kind].Swap(&cause) == nil {
+		s.logger.Error("warning raised", "kind", warningNames[kind], "error", cause)
+	}
+}
+
+func (s *warningSet) getWarning(kind warningKind) error {
+	if cause := s.causes[kind].Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+func (s *warningSet) listWarnings() (messages []string) {
+	for kind := range warningKindCount {
+		if cause := s.getWarning(kind); cause != nil {
+			messages = append(messages, cause.Error())
+		}
+	}
+	return messages
+}
+
+func (n *node) updateWarnings() {
+	if n.traceWriter != nil {
+		n.warnings.setWarning(warningTrace, n.traceWriter.Flush())
+	}
+	set := n.replicas.Load()
+	if set == nil {
+		return
+	}
+	if err := set.directory.Store.Err(); err != nil {
+		n.warnings.setWarning(warningStorage, fmt.Errorf("every chain is stopped until restart: %w", err))
+	}
+	n.warnings.setWarning(warningResources, checkResources(set.directory, &n.tuning.Runtime))
+	var duplicateErr error
+	if names := set.transport.Status().DuplicateKeys; len(names) > 0 {
+		duplicateErr = fmt.Errorf("duplicate key: two live processes use the key of %s", strings.Join(names, ", "))
+	}
+	n.warnings.setWarning(warningDuplicateKey, duplicateErr)
+}
+
+// checkResources returns an error while the node must not admit operations.
+func checkResources(directory *storage.Directory, limits *RuntimeOptions) error {
+	// A disk that cannot be measured is left to the write path, which stops on a failure.
+	if usage, err := directory.MeasureUsage(); err == nil {
+		if required := min(limits.MinFreeDiskBytes, usage.TotalBytes/minFreeDiskDivisor); usage.AvailBytes < required {
+			return fmt.Errorf("admitting no operations: the disk has %s free, expected at least %s",
+				humanize.IBytes(usage.AvailBytes), humanize.IBytes(required))
+		}
+	}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	if liveBytes := samples[0].Value.Uint64(); liveBytes > limits.MaxLiveHeapBytes {
+		return fmt.Errorf("admitting no operations: the live heap is %s, expected at most %s",
+			humanize.IBytes(liveBytes), humanize.IBytes(limits.MaxLiveHeapBytes))
+	}
+	return nil
+}
