@@ -63,6 +63,8 @@ type StreamOptions struct {
 	Follow bool
 	// Validator, if not nil, is the only validator or archive that is asked.
 	Validator *PublicKey
+	// PreferArchives asks archives before validators, which suits long ranges.
+	PreferArchives bool
 }
 
 // StreamBatches calls visit for each batch of partition, in order and without gaps,
@@ -166,7 +168,15 @@ func receiveStream[Response, T any](ctx context.Context, c *Client, partition Pa
 		return err
 	}}
 	for {
-		err := stream.Receive(ctx, c.listCandidates(partition, options.Validator))
+		var preferred, others []*nodepool.Endpoint
+		for _, endpoint := range c.listCandidates(partition, options.Validator) {
+			if endpoint.Archive && options.PreferArchives {
+				preferred = append(preferred, endpoint)
+			} else {
+				others = append(others, endpoint)
+			}
+		}
+		err := stream.Receive(ctx, append(preferred, others...))
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -173,9 +173,10 @@ func (s *submission) handleCredit(leg int, credit *cairnv1.CreditResult) {
 	}
 }
 
-// finish verifies the answer, if it claims anything final, and reports it.
+// finish reports the answer, after verifying it or consulting history if it needs that.
 func (s *submission) finish() {
-	if s.client.config.TrustNodes || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED && s.answer.Error.Effect != EffectFinal {
+	claimsOutcome := s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED || s.answer.Error.Effect == EffectFinal
+	if (s.client.config.TrustNodes || !claimsOutcome) && !s.answer.Error.Is(ErrOutcomeUnknown) {
 		s.reportResult()
 		return
 	}

@@ -15,8 +15,8 @@ import (
 // maxConcurrentProofs bounds the proofs that one transfer fetches at a time.
 const maxConcurrentProofs = 32
 
-// verifyAnswer returns the answer if block proofs support it, and otherwise the
-// answer on which f+1 validators agree.
+// verifyAnswer returns the answer if the blocks that it names support it. Otherwise it
+// returns what a receipt proves or, failing that, what f+1 validators agree on.
 func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 	// The caller's context may have ended the wait for credits; "sent" still needs its proof.
 	ctx, cancel := context.WithTimeout(s.client.ctx, metadataTimeout)
@@ -24,7 +24,17 @@ func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 	if s.answer.Error != nil {
 		s.answer.Credits = nil
 	}
-	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED && s.checkProofs(ctx) == nil {
+	isUnknown := s.answer.Error.Is(ErrOutcomeUnknown)
+	isAcceptable := isUnknown
+	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
+		isAcceptable = s.client.config.TrustNodes || s.checkProofs(ctx) == nil
+	}
+	if isUnknown || !isAcceptable {
+		if answer := s.lookUpAnswer(ctx); answer != nil {
+			return answer
+		}
+	}
+	if isAcceptable {
 		return s.answer
 	}
 	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -95,12 +94,6 @@ func newChainShowCommand() *cobra.Command {
 			fmt.Fprintf(output, "read from\t%s at batch %d of partition %d\n", report.Validator, report.BatchHeight, report.Partition)
 		})
 	})
-}
-
-// formatAmount returns an amount of smallest units in the currency's main unit.
-func formatAmount(genesis *protocol.Genesis, amount uint64) string {
-	unit := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(genesis.Scale)), nil)
-	return new(big.Rat).SetFrac(new(big.Int).SetUint64(amount), unit).FloatString(int(genesis.Scale)) + " " + genesis.Currency
 }
 
 func newChainOutboxCommand() *cobra.Command {

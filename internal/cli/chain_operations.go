@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -45,15 +46,19 @@ func newSubscriptionCommand(name, summary string, build func(chain, publisher cl
 
 func newChainOpenCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "open ID",
-		Short: "Open a chain with the keyring's registrar key",
-		Args:  cobra.ExactArgs(1),
+		Use:   "open (ID | --file FILE)",
+		Short: "Open one chain, or those in a CSV file, with the keyring's registrar key",
+		Args:  cobra.MaximumNArgs(1),
 	}
 	kindName := command.Flags().String("kind", "account", "account or relay")
-	return withNewOwner(command, func(ctx context.Context, network *connection, id client.ChainID, owner client.PublicKey) error {
-		kind, ok := map[string]client.ChainKind{"account": client.ChainAccount, "relay": client.ChainRelay}[*kindName]
-		if !ok {
-			return fmt.Errorf("--kind is %q, expected account or relay", *kindName)
+	path := command.Flags().String("file", "", "CSV `file` with the columns id, owner and, optionally, kind")
+	ownerText := addOwnerFlags(command)
+	for _, name := range []string{"kind", "owner", operationIDFlag} {
+		command.MarkFlagsMutuallyExclusive("file", name)
+	}
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		if (*path != "") == (len(arguments) == 1) {
+			return errors.New("give either a chain ID or --file")
 		}
 		keyring, err := netdir.OpenKeyring(network.directory.Path)
 		if err != nil {
@@ -63,44 +68,60 @@ func newChainOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if *path != "" {
+			return openChainsFromFile(ctx, network, *path, registrar.NewSigner())
+		}
+		kind, err := parseChainKind(*kindName)
+		if err != nil {
+			return err
+		}
+		id, owner, err := network.resolveNewOwner(arguments[0], *ownerText)
+		if err != nil {
+			return err
+		}
 		return network.submitOperation(ctx, client.NewOpenChain(id, owner, kind), registrar, client.SubmitOptions{})
 	})
 }
 
 func newChainChangeOwnerCommand() *cobra.Command {
 	command := &cobra.Command{Use: "change-owner ID", Short: "Replace a chain's owner key", Args: cobra.ExactArgs(1)}
-	return withNewOwner(command, func(ctx context.Context, network *connection, id client.ChainID, owner client.PublicKey) error {
+	ownerText := addOwnerFlags(command)
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		id, owner, err := network.resolveNewOwner(arguments[0], *ownerText)
+		if err != nil {
+			return err
+		}
 		return network.submitAsOwner(ctx, client.NewChangeOwner(id, owner), client.SubmitOptions{})
 	})
 }
 
-// withNewOwner is withConnection for a command that gives a chain an owner: the key
-// in --owner, or a new key that is durable in the keyring before run is called.
-func withNewOwner(command *cobra.Command, run func(context.Context, *connection, client.ChainID, client.PublicKey) error) *cobra.Command {
-	ownerText := command.Flags().String("owner", "", "the owner's public `key` (default: generate a key and add it to the keyring)")
+// addOwnerFlags adds --id and --owner, and returns the location of the latter's value.
+func addOwnerFlags(command *cobra.Command) *string {
 	addOperationIDFlag(command)
-	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
-		id, err := parseChainID(arguments[0])
-		if err != nil {
-			return err
+	return command.Flags().String("owner", "", "the owner's public `key` (default: generate a key and add it to the keyring)")
+}
+
+// resolveNewOwner parses a chain ID and its new owner. If ownerText is empty, it
+// generates a key and makes it durable in the keyring before it returns.
+func (c *connection) resolveNewOwner(idText, ownerText string) (id client.ChainID, owner client.PublicKey, err error) {
+	if id, err = parseChainID(idText); err != nil {
+		return id, owner, err
+	}
+	if ownerText != "" {
+		if err := owner.UnmarshalText([]byte(ownerText)); err != nil {
+			return id, owner, fmt.Errorf("--owner: %w", err)
 		}
-		var owner client.PublicKey
-		if *ownerText != "" {
-			if err := owner.UnmarshalText([]byte(*ownerText)); err != nil {
-				return fmt.Errorf("--owner: %w", err)
-			}
-			return run(ctx, network, id, owner)
-		}
-		keyring, err := netdir.OpenKeyring(network.directory.Path)
-		if err != nil {
-			return err
-		}
-		key := netdir.GenerateKey()
-		if err := keyring.AddOwnerKeys(netdir.OwnerKey{Chain: id, Key: key}); err != nil {
-			return err
-		}
-		owner = key.NewSigner().PublicKey()
-		printProgress(command, "Added a key to %s. To retry with --id, also pass --owner %v.", netdir.OwnerKeysFile, owner)
-		return run(ctx, network, id, owner)
-	})
+		return id, owner, nil
+	}
+	keyring, err := netdir.OpenKeyring(c.directory.Path)
+	key := netdir.GenerateKey()
+	if err == nil {
+		err = keyring.AddOwnerKeys(netdir.OwnerKey{Chain: id, Key: key})
+	}
+	if err != nil {
+		return id, owner, err
+	}
+	owner = key.NewSigner().PublicKey()
+	printProgress(c.command, "Added a key to %s. To retry with --id, also pass --owner %v.", netdir.OwnerKeysFile, owner)
+	return id, owner, nil
 }

@@ -70,7 +70,7 @@ func printBlocks(command *cobra.Command, cursor uint64, timestamp time.Time, blo
 	update := &cairnv1.WatchChainResponse{BatchHeight: cursor, TimestampMs: timestamp.UnixMilli(), Blocks: blocks}
 	return printResult(command, messageJSON{update}, func(output io.Writer) {
 		for _, block := range blocks {
-			prefix := fmt.Sprintf("%d %s chain %d", cursor, timestamp.UTC().Format("2006-01-02T15:04:05.000Z"), block.Chain)
+			prefix := fmt.Sprintf("%d %s chain %d", cursor, formatTimestamp(update.TimestampMs), block.Chain)
 			for _, message := range block.Consumed {
 				fmt.Fprintf(output, "%s received from %d: %s\n", prefix, message.Sender, formatMessage(message))
 			}

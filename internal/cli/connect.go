@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/netclient"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -52,7 +52,7 @@ func withConnection(command *cobra.Command, defaultTimeout time.Duration,
 		if err != nil {
 			return err
 		}
-		network, err := client.New(ctx, buildClientConfig(directory))
+		network, err := client.New(ctx, netclient.BuildConfig(directory))
 		if err != nil {
 			return err
 		}
@@ -60,16 +60,6 @@ func withConnection(command *cobra.Command, defaultTimeout time.Duration,
 		return run(ctx, &connection{network, directory, command}, arguments)
 	}
 	return command
-}
-
-// buildClientConfig returns the configuration of a verifying client for directory.
-func buildClientConfig(directory *netdir.Directory) client.Config {
-	config := client.Config{Genesis: directory.Genesis}
-	for _, node := range directory.Nodes {
-		config.Nodes = append(config.Nodes,
-			client.Node{Name: node.Name, Key: node.Key, Address: node.APIAddress, Partitions: node.Partitions, Archive: node.Archive})
-	}
-	return config
 }
 
 // findValidatorKey resolves a name, or an index among the validators of the nodes
@@ -91,36 +81,6 @@ func (c *connection) findValidatorKey(nameOrIndex string) (*protocol.PublicKey, 
 		return &keys[index], nil
 	}
 	return nil, fmt.Errorf("validator %q is neither a name in %s nor an index from 0 to %d", nameOrIndex, netdir.NodesFile, len(keys)-1)
-}
-
-// decimalValue is a flag value. pflag's own integers would read "0100" as octal.
-type decimalValue uint64
-
-func addDecimalFlag(command *cobra.Command, name, usage string) *decimalValue {
-	value := new(decimalValue)
-	command.Flags().Var(value, name, usage)
-	return value
-}
-
-func (d *decimalValue) String() string { return strconv.FormatUint(uint64(*d), 10) }
-
-func (*decimalValue) Type() string { return "uint" }
-
-func (d *decimalValue) Set(text string) error {
-	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return fmt.Errorf("%q is not a whole number from 0 to %d", text, uint64(math.MaxUint64))
-	}
-	*d = decimalValue(value)
-	return nil
-}
-
-func parseChainID(text string) (protocol.ChainID, error) {
-	var id decimalValue
-	if err := id.Set(text); err != nil {
-		return 0, fmt.Errorf("chain ID: %w", err)
-	}
-	return protocol.ChainID(id), nil
 }
 
 // messageJSON encodes an API message with its protobuf field names and zero values.

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/receipt"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// GetPayment returns the status of operation id of chain sender through relays and
+// refunds, with a receipt that proves it. It returns ErrNotFound if the operation has
+// not executed but still can, ErrExpired if it never will, and ErrPruned if no node
+// has the blocks. These errors, and a leg's StatusSent, have no proof.
+func (c *Client) GetPayment(ctx context.Context, sender ChainID, id OperationID) (*cairnv1.GetPaymentResponse, error) {
+	request := &cairnv1.GetPaymentRequest{Sender: uint64(sender), Id: id.String(), IncludeReceipt: true}
+	return nodepool.Call(ctx, c.pool.ListCandidates(c.network.PartitionOf(sender)), nodepool.WaitHedgeDelay,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetPaymentResponse, error) {
+			response, err := endpoint.Service.GetPayment(ctx, request)
+			if err != nil || c.config.TrustNodes {
+				return response, err
+			}
+			if response.Payment, err = receipt.Verify(c.verifier, response.Receipt); err != nil {
+				return nil, newProofError("receipt of operation %v: %v", id, err)
+			}
+			if response.Payment.Sender != request.Sender || response.Payment.Id != request.Id {
+				return nil, newProofError("receipt is for operation %s of chain %d", response.Payment.Id, response.Payment.Sender)
+			}
+			return response, nil
+		})
+}
+
+// VerifyReceipt returns the payment that a receipt proves, without using the network.
+// The trust root is trustedEpoch or, if that is nil, the genesis committee.
+func VerifyReceipt(genesis *Genesis, trustedEpoch *EpochRecord, proof *cairnv1.Receipt) (*cairnv1.Payment, error) {
+	verifier, err := protocol.NewVerifier(genesis, protocol.Ed25519, trustedEpoch)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.Verify(verifier, proof)
+}
+
+// StreamStatement calls visit for each page of the payments of chain id from time
+// from until just before time to, and returns the period's end and opening balance.
+// A zero from means genesis and a zero to means now. The rows carry no proofs.
+func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.Time, visit func([]*cairnv1.StatementRow) error,
+) (period *cairnv1.StatementPeriod, err error) {
+	var toMs int64
+	if !to.IsZero() {
+		toMs = max(to.UnixMilli(), 1)
+	}
+	var rowCount uint64
+	err = receiveStream(ctx, c, c.network.PartitionOf(id), StreamOptions{PreferArchives: true}, visit,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.StreamStatementResponse], error) {
+			return endpoint.Service.StreamStatement(ctx, &cairnv1.StreamStatementRequest{
+				Chain: uint64(id), FromMs: max(from.UnixMilli(), 0), ToMs: cmp.Or(period.GetToMs(), toMs), SkipRows: rowCount, Routing: endpoint.SelectRouting(),
+			})
+		},
+		func(response *cairnv1.StreamStatementResponse) ([]*cairnv1.StatementRow, error) {
+			if period = cmp.Or(period, response.Period); response.Period != nil && !proto.Equal(period, response.Period) {
+				return nil, newProofError("statement of chain %d resumed with another period or opening balance", id)
+			}
+			rowCount += uint64(len(response.Rows))
+			return response.Rows, nil
+		})
+	return period, err
+}
+
+// lookUpAnswer answers a submission from history. It returns nil unless a receipt
+// proves that the requested wait has ended.
+func (s *submission) lookUpAnswer(ctx context.Context) *cairnv1.SubmitResult {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout/2)
+	defer cancel()
+	response, err := s.client.GetPayment(ctx, s.operation.Chain, s.operation.ID)
+	if err != nil || response.Payment == nil {
+		return nil
+	}
+	payment := response.Payment
+	if payment.Digest != s.operation.ComputeDigest(s.client.network.ID).String() {
+		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_CONFLICT,
+			"operation ID %v was used with other fields in block %d of chain %d", s.operation.ID, payment.BlockHeight, s.operation.Chain)}
+	}
+	answer := &cairnv1.SubmitResult{
+		Status: payment.Status, DeclineReason: payment.DeclineReason, BlockHeight: payment.BlockHeight, BatchHeight: payment.BatchHeight,
+		Repeated: s.answer.Repeated || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED,
+	}
+	switch {
+	case payment.Status == cairnv1.Status_STATUS_DECLINED:
+	case !s.waitsForCredits():
+		answer.Status = cairnv1.Status_STATUS_SENT
+	case payment.Status == cairnv1.Status_STATUS_SENT || len(payment.Legs) != len(s.operation.Legs):
+		return nil
+	default:
+		for _, leg := range payment.Legs {
+			credit := &cairnv1.CreditResult{Status: leg.Status}
+			for _, step := range leg.Steps {
+				if step.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
+					credit.BlockHeight, credit.BatchHeight = step.BlockHeight, step.BatchHeight
+				}
+			}
+			answer.Credits = append(answer.Credits, credit)
+		}
+	}
+	return answer
+}

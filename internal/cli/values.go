@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// timeLayouts are the unambiguous spellings of a time. Those without a zone mean UTC.
+var timeLayouts = []string{
+	"2006-1-2", "2006/1/2", "2.1.2006", "2 Jan 2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006",
+	time.RFC3339, "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateTime, "2006-01-02 15:04",
+}
+
+// parseTime returns the zero time for the empty string, and adds dateOffset to a date without a time.
+func parseTime(flagName, text string, dateOffset time.Duration) (time.Time, error) {
+	if text == "" {
+		return time.Time{}, nil
+	}
+	if strings.Contains(text, ":") {
+		dateOffset = 0
+	}
+	for _, layout := range timeLayouts {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			return parsed.Add(dateOffset), nil
+		}
+	}
+	return time.Time{}, fmt.Errorf("%s %q is not a valid, unambiguous date; write 2027-01-31 or 2027-01-31T17:00:00+01:00", flagName, text)
+}
+
+func formatTimestamp(unixMs int64) string {
+	return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// formatDecimal returns an amount of smallest units in the currency's main unit.
+func formatDecimal(amount uint64, scale uint8) string {
+	digits := strconv.FormatUint(amount, 10)
+	if scale == 0 {
+		return digits
+	}
+	digits = strings.Repeat("0", max(0, int(scale)+1-len(digits))) + digits
+	point := len(digits) - int(scale)
+	return digits[:point] + "." + digits[point:]
+}
+
+// formatAmount is formatDecimal followed by the currency.
+func formatAmount(genesis *protocol.Genesis, amount uint64) string {
+	return formatDecimal(amount, genesis.Scale) + " " + genesis.Currency
+}
+
+// parseDecimal is the inverse of formatDecimal. It accepts a point or a comma, and
+// refuses what could be a thousands separator.
+func parseDecimal(text string, scale uint8) (uint64, error) {
+	const groupDigits = 3
+	whole, fraction, _ := strings.Cut(strings.ReplaceAll(text, ",", "."), ".")
+	amount, err := strconv.ParseUint(whole+fraction+strings.Repeat("0", max(0, int(scale)-len(fraction))), 10, 64)
+	if err != nil || whole == "" || len(fraction) > int(scale) {
+		return 0, fmt.Errorf("%.40q is not an amount with at most %d decimals and no thousands separator or symbol", text, scale)
+	}
+	if len(fraction) == groupDigits && len(whole) <= groupDigits && whole[0] != '0' {
+		return 0, fmt.Errorf("%q could have a decimal or a thousands separator; write 0%s for the first, or use smallest units", text, text)
+	}
+	return amount, nil
+}
+
+// decimalValue is a flag value. pflag's own integers would read "0100" as octal.
+type decimalValue uint64
+
+func addDecimalFlag(command *cobra.Command, name, usage string) *decimalValue {
+	value := new(decimalValue)
+	command.Flags().Var(value, name, usage)
+	return value
+}
+
+func (d *decimalValue) String() string { return strconv.FormatUint(uint64(*d), 10) }
+
+func (*decimalValue) Type() string { return "uint" }
+
+func (d *decimalValue) Set(text string) error {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return fmt.Errorf("%q is not a whole number from 0 to %d", text, uint64(math.MaxUint64))
+	}
+	*d = decimalValue(value)
+	return nil
+}
+
+func parseChainID(text string) (protocol.ChainID, error) {
+	var id decimalValue
+	if err := id.Set(text); err != nil {
+		return 0, fmt.Errorf("chain ID: %w", err)
+	}
+	return protocol.ChainID(id), nil
+}
