@@ -114,7 +114,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	if header.Height >= r.startup.pivot.Header.Height {
 		r.advanceMachine(batch.Certificate)
 	}
-	if !r.isServing() {
+	if !r.isParticipating() {
 		return nil
 	}
 	if executed.selection != nil {
@@ -142,5 +142,5 @@ func (r *Replica) advanceMachine(certificate *protocol.Certificate) {
 		clear(r.proposer.candidates)
 	}
 	r.machine.SetReady(now, true)
-	r.startServing()
+	r.startDelivery()
 }

@@ -70,7 +70,7 @@ func (r *Replica) sendCheckpointRequest(waiters []checkpointWaiter) {
 
 func (r *Replica) handleCheckpointRequest(request *checkpointRequest) {
 	requested := &r.checkpoints.requested
-	if !r.isServing() || len(requested.chains) >= maxCheckpointRequests {
+	if !r.isParticipating() || len(requested.chains) >= maxCheckpointRequests {
 		return
 	}
 	for _, id := range request.chains {

@@ -19,7 +19,7 @@ func (r *Replica) learnEpochs(batch *protocol.CertifiedBatch) {
 		return
 	}
 	change := batch.ProveBlock(adminIndex)
-	if r.addEpochChange(change) && r.isServing() {
+	if r.addEpochChange(change) && r.isParticipating() {
 		payload := encodeMessage(kindEpochResponse, &epochResponse{[]protocol.EpochChange{*change}})
 		for partition := range r.network.PartitionCount {
 			r.config.Sender.Send(r.self, protocol.PartitionID(partition), peer.LaneReplica, payload)

@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/consensus"
 	"github.com/corvane-pay/cairn/internal/delivery"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -57,14 +58,14 @@ func (r *Replica) closeLedger(cause error) {
 	r.publishStatus()
 }
 
-// startServing opens reads, admission and delivery once the ledger has reached
-// every height that an earlier incarnation can have acknowledged (P5).
-func (r *Replica) startServing() {
+// startDelivery lets the replica deliver and propose. It cannot wait for reads to
+// open: after a restart of every node, they open only with the next batch.
+func (r *Replica) startDelivery() {
 	applied := r.follower.applied
-	if r.isServing() || applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height || !r.machine.CanServeReads() {
+	if r.isParticipating() || applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height || r.machine.Fence() == consensus.FenceQuerying {
 		return
 	}
-	r.config.Logger.Info("serving", "height", applied.Header.Height)
+	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
 		Send: func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
@@ -80,7 +81,7 @@ func (r *Replica) handleChainStateChange(id protocol.ChainID, state worker.Chain
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveChainState(r.config.Partition, id, state, cause)
 	}
-	if state == worker.StateRunning && r.isServing() {
+	if state == worker.StateRunning && r.isParticipating() {
 		r.delivery.TrackSender(id)
 	}
 	if !r.isAnnouncementPosted {

@@ -11,11 +11,12 @@ import (
 // processOutput acts on the machine's output: it persists, then sends. It
 // reports whether it gave the machine new input.
 func (r *Replica) processOutput() bool {
+	output := r.machine.TakeOutput()
 	if err := r.machine.Err(); errors.Is(err, consensus.ErrConflictingCertificates) {
+		r.sendConsensusMessages(output.ImmediateMessages) // The evidence halts the peers too.
 		r.stopPartition(err)
 		return false
 	}
-	output := r.machine.TakeOutput()
 	for _, body := range output.Bodies {
 		r.writer.appendEntry(storage.Entry{Kind: storage.EntryBody, Height: body.Height, HeaderHash: body.HeaderHash, Data: body.Encoded})
 	}

@@ -34,7 +34,7 @@ type candidate struct {
 func (r *Replica) proposeIfDue() bool {
 	r.proposer.deadline = time.Time{}
 	round, canPropose := r.machine.CanPropose()
-	if !canPropose || !r.isServing() {
+	if !canPropose || !r.isParticipating() {
 		return false
 	}
 	r.followLeader()
@@ -115,7 +115,7 @@ func (r *Replica) listExcluded(headerHash protocol.Hash) []protocol.ChainID {
 // followLeader hands the waiting work to a new leader.
 func (r *Replica) followLeader() {
 	leader := r.machine.Leader()
-	if !r.isServing() || leader == r.proposer.leader || leader.IsZero() {
+	if !r.isParticipating() || leader == r.proposer.leader || leader.IsZero() {
 		return
 	}
 	r.proposer.leader, r.proposer.leaderTime = leader, r.config.Loop.Now()

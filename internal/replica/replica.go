@@ -116,7 +116,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case peer.LaneSnapshots:
 		return r.stateSync.HandleMessage(from, payload)
 	case peer.LaneDelivery:
-		if !r.isServing() {
+		if !r.isParticipating() {
 			return nil
 		}
 		return r.delivery.HandleMessage(from, payload)
@@ -214,7 +214,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.pollEpochs()
 	r.announceArchivedHeight()
-	if r.isServing() {
+	if r.isParticipating() {
 		r.sweepMempool()
 		r.forwardCheckpointRequests()
 		r.checkCheckpointAge()
@@ -238,8 +238,11 @@ func (r *Replica) stopPartition(cause error) {
 	r.closeLedger(r.failure)
 }
 
-// isServing reports whether the ledger has reached the height of the signing fence (P5).
-func (r *Replica) isServing() bool { return r.delivery != nil }
+// isParticipating reports whether the ledger has replayed the log, so that the replica can deliver and propose.
+func (r *Replica) isParticipating() bool { return r.delivery != nil }
+
+// isServing reports whether the ledger has also reached the height of the signing fence (P5).
+func (r *Replica) isServing() bool { return r.isParticipating() && r.machine.CanServeReads() }
 
 func (r *Replica) checkServing() error {
 	if r.failure == nil && !r.isServing() {

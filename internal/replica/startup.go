@@ -87,7 +87,7 @@ func (r *Replica) continueStartup() {
 	startup := &r.startup
 	switch {
 	case r.ledger != nil:
-		r.startServing()
+		r.startDelivery()
 	case startup.isRestoring || startup.isImporting:
 	case r.config.Archive:
 		r.importGenesis()

@@ -92,7 +92,7 @@ func (r *Replica) publishStatus() {
 	if r.ledger != nil {
 		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains
 	}
-	if r.isServing() {
+	if r.isParticipating() {
 		status.Delivery = r.delivery.Status()
 	}
 	if status.Err == nil && r.fetcher.failedPasses >= maxFailedPasses {
