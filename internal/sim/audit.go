@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// history is the certified blocks of every chain, rebuilt from observed proposals.
+type history struct {
+	blocks map[protocol.ChainID][]*protocol.Block
+	acks   []protocol.Ack
+}
+
+type channelKey struct{ sender, recipient protocol.ChainID }
+
+// auditHistory checks the whole run once every outbox is empty.
+func (c *checker) auditHistory(final *finalState) {
+	h := &history{blocks: map[protocol.ChainID][]*protocol.Block{}}
+	var err error
+	for partition := range protocol.PartitionID(c.simulation.network.PartitionCount) {
+		err = errors.Join(err, c.collectPartition(h, partition))
+	}
+	if err == nil {
+		err = errors.Join(h.checkChannels(), h.checkOperations(c.simulation.network, c.answers), h.checkReads(c.reads), h.checkBalances(final))
+	}
+	if err != nil {
+		c.reportViolation("audit: %w", err)
+	}
+	c.simulation.counters["answered operation"] += len(c.answers)
+	c.simulation.counters["certified batch"] += len(c.certified)
+}
+
+// collectPartition follows parent hashes from the tip, so that every certificate
+// that was observed must lie on one line of batches.
+func (c *checker) collectPartition(h *history, partition protocol.PartitionID) error {
+	bodies := make([]*protocol.Body, c.tips[partition])
+	hash := c.certified[batchKey{partition, c.tips[partition]}]
+	for index := range slices.Backward(bodies) {
+		batch := c.proposals[hash]
+		if batch == nil {
+			return fmt.Errorf("batch %d of partition %d is certified but was never proposed", index+1, partition)
+		}
+		var err error
+		if bodies[index], _, err = protocol.DecodeBody(c.simulation.network, partition, batch.body); err != nil {
+			return fmt.Errorf("certified batch %d of partition %d: %w", index+1, partition, err)
+		}
+		c.observeCertified(&batch.header)
+		hash = batch.header.Parent
+	}
+	for _, body := range bodies {
+		h.acks = append(append(h.acks, body.IncomingAcks...), body.EmittedAcks...)
+		for index := range body.BlockCount() {
+			block := body.GetBlock(index)
+			if h.blocks[block.Chain] = append(h.blocks[block.Chain], block); int(block.Height) != len(h.blocks[block.Chain]) {
+				return fmt.Errorf("block %d of chain %d has height %d", len(h.blocks[block.Chain]), block.Chain, block.Height)
+			}
+		}
+	}
+	return nil
+}
+
+func (h *history) iterateBlocks(yield func(*protocol.Block) bool) {
+	for _, blocks := range h.blocks {
+		for _, block := range blocks {
+			if !yield(block) {
+				return
+			}
+		}
+	}
+}
+
+// checkChannels requires that each channel consumed exactly what was sent (P1).
+func (h *history) checkChannels() error {
+	type channel struct{ sent, consumed []protocol.Message }
+	channels := map[channelKey]*channel{}
+	getChannel := func(sender, recipient protocol.ChainID) *channel {
+		key := channelKey{sender, recipient}
+		if channels[key] == nil {
+			channels[key] = &channel{}
+		}
+		return channels[key]
+	}
+	for block := range h.iterateBlocks {
+		for _, message := range block.Outgoing {
+			outgoing := getChannel(block.Chain, message.Recipient)
+			outgoing.sent = append(outgoing.sent, message)
+		}
+		for _, message := range block.Consumed {
+			incoming := getChannel(message.Sender, block.Chain)
+			incoming.consumed = append(incoming.consumed, message)
+		}
+	}
+	for key, channel := range channels {
+		if !slices.EqualFunc(channel.sent, channel.consumed, func(sent, consumed protocol.Message) bool { return sent.Equal(&consumed) }) {
+			return fmt.Errorf("P1: the %d messages that chain %d sent differ from the %d that chain %d consumed",
+				len(channel.sent), key.sender, len(channel.consumed), key.recipient)
+		}
+	}
+	for _, ack := range h.acks {
+		if int(ack.Sequence) > len(getChannel(ack.Sender, ack.Recipient).consumed) {
+			return fmt.Errorf("P1: ack %+v covers a message that was not consumed", ack)
+		}
+	}
+	return nil
+}
+
+// checkOperations requires that each operation is signed, executed at most once,
+// and agrees with every answer about it.
+func (h *history) checkOperations(network *protocol.Network, answers []answer) error {
+	type outcome struct {
+		result protocol.Result
+		height protocol.BlockHeight
+	}
+	outcomes := map[protocol.OperationID]outcome{}
+	for block := range h.iterateBlocks {
+		for i := range block.Operations {
+			operation := &block.Operations[i].Operation
+			if _, isRepeated := outcomes[operation.ID]; isRepeated || operation.Signature != computeSignature(operation, network) {
+				return fmt.Errorf("operation %s in block %d of chain %d is repeated or not signed", operation.ID, block.Height, block.Chain)
+			}
+			outcomes[operation.ID] = outcome{block.Operations[i].Result, block.Height}
+		}
+	}
+	for _, answer := range answers {
+		// An expired operation has the zero outcome, as has one that is in no block.
+		answered := outcome{answer.result.Outcome.Result, answer.result.Outcome.BlockHeight}
+		if expected := outcomes[answer.operation.ID]; answered != expected {
+			return fmt.Errorf("operation %s was answered with %+v (%v), but the history has %+v", answer.operation.ID, answered, answer.result, expected)
+		}
+	}
+	return nil
+}
+
+// checkReads requires that every state that a node served is the certified one (P2).
+func (h *history) checkReads(reads []chainRead) error {
+	for _, read := range reads {
+		blocks := h.blocks[read.id]
+		if read.height > 0 && (int(read.height) > len(blocks) || blocks[read.height-1].StateHash != read.stateHash) {
+			return fmt.Errorf("P2: chain %d was served at height %d with state %s, which is not certified", read.id, read.height, read.stateHash)
+		}
+	}
+	return nil
+}
+
+// checkBalances requires that balances follow from the payments and sum to the supply.
+func (h *history) checkBalances(final *finalState) error {
+	var total protocol.Amount
+	for id, read := range final.chains {
+		var expected protocol.Amount
+		if id < openChainCount {
+			expected = initialBalance
+		}
+		for _, block := range h.blocks[id] {
+			expected += sumPayments(block.Consumed) - sumPayments(block.Outgoing)
+		}
+		if total += read.balance; read.balance != expected {
+			return fmt.Errorf("chain %d has balance %d, expected %d", id, read.balance, expected)
+		}
+	}
+	if total != openChainCount*initialBalance {
+		return fmt.Errorf("balances sum to %d, expected %d", total, openChainCount*initialBalance)
+	}
+	return nil
+}
+
+func sumPayments(messages []protocol.Message) (total protocol.Amount) {
+	for i := range messages {
+		if messages[i].Kind == protocol.MessageCredit || messages[i].Kind == protocol.MessageRefund {
+			total += messages[i].Amount
+		}
+	}
+	return total
+}

@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+)
+
+// scenario holds the parameters of one run.
+type scenario struct {
+	validatorCount, partitionCount, byzantineCount int
+	hasArchive                                     bool
+	options                                        replica.Options
+
+	maxNetworkDelay, maxDiskDelay time.Duration
+	// refusalProbability is the chance that a message to a node that is down is
+	// reported to its sender.
+	refusalProbability float64
+
+	// loadDuration is how long operations and faults are drawn.
+	loadDuration time.Duration
+	maxFaultGap  time.Duration
+	faults       []faultKind
+}
+
+func drawElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+// drawScenario enables a random subset of the faults. Runs with few kinds of
+// fault reach states that a mix of all of them would interrupt.
+func drawScenario(random *rand.Rand) scenario {
+	drawn := scenario{
+		validatorCount: drawElement(random, 4, 4, 4, 4, 5, 7), partitionCount: drawElement(random, 1, 2, 2),
+		hasArchive: random.IntN(4) == 0, options: drawOptions(random),
+		maxNetworkDelay:    drawElement(random, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
+		maxDiskDelay:       drawElement(random, time.Millisecond, 5*time.Millisecond, 25*time.Millisecond),
+		refusalProbability: drawElement(random, 0, 0.3, 1),
+		loadDuration:       12 * time.Second, maxFaultGap: drawElement(random, 600*time.Millisecond, 2*time.Second, 4*time.Second),
+	}
+	if random.IntN(3) == 0 {
+		drawn.byzantineCount = 1 + random.IntN((drawn.validatorCount-1)/3)
+	}
+	for _, kind := range faultKinds {
+		if random.IntN(5) < 2 {
+			drawn.faults = append(drawn.faults, kind)
+		}
+	}
+	return drawn
+}
+
+// newParameters shortens every interval, so that a run spans many of each.
+func newParameters(partitionCount int) protocol.Parameters {
+	return protocol.Parameters{
+		PartitionCount: partitionCount, OperationTTL: 5 * time.Second, OutcomeRetention: 7 * time.Second,
+		CheckpointInterval: 1500 * time.Millisecond, SavepointInterval: 500 * time.Millisecond,
+		MaxClockSkew: time.Second, EpochGrace: 4 * time.Second,
+	}
+}
+
+func drawOptions(random *rand.Rand) replica.Options {
+	options := replica.DefaultOptions()
+	options.BatchInterval = 100 * time.Millisecond
+	options.CensorshipTimeout = 1500 * time.Millisecond
+	options.MaxBatchMessages = drawElement(random, 16, options.MaxBatchMessages)
+	options.FetchBytes = drawElement(random, 4<<10, options.FetchBytes)
+	options.Consensus.Term = drawElement(random, time.Second, 3*time.Second, 10*time.Second)
+	options.Consensus.LongFenceGrace = 2 * time.Second
+	options.Ledger.CacheBytes = drawElement(random, 0, options.Ledger.CacheBytes)
+	options.StateSync.ChunkBytes = drawElement(random, 2<<10, 256<<10)
+	options.StateSync.LeaseDuration = 2 * time.Second
+	return options
+}
