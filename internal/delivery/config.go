@@ -29,8 +29,9 @@ const (
 	// maxRetryTickBytes bounds the average bytes that a retry tick sends.
 	maxRetryTickBytes = 2 << 20
 	// See probeLimiter.
-	maxProbeEntries    = 64
-	maxPartitionProbes = 16
+	maxProbeEntries           = 64
+	maxPartitionProbes        = 16
+	recipientRetentionWindows = 64
 )
 
 // Options holds the intervals of a Service.

@@ -52,7 +52,7 @@ func VerifyEvidence(verifier *protocol.Verifier, header *protocol.Header, body *
 
 func verifySource(verifier *protocol.Verifier, certificate *protocol.Certificate, target *protocol.Header) error {
 	source := &certificate.Header
-	if source.Timestamp > target.Timestamp || !isEpochAccepted(verifier.Network(), source.Epoch, target) {
+	if source.Timestamp > target.Timestamp || !verifier.Network().IsEpochAccepted(source.Epoch, target) {
 		return fmt.Errorf("%w: batch %d of partition %d (epoch %d, %s) is not a valid source for epoch %d at %s", ErrInvalidDelivery,
 			source.Height, source.Partition, source.Epoch, source.Timestamp.Time(), target.Epoch, target.Timestamp.Time())
 	}

@@ -146,7 +146,7 @@ func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Select
 			break
 		}
 		isUsed := !entry.usedAt.IsZero()
-		if entry.removed = isUsed && entry.usedAt.Before(expiry) || !isEpochAccepted(s.network, source.Epoch, next); entry.removed {
+		if entry.removed = isUsed && entry.usedAt.Before(expiry) || !s.network.IsEpochAccepted(source.Epoch, next); entry.removed {
 			continue
 		}
 		provenCount := selection.consumableCount + len(selection.Acks)

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -12,18 +13,18 @@ import (
 // retry interval, whatever the number of its senders, and a partition that sends
 // none gets about maxPartitionProbes. The ack of a probe lifts the limit.
 type probeLimiter struct {
-	current, previous probeWindow
-}
-
-// probeWindow records one retry interval.
-type probeWindow struct {
-	end time.Time
-	// recipients holds each recipient with an old backlog, and whether it sent an ack.
+	// window counts retry intervals, from 1.
+	window    int
+	windowEnd time.Time
+	// recipients holds the recipients that recently had an old backlog.
 	recipients map[protocol.ChainID]recipientState
-	partitions [protocol.MaxPartitions]partitionState
+	// current and previous describe each partition in the latest two windows.
+	current, previous [protocol.MaxPartitions]partitionState
 }
 
-type recipientState struct{ isVisited, hasAcknowledged bool }
+// recipientState holds the windows of a recipient's latest visit, of the last
+// visit in an earlier window, and of its latest ack. 0 means never.
+type recipientState struct{ visitWindow, previousVisitWindow, ackWindow int }
 
 type partitionState struct {
 	recipientCount, probeCount int32
@@ -31,30 +32,39 @@ type partitionState struct {
 }
 
 func (l *probeLimiter) advanceWindow(now time.Time, interval time.Duration) {
-	if !now.Before(l.current.end) {
-		l.previous, l.current = l.current, probeWindow{end: now.Add(interval), recipients: map[protocol.ChainID]recipientState{}}
+	if now.Before(l.windowEnd) {
+		return
 	}
+	l.window, l.windowEnd, l.previous = l.window+1, now.Add(interval), l.current
+	clear(l.current[:])
+	maps.DeleteFunc(l.recipients, func(_ protocol.ChainID, state recipientState) bool {
+		return l.window-state.visitWindow > recipientRetentionWindows
+	})
 }
 
 func (l *probeLimiter) recordAck(recipient protocol.ChainID, partition protocol.PartitionID) {
-	l.current.partitions[partition].hasAcknowledged = true
-	if state := l.current.recipients[recipient]; state.isVisited || l.previous.recipients[recipient].isVisited {
-		state.hasAcknowledged = true
-		l.current.recipients[recipient] = state
+	l.current[partition].hasAcknowledged = true
+	if state, known := l.recipients[recipient]; known {
+		state.ackWindow = l.window
+		l.recipients[recipient] = state
 	}
 }
 
 // reserveEntries returns how many entries of one channel to recipient to retry now.
 func (l *probeLimiter) reserveEntries(recipient protocol.ChainID, partition protocol.PartitionID, random *rand.Rand) int {
-	state := l.current.recipients[recipient]
-	l.current.recipients[recipient] = recipientState{isVisited: true, hasAcknowledged: state.hasAcknowledged}
+	state := l.recipients[recipient]
+	isFirstVisit := state.visitWindow < l.window
+	if isFirstVisit {
+		state.visitWindow, state.previousVisitWindow = l.window, state.visitWindow
+		l.recipients[recipient] = state
+	}
 	switch {
-	case state.hasAcknowledged || l.previous.recipients[recipient].hasAcknowledged:
+	case state.ackWindow >= max(state.previousVisitWindow, 1):
 		return maxScannedChainEntries
-	case state.isVisited:
+	case !isFirstVisit:
 		return 0
 	}
-	current, previous := &l.current.partitions[partition], l.previous.partitions[partition]
+	current, previous := &l.current[partition], l.previous[partition]
 	current.recipientCount++
 	if !current.hasAcknowledged && !previous.hasAcknowledged {
 		// Sampling keeps recipients that are down from taking every probe in each interval.

@@ -117,11 +117,3 @@ func (d *Delivery) openCheckpoint(network *protocol.Network, content *protocol.B
 	}
 	return nil
 }
-
-// isEpochAccepted reports whether a certificate of sourceEpoch proves messages
-// in the batch with header target. In a batch that switches epoch, EpochStart
-// already refers to the next epoch and must not renew the previous one's grace.
-func isEpochAccepted(network *protocol.Network, sourceEpoch protocol.Epoch, target *protocol.Header) bool {
-	return sourceEpoch >= target.Epoch ||
-		sourceEpoch+1 == target.NextEpoch() && target.Timestamp <= target.EpochStart.Add(network.EpochGrace)
-}

@@ -77,26 +77,35 @@ func (s *Service) runRetryTick() {
 	retries.byteBudget = min(retries.byteBudget, 0) + maxRetryTickBytes
 	s.probes.advanceWindow(now, interval)
 	s.misdirected.dropOldest(now.Add(-s.config.Options.Retention))
-	for scanned := 0; scanned < maxScannedEntries && retries.byteBudget > 0 && retries.isVisitDue(now); scanned++ {
-		id := retries.queue[0].chain
-		retries.queue = retries.queue[1:]
-		sender, err := s.config.Ledger.ReadChainOrPlaceholder(id)
-		if err == nil && sender.OutboxCount() == 0 {
-			delete(retries.tracked, id)
-			delete(retries.overdue, id)
-			continue
-		}
-		retries.queue = append(retries.queue, scheduledVisit{id, now.Add(interval)})
-		if err != nil {
-			continue // The chain is not running here. Other validators retry for it.
-		}
-		entries, count := s.scanOutbox(sender, protocol.NewTimestamp(now.Add(-interval)))
-		if scanned += count; isSending {
-			s.retryEntries(id, s.limitEntries(entries, now))
-		}
+	for scanned := 0; scanned < maxScannedEntries && retries.byteBudget > 0 && retries.isVisitDue(now); {
+		scanned += 1 + s.visitNextSender(now, isSending)
 	}
 	s.retryBatches()
 	s.config.Loop.Schedule(interval/ticksPerRetryInterval, s.runRetryTick)
+}
+
+// visitNextSender scans the chain at the head of the queue, which stays there
+// until its whole outbox has been read. It returns the number of entries read.
+func (s *Service) visitNextSender(now time.Time, isSending bool) (count int) {
+	retries, interval := &s.retries, s.config.Options.RetryInterval
+	id := retries.queue[0].chain
+	switch sender, err := s.config.Ledger.ReadChainOrPlaceholder(id); {
+	case err != nil: // The chain is not running here. Other validators retry for it.
+	case sender.OutboxCount() == 0:
+		delete(retries.tracked, id)
+		delete(retries.overdue, id)
+		retries.queue = retries.queue[1:]
+		return 0
+	default:
+		var entries []*protocol.OutboxEntry
+		if entries, count = s.scanOutbox(sender, protocol.NewTimestamp(now.Add(-interval))); isSending {
+			s.retryEntries(id, s.limitEntries(entries, now))
+		}
+	}
+	if count < maxScannedChainEntries {
+		retries.queue = append(retries.queue[1:], scheduledVisit{id, now.Add(interval)})
+	}
+	return count
 }
 
 func (s *Service) isRetryTurn(now time.Time) bool {
@@ -302,7 +311,7 @@ func (s *Service) retryBatches() {
 func (s *Service) resendBatch(height protocol.BatchHeight, source sourceBatch, retry *batchRetry) {
 	switch {
 	case s.closed:
-	case source.certificate == nil || !isEpochAccepted(s.network, source.certificate.Header.Epoch, s.describeNextBatch()):
+	case source.certificate == nil || !s.network.IsEpochAccepted(source.certificate.Header.Epoch, s.describeNextBatch()):
 		s.unprovableHeight = max(s.unprovableHeight, height)
 	default:
 		isSelected := func(destination protocol.PartitionID) bool { return retry.destinations[destination] }

@@ -14,6 +14,9 @@ type route struct {
 	updatedAt protocol.Timestamp
 	// forwarder is the member that received the latest retry.
 	forwarder protocol.PublicKey
+	// localCopyEnd is set when this validator replaces a failed leader. Until then
+	// it copies deliveries to itself, since a source leader may not know of the change.
+	localCopyEnd time.Time
 }
 
 // misdirectedQueue holds the unverified payloads that arrived while this node
@@ -116,7 +119,13 @@ func (s *Service) handleLeaderNotice(from protocol.PublicKey, encoded []byte) er
 		route.leader, route.updatedAt = notice.leader, protocol.NewTimestamp(s.config.Loop.Now())
 		route.forwarder = protocol.PublicKey{}
 	}
-	if notice.lostSince != 0 && from == s.config.Self && s.isLeader() {
+	if notice.lostSince == 0 || from != s.config.Self {
+		return nil
+	}
+	if notice.leader == s.config.Self {
+		route.localCopyEnd = s.config.Loop.Now().Add(s.config.Options.Retention)
+	}
+	if s.isLeader() || notice.leader == s.config.Self {
 		s.resendRecent(notice.lostSince, func(destination protocol.PartitionID) bool { return destination == notice.partition })
 	}
 	return nil
@@ -133,6 +142,11 @@ func (s *Service) learnRoute(header *protocol.Header) {
 	if record, known := s.config.Verifier.FindEpoch(header.NextEpoch()); known && int(header.Leadership.Leader) < len(record.Members) {
 		route.leader, route.updatedAt = record.Members[header.Leadership.Leader].Key, header.Timestamp
 	}
+}
+
+func (s *Service) needsLocalCopy(partition protocol.PartitionID) bool {
+	route := &s.routes[partition]
+	return route.leader == s.config.Self && s.config.Loop.Now().Before(route.localCopyEnd)
 }
 
 func (s *Service) isLeader() bool { return s.routes[s.config.Partition].leader == s.config.Self }

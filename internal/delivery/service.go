@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -41,6 +42,7 @@ func Start(config Config, tip *protocol.Certificate, senders []protocol.ChainID)
 	s := &Service{
 		config: config, network: network, tip: tip, routes: make([]route, network.PartitionCount),
 		inbox: inbox{known: map[protocol.Hash]*inboxEntry{}}, retries: newRetrySchedule(),
+		probes: probeLimiter{recipients: map[protocol.ChainID]recipientState{}},
 	}
 	for _, sender := range senders {
 		s.TrackSender(sender)
@@ -69,6 +71,8 @@ func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 	s.recent = append(s.recent, newSourceBatch(batch))
 	if s.isLeader() {
 		s.sendBundles(newSourceBatch(batch), selectEveryPartition, s.findLeader, nil)
+	} else {
+		s.sendBundles(newSourceBatch(batch), s.needsLocalCopy, s.findLeader, nil)
 	}
 }
 
@@ -101,14 +105,14 @@ func (s *Service) sendBundles(
 	batch sourceBatch, isSelected func(protocol.PartitionID) bool, chooseTarget func(protocol.PartitionID) protocol.PublicKey,
 	overdue map[protocol.Ack]bool,
 ) (sentBytes int) {
-	tree := merkle.NewListTree(batch.bundleHashes)
+	buildTree := sync.OnceValue(func() merkle.ListTree { return merkle.NewListTree(batch.bundleHashes) })
 	for start, end := 0, 0; start < len(batch.bundles); start = end {
 		destination := batch.bundles[start].Destination
 		for end < len(batch.bundles) && end-start < maxDeliveryBundles && batch.bundles[end].Destination == destination {
 			end++
 		}
 		if isSelected(destination) {
-			delivery := Delivery{Certificate: *batch.certificate, Bundles: batch.bundles[start:end], Path: tree.ProveRange(start, end)}
+			delivery := Delivery{Certificate: *batch.certificate, Bundles: batch.bundles[start:end], Path: buildTree().ProveRange(start, end)}
 			sentBytes += s.sendEnvelope(chooseTarget(destination), destination,
 				&envelope{overdue: listOverdue(delivery.Bundles, overdue), delivery: delivery})
 		}

@@ -53,9 +53,11 @@ type Summary struct {
 	SwitchesEpoch bool
 }
 
+// Encoded sizes that only choose buffer capacities.
+const typicalBlockBytes, typicalAckBytes = 200, 16
+
 // Summarize encodes b and computes its roots.
 func (b *Body) Summarize(network *Network) *Summary {
-	const typicalBlockBytes, typicalAckBytes = 200, 16
 	encoded := make([]byte, 0, b.BlockCount()*typicalBlockBytes+(len(b.IncomingAcks)+len(b.EmittedAcks)+1)*typicalAckBytes)
 	blockHashes := make([]Hash, 0, b.BlockCount())
 	encoded = codec.AppendList(encoded, b.IncomingAcks)
@@ -78,7 +80,7 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
 	reader := codec.NewReader(encoded)
-	var blockHashes []Hash
+	blockHashes := make([]Hash, 0, 2*len(encoded)/typicalBlockBytes)
 	readBlocks := func(areCheckpoints bool) []Block {
 		var previous *ChainID
 		return codec.ReadListFunc(reader, MaxListItems, func(block *Block) {

@@ -28,21 +28,46 @@ type Scheme interface {
 
 // Ed25519 is the production Scheme. It applies the ZIP-215 rules to single and
 // batch verification alike, so that all validators agree on every signature.
-var Ed25519 Scheme = ed25519Scheme{}
+// It also rejects the zero key, which means that a chain has no owner: that key
+// is a point of small order, for which ZIP-215 lets anyone sign.
+var Ed25519 Scheme = &ed25519Scheme{}
 
 var (
 	zip215Options  = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 	batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 )
 
-type ed25519Scheme struct{}
-
-func (ed25519Scheme) Verify(key PublicKey, digest Hash, signature Signature) bool {
-	return ed25519.VerifyWithOptions(key[:], digest[:], signature[:], zip215Options)
+type ed25519Scheme struct {
+	// memberKeys maps each committee key to its *ed25519.ExpandedPublicKey, a table of 1.5 KB.
+	memberKeys sync.Map
 }
 
-func (s ed25519Scheme) VerifyBatch(checks []SignatureCheck) (bool, []bool) {
-	if len(checks) > 1 && verifyCombined(checks) {
+// cacheMemberKeys speeds up verification for the members of record, if scheme supports it.
+func cacheMemberKeys(scheme Scheme, record *EpochRecord) {
+	if s, isEd25519 := scheme.(*ed25519Scheme); isEd25519 {
+		for _, member := range record.Members {
+			if expanded, err := ed25519.NewExpandedPublicKey(member.Key[:]); err == nil {
+				s.memberKeys.Store(member.Key, expanded)
+			}
+		}
+	}
+}
+
+func (s *ed25519Scheme) findMemberKey(key PublicKey) (*ed25519.ExpandedPublicKey, bool) {
+	value, _ := s.memberKeys.Load(key)
+	expanded, found := value.(*ed25519.ExpandedPublicKey)
+	return expanded, found
+}
+
+func (s *ed25519Scheme) Verify(key PublicKey, digest Hash, signature Signature) bool {
+	if expanded, found := s.findMemberKey(key); found {
+		return ed25519.VerifyExpandedWithOptions(expanded, digest[:], signature[:], zip215Options)
+	}
+	return !key.IsZero() && ed25519.VerifyWithOptions(key[:], digest[:], signature[:], zip215Options)
+}
+
+func (s *ed25519Scheme) VerifyBatch(checks []SignatureCheck) (bool, []bool) {
+	if len(checks) > 1 && s.verifyCombined(checks) {
 		return true, nil
 	}
 	allValid, valid := true, make([]bool, len(checks))
@@ -53,13 +78,20 @@ func (s ed25519Scheme) VerifyBatch(checks []SignatureCheck) (bool, []bool) {
 	return allValid, valid
 }
 
-func verifyCombined(checks []SignatureCheck) bool {
+func (s *ed25519Scheme) verifyCombined(checks []SignatureCheck) bool {
 	verifier := batchVerifiers.Get().(*ed25519.BatchVerifier)
 	defer batchVerifiers.Put(verifier)
-	verifier.Reset().ForceNoPublicKeyExpansion()
+	verifier.Reset()
 	for index := range checks {
 		check := &checks[index]
-		verifier.AddWithOptions(check.Key[:], check.Digest[:], check.Signature[:], zip215Options)
+		if check.Key.IsZero() {
+			return false
+		}
+		if expanded, found := s.findMemberKey(check.Key); found {
+			verifier.AddExpandedWithOptions(expanded, check.Digest[:], check.Signature[:], zip215Options)
+		} else {
+			verifier.ForceNoPublicKeyExpansion().AddWithOptions(check.Key[:], check.Digest[:], check.Signature[:], zip215Options)
+		}
 	}
 	return verifier.VerifyBatchOnly(nil)
 }

@@ -59,10 +59,7 @@ func (t Timestamp) Add(duration time.Duration) Timestamp {
 }
 
 // Sub returns t minus earlier, saturating at the limits of time.Duration.
-func (t Timestamp) Sub(earlier Timestamp) time.Duration {
-	const limit = Timestamp(math.MaxInt64 / time.Millisecond)
-	return time.Duration(min(max(t-earlier, -limit), limit)) * time.Millisecond
-}
+func (t Timestamp) Sub(earlier Timestamp) time.Duration { return t.Time().Sub(earlier.Time()) }
 
 // NewOperationID returns a random UUIDv7 with the timestamp now.
 func NewOperationID(now time.Time) OperationID {

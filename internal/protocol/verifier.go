@@ -49,6 +49,7 @@ func NewVerifier(genesis *Genesis, scheme Scheme, trusted *EpochRecord) (*Verifi
 	if err != nil {
 		return nil, fmt.Errorf("create certificate cache: %w", err)
 	}
+	cacheMemberKeys(scheme, trusted)
 	return &Verifier{
 		genesis: genesis, network: genesis.Network(), scheme: scheme, verified: verified, records: []*EpochRecord{trusted},
 	}, nil
@@ -76,7 +77,11 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) error {
 func (v *Verifier) VerifyLock(lock *Certificate) error { return v.verifyVotes(lock, PhasePrepare) }
 
 // MarkVerified records a commit certificate whose votes the caller has verified.
+// It ignores a lock, which certifies nothing.
 func (v *Verifier) MarkVerified(certificate *Certificate) {
+	if certificate.Phase != PhaseCommit {
+		return
+	}
 	v.verified.Add(computeCertificateHash(certificate), struct{}{})
 	v.MarkCertified(certificate.Header.ComputeHash())
 }
@@ -102,7 +107,8 @@ func (v *Verifier) verifyVotes(certificate *Certificate, phase Phase) error {
 		return newError("belongs to another network")
 	case certificate.Phase != phase:
 		return newError("has no " + phase.String() + " votes")
-	case header.Height == 0 && phase == PhaseCommit && *header == v.genesis.Certificate(header.Partition).Header:
+	case header.Height == 0 && phase == PhaseCommit && certificate.Round == 0 && len(certificate.Votes) == 0 &&
+		*header == v.genesis.Certificate(header.Partition).Header:
 		return nil
 	case header.Height == 0:
 		return newError("differs from genesis")
@@ -188,6 +194,7 @@ func (v *Verifier) AddEpochChange(change *EpochChange) error {
 	defer v.mutex.Unlock()
 	index := int(applied.Record.Epoch - v.records[0].Epoch)
 	if index == len(v.records) {
+		cacheMemberKeys(v.scheme, &applied.Record)
 		v.records, v.changes = append(v.records, &applied.Record), append(v.changes, change)
 	} else if v.records[index].ComputeDigest(v.network.ID) != applied.Record.ComputeDigest(v.network.ID) {
 		return fmt.Errorf("%w: another record is already certified for epoch %d", ErrInvalidCertificate, applied.Record.Epoch)
