@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +20,7 @@ const (
 	loadProgressInterval = 5 * time.Second
 	// loadDrainTimeout is how long pending payments may complete after an interrupt.
 	loadDrainTimeout = 10 * time.Second
+	clientsUsage     = "number of clients, each of which submits to one node per partition"
 	seriesUsage      = "add per-second counts and histograms to the JSON output, for plots and for \"load merge\""
 )
 
@@ -51,17 +50,19 @@ func newLoadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Float64Var(&load.profile.Rate, "rate", 0, "payments per second, of all shards together")
 	flags.DurationVar(&load.profile.Duration, "duration", 0, "length of the schedule")
+	flags.Var((*decimalValue)(&load.profile.Seed), "seed", "seed of the merchants and the payments")
+	flags.Lookup("seed").DefValue = "random"
 	addProfileFlags(flags, &load.profile)
 	flags.IntVar(&load.profile.ShardIndex, "shard", 0, "index of this generator among --shards, from 0")
 	flags.IntVar(&load.profile.ShardCount, "shards", 1, "number of generators that share the workload; they need the same --seed")
 	flags.StringVar(&load.tracePath, "trace", "", "CSV `file` to replay, with the header offset_ms,sender,recipient,amount,via")
 	flags.StringVar(&load.waitName, "wait", "credited", "a payment is settled once it is sent or credited")
 	flags.StringVar(&load.historyPath, "history", "", "`file` to which every payment and sampled read is appended, for \"cairn audit\"")
-	flags.DurationVar(&load.options.ReadInterval, "read-interval", 100*time.Millisecond, "time between the history's reads from each validator; 0 disables them")
+	flags.DurationVar(&load.options.ReadInterval, "read-interval", loadgen.DefaultReadInterval, "time between the history's reads from each validator; 0 disables them")
 	flags.DurationVar(&load.options.Timeout, "timeout", loadgen.DefaultTimeout, "how long to wait for one payment")
 	flags.BoolVar(&load.options.FailOnOverload, "fail-on-overload", false, "count a refusal by an overloaded node as a failure instead of retrying")
 	flags.TimeVar(&load.options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the schedule starts (default now)")
-	flags.IntVar(&load.target.ClientCount, "clients", 1, "number of clients, each of which submits to one node per partition")
+	flags.IntVar(&load.target.ClientCount, "clients", 1, clientsUsage)
 	flags.BoolVar(&load.target.Verify, "verify", false, "verify the certificates of every result, at a much lower rate")
 	flags.BoolVar(&load.includeSeries, "series", false, seriesUsage)
 	command.MarkFlagsOneRequired("rate", "trace")
@@ -74,8 +75,6 @@ func newLoadCommand() *cobra.Command {
 
 // addProfileFlags adds the flags of the traffic mix, with the values in profile as defaults.
 func addProfileFlags(flags *pflag.FlagSet, profile *loadgen.Profile) {
-	flags.Var((*decimalValue)(&profile.Seed), "seed", "seed of the merchants and the payments")
-	flags.Lookup("seed").DefValue = "random"
 	flags.IntVar(&profile.MerchantCount, "merchants", profile.MerchantCount, "number of recipients (default a tenth of the chains, at most 10000)")
 	flags.Float64Var(&profile.Skew, "skew", profile.Skew, "exponent of the Zipf distribution over the merchants")
 	flags.Float64Var(&profile.TopMerchantShare, "top-merchant-share", profile.TopMerchantShare, "share of the payments that one merchant receives (default from --skew)")
@@ -112,8 +111,8 @@ func (f *loadFlags) runLoad(command *cobra.Command, _ []string) (err error) {
 	if err := printLoadReport(command, report, f.includeSeries); err != nil {
 		return err
 	}
-	if report.Failed > 0 && (report.Sent == 0 || f.tracePath != "") {
-		return fmt.Errorf("%d of %d payments failed: %v", report.Failed, report.Submitted, report.Failures)
+	if report.Sent == 0 || f.tracePath != "" {
+		return report.CheckFailures()
 	}
 	return nil
 }
@@ -198,8 +197,8 @@ func printLoadReport(command *cobra.Command, report *loadgen.Report, includeSeri
 func writeLoadReport(output io.Writer, report *loadgen.Report) {
 	fmt.Fprintf(output, "payments\t%d submitted, %d sent, %d credited, %d failed, %d retried\n",
 		report.Submitted, report.Sent, report.Credited, report.Failed, report.Retried)
-	for _, failure := range slices.Sorted(maps.Keys(report.Failures)) {
-		fmt.Fprintf(output, "failed\t%d %s\n", report.Failures[failure], failure)
+	for _, failure := range report.ListFailures() {
+		fmt.Fprintf(output, "failed\t%s\n", failure)
 	}
 	fmt.Fprintf(output, "rate\t%.0f payments/s for %.1f s\n", report.PaymentsPerSecond, report.DurationSeconds)
 	fmt.Fprintf(output, "latency\tp50 %.1f ms, p99 %.1f ms, maximum %.1f ms\n", report.P50, report.P99, report.Max)

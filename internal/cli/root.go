@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newChainCommand(),
 		newStatusCommand(),
 		newLoadCommand(),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -35,6 +35,7 @@ func (r *recorder) recordSubmission(scheduled time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.report.Submitted++
+	r.report.Pending++
 	r.report.getSecond(scheduled).Scheduled++
 }
 
@@ -55,6 +56,7 @@ func (r *recorder) recordCompletion(scheduled, completed time.Duration, credited
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	report := &r.report
+	report.Pending--
 	report.DurationSeconds = max(report.DurationSeconds, completed.Seconds())
 	if credited {
 		report.Credited++

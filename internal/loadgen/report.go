@@ -2,7 +2,9 @@ package loadgen
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -21,6 +23,8 @@ type Counts struct {
 	Failed int64 `json:"failed"`
 	// Retried counts the attempts under a new ID.
 	Retried int64 `json:"retried"`
+	// Pending counts the payments without a final result. It is 0 in a Report.
+	Pending int64 `json:"-"`
 }
 
 // Latency summarizes the settled payments, in milliseconds from their scheduled
@@ -47,6 +51,23 @@ type Report struct {
 	// CPUSeconds is the CPU time of the generator's process during the run.
 	CPUSeconds float64  `json:"generator_cpu_seconds"`
 	Seconds    []Second `json:"seconds,omitempty"`
+}
+
+// CheckFailures returns an error that lists the failures, if there are any.
+func (r *Report) CheckFailures() error {
+	if r.Failed > 0 {
+		return fmt.Errorf("%d of %d payments failed: %s", r.Failed, r.Submitted, strings.Join(r.ListFailures(), ", "))
+	}
+	return nil
+}
+
+// ListFailures returns each kind of failure after its count.
+func (r *Report) ListFailures() []string {
+	var failures []string
+	for _, failure := range slices.Sorted(maps.Keys(r.Failures)) {
+		failures = append(failures, fmt.Sprintf("%d %s", r.Failures[failure], failure))
+	}
+	return failures
 }
 
 // Second describes one second of a run.
@@ -95,7 +116,11 @@ func MergeReports(reports []*Report) (*Report, error) {
 }
 
 func (r *Report) addReport(other *Report, shift time.Duration) {
-	r.Counts = Counts{r.Submitted + other.Submitted, r.Sent + other.Sent, r.Credited + other.Credited, r.Failed + other.Failed, r.Retried + other.Retried}
+	r.Submitted += other.Submitted
+	r.Sent += other.Sent
+	r.Credited += other.Credited
+	r.Failed += other.Failed
+	r.Retried += other.Retried
 	r.CPUSeconds += other.CPUSeconds
 	r.DurationSeconds = max(r.DurationSeconds, shift.Seconds()+other.DurationSeconds)
 	for failure, count := range other.Failures {

@@ -20,6 +20,8 @@ const (
 	// DefaultTimeout exceeds the default time to live of an operation, so that a
 	// payment that cannot execute ends as expired instead of unknown.
 	DefaultTimeout = 2 * time.Minute
+	// DefaultReadInterval is a value of Options.ReadInterval whose cost is negligible.
+	DefaultReadInterval = 100 * time.Millisecond
 	// minSleep makes a scheduling goroutine submit in small groups at high rates.
 	minSleep = time.Millisecond
 	// timeoutGranularity is the period during which submissions share one context.

@@ -24,6 +24,8 @@ const (
 	maxDefaultAmount    = 100
 	// runsPerBalance is how many runs the senders' balances last at the default amounts.
 	runsPerBalance = 40
+	// indexBits holds the index of any payment at maxRate and maxDuration.
+	indexBits = 40
 	// ratePerScheduler keeps each signing goroutine below a third of a core.
 	ratePerScheduler = 8000
 )
@@ -35,6 +37,8 @@ type Profile struct {
 	Duration time.Duration
 	// Seed determines the merchants and every payment.
 	Seed uint64
+	// Stream selects one of many independent sequences of payments to the merchants of Seed.
+	Stream uint64
 	// MerchantCount is the number of recipients. Zero selects a tenth of the
 	// accounts, and at most 10,000.
 	MerchantCount int
@@ -135,7 +139,7 @@ func (s *Synthetic) CountPayments() int {
 // GeneratePayment returns the payment at index. It depends only on the profile, the
 // accounts and index, so any number of goroutines and shards produce the same workload.
 func (s *Synthetic) GeneratePayment(index int) *Payment {
-	random := rand.New(rand.NewPCG(s.profile.Seed, uint64(index)))
+	random := rand.New(rand.NewPCG(s.profile.Seed, s.profile.Stream<<indexBits|uint64(index)))
 	payment := &Payment{
 		Offset: time.Duration(float64(index) / s.profile.Rate * float64(time.Second)),
 		Sender: s.senders[random.IntN(len(s.senders))],
