@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newStatementCommand(),
 		newChainCommand(),
 		newStatusCommand(),
+		newDeployCommand(),
 		newLoadCommand(),
 		newBenchCommand(),
 		newVersionCommand(),

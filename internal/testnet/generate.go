@@ -135,8 +135,21 @@ func Generate(directory string, spec Spec, addresses []Addresses) ([]Node, error
 
 // WriteNode creates the directory of node, with its key and its configuration.
 func WriteNode(networkDirectory string, node Node, key netdir.PrivateKey, template config.Node) error {
+	if err := netdir.WriteKeyFile(filepath.Join(networkDirectory, node.Directory, KeyFile), key); err != nil {
+		return err
+	}
+	return WriteNodeConfig(networkDirectory, node, template)
+}
+
+// WriteNodeConfig writes the configuration of node. If template.DataDirectory is
+// absolute, the node's data goes into a subdirectory of it.
+func WriteNodeConfig(networkDirectory string, node Node, template config.Node) error {
+	if filepath.IsAbs(template.DataDirectory) {
+		template.DataDirectory = filepath.Join(template.DataDirectory, node.String())
+	} else {
+		template.DataDirectory = DataDirectory
+	}
 	template.KeyFile = KeyFile
-	template.DataDirectory = DataDirectory
 	template.GenesisFile = filepath.Join("..", "..", netdir.GenesisFile)
 	template.AccountsFile = filepath.Join("..", "..", netdir.AccountsFile)
 	template.NodesFile = filepath.Join("..", "..", netdir.NodesFile)
@@ -147,10 +160,5 @@ func WriteNode(networkDirectory string, node Node, key netdir.PrivateKey, templa
 	template.Peer.Listen = node.Addresses.Peer
 	template.API.Listen = node.Addresses.API
 	template.Admin.Listen = node.Addresses.Admin
-
-	directory := filepath.Join(networkDirectory, node.Directory)
-	if err := netdir.WriteKeyFile(filepath.Join(directory, KeyFile), key); err != nil {
-		return err
-	}
-	return template.Save(filepath.Join(directory, ConfigFile))
+	return template.Save(filepath.Join(networkDirectory, node.Directory, ConfigFile))
 }
