@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,26 +90,60 @@ func (d *Directory) checkIdentity(network protocol.Hash) error {
 
 // OpenLog opens the batch log of partition. Close closes it. It is not safe for concurrent use.
 func (d *Directory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, error) {
-	path := d.files.PathJoin(d.path, fmt.Sprintf(logNameFormat, partition))
-	log, recovered, err := OpenLog(d.files, path, d.options.SegmentBytes, d.Store.faults)
+	log, recovered, err := OpenLog(d.files, d.getLogPath(partition), d.options.SegmentBytes, d.Store.faults)
 	if err == nil {
 		d.closers = append(d.closers, log)
 	}
 	return log, recovered, err
 }
 
-// AllocateReserve takes the reserve again once every log is open. It does
-// nothing while that would use more than a quarter of the free space.
+// ListPartitions returns, in order, the partitions that have a log.
+func (d *Directory) ListPartitions() (partitions []protocol.PartitionID, err error) {
+	names, err := d.files.List(d.path)
+	for _, name := range names {
+		var partition uint16
+		if _, parseErr := fmt.Sscanf(name, logNameFormat+"\n", &partition); parseErr == nil {
+			partitions = append(partitions, protocol.PartitionID(partition))
+		}
+	}
+	slices.Sort(partitions)
+	return partitions, err
+}
+
+// DropPartition deletes the checkpoints and then the log of partition, which must
+// not be open. After a failure ListPartitions still returns it.
+func (d *Directory) DropPartition(partition protocol.PartitionID) error {
+	store, err := d.Store.OpenPartition(partition)
+	if err != nil {
+		return err
+	}
+	keys, err := store.ListKeys()
+	if err != nil {
+		return err
+	}
+	if err := store.CommitRestore(nil, keys); err != nil {
+		return err
+	}
+	return errors.Join(d.files.RemoveAll(d.getLogPath(partition)), syncDirectory(d.files, d.path))
+}
+
+func (d *Directory) getLogPath(partition protocol.PartitionID) string {
+	return d.files.PathJoin(d.path, fmt.Sprintf(logNameFormat, partition))
+}
+
+// AllocateReserve takes the reserve again once every log is open, using at most
+// a quarter of the free space.
 func (d *Directory) AllocateReserve() error {
 	usage, err := d.MeasureUsage()
-	if err != nil || d.options.ReserveBytes == 0 || usage.AvailBytes/4 < uint64(d.options.ReserveBytes) {
+	reserveBytes := min(d.options.ReserveBytes, int64(usage.AvailBytes/4))
+	if err != nil || reserveBytes == 0 {
 		return err
 	}
 	file, err := d.files.Create(d.files.PathJoin(d.path, reserveName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("allocate disk reserve: %w", err)
 	}
-	return errors.Join(file.Preallocate(0, d.options.ReserveBytes), file.Close())
+	return errors.Join(file.Preallocate(0, reserveBytes), file.Close())
 }
 
 // MeasureUsage returns the size and free space of the directory's file system.

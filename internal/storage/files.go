@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -44,7 +45,15 @@ func replaceFile(files vfs.FS, path string, content []byte) (vfs.File, error) {
 	return file, nil
 }
 
+// createDirectory durably creates path and its missing ancestors.
 func createDirectory(files vfs.FS, path string) error {
+	if parent := files.PathDir(path); parent != path {
+		if _, err := files.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+			if err := createDirectory(files, parent); err != nil {
+				return err
+			}
+		}
+	}
 	if err := files.MkdirAll(path, directoryMode); err != nil {
 		return err
 	}

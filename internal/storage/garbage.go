@@ -60,8 +60,8 @@ func newGarbageIndex() garbageIndex {
 	return garbageIndex{nextNumber: 1, obsoletePages: map[Key]uint64{}}
 }
 
-// addList indexes list, and removes from it the revivals of keys that are not obsolete.
-func (g *garbageIndex) addList(number uint64, list *garbageList) {
+// addPages indexes the pages of list, and removes from it the revivals of keys that are not obsolete.
+func (g *garbageIndex) addPages(number uint64, list *garbageList) {
 	relevant := list.entries[:0]
 	for _, entry := range list.entries {
 		switch {
@@ -75,16 +75,20 @@ func (g *garbageIndex) addList(number uint64, list *garbageList) {
 		}
 		relevant = append(relevant, entry)
 	}
-	if list.entries = relevant; len(relevant) > 0 {
-		g.lists, g.nextNumber = append(g.lists, garbageListID{number, list.height}), number+1
-	}
+	list.entries = relevant
+}
+
+func (g *garbageIndex) addList(number uint64, height protocol.BatchHeight) {
+	g.lists, g.nextNumber = append(g.lists, garbageListID{number, height}), number+1
 }
 
 func (p *PartitionStore) loadGarbage() error {
 	p.garbage = newGarbageIndex()
 	prefix := p.appendPrefix(nil, spaceGarbage)
 	return scanValues(p.engine, prefix, func(key []byte, list *garbageList) error {
-		p.garbage.addList(binary.BigEndian.Uint64(key[len(prefix):]), list)
+		number := binary.BigEndian.Uint64(key[len(prefix):])
+		p.garbage.addPages(number, list)
+		p.garbage.addList(number, list.height)
 		return nil
 	})
 }
@@ -109,19 +113,40 @@ func (p *PartitionStore) writeChange(change *storeChange) error {
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
 	list, number := &garbageList{change.height, change.entries}, p.garbage.nextNumber
-	if p.garbage.addList(number, list); len(list.entries) > 0 {
+	if p.garbage.addPages(number, list); len(list.entries) > 0 {
+		p.garbage.addList(number, list.height)
 		change.mutations = append(change.mutations, Mutation{p.encodeNumberedKey(spaceGarbage, number), codec.Encode(list)})
 	}
 	return p.engine.Write(change.mutations)
 }
 
+// revivePages cancels the pending deletion of any of items.
+func (p *PartitionStore) revivePages(items []Item) error {
+	var change storeChange
+	p.writeMutex.Lock()
+	for index := range items {
+		if key := items[index].Key; p.garbage.obsoletePages[key] != 0 {
+			change.entries = append(change.entries, garbageEntry{key, true})
+		}
+	}
+	p.writeMutex.Unlock()
+	if len(change.entries) == 0 {
+		return nil
+	}
+	return p.writeChange(&change)
+}
+
 // CollectGarbage deletes the savepoints below height, which must be that of a
 // durable savepoint, and the heads and pages that only they refer to.
+//
+// It deletes nothing of an unsaved chain. A save that was applied but reported as
+// failed, or that preceded a crash, has listed the checkpoint that the chain needs.
 func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
 	var mutations []Mutation
 	savepoints := p.ListSavepoints()
+	isUnsaved := collectUnsavedChains(savepoints)
 	for ; len(savepoints) > 1 && savepoints[0].Height() < height; savepoints = savepoints[1:] {
 		mutations = append(mutations, Mutation{Key: p.encodeSavepoint(savepoints[0]).Key})
 	}
@@ -129,19 +154,42 @@ func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 	for garbage := &p.garbage; len(garbage.lists) > 0 && garbage.lists[0].height <= height; garbage.lists = garbage.lists[1:] {
 		number := garbage.lists[0].number
 		listKey := p.encodeNumberedKey(spaceGarbage, number)
-		err := scanValues(p.engine, listKey, func(_ []byte, list *garbageList) error {
-			for index := range list.entries {
-				if key := &list.entries[index].key; key.isHead() || garbage.obsoletePages[*key] == number {
-					delete(garbage.obsoletePages, *key)
-					mutations = append(mutations, Mutation{Key: key[:]})
-				}
-			}
-			return nil
-		})
+		list, err := p.readGarbageList(listKey)
 		if err != nil {
 			return fmt.Errorf("read garbage list %d of partition %d: %w", number, p.partition, err)
+		}
+		for index := range list.entries {
+			key := &list.entries[index].key
+			if !key.isHead() && garbage.obsoletePages[*key] != number {
+				continue
+			}
+			delete(garbage.obsoletePages, *key)
+			if id, hasChain := key.findChain(); !hasChain || !isUnsaved[id] {
+				mutations = append(mutations, Mutation{Key: key[:]})
+			}
 		}
 		mutations = append(mutations, Mutation{Key: listKey})
 	}
 	return p.engine.Write(mutations)
+}
+
+func (p *PartitionStore) readGarbageList(key []byte) (*garbageList, error) {
+	encoded, err := p.engine.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return decodeValue[garbageList](key, encoded)
+}
+
+// collectUnsavedChains returns the chains that one of savepoints recovers from an older checkpoint.
+func collectUnsavedChains(savepoints []*Savepoint) map[protocol.ChainID]bool {
+	isUnsaved := map[protocol.ChainID]bool{}
+	for _, savepoint := range savepoints {
+		for _, unsaved := range savepoint.Unsaved {
+			if unsaved.Stored != nil {
+				isUnsaved[unsaved.Chain] = true
+			}
+		}
+	}
+	return isUnsaved
 }

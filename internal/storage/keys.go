@@ -23,11 +23,23 @@ const (
 	spaceRecordPage
 )
 
+// keyPrefixBytes is the length of the key space and the partition.
+const keyPrefixBytes = 3
+
 // Key locates a head or a page. The key of a page ends in a prefix of its hash, of
 // at least 26 bytes.
 type Key [40]byte
 
 func (k Key) isHead() bool { return keySpace(k[0]) == spaceHead }
+
+// findChain returns the chain that k belongs to. A manifest page has none.
+func (k Key) findChain() (id protocol.ChainID, found bool) {
+	offset := keyPrefixBytes
+	if k.isHead() {
+		offset += 8 // the batch height
+	}
+	return protocol.ChainID(binary.BigEndian.Uint64(k[offset:])), keySpace(k[0]) != spaceManifestPage
+}
 
 func (p *PartitionStore) appendPrefix(buffer []byte, space keySpace) []byte {
 	return binary.BigEndian.AppendUint16(append(buffer, byte(space)), uint16(p.partition))

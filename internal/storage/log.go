@@ -293,38 +293,43 @@ func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certi
 	if segmentCount == 0 {
 		return nil, nil, ErrNotFound
 	}
-	id, batches, missing := segmentID{view.generation, view.firsts[segmentCount-1]}, view.batches, ErrNotFound
-	if segmentCount < len(view.firsts) {
-		if batches, err = l.loadIndex(id); err != nil {
-			return nil, nil, err
-		}
-		missing = ErrCorrupt
-	}
-	if height-id.first >= protocol.BatchHeight(len(batches)) {
-		l.indexes.Remove(id)
-		return nil, nil, missing
+	id, batches := segmentID{view.generation, view.firsts[segmentCount-1]}, view.batches
+	isClosed := segmentCount < len(view.firsts)
+	if !isClosed && height-id.first >= protocol.BatchHeight(len(batches)) {
+		return nil, nil, ErrNotFound
 	}
 	file, err := l.files.Open(l.getPath(id))
 	if err != nil {
 		return nil, nil, err
 	}
+	defer func() {
+		if err = errors.Join(err, file.Close()); err != nil {
+			l.indexes.Remove(id) // A transient read error may have produced the index.
+		}
+	}()
+	if isClosed {
+		if batches, err = l.loadIndex(id, file); err != nil {
+			return nil, nil, err
+		}
+	}
+	if height-id.first >= protocol.BatchHeight(len(batches)) {
+		return nil, nil, ErrCorrupt
+	}
 	extents := batches[height-id.first]
-	certificate, certificateErr := extents.certificate.readData(file)
-	body, bodyErr := extents.body.readData(file)
-	return certificate, body, errors.Join(certificateErr, bodyErr, file.Close())
+	certificate, certificateErr := extents.certificate.readData(file, EntryCertificate, height)
+	body, bodyErr := extents.body.readData(file, EntryBody, height)
+	return certificate, body, errors.Join(certificateErr, bodyErr)
 }
 
-func (l *Log) loadIndex(id segmentID) ([]batchExtents, error) {
+func (l *Log) loadIndex(id segmentID, file vfs.File) ([]batchExtents, error) {
 	if batches, found := l.indexes.Get(id); found {
 		return batches, nil
 	}
-	content, err := readFile(l.files, l.getPath(id))
-	if err != nil {
-		return nil, err
+	batches, err := locateBatches(id.first, file)
+	if err == nil {
+		l.indexes.Add(id, batches)
 	}
-	batches := indexSegment(id.first, content).batches
-	l.indexes.Add(id, batches)
-	return batches, nil
+	return batches, err
 }
 
 // Close closes the log's file.

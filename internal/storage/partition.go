@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -167,7 +168,7 @@ func (p *PartitionStore) Import(items []Item) error {
 	if totalBytes >= minIngestBytes {
 		write = p.engine.Ingest
 	}
-	if err := applyWrite(p.faults.DrawWrite(), func() error { return write(mutations) }); err != nil {
+	if err := applyWrite(p.faults.DrawWrite(), func() error { return errors.Join(p.revivePages(items), write(mutations)) }); err != nil {
 		return fmt.Errorf("import %d bytes into partition %d: %w", totalBytes, p.partition, err)
 	}
 	return nil

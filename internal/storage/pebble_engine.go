@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -17,11 +19,6 @@ import (
 )
 
 const (
-	memTableBytes   = 32 << 20
-	blockCacheBytes = 32 << 20
-	tableBlockBytes = 8 << 10
-	tableFileBytes  = 8 << 20
-	maxOpenTables   = 2048
 	// stagingName is the directory for tables that wait for ingestion.
 	stagingName = "staging"
 	// corruptionMarkerName is a file whose presence makes the next open discard the store.
@@ -46,59 +43,45 @@ type pebbleEngine struct {
 }
 
 // OpenPebbleEngine opens or creates the engine at path. It replaces a corrupt
-// one with an empty one, which the node then fills from its peers.
+// one with an empty one, which the node then fills from its peers. The caller
+// must hold the lock of the enclosing Directory.
 func OpenPebbleEngine(files vfs.FS, path string, logger *slog.Logger) (Engine, error) {
 	if _, err := files.Stat(files.PathJoin(path, corruptionMarkerName)); errors.Is(err, fs.ErrNotExist) {
-		engine, err := openPebble(files, path, logger)
+		engine, err := openPebble(files, path, newPebbleOptions(), logger)
 		if !errors.Is(err, ErrCorrupt) {
 			return engine, err
 		}
+		logger.Error("the checkpoint store cannot be opened", "error", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("open checkpoint store: %w", err)
 	}
 	logger.Error("discarding the corrupt checkpoint store", "path", path)
 	if err := files.RemoveAll(path); err != nil {
 		return nil, fmt.Errorf("discard checkpoint store: %w", err)
 	}
-	return openPebble(files, path, logger)
+	return openPebble(files, path, newPebbleOptions(), logger)
 }
 
-func openPebble(files vfs.FS, path string, logger *slog.Logger) (Engine, error) {
-	e := &pebbleEngine{path: path}
+func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog.Logger) (Engine, error) {
+	e := &pebbleEngine{path: path, options: options}
 	e.failure, e.fail = context.WithCancelCause(context.Background())
-	e.options = &pebble.Options{
-		FS:                 &interceptedFS{FS: files, onWriteError: e.failAndPark},
-		Logger:             pebbleLogger{logger, e},
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		MemTableSize:       memTableBytes,
-		CacheSize:          blockCacheBytes,
-		MaxOpenFiles:       maxOpenTables,
-		// Most heads die within a minute, so a deep level 0 drops them before compaction copies them.
-		L0CompactionThreshold:       8,
-		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               1 << 30,
-		MemTableStopWritesThreshold: 4,
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			marker, err := files.Create(files.PathJoin(path, corruptionMarkerName), vfs.WriteCategoryUnspecified)
-			if err == nil {
-				err = marker.Close()
-			}
-			e.fail(errors.Join(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details), err))
-		}},
+	options.FS = &failStopFS{interceptedFS{FS: files, onWriteError: e.failAndPark}, e}
+	options.Logger = pebbleLogger{logger, e}
+	options.EventListener = &pebble.EventListener{
+		BackgroundError: e.handleBackgroundError,
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			e.fail(errors.Join(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details), markCorrupt(files, path)))
+		},
 	}
-	e.options.TargetFileSizes[0] = tableFileBytes
-	e.options.Levels[0].BlockSize = tableBlockBytes
-	e.options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	e.options.Experimental.ReadSamplingMultiplier = -1
-	e.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	e.options.EnsureDefaults()
+	options.EnsureDefaults()
 	err := e.runUntilFailure(func() (err error) {
 		staging := files.PathJoin(path, stagingName)
-		if err := errors.Join(files.RemoveAll(staging), createDirectory(files, path), files.MkdirAll(staging, directoryMode)); err != nil {
+		if err := errors.Join(createDirectory(files, path), files.RemoveAll(staging), files.MkdirAll(staging, directoryMode)); err != nil {
 			return err
 		}
 		// Write errors never return, so an error that no system call explains describes the content.
-		e.database, err = pebble.Open(path, e.options)
-		if _, isSystemError := errors.AsType[*fs.PathError](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
+		e.database, err = pebble.Open(path, options)
+		if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
 			err = errors.Join(ErrCorrupt, err)
 		}
 		return err
@@ -109,10 +92,55 @@ func openPebble(files vfs.FS, path string, logger *slog.Logger) (Engine, error) 
 	return e, nil
 }
 
+func markCorrupt(files vfs.FS, path string) error {
+	marker, err := files.Create(files.PathJoin(path, corruptionMarkerName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Close(), syncDirectory(files, path))
+}
+
+// handleBackgroundError ends a flush or compaction that cannot read its input,
+// which Pebble would otherwise retry in a busy loop.
+func (e *pebbleEngine) handleBackgroundError(err error) {
+	switch {
+	case e.Err() != nil || errors.Is(err, syscall.EIO):
+		e.failAndPark(err)
+	case !errors.Is(err, pebble.ErrCancelledCompaction):
+		e.options.Logger.Errorf("checkpoint store background error: %v", err)
+	}
+}
+
 func (e *pebbleEngine) failAndPark(err error) {
 	e.fail(err)
 	select {}
 }
+
+// failStopFS keeps a failed engine, which cannot be closed, from interfering with
+// the engine that is opened after it.
+type failStopFS struct {
+	interceptedFS
+	engine *pebbleEngine
+}
+
+func (f *failStopFS) parkIfFailed() {
+	if err := f.engine.Err(); err != nil {
+		f.engine.failAndPark(err)
+	}
+}
+
+func (f *failStopFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.parkIfFailed()
+	return f.interceptedFS.Create(path, category)
+}
+
+func (f *failStopFS) Remove(path string) error {
+	f.parkIfFailed()
+	return f.FS.Remove(path)
+}
+
+// Lock takes no lock, since a failed engine could not release it.
+func (f *failStopFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // runUntilFailure waits until write returns or the engine fails. An error of write fails the engine.
 func (e *pebbleEngine) runUntilFailure(write func() error) error {
@@ -163,8 +191,7 @@ func (e *pebbleEngine) Get(key []byte) (value []byte, err error) {
 
 func (e *pebbleEngine) Scan(prefix []byte, visit func(key, value []byte) error) error {
 	return e.runIfUsable(func() error {
-		upperBound := append(slices.Clip(prefix), slices.Repeat([]byte{0xff}, len(Key{}))...)
-		iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: upperBound})
+		iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: computeUpperBound(prefix)})
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -39,6 +40,9 @@ const (
 	recordHeaderBytes = 49
 )
 
+// headerReadBytes is the size of each read with which locateBatches finds record headers.
+const headerReadBytes = 8 << 10
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendRecord(buffer []byte, entry Entry) []byte {
@@ -55,14 +59,20 @@ func parseRecord(data []byte) (entry Entry, isValid bool) {
 	if len(data) < recordHeaderBytes {
 		return Entry{}, false
 	}
-	end := recordHeaderBytes + int(binary.BigEndian.Uint32(data[checksumBytes:]))
+	entry, end := parseRecordHeader(data)
 	if end > len(data) || crc32.Checksum(data[checksumBytes:end], castagnoli) != binary.BigEndian.Uint32(data) {
 		return Entry{}, false
 	}
-	return Entry{
-		Kind: EntryKind(data[8]), Height: protocol.BatchHeight(binary.BigEndian.Uint64(data[9:])),
-		HeaderHash: protocol.Hash(data[17:]), Data: data[recordHeaderBytes:end:end],
-	}, true
+	entry.Data = data[recordHeaderBytes:end:end]
+	return entry, true
+}
+
+// parseRecordHeader returns the unverified entry without its data, and the length of its record.
+func parseRecordHeader(header []byte) (entry Entry, recordBytes int) {
+	entry = Entry{
+		Kind: EntryKind(header[8]), Height: protocol.BatchHeight(binary.BigEndian.Uint64(header[9:])), HeaderHash: protocol.Hash(header[17:]),
+	}
+	return entry, recordHeaderBytes + int(binary.BigEndian.Uint32(header[checksumBytes:]))
 }
 
 // hasMarkerAfter reports whether a write started after offset. Each write waits
@@ -86,13 +96,13 @@ func hasMarkerAfter(segment []byte, offset int) bool {
 // extent is the position of a record in its segment.
 type extent struct{ offset, length int }
 
-func (e extent) readData(file io.ReaderAt) ([]byte, error) {
+func (e extent) readData(file io.ReaderAt, kind EntryKind, height protocol.BatchHeight) ([]byte, error) {
 	record := make([]byte, e.length)
 	if count, err := file.ReadAt(record, int64(e.offset)); count < e.length {
 		return nil, fmt.Errorf("%w: read %d bytes at offset %d: %w", ErrCorrupt, e.length, e.offset, err)
 	}
 	entry, isValid := parseRecord(record)
-	if !isValid {
+	if !isValid || entry.Kind != kind || entry.Height != height {
 		return nil, fmt.Errorf("%w: record at offset %d", ErrCorrupt, e.offset)
 	}
 	return entry.Data, nil
@@ -121,7 +131,11 @@ func (s *segmentIndex) getNextHeight() protocol.BatchHeight {
 
 // addEntry indexes the record that follows the indexed ones.
 func (s *segmentIndex) addEntry(entry Entry) error {
-	position := extent{s.size, recordHeaderBytes + len(entry.Data)}
+	return s.addRecord(entry, recordHeaderBytes+len(entry.Data))
+}
+
+func (s *segmentIndex) addRecord(entry Entry, recordBytes int) error {
+	position := extent{s.size, recordBytes}
 	switch entry.Kind {
 	case EntryBody:
 		s.uncertified = append(s.uncertified, uncertifiedBody{entry, position})
@@ -143,7 +157,7 @@ func (s *segmentIndex) addCertificate(certificate Entry, position extent) error 
 	batch := batchExtents{certificate: position}
 	var remaining []uncertifiedBody
 	for _, body := range s.uncertified {
-		if body.entry.HeaderHash == certificate.HeaderHash {
+		if body.entry.HeaderHash == certificate.HeaderHash && body.entry.Height == certificate.Height {
 			batch.body = body.extent
 		} else if body.entry.Height > certificate.Height {
 			remaining = append(remaining, body)
@@ -163,5 +177,26 @@ func indexSegment(first protocol.BatchHeight, segment []byte) segmentIndex {
 		if entry, isValid := parseRecord(segment[index.size:]); !isValid || index.addEntry(entry) != nil {
 			return index
 		}
+	}
+}
+
+// locateBatches indexes a closed segment from its record headers. It verifies no
+// checksum, so corrupt data makes only its own batch unreadable.
+func locateBatches(first protocol.BatchHeight, file io.ReaderAt) ([]batchExtents, error) {
+	index, buffer := segmentIndex{first: first}, make([]byte, headerReadBytes)
+	var unread []byte
+	for {
+		if len(unread) < recordHeaderBytes {
+			count, err := file.ReadAt(buffer, int64(index.size))
+			if err != nil && !errors.Is(err, io.EOF) {
+				return nil, err
+			}
+			unread = buffer[:count]
+		}
+		start := index.size
+		if isValid := len(unread) >= recordHeaderBytes && index.addRecord(parseRecordHeader(unread)) == nil; !isValid {
+			return index.batches, nil
+		}
+		unread = unread[min(index.size-start, len(unread)):]
 	}
 }

@@ -48,12 +48,20 @@ func (s *Store) LoadEpochChanges(verifier *protocol.Verifier) error {
 
 func scanValues[T any, P codec.DecoderPointer[T]](engine Engine, prefix []byte, visit func(key []byte, value *T) error) error {
 	return engine.Scan(prefix, func(key, encoded []byte) error {
-		value, err := codec.Decode[T, P](slices.Clone(encoded))
+		value, err := decodeValue[T, P](key, slices.Clone(encoded))
 		if err != nil {
-			return fmt.Errorf("%w: store key %x: %w", ErrCorrupt, key, err)
+			return err
 		}
 		return visit(key, value)
 	})
+}
+
+func decodeValue[T any, P codec.DecoderPointer[T]](key, encoded []byte) (*T, error) {
+	value, err := codec.Decode[T, P](encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%w: store key %x: %w", ErrCorrupt, key, err)
+	}
+	return value, nil
 }
 
 // applyWrite runs write under an injected outcome.
