@@ -53,6 +53,7 @@ type Client struct {
 	pipelines []*pipeline
 	// heights holds the highest batch height seen in each partition.
 	heights []atomic.Uint64
+	facts   []factCache
 	// pending has one element for each operation without a result.
 	pending chan struct{}
 	// fetches merges concurrent requests for one block proof or for new epochs.
@@ -78,6 +79,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.heights = make([]atomic.Uint64, c.network.PartitionCount)
+	c.facts = make([]factCache, c.network.PartitionCount)
 	c.pending = make(chan struct{}, cmp.Or(config.MaxPending, defaultMaxPending))
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for partition := range c.heights {

@@ -74,33 +74,46 @@ func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, optio
 	if err := c.checkPartition(partition); err != nil {
 		return err
 	}
-	cursor := uint64(options.After)
 	err := receiveStream(ctx, c, partition, options, visit,
-		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.StreamBatchesResponse], error) {
-			return endpoint.Service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{
-				Partition: uint32(partition), AfterBatchHeight: cursor, LastBatchHeight: uint64(options.Last), Follow: options.Follow,
-				Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
-			})
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (*batchStream, error) {
+			return openBatchStream(ctx, endpoint, partition, options)
 		},
 		func(response *cairnv1.StreamBatchesResponse) (*CertifiedBatch, error) {
-			certificate, err := c.decodeCertificate(ctx, response.Certificate, partition, cursor+1)
-			if err != nil {
-				return nil, err
-			}
-			body, summary, err := protocol.DecodeBody(c.network, partition, response.Body)
+			batch, err := c.decodeBatch(ctx, response, partition, options.After+1)
 			if err == nil {
-				err = summary.Check(&certificate.Header)
+				options.After++
 			}
-			if err != nil {
-				return nil, newProofError("body of batch %d of partition %d: %v", cursor+1, partition, err)
-			}
-			cursor++
-			return &CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
+			return batch, err
 		})
-	if err == nil && cursor < uint64(options.Last) {
-		return newProofError("stream of partition %d ended at batch %d, before batch %d", partition, cursor, options.Last)
+	if err == nil && options.After < options.Last {
+		return newProofError("stream of partition %d ended at batch %d, before batch %d", partition, options.After, options.Last)
 	}
 	return err
+}
+
+type batchStream = connect.ServerStreamForClient[cairnv1.StreamBatchesResponse]
+
+func openBatchStream(ctx context.Context, endpoint *nodepool.Endpoint, partition PartitionID, options StreamOptions) (*batchStream, error) {
+	return endpoint.Service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{
+		Partition: uint32(partition), AfterBatchHeight: uint64(options.After), LastBatchHeight: uint64(options.Last), Follow: options.Follow,
+		Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
+	})
+}
+
+// decodeBatch decodes and verifies the batch at height.
+func (c *Client) decodeBatch(ctx context.Context, response *cairnv1.StreamBatchesResponse, partition PartitionID, height BatchHeight) (*CertifiedBatch, error) {
+	certificate, err := c.decodeCertificate(ctx, response.Certificate, partition, uint64(height))
+	if err != nil {
+		return nil, err
+	}
+	body, summary, err := protocol.DecodeBody(c.network, partition, response.Body)
+	if err == nil {
+		err = summary.Check(&certificate.Header)
+	}
+	if err != nil {
+		return nil, newProofError("body of batch %d of partition %d: %v", height, partition, err)
+	}
+	return &CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
 }
 
 // ChainUpdate is what one batch added to a watched chain.

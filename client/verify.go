@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -52,32 +53,31 @@ func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 
 // checkProofs checks the operation's block and each credit's block against the answer.
 func (s *submission) checkProofs(ctx context.Context) error {
-	checks, ctx := errgroup.WithContext(ctx)
+	if err := s.checkOperationProof(ctx); err != nil || len(s.answer.Credits) == 0 {
+		return err
+	}
+	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentProofs)
-	checks.Go(func() error { return s.checkOperationProof(ctx) })
-	for leg := range s.answer.Credits {
+	for leg := 1; leg < len(s.answer.Credits); leg++ {
 		checks.Go(func() error { return s.checkCreditProof(ctx, leg) })
 	}
-	return checks.Wait()
+	return cmp.Or(s.checkCreditProof(ctx, 0), checks.Wait())
 }
 
 func (s *submission) checkOperationProof(ctx context.Context) error {
-	answer, networkID := s.answer, s.client.network.ID
-	proof, err := s.client.GetBlock(ctx, s.operation.Chain, BlockHeight(answer.BlockHeight), BatchHeight(answer.BatchHeight))
+	answer, operation, networkID := s.answer, s.operation, s.client.network.ID
+	facts, err := s.client.fetchFacts(ctx, operation.Chain, BlockHeight(answer.BlockHeight), BatchHeight(answer.BatchHeight))
 	if err != nil {
 		return err
 	}
-	for index := range proof.Block.Operations {
-		executed := &proof.Block.Operations[index]
-		if executed.Operation.ID != s.operation.ID || executed.Operation.ComputeDigest(networkID) != s.operation.ComputeDigest(networkID) {
-			continue
-		}
-		reason := apiconv.FormatDeclineReason(executed.Result)
+	fact, ok := facts.operations[operationKey{operation.Chain, operation.ID}]
+	if ok && uint64(fact.height) == answer.BlockHeight && fact.executed.Operation.ComputeDigest(networkID) == operation.ComputeDigest(networkID) {
+		reason := apiconv.FormatDeclineReason(fact.executed.Result)
 		if reason == answer.DeclineReason && (reason != "") == (answer.Status == cairnv1.Status_STATUS_DECLINED) {
 			return nil
 		}
 	}
-	return newProofError("block %d of chain %d lacks the reported outcome", answer.BlockHeight, s.operation.Chain)
+	return newProofError("block %d of chain %d lacks the reported outcome", answer.BlockHeight, operation.Chain)
 }
 
 func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
@@ -85,17 +85,12 @@ func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
 	if credit.BlockHeight == 0 {
 		return newProofError("the credit of leg %d names no block", leg)
 	}
-	expected := apiconv.GetCreditKey(apiconv.BuildCreditQuery(s.operation, leg, 0))
-	proof, err := s.client.GetBlock(ctx, expected.Recipient, BlockHeight(credit.BlockHeight), BatchHeight(credit.BatchHeight))
-	if err != nil {
-		return err
+	key := apiconv.GetCreditKey(apiconv.BuildCreditQuery(s.operation, leg, 0))
+	facts, err := s.client.fetchFacts(ctx, key.Recipient, BlockHeight(credit.BlockHeight), BatchHeight(credit.BatchHeight))
+	if err == nil && facts.credits[key] != (creditFact{BlockHeight(credit.BlockHeight), credit.Status}) {
+		err = newProofError("block %d of chain %d lacks the credit of leg %d", credit.BlockHeight, key.Recipient, leg)
 	}
-	for key, status := range apiconv.IterateCredits(proof.Block) {
-		if key == expected && status == credit.Status {
-			return nil
-		}
-	}
-	return newProofError("block %d of chain %d lacks the credit of leg %d", credit.BlockHeight, expected.Recipient, leg)
+	return err
 }
 
 // verdict is the part of an answer on which honest validators agree.

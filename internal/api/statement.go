@@ -52,6 +52,7 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 	if err != nil {
 		return err
 	}
+	w.request.ToMs = to // Another node then need not wait for a further batch.
 	reader := p.newHistoryReader(position, func() error {
 		if time.Since(w.sentAt) > cursorInterval {
 			return w.flushRows()
