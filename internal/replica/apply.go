@@ -29,6 +29,11 @@ func (r *Replica) applyNextBatch() {
 	if r.readAhead(); batch == nil {
 		return
 	}
+	// A savepoint can make a restart skip this batch, so its committee change must be
+	// durable first. saveEpochs resumes the replay, also after a peer supplies an epoch.
+	if r.learnEpochs(batch); !r.saveEpochs() || batch.Certificate.Header.Epoch > r.savedEpoch {
+		return
+	}
 	delete(follower.decoded, height)
 	if err := r.applyBatch(batch); err != nil {
 		// Below the pivot, a batch is authenticated only once the log reaches the pivot.
@@ -107,7 +112,6 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	if err := r.ledger.Commit(executed.execution, batch.Certificate); err != nil {
 		return err
 	}
-	r.learnEpochs(batch)
 	if err := r.checkProtocolVersion(header.NextEpoch()); err != nil {
 		return err
 	}

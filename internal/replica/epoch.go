@@ -56,11 +56,17 @@ func (r *Replica) pollEpochs() {
 		}
 		r.requestEpochs(keys[r.config.Rand.IntN(len(keys))], partition)
 	}
+	r.saveEpochs()
+}
+
+// saveEpochs starts to store the committee changes that the store lacks, and
+// reports whether all of them are durable already.
+func (r *Replica) saveEpochs() bool {
 	changes := r.config.Verifier.ListEpochChanges(r.savedEpoch)
-	if len(changes) == 0 {
-		return
+	if len(changes) == 0 || r.isSavingEpochs {
+		return len(changes) == 0
 	}
-	r.savedEpoch += protocol.Epoch(len(changes))
+	r.isSavingEpochs = true
 	var err error
 	r.offloadTask(func() {
 		for _, change := range changes {
@@ -69,8 +75,12 @@ func (r *Replica) pollEpochs() {
 	}, func() {
 		if err != nil {
 			r.stopPartition(err)
+			return
 		}
+		r.savedEpoch, r.isSavingEpochs = r.savedEpoch+protocol.Epoch(len(changes)), false
+		r.applyNextBatch()
 	})
+	return false
 }
 
 func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequest) {
@@ -92,6 +102,7 @@ func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochRe
 	if isNew && len(response.changes) == maxEpochChanges {
 		r.requestEpochs(from, r.config.Partition)
 	}
+	r.saveEpochs()
 	r.machine.Tick(r.config.Loop.Now())
 }
 

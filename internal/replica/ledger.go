@@ -23,7 +23,7 @@ func (r *Replica) openLedger() error {
 		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
 		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
 		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.FetchChain, OnChainStateChange: r.handleChainStateChange,
-		OnFailure: r.stopPartition,
+		OnFailure: r.stopPartition, PreviouslyUnavailable: r.unavailableChains,
 	}, savepoint)
 	if err != nil {
 		return err
@@ -45,6 +45,7 @@ func (r *Replica) openLedger() error {
 func (r *Replica) closeLedger(cause error) {
 	r.machine.SetReady(r.config.Loop.Now(), false)
 	if r.ledger != nil {
+		r.unavailableChains = r.ledger.ListUnavailable()
 		r.ledger.Close()
 	}
 	if r.delivery != nil {

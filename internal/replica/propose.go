@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/delivery"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/worker"
@@ -109,6 +111,9 @@ func (r *Replica) listExcluded(headerHash protocol.Hash) []protocol.ChainID {
 	if voted == nil {
 		voted = r.proposer.candidates[protocol.Hash{}]
 	}
+	r.ledger.ExecuteRepairedChains(voted.execution, func(requests []chain.Request) bool {
+		return errors.Join(r.verifyAuthorizations(requests)...) == nil
+	})
 	return r.ledger.ListExcluded(voted.execution)
 }
 

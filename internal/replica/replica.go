@@ -40,8 +40,9 @@ type Replica struct {
 	checkpoints checkpointRequests
 	retention   retentionState
 	subscribers []*subscriber
-	// savedEpoch is the latest epoch whose change has been passed to the store.
-	savedEpoch protocol.Epoch
+	// savedEpoch is the latest epoch whose change is durable in the store.
+	savedEpoch     protocol.Epoch
+	isSavingEpochs bool
 	// unavailableChains is the list that was last announced to the committee.
 	unavailableChains    []worker.UnavailableChain
 	isAnnouncementPosted bool

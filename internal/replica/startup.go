@@ -2,10 +2,12 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/statesync"
 )
@@ -146,7 +148,9 @@ func (r *Replica) startRestore() {
 				if r.startup.isRestoring = false; err == nil {
 					err = r.openLedger()
 				}
-				if err != nil {
+				if errors.Is(err, merkle.ErrInvalidPage) {
+					r.config.Logger.Warn("the restored savepoint is corrupt; restoring again", "error", err)
+				} else if err != nil {
 					r.stopPartition(err)
 				}
 			})

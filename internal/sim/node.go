@@ -164,7 +164,7 @@ func isReady(status *replica.Status) bool {
 func (p *process) ObserveVote(protocol.PartitionID, consensus.ObservedVote) {}
 
 func (p *process) ObserveChainState(_ protocol.PartitionID, id protocol.ChainID, state worker.ChainState, _ error) {
-	if p.unavailableChains[id] == worker.StateStopped {
+	if p.unavailableChains[id] == worker.StateStopped && state != worker.StateStopped {
 		p.simulation.checker.reportViolation("P3: stopped chain %d became %s on %s without a restart", id, state, p.node.Name)
 	}
 	p.simulation.counters["chain "+state.String()]++

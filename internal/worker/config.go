@@ -79,6 +79,9 @@ type Config struct {
 	Loop      eventloop.Loop
 	Store     *storage.PartitionStore
 	Logger    *slog.Logger
+	// PreviouslyUnavailable is ListUnavailable of the ledger that this one replaces
+	// within a process, if any. Its stopped chains stay stopped (P3).
+	PreviouslyUnavailable []UnavailableChain
 
 	// ReadBatch reads a committed batch from the log. It is called from any
 	// goroutine and may block.

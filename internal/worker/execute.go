@@ -171,6 +171,26 @@ func (l *Ledger) computeRoots(execution *Execution) (err error) {
 	return err
 }
 
+// ExecuteRepairedChains executes the chains of execution that have started to run
+// since Execute. Each that matches, and whose operations pass areAuthorized, is no
+// longer excluded. Without this, a locked batch could never reach a quorum.
+func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func([]chain.Request) bool) {
+	for i := range execution.changes {
+		c := &execution.changes[i]
+		if c.next != nil || c.isCovered || !l.IsRunning(c.id) {
+			continue
+		}
+		var effects chain.Effects
+		version, err := l.ReadChainOrPlaceholder(c.id)
+		if err == nil {
+			version, err = c.verifyEffects(execution.context, version, &effects)
+		}
+		if err == nil && areAuthorized(effects.Authorizations) {
+			c.next, execution.Authorizations = version, append(execution.Authorizations, effects.Authorizations...)
+		}
+	}
+}
+
 // ListExcluded returns, in order, the chains that a vote for execution must
 // exclude now: those with a block or an emitted ack that were not executed, or
 // that have stopped running since.

@@ -63,6 +63,11 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 		return nil, fmt.Errorf("load manifest of partition %d at batch %d: %w", config.Partition, header.Height, err)
 	}
 	l.saver = saver{durable: savepoint, durableManifest: l.manifest}
+	for _, previous := range config.PreviouslyUnavailable {
+		if previous.State == StateStopped {
+			l.disableChain(l.findWorker(previous.Chain), StateStopped, previous.Cause)
+		}
+	}
 	for _, unsaved := range savepoint.Unsaved {
 		w := l.findWorker(unsaved.Chain)
 		w.stored, w.unsavedSince = nil, unsaved.ReplayFrom
@@ -79,6 +84,11 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	for _, id := range senders {
 		if w := l.findWorker(id); l.ensureLoaded(w) {
 			l.rebuiltOutboxMessages += w.current.OutboxCount()
+		}
+	}
+	for _, previous := range config.PreviouslyUnavailable {
+		if config.OnChainStateChange != nil && l.IsRunning(previous.Chain) {
+			config.OnChainStateChange(previous.Chain, StateRunning, nil)
 		}
 	}
 	return l, nil
