@@ -2,6 +2,7 @@ package testnet
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -157,8 +158,17 @@ func WriteNodeConfig(networkDirectory string, node Node, template config.Node) e
 	template.Partitions = node.Partitions
 	template.Archive = node.Archive
 	template.History.PruneWithoutArchive = template.History.PruneWithoutArchive && !node.Archive
-	template.Peer.Listen = node.Addresses.Peer
-	template.API.Listen = node.Addresses.API
+	template.Peer.Listen = chooseListenAddress(node.Addresses.Peer)
+	template.API.Listen = chooseListenAddress(node.Addresses.API)
 	template.Admin.Listen = node.Addresses.Admin
 	return template.Save(filepath.Join(networkDirectory, node.Directory, ConfigFile))
+}
+
+// chooseListenAddress uses every interface for a host name, which a machine may
+// resolve to loopback although others do not.
+func chooseListenAddress(address string) string {
+	if host, port, err := net.SplitHostPort(address); err == nil && host != "localhost" && net.ParseIP(host) == nil {
+		return net.JoinHostPort(net.IPv4zero.String(), port)
+	}
+	return address
 }
