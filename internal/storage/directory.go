@@ -55,12 +55,11 @@ func OpenDirectory(
 	if err := createDirectory(files, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	lock, err := files.Lock(files.PathJoin(path, lockName))
-	if err != nil {
-		return nil, fmt.Errorf("%w: another process may be using %s: %w", ErrIncompatible, path, err)
+	d := &Directory{files: InjectFaults(files, faults), path: path, options: options}
+	if err := d.acquireLock(); err != nil {
+		return nil, err
 	}
-	d := &Directory{files: InjectFaults(files, faults), path: path, options: options, closers: []io.Closer{lock}}
-	if err := errors.Join(files.RemoveAll(files.PathJoin(path, reserveName)), d.checkIdentity(network)); err != nil {
+	if err := errors.Join(files.RemoveAll(files.PathJoin(path, reserveName)), d.ensureIdentity(network)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	engine, err := OpenPebbleEngine(d.files, files.PathJoin(path, storeName), logger)
@@ -71,21 +70,37 @@ func OpenDirectory(
 	return d, nil
 }
 
+func (d *Directory) acquireLock() error {
+	lock, err := d.files.Lock(d.files.PathJoin(d.path, lockName))
+	if err != nil {
+		return fmt.Errorf("%w: another process may be using %s: %w", ErrIncompatible, d.path, err)
+	}
+	d.closers = append(d.closers, lock)
+	return nil
+}
+
+func formatIdentity(network protocol.Hash) string {
+	return fmt.Sprintf("cairn format %d network %s\n", formatVersion, network)
+}
+
 func (d *Directory) checkIdentity(network protocol.Hash) error {
 	path := d.files.PathJoin(d.path, identityName)
-	expected := fmt.Sprintf("cairn format %d network %s\n", formatVersion, network)
 	stored, err := readFile(d.files, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err := replaceFile(d.files, path, []byte(expected))
-		if err != nil {
-			return err
-		}
-		return file.Close()
-	}
-	if err == nil && string(stored) != expected {
+	if expected := formatIdentity(network); err == nil && string(stored) != expected {
 		return fmt.Errorf("%w: %s holds %q, expected %q", ErrIncompatible, path, stored, expected)
 	}
 	return err
+}
+
+func (d *Directory) ensureIdentity(network protocol.Hash) error {
+	if err := d.checkIdentity(network); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	file, err := replaceFile(d.files, d.files.PathJoin(d.path, identityName), []byte(formatIdentity(network)))
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // OpenLog opens the batch log of partition. Close closes it. It is not safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/fault"
@@ -126,6 +127,25 @@ func TestPebbleStoreRecoversFromFailureOfEachCall(t *testing.T) {
 		require.GreaterOrEqual(t, requireCompleteSavepoints(t, openTestPartition(t, engine, nil), history), durable)
 		require.NoError(t, engine.Close())
 	})
+}
+
+func TestPowerLossDuringOpenKeepsStore(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	engine := openTestEngine(t, files)
+	require.NoError(t, errors.Join(engine.Write([]Mutation{newMutation("key", "durable")}), engine.Sync(), engine.Close()))
+	var crashedDisks []vfs.FS
+	engine = openTestEngine(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(call errorfs.Op) error {
+		for seed := uint64(0); call.Kind == errorfs.OpFileSync && seed < 24; seed++ {
+			crashedDisks = append(crashedDisks, cloneAfterCrash(files, 50, seed))
+		}
+		return nil
+	})))
+	require.NoError(t, engine.Close())
+	for _, crashed := range crashedDisks {
+		engine := openTestEngine(t, crashed)
+		_, err := engine.Get([]byte("key"))
+		require.NoError(t, errors.Join(err, engine.Close()))
+	}
 }
 
 func TestDamagedPebbleFileNeverYieldsWrongDataOrPreventsOpening(t *testing.T) {

@@ -35,6 +35,10 @@ type logView struct {
 	batches []batchExtents
 }
 
+func (v *logView) getLastSegment() segmentID {
+	return segmentID{v.generation, v.firsts[len(v.firsts)-1]}
+}
+
 // Log is the append-only batch log of one partition.
 type Log struct {
 	files        vfs.FS
@@ -64,11 +68,11 @@ type Recovered struct {
 // OpenLog opens or creates the log in directory. It rewrites the valid part of
 // the last segment, because the page cache can hold bytes whose fsync failed.
 func OpenLog(files vfs.FS, directory string, segmentBytes int, faults *fault.Injector) (*Log, Recovered, error) {
-	indexes, err := lru.New[segmentID, []batchExtents](cachedIndexCount)
+	log, err := newLog(files, directory)
 	if err != nil {
 		return nil, Recovered{}, err
 	}
-	log := &Log{files: files, directory: directory, segmentBytes: segmentBytes, faults: faults, indexes: indexes}
+	log.segmentBytes, log.faults = segmentBytes, faults
 	recovered, err := log.recoverSegments()
 	if err != nil {
 		return nil, Recovered{}, fmt.Errorf("open batch log %s: %w", directory, err)
@@ -76,47 +80,56 @@ func OpenLog(files vfs.FS, directory string, segmentBytes int, faults *fault.Inj
 	return log, recovered, nil
 }
 
+func newLog(files vfs.FS, directory string) (*Log, error) {
+	indexes, err := lru.New[segmentID, []batchExtents](cachedIndexCount)
+	return &Log{files: files, directory: directory, indexes: indexes}, err
+}
+
 func (l *Log) recoverSegments() (Recovered, error) {
 	if err := createDirectory(l.files, l.directory); err != nil {
 		return Recovered{}, err
 	}
-	view, err := l.listSegments()
-	if err != nil {
+	view, obsolete, err := l.listSegments()
+	if err := errors.Join(err, l.removeSegments(obsolete)); err != nil {
 		return Recovered{}, err
 	}
 	if len(view.firsts) == 0 {
 		return Recovered{Empty: true}, l.startSegment(logView{firsts: []protocol.BatchHeight{1}}, nil)
 	}
-	first := view.firsts[len(view.firsts)-1]
-	content, err := readFile(l.files, l.getPath(segmentID{view.generation, first}))
+	last := view.getLastSegment()
+	content, err := readFile(l.files, l.getPath(last))
 	if err != nil {
 		return Recovered{}, err
 	}
-	validBytes := indexSegment(first, content).size
-	recovered := Recovered{Bodies: map[protocol.Hash][]byte{}, Damaged: hasMarkerAfter(content, validBytes)}
+	validBytes := indexSegment(last.first, content).size
+	isDamaged := hasMarkerAfter(content, validBytes)
 	var entries []Entry
 	for offset := 0; offset < validBytes; {
 		entry, _ := parseRecord(content[offset:])
 		offset += recordHeaderBytes + len(entry.Data)
-		if !recovered.Damaged || entry.Kind != EntryVotingState {
+		if !isDamaged || entry.Kind != EntryVotingState {
 			entries = append(entries, entry)
 		}
 	}
 	if err := l.startSegment(view, entries); err != nil {
 		return Recovered{}, err
 	}
-	recovered.VotingState = slices.Clone(l.active.votingState)
-	for _, body := range l.active.uncertified {
-		recovered.Bodies[body.entry.HeaderHash] = slices.Clone(body.entry.Data)
-	}
-	return recovered, nil
+	return l.active.copyRecovered(isDamaged), nil
 }
 
-// listSegments returns the segments of the latest generation, and deletes the others.
-func (l *Log) listSegments() (view logView, err error) {
+func (s *segmentIndex) copyRecovered(isDamaged bool) Recovered {
+	recovered := Recovered{VotingState: slices.Clone(s.votingState), Bodies: map[protocol.Hash][]byte{}, Damaged: isDamaged}
+	for _, body := range s.uncertified {
+		recovered.Bodies[body.entry.HeaderHash] = slices.Clone(body.entry.Data)
+	}
+	return recovered
+}
+
+// listSegments returns the segments of the latest generation, and those of earlier ones.
+func (l *Log) listSegments() (view logView, obsolete []segmentID, err error) {
 	names, err := l.files.List(l.directory)
 	if err != nil {
-		return view, err
+		return view, nil, err
 	}
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
@@ -126,12 +139,12 @@ func (l *Log) listSegments() (view logView, err error) {
 		}
 		if len(view.firsts) == 0 || id.generation == view.generation {
 			view.generation, view.firsts = id.generation, append(view.firsts, id.first)
-		} else if err := l.files.Remove(l.getPath(id)); err != nil {
-			return view, err
+		} else {
+			obsolete = append(obsolete, id)
 		}
 	}
 	slices.Reverse(view.firsts)
-	return view, nil
+	return view, obsolete, nil
 }
 
 func (l *Log) getPath(id segmentID) string {
@@ -236,8 +249,8 @@ func (l *Log) Reset(next protocol.BatchHeight) error {
 		if err := l.startSegment(view, l.listCarriedEntries()); err != nil {
 			return err
 		}
-		_, err := l.listSegments()
-		return err
+		_, obsolete, err := l.listSegments()
+		return errors.Join(err, l.removeSegments(obsolete))
 	})
 }
 
@@ -252,20 +265,53 @@ func (l *Log) Prune(height protocol.BatchHeight) error {
 				return err
 			}
 		}
-		view := *l.view.Load()
-		for ; len(view.firsts) > 1 && view.firsts[1] <= height; view.firsts = view.firsts[1:] {
-			obsolete = append(obsolete, segmentID{view.generation, view.firsts[0]})
-		}
-		l.view.Store(&view)
+		obsolete = l.detachSegments(height)
 		return nil
 	})
 	// Deleting can be slow, so it does not block Append.
-	for _, id := range obsolete {
-		if removeErr := l.files.Remove(l.getPath(id)); !errors.Is(removeErr, fs.ErrNotExist) {
-			err = errors.Join(err, removeErr)
+	return errors.Join(err, l.removeSegments(obsolete))
+}
+
+// DeleteSegments is Prune without closing a segment. It writes nothing, so it
+// also works on a read-only log, whose directory the caller must have locked.
+func (l *Log) DeleteSegments(height protocol.BatchHeight) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	_, last := l.Bounds()
+	return l.removeSegments(l.detachSegments(min(height, last)))
+}
+
+// detachSegments hides from readers, and returns, the segments that hold only batches below height.
+func (l *Log) detachSegments(height protocol.BatchHeight) (obsolete []segmentID) {
+	view := *l.view.Load()
+	for ; len(view.firsts) > 1 && view.firsts[1] <= height; view.firsts = view.firsts[1:] {
+		obsolete = append(obsolete, segmentID{view.generation, view.firsts[0]})
+	}
+	l.view.Store(&view)
+	return obsolete
+}
+
+// removeSegments stops at the first error, so that the remaining heights have no gap.
+func (l *Log) removeSegments(ids []segmentID) error {
+	for _, id := range ids {
+		if err := l.files.Remove(l.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+// MeasureSize returns the total size of the log's files in bytes.
+func (l *Log) MeasureSize() (size uint64, err error) {
+	view := l.view.Load()
+	for _, first := range view.firsts {
+		info, err := l.files.Stat(l.getPath(segmentID{view.generation, first}))
+		if err != nil {
+			return 0, err
+		}
+		size += uint64(info.Size())
+	}
+	return size, nil
 }
 
 // Bounds returns the first and last durable heights. An empty log has last = first - 1.
@@ -336,6 +382,8 @@ func (l *Log) loadIndex(id segmentID, file vfs.File) ([]batchExtents, error) {
 func (l *Log) Close() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	l.err = fs.ErrClosed
+	if l.err = fs.ErrClosed; l.file == nil {
+		return nil
+	}
 	return l.file.Close()
 }

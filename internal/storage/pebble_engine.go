@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -65,7 +64,7 @@ func OpenPebbleEngine(files vfs.FS, path string, logger *slog.Logger) (Engine, e
 func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog.Logger) (Engine, error) {
 	e := &pebbleEngine{path: path, options: options}
 	e.failure, e.fail = context.WithCancelCause(context.Background())
-	options.FS = &failStopFS{interceptedFS{FS: files, onWriteError: e.failAndPark}, e}
+	options.FS = &pebbleFS{interceptedFS{FS: files, onWriteError: e.failAndPark}, e}
 	options.Logger = pebbleLogger{logger, e}
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: e.handleBackgroundError,
@@ -116,32 +115,6 @@ func (e *pebbleEngine) failAndPark(err error) {
 	select {}
 }
 
-// failStopFS keeps a failed engine, which cannot be closed, from interfering with
-// the engine that is opened after it.
-type failStopFS struct {
-	interceptedFS
-	engine *pebbleEngine
-}
-
-func (f *failStopFS) parkIfFailed() {
-	if err := f.engine.Err(); err != nil {
-		f.engine.failAndPark(err)
-	}
-}
-
-func (f *failStopFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f.parkIfFailed()
-	return f.interceptedFS.Create(path, category)
-}
-
-func (f *failStopFS) Remove(path string) error {
-	f.parkIfFailed()
-	return f.FS.Remove(path)
-}
-
-// Lock takes no lock, since a failed engine could not release it.
-func (f *failStopFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
 // runUntilFailure waits until write returns or the engine fails. An error of write fails the engine.
 func (e *pebbleEngine) runUntilFailure(write func() error) error {
 	done := make(chan struct{})
@@ -191,7 +164,7 @@ func (e *pebbleEngine) Get(key []byte) (value []byte, err error) {
 
 func (e *pebbleEngine) Scan(prefix []byte, visit func(key, value []byte) error) error {
 	return e.runIfUsable(func() error {
-		iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: computeUpperBound(prefix)})
+		iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: append([]byte(nil), prefix...), UpperBound: computeUpperBound(prefix)})
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+var errReadOnly = errors.New("the batch log is open for reading only")
+
+// ReadOnlyDirectory is an existing data directory that is neither recovered nor
+// written to, so it is usable on a full disk.
+type ReadOnlyDirectory struct{ directory Directory }
+
+// OpenReadOnlyDirectory checks that path is a data directory of network. It takes
+// no lock: the logs of a running node can be read until it prunes them.
+func OpenReadOnlyDirectory(files vfs.FS, path string, network protocol.Hash) (*ReadOnlyDirectory, error) {
+	r := &ReadOnlyDirectory{Directory{files: files, path: path}}
+	if err := r.directory.checkIdentity(network); err != nil {
+		return nil, fmt.Errorf("open data directory: %w", err)
+	}
+	return r, nil
+}
+
+// OpenStore locks the directory until Close, and opens its store.
+func (r *ReadOnlyDirectory) OpenStore() (*Store, error) {
+	d := &r.directory
+	if err := d.acquireLock(); err != nil {
+		return nil, err
+	}
+	options := newPebbleOptions()
+	options.ReadOnly = true
+	engine, err := openPebble(d.files, d.files.PathJoin(d.path, storeName), options, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, err
+	}
+	d.closers = append(d.closers, engine)
+	return NewStore(engine, nil), nil
+}
+
+// ListPartitions returns, in order, the partitions that have a log.
+func (r *ReadOnlyDirectory) ListPartitions() ([]protocol.PartitionID, error) {
+	return r.directory.ListPartitions()
+}
+
+// OpenLog returns the batches that the log of partition has now. Append, Reset
+// and Prune fail on it, and it need not be closed.
+func (r *ReadOnlyDirectory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, error) {
+	log, err := newLog(r.directory.files, r.directory.getLogPath(partition))
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	view, _, err := log.listSegments()
+	if err == nil && len(view.firsts) == 0 {
+		err = fs.ErrNotExist
+	}
+	var content []byte
+	if err == nil {
+		content, err = readFile(log.files, log.getPath(view.getLastSegment()))
+	}
+	if err != nil {
+		return nil, Recovered{}, fmt.Errorf("open batch log %s: %w", log.directory, err)
+	}
+	index := indexSegment(view.getLastSegment().first, content)
+	view.batches, log.err = index.batches, errReadOnly
+	log.view.Store(&view)
+	return log, index.copyRecovered(hasMarkerAfter(content, index.size)), nil
+}
+
+// Close closes the store and releases the lock.
+func (r *ReadOnlyDirectory) Close() error { return r.directory.Close() }
