@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newDeployCommand(),
 		newLoadCommand(),
+		newAuditCommand(),
 		newBenchCommand(),
 		newVersionCommand(),
 	)

@@ -1,0 +1,142 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// unknownOutboxSize marks a read that did not record the size of the outbox.
+const unknownOutboxSize = math.MaxUint64
+
+// chainState is what a node says about a chain.
+type chainState struct {
+	height     protocol.BlockHeight
+	stateHash  protocol.Hash
+	balance    protocol.Amount
+	outboxSize uint64
+}
+
+// witness is a validator or archive, and the batch at which it answered.
+type witness struct {
+	name        string
+	batchHeight protocol.BatchHeight
+}
+
+// observation is a state that nodes reported, with its lowest and highest position.
+// Equal answers share one observation, so memory does not grow with the node count.
+type observation struct {
+	chainState
+	chain       protocol.ChainID
+	first, last witness
+	// previous is another observation of the same chain.
+	previous *observation
+}
+
+// addObservation records an answer. The caller must hold p.mutex.
+func (p *partition) addObservation(chain protocol.ChainID, state chainState, from witness) {
+	p.counts.ChainStates++
+	latest := p.observations[chain]
+	switch {
+	case latest == nil || latest.chainState != state:
+		p.observations[chain] = &observation{state, chain, from, from, latest}
+	case from.batchHeight < latest.first.batchHeight:
+		latest.first = from
+	case from.batchHeight > latest.last.batchHeight:
+		latest.last = from
+	}
+}
+
+// readState sets the state from which the replay starts, and records every node's chains.
+func (a *auditor) readState(ctx context.Context) error {
+	prepare := a.startFromState
+	if a.fromGenesis {
+		prepare = a.startFromGenesis
+	}
+	if err := prepare(ctx); err != nil {
+		return err
+	}
+	return a.forEachPartition(func(p *partition) error {
+		p.listOtherHosts(ctx)
+		p.indexObservations()
+		return nil
+	})
+}
+
+// listAllChains records the chains of the first host that lists them all, and passes
+// each to visit. A chain is visited again if its host fails later.
+func (p *partition) listAllChains(ctx context.Context, visit func(protocol.ChainID, chainState)) (err error) {
+	for _, candidate := range p.hosts {
+		if err = p.listChains(ctx, candidate.node, 0, math.MaxInt, visit); err == nil {
+			p.listedHost = candidate.node
+			return nil
+		}
+	}
+	return fmt.Errorf("no node lists every chain: %w", err)
+}
+
+// listOtherHosts records the chains of the remaining hosts. Above maxComparedChains,
+// each lists a different range.
+func (p *partition) listOtherHosts(ctx context.Context) {
+	ids := slices.Sorted(maps.Keys(p.observations))
+	limit := maxComparedChains / len(p.partitions) / len(p.hosts)
+	if limit < len(ids) {
+		p.addLimitation(CheckEqualHashes, StatusPartial, "one node per partition was checked on every chain, and each other on a range of %d", limit)
+	}
+	var listings sync.WaitGroup
+	for index, other := range p.hosts {
+		if other.node == p.listedHost || len(ids) == 0 {
+			continue
+		}
+		listings.Go(func() {
+			expected := ids[max(0, len(ids)-limit)*index/max(1, len(p.hosts)-1):]
+			_ = p.listChains(ctx, other.node, expected[0], limit, func(protocol.ChainID, chainState) {}) // It reports the node.
+		})
+	}
+	listings.Wait()
+}
+
+// listChains records the chains of target from start, until it has at least limit.
+func (p *partition) listChains(ctx context.Context, target *node, start protocol.ChainID, limit int, visit func(protocol.ChainID, chainState)) error {
+	p.callSlots <- struct{}{}
+	defer func() { <-p.callSlots }()
+	for next := new(uint64(start)); next != nil && limit > 0; {
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		page, err := target.Service.ListChains(callContext, &cairnv1.ListChainsRequest{Partition: uint32(p.id), StartChain: *next, Options: p.buildReadOptions()})
+		cancel()
+		if err == nil {
+			err = p.recordPage(target, page, visit)
+		}
+		if err != nil {
+			p.addUncheckedNode(target, fmt.Sprintf("list partition %d from chain %d: %v", p.id, *next, err))
+			return err
+		}
+		next, limit = page.NextChain, limit-len(page.Chains)
+	}
+	return nil
+}
+
+func (p *partition) recordPage(target *node, page *cairnv1.ListChainsResponse, visit func(protocol.ChainID, chainState)) error {
+	if len(page.Chains) == 0 && page.NextChain != nil {
+		return errors.New("page is empty and is not the last")
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.latestTimestamp = max(p.latestTimestamp, protocol.Timestamp(page.Position.GetTimestampMs()))
+	for _, chain := range page.Chains {
+		state := chainState{height: protocol.BlockHeight(chain.Height), balance: protocol.Amount(chain.Balance), outboxSize: chain.OutboxMessages}
+		if err := state.stateHash.UnmarshalText([]byte(chain.StateHash)); err != nil {
+			return fmt.Errorf("state hash of chain %d: %w", chain.Id, err)
+		}
+		p.addObservation(protocol.ChainID(chain.Id), state, witness{target.Name, protocol.BatchHeight(page.Position.GetBatchHeight())})
+		visit(protocol.ChainID(chain.Id), state)
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package audit
+
+import (
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// partition is the audit's model of one partition, with the evidence that concerns it.
+type partition struct {
+	*auditor
+	id     protocol.PartitionID
+	counts Counts
+
+	// mutex guards the partition while nodes and files are read concurrently.
+	mutex sync.Mutex
+	// hosts is in descending order of batch height.
+	hosts []host
+	// listedHost has listed every chain.
+	listedHost          *node
+	latestTimestamp     protocol.Timestamp
+	observations        map[protocol.ChainID]*observation
+	observationsByBatch map[protocol.BatchHeight][]*observation
+	// clientResults holds what clients recorded about operations of this partition's chains.
+	clientResults map[operationKey]*clientResult
+	votes         map[voteKey]protocol.Hash
+	// outageVotes holds, by header hash, the votes received during an outage of their voter.
+	outageVotes map[protocol.Hash][]outageVote
+	outages     map[protocol.PublicKey][]*outage
+
+	// The replay applies the batches that end contains and start does not.
+	start, end cut
+	feed       feed
+	header     *protocol.Header
+	chains     map[protocol.ChainID]*chainModel
+	outgoing   map[channel]outgoingCounters
+	received   map[channel]protocol.Sequence
+	executed   operationWindow
+	// sentMessages holds the messages of the current replayWindow by destination partition.
+	sentMessages [][]timedMessage
+	// consumedMessages holds the messages consumed in the current replayWindow.
+	consumedMessages []timedMessage
+	// inFlight holds the unconsumed messages to this partition's chains.
+	inFlight map[messageKey]timedMessage
+}
+
+// chainModel is what the replayed blocks imply about a chain.
+type chainModel struct {
+	startHeight protocol.BlockHeight
+	// Without the genesis accounts, startBalance follows from the first answer about the chain.
+	startBalance    protocol.Amount
+	hasStartBalance bool
+	// balanceChange is modulo 2^64.
+	balanceChange protocol.Amount
+	height        protocol.BlockHeight
+	// The hashes are zero until a block has been replayed.
+	blockHash, stateHash protocol.Hash
+	outboxSize           uint64
+}
+
+type channel struct{ sender, recipient protocol.ChainID }
+
+type outgoingCounters struct{ sent, acknowledged protocol.Sequence }
+
+type messageKey struct {
+	channel
+	sequence protocol.Sequence
+}
+
+func getMessageKey(message *protocol.Message) messageKey {
+	return messageKey{channel{message.Sender, message.Recipient}, message.Sequence}
+}
+
+// timedMessage is a message and the timestamp of the batch that sent or consumed it.
+type timedMessage struct {
+	*protocol.Message
+	timestamp protocol.Timestamp
+}
+
+func newPartition(a *auditor, id protocol.PartitionID) *partition {
+	return &partition{
+		auditor: a, id: id,
+		observations:        map[protocol.ChainID]*observation{},
+		observationsByBatch: map[protocol.BatchHeight][]*observation{},
+		clientResults:       map[operationKey]*clientResult{},
+		votes:               map[voteKey]protocol.Hash{},
+		outageVotes:         map[protocol.Hash][]outageVote{},
+		outages:             map[protocol.PublicKey][]*outage{},
+		chains:              map[protocol.ChainID]*chainModel{},
+		outgoing:            map[channel]outgoingCounters{},
+		received:            map[channel]protocol.Sequence{},
+		sentMessages:        make([][]timedMessage, a.genesis.PartitionCount),
+		inFlight:            map[messageKey]timedMessage{},
+	}
+}
+
+func (a *auditor) getPartition(chain protocol.ChainID) *partition {
+	return a.partitions[a.genesis.PartitionOf(chain)]
+}
+
+// getChain returns the model of a chain, creating it if the start state lacks it.
+func (p *partition) getChain(id protocol.ChainID) *chainModel {
+	chain := p.chains[id]
+	if chain == nil {
+		chain = &chainModel{hasStartBalance: p.accounts != nil || !p.fromGenesis}
+		p.chains[id] = chain
+	}
+	return chain
+}
+
+type operationKey struct {
+	chain protocol.ChainID
+	id    protocol.OperationID
+}
+
+// operationWindow holds the recently executed operations, in two generations.
+type operationWindow struct {
+	current, previous map[operationKey]struct{}
+	expiry            protocol.Timestamp
+}
+
+// addOperation reports whether key is new. Two executions within the time to live
+// of one ID are at most twice that time apart, so older ones need not be kept.
+func (w *operationWindow) addOperation(key operationKey, timestamp protocol.Timestamp, parameters *protocol.Parameters) bool {
+	if timestamp > w.expiry {
+		w.previous, w.current, w.expiry = w.current, map[operationKey]struct{}{}, timestamp.Add(2*parameters.OperationTTL)
+	}
+	_, inPrevious := w.previous[key]
+	count := len(w.current)
+	w.current[key] = struct{}{}
+	return !inPrevious && len(w.current) > count
+}

@@ -1,0 +1,176 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// replayBatches replays up to a cut that follows every answer, and makes the final checks.
+func (a *auditor) replayBatches(ctx context.Context) error {
+	end := a.findLatestTimestamp()
+	ledgerTimestamp := end
+	if !a.options.At.IsZero() {
+		if ledgerTimestamp = protocol.NewTimestamp(a.options.At); ledgerTimestamp > end.Add(cutTimeout/2) {
+			return fmt.Errorf("time %s is after the latest batch, at %s", ledgerTimestamp.Time(), end.Time())
+		}
+		end = max(end, ledgerTimestamp)
+	}
+	_ = a.forEachPartition(func(p *partition) error {
+		p.end = p.waitForCut(ctx, end)
+		if a.fromGenesis {
+			p.startFeed(ctx, client.StreamOptions{Last: p.end.height, PreferArchives: true}, prefetchBatchCount)
+			p.compareWithReplay(0)
+		}
+		return nil
+	})
+	if err := a.replayUntil(ledgerTimestamp); err != nil {
+		return err
+	}
+	ledger := a.captureLedger(ledgerTimestamp)
+	if err := a.replayUntil(end); err != nil {
+		return err
+	}
+	a.checkSupply(ledger)
+	_ = a.forEachPartition(func(p *partition) error {
+		p.checkUncertifiedObservations()
+		p.checkClientResults()
+		p.checkPrematureAcks()
+		if len(p.outageVotes) > 0 && !a.fromGenesis {
+			a.addLimitation(CheckFailStop, StatusPartial, "votes for pruned batches were not checked")
+		}
+		return nil
+	})
+	if !a.fromGenesis || a.options.CompleteHistory {
+		return a.checkExpectedBalances()
+	}
+	return nil
+}
+
+// replayUntil applies the batches up to limit. Partitions advance together, one
+// replayWindow at a time, so that only the messages in flight are in memory.
+func (a *auditor) replayUntil(limit protocol.Timestamp) error {
+	for {
+		windowStart := protocol.Timestamp(math.MaxInt64)
+		for _, p := range a.partitions {
+			batch, err := p.feed.peekBatch(cut{limit, p.end.height})
+			if err != nil {
+				return fmt.Errorf("partition %d: %w", p.id, err)
+			}
+			if batch != nil {
+				windowStart = min(windowStart, batch.Certificate.Header.Timestamp)
+			}
+		}
+		if windowStart > limit {
+			return nil
+		}
+		if err := a.forEachPartition(func(p *partition) error { return p.applyBatches(min(limit, windowStart.Add(replayWindow))) }); err != nil {
+			return err
+		}
+		_ = a.forEachPartition(func(p *partition) error {
+			p.matchMessages()
+			return nil
+		})
+	}
+}
+
+func (p *partition) applyBatches(limit protocol.Timestamp) error {
+	for {
+		batch, err := p.feed.peekBatch(cut{limit, p.end.height})
+		if batch == nil {
+			return err
+		}
+		p.applyBatch(batch)
+		p.feed.removeBatch()
+	}
+}
+
+// matchMessages checks that each message consumed in this window is one that was sent.
+func (p *partition) matchMessages() {
+	for _, origin := range p.partitions {
+		for _, sent := range origin.sentMessages[p.id] {
+			p.inFlight[getMessageKey(sent.Message)] = sent
+		}
+	}
+	for _, consumed := range p.consumedMessages {
+		key := getMessageKey(consumed.Message)
+		switch sent, found := p.inFlight[key]; {
+		case !found && !p.fromGenesis: // It was acknowledged before its outbox was listed.
+		case !found || sent.timestamp > consumed.timestamp:
+			p.addViolation(CheckExactlyOnce, "chain %d consumed message %d from chain %d, which was not in flight", key.recipient, key.sequence, key.sender)
+		case !sent.Equal(consumed.Message):
+			p.addViolation(CheckExactlyOnce, "chain %d consumed %+v, but chain %d sent %+v", key.recipient, *consumed.Message, key.sender, *sent.Message)
+		}
+		delete(p.inFlight, key)
+	}
+	p.consumedMessages = nil
+	// A message that stays in flight must not retain its batch.
+	for _, origin := range p.partitions {
+		for _, sent := range origin.sentMessages[p.id] {
+			if key := getMessageKey(sent.Message); p.inFlight[key].Message != nil {
+				sent.Message = new(*sent.Message)
+				sent.Data = bytes.Clone(sent.Data)
+				p.inFlight[key] = sent
+			}
+		}
+		origin.sentMessages[p.id] = nil
+	}
+}
+
+// captureLedger returns the current model. Its balances lack the start balances,
+// which may not be known yet.
+func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
+	ledger := &Ledger{Time: timestamp.Time(), Supply: a.genesis.Supply, InFlight: []Payment{}}
+	for _, p := range a.partitions {
+		for id := range p.observations {
+			p.getChain(id)
+		}
+		for id, chain := range p.chains {
+			if id != protocol.AdminChain || chain.balanceChange != 0 {
+				ledger.Balances = append(ledger.Balances, Balance{id, chain.balanceChange})
+			}
+		}
+		for _, message := range p.inFlight {
+			if !carriesMoney(message.Message) {
+				continue
+			}
+			payment := Payment{
+				ID: message.OperationID, Payer: message.Payer, Sender: message.Sender, Recipient: message.Recipient, FinalRecipient: message.Recipient,
+				Sequence: message.Sequence, Amount: message.Amount, Refund: message.Kind == protocol.MessageRefund, SentAt: message.timestamp.Time(),
+			}
+			if message.HasFinalRecipient && !payment.Refund {
+				payment.FinalRecipient = message.FinalRecipient
+			}
+			ledger.InFlight = append(ledger.InFlight, payment)
+			ledger.InFlightTotal += message.Amount
+		}
+	}
+	slices.SortFunc(ledger.Balances, func(x, y Balance) int { return cmp.Compare(x.Chain, y.Chain) })
+	slices.SortFunc(ledger.InFlight, func(x, y Payment) int {
+		return cmp.Or(cmp.Compare(x.Sender, y.Sender), cmp.Compare(x.Recipient, y.Recipient), cmp.Compare(x.Sequence, y.Sequence))
+	})
+	return ledger
+}
+
+// checkSupply completes ledger, checks its total and adds it to the report.
+func (a *auditor) checkSupply(ledger *Ledger) {
+	for index := range ledger.Balances {
+		balance := &ledger.Balances[index]
+		balance.Amount += a.getPartition(balance.Chain).chains[balance.Chain].startBalance
+		if balance.Amount > ledger.Supply {
+			a.addViolation(CheckConservation, "chain %d has balance %d, more than the supply", balance.Chain, balance.Amount)
+		}
+		ledger.BalanceTotal += balance.Amount
+	}
+	if ledger.BalanceTotal+ledger.InFlightTotal != ledger.Supply {
+		a.addViolation(CheckConservation, "at %s, balances total %d and %d is in flight, but the supply is %d",
+			ledger.Time, ledger.BalanceTotal, ledger.InFlightTotal, ledger.Supply)
+	}
+	a.report.Ledger = *ledger
+}

@@ -1,0 +1,183 @@
+package audit
+
+import "github.com/corvane-pay/cairn/internal/protocol"
+
+// resultStatus is an index into statusNames.
+type resultStatus uint8
+
+const (
+	statusUnknown resultStatus = iota
+	statusRejected
+	statusConflict
+	statusExpired
+	statusDeclined
+	statusSent
+	statusCredited
+	statusRefunded
+)
+
+var statusNames = []string{"unknown", "rejected", "conflict", "expired", "declined", "sent", "credited", "refunded"}
+
+func (s resultStatus) String() string { return statusNames[s] }
+
+// clientResult is a payment that a client recorded, and what the replay found for it.
+type clientResult struct {
+	recipient, firstHop protocol.ChainID
+	amount              protocol.Amount
+	// The heights are 0 if the client did not learn them.
+	blockHeight, creditBlockHeight protocol.BlockHeight
+	batchHeight, creditBatchHeight protocol.BatchHeight
+	// previous is another submission with the same ID.
+	previous *clientResult
+	status   resultStatus
+
+	executed bool
+	// settled is written by the recipient's partition.
+	settled bool
+}
+
+// findApplied returns a submission of r's ID that was reported as applied, or nil.
+func (r *clientResult) findApplied() *clientResult {
+	for r != nil && r.status < statusSent {
+		r = r.previous
+	}
+	return r
+}
+
+// compareClientResults checks what clients were told about an operation in block.
+func (p *partition) compareClientResults(key operationKey, header *protocol.Header, block *protocol.Block, executed *protocol.ExecutedOperation) {
+	legs, matchCount, rejectedCount := executed.Operation.Legs, 0, 0
+	for result := p.clientResults[key]; result != nil; result = result.previous {
+		if len(legs) != 1 || legs[0].Recipient != result.recipient || legs[0].FirstHop() != result.firstHop || legs[0].Amount != result.amount {
+			continue
+		}
+		matchCount++
+		result.executed = true
+		switch result.status {
+		case statusUnknown:
+		case statusRejected:
+			rejectedCount++
+		case statusExpired, statusConflict:
+			p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s, but block %d executed it", key.id, key.chain, result.status, block.Height)
+		default:
+			if (result.status == statusDeclined) == (executed.Result == protocol.ResultApplied) ||
+				result.blockHeight != 0 && result.blockHeight != block.Height || result.batchHeight != 0 && result.batchHeight != header.Height {
+				p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s in block %d of batch %d, but has result %s in block %d of batch %d",
+					key.id, key.chain, result.status, result.blockHeight, result.batchHeight, executed.Result, block.Height, header.Height)
+			}
+		}
+	}
+	if matchCount > 0 && rejectedCount == matchCount {
+		p.addViolation(CheckClientResults, "payment %s of chain %d was reported as not applied, but block %d executed it", key.id, key.chain, block.Height)
+	}
+}
+
+// recordSettlement checks what clients were told about a credit that block kept or refunded.
+func (p *partition) recordSettlement(credit *protocol.Message, block *protocol.Block, status resultStatus) {
+	for result := p.getPartition(credit.Payer).clientResults[operationKey{credit.Payer, credit.OperationID}]; result != nil; result = result.previous {
+		if result.status < statusCredited {
+			continue
+		}
+		result.settled = true
+		if result.status != status || status == statusCredited && (result.creditBlockHeight != 0 && result.creditBlockHeight != block.Height ||
+			result.creditBatchHeight != 0 && result.creditBatchHeight < p.header.Height) {
+			p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s in block %d by batch %d, but chain %d %s it in block %d of batch %d",
+				credit.OperationID, credit.Payer, result.status, result.creditBlockHeight, result.creditBatchHeight, block.Chain, status, block.Height, p.header.Height)
+		}
+	}
+}
+
+// checkClientResults reports the confirmed payments that a replay from genesis did not find.
+func (p *partition) checkClientResults() {
+	if !p.fromGenesis {
+		return
+	}
+	for key, result := range p.clientResults {
+		for ; result != nil; result = result.previous {
+			if result.status >= statusDeclined && !result.executed {
+				p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s in batch %d, but no block executed it", key.id, key.chain, result.status, result.batchHeight)
+			} else if result.status >= statusCredited && !result.settled {
+				p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s, but chain %d has not consumed it", key.id, key.chain, result.status, result.recipient)
+			}
+		}
+	}
+}
+
+// balanceExpectation compares a chain's balance, once every payment in flight has
+// arrived, with the client histories.
+type balanceExpectation struct {
+	// surplus is the balance minus what the confirmed payments give, modulo 2^64.
+	surplus protocol.Amount
+	// unknownCredit and unknownDebit total the payments that may or may not have applied.
+	unknownCredit, unknownDebit protocol.Amount
+}
+
+// checkExpectedBalances compares balances with the client histories, which needs no blocks.
+func (a *auditor) checkExpectedBalances() error {
+	if len(a.options.HistoryFiles) == 0 {
+		return nil
+	}
+	if !a.fromGenesis {
+		a.addLimitation(CheckClientResults, StatusPartial, "payments were compared with channel counters and balances, not with their blocks")
+	}
+	if a.accounts == nil {
+		a.addLimitation(CheckClientResults, StatusPartial, "balances were not compared, because the genesis accounts file is missing")
+		return nil
+	}
+	expectations, err := a.computeExpectations()
+	mismatchCount := 0
+	for chain, expectation := range expectations {
+		if expectation.surplus+expectation.unknownDebit <= expectation.unknownDebit+expectation.unknownCredit {
+			continue
+		}
+		if mismatchCount++; a.options.CompleteHistory {
+			a.addViolation(CheckClientResults, "the balance of chain %d differs by %d from what the client histories give", chain, int64(expectation.surplus))
+		}
+	}
+	if mismatchCount > 0 && !a.options.CompleteHistory {
+		a.addLimitation(CheckClientResults, StatusPartial, "%d balances differ from the histories, which is a violation only if those are complete", mismatchCount)
+	}
+	return err
+}
+
+func (a *auditor) computeExpectations() (map[protocol.ChainID]*balanceExpectation, error) {
+	expectations := make(map[protocol.ChainID]*balanceExpectation, len(a.report.Ledger.Balances))
+	getExpectation := func(chain protocol.ChainID) *balanceExpectation {
+		expectation := expectations[chain]
+		if expectation == nil {
+			expectation = &balanceExpectation{}
+			expectations[chain] = expectation
+		}
+		return expectation
+	}
+	openAtGenesis := make(map[protocol.ChainID]bool, a.genesis.ChainCount)
+	for account, err := range a.accounts {
+		if err != nil {
+			return nil, err
+		}
+		getExpectation(account.ID).surplus, openAtGenesis[account.ID] = -account.Balance, true
+	}
+	for _, balance := range a.report.Ledger.Balances {
+		getExpectation(balance.Chain).surplus += balance.Amount
+	}
+	for _, payment := range a.report.Ledger.InFlight {
+		getExpectation(payment.FinalRecipient).surplus += payment.Amount
+	}
+	for _, p := range a.partitions {
+		for key, result := range p.clientResults {
+			applied := result.findApplied()
+			if applied != nil && (applied.status == statusCredited || applied.status == statusSent && openAtGenesis[applied.recipient] && openAtGenesis[applied.firstHop]) {
+				getExpectation(key.chain).surplus += applied.amount
+				getExpectation(applied.recipient).surplus -= applied.amount
+				continue
+			}
+			for ; result != nil; result = result.previous {
+				if result.status == statusUnknown || result.status == statusSent {
+					getExpectation(key.chain).unknownDebit += result.amount
+					getExpectation(result.recipient).unknownCredit += result.amount
+				}
+			}
+		}
+	}
+	return expectations, nil
+}

@@ -1,0 +1,181 @@
+package audit
+
+import "github.com/corvane-pay/cairn/internal/protocol"
+
+// applyBatch checks batch against the ledger rules and applies it to the model.
+func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
+	header := &batch.Certificate.Header
+	if parent := p.header; parent != nil && (header.Parent != parent.ComputeHash() || header.Timestamp < parent.Timestamp) {
+		p.addViolation(CheckOrder, "batch %d of partition %d does not follow the certified batch %d", header.Height, p.id, parent.Height)
+	}
+	p.header = header
+	p.checkOutageVotes(batch)
+	if p.start.containsBatch(header.Height, header.Timestamp) {
+		return
+	}
+	p.counts.Batches++
+	if p.fromGenesis {
+		for _, ack := range batch.Body.IncomingAcks {
+			p.applyIncomingAck(ack)
+		}
+	}
+	for index := range batch.Body.BlockCount() {
+		p.applyBlock(header, batch.Body.GetBlock(index), batch.Summary.BlockHashes[index])
+	}
+	for _, ack := range batch.Body.EmittedAcks {
+		if received := p.received[channel{ack.Sender, ack.Recipient}]; p.fromGenesis && ack.Sequence > received {
+			p.addViolation(CheckOutboxes, "chain %d acknowledged message %d from chain %d, but consumed only %d", ack.Recipient, ack.Sequence, ack.Sender, received)
+		}
+	}
+	p.compareWithReplay(header.Height)
+}
+
+func (p *partition) applyIncomingAck(ack protocol.Ack) {
+	key := channel{ack.Sender, ack.Recipient}
+	counters := p.outgoing[key]
+	if ack.Sequence > counters.sent {
+		p.addViolation(CheckOutboxes, "chain %d accepted an ack of message %d to chain %d, but sent only %d", ack.Sender, ack.Sequence, ack.Recipient, counters.sent)
+	} else if ack.Sequence > counters.acknowledged {
+		p.getChain(ack.Sender).outboxSize -= uint64(ack.Sequence - counters.acknowledged)
+		p.outgoing[key] = outgoingCounters{counters.sent, ack.Sequence}
+	}
+}
+
+// checkPrematureAcks reports messages that no outbox will deliver.
+func (p *partition) checkPrematureAcks() {
+	for key := range p.inFlight {
+		if key.sequence <= p.getPartition(key.sender).outgoing[key.channel].acknowledged {
+			p.addViolation(CheckOutboxes, "message %d from chain %d left the outbox before chain %d consumed it", key.sequence, key.sender, key.recipient)
+		}
+	}
+}
+
+func (p *partition) applyBlock(header *protocol.Header, block *protocol.Block, hash protocol.Hash) {
+	change := p.applyConsumed(header, block) - p.applyOutgoing(header, block)
+	for index := range block.Operations {
+		p.applyOperation(header, block, &block.Operations[index])
+	}
+	p.checkCauses(block)
+
+	chain := p.getChain(block.Chain)
+	if !p.fromGenesis && block.Height <= chain.startHeight {
+		return // The listed balance includes this block.
+	}
+	if block.Height != chain.height+1 || chain.blockHash != (protocol.Hash{}) && block.Previous != chain.blockHash {
+		p.addViolation(CheckOrder, "block %d of chain %d in batch %d does not follow the certified block %d", block.Height, block.Chain, header.Height, chain.height)
+	}
+	chain.height, chain.blockHash, chain.stateHash = block.Height, hash, block.StateHash
+	chain.balanceChange += change
+	if chain.hasStartBalance && chain.startBalance+chain.balanceChange > p.genesis.Supply {
+		p.addViolation(CheckConservation, "block %d of chain %d leaves a balance below 0 or above the supply", block.Height, block.Chain)
+	}
+}
+
+func carriesMoney(message *protocol.Message) bool {
+	return message.Kind == protocol.MessageCredit || message.Kind == protocol.MessageRefund
+}
+
+func (p *partition) applyConsumed(header *protocol.Header, block *protocol.Block) (total protocol.Amount) {
+	for index := range block.Consumed {
+		message := &block.Consumed[index]
+		key := channel{message.Sender, block.Chain}
+		switch last, known := p.received[key]; {
+		case message.Recipient != block.Chain:
+			p.addViolation(CheckExactlyOnce, "block %d of chain %d consumed a message to chain %d", block.Height, block.Chain, message.Recipient)
+		case message.Sequence <= last:
+			p.addViolation(CheckExactlyOnce, "block %d of chain %d consumed message %d from chain %d after message %d", block.Height, block.Chain, message.Sequence, key.sender, last)
+		case message.Sequence != last+1 && (known || p.fromGenesis):
+			p.addViolation(CheckOrder, "block %d of chain %d consumed message %d from chain %d, expected %d", block.Height, block.Chain, message.Sequence, key.sender, last+1)
+		}
+		p.received[key] = message.Sequence
+		p.consumedMessages = append(p.consumedMessages, timedMessage{message, header.Timestamp})
+		p.counts.ConsumedMessages++
+		if carriesMoney(message) {
+			total += message.Amount
+		}
+	}
+	return total
+}
+
+func (p *partition) applyOutgoing(header *protocol.Header, block *protocol.Block) (total protocol.Amount) {
+	for index := range block.Outgoing {
+		message := &block.Outgoing[index]
+		key := channel{block.Chain, message.Recipient}
+		counters, known := p.outgoing[key]
+		if message.Sender != block.Chain || message.Sequence != counters.sent+1 && (known || p.fromGenesis) {
+			p.addViolation(CheckOrder, "block %d of chain %d sent message %d from chain %d to chain %d, expected message %d",
+				block.Height, block.Chain, message.Sequence, message.Sender, message.Recipient, counters.sent+1)
+		}
+		p.outgoing[key] = outgoingCounters{message.Sequence, counters.acknowledged}
+		destination := p.genesis.PartitionOf(message.Recipient)
+		p.sentMessages[destination] = append(p.sentMessages[destination], timedMessage{message, header.Timestamp})
+		if carriesMoney(message) {
+			total += message.Amount
+		}
+	}
+	p.getChain(block.Chain).outboxSize += uint64(len(block.Outgoing))
+	return total
+}
+
+func (p *partition) applyOperation(header *protocol.Header, block *protocol.Block, executed *protocol.ExecutedOperation) {
+	p.counts.Operations++
+	key := operationKey{block.Chain, executed.Operation.ID}
+	if !p.executed.addOperation(key, header.Timestamp, &p.genesis.Parameters) {
+		p.addViolation(CheckExactlyOnce, "chain %d executed operation %s again in block %d", key.chain, key.id, block.Height)
+	}
+	if age := header.Timestamp.Sub(key.id.Timestamp()); age.Abs() > p.genesis.OperationTTL {
+		p.addViolation(CheckExactlyOnce, "block %d of chain %d executed operation %s at age %s, outside its time to live", block.Height, key.chain, key.id, age)
+	}
+	p.compareClientResults(key, header, block, executed)
+}
+
+// checkCauses checks that the money leaving block is exactly, and in order, the credits
+// that it forwards or refunds, followed by the legs of its applied transfers.
+func (p *partition) checkCauses(block *protocol.Block) {
+	remaining := block.Outgoing
+	skipOtherKinds := func() {
+		for len(remaining) > 0 && !carriesMoney(&remaining[0]) {
+			remaining = remaining[1:]
+		}
+	}
+	takeMessage := func(cause *protocol.Message, kind protocol.MessageKind, recipient protocol.ChainID) *protocol.Message {
+		if skipOtherKinds(); len(remaining) == 0 {
+			return nil
+		}
+		next := &remaining[0]
+		if next.Kind != kind || next.Recipient != recipient || next.Payer != cause.Payer ||
+			next.OperationID != cause.OperationID || next.Leg != cause.Leg || next.Amount != cause.Amount {
+			return nil
+		}
+		remaining = remaining[1:]
+		return next
+	}
+	for index := range block.Consumed {
+		switch credit := &block.Consumed[index]; {
+		case credit.Kind != protocol.MessageCredit:
+		case takeMessage(credit, protocol.MessageRefund, credit.Payer) != nil:
+			p.recordSettlement(credit, block, statusRefunded)
+		case !credit.HasFinalRecipient:
+			p.recordSettlement(credit, block, statusCredited)
+		case takeMessage(credit, protocol.MessageCredit, credit.FinalRecipient) == nil:
+			p.addViolation(CheckExactlyOnce, "block %d of relay %d did not forward payment %s in order", block.Height, block.Chain, credit.OperationID)
+		}
+	}
+	for index := range block.Operations {
+		operation := &block.Operations[index].Operation
+		if block.Operations[index].Result != protocol.ResultApplied {
+			continue
+		}
+		for legIndex, leg := range operation.Legs {
+			cause := protocol.Message{Payer: block.Chain, OperationID: operation.ID, Leg: uint16(legIndex), Amount: leg.Amount}
+			credit := takeMessage(&cause, protocol.MessageCredit, leg.FirstHop())
+			if credit == nil || credit.HasFinalRecipient != leg.HasVia || leg.HasVia && credit.FinalRecipient != leg.Recipient {
+				p.addViolation(CheckExactlyOnce, "block %d of chain %d did not send leg %d of transfer %s in order", block.Height, block.Chain, legIndex, operation.ID)
+			}
+		}
+	}
+	if skipOtherKinds(); len(remaining) > 0 {
+		p.addViolation(CheckConservation, "block %d of chain %d sent %d to chain %d without a transfer or a credit that causes it",
+			block.Height, block.Chain, remaining[0].Amount, remaining[0].Recipient)
+	}
+}
