@@ -68,9 +68,10 @@ func (r *Rejoin) buildHistoryChart() charts.LineChartOption {
 
 func newChart(xTitle, yTitle string, labels []string, series charts.LineSeriesList) charts.LineChartOption {
 	const maxLabelCount = 12
+	formatValue := func(value float64) string { return humanize.FtoaWithDigits(value, 2) }
 	chart := charts.NewLineChartOptionWithSeries(series)
 	chart.XAxis.Title, chart.XAxis.Labels, chart.XAxis.LabelCount = xTitle, labels, min(len(labels), maxLabelCount)
-	chart.YAxis = []charts.YAxisOption{{Title: yTitle, Min: new(0.0), PreferNiceIntervals: new(true)}}
+	chart.YAxis = []charts.YAxisOption{{Title: yTitle, Min: new(0.0), PreferNiceIntervals: new(true), ValueFormatter: formatValue}}
 	return chart
 }
 

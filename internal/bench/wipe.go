@@ -57,7 +57,10 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 	if err != nil {
 		return wipe, err
 	}
-	for _, node := range startups {
+	for index, node := range startups {
+		if node.downloadedBytes == 0 {
+			return wipe, fmt.Errorf("%s became ready without a download, so its data directory was not empty", joiners[index].Name)
+		}
 		wipe.startedAt = selectLatest(wipe.startedAt, node.startedAt)
 		wipe.Seconds = max(wipe.Seconds, node.readyAt.Sub(node.startedAt).Seconds())
 		wipe.RestoreSeconds = max(wipe.RestoreSeconds, node.restoredAt.Sub(node.startedAt).Seconds())
