@@ -169,7 +169,10 @@ func (e *pebbleEngine) Scan(prefix []byte, visit func(key, value []byte) error) 
 			return err
 		}
 		for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-			err = visit(iterator.Key(), iterator.Value())
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err == nil {
+				err = visit(iterator.Key(), value)
+			}
 		}
 		return errors.Join(err, iterator.Close())
 	})
