@@ -3,15 +3,24 @@ package statesync
 import (
 	"slices"
 	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // Budget bounds the chunks that all partitions of a node hold in memory. It is
 // safe for concurrent use.
-type Budget struct{ downloads, uploads semaphore }
+type Budget struct {
+	downloads, uploads semaphore
+	history            sourceHistory
+}
 
 // NewBudget returns a Budget for the given numbers of concurrent chunks.
 func NewBudget(downloadSlots, uploadSlots int) *Budget {
-	return &Budget{semaphore{free: downloadSlots}, semaphore{free: uploadSlots}}
+	return &Budget{
+		downloads: semaphore{free: downloadSlots}, uploads: semaphore{free: uploadSlots},
+		history: sourceHistory{demotedUntil: map[protocol.PublicKey]time.Time{}},
+	}
 }
 
 // NewDefaultBudget returns the production Budget.

@@ -18,37 +18,54 @@ const (
 	maxOfferedPivots = 8
 	// maxSourceRequests bounds the requests of one joiner at one source, per partition.
 	maxSourceRequests = 4
-	// A source that missed a timeout is not asked again, and a download without
-	// progress is abandoned, after these multiples of ChunkTimeout.
-	sourcePenaltyTimeouts = 3
-	stallTimeouts         = 8
+	// maxQueuedRequests bounds the requests that a source holds for one peer. A
+	// restore, several repairs and expired requests can overlap.
+	maxQueuedRequests = 16 * maxSourceRequests
+	// maxInvalidItems is the source.invalidCount above which a source is penalized and its items are not logged one by one.
+	maxInvalidItems = 4
+	// A pivot is abandoned if more than maxRefusedChains, and most of its chains, are refused.
+	maxRefusedChains = 64
+
+	// The timeout of a request is medianMultiple times the median of the latest
+	// responseTimeSamples, from 1 to maxTimeoutMultiple times Options.ChunkTimeout.
+	responseTimeSamples = 15
+	medianMultiple      = 4
+	maxTimeoutMultiple  = 60
+	// A demotion lasts demotionTimeouts, and a download without progress is abandoned after stallTimeouts.
+	demotionTimeouts = 30
+	stallTimeouts    = 10
 )
 
 // Options holds the sizes and intervals of a Service.
 type Options struct {
 	// ChunkBytes is the expected size of one response.
 	ChunkBytes int
-	// ChunkTimeout is the wait after which a chunk is also requested from another source.
+	// ChunkTimeout is the shortest wait after which a chunk is also requested from another source.
 	ChunkTimeout time.Duration
 	// OfferInterval is the wait for offers before a pivot is chosen.
 	OfferInterval time.Duration
 	// LeaseDuration is how long a pivot outlives a joiner's last message.
-	// MaxLeaseAge bounds the renewals, and with them the disk space that a joiner can pin.
+	// MaxLeaseAge bounds the certified time between a leased savepoint and the
+	// latest one, and with it the disk space that joiners can pin.
 	LeaseDuration time.Duration
 	MaxLeaseAge   time.Duration
 	// ServeBytesPerSecond paces each serving slot of the Budget. 0 disables pacing.
 	ServeBytesPerSecond int
+	// ShareRestoredPivots makes a joiner offer each pivot that it has finished.
+	// Turn it off only to measure its gain; see journal/snapshot-sources.md.
+	ShareRestoredPivots bool
 }
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{
 		ChunkBytes:          4 << 20,
-		ChunkTimeout:        3 * time.Second,
+		ChunkTimeout:        time.Second,
 		OfferInterval:       100 * time.Millisecond,
 		LeaseDuration:       10 * time.Second,
 		MaxLeaseAge:         10 * time.Minute,
 		ServeBytesPerSecond: 128 << 20,
+		ShareRestoredPivots: true,
 	}
 }
 

@@ -1,15 +1,12 @@
 package statesync
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // ErrNoSource reports data that no reachable peer serves correctly.
@@ -20,42 +17,37 @@ var ErrNoSource = errors.New("no peer has a valid copy")
 type download struct {
 	service *Service
 	planner planner
-	sources []protocol.PublicKey
-	// suspendedUntil holds the sources that missed a timeout.
-	suspendedUntil map[protocol.PublicKey]time.Time
-	done           func(error)
-	isStopped      bool
+	// pivot is nil for the repair of one chain.
+	pivot *protocol.Header
+	// canRefuse lets the download continue without the chains that no source serves.
+	canRefuse bool
+	sources   []*source
+	done      func(error)
+	isStopped bool
 
 	queue []*chunk
 	// unfinishedCount counts the chunks of the round that are queued, requested or being stored.
 	unfinishedCount int
 	isAwaitingSlot  bool
-	progressTime    time.Time
-	discovered      []item
-	refused         []protocol.ChainID
+	// stallStart is the send time of the first request that expired since the last valid answer.
+	stallStart time.Time
+	discovered []item
+	refused    []protocol.ChainID
 }
 
 type chunk struct {
 	items []item
 	// failedSources lack the items or served them wrongly.
-	failedSources []protocol.PublicKey
+	failedSources []*source
 	isAnswered    bool
 }
 
-type pendingRequest struct {
-	id       uint64
-	download *download
-	chunk    *chunk
-	source   protocol.PublicKey
-	// An expired request holds no slot of the budget, but its answer is still used.
-	isExpired bool
-}
-
-func (s *Service) newDownload(sources []protocol.PublicKey) *download {
-	return &download{
-		service: s, sources: sources, suspendedUntil: map[protocol.PublicKey]time.Time{},
-		planner: planner{store: s.config.Store, chunkBytes: min(s.config.Options.ChunkBytes, maxResponseBytes)},
+func (s *Service) newDownload(pivot *protocol.Header, sources []protocol.PublicKey) *download {
+	d := &download{service: s, pivot: pivot, planner: planner{store: s.config.Store, chunkBytes: min(s.config.Options.ChunkBytes, maxResponseBytes)}}
+	for _, key := range sources {
+		d.addSource(key)
 	}
+	return d
 }
 
 func (d *download) isActive() bool { return !d.isStopped && !d.service.closed }
@@ -77,7 +69,7 @@ func (d *download) fetchItems(listItems func() ([]item, error), done func(error)
 			d.finishFetch(err)
 			return
 		}
-		d.queue, d.unfinishedCount, d.progressTime = chunks, len(chunks), d.service.config.Loop.Now()
+		d.queue, d.unfinishedCount = chunks, len(chunks)
 		d.requestChunks()
 	})
 }
@@ -89,185 +81,16 @@ func (d *download) finishFetch(err error) {
 	}
 }
 
-// requestChunks sends one request for each slot that it gets. Lower partitions
-// get slots first, so that they replay their tails while the others download.
-func (d *download) requestChunks() {
-	if !d.isActive() || d.isAwaitingSlot || len(d.queue) == 0 {
-		return
-	}
-	config := &d.service.config
-	d.isAwaitingSlot = true
-	config.Budget.downloads.acquireSlot(int(config.Partition), func() {
-		config.Loop.Post(func() {
-			d.queue = slices.DeleteFunc(d.queue, func(queued *chunk) bool { return queued.isAnswered })
-			if d.isAwaitingSlot = false; d.isActive() && len(d.queue) > 0 && d.sendRequest() {
-				d.requestChunks()
-			} else {
-				config.Budget.downloads.releaseSlot()
-			}
-		})
-	})
-}
-
-// sendRequest requests the first queued chunk for which a source is free.
-func (d *download) sendRequest() bool {
-	s := d.service
-	for index, queued := range d.queue {
-		source, found := d.chooseSource(queued)
-		if !found {
-			continue
-		}
-		d.queue = slices.Delete(d.queue, index, index+1)
-		request := &pendingRequest{id: s.config.Rand.Uint64(), download: d, chunk: queued, source: source}
-		s.requests = append(s.requests, request)
-		s.sendPayload(source, (&chunkRequest{request.id, queued.items}).AppendTo([]byte{kindChunkRequest}))
-		s.config.Loop.Schedule(s.config.Options.ChunkTimeout, func() { d.expireRequest(request) })
-		return true
-	}
-	return false
-}
-
-// chooseSource returns a usable source with the fewest unanswered requests.
-func (d *download) chooseSource(queued *chunk) (best protocol.PublicKey, found bool) {
-	s, fewest := d.service, maxSourceRequests
-	now, offset := s.config.Loop.Now(), s.config.Rand.IntN(max(len(d.sources), 1))
-	for step := range d.sources {
-		source, count := d.sources[(offset+step)%len(d.sources)], 0
-		for _, request := range s.requests {
-			if request.source == source && request.download == d {
-				count++
-			}
-		}
-		if count < fewest && !now.Before(d.suspendedUntil[source]) && !slices.Contains(queued.failedSources, source) {
-			best, fewest, found = source, count, true
-		}
-	}
-	return best, found
-}
-
-func (d *download) expireRequest(request *pendingRequest) {
-	s := d.service
-	if request.isExpired || !slices.Contains(s.requests, request) {
-		return
-	}
-	now, timeout := s.config.Loop.Now(), s.config.Options.ChunkTimeout
-	request.isExpired, d.suspendedUntil[request.source] = true, now.Add(sourcePenaltyTimeouts*timeout)
-	s.config.Budget.downloads.releaseSlot()
-	s.config.Loop.Schedule(sourcePenaltyTimeouts*timeout, func() {
-		s.requests = slices.DeleteFunc(s.requests, func(other *pendingRequest) bool { return other == request })
-		delete(d.suspendedUntil, request.source)
-		d.requestChunks()
-	})
-	switch expired := request.chunk; {
-	case expired.isAnswered:
-	case now.Sub(d.progressTime) > stallTimeouts*timeout:
-		d.finishFetch(fmt.Errorf("%w: no answer for %s", ErrNoSource, now.Sub(d.progressTime)))
-	case len(expired.failedSources) > 0:
-		// A silent source must not keep a chain from being refused, and so delay all others.
-		expired.isAnswered = true
-		d.retryItems(expired.items, append(expired.failedSources, request.source))
-		d.finishChunk()
-	default:
-		d.queue = slices.Insert(d.queue, 0, expired)
-		d.requestChunks()
-	}
-}
-
-// chunkResult is the outcome of verifying and storing one response.
-type chunkResult struct {
-	discovered, failed []item
-	failures           []error
-	storedBytes        int
-	storedKeys         []storage.Key
-	err                error
-}
-
-func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkResponse) {
-	index := slices.IndexFunc(s.requests, func(request *pendingRequest) bool { return request.id == response.id && request.source == from })
-	if index < 0 {
-		return
-	}
-	request := s.requests[index]
-	s.requests = slices.Delete(s.requests, index, index+1)
-	d, answered := request.download, request.chunk
-	delete(d.suspendedUntil, from)
-	releaseSlot := func() {
-		if !request.isExpired {
-			s.config.Budget.downloads.releaseSlot()
-		}
-	}
-	if d.requestChunks(); answered.isAnswered || !d.isActive() {
-		releaseSlot()
-		return
-	}
-	answered.isAnswered = true
-	// An empty response counts as lacking the first item, so that a source cannot stall the chunk.
-	answers := append(response.answers, nil)[:min(max(len(response.answers), 1), len(answered.items))]
-	var result chunkResult
-	s.config.Loop.Offload(func() { result = d.storeAnswers(answered.items, answers) }, func() {
-		if releaseSlot(); result.err != nil || !d.isActive() {
-			d.finishFetch(result.err)
-			return
-		}
-		d.recordResult(from, &result)
-		d.retryItems(result.failed, append(slices.Clip(answered.failedSources), from))
-		d.retryItems(answered.items[len(answers):], answered.failedSources)
-		d.finishChunk()
-	})
-}
-
-// storeAnswers verifies each answer and imports the valid ones. It runs outside the loop.
-func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkResult) {
-	store := d.service.config.Store
-	stored := make([]storage.Item, 0, len(answers))
-	for index, answer := range answers {
-		reader, validCount := codec.NewReader(answer), len(stored)
-		children, err := items[index].walkPages(false, func(page *item) ([]byte, error) {
-			if len(answer) == 0 {
-				return nil, errItemMissing
-			}
-			data := reader.ReadBytes(len(answer))
-			stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
-			return data, reader.Err()
-		})
-		if err = cmp.Or(err, reader.Finish()); err != nil {
-			stored, result.failed, result.failures = stored[:validCount], append(result.failed, items[index]), append(result.failures, err)
-			continue
-		}
-		result.discovered, result.storedBytes = append(result.discovered, children...), result.storedBytes+len(answer)
-	}
-	if len(d.planner.localKeys) > 0 {
-		for _, each := range stored {
-			result.storedKeys = append(result.storedKeys, each.Key)
-		}
-	}
-	result.err = store.Import(stored)
-	return result
-}
-
-func (d *download) recordResult(source protocol.PublicKey, result *chunkResult) {
-	s := d.service
-	d.discovered, d.progressTime = append(d.discovered, result.discovered...), s.config.Loop.Now()
-	s.progress.DownloadedBytes += uint64(result.storedBytes)
-	for _, key := range result.storedKeys {
-		d.planner.markReferenced(key)
-	}
-	for index, err := range result.failures {
-		if failed := &result.failed[index]; !errors.Is(err, errItemMissing) {
-			s.progress.InvalidItems[source]++
-			s.config.Logger.Warn("a peer served data that disagrees with the certificate", "item", failed.String(), "peer", source, "error", err)
-		}
-	}
-}
-
 // retryItems queues items for the sources that have not failed, or gives them up if there are none.
-func (d *download) retryItems(items []item, failedSources []protocol.PublicKey) {
+func (d *download) retryItems(items []item, failedSources []*source) {
 	switch {
 	case len(items) == 0:
-	case slices.ContainsFunc(d.sources, func(source protocol.PublicKey) bool { return !slices.Contains(failedSources, source) }):
+	case !d.areSourcesExhausted(failedSources):
 		d.queue = slices.Insert(d.queue, 0, &chunk{items: items, failedSources: failedSources})
 		d.unfinishedCount++
-	case items[0].kind == itemManifestPage:
+	case d.isPivotExpired():
+		d.finishFetch(fmt.Errorf("%w: most sources have dropped the pivot", ErrNoSource))
+	case items[0].kind == itemManifestPage || !d.canRefuse:
 		d.finishFetch(fmt.Errorf("%w: %s", ErrNoSource, &items[0]))
 	default:
 		for index := range items {
@@ -294,11 +117,9 @@ func (s *Service) FetchChain(id protocol.ChainID, entry protocol.ManifestEntry, 
 	for _, info := range s.config.Sender.ListPeers() {
 		sources = append(sources, info.Key)
 	}
-	repair := s.newDownload(sources)
-	repair.fetchItems(func() ([]item, error) { return []item{{kind: itemHead, chain: id, entry: &entry}}, nil }, func(err error) {
-		if err == nil && len(repair.refused) > 0 {
-			err = fmt.Errorf("%w: checkpoint %d of chain %d", ErrNoSource, entry.Height, id)
-		}
-		done(err)
-	})
+	if len(sources) == 0 {
+		s.config.Loop.Post(func() { done(ErrNoSource) })
+		return
+	}
+	s.newDownload(nil, sources).fetchItems(func() ([]item, error) { return []item{{kind: itemHead, chain: id, entry: &entry}}, nil }, done)
 }

@@ -26,11 +26,10 @@ type RestoreCallbacks struct {
 type restore struct {
 	callbacks  RestoreCallbacks
 	candidates []*candidate
-	// chosen and download are nil during the search.
-	chosen   *candidate
+	// responders lists the peers that answered the latest poll of the search, even with no pivot.
+	responders []protocol.PublicKey
+	// download is nil during the search.
 	download *download
-	// formerSources no longer hold the chosen pivot. They still serve the items that have not changed since.
-	formerSources []protocol.PublicKey
 }
 
 // candidate is an offered pivot and the peers that hold it.
@@ -65,12 +64,12 @@ func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
 	if s.restore != attempt {
 		return
 	}
-	if attempt.chosen == nil {
+	if attempt.download == nil {
 		s.choosePivot(attempt)
 	}
-	var request offerRequest
-	if attempt.chosen != nil {
-		request = offerRequest{true, attempt.chosen.header.Height}
+	var request leaseRequest
+	if attempt.download != nil {
+		request = newLeaseRequest(attempt.download.pivot)
 	}
 	payload := request.AppendTo([]byte{kindOfferRequest})
 	for _, info := range s.config.Sender.ListPeers() {
@@ -80,35 +79,34 @@ func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
 }
 
 func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
-	attempt := s.restore
-	if attempt == nil {
+	if s.restore == nil {
 		return
+	}
+	if !slices.Contains(s.restore.responders, from) {
+		s.restore.responders = append(s.restore.responders, from)
 	}
 	for index := range offered.pivots {
-		pivot := &offered.pivots[index]
-		position := slices.IndexFunc(attempt.candidates, func(known *candidate) bool { return known.header == pivot.Header })
-		if position < 0 {
-			if attempt.chosen != nil || pivot.Header.Partition != s.config.Partition || attempt.countOffers(from) >= maxOfferedPivots {
-				continue
-			}
-			position, attempt.candidates = len(attempt.candidates), append(attempt.candidates, &candidate{header: pivot.Header})
-		}
-		if known := attempt.candidates[position]; !slices.Contains(known.sources, from) {
-			known.sources, known.certificates = append(known.sources, from), append(known.certificates, pivot)
+		switch pivot, d := &offered.pivots[index], s.restore.download; {
+		case pivot.Header.Partition != s.config.Partition:
+		case d == nil:
+			s.restore.addCandidate(from, pivot)
+		case pivot.Header == *d.pivot:
+			d.addSource(from)
+			s.progress.SourceCount = len(d.sources)
 		}
 	}
-	if attempt.chosen == nil {
-		return
+}
+
+func (r *restore) addCandidate(from protocol.PublicKey, pivot *protocol.Certificate) {
+	index := slices.IndexFunc(r.candidates, func(known *candidate) bool { return known.header == pivot.Header })
+	if index < 0 {
+		if r.countOffers(from) >= maxOfferedPivots {
+			return
+		}
+		index, r.candidates = len(r.candidates), append(r.candidates, &candidate{header: pivot.Header})
 	}
-	isHeld := slices.ContainsFunc(offered.pivots, func(pivot protocol.Certificate) bool { return pivot.Header == attempt.chosen.header })
-	if !isHeld && slices.Contains(attempt.chosen.sources, from) && !slices.Contains(attempt.formerSources, from) {
-		attempt.formerSources = append(attempt.formerSources, from)
-	}
-	if len(attempt.formerSources) == len(attempt.chosen.sources) && attempt.download.unfinishedCount > 0 {
-		attempt.download.finishFetch(fmt.Errorf("%w: every source has dropped the pivot", ErrNoSource))
-	} else {
-		attempt.download.sources, s.progress.SourceCount = attempt.chosen.sources, len(attempt.chosen.sources)
-		attempt.download.requestChunks()
+	if known := r.candidates[index]; !slices.Contains(known.sources, from) {
+		known.sources, known.certificates = append(known.sources, from), append(known.certificates, pivot)
 	}
 }
 
@@ -127,7 +125,9 @@ func (s *Service) choosePivot(attempt *restore) {
 	candidates := slices.DeleteFunc(attempt.candidates, func(offered *candidate) bool {
 		return !attempt.callbacks.IsAcceptable(offered.certificates[0])
 	})
-	attempt.candidates = nil
+	// A third of the peers may be faulty, so their word alone does not refuse a chain.
+	canRefuse := len(attempt.responders) > len(s.config.Sender.ListPeers())/3
+	attempt.candidates, attempt.responders = nil, nil
 	mostSources := 0
 	for _, offered := range candidates {
 		mostSources = max(mostSources, len(offered.sources))
@@ -139,7 +139,8 @@ func (s *Service) choosePivot(attempt *restore) {
 	for _, offered := range candidates {
 		for _, pivot := range offered.certificates {
 			if s.config.Verifier.VerifyCertificate(pivot) == nil {
-				attempt.chosen, attempt.candidates, attempt.download = offered, []*candidate{offered}, s.newDownload(offered.sources)
+				attempt.download = s.newDownload(&offered.header, offered.sources)
+				attempt.download.canRefuse = canRefuse
 				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)
 				attempt.callbacks.OnPivot(pivot, func() { s.downloadPivot(attempt, pivot) })
 				return
@@ -184,6 +185,11 @@ func (s *Service) commitPivot(attempt *restore, pivot *protocol.Certificate) {
 	for _, id := range slices.Compact(d.refused) {
 		savepoint.Unsaved = append(savepoint.Unsaved, storage.UnsavedChain{Chain: id})
 	}
+	if count := len(savepoint.Unsaved); count > max(maxRefusedChains, int(pivot.Header.ManifestRoot.Count/2)) {
+		s.finishRestore(attempt, fmt.Errorf("%w of %d chains", ErrNoSource, count))
+		return
+	}
+	s.restored = savepoint
 	var err error
 	s.config.Loop.Offload(func() { err = s.config.Store.CommitRestore(savepoint, d.planner.listUnreferenced()) },
 		func() { s.finishRestore(attempt, err) })
@@ -193,8 +199,10 @@ func (s *Service) finishRestore(attempt *restore, err error) {
 	switch {
 	case s.restore != attempt:
 	case errors.Is(err, ErrNoSource):
-		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.chosen.header.Height, "error", err)
-		s.Restore(attempt.callbacks)
+		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.download.pivot.Height, "error", err)
+		// The longer wait lets more peers answer, and bounds the rate of attempts.
+		s.restore = &restore{callbacks: attempt.callbacks}
+		s.pollOffers(s.restore, s.config.Options.ChunkTimeout)
 	default:
 		s.restore = nil
 		attempt.callbacks.OnDone(err)

@@ -7,12 +7,13 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // lease keeps a savepoint and its log tail for one joiner.
 type lease struct {
-	height        protocol.BatchHeight
-	start, expiry time.Time
+	height protocol.BatchHeight
+	expiry time.Time
 }
 
 // FindLeasedHeight returns the height of the oldest leased savepoint, or the maximum height.
@@ -26,45 +27,46 @@ func (s *Service) FindLeasedHeight() protocol.BatchHeight {
 	return height
 }
 
-func (s *Service) handleOfferRequest(from protocol.PublicKey, request *offerRequest) {
+func (s *Service) handleOfferRequest(from protocol.PublicKey, request *leaseRequest) {
 	var response offer
-	savepoints := s.config.Store.ListSavepoints()
+	leased, savepoints := s.renewLease(from, *request), s.config.Store.ListSavepoints()
 	for index, savepoint := range savepoints {
-		isRequested := request.hasLease && savepoint.Height() == request.leaseHeight
-		if isRequested {
-			s.renewLease(from, request.leaseHeight)
-		}
-		if isRequested || index > len(savepoints)-maxOfferedPivots {
+		isShared := s.config.Options.ShareRestoredPivots || savepoint != s.restored
+		if isShared && (savepoint == leased || index > len(savepoints)-maxOfferedPivots) {
 			response.pivots = append(response.pivots, *savepoint.Certificate)
 		}
 	}
 	s.sendPayload(from, response.AppendTo([]byte{kindOffer}))
 }
 
-func (s *Service) renewLease(holder protocol.PublicKey, height protocol.BatchHeight) {
-	now := s.config.Loop.Now()
-	held, found := s.leases[holder]
-	if !found || held.height != height {
-		held = lease{height: height, start: now}
+// renewLease returns the savepoint that request names, or nil if the store does not hold it.
+func (s *Service) renewLease(holder protocol.PublicKey, request leaseRequest) *storage.Savepoint {
+	savepoints := s.config.Store.ListSavepoints()
+	index := slices.IndexFunc(savepoints, func(savepoint *storage.Savepoint) bool { return savepoint.Height() == request.height })
+	if !request.isSet || index < 0 {
+		return nil
 	}
-	if now.Sub(held.start) < s.config.Options.MaxLeaseAge {
-		held.expiry = now.Add(s.config.Options.LeaseDuration)
+	age := savepoints[len(savepoints)-1].Certificate.Header.Timestamp.Sub(savepoints[index].Certificate.Header.Timestamp)
+	if age <= s.config.Options.MaxLeaseAge {
+		s.leases[holder] = lease{request.height, s.config.Loop.Now().Add(s.config.Options.LeaseDuration)}
 	}
-	s.leases[holder] = held
+	return savepoints[index]
 }
 
+// handleChunkRequest serves requests in order of arrival, except that those of a
+// peer with more than maxSourceRequests come last, so that it cannot starve the others.
 func (s *Service) handleChunkRequest(from protocol.PublicKey, request *chunkRequest) {
-	// A restore and several chain repairs can overlap.
-	if s.servedChunks[from] >= 16*maxSourceRequests {
+	if s.closed || s.servedChunks[from] >= maxQueuedRequests {
 		return
 	}
 	s.servedChunks[from]++
+	holdsPivot := s.renewLease(from, request.lease) != nil
 	loop, uploads := s.config.Loop, &s.config.Budget.uploads
-	uploads.acquireSlot(0, func() {
+	uploads.acquireSlot(max(s.servedChunks[from], maxSourceRequests), func() {
 		loop.Post(func() {
 			start := loop.Now()
 			var payload []byte
-			loop.Offload(func() { payload = s.readChunk(request) }, func() {
+			loop.Offload(func() { payload = s.readChunk(request, holdsPivot) }, func() {
 				s.servedChunks[from]--
 				s.sendPayload(from, payload)
 				var duration time.Duration
@@ -78,13 +80,14 @@ func (s *Service) handleChunkRequest(from protocol.PublicKey, request *chunkRequ
 }
 
 // readChunk returns an encoded chunkResponse. It runs outside the loop.
-func (s *Service) readChunk(request *chunkRequest) []byte {
+func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 	const itemOverheadBytes = 256
 	capacity := 0
 	for index := range request.items {
 		capacity += min(max(request.items[index].estimateBytes(), 0), maxResponseBytes) + itemOverheadBytes
 	}
 	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, maxResponseBytes)), kindChunkResponse), request.id)
+	payload = codec.AppendBool(payload, holdsPivot)
 	unavailable := *s.unavailable.Load()
 	var answer []byte
 	for index := 0; index < len(request.items) && len(payload) < maxResponseBytes; index++ {

@@ -3,12 +3,12 @@ package statesync
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // Service serves and downloads the snapshots of one partition.
@@ -20,6 +20,12 @@ type Service struct {
 	servedChunks map[protocol.PublicKey]int
 	unavailable  atomic.Pointer[[]protocol.ChainID]
 
+	// downloadRank orders the partitions of a node, so that the first ones replay
+	// their tails while the others download. It is random, so that joiners finish
+	// different partitions first and can serve them to each other.
+	downloadRank int
+	// restored is the savepoint that the latest restore wrote.
+	restored *storage.Savepoint
 	restore  *restore
 	progress Progress
 	// requests holds the unanswered chunk requests of every download, oldest first.
@@ -30,7 +36,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, leases: map[protocol.PublicKey]lease{}, servedChunks: map[protocol.PublicKey]int{},
-		progress: Progress{InvalidItems: map[protocol.PublicKey]uint64{}},
+		downloadRank: config.Rand.Int(), progress: Progress{InvalidItems: map[protocol.PublicKey]uint64{}},
 	}
 	s.SetUnavailableChains(nil)
 	return s
@@ -71,15 +77,6 @@ func dispatchMessage[T any, P codec.DecoderPointer[T]](from protocol.PublicKey, 
 		handle(from, message)
 	}
 	return err
-}
-
-// HandleUnreachable ends the wait for the chunks that were requested from source.
-func (s *Service) HandleUnreachable(source protocol.PublicKey) {
-	for _, request := range slices.Clone(s.requests) {
-		if request.source == source {
-			request.download.expireRequest(request)
-		}
-	}
 }
 
 func (s *Service) sendPayload(to protocol.PublicKey, payload []byte) {

@@ -13,19 +13,27 @@ const (
 	kindChunkResponse
 )
 
-// offerRequest asks which pivots a peer serves, and takes or renews a lease on one.
-type offerRequest struct {
-	hasLease    bool
-	leaseHeight protocol.BatchHeight
+// leaseRequest takes or renews a lease on the pivot at height, if isSet. It is
+// the whole of an offer request, and part of a chunk request.
+type leaseRequest struct {
+	isSet  bool
+	height protocol.BatchHeight
 }
 
-func (m *offerRequest) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(codec.AppendBool(buffer, m.hasLease), m.leaseHeight)
+func newLeaseRequest(pivot *protocol.Header) leaseRequest {
+	if pivot == nil {
+		return leaseRequest{}
+	}
+	return leaseRequest{true, pivot.Height}
 }
 
-func (m *offerRequest) Decode(reader *codec.Reader) {
-	m.hasLease = reader.ReadBool()
-	m.leaseHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
+func (m *leaseRequest) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendBool(buffer, m.isSet), m.height)
+}
+
+func (m *leaseRequest) Decode(reader *codec.Reader) {
+	m.isSet = reader.ReadBool()
+	m.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
 }
 
 type offer struct{ pivots []protocol.Certificate }
@@ -38,28 +46,33 @@ func (m *offer) Decode(reader *codec.Reader) {
 
 type chunkRequest struct {
 	id    uint64
+	lease leaseRequest
 	items []item
 }
 
 func (m *chunkRequest) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(codec.AppendUvarint(buffer, m.id), m.items)
+	return codec.AppendList(m.lease.AppendTo(codec.AppendUvarint(buffer, m.id)), m.items)
 }
 
 func (m *chunkRequest) Decode(reader *codec.Reader) {
 	m.id = reader.ReadUvarint()
+	m.lease.Decode(reader)
 	m.items = codec.ReadList[item](reader, maxChunkItems)
 }
 
 // chunkResponse answers a prefix of the requested items. Each answer is a
 // sequence of length-prefixed pages, and is empty if the source lacks any of them.
 type chunkResponse struct {
-	id      uint64
-	answers [][]byte
+	id uint64
+	// holdsPivot tells an expired pivot from a withheld item.
+	holdsPivot bool
+	answers    [][]byte
 }
 
-// Decode reads the request ID and then length-prefixed answers to the end of the input.
+// Decode reads the fixed fields and then length-prefixed answers to the end of the input.
 func (m *chunkResponse) Decode(reader *codec.Reader) {
 	m.id = reader.ReadUvarint()
+	m.holdsPivot = reader.ReadBool()
 	for reader.Remaining() > 0 && len(m.answers) < maxChunkItems {
 		m.answers = append(m.answers, reader.ReadBytes(2*maxResponseBytes))
 	}

@@ -1,0 +1,130 @@
+package statesync
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// sourceHistory is what the partitions of a node have observed about their
+// sources, so that only the first one waits for a slow source. It is safe for concurrent use.
+type sourceHistory struct {
+	mutex sync.Mutex
+	// responseTimes holds the latest samples, oldest first.
+	responseTimes []time.Duration
+	// demotedUntil holds the sources that are asked only if no other remains.
+	demotedUntil map[protocol.PublicKey]time.Time
+}
+
+func (h *sourceHistory) recordResponseTime(duration time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.responseTimes = append(h.responseTimes[max(len(h.responseTimes)+1-responseTimeSamples, 0):], duration)
+}
+
+// computeTimeout scales with the median response time, so that congestion does
+// not cause duplicate requests, and a few slow sources cannot raise it.
+func (h *sourceHistory) computeTimeout(minimum time.Duration) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.responseTimes) == 0 {
+		return minimum
+	}
+	median := slices.Sorted(slices.Values(h.responseTimes))[len(h.responseTimes)/2]
+	return min(max(minimum, medianMultiple*median), maxTimeoutMultiple*minimum)
+}
+
+func (h *sourceHistory) setDemotion(key protocol.PublicKey, until time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.demotedUntil[key] = until
+}
+
+func (h *sourceHistory) isDemoted(key protocol.PublicKey, now time.Time) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return now.Before(h.demotedUntil[key])
+}
+
+// source is a peer within one download.
+type source struct {
+	key protocol.PublicKey
+	// requestCount counts the requests that are neither answered nor expired.
+	requestCount int
+	// invalidCount counts the invalid items since the start of the last response with a valid one.
+	invalidCount int
+	// isBackingOff is set for a while after a failure. Such a source gets no request.
+	isBackingOff bool
+	// isSilent is set from an expired request until the next response.
+	isSilent bool
+	// hasDroppedPivot is set if the source serves only the items that have not changed since the pivot.
+	hasDroppedPivot bool
+}
+
+func (d *download) addSource(key protocol.PublicKey) {
+	if !slices.ContainsFunc(d.sources, func(known *source) bool { return known.key == key }) {
+		d.sources = append(d.sources, &source{key: key})
+		d.requestChunks()
+	}
+}
+
+// chooseSource returns the source with the fewest pending requests among those
+// that may have queued, or nil if all are busy. Fast sources thus get most chunks.
+func (d *download) chooseSource(queued *chunk) *source {
+	config := &d.service.config
+	now, offset := config.Loop.Now(), config.Rand.IntN(len(d.sources))
+	var best, fallback *source
+	for step := range d.sources {
+		switch next := d.sources[(offset+step)%len(d.sources)]; {
+		case next.isBackingOff || slices.Contains(queued.failedSources, next):
+		case config.Budget.history.isDemoted(next.key, now):
+			if next.requestCount == 0 {
+				fallback = next
+			}
+		case best == nil || next.requestCount < best.requestCount:
+			best = next
+		}
+	}
+	switch {
+	case best == nil:
+		return fallback
+	case best.requestCount < maxSourceRequests:
+		return best
+	default:
+		return nil
+	}
+}
+
+// penalizeSource stops the requests to failed for backoff, and prefers other sources for demotion.
+func (d *download) penalizeSource(failed *source, backoff, demotion time.Duration) {
+	config := &d.service.config
+	config.Budget.history.setDemotion(failed.key, config.Loop.Now().Add(demotion))
+	if !failed.isBackingOff {
+		failed.isBackingOff = true
+		config.Loop.Schedule(backoff, func() {
+			failed.isBackingOff = false
+			d.requestChunks()
+		})
+	}
+}
+
+func (d *download) isMajority(sourceCount int) bool { return 2*sourceCount > len(d.sources) }
+
+// areSourcesExhausted reports whether to give up the items that failedSources did
+// not serve. A silent minority must not block a refusal, and so delay all other chains.
+func (d *download) areSourcesExhausted(failedSources []*source) bool {
+	return d.isMajority(len(failedSources)) &&
+		!slices.ContainsFunc(d.sources, func(known *source) bool { return !known.isSilent && !slices.Contains(failedSources, known) })
+}
+
+func (d *download) isPivotExpired() bool {
+	droppedCount := 0
+	for _, known := range d.sources {
+		if known.hasDroppedPivot {
+			droppedCount++
+		}
+	}
+	return d.pivot != nil && d.isMajority(droppedCount)
+}
