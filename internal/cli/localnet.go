@@ -29,7 +29,7 @@ func newLocalnetUpCommand() *cobra.Command {
 	buildSpec := addSpecFlags(command, testnet.DefaultSpec())
 	options := localnet.Options{Launcher: localnet.Launcher{Detach: true}}
 	command.Flags().IntVar(&options.CoresPerNode, "cores-per-node", 0, "GOMAXPROCS of each node (default twice an equal share)")
-	applyTimeout := addLocalnetTimeoutFlag(command, 10*time.Minute)
+	applyTimeout := addLocalnetTimeoutFlag(command)
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Spec, err = buildSpec(); err != nil {
@@ -135,13 +135,13 @@ func newSelectionCommand(name, summary string, action localnetAction) *cobra.Com
 	for _, other := range []string{"validators", "archives", "node"} {
 		command.MarkFlagsMutuallyExclusive("all", other)
 	}
-	applyTimeout = addLocalnetTimeoutFlag(command, 2*time.Minute)
+	applyTimeout = addLocalnetTimeoutFlag(command)
 	return command
 }
 
 // addLocalnetTimeoutFlag adds --timeout. The result derives the command's context with that timeout.
-func addLocalnetTimeoutFlag(command *cobra.Command, defaultTimeout time.Duration) func() (context.Context, context.CancelFunc) {
-	timeout := command.Flags().Duration("timeout", defaultTimeout, "fail after this time")
+func addLocalnetTimeoutFlag(command *cobra.Command) func() (context.Context, context.CancelFunc) {
+	timeout := command.Flags().Duration("timeout", 10*time.Minute, "fail after this time")
 	return func() (context.Context, context.CancelFunc) {
 		return context.WithTimeoutCause(command.Context(), *timeout, fmt.Errorf("timed out after %s", *timeout))
 	}

@@ -18,6 +18,9 @@ func newLocalnetFaultCommand() *cobra.Command {
 		newSelectionCommand("pause", "Send SIGSTOP", (*localnet.Network).Pause),
 		newSelectionCommand("resume", "Send SIGCONT", (*localnet.Network).Resume),
 		newSelectionCommand("wipe", "Kill all at once, delete everything but keys and configuration, start", (*localnet.Network).Wipe),
+		newSelectionCommand("replace", "Replace each by a new key and an empty disk, through a committee change", (*localnet.Network).Replace),
+		newSelectionCommand("lose", "Kill, delete the data, and give the others a lost-disk statement", (*localnet.Network).DeclareLost),
+		newReshardCommand(),
 		newSelectionCommand("backup", "Copy the data directory aside", (*localnet.Network).BackUp),
 		newSelectionCommand("rollback", "Kill, put the backup back, start", (*localnet.Network).RollBack),
 		newSelectionCommand("partition", "Cut the validators off from the rest", (*localnet.Network).Isolate),
@@ -38,6 +41,17 @@ func newLocalnetFaultCommand() *cobra.Command {
 		"Injected faults persist across restarts and wipes until they are ended."
 	// An unknown action is then reported as such, and not as an unknown flag.
 	command.FParseErrWhitelist.UnknownFlags = true
+	return command
+}
+
+func newReshardCommand() *cobra.Command {
+	var nodeCount int
+	command := newSelectionCommand("reshard", "Move each validator's partitions to --nodes new nodes",
+		func(network *localnet.Network, ctx context.Context, nodes []localnet.Node) error {
+			return network.Reshard(ctx, nodes, nodeCount)
+		})
+	command.Flags().IntVar(&nodeCount, "nodes", 0, "new number of nodes per validator")
+	requireFlags(command, "nodes")
 	return command
 }
 

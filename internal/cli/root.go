@@ -37,6 +37,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		newDemoCommand(),
 		newNodeCommand(),
+		newCommitteeCommand(),
+		newLostDiskCommand(),
 		newLocalnetCommand(),
 		newPayCommand(),
 		newPayrollCommand(),

@@ -34,19 +34,19 @@ func (n *Network) UpdateFaults(ctx context.Context, nodes []Node, change func(*f
 		if err := config.WriteJSON(path, settings, config.PublicFileMode); err != nil {
 			return err
 		}
-		return node.sendFaults(ctx, settings)
+		return node.callAdmin(ctx, func(ctx context.Context) error { return node.Admin().SetFaults(ctx, settings) })
 	})
 }
 
-// sendFaults retries while the process is starting and not yet listening.
-func (n Node) sendFaults(ctx context.Context, settings fault.Settings) error {
+// callAdmin skips a stopped or paused process, and retries while one is starting.
+func (n Node) callAdmin(ctx context.Context, call func(context.Context) error) error {
 	return pollUntil(ctx, statusPollInterval, func() (bool, error) {
 		if !n.IsRunning() || n.isPaused() {
 			return true, nil
 		}
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		err := n.Admin().SetFaults(requestContext, settings)
+		err := call(requestContext)
 		if _, isUnreachable := errors.AsType[*url.Error](err); isUnreachable {
 			return false, nil
 		}

@@ -1,6 +1,6 @@
 // Package localnet runs a test network as processes on one machine and applies
 // faults to it. All of its state is in the network directory, so separate
-// commands can control one network. It may import testnet, admin and the packages
+// commands can control one network. It may import testnet, governance, admin and the packages
 // below them.
 package localnet
 
@@ -8,12 +8,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/config"
@@ -31,7 +31,6 @@ const (
 
 	portsPerNode    = 3
 	minCoresPerNode = 2
-	manifestFile    = "localnet.json"
 )
 
 // Launcher says how to start node processes.
@@ -56,15 +55,8 @@ type Network struct {
 	// Path is the absolute path of the network directory, for netdir.Open.
 	Path string
 
-	launcher     Launcher
-	coresPerNode int
-	nodes        []Node
-}
-
-// manifest is the content of localnet.json.
-type manifest struct {
-	CoresPerNode int            `json:"cores_per_node"`
-	Nodes        []testnet.Node `json:"nodes"`
+	launcher Launcher
+	manifest atomic.Pointer[manifest]
 }
 
 // Launch creates a network in directory, starts it, and returns when every node
@@ -74,9 +66,9 @@ func Launch(ctx context.Context, directory string, options Options) (*Network, e
 	if err != nil {
 		return nil, err
 	}
-	err = network.Start(ctx, network.nodes)
+	err = network.Start(ctx, network.ListNodes())
 	if err == nil {
-		err = WaitUntilReady(ctx, network.nodes)
+		err = WaitUntilReady(ctx, network.ListNodes())
 	}
 	if err != nil {
 		return nil, errors.Join(err, network.Close())
@@ -103,7 +95,7 @@ func Create(directory string, options Options) (*Network, error) {
 }
 
 func writeNetwork(directory string, options Options) error {
-	addresses, err := reserveAddresses(directory, options.Spec.CountNodes())
+	addresses, err := ReserveAddresses(directory, options.Spec.CountNodes())
 	if err != nil {
 		return err
 	}
@@ -116,10 +108,12 @@ func writeNetwork(directory string, options Options) error {
 		available := runtime.GOMAXPROCS(0)
 		cores = max(minCoresPerNode, min(available, 2*available/len(nodes)))
 	}
-	return config.WriteJSON(filepath.Join(directory, manifestFile), manifest{cores, nodes}, config.PublicFileMode)
+	return (&manifest{CoresPerNode: cores, Nodes: nodes}).save(directory)
 }
 
-func reserveAddresses(directory string, nodeCount int) ([]testnet.Addresses, error) {
+// ReserveAddresses returns free loopback addresses for nodeCount nodes. No local
+// network chooses them while directory, which must be absolute, exists.
+func ReserveAddresses(directory string, nodeCount int) ([]testnet.Addresses, error) {
 	ports, err := reservePorts(directory, nodeCount*portsPerNode)
 	if err != nil {
 		return nil, err
@@ -141,33 +135,26 @@ func Open(directory string, launcher Launcher) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	var saved manifest
-	if err := config.ReadJSON(filepath.Join(directory, manifestFile), &saved); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s holds no local network: %w", directory, err)
-	} else if err != nil {
-		return nil, err
-	}
 	if launcher.Executable == "" {
 		if launcher.Executable, err = os.Executable(); err != nil {
 			return nil, err
 		}
 	}
-	network := &Network{Path: directory, launcher: launcher, coresPerNode: saved.CoresPerNode}
-	for _, node := range saved.Nodes {
-		node.Directory = filepath.Join(directory, node.Directory)
-		network.nodes = append(network.nodes, Node{node})
+	network := &Network{Path: directory, launcher: launcher}
+	if err := network.loadManifest(); err != nil {
+		return nil, err
 	}
 	return network, nil
 }
 
 // Close stops every process and releases the ports. The directory remains.
 func (n *Network) Close() error {
-	return errors.Join(n.Terminate(context.Background(), n.nodes), releasePorts(n.Path))
+	return errors.Join(n.Terminate(context.Background(), n.ListNodes()), releasePorts(n.Path))
 }
 
 // Delete kills every process and deletes the files that Create and the nodes wrote.
 func (n *Network) Delete() error {
-	if err := n.Kill(context.Background(), n.nodes); err != nil {
+	if err := n.Kill(context.Background(), n.ListNodes()); err != nil {
 		return err
 	}
 	err := releasePorts(n.Path)

@@ -143,7 +143,7 @@ func (n *Network) startProcess(ctx context.Context, node Node) error {
 	defer log.Close()
 
 	command := exec.Command(n.launcher.Executable, "node", "--config", node.GetPath(testnet.ConfigFile))
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(n.coresPerNode))
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(n.manifest.Load().CoresPerNode))
 	command.Stdout, command.Stderr = log, log
 	command.ExtraFiles = []*os.File{lock}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

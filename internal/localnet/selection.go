@@ -14,11 +14,6 @@ type Selection struct {
 	NodeIndex *int
 }
 
-// ListNodes returns every node: those of the validators in order, then those of the archives.
-func (n *Network) ListNodes() []Node {
-	return slices.Clone(n.nodes)
-}
-
 // ListValidatorNodes returns the nodes of the validators with the given indexes,
 // or of all validators if there are no indexes.
 func (n *Network) ListValidatorNodes(indexes ...int) []Node {

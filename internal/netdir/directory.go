@@ -33,7 +33,7 @@ func Open(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes, err := ReadNodes(filepath.Join(path, NodesFile), int(genesis.PartitionCount))
+	nodes, err := ReadNodes(filepath.Join(path, NodesFile), genesis.PartitionCount)
 	if err != nil {
 		return nil, err
 	}

@@ -69,10 +69,12 @@ func (n *node) ReloadNodes() error {
 	return err
 }
 
-func (n *node) reloadNodesIfChanged() {
+// reloadNodesIfChanged returns an error if the node must stop.
+func (n *node) reloadNodesIfChanged() error {
 	if n.addresses.hasFileChanged(n.config.NodesFile) && n.ReloadNodes() == nil {
 		n.logger.Info("reloaded the node addresses", "nodes", len(n.addresses.listNodes()))
 	}
+	return CheckOwnEntries(n.addresses.listNodes(), n.signer.PublicKey(), n.partitionIDs)
 }
 
 // findOwnEntry returns this node's entry in the nodes file or, if there is none,

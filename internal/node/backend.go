@@ -73,8 +73,8 @@ func (n *node) CheckLiveness(ctx context.Context) error {
 
 // AddLostDiskStatement implements admin.Backend.
 func (n *node) AddLostDiskStatement(statement *protocol.LostDiskStatement) error {
-	if n.replicas.Load() == nil {
-		return errors.New("the node has not opened its data_directory")
+	if <-n.started; n.replicas.Load() == nil {
+		return errors.New("the node could not open its data_directory")
 	}
 	return n.callPartitions(context.Background(), func(hosted hostedPartition, done func(error)) {
 		hosted.replica.AddLostDiskStatement(statement, done)

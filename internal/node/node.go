@@ -56,6 +56,9 @@ type node struct {
 	// replicas is nil while the data directory is being opened, and if that failed.
 	replicas atomic.Pointer[replicaSet]
 
+	// started is closed when the attempt to start the services has ended.
+	started chan struct{}
+
 	tasks *errgroup.Group
 	// closers run in reverse order at shutdown.
 	closers []func() error
@@ -65,7 +68,7 @@ type node struct {
 // configuration is unusable. After a storage failure it keeps running, without
 // voting or answering for the affected chains, to report the cause.
 func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) error {
-	n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}}
+	n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{})}
 	if err := n.loadFiles(); err != nil {
 		return err
 	}
@@ -73,6 +76,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 	ctx, cancel := context.WithCancel(ctx)
 	n.tasks, ctx = errgroup.WithContext(ctx)
 	err := n.startServices(ctx)
+	close(n.started)
 	if err == nil {
 		<-ctx.Done()
 		logger.Info("shutting down")
@@ -112,6 +116,9 @@ func (n *node) startServices(ctx context.Context) error {
 		"network", n.verifier.Network().ID, "partitions", n.partitionIDs,
 		"peer", n.config.Peer.Listen, "api", n.config.API.Listen, "admin", n.config.Admin.Listen)
 	if err := n.startAdmin(); err != nil {
+		return err
+	}
+	if err := n.checkAssignment(ctx); err != nil {
 		return err
 	}
 	if err := n.openTrace(); err != nil {
@@ -183,7 +190,9 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticks:
-			n.reloadNodesIfChanged()
+			if err := n.reloadNodesIfChanged(); err != nil {
+				return err
+			}
 			n.updateWarnings()
 		}
 	}

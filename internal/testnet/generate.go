@@ -52,6 +52,11 @@ type Node struct {
 	Directory string `json:"directory"`
 }
 
+// FormatNodeDirectory returns the Directory of node nodeIndex of the validator or archive name.
+func FormatNodeDirectory(name string, nodeIndex int) string {
+	return filepath.Join(NodesDirectory, fmt.Sprintf("%s-node-%d", name, nodeIndex))
+}
+
 // String returns the name of the node's directory, such as "validator-3-node-0".
 func (n Node) String() string {
 	return filepath.Base(n.Directory)
@@ -75,7 +80,7 @@ func (s *Spec) ListNodes() []Node {
 			nodes = append(nodes, Node{
 				Name: name, Key: key, Index: index, Archive: archive, NodeIndex: nodeIndex,
 				Partitions: netdir.AssignPartitions(nodeIndex, nodeCount, s.CountPartitions()),
-				Directory:  filepath.Join(NodesDirectory, fmt.Sprintf("%s-node-%d", name, nodeIndex)),
+				Directory:  FormatNodeDirectory(name, nodeIndex),
 			})
 		}
 	}

@@ -1,0 +1,97 @@
+package governance
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Change lists the differences between an epoch record and the next. A zero field changes nothing.
+type Change struct {
+	AddMembers []protocol.Member
+	// RemoveMembers holds names.
+	RemoveMembers []string
+	// ReplaceMembers maps the name of a member to the member that takes its index.
+	ReplaceMembers map[string]protocol.Member
+	// GovernanceKeys replaces the whole list.
+	GovernanceKeys      []protocol.PublicKey
+	GovernanceThreshold int
+	RegistrarKey        protocol.PublicKey
+	ProtocolVersion     uint32
+}
+
+// ApplyTo returns the record of the epoch that follows current.
+func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, error) {
+	next := &protocol.EpochRecord{
+		Epoch:               current.Epoch + 1,
+		GovernanceKeys:      current.GovernanceKeys,
+		GovernanceThreshold: cmp.Or(c.GovernanceThreshold, current.GovernanceThreshold),
+		RegistrarKey:        cmp.Or(c.RegistrarKey, current.RegistrarKey),
+		ProtocolVersion:     cmp.Or(c.ProtocolVersion, current.ProtocolVersion),
+	}
+	if len(c.GovernanceKeys) > 0 {
+		next.GovernanceKeys = c.GovernanceKeys
+	}
+	for _, name := range slices.AppendSeq(slices.Clone(c.RemoveMembers), maps.Keys(c.ReplaceMembers)) {
+		if _, err := FindMember(current, name); err != nil {
+			return nil, err
+		}
+	}
+	for _, member := range current.Members {
+		replacement, isReplaced := c.ReplaceMembers[member.Name]
+		switch isRemoved := slices.Contains(c.RemoveMembers, member.Name); {
+		case isRemoved && isReplaced:
+			return nil, fmt.Errorf("member %q is both removed and replaced", member.Name)
+		case isReplaced:
+			next.Members = append(next.Members, replacement)
+		case !isRemoved:
+			next.Members = append(next.Members, member)
+		}
+	}
+	next.Members = append(next.Members, c.AddMembers...)
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	if len(ListDifferences(current, next)) == 0 {
+		return nil, errors.New("the proposal changes nothing")
+	}
+	return next, nil
+}
+
+// FindMember returns the member of record that has the given name.
+func FindMember(record *protocol.EpochRecord, name string) (protocol.Member, error) {
+	index := slices.IndexFunc(record.Members, func(member protocol.Member) bool { return member.Name == name })
+	if index < 0 {
+		return protocol.Member{}, fmt.Errorf("epoch %d has no member named %q", record.Epoch, name)
+	}
+	return record.Members[index], nil
+}
+
+// ListDifferences describes, one line each, what changes from current to next.
+func ListDifferences(current, next *protocol.EpochRecord) (lines []string) {
+	addLine := func(isChanged bool, format string, arguments ...any) {
+		if isChanged {
+			lines = append(lines, fmt.Sprintf(format, arguments...))
+		}
+	}
+	addMissing := func(verb string, present, other *protocol.EpochRecord) {
+		for _, member := range present.Members {
+			addLine(!slices.Contains(other.Members, member), "%s member %q with key %s", verb, member.Name, member.Key)
+		}
+		for _, key := range present.GovernanceKeys {
+			addLine(!slices.Contains(other.GovernanceKeys, key), "%s governance key %s", verb, key)
+		}
+	}
+	addMissing("remove", current, next)
+	addMissing("add", next, current)
+	addLine(current.Quorum() != next.Quorum(), "change the quorum from %d to %d", current.Quorum(), next.Quorum())
+	addLine(current.GovernanceThreshold != next.GovernanceThreshold,
+		"change the governance threshold from %d to %d", current.GovernanceThreshold, next.GovernanceThreshold)
+	addLine(current.RegistrarKey != next.RegistrarKey, "change the registrar key to %s", next.RegistrarKey)
+	addLine(current.ProtocolVersion != next.ProtocolVersion, "activate protocol version %d", next.ProtocolVersion)
+	return lines
+}

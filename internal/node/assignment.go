@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// siblingTimeout bounds the wait, at start, for the validator's other nodes.
+const siblingTimeout = 300 * time.Millisecond
+
+// CheckOwnEntries returns an error if nodes assigns one of partitions to another
+// node with the same key. A node runs only while this succeeds, so that moving a
+// partition in the nodes file stops its previous host.
+func CheckOwnEntries(nodes []netdir.Node, key protocol.PublicKey, partitions []protocol.PartitionID) error {
+	isHosted := func(partition protocol.PartitionID) bool { return slices.Contains(partitions, partition) }
+	for _, entry := range nodes {
+		if entry.Key == key && slices.ContainsFunc(entry.Partitions, isHosted) && !slices.Equal(entry.Partitions, partitions) {
+			return fmt.Errorf("partitions is %v, but nodes_file assigns %v to the node of %q at %s: make them agree, then start the node",
+				partitions, entry.Partitions, entry.Name, entry.PeerAddress)
+		}
+	}
+	return nil
+}
+
+// checkAssignment refuses to start beside a reachable node of the same validator
+// that still hosts one of this node's partitions.
+func (n *node) checkAssignment(ctx context.Context) error {
+	key := n.signer.PublicKey()
+	if err := CheckOwnEntries(n.addresses.listNodes(), key, n.partitionIDs); err != nil {
+		return err
+	}
+	siblings := slices.DeleteFunc(n.listPoolNodes(), func(other nodepool.Node) bool {
+		return other.Key != key || slices.Equal(other.Partitions, n.partitionIDs)
+	})
+	if len(siblings) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
+	defer cancel()
+	network, err := client.New(ctx, client.Config{Genesis: n.genesis, Nodes: siblings, DisableDiscovery: true})
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	var group errgroup.Group
+	for _, sibling := range siblings {
+		group.Go(func() error {
+			// A node never depends on its siblings, so one that does not answer is no obstacle.
+			status, _ := network.GetNodeStatus(ctx, sibling)
+			for _, hosted := range status.GetPartitions() {
+				if slices.Contains(n.partitionIDs, protocol.PartitionID(hosted.Partition)) {
+					return fmt.Errorf("the node at %s still hosts partition %d with the same key: stop it first", sibling.Address, hosted.Partition)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
