@@ -83,4 +83,6 @@ type Status struct {
 	// BatchRetries and CheckpointRetries count the batches and the checkpoint proofs that were sent again.
 	BatchRetries      uint64
 	CheckpointRetries uint64
+	// CertificateFetches counts the proposals for which this node asked the leader for omitted votes.
+	CertificateFetches uint64
 }

@@ -21,7 +21,8 @@ type proposal struct {
 }
 
 func (p *proposal) verifyEvidence(verifier *protocol.Verifier) error {
-	return delivery.VerifyEvidence(verifier, &p.header, p.body, codec.AppendList(nil, p.deliveries))
+	_, err := delivery.VerifyEvidence(verifier, &p.header, p.body, codec.AppendList(nil, p.deliveries))
+	return err
 }
 
 // copyFirstProposal returns the first batch of p that needed evidence.
@@ -140,6 +141,10 @@ func FuzzHandleMessage(f *testing.F) {
 			f.Add(payload)
 		}
 	}
+	for kind := range byte(8) {
+		f.Add(codec.AppendArrays([]byte{kind}, []protocol.Hash{{1}}))
+		f.Add(codec.AppendList([]byte{kind}, []protocol.Certificate{{Phase: protocol.PhaseCommit}}))
+	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := newCluster(t)
 		c.destination.addChains(3)
@@ -149,16 +154,4 @@ func FuzzHandleMessage(f *testing.F) {
 		c.destination.certifyBatch(nil)
 		require.LessOrEqual(t, c.destination.countCredits(), 3)
 	})
-}
-
-func BenchmarkVerifyEvidence(b *testing.B) {
-	const paymentCount = 200
-	c := deliverPayments(b, paymentCount, false)
-	proposed := c.destination.copyFirstProposal()
-	evidence := codec.AppendList(nil, proposed.deliveries)
-	b.ReportAllocs()
-	for b.Loop() {
-		require.NoError(b, delivery.VerifyEvidence(c.verifier, &proposed.header, proposed.body, evidence))
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*paymentCount), "ns/message")
 }

@@ -33,9 +33,11 @@ var errUnavailable = errors.New("unavailable")
 // In place of consensus, the members of a partition share one ledger.
 type cluster struct {
 	*eventloop.Scheduler
-	t                   testing.TB
-	committee           *protocoltest.Committee
-	verifier            *protocol.Verifier
+	t         testing.TB
+	committee *protocoltest.Committee
+	verifier  *protocol.Verifier
+	// nodeVerifiers overrides verifier for members of the destination partition.
+	nodeVerifiers       map[int]*protocol.Verifier
 	keys                []protocol.PublicKey
 	source, destination *partition
 }
@@ -96,8 +98,12 @@ func (c *cluster) newPartition(id protocol.PartitionID) *partition {
 func (p *partition) restartServices() {
 	for member, self := range p.cluster.keys {
 		p.killService(member)
+		verifier := p.cluster.verifier
+		if own := p.cluster.nodeVerifiers[member]; own != nil && p == p.cluster.destination {
+			verifier = own
+		}
 		p.services[member] = delivery.Start(delivery.Config{
-			Partition: p.id, Self: self, Verifier: p.cluster.verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
+			Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
 			Send: func(to protocol.PublicKey, id protocol.PartitionID, payload []byte) {
 				p.cluster.Schedule(networkDelay, func() { p.cluster.receivePayload(self, to, id, payload) })
 			},
@@ -206,8 +212,10 @@ func (p *partition) certifyBatch(change *protocol.EpochChange) {
 	}
 	header.ManifestRoot, header.Leadership.Leader = p.manifest.Root(), protocol.MemberIndex(p.leader)
 	batch := c.committee.CertifyBatch(header, body)
-	require.NoError(c.t, delivery.VerifyEvidence(c.verifier, &batch.Certificate.Header, body, selection.Evidence))
-	p.tip, p.log[header.Height], p.evidence[header.Height] = batch.Certificate, batch, selection.Evidence
+	missing, err := delivery.VerifyEvidence(c.verifier, &batch.Certificate.Header, body, selection.EncodeEvidence(0))
+	require.NoError(c.t, err)
+	require.Empty(c.t, missing)
+	p.tip, p.log[header.Height], p.evidence[header.Height] = batch.Certificate, batch, selection.EncodeEvidence(1)
 	leader.ConfirmSelection(selection, body)
 	for _, service := range p.services {
 		if service != nil {

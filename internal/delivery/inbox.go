@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -109,10 +108,15 @@ type Selection struct {
 	// Messages is in channel order. It includes duplicates, whose acks are to be emitted again.
 	Messages []protocol.Message
 	Acks     []protocol.Ack
-	// Evidence is the argument of VerifyEvidence.
-	Evidence []byte
 	// MinimumTimestamp is the earliest timestamp that the batch may have.
 	MinimumTimestamp protocol.Timestamp
+
+	// proofs lists the entries that the evidence needs. It may omit the votes of
+	// those after recentSince, which omitted then holds by header hash.
+	proofs        []*inboxEntry
+	recentSince   protocol.Timestamp
+	omitted       map[protocol.Hash]*protocol.Certificate
+	answeredPeers []protocol.PublicKey
 
 	used []*inboxEntry
 	// complete lists the used entries that have no message left if all
@@ -134,15 +138,19 @@ type channelPosition struct {
 // ConfirmSelection.
 func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Selection {
 	slices.SortStableFunc(s.inbox.entries, compareEntries)
-	selection, next := &Selection{}, s.describeNextBatch()
 	expiry := s.config.Loop.Now().Add(-s.config.Options.Retention)
+	selection := &Selection{
+		recentSince: protocol.NewTimestamp(expiry),
+		omitted:     map[protocol.Hash]*protocol.Certificate{},
+	}
+	s.latestSelection = selection
+	next := s.describeNextBatch()
 	positions := map[channelID]channelPosition{}
-	var proofs []byte
-	proofCount := 0
+	proofBytes := 0
 	for _, entry := range s.inbox.entries {
 		source := &entry.delivery.Certificate.Header
-		if len(selection.Messages)+len(selection.Acks) >= maxItems || proofCount == protocol.MaxEvidenceDeliveries ||
-			len(proofs)+len(entry.encodedDelivery) > maxDeliveryBytes {
+		if len(selection.Messages)+len(selection.Acks) >= maxItems || len(selection.proofs) == protocol.MaxEvidenceDeliveries ||
+			proofBytes+len(entry.encodedDelivery) > maxDeliveryBytes {
 			break
 		}
 		isUsed := !entry.usedAt.IsZero()
@@ -152,12 +160,11 @@ func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Select
 		provenCount := selection.consumableCount + len(selection.Acks)
 		s.selectEntry(selection, entry, positions, skip)
 		if selection.consumableCount+len(selection.Acks) > provenCount {
-			proofs, proofCount = append(proofs, entry.encodedDelivery...), proofCount+1
+			selection.proofs, proofBytes = append(selection.proofs, entry), proofBytes+len(entry.encodedDelivery)
 			selection.MinimumTimestamp = max(selection.MinimumTimestamp, source.Timestamp)
 		}
 	}
 	s.inbox.dropRemoved()
-	selection.Evidence = append(codec.AppendCount(nil, proofCount), proofs...)
 	return selection
 }
 

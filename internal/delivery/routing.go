@@ -75,6 +75,12 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 		return s.handleLeaderNotice(from, payload[1:])
 	case kindDelivery, kindForwardedDelivery:
 		return s.handleEnvelope(from, payload[1:], kind == kindForwardedDelivery)
+	case kindCertifiedNotice:
+		return s.handleCertifiedNotice(from, payload[1:])
+	case kindCertificateRequest:
+		return s.handleCertificateRequest(from, payload[1:])
+	case kindCertificates:
+		return s.handleCertificates(from, payload[1:])
 	default:
 		return fmt.Errorf("%w: unknown payload kind %d", ErrInvalidDelivery, kind)
 	}

@@ -21,15 +21,17 @@ func newSourceBatch(batch *protocol.CertifiedBatch) sourceBatch {
 
 // Service is both ends of delivery for one partition on one node.
 type Service struct {
-	config      Config
-	network     *protocol.Network
-	tip         *protocol.Certificate
-	routes      []route
-	recent      []sourceBatch
-	inbox       inbox
-	misdirected misdirectedQueue
-	retries     retrySchedule
-	probes      probeLimiter
+	config          Config
+	network         *protocol.Network
+	tip             *protocol.Certificate
+	routes          []route
+	recent          []sourceBatch
+	inbox           inbox
+	misdirected     misdirectedQueue
+	retries         retrySchedule
+	probes          probeLimiter
+	fetches         []*certificateFetch
+	latestSelection *Selection
 	// unprovableHeight is the highest batch found to be unusable as a proof.
 	unprovableHeight protocol.BatchHeight
 	closed           bool

@@ -11,6 +11,10 @@ const (
 	// kindForwardedDelivery is forwarded again only at a leader change, so routing cannot loop.
 	kindForwardedDelivery
 	kindLeaderNotice
+	// kindCertifiedNotice and kindCertificateRequest precede a list of header hashes.
+	kindCertifiedNotice
+	kindCertificateRequest
+	kindCertificates
 )
 
 // envelope is a Delivery in transit.

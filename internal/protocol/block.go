@@ -14,10 +14,9 @@ const (
 	ResultInsufficientFunds
 	ResultAlreadyOpen
 	ResultEpochMismatch
-	ResultRecordNotFound
 )
 
-var resultNames = []string{"", "applied", "insufficient_funds", "already_open", "epoch_mismatch", "record_not_found"}
+var resultNames = []string{"", "applied", "insufficient_funds", "already_open", "epoch_mismatch"}
 
 func (r Result) String() string { return formatEnum(resultNames, r) }
 

@@ -16,16 +16,18 @@ import (
 func TestOperationValidateNamesTheCause(t *testing.T) {
 	type operation = protocol.Operation
 	for expected, alter := range map[string]func(*operation){
-		"not a UUIDv7":       func(o *operation) { o.ID[6] = 0x40 },
-		"does not accept":    func(o *operation) { o.Chain = protocol.AdminChain },
-		"has 0 legs":         func(o *operation) { o.Legs = nil },
-		"has 10001 legs":     func(o *operation) { o.Legs = slices.Repeat(o.Legs, protocol.MaxLegs+1) },
-		"amount 0":           func(o *operation) { o.Legs[0].Amount = 0 },
-		"exceeds 64 bits":    func(o *operation) { o.Legs = append(o.Legs, protocol.Leg{Amount: math.MaxUint64}) },
-		"pays the admin":     func(o *operation) { o.Legs[0].HasVia, o.Legs[0].Via = true, protocol.AdminChain },
-		"reference has 257":  func(o *operation) { o.Legs[0].Reference = make([]byte, protocol.MaxReferenceBytes+1) },
-		"record key has 0":   func(o *operation) { o.Kind = protocol.OperationSetRecord },
-		"event has 1025":     func(o *operation) { o.Kind, o.Value = protocol.OperationPublish, make([]byte, protocol.MaxEventBytes+1) },
+		"not a UUIDv7":      func(o *operation) { o.ID[6] = 0x40 },
+		"does not accept":   func(o *operation) { o.Chain = protocol.AdminChain },
+		"has 0 legs":        func(o *operation) { o.Legs = nil },
+		"has 10001 legs":    func(o *operation) { o.Legs = slices.Repeat(o.Legs, protocol.MaxLegs+1) },
+		"amount 0":          func(o *operation) { o.Legs[0].Amount = 0 },
+		"exceeds 64 bits":   func(o *operation) { o.Legs = append(o.Legs, protocol.Leg{Amount: math.MaxUint64}) },
+		"pays the admin":    func(o *operation) { o.Legs[0].HasVia, o.Legs[0].Via = true, protocol.AdminChain },
+		"reference has 257": func(o *operation) { o.Legs[0].Reference = make([]byte, protocol.MaxReferenceBytes+1) },
+		"record key has 0":  func(o *operation) { o.Kind = protocol.OperationSetRecord },
+		"event has 1025": func(o *operation) {
+			o.Kind, o.Value = protocol.OperationPublish, make([]byte, protocol.MaxEventBytes+1)
+		},
 		"has no subscribers": func(o *operation) { o.Kind, o.Target = protocol.OperationSubscribe, protocol.AdminChain },
 		"key is missing":     func(o *operation) { o.Kind = protocol.OperationChangeOwner },
 		"account or relay":   func(o *operation) { o.Kind, o.ChainKind = protocol.OperationOpenChain, protocol.ChainAdmin },

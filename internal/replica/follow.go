@@ -42,6 +42,9 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 		r.fetcher.hint = certified.Source
 		return
 	}
+	if executed := r.proposer.candidates[certified.HeaderHash]; executed != nil && r.delivery != nil {
+		r.delivery.AnnounceCertificate(certified.Certificate, executed.execution.Summary.Bundles)
+	}
 	follower.ahead[height] = certified
 	maps.DeleteFunc(follower.ahead, func(other protocol.BatchHeight, _ consensus.Certified) bool {
 		return other < follower.nextHeight || other+maxBufferedBatches <= height

@@ -44,11 +44,7 @@ func (r *Replica) processOutput() bool {
 	}
 	r.flushLog()
 	for _, validation := range output.Validate {
-		err := r.validateProposal(validation)
-		if err != nil {
-			r.config.Logger.Warn("rejecting a proposal", "height", validation.Header.Height, "error", err)
-		}
-		r.machine.HandleValidation(r.config.Loop.Now(), validation.HeaderHash, err == nil)
+		r.answerValidation(validation)
 	}
 	return len(output.Validate) > 0
 }

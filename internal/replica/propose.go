@@ -30,6 +30,8 @@ type candidate struct {
 	execution *worker.Execution
 	// selection is nil unless this node built the batch.
 	selection *delivery.Selection
+	// awaitsSources is set while a source batch is not known to be certified.
+	awaitsSources bool
 }
 
 // proposeIfDue reports whether it proposed a batch.
@@ -50,7 +52,7 @@ func (r *Replica) proposeIfDue() bool {
 		return false
 	}
 	r.proposer.lastProposalTime = now
-	if err := r.proposeBatch(now); err != nil {
+	if err := r.proposeBatch(now, round); err != nil {
 		r.stopPartition(fmt.Errorf("propose batch %d: %w", r.follower.applied.Header.Height+1, err))
 	}
 	return true
@@ -62,7 +64,7 @@ func (r *Replica) hasWork(now time.Time) bool {
 		r.ledger.HasDueCheckpoints(protocol.NewTimestamp(now), r.machine.IsChainBlocked)
 }
 
-func (r *Replica) proposeBatch(now time.Time) error {
+func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	parent := &r.follower.applied.Header
 	epoch, known := r.config.Verifier.FindEpoch(parent.NextEpoch())
 	if !known {
@@ -99,9 +101,9 @@ func (r *Replica) proposeBatch(now time.Time) error {
 		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: summary.SwitchesEpoch,
 	}
 	// Propose votes, and so lists the excluded chains, before it returns the header's hash.
-	built := &candidate{execution, selection}
+	built := &candidate{execution: execution, selection: selection}
 	r.proposer.candidates[protocol.Hash{}] = built
-	headerHash, err := r.machine.Propose(now, header, summary.Encoded, selection.Evidence)
+	headerHash, err := r.machine.Propose(now, header, summary.Encoded, selection.EncodeEvidence(round))
 	r.proposer.candidates[headerHash] = built
 	return err
 }

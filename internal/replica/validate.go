@@ -14,49 +14,82 @@ import (
 // per signature, so that larger sets are split over cores.
 const signatureGroupSize = 512
 
-// validateProposal decides whether the node may vote for a batch.
-func (r *Replica) validateProposal(proposal consensus.Validation) error {
-	if r.proposer.candidates[proposal.HeaderHash] != nil {
-		if protocol.ComputeBodyHash(proposal.Body) != proposal.Header.BodyHash {
-			return protocol.ErrInvalidBody
+// answerValidation gives the machine its verdict on a proposal, after fetching
+// the source certificates that the evidence omits and this node lacks.
+func (r *Replica) answerValidation(proposal consensus.Validation) {
+	sendVerdict := func(err error) {
+		if err != nil {
+			r.config.Logger.Warn("rejecting a proposal", "height", proposal.Header.Height, "error", err)
 		}
-		return nil
+		r.machine.HandleValidation(r.config.Loop.Now(), proposal.HeaderHash, err == nil)
+	}
+	missingSources, err := r.validateProposal(proposal)
+	if len(missingSources) > 0 && r.delivery == nil {
+		err = ErrNotReady
+	}
+	if err != nil || len(missingSources) == 0 {
+		sendVerdict(err)
+		return
+	}
+	r.delivery.FetchCertificates(r.machine.Leader(), missingSources, func(areCertified bool) {
+		r.postTask(func() {
+			switch executed := r.proposer.candidates[proposal.HeaderHash]; {
+			case executed == nil: // The height has ended, or the ledger was closed.
+				r.machine.HandleValidation(r.config.Loop.Now(), proposal.HeaderHash, false)
+			case areCertified:
+				executed.awaitsSources = false
+				sendVerdict(nil)
+			default:
+				sendVerdict(fmt.Errorf("%w: the leader did not supply the votes of a source batch", delivery.ErrInvalidDelivery))
+			}
+		})
+	})
+}
+
+// validateProposal decides whether the node may vote for a batch, provided that
+// the source headers in missingSources turn out to be certified.
+func (r *Replica) validateProposal(proposal consensus.Validation) (missingSources []protocol.Hash, err error) {
+	if known := r.proposer.candidates[proposal.HeaderHash]; known != nil && !known.awaitsSources {
+		if protocol.ComputeBodyHash(proposal.Body) != proposal.Header.BodyHash {
+			return nil, protocol.ErrInvalidBody
+		}
+		return nil, nil
 	}
 	if r.ledger == nil {
-		return ErrNotReady
+		return nil, ErrNotReady
 	}
 	r.proposer.lastProposalTime = r.config.Loop.Now()
 	batch, err := r.decodeBatch(&protocol.Certificate{Header: *proposal.Header}, proposal.Body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if change := batch.Body.EpochChange; change != nil {
 		if epoch := change.Certificate.Header.Epoch; epoch != proposal.Header.Epoch {
-			return fmt.Errorf("epoch change ends epoch %d, expected %d", epoch, proposal.Header.Epoch)
+			return nil, fmt.Errorf("epoch change ends epoch %d, expected %d", epoch, proposal.Header.Epoch)
 		}
 		if err := r.config.Verifier.AddEpochChange(change); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if !proposal.Prepared {
-		if err := delivery.VerifyEvidence(r.config.Verifier, proposal.Header, batch.Body, proposal.Evidence); err != nil {
-			return err
+		if missingSources, err = delivery.VerifyEvidence(r.config.Verifier, proposal.Header, batch.Body, proposal.Evidence); err != nil {
+			return nil, err
 		}
 	}
 	execution, err := r.ledger.Execute(proposal.Header, batch.Body, batch.Summary)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !proposal.Prepared {
 		unverified := slices.DeleteFunc(slices.Clone(execution.Authorizations), r.mempool.isVerified)
 		for index, err := range r.verifyAuthorizations(unverified) {
 			if err != nil {
-				return fmt.Errorf("operation %s: %w", unverified[index].Operation.ID, err)
+				return nil, fmt.Errorf("operation %s: %w", unverified[index].Operation.ID, err)
 			}
 		}
 	}
-	r.proposer.candidates[proposal.HeaderHash] = &candidate{execution: execution}
-	return nil
+	r.proposer.candidates[proposal.HeaderHash] = &candidate{execution: execution, awaitsSources: len(missingSources) > 0}
+	return missingSources, nil
 }
 
 // verifyAuthorizations returns, for each request, nil or why it is not
