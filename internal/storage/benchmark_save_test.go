@@ -25,18 +25,18 @@ const (
 	measuredSeconds  = 70
 )
 
-func keepValuesInTables(options *pebble.Options) { options.Experimental.ValueSeparationPolicy = nil }
-
-func deepenLevel0(options *pebble.Options) {
-	keepValuesInTables(options)
-	options.L0CompactionThreshold, options.L0CompactionFileThreshold = 40, 2000
+func setLevel0Depth(sublevelCount int) func(*pebble.Options) {
+	return func(options *pebble.Options) { options.L0CompactionThreshold = 2 * sublevelCount }
 }
 
-// rewriteBlobsEarly shows the cost of rewrites, for which the benchmark is otherwise too fast.
-func rewriteBlobsEarly(options *pebble.Options) {
-	policy := getValueSeparationPolicy()
-	policy.RewriteMinimumAge = 10 * time.Second
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return policy }
+// separateValues writes the least, but Pebble 2.1.7 panics on a corrupt blob file.
+func separateValues(options *pebble.Options) {
+	setLevel0Depth(4)(options)
+	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled: true, MinimumSize: 256, MaxBlobReferenceDepth: 1000, RewriteMinimumAge: 2 * time.Minute, TargetGarbageRatio: 0.3,
+		}
+	}
 }
 
 // BenchmarkSaves compares Pebble options under steady checkpoints beside 2 GB of records.
@@ -47,10 +47,12 @@ func BenchmarkSaves(b *testing.B) {
 		adjustOptions func(*pebble.Options)
 	}{
 		{"default", keepOptions},
-		{"early_rewrite", rewriteBlobsEarly},
+		{"depth_4", setLevel0Depth(4)},
+		{"depth_40", setLevel0Depth(40)},
+		{"depth_60", setLevel0Depth(60)},
+		{"unsplit_tables", func(options *pebble.Options) { options.Experimental.SpanPolicyFunc = nil }},
+		{"value_separation", separateValues},
 		{"wal", enableWAL},
-		{"inline_deep", deepenLevel0},
-		{"inline", keepValuesInTables},
 	} {
 		b.Run(variant.name, func(b *testing.B) {
 			workload := saveWorkload{storeBenchmark: newStoreBenchmark(b, vfs.NewMem(), variant.adjustOptions), chains: make([]savedChain, benchmarkChains)}

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -18,24 +17,22 @@ const (
 	maxOpenTables   = 2048
 	bloomBitsPerKey = 10
 
-	minBlobValueBytes = 256
-	maxBlobsPerTable  = 1000
-	// A blob file is rewritten without its deleted values once it is blobRewriteAge
-	// old, if they are more than blobGarbageRatio of all blob bytes. By that age,
-	// two checkpoint intervals, it holds only chains that have become idle.
-	blobRewriteAge   = time.Minute
-	blobGarbageRatio = 0.3
+	// Level 0 is compacted at this depth or file count. Most heads and pages are
+	// deleted within a minute, so many are dropped before they are ever copied.
+	maxLevel0Sublevels = 20
+	maxLevel0Files     = 1000
 )
 
 // newPebbleOptions returns the options that affect only performance.
 func newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		MemTableSize:       memTableBytes,
-		CacheSize:          blockCacheBytes,
-		MaxOpenFiles:       maxOpenTables,
-		L0CompactionThreshold:       8,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		MemTableSize:                memTableBytes,
+		CacheSize:                   blockCacheBytes,
+		MaxOpenFiles:                maxOpenTables,
+		L0CompactionThreshold:       2 * maxLevel0Sublevels,
+		L0CompactionFileThreshold:   maxLevel0Files,
 		L0StopWritesThreshold:       1000,
 		LBaseMaxBytes:               1 << 30,
 		MemTableStopWritesThreshold: 4,
@@ -43,29 +40,22 @@ func newPebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = tableFileBytes
 	options.Levels[0].BlockSize = tableBlockBytes
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	options.Experimental.ValueSeparationPolicy = getValueSeparationPolicy
-	options.Experimental.SpanPolicyFunc = splitTablesAtRecordPages
+	options.Experimental.SpanPolicyFunc = splitTablesByKeySpace
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
 }
 
-// getValueSeparationPolicy stores values in blob files, so that compactions copy only keys.
-func getValueSeparationPolicy() pebble.ValueSeparationPolicy {
-	return pebble.ValueSeparationPolicy{
-		Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: maxBlobsPerTable,
-		RewriteMinimumAge: blobRewriteAge, TargetGarbageRatio: blobGarbageRatio,
+// splitTablesByKeySpace ends each table with its key space, and a table of heads
+// with its partition. New heads then overlap no older table, and nothing that is
+// written often overlaps the record pages.
+func splitTablesByKeySpace(firstKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	prefixBytes := 1
+	if bytes.HasPrefix(firstKey, []byte{byte(spaceHead)}) {
+		prefixBytes = keyPrefixBytes
 	}
-}
-
-// splitTablesAtRecordPages keeps record pages out of the tables of frequently
-// written keys, whose compactions would otherwise rewrite them.
-func splitTablesAtRecordPages(firstKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
-	if boundary := []byte{byte(spaceRecordPage)}; bytes.Compare(firstKey, boundary) < 0 {
-		endKey = boundary
-	}
-	return policy, endKey, nil
+	return policy, computeUpperBound(firstKey[:min(len(firstKey), prefixBytes)]), nil
 }
 
 // computeUpperBound returns the lowest key above all that start with prefix, or nil if there is none.
