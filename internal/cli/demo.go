@@ -48,4 +48,5 @@ func printDemoResult(output io.Writer, result demo.Result) {
 			restore.Validator, restore.Seconds, float64(restore.DownloadedBytes)/1e6, restore.RebuiltOutboxMessages)
 	}
 	fmt.Fprintf(output, "Delivery\t%d payments, once and in order, in %.2f s\n", result.DeliveredPayments, result.DeliverySeconds)
+	fmt.Fprintln(output, "Audit\tpassed")
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/audit"
 	"github.com/corvane-pay/cairn/internal/localnet"
 	"github.com/corvane-pay/cairn/internal/netclient"
 	"github.com/corvane-pay/cairn/internal/netdir"
@@ -93,13 +94,22 @@ func Run(ctx context.Context, path string, launcher localnet.Launcher, progress 
 	}
 	defer s.client.Close()
 	for _, step := range []func(context.Context) error{
-		s.settlePayments, s.holdMerchantPayments, s.checkpointAndPrune, s.restoreEveryValidator, s.deliverHeldPayments,
+		s.settlePayments, s.holdMerchantPayments, s.checkpointAndPrune, s.restoreEveryValidator, s.deliverHeldPayments, s.auditNetwork,
 	} {
 		if err := step(ctx); err != nil {
 			return result, fmt.Errorf("seed %d: %w", spec.Seed, err)
 		}
 	}
 	return s.result, nil
+}
+
+func (s *scenario) auditNetwork(ctx context.Context) error {
+	s.printStep("Auditing every validator against the archive's history")
+	report, err := audit.Run(ctx, s.directory, audit.Options{})
+	if err != nil {
+		return err
+	}
+	return report.Err()
 }
 
 func (s *scenario) printStep(format string, arguments ...any) {
