@@ -34,11 +34,11 @@ type Config struct {
 	// TLS applies to https addresses. Nil trusts the system roots.
 	TLS *tls.Config
 
-	// TrustNodes accepts every answer without verification. It saves a round trip
-	// and a certificate check for each result (journal/client-api.md). It is off because a
+	// TrustNodes accepts every answer without verification. It saves two round trips
+	// and about two thirds of the client's CPU (journal/client-api.md). It is off because a
 	// faulty node could then lie; turn it on for the caller's own nodes or to generate load.
 	TrustNodes bool
-	// FlushInterval is the least time between two messages on a stream. The default is 2 ms.
+	// FlushInterval is the least time between two messages on a stream. The default is 5 ms.
 	FlushInterval time.Duration
 	// MaxPending bounds the operations without a result. The default is 1,048,576.
 	MaxPending int

@@ -19,7 +19,7 @@
 //
 // By default it trusts no single node: results, chain states and blocks are checked
 // against certificates of the committee, which it follows from its trust root. A
-// result that has no proof must be confirmed by f+1 validators.
+// final result that has no proof must be confirmed by f+1 validators.
 //
 // The package may import apiconv, nodepool and everything below them.
 package client

@@ -104,7 +104,7 @@ func (c *Client) fetchBatchFacts(partition PartitionID, height BatchHeight) (*bl
 		if err != nil {
 			return nil, err
 		}
-		defer stream.Close()
+		defer func() { _ = stream.Close() }()
 		if !stream.Receive() {
 			return nil, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 		}

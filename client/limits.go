@@ -6,7 +6,7 @@ import (
 
 // Batching.
 const (
-	defaultFlushInterval = 2 * time.Millisecond
+	defaultFlushInterval = 5 * time.Millisecond
 	defaultMaxPending    = 1 << 20
 	maxMessageRequests   = 2048
 	// targetMessageBytes ends a message. One operation may exceed it.

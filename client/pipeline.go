@@ -92,7 +92,7 @@ func (p *pipeline) endSession(cause error) int {
 		unanswered = append(unanswered, request)
 	}
 	slices.SortFunc(unanswered, compareTags)
-	p.queued = append(unanswered, p.queued...) //nolint:gocritic // The unanswered requests go first.
+	p.queued = append(unanswered, p.queued...)
 	clear(p.inFlight)
 	p.session, p.sessionError = nil, cause
 	p.failedSessions++

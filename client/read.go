@@ -99,11 +99,17 @@ func (c *Client) decodeCertificate(ctx context.Context, encoded []byte, partitio
 // GetBatchHeight returns the current batch height of partition, such as for the
 // cursor of a stream that starts now.
 func (c *Client) GetBatchHeight(ctx context.Context, partition PartitionID, options ReadOptions) (BatchHeight, error) {
-	response, err := readState(ctx, c, partition, options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChannelsResponse, error) {
-			return service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: common})
-		}, nil)
+	response, err := c.GetChannels(ctx, partition, nil, options)
 	return BatchHeight(response.GetPosition().GetBatchHeight()), err
+}
+
+// GetChannels answers queries about chains of partition. Only the position is verified.
+func (c *Client) GetChannels(ctx context.Context, partition PartitionID, queries []*cairnv1.ChannelQuery, options ReadOptions,
+) (*cairnv1.GetChannelsResponse, error) {
+	return readState(ctx, c, partition, options,
+		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChannelsResponse, error) {
+			return service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(partition), Queries: queries, Options: common})
+		}, nil)
 }
 
 // GetChain returns the state of chain id. The proof shows that the chain had this

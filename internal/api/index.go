@@ -43,6 +43,6 @@ func (p *partition) maintainIndex(ctx context.Context, engine storage.Engine) er
 func (p *partition) newHistoryReader(position *cairnv1.Position, reportProgress func() error) *history.Reader {
 	return &history.Reader{
 		Index: p.index.Load(), FirstHeight: p.replica.Status().FirstLogHeight, LastHeight: protocol.BatchHeight(position.BatchHeight),
-		ReadBatch: p.readBatch, ReportProgress: reportProgress,
+		ReadBatch: p.readBatch, ReadTimestamp: p.readTimestamp, ReportProgress: reportProgress,
 	}
 }

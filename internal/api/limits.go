@@ -35,6 +35,9 @@ const (
 	// recentBatchCount is the number of decoded batches kept per partition, so that
 	// proofs and watches of new blocks do not read the log.
 	recentBatchCount = 4
+	// recentTimestampCount is the number of batch timestamps kept per partition, so
+	// that a search by time does not decode a batch for each probe.
+	recentTimestampCount = 1 << 16
 )
 
 // Timeouts and intervals.

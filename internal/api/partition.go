@@ -26,11 +26,17 @@ type partition struct {
 	// index is nil on a node without a history index.
 	index atomic.Pointer[history.Index]
 
-	mutex     sync.Mutex
-	recent    [recentBatchCount]*protocol.CertifiedBatch
-	appliedAt time.Time
+	mutex      sync.Mutex
+	recent     [recentBatchCount]*protocol.CertifiedBatch
+	timestamps [recentTimestampCount]batchTimestamp
+	appliedAt  time.Time
 	// nextBatch is closed and replaced when a batch is applied.
 	nextBatch chan struct{}
+}
+
+type batchTimestamp struct {
+	height    protocol.BatchHeight
+	timestamp protocol.Timestamp
 }
 
 func newPartition(id protocol.PartitionID, validator string, hosted *replica.Replica, network *protocol.Network) *partition {
@@ -45,7 +51,9 @@ func (p *partition) handleBatch(batch *protocol.CertifiedBatch) {
 	p.credits.addBatch(batch)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.recent[batch.Certificate.Header.Height%recentBatchCount] = batch
+	header := &batch.Certificate.Header
+	p.recent[header.Height%recentBatchCount] = batch
+	p.timestamps[header.Height%recentTimestampCount] = batchTimestamp{header.Height, header.Timestamp}
 	p.appliedAt = time.Now()
 	close(p.nextBatch)
 	p.nextBatch = make(chan struct{})
@@ -82,6 +90,21 @@ func (p *partition) readBatch(height protocol.BatchHeight) (*protocol.CertifiedB
 		return nil, failure
 	}
 	return batch, err
+}
+
+// readTimestamp returns the timestamp of an applied batch above genesis.
+func (p *partition) readTimestamp(height protocol.BatchHeight) (protocol.Timestamp, error) {
+	p.mutex.Lock()
+	cached := p.timestamps[height%recentTimestampCount]
+	p.mutex.Unlock()
+	if cached.height == height {
+		return cached.timestamp, nil
+	}
+	batch, err := p.readBatch(height)
+	if err != nil {
+		return 0, err
+	}
+	return batch.Certificate.Header.Timestamp, nil
 }
 
 // errBelowMinimum makes readState try again after the next batch.

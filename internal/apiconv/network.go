@@ -19,7 +19,7 @@ func DescribeCommittee(record *protocol.EpochRecord) *cairnv1.Committee {
 		GovernanceKeys:      FormatKeys(record.GovernanceKeys),
 		GovernanceThreshold: uint32(record.GovernanceThreshold),
 		RegistrarKey:        record.RegistrarKey.String(),
-		ProtocolVersion:     uint32(record.ProtocolVersion),
+		ProtocolVersion:     record.ProtocolVersion,
 	}
 }
 

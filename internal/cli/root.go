@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newStatementCommand(),
 		newChainCommand(),
 		newStatusCommand(),
+		newDeliveryCommand(),
 		newDeployCommand(),
 		newLoadCommand(),
 		newAuditCommand(),

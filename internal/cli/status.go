@@ -19,6 +19,9 @@ import (
 // maxPrintedProblems bounds the text output for one validator. JSON has them all.
 const maxPrintedProblems = 5
 
+// nodeStatusTimeout is how long a paused or unreachable node delays a survey.
+const nodeStatusTimeout = 2 * time.Second
+
 type statusReport struct {
 	Name       string                       `json:"name"`
 	NetworkID  protocol.Hash                `json:"network_id"`
@@ -49,7 +52,7 @@ func newStatusCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	wiped := command.Flags().StringSlice("can-wipe", nil, "fail unless the validators with these `indexes` or names can be wiped together")
-	nodeTimeout := command.Flags().Duration("node-timeout", 2*time.Second, "how long to wait for each node")
+	nodeTimeout := command.Flags().Duration("node-timeout", nodeStatusTimeout, "how long to wait for each node")
 	return withConnection(command, 0, func(ctx context.Context, network *connection, _ []string) error {
 		var wipedKeys []protocol.PublicKey
 		for _, name := range *wiped {

@@ -17,6 +17,8 @@ type Reader struct {
 	// FirstHeight is the first batch in the log, and LastHeight the last one to read.
 	FirstHeight, LastHeight protocol.BatchHeight
 	ReadBatch               func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
+	// ReadTimestamp returns the timestamp of a batch.
+	ReadTimestamp func(protocol.BatchHeight) (protocol.Timestamp, error)
 	// ReportProgress is called before each window or batch. Its error ends the read.
 	ReportProgress func() error
 }
@@ -93,8 +95,8 @@ func (r *Reader) scanIndex(id protocol.ChainID, from, to protocol.Timestamp, add
 func (r *Reader) scanLog(id protocol.ChainID, start protocol.BatchHeight, from, to protocol.Timestamp, visit func(*Entry) bool) error {
 	available := int(max(start, r.FirstHeight))
 	first, err := searchFirst(available, int(r.LastHeight)+1, func(height int) (bool, error) {
-		batch, err := r.ReadBatch(protocol.BatchHeight(height))
-		return err == nil && batch.Certificate.Header.Timestamp >= from, err
+		timestamp, err := r.ReadTimestamp(protocol.BatchHeight(height))
+		return timestamp >= from, err
 	})
 	if err != nil {
 		return err

@@ -42,6 +42,9 @@ func generateBatch(height protocol.BatchHeight, chainCount int) *protocol.Certif
 func newTestReader(index *Index, lastHeight protocol.BatchHeight, chainCount int) *Reader {
 	return &Reader{
 		Index: index, FirstHeight: 1, LastHeight: lastHeight, ReportProgress: func() error { return nil },
+		ReadTimestamp: func(height protocol.BatchHeight) (protocol.Timestamp, error) {
+			return generateBatch(height, 0).Certificate.Header.Timestamp, nil
+		},
 		ReadBatch: func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
 			return generateBatch(height, chainCount), nil
 		},
@@ -118,7 +121,7 @@ func BenchmarkIndex(b *testing.B) {
 	const batchCount, chainCount = 8 * maxWindowBatches, 400
 	engine, err := storage.OpenPebbleEngine(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
-	defer engine.Close()
+	b.Cleanup(func() { require.NoError(b, engine.Close()) })
 	index := extendIndex(b, engine, batchCount, chainCount)
 	b.Run("read", func(b *testing.B) {
 		entryCount := 0

@@ -35,7 +35,7 @@ type Survey struct {
 func CollectSurvey(ctx context.Context, network *client.Client, timeout time.Duration) (*Survey, error) {
 	nodes := network.ListNodes()
 	survey := &Survey{
-		Committee: network.LatestEpoch(), PartitionCount: int(network.Network().PartitionCount), Nodes: make([]NodeReport, len(nodes)),
+		Committee: network.LatestEpoch(), PartitionCount: network.Network().PartitionCount, Nodes: make([]NodeReport, len(nodes)),
 	}
 	var calls sync.WaitGroup
 	for index, node := range nodes {

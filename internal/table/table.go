@@ -90,8 +90,8 @@ func ReadFile(path string, columns []Column, visit func(*Row) error) (ignored []
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	if ignored, err = Read(file, columns, visit); err != nil {
+	ignored, err = Read(file, columns, visit)
+	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return ignored, nil

@@ -60,7 +60,7 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 }
 
 func TestEscapeText(t *testing.T) {
-	for text, expected := range map[string]string{"invoice-7": "invoice-7", "=1+1": "'=1+1", " @a": "' @a", "\t=1": `"\t=1"`, "\xff": `"\xff"`, "": ""} {
+	for text, expected := range map[string]string{"invoice-7": "invoice-7", "=1+1": "'=1+1", "  @a": "'  @a", "\t=1": `"\t=1"`, "\xff": `"\xff"`, "": ""} {
 		require.Equal(t, expected, EscapeText([]byte(text)))
 	}
 }

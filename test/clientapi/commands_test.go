@@ -69,6 +69,7 @@ func TestPayrollReceiptAndStatement(t *testing.T) {
 	n.requireReport("chain show 1 --validator 2 --min-height 2", 0, `{"balance": 98050, "outbox_messages": 2, "validator": "validator-2"}`)
 	require.Len(t, n.requireReport("chain outbox 1", 0, `{}`)["entries"], 2)
 	n.requireReport("receipt --from 1 --id "+id, 0, `{"status": "sent"}`)
+	require.Len(t, n.requireReport("delivery explain --chain 1", 0, `{"messages": 2}`)["channels"], 2)
 
 	n.setFaults(n.ListNodes(), fault.Settings{})
 	n.requireReport(payroll+" --decimal --id "+id, 0, `{"status": "credited", "repeated": true}`)

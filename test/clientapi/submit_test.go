@@ -142,7 +142,7 @@ func TestJSONAndPlainGRPC(t *testing.T) {
 
 	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	require.NoError(t, err)
-	defer connection.Close()
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
 	var chains cairnv1.ListChainsResponse
 	require.NoError(t, connection.Invoke(n.ctx, cairnv1.CairnServiceListChainsProcedure, &cairnv1.ListChainsRequest{Limit: 1}, &chains))
 	require.Len(t, chains.Chains, 1)

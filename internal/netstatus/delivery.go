@@ -1,0 +1,181 @@
+package netstatus
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const (
+	// maxExplainedMessages bounds the outbox entries that ExplainDelivery reads.
+	maxExplainedMessages = 100_000
+	// stallAge is the age above which a message is no longer taken to be in transit.
+	stallAge          = 5 * time.Second
+	channelsPerLookup = 1000
+	lookupTimeout     = 3 * time.Second
+)
+
+// Cause is why a channel has unacknowledged messages.
+type Cause string
+
+// The causes. Only CauseInTransit needs no action.
+const (
+	CauseInTransit        Cause = "in_transit"
+	CauseNoQuorum         Cause = "no_quorum"
+	CauseChainUnavailable Cause = "chain_unavailable"
+	CauseNotArriving      Cause = "not_arriving"
+)
+
+// ChannelReport explains the backlog from one chain to one recipient.
+type ChannelReport struct {
+	Recipient uint64 `json:"recipient"`
+	Messages  uint64 `json:"messages"`
+	// Consumed counts the Messages that have arrived and lack only their ack.
+	Consumed uint64 `json:"consumed"`
+	// OldestID is the operation that sent the oldest of them.
+	OldestID    string `json:"oldest_id"`
+	OldestAgeMs int64  `json:"oldest_age_ms"`
+	Cause       Cause  `json:"cause"`
+	Explanation string `json:"explanation"`
+
+	firstSequence uint64
+}
+
+// DeliveryReport explains the outbox of one chain.
+type DeliveryReport struct {
+	Chain    uint64 `json:"chain"`
+	Messages int    `json:"messages"`
+	// Truncated reports that the outbox has more than Messages entries.
+	Truncated bool `json:"truncated"`
+	// Channels is sorted by age, oldest first.
+	Channels []*ChannelReport `json:"channels"`
+}
+
+// ExplainDelivery names what keeps each message in the outbox of chain sender there.
+func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
+	report, err := summarizeOutbox(ctx, network, sender)
+	if err != nil {
+		if cause, explanation := s.explainChain(network.Network(), sender); cause != "" {
+			err = fmt.Errorf("%s: %w", explanation, err)
+		}
+		return nil, fmt.Errorf("read the outbox of chain %d: %w", sender, err)
+	}
+	countConsumed(ctx, network, report)
+	for _, channel := range report.Channels {
+		channel.Cause, channel.Explanation = s.explainChannel(network.Network(), sender, channel)
+	}
+	slices.SortStableFunc(report.Channels, func(a, b *ChannelReport) int { return cmp.Compare(b.OldestAgeMs, a.OldestAgeMs) })
+	return report, nil
+}
+
+func summarizeOutbox(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
+	report := &DeliveryReport{Chain: uint64(sender), Truncated: true, Channels: []*ChannelReport{}}
+	for last := (*cairnv1.Message)(nil); report.Truncated && report.Messages < maxExplainedMessages; {
+		page, err := network.ListOutbox(ctx, sender, last, client.ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range page.Entries {
+			if message := entry.Message; last == nil || message.Recipient != last.Recipient {
+				report.Channels = append(report.Channels, &ChannelReport{
+					Recipient: message.Recipient, OldestID: message.OperationId,
+					OldestAgeMs: time.Now().UnixMilli() - entry.TimestampMs, firstSequence: message.Sequence,
+				})
+			}
+			report.Channels[len(report.Channels)-1].Messages++
+			last = entry.Message
+		}
+		report.Messages, report.Truncated = report.Messages+len(page.Entries), page.HasMore
+	}
+	return report, nil
+}
+
+// countConsumed sets Consumed where the recipient can be read. The survey explains the others.
+func countConsumed(ctx context.Context, network *client.Client, report *DeliveryReport) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	groups := map[protocol.PartitionID][]*ChannelReport{}
+	for _, channel := range report.Channels {
+		partition := network.Network().PartitionOf(protocol.ChainID(channel.Recipient))
+		groups[partition] = append(groups[partition], channel)
+	}
+	var lookups sync.WaitGroup
+	defer lookups.Wait()
+	for partition, group := range groups {
+		for channels := range slices.Chunk(group, channelsPerLookup) {
+			lookups.Go(func() {
+				queries := make([]*cairnv1.ChannelQuery, len(channels))
+				for index, channel := range channels {
+					queries[index] = &cairnv1.ChannelQuery{Chain: channel.Recipient, Sender: &report.Chain}
+				}
+				response, _ := network.GetChannels(ctx, partition, queries, client.ReadOptions{})
+				for index, channel := range channels[:min(len(channels), len(response.GetStates()))] {
+					if received := response.States[index].Received; received >= channel.firstSequence {
+						channel.Consumed = min(channel.Messages, received-channel.firstSequence+1)
+					}
+				}
+			})
+		}
+	}
+}
+
+func (s *Survey) explainChannel(network *protocol.Network, sender protocol.ChainID, channel *ChannelReport) (Cause, string) {
+	source, destination, prefix := sender, protocol.ChainID(channel.Recipient), ""
+	if channel.Consumed == channel.Messages {
+		source, destination, prefix = destination, source, "delivered, and only the ack is missing: "
+	}
+	if cause, explanation := s.explainChain(network, destination); cause != "" {
+		return cause, prefix + explanation
+	}
+	if channel.OldestAgeMs < stallAge.Milliseconds() {
+		return CauseInTransit, prefix + "in transit"
+	}
+	return CauseNotArriving, prefix + fmt.Sprintf(
+		"partition %d has a quorum but includes no delivery from partition %d; check the peer links between their nodes, overload, and held delivery",
+		network.PartitionOf(destination), network.PartitionOf(source))
+}
+
+// explainChain returns why no block of chain id can be certified, or empty strings.
+func (s *Survey) explainChain(network *protocol.Network, id protocol.ChainID) (Cause, string) {
+	partition := network.PartitionOf(id)
+	voters := map[protocol.PublicKey]bool{}
+	var absent, exclusions []string
+	for report, status := range s.iterateReplicas(int(partition)) {
+		if !s.isVoter(report, status) {
+			continue
+		}
+		voters[report.Node.Key] = true
+		for _, unavailable := range status.Ledger.GetUnavailableChains() {
+			if unavailable.Chain == uint64(id) {
+				exclusions = append(exclusions, fmt.Sprintf("%s on %s (%s)", unavailable.State, report.Node.Name, unavailable.Cause))
+			}
+		}
+	}
+	quorum := s.Committee.Quorum()
+	if len(voters)-len(exclusions) >= quorum {
+		return "", ""
+	}
+	if len(voters) >= quorum {
+		return CauseChainUnavailable, fmt.Sprintf("fewer than %d validators run chain %d: it is %s", quorum, id, strings.Join(exclusions, ", "))
+	}
+	// Without a quorum every member's latest batch is old, so readiness shows who is missing.
+	ready := map[protocol.PublicKey]bool{}
+	for report, status := range s.iterateReplicas(int(partition)) {
+		ready[report.Node.Key] = status.Ready
+	}
+	for _, member := range s.Committee.Members {
+		if !ready[member.Key] {
+			absent = append(absent, member.Name)
+		}
+	}
+	return CauseNoQuorum, fmt.Sprintf("partition %d has no quorum of %d; unreachable or not ready: %s", partition, quorum,
+		cmp.Or(strings.Join(absent, ", "), "none, so check the links between the validators"))
+}

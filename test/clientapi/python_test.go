@@ -1,0 +1,30 @@
+package clientapi
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPythonExamplePays(t *testing.T) {
+	if err := exec.CommandContext(t.Context(), "python3", "-c", "import cryptography").Run(); err != nil {
+		t.Skipf("python3 with the cryptography package is not installed: %v", err)
+	}
+	n := startNetwork(t, nil)
+	key, err := n.keyring.ListOwnerKeys(1)[0].MarshalText()
+	require.NoError(t, err)
+	arguments := []string{
+		"../../examples/python/pay.py", "--url", "http://" + n.ListNodes()[0].Addresses.API, "--key-file", writeFile(t, string(key)),
+		"--sender", "1", "--recipient", "0", "--amount", "1250", "--reference", "café",
+	}
+	for range 2 {
+		output, err := exec.CommandContext(n.ctx, "python3", arguments...).CombinedOutput()
+		require.NoError(t, err, string(output))
+		id := regexp.MustCompile(`(\S+) STATUS_CREDITED`).FindSubmatch(output)[1]
+		arguments = append(arguments, "--id", string(id))
+	}
+	n.waitUntilDrained()
+	n.requireReport("chain show 0 --min-height 1", 0, `{"balance": 101250}`)
+}
