@@ -1,0 +1,10 @@
+// Package promises records what clients send and receive while random faults hit a
+// network of real processes, and checks the record against docs/guarantees.md. It uses
+// only the client API, the documented file formats and the audit.
+//
+// By default it runs short schedules with fixed seeds. For a long run with a new seed:
+//
+//	go test ./test/promises -v -timeout 0 -promises.seed $RANDOM -promises.faults 100
+//
+// The seed determines the network, the payments and the faults, but not their interleaving.
+package promises
