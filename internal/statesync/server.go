@@ -88,23 +88,32 @@ func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 	}
 	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, maxResponseBytes)), kindChunkResponse), request.id)
 	payload = codec.AppendBool(payload, holdsPivot)
+	err := s.config.Store.UseCursor(func(cursor storage.Cursor) { payload = s.appendAnswers(payload, cursor, request.items) })
+	if err != nil {
+		s.config.Logger.Debug("cannot serve a snapshot chunk", "error", err)
+	}
+	return payload
+}
+
+func (s *Service) appendAnswers(payload []byte, cursor storage.Cursor, items []item) []byte {
 	unavailable := *s.unavailable.Load()
 	var answer []byte
-	for index := 0; index < len(request.items) && len(payload) < maxResponseBytes; index++ {
-		requested := &request.items[index]
+	for index := 0; index < len(items) && len(payload) < maxResponseBytes; index++ {
+		requested := &items[index]
 		answer = answer[:0]
 		_, isUnavailable := slices.BinarySearch(unavailable, requested.chain)
 		if (!isUnavailable || requested.kind == itemManifestPage) && (!requested.isSubtree || requested.ref.Bytes <= maxResponseBytes) {
-			answer = s.appendPages(answer, requested)
+			answer = s.appendPages(answer, cursor, requested)
 		}
 		payload = codec.AppendBytes(payload, answer)
 	}
 	return payload
 }
 
-func (s *Service) appendPages(answer []byte, requested *item) []byte {
+func (s *Service) appendPages(answer []byte, cursor storage.Cursor, requested *item) []byte {
 	_, err := requested.walkPages(true, func(page *item) ([]byte, error) {
-		data, err := s.config.Store.Read(page.locateKey(s.config.Store))
+		key := page.locateKey(s.config.Store)
+		data, err := cursor(key[:])
 		answer = codec.AppendBytes(answer, data)
 		return data, err
 	})

@@ -8,6 +8,8 @@ type Mutation struct{ Key, Value []byte }
 type Engine interface {
 	// Get returns a value that the caller may retain but not modify, or ErrNotFound.
 	Get(key []byte) ([]byte, error)
+	// UseCursor calls use with a Cursor, unless the engine is unusable.
+	UseCursor(use func(Cursor)) error
 	// Scan visits the keys that start with prefix, in order. The arguments of
 	// visit are valid only during the call.
 	Scan(prefix []byte, visit func(key, value []byte) error) error
