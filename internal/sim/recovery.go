@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/worker"
 )
@@ -50,29 +51,34 @@ func (s *simulation) requireRecovery() {
 		s.readRandomChain()
 		return s.areNodesReady() && s.proposedEpoch == nil
 	})
+	s.waitForEmptyOutboxes() // New payments could hide a delivery that has stalled.
 	s.requirePayments()
 	// Until every operation has expired, one can still execute and send a payment.
-	expiry := s.scheduler.Now().Add(s.network.OperationTTL)
+	expiry := protocol.NewTimestamp(s.scheduler.Now().Add(s.network.OperationTTL))
 	isPastExpiry := func(status *replica.Status) bool {
-		return status.Applied != nil && status.Applied.Header.Timestamp.Time().After(expiry)
+		return status.Applied != nil && status.Applied.Header.Timestamp > expiry
 	}
-	var final *finalState
-	s.waitUntil("agreement on empty outboxes", func() bool {
-		s.restartStoppedNodes()
-		if final.isSettled() {
-			return true
-		}
-		if final = nil; len(s.listNodes(func(n *node) bool { return n.process.satisfies(isPastExpiry) })) > 0 {
-			final = s.readFinalState()
-		}
-		return false
+	s.waitUntil("batch after the last expiry", func() bool {
+		return len(s.listNodes(func(n *node) bool { return n.process.satisfies(isPastExpiry) })) > 0
 	})
+	final := s.waitForEmptyOutboxes()
 	if s.checker.violation == nil {
 		s.checker.auditHistory(final)
 	}
 	for _, n := range s.listNodes((*node).isRunning) {
 		s.collectCounters(n.process)
 	}
+}
+
+func (s *simulation) waitForEmptyOutboxes() (final *finalState) {
+	s.waitUntil("agreement on empty outboxes", func() bool {
+		if s.restartStoppedNodes(); final.isSettled() {
+			return true
+		}
+		final = s.readFinalState()
+		return false
+	})
+	return final
 }
 
 // mustRecover exempts an archive whose next batch was lost with wiped disks.

@@ -8,9 +8,12 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -49,4 +52,27 @@ func TestSeedRange(t *testing.T) {
 		summary = append(summary, fmt.Sprintf("%s: %d;", name, totals[name]))
 	}
 	t.Log(summary)
+}
+
+func TestRunDependsOnlyOnSeed(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
+		first, _ := Run(seed, nil)
+		second, _ := Run(seed, io.Discard)
+		require.Equal(t, first, second, "seed %d", seed)
+	}
+}
+
+// TestSeedsThatFailed runs the seeds in testdata/failed-seeds.txt.
+func TestSeedsThatFailed(t *testing.T) {
+	content, err := os.ReadFile("testdata/failed-seeds.txt")
+	require.NoError(t, err)
+	for field := range strings.FieldsSeq(string(content)) {
+		t.Run(field, func(t *testing.T) {
+			t.Parallel()
+			seed, err := strconv.ParseUint(field, 10, 64)
+			require.NoError(t, err)
+			_, err = Run(seed, nil)
+			require.NoError(t, err)
+		})
+	}
 }

@@ -1,0 +1,12 @@
+# Bugs that tests found
+
+## By the simulator and the ledger's property test
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Every seed | A replica proposed only once it served reads, and reads wait for the fence height. After a launch or a restart of all nodes, nobody proposed that batch. | Proposing and serving are separate states. |
+| Seeds 130, 254, 371 and 5 more | A chain that was repaired after the node had validated a batch stayed in the vote's excluded list. A locked batch then never got a quorum, and the partition stalled for good. | Before each vote the node executes repaired chains and checks their signatures. |
+| Seeds 1574, 2395 and 6 more | Committee changes were stored on a timer. After a crash, a savepoint could lie past the switch with the change lost. The node stopped, or counted itself as not intact and blocked the fence. | A batch is applied only once every known change is durable. An unknown epoch pauses replay until a peer supplies it. |
+| Seeds 2045, 2593 | A restore replaced the ledger and forgot its unavailable chains. The seeds showed a missing "running again" report. Reading the code showed that a stopped chain would also run again without a restart (P3). | The new ledger inherits stopped chains and reports the others. |
+| Seeds 2208, 2354, 2541, 2654 | A manifest page corrupted between its download and the opening of the ledger stopped the partition. | The node restores again. |
+| `TestFaultyNodeConvergesWithReference` | After a failed save, repair could need batches that were already pruned. | See `ledger.md`. |
