@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,15 @@ func (p *partition) addObservation(chain protocol.ChainID, state chainState, fro
 
 // readState sets the state from which the replay starts, and records every node's chains.
 func (a *auditor) readState(ctx context.Context) error {
+	if a.accounts != nil {
+		for account, err := range a.accounts {
+			if err != nil {
+				return err
+			}
+			p := a.getPartition(account.ID)
+			p.genesisChains = append(p.genesisChains, Balance{account.ID, account.Balance})
+		}
+	}
 	prepare := a.startFromState
 	if a.fromGenesis {
 		prepare = a.startFromGenesis
@@ -118,6 +128,7 @@ func (p *partition) listChains(ctx context.Context, target *node, start protocol
 			p.addUncheckedNode(target, fmt.Sprintf("list partition %d from chain %d: %v", p.id, *next, err))
 			return err
 		}
+		p.checkPageIsComplete(target, protocol.ChainID(*next), page)
 		next, limit = page.NextChain, limit-len(page.Chains)
 	}
 	return nil
@@ -139,4 +150,27 @@ func (p *partition) recordPage(target *node, page *cairnv1.ListChainsResponse, v
 		visit(protocol.ChainID(chain.Id), state)
 	}
 	return nil
+}
+
+// findGenesisChain returns the index in genesisChains of the first chain at or after id.
+func (p *partition) findGenesisChain(id protocol.ChainID) (index int, found bool) {
+	return slices.BinarySearchFunc(p.genesisChains, id, func(entry Balance, id protocol.ChainID) int { return cmp.Compare(entry.Chain, id) })
+}
+
+// checkPageIsComplete checks that page has every genesis chain from start to its end.
+func (p *partition) checkPageIsComplete(target *node, start protocol.ChainID, page *cairnv1.ListChainsResponse) {
+	index, _ := p.findGenesisChain(start)
+	listed := page.Chains
+	for _, expected := range p.genesisChains[index:] {
+		id := uint64(expected.Chain)
+		if page.NextChain != nil && id >= *page.NextChain {
+			return
+		}
+		for len(listed) > 0 && listed[0].Id < id {
+			listed = listed[1:]
+		}
+		if len(listed) == 0 || listed[0].Id != id {
+			p.addViolation(CheckEqualHashes, "%s does not list chain %d, which is in genesis", target.Name, id)
+		}
+	}
 }

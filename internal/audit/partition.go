@@ -11,6 +11,8 @@ type partition struct {
 	*auditor
 	id     protocol.PartitionID
 	counts Counts
+	// genesisChains is in chain order, and empty if the accounts are not available.
+	genesisChains []Balance
 
 	// mutex guards the partition while nodes and files are read concurrently.
 	mutex sync.Mutex

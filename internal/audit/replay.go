@@ -37,7 +37,13 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 	if err := a.replayUntil(end); err != nil {
 		return err
 	}
+	final := ledger
+	if ledgerTimestamp < end {
+		final = a.captureLedger(end)
+		a.checkSupply(final)
+	}
 	a.checkSupply(ledger)
+	a.report.Ledger = *ledger
 	_ = a.forEachPartition(func(p *partition) error {
 		p.checkUncertifiedObservations()
 		p.checkClientResults()
@@ -48,7 +54,7 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 		return nil
 	})
 	if !a.fromGenesis || a.options.CompleteHistory {
-		return a.checkExpectedBalances()
+		a.checkExpectedBalances(final)
 	}
 	return nil
 }
@@ -158,7 +164,7 @@ func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
 	return ledger
 }
 
-// checkSupply completes ledger, checks its total and adds it to the report.
+// checkSupply adds the start balances to ledger and checks its total.
 func (a *auditor) checkSupply(ledger *Ledger) {
 	for index := range ledger.Balances {
 		balance := &ledger.Balances[index]
@@ -172,5 +178,4 @@ func (a *auditor) checkSupply(ledger *Ledger) {
 		a.addViolation(CheckConservation, "at %s, balances total %d and %d is in flight, but the supply is %d",
 			ledger.Time, ledger.BalanceTotal, ledger.InFlightTotal, ledger.Supply)
 	}
-	a.report.Ledger = *ledger
 }

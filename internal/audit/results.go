@@ -113,18 +113,18 @@ type balanceExpectation struct {
 }
 
 // checkExpectedBalances compares balances with the client histories, which needs no blocks.
-func (a *auditor) checkExpectedBalances() error {
+func (a *auditor) checkExpectedBalances(ledger *Ledger) {
 	if len(a.options.HistoryFiles) == 0 {
-		return nil
+		return
 	}
 	if !a.fromGenesis {
 		a.addLimitation(CheckClientResults, StatusPartial, "payments were compared with channel counters and balances, not with their blocks")
 	}
 	if a.accounts == nil {
 		a.addLimitation(CheckClientResults, StatusPartial, "balances were not compared, because the genesis accounts file is missing")
-		return nil
+		return
 	}
-	expectations, err := a.computeExpectations()
+	expectations := a.computeExpectations(ledger)
 	mismatchCount := 0
 	for chain, expectation := range expectations {
 		if expectation.surplus+expectation.unknownDebit <= expectation.unknownDebit+expectation.unknownCredit {
@@ -137,11 +137,10 @@ func (a *auditor) checkExpectedBalances() error {
 	if mismatchCount > 0 && !a.options.CompleteHistory {
 		a.addLimitation(CheckClientResults, StatusPartial, "%d balances differ from the histories, which is a violation only if those are complete", mismatchCount)
 	}
-	return err
 }
 
-func (a *auditor) computeExpectations() (map[protocol.ChainID]*balanceExpectation, error) {
-	expectations := make(map[protocol.ChainID]*balanceExpectation, len(a.report.Ledger.Balances))
+func (a *auditor) computeExpectations(ledger *Ledger) map[protocol.ChainID]*balanceExpectation {
+	expectations := make(map[protocol.ChainID]*balanceExpectation, len(ledger.Balances))
 	getExpectation := func(chain protocol.ChainID) *balanceExpectation {
 		expectation := expectations[chain]
 		if expectation == nil {
@@ -150,23 +149,21 @@ func (a *auditor) computeExpectations() (map[protocol.ChainID]*balanceExpectatio
 		}
 		return expectation
 	}
-	openAtGenesis := make(map[protocol.ChainID]bool, a.genesis.ChainCount)
-	for account, err := range a.accounts {
-		if err != nil {
-			return nil, err
+	for _, p := range a.partitions {
+		for _, balance := range p.genesisChains {
+			getExpectation(balance.Chain).surplus = -balance.Amount
 		}
-		getExpectation(account.ID).surplus, openAtGenesis[account.ID] = -account.Balance, true
 	}
-	for _, balance := range a.report.Ledger.Balances {
+	for _, balance := range ledger.Balances {
 		getExpectation(balance.Chain).surplus += balance.Amount
 	}
-	for _, payment := range a.report.Ledger.InFlight {
+	for _, payment := range ledger.InFlight {
 		getExpectation(payment.FinalRecipient).surplus += payment.Amount
 	}
 	for _, p := range a.partitions {
 		for key, result := range p.clientResults {
 			applied := result.findApplied()
-			if applied != nil && (applied.status == statusCredited || applied.status == statusSent && openAtGenesis[applied.recipient] && openAtGenesis[applied.firstHop]) {
+			if applied != nil && (applied.status == statusCredited || applied.status == statusSent && a.isInGenesis(applied.recipient) && a.isInGenesis(applied.firstHop)) {
 				getExpectation(key.chain).surplus += applied.amount
 				getExpectation(applied.recipient).surplus -= applied.amount
 				continue
@@ -179,5 +176,11 @@ func (a *auditor) computeExpectations() (map[protocol.ChainID]*balanceExpectatio
 			}
 		}
 	}
-	return expectations, nil
+	return expectations
+}
+
+// isInGenesis reports whether chain has always been open, and so has refunded nothing.
+func (a *auditor) isInGenesis(chain protocol.ChainID) bool {
+	_, found := a.getPartition(chain).findGenesisChain(chain)
+	return found
 }

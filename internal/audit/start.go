@@ -15,15 +15,13 @@ import (
 func (a *auditor) startFromGenesis(ctx context.Context) error {
 	if a.accounts == nil {
 		a.addLimitation(CheckConservation, StatusPartial, "without the genesis accounts file, only the total of the opening balances was checked")
-	} else {
-		for account, err := range a.accounts {
-			if err != nil {
-				return err
-			}
-			a.getPartition(account.ID).getChain(account.ID).startBalance = account.Balance
-		}
 	}
-	return a.forEachPartition(func(p *partition) error { return p.listAllChains(ctx, func(protocol.ChainID, chainState) {}) })
+	return a.forEachPartition(func(p *partition) error {
+		for _, balance := range p.genesisChains {
+			p.getChain(balance.Chain).startBalance = balance.Amount
+		}
+		return p.listAllChains(ctx, func(protocol.ChainID, chainState) {})
+	})
 }
 
 // startFromState builds the model from listings that follow the start cut.
