@@ -56,21 +56,28 @@ func parseChainKind(name string) (client.ChainKind, error) {
 
 func readChainRows(command *cobra.Command, path string) (rows []chainRow, err error) {
 	lines := map[client.ChainID]int{}
-	err = readTable(command, path, chainColumns, func(row *table.Row) (err error) {
-		parsed := chainRow{line: row.Line, id: client.ChainID(row.ParseUint("id"))}
-		if err := parsed.owner.UnmarshalText([]byte(row.GetText("owner"))); err != nil {
-			return fmt.Errorf("owner: %w", err)
-		}
-		if parsed.kind, err = parseChainKind(row.GetText("kind")); err != nil {
-			return err
-		}
-		if line, ok := lines[parsed.id]; ok {
-			return fmt.Errorf("chain %d is also on line %d", parsed.id, line)
-		}
-		rows, lines[parsed.id] = append(rows, parsed), row.Line
-		return client.NewOpenChain(parsed.id, parsed.owner, parsed.kind).Validate()
+	err = readTable(command, path, chainColumns, func(row *table.Row) error {
+		parsed, err := parseChainRow(row, lines)
+		rows = append(rows, parsed)
+		return err
 	})
 	return rows, err
+}
+
+// parseChainRow reads chainColumns. lines holds the line of each chain so far.
+func parseChainRow(row *table.Row, lines map[client.ChainID]int) (parsed chainRow, err error) {
+	parsed = chainRow{line: row.Line, id: client.ChainID(row.ParseUint("id"))}
+	if err := parsed.owner.UnmarshalText([]byte(row.GetText("owner"))); err != nil {
+		return parsed, fmt.Errorf("owner: %w", err)
+	}
+	if parsed.kind, err = parseChainKind(row.GetText("kind")); err != nil {
+		return parsed, err
+	}
+	if line, ok := lines[parsed.id]; ok {
+		return parsed, fmt.Errorf("chain %d is also on line %d", parsed.id, line)
+	}
+	lines[parsed.id] = row.Line
+	return parsed, client.NewOpenChain(parsed.id, parsed.owner, parsed.kind).Validate()
 }
 
 // openChainsFromFile opens nothing unless the whole file is valid. It stops at the

@@ -36,6 +36,10 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDemoCommand(),
+		newKeygenCommand(),
+		newInitCommand(),
+		newGenesisCommand(),
+		newDoctorCommand(),
 		newNodeCommand(),
 		newCommitteeCommand(),
 		newLostDiskCommand(),

@@ -111,7 +111,7 @@ func LoadNode(path string) (Node, error) {
 	for _, file := range node.listFiles() {
 		*file.path = resolvePath(directory, *file.path)
 	}
-	if err := node.validate(); err != nil {
+	if err := node.Validate(); err != nil {
 		return Node{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return node, nil
@@ -142,7 +142,8 @@ func (n *Node) listFiles() []fileSetting {
 	}
 }
 
-func (n *Node) validate() error {
+// Validate reports the first setting that is missing or out of range.
+func (n *Node) Validate() error {
 	switch {
 	case n.DataDirectory == "":
 		return errors.New("data_directory is empty")

@@ -95,7 +95,7 @@ func FuzzDecodeNode(f *testing.F) {
 	f.Add("partitions = [0]\n[tuning]\nstore.cache_bytes = 1")
 	f.Fuzz(func(_ *testing.T, text string) {
 		node := DefaultNode()
-		if decodeTOML([]byte(text), &node) == nil && node.validate() == nil {
+		if decodeTOML([]byte(text), &node) == nil && node.Validate() == nil {
 			_ = node.Tuning.ApplyTo(&testOptions{})
 		}
 	})

@@ -64,10 +64,10 @@ func TestNodesFileIsValidated(t *testing.T) {
 	require.Equal(t, []protocol.PartitionID{0, 1}, nodes[0].Partitions)
 
 	for expected, change := range map[string]func(*Node){
-		"entries 1 and 2 both host partition 0": func(node *Node) { node.Key = valid.Key },
-		"partitions includes 2":                 func(node *Node) { node.Partitions = []protocol.PartitionID{2} },
-		"key is missing":                        func(node *Node) { node.Key = protocol.PublicKey{} },
-		`peer_address is "b.example"`:           func(node *Node) { node.PeerAddress = "b.example" },
+		"both host partition 0":       func(node *Node) { node.Key = valid.Key },
+		"partitions includes 2":       func(node *Node) { node.Partitions = []protocol.PartitionID{2} },
+		"key is missing":              func(node *Node) { node.Key = protocol.PublicKey{} },
+		`peer_address is "b.example"`: func(node *Node) { node.PeerAddress = "b.example" },
 	} {
 		invalid := valid
 		invalid.Key = protocol.PublicKey{2}

@@ -32,33 +32,57 @@ type nodesDocument struct {
 
 // ReadNodes reads and validates the nodes file at path.
 func ReadNodes(path string, partitionCount int) ([]Node, error) {
-	var document nodesDocument
-	if err := config.ReadTOML(path, &document); err != nil {
-		return nil, fmt.Errorf("read node addresses: %w", err)
-	}
-	if len(document.Nodes) == 0 {
-		return nil, fmt.Errorf("%s: expected at least one [[node]] entry", path)
-	}
+	return MergeNodes([]string{path}, partitionCount)
+}
+
+// MergeNodes reads the nodes files at paths and validates their entries together.
+func MergeNodes(paths []string, partitionCount int) (nodes []Node, err error) {
 	type replicaID struct {
 		key       protocol.PublicKey
 		partition protocol.PartitionID
 	}
-	entryNumbers := map[replicaID]int{}
-	for index := range document.Nodes {
-		node := &document.Nodes[index]
-		if err := node.normalize(partitionCount); err != nil {
-			return nil, fmt.Errorf("%s: entry %d (%q): %w", path, index+1, node.Name, err)
+	hostLocations := map[replicaID]string{}
+	for _, path := range paths {
+		var document nodesDocument
+		if err := config.ReadTOML(path, &document); err != nil {
+			return nil, fmt.Errorf("read node addresses: %w", err)
 		}
-		for _, partition := range node.Partitions {
-			id := replicaID{node.Key, partition}
-			if previous, exists := entryNumbers[id]; exists {
-				return nil, fmt.Errorf("%s: entries %d and %d both host partition %d with the key of %q",
-					path, previous, index+1, partition, node.Name)
+		if len(document.Nodes) == 0 {
+			return nil, fmt.Errorf("%s: expected at least one [[node]] entry", path)
+		}
+		for index, node := range document.Nodes {
+			location := fmt.Sprintf("entry %d (%q) of %s", index+1, node.Name, path)
+			if err := node.normalize(partitionCount); err != nil {
+				return nil, fmt.Errorf("%s: %w", location, err)
 			}
-			entryNumbers[id] = index + 1
+			for _, partition := range node.Partitions {
+				id := replicaID{node.Key, partition}
+				if previous, exists := hostLocations[id]; exists {
+					return nil, fmt.Errorf("%s and %s both host partition %d with one key", previous, location, partition)
+				}
+				hostLocations[id] = location
+			}
+			nodes = append(nodes, node)
 		}
 	}
-	return document.Nodes, nil
+	return nodes, nil
+}
+
+// CheckCoverage reports each of members that lacks a node for some partition.
+func CheckCoverage(nodes []Node, members []protocol.Member, partitionCount int) (err error) {
+	hosted := map[protocol.PublicKey][]protocol.PartitionID{}
+	for _, node := range nodes {
+		hosted[node.Key] = append(hosted[node.Key], node.Partitions...)
+	}
+	for _, member := range members {
+		missing := slices.DeleteFunc(AssignPartitions(0, 1, partitionCount), func(partition protocol.PartitionID) bool {
+			return slices.Contains(hosted[member.Key], partition)
+		})
+		if len(missing) > 0 {
+			err = errors.Join(err, fmt.Errorf("validator %q has no node for partitions %v", member.Name, missing))
+		}
+	}
+	return err
 }
 
 // WriteNodes atomically replaces the nodes file at path.
