@@ -1,0 +1,33 @@
+# What the simulator can detect
+
+A simulator that passes proves little until deliberate bugs make it fail. Each bug below was applied alone, with a build overlay,
+and run on seeds 1 to 100 (all measured).
+
+| Deliberate bug | Failing seeds | Reported as | Package test that also fails, where one was run |
+|---|---|---|---|
+| No outbox rebuild at start | 0, then 8 | Outboxes never drain | `TestOpenRebuildsOutboxesWithoutOldBatches` |
+| No fence | 3 | Conflicting votes | |
+| Lock adopted without a sufficient set of timeouts | **0** | | None in `consensus` at the time |
+| Vote sent before its fsync | 100 | Vote before its batch was durable | |
+| No state hash check of a snapshot | 3 | A node stops without a storage fault | `TestEveryByteOfAHeadIsVerified` |
+| A worker continues after a failed save | **0** | | `TestFailedSaveStopsOneChainUntilRestart` and two more |
+| No duplicate check on delivery | at least 4; the run was cut short | Outboxes never drain | `TestMoneyIsConservedAndEverythingAppliesOnceAcrossRestores` |
+| No check of delivery proofs | 3 | An ack covers an unconsumed message | |
+| No check of owner signatures | 4 | An unsigned operation is certified | |
+| No locking rule | 3 | A vote breaks a lock | |
+| No excluded chains | 14 | A vote covers a stopped chain | |
+
+The missing outbox rebuild first went unnoticed. After healing, the run made every chain pay before it required empty outboxes,
+and those payments restarted the stalled deliveries. Outboxes must now drain first.
+
+A vote before its fsync was not expected to cause a double vote, because the fence covers a lost vote too. The checker
+therefore opens a crash copy of the voter's log when a vote is sent.
+
+The checker does not see which saves failed, and a node that continues after a lost save is later repaired from peers, so that bug
+is left to the ledger's tests. Skipping the wait before a lock adoption needs a mass wipe just after an unseen certificate, with the
+only surviving signer cut off between its fence answer and its timeout. Random schedules did not produce that.
+
+## Speed
+
+A signature is the key followed by the digest, and the store is a map. A seed then takes 0.16 s of CPU for 12 s of load and about
+120 certified batches.
