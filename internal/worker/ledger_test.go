@@ -128,12 +128,15 @@ func TestBurstOfChangesIsCheckpointedWithinTheInterval(t *testing.T) {
 	}
 }
 
-// BenchmarkVoter measures Execute, Commit and saves to a memory engine for one of
-// eight partitions of 250,000 chains at 30,000 payments/s, in batches of 50 ms.
-// Use -benchtime 2400x for two minutes of ledger time.
+// BenchmarkVoter measures Execute, Commit and saves to a memory engine for
+// 250,000 chains at 30,000 payments/s, in batches of 50 ms.
+// Use -benchtime 1200x for a minute of ledger time.
 func BenchmarkVoter(b *testing.B) {
-	const chainCount, merchantCount, batchSize = 31_250, 1250, 188
-	n := newTestNetwork(b, chainCount, DefaultOptions())
+	const chainCount, merchantCount, batchSize = 250_000, 10_000, 1500
+	options := DefaultOptions()
+	options.CacheBytes = 2 << 30
+	n := newTestNetwork(b, chainCount, options)
+	n.reference.config.CacheBytes = options.CacheBytes
 	random := rand.New(rand.NewPCG(1, 2))
 	merchants := rand.NewZipf(random, 1.1, 1, merchantCount-1)
 	bodies, certificates := make([][]byte, b.N), make([]*protocol.Certificate, b.N)
