@@ -56,3 +56,20 @@ func ReadGenesis(path string) (*protocol.Genesis, error) {
 func WriteGenesis(path string, genesis *protocol.Genesis) error {
 	return config.WriteJSON(path, genesis, config.PublicFileMode)
 }
+
+// LoadTrustRoot returns a genesis and a verifier that starts from it or, unless
+// trustedEpochPath is empty, from the epoch record in that file.
+func LoadTrustRoot(genesisPath, trustedEpochPath string) (*protocol.Genesis, *protocol.Verifier, error) {
+	genesis, err := ReadGenesis(genesisPath)
+	if err != nil {
+		return nil, nil, err
+	}
+	var trusted *protocol.EpochRecord
+	if trustedEpochPath != "" {
+		if err := config.ReadJSON(trustedEpochPath, &trusted); err != nil {
+			return nil, nil, fmt.Errorf("read trusted_epoch_file: %w", err)
+		}
+	}
+	verifier, err := protocol.NewVerifier(genesis, protocol.Ed25519, trusted)
+	return genesis, verifier, err
+}

@@ -90,16 +90,7 @@ func (n *node) loadFiles() (err error) {
 		return fmt.Errorf("read key_file: %w", err)
 	}
 	n.signer = n.privateKey.NewSigner()
-	if n.genesis, err = netdir.ReadGenesis(n.config.GenesisFile); err != nil {
-		return err
-	}
-	var trusted *protocol.EpochRecord
-	if n.config.TrustedEpochFile != "" {
-		if err := config.ReadJSON(n.config.TrustedEpochFile, &trusted); err != nil {
-			return fmt.Errorf("read trusted_epoch_file: %w", err)
-		}
-	}
-	if n.verifier, err = protocol.NewVerifier(n.genesis, protocol.Ed25519, trusted); err != nil {
+	if n.genesis, n.verifier, err = netdir.LoadTrustRoot(n.config.GenesisFile, n.config.TrustedEpochFile); err != nil {
 		return err
 	}
 	if n.partitionIDs, err = netdir.ResolvePartitions(n.config.Partitions, n.genesis.PartitionCount); err != nil {

@@ -48,8 +48,8 @@ func BenchmarkSaves(b *testing.B) {
 	}{
 		{"default", keepOptions},
 		{"depth_4", setLevel0Depth(4)},
-		{"depth_40", setLevel0Depth(40)},
-		{"depth_60", setLevel0Depth(60)},
+		{"depth_20", setLevel0Depth(20)},
+		{"small_cache", func(options *pebble.Options) { options.CacheSize = memTableBytes }},
 		{"unsplit_tables", func(options *pebble.Options) { options.Experimental.SpanPolicyFunc = nil }},
 		{"value_separation", separateValues},
 		{"wal", enableWAL},

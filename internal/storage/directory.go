@@ -132,11 +132,7 @@ func (d *Directory) DropPartition(partition protocol.PartitionID) error {
 	if err != nil {
 		return err
 	}
-	keys, err := store.ListKeys()
-	if err != nil {
-		return err
-	}
-	if err := store.CommitRestore(nil, keys); err != nil {
+	if err := store.DeleteAll(); err != nil {
 		return err
 	}
 	return errors.Join(d.files.RemoveAll(d.getLogPath(partition)), syncDirectory(d.files, d.path))

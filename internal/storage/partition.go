@@ -189,6 +189,15 @@ func (p *PartitionStore) ListKeys() ([]Key, error) {
 	return keys, nil
 }
 
+// DeleteAll durably deletes every savepoint, head and page of the partition.
+func (p *PartitionStore) DeleteAll() error {
+	keys, err := p.ListKeys()
+	if err != nil {
+		return err
+	}
+	return p.CommitRestore(nil, keys)
+}
+
 // CommitRestore atomically and durably makes savepoint, whose content has been
 // imported, the only one, and deletes the keys that it does not refer to. A nil
 // savepoint leaves none.

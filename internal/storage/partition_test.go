@@ -15,10 +15,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-const (
-	testChain     protocol.ChainID = 7
-	testPageCount                  = 4
-)
+const testChain protocol.ChainID = 7
+
+const testPageCount = 4
 
 func newSavepoint(height protocol.BatchHeight, unsaved ...UnsavedChain) *Savepoint {
 	return &Savepoint{&protocol.Certificate{Header: protocol.Header{Height: height, ReplayFrom: 1}, Phase: protocol.PhaseCommit}, unsaved}

@@ -74,9 +74,11 @@ func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog
 	}
 	options.EnsureDefaults()
 	err := e.runUntilFailure(func() (err error) {
-		staging := files.PathJoin(path, stagingName)
-		if err := errors.Join(createDirectory(files, path), files.RemoveAll(staging), files.MkdirAll(staging, directoryMode)); err != nil {
-			return err
+		if !options.ReadOnly {
+			staging := files.PathJoin(path, stagingName)
+			if err := errors.Join(createDirectory(files, path), files.RemoveAll(staging), files.MkdirAll(staging, directoryMode)); err != nil {
+				return err
+			}
 		}
 		// Write errors never return, so an error that no system call explains describes the content.
 		e.database, err = pebble.Open(path, options)
@@ -220,7 +222,7 @@ func (e *pebbleEngine) Sync() error { return e.runUntilFailure(e.database.Flush)
 // Close abandons a failed engine, whose parked goroutines would block it.
 func (e *pebbleEngine) Close() error {
 	if e.Err() != nil {
-		return nil
+		return nil //nolint:nilerr // The call that failed has reported the error.
 	}
 	go func() {
 		e.closeMutex.Lock()

@@ -10,8 +10,9 @@ import (
 
 // journal/store-write-volume.md has the measurements behind these sizes.
 const (
-	memTableBytes   = 32 << 20
-	blockCacheBytes = 32 << 20
+	memTableBytes = 32 << 20
+	// Pebble subtracts its memtables, normally two, from the cache.
+	blockCacheBytes = 2*memTableBytes + 48<<20
 	tableBlockBytes = 8 << 10
 	tableFileBytes  = 8 << 20
 	maxOpenTables   = 2048
@@ -19,7 +20,7 @@ const (
 
 	// Level 0 is compacted at this depth or file count. Most heads and pages are
 	// deleted within a minute, so many are dropped before they are ever copied.
-	maxLevel0Sublevels = 20
+	maxLevel0Sublevels = 40
 	maxLevel0Files     = 1000
 )
 

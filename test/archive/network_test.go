@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/cli"
+	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/netclient"
+	"github.com/corvane-pay/cairn/internal/testnet"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+	"github.com/corvane-pay/cairn/test/harness"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+type testNetwork struct {
+	*harness.Network
+	t      *testing.T
+	client *client.Client
+}
+
+func launchNetwork(t *testing.T, adjustSpec func(*testnet.Spec)) *testNetwork {
+	t.Parallel()
+	spec := harness.DefaultSpec()
+	spec.CheckpointInterval, spec.SavepointInterval = time.Second, 500*time.Millisecond
+	adjustSpec(&spec)
+	network := harness.Launch(t, spec)
+	return &testNetwork{network, t, network.NewClient()}
+}
+
+// runCommand returns the standard error of a command, and decodes its output into result if it succeeds.
+func (n *testNetwork) runCommand(expectedExitCode int, result any, arguments ...string) string {
+	n.t.Helper()
+	var stdout, stderr bytes.Buffer
+	require.Equal(n.t, expectedExitCode, cli.Run(n.NewContext(), append(arguments, "--json"), &stdout, &stderr), stderr.String())
+	if result != nil {
+		require.NoError(n.t, json.Unmarshal(stdout.Bytes(), result))
+	}
+	return stderr.String()
+}
+
+// runOffline runs a command on the files of node and returns its result for each partition.
+func runOffline[T any](n *testNetwork, node localnet.Node, arguments ...string) []T {
+	n.t.Helper()
+	var result struct{ Partitions []T }
+	n.runCommand(0, &result, append(arguments, "--config", node.GetPath(testnet.ConfigFile))...)
+	require.Len(n.t, result.Partitions, n.Spec.CountPartitions())
+	return result.Partitions
+}
+
+func (n *testNetwork) requireRefusal(expectedMessage string, node localnet.Node, arguments ...string) {
+	n.t.Helper()
+	require.Regexp(n.t, expectedMessage, n.runCommand(1, nil, append(arguments, "--config", node.GetPath(testnet.ConfigFile))...))
+}
+
+func (n *testNetwork) sendPayments(count int, awaitedStatus string) {
+	for range count {
+		n.runCommand(0, nil, "pay", "--network", n.Path, "--from", "1", "--to", "2", "--amount", "1", "--wait", awaitedStatus)
+	}
+}
+
+// getLogs returns the log bounds of each partition of node.
+func (n *testNetwork) getLogs(node localnet.Node) (logs []*cairnv1.LogStatus) {
+	status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+	require.NoError(n.t, err)
+	for _, partition := range status.Partitions {
+		logs = append(logs, partition.Log)
+	}
+	return logs
+}
+
+func (n *testNetwork) waitUntilLogs(nodes []localnet.Node, isExpected func(partition int, log *cairnv1.LogStatus) bool) {
+	n.t.Helper()
+	ctx := n.NewContext()
+	for _, node := range nodes {
+		for partition := range n.Spec.CountPartitions() {
+			for log := n.getLogs(node)[partition]; !isExpected(partition, log); log = n.getLogs(node)[partition] {
+				require.NoError(n.t, ctx.Err(), "partition %d of %s has log %v", partition, node.Directory, log)
+				time.Sleep(pollInterval)
+			}
+		}
+	}
+}
+
+// waitUntilPruned returns when no validator has a batch that is certified now.
+func (n *testNetwork) waitUntilPruned() {
+	n.t.Helper()
+	current := n.getLogs(n.ListValidatorNodes()[0])
+	n.waitUntilLogs(n.ListValidatorNodes(), func(partition int, log *cairnv1.LogStatus) bool {
+		return log.FirstBatchHeight > current[partition].LastBatchHeight
+	})
+}
+
+// waitForSavepoints returns after enough batches that only missing archives can prevent pruning.
+func (n *testNetwork) waitForSavepoints() {
+	n.t.Helper()
+	const idleBatchCount = 8
+	current := n.getLogs(n.ListValidatorNodes()[0])
+	n.waitUntilLogs(n.ListValidatorNodes(), func(partition int, log *cairnv1.LogStatus) bool {
+		return log.LastBatchHeight > current[partition].LastBatchHeight+idleBatchCount
+	})
+}

@@ -1,0 +1,66 @@
+package archive
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/audit"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/offline"
+	"github.com/corvane-pay/cairn/internal/testnet"
+)
+
+func TestValidatorStartsFromASnapshotFile(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) { spec.Archives, spec.HugeChainBytes = 0, 200<<10 })
+	holdDelivery := func(isHeld bool) {
+		require.NoError(t, n.UpdateFaults(n.NewContext(), n.ListNodes(), func(settings *fault.Settings) { settings.HoldDelivery = isHeld }))
+	}
+	holdDelivery(true)
+	n.sendPayments(4, "sent")
+	n.waitForSavepoints()
+	// These payments give the savepoint a log tail.
+	n.runCommand(0, nil, "load", "--network", n.Path, "--rate", "20", "--duration", "3s", "--wait", "sent")
+
+	source, joiner, path := n.ListValidatorNodes(0), n.ListValidatorNodes(1), filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, n.Kill(n.NewContext(), source))
+	exported := runOffline[offline.SnapshotPartition](n, source[0], "snapshot", "export", path)
+	require.GreaterOrEqual(t, exported[0].UnfinishedMessages+exported[1].UnfinishedMessages, uint64(4))
+	require.Equal(t, exported, runOffline[offline.SnapshotPartition](n, joiner[0], "snapshot", "verify", path))
+	n.requireRefusal("has already run", source[0], "snapshot", "import", path)
+	n.restartWithoutDownload(source[0])
+
+	require.NoError(t, n.EraseData(n.NewContext(), joiner))
+	requireAlteredFilesRefused(t, n.loadFiles(joiner[0]), path)
+	for range 2 {
+		require.Equal(t, exported, runOffline[offline.SnapshotPartition](n, joiner[0], "snapshot", "import", path))
+	}
+	n.restartWithoutDownload(joiner[0])
+
+	// Every further certificate needs the joiner's vote.
+	require.NoError(t, n.Kill(n.NewContext(), source))
+	holdDelivery(false)
+	n.WaitUntilDrained(n.ListValidatorNodes(1, 2, 3))
+	n.RequireCleanAudit(audit.Options{})
+}
+
+func requireAlteredFilesRefused(t *testing.T, node *offline.Node, path string) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for offset := 0; offset < len(content); offset += 1 + min(offset/20, 499) {
+		flipped := bytes.Clone(content)
+		flipped[offset] ^= 1
+		for _, altered := range [][]byte{flipped, content[:offset]} {
+			_, err := node.ImportSnapshot(t.Context(), bytes.NewReader(altered))
+			require.Error(t, err, "offset %d of %d", offset, len(content))
+		}
+	}
+	_, err = node.ImportSnapshot(t.Context(), bytes.NewReader(append(content, 0)))
+	require.ErrorContains(t, err, "after its last partition")
+	written, err := filepath.Glob(filepath.Join(node.Config.DataDirectory, "*"))
+	require.NoError(t, err)
+	require.Empty(t, written)
+}
