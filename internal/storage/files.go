@@ -30,6 +30,7 @@ func replaceFile(files vfs.FS, path string, content []byte) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	file = bypassCache(file)
 	if _, err = file.Write(content); err == nil {
 		err = file.Sync()
 	}

@@ -348,6 +348,7 @@ func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certi
 	if err != nil {
 		return nil, nil, err
 	}
+	file = bypassCache(file)
 	defer func() {
 		if err = errors.Join(err, file.Close()); err != nil {
 			l.indexes.Remove(id) // A transient read error may have produced the index.

@@ -200,7 +200,11 @@ func (e *pebbleEngine) Write(mutations []Mutation) error {
 func (e *pebbleEngine) Ingest(mutations []Mutation) error {
 	return e.runUntilFailure(func() error {
 		path := e.options.FS.PathJoin(e.path, stagingName, fmt.Sprintf("%d.sst", e.tableCount.Add(1)))
-		file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+		category := vfs.WriteCategoryUnspecified
+		if len(mutations) > 0 && keySpace(mutations[0].Key[0]) == spaceRecordPage {
+			category = coldWrites
+		}
+		file, err := e.options.FS.Create(path, category)
 		if err != nil {
 			return err
 		}

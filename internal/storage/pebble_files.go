@@ -15,6 +15,8 @@ const (
 	pebbleMarkerPrefix = "marker."
 	// tableWriteBytes replaces Pebble's 4 KiB writes, whose system calls dominate a restore.
 	tableWriteBytes = 256 << 10
+	// coldWrites marks a table that is unlikely to be read soon.
+	coldWrites vfs.DiskWriteCategory = "cold"
 )
 
 // pebbleFS is the file system of one pebbleEngine. It keeps a failed engine,
@@ -42,6 +44,9 @@ func (f *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	file, err := f.interceptedFS.Create(path, category)
 	if isTable := strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob"); err != nil || !isTable {
 		return file, err
+	}
+	if category == coldWrites {
+		return bypassCache(file), nil
 	}
 	writer := tableWriters.Get().(*bufio.Writer)
 	writer.Reset(file)
