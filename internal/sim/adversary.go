@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/delivery"
 	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -181,6 +183,18 @@ func (a *adversary) rewriteProposal(message envelope, alterBatch func(*proposal,
 	return encodeConsensusMessage(wireProposal, p)
 }
 
+// forgeEvidence proves ack through a source header that nobody has certified.
+func forgeEvidence(p *proposal, ack protocol.Ack) {
+	forged := delivery.Delivery{
+		Certificate: protocol.Certificate{Header: p.header, Phase: protocol.PhaseCommit},
+		Bundles:     []protocol.Bundle{{Destination: p.header.Partition, Acks: []protocol.Ack{ack}}},
+	}
+	hashes := protocol.ComputeBundleHashes(forged.Bundles)
+	forged.Certificate.Header.MessagesRoot, forged.Path = merkle.ComputeListRoot(hashes), merkle.ProveRange(hashes, 0, 1)
+	deliveries := codec.ReadList[delivery.Delivery](codec.NewReader(p.evidence), protocol.MaxEvidenceDeliveries)
+	p.evidence = codec.AppendList(nil, append(deliveries, forged))
+}
+
 // forgeBatch makes one change, the same for every recipient of the proposal.
 func forgeBatch(p *proposal, body *protocol.Body) {
 	if len(body.Blocks) == 0 {
@@ -189,6 +203,9 @@ func forgeBatch(p *proposal, body *protocol.Body) {
 	switch block, choice := &body.Blocks[0], p.header.BodyHash[0]%6; {
 	case choice == 0 && len(body.IncomingAcks) > 0:
 		body.IncomingAcks[0].Sequence += 100
+		if p.header.BodyHash[1]%2 == 0 {
+			forgeEvidence(p, body.IncomingAcks[0])
+		}
 	case choice <= 1 && len(body.EmittedAcks) > 0:
 		body.EmittedAcks[0].Sequence += 100
 	case choice <= 2 && len(block.Operations) > 0:
