@@ -72,7 +72,7 @@ func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntr
 		return nil, err
 	}
 	version, err := chain.Restore(head, l.pages)
-	return &checkpoint{entry: entry, block: head.Block, version: version}, err
+	return newLoadedCheckpoint(entry, head.Block, version), err
 }
 
 // registerWorker makes w, a result of findWorker, the worker of its chain.
@@ -110,7 +110,7 @@ func (l *Ledger) trimCache(scanLimit int) {
 		switch {
 		case w.queuedSaves > 0 || l.unsaved[w.id] != nil || w.stored == nil:
 			// The store cannot replace this worker's memory, or its failure state.
-		case w.isReferenced || w.uncoveredSince != 0 || w.current.OutboxCount() > 0:
+		case w.isReferenced || w.uncoveredSince != 0 || w.size.outboxCount > 0:
 			l.releasePages(w)
 		default:
 			l.setCurrent(w, nil)
@@ -125,11 +125,11 @@ func (l *Ledger) trimCache(scanLimit int) {
 
 // releasePages drops the stored pages of a large chain that must stay loaded.
 func (l *Ledger) releasePages(w *worker) {
-	if w.current.ResidentBytes() < l.config.CacheBytes/releaseThresholdDivisor {
+	if w.size.residentBytes < l.config.CacheBytes/releaseThresholdDivisor {
 		return
 	}
 	saved := w.stored.version
 	l.setCurrent(w, w.current.Release(saved))
-	w.stored = &checkpoint{entry: w.stored.entry, block: w.stored.block, version: saved.Release(saved)}
+	w.stored = newLoadedCheckpoint(w.stored.entry, w.stored.block, saved.Release(saved))
 	w.latest = w.stored
 }

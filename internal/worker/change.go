@@ -22,6 +22,7 @@ type change struct {
 	// isCovered is set during replay if the chain's checkpoint includes the change.
 	isCovered bool
 	next      *chain.Chain // nil if the change was not executed
+	nextSize  versionSize  // of next, or zero; measured while next is in the processor's cache
 	err       error
 }
 

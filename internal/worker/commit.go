@@ -54,7 +54,10 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 		}
 	}
 	if w.state == StateRunning {
-		l.setCurrent(w, c.next)
+		if c.nextSize == (versionSize{}) {
+			c.nextSize = measureVersion(c.next)
+		}
+		l.setMeasuredCurrent(w, c.next, c.nextSize)
 	}
 	if c.hasEffects() || c.checkpoint != nil {
 		w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
@@ -79,5 +82,5 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 
 // newCheckpoint copies the checkpoint block, so that it does not retain the body.
 func (c *change) newCheckpoint(height protocol.BatchHeight, version *chain.Chain) *checkpoint {
-	return &checkpoint{entry: protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height), block: new(*c.checkpoint), version: version}
+	return newLoadedCheckpoint(protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height), c.checkpoint, version)
 }

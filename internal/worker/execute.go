@@ -39,13 +39,14 @@ func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *
 	}
 	execution := &Execution{Body: body, Summary: summary, context: context, changes: splitBody(body, summary)}
 	taskEffects := make([]chain.Effects, countTasks(len(execution.changes)))
+	execution.Authorizations = reserveAuthorizations(execution.changes, taskEffects)
 	l.runChanges(execution.changes, func(index int) {
 		c := &execution.changes[index]
 		if l.prepareChange(c, header.Height) {
 			c.next, c.err = c.verifyEffects(context, c.worker.current, &taskEffects[index/changesPerTask])
+			c.nextSize = measureVersion(c.next)
 		}
 	})
-	execution.Authorizations = make([]chain.Request, 0, len(body.Blocks))
 	for i := range taskEffects {
 		execution.Authorizations = append(execution.Authorizations, taskEffects[i].Authorizations...)
 	}
@@ -53,6 +54,22 @@ func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *
 		return nil, fmt.Errorf("%w %d of partition %d: %w", ErrInvalidBatch, header.Height, l.config.Partition, err)
 	}
 	return execution, nil
+}
+
+// reserveAuthorizations gives each task its own part of one empty slice, which it returns.
+func reserveAuthorizations(changes []change, taskEffects []chain.Effects) []chain.Request {
+	ends, operationCount := make([]int, len(taskEffects)), 0
+	for i := range changes {
+		if block := changes[i].block; block != nil {
+			operationCount += len(block.Operations)
+		}
+		ends[i/changesPerTask] = operationCount
+	}
+	all, start := make([]chain.Request, 0, operationCount), 0
+	for task, end := range ends {
+		taskEffects[task].Authorizations, start = all[start:start:end], end
+	}
+	return all
 }
 
 func (l *Ledger) checkHeight(height protocol.BatchHeight) error {
@@ -96,6 +113,9 @@ func (l *Ledger) runChanges(changes []change, work func(index int)) {
 
 // assignWorkers sets the worker of each change of one task and prefetches its chain.
 func (l *Ledger) assignWorkers(changes []change) {
+	if changes[0].worker != nil {
+		return // This is the second pass of Build.
+	}
 	for i := range changes {
 		changes[i].worker = l.findWorker(changes[i].id)
 	}

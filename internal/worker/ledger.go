@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"container/list"
 	"errors"
 	"fmt"
 
@@ -26,11 +25,10 @@ type Ledger struct {
 	manifestEdits merkle.Batch // scratch
 
 	workers map[protocol.ChainID]*worker
-	// uncovered lists the workers with uncovered effects, oldest first.
-	uncovered list.List
-	cohorts   []*cohort // of the workers in uncovered, oldest first
-	// senders holds the chains whose outbox is not empty.
-	senders map[protocol.ChainID]struct{}
+	// uncovered is the sentinel of the ring of workers with uncovered effects.
+	uncovered      worker
+	uncoveredCount int
+	cohorts        []*cohort // of the workers in uncovered, oldest first
 	// newChains holds the chains that have a block and no checkpoint.
 	newChains map[protocol.ChainID]struct{}
 	// unsaved holds the workers that are not running, or were not at the last savepoint.
@@ -55,9 +53,9 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	l := &Ledger{
 		config: config, pivot: *header, height: header.ReplayFrom - 1, timestamp: header.Timestamp,
 		workers: map[protocol.ChainID]*worker{}, unsaved: map[protocol.ChainID]*worker{},
-		senders: map[protocol.ChainID]struct{}{}, newChains: map[protocol.ChainID]struct{}{},
+		newChains: map[protocol.ChainID]struct{}{},
 	}
-	l.pages = &pageSource{l}
+	l.pages, l.uncovered.older, l.uncovered.newer = &pageSource{l}, &l.uncovered, &l.uncovered
 	senders, err := l.loadManifest(header.ManifestRoot)
 	if err != nil {
 		return nil, fmt.Errorf("load manifest of partition %d at batch %d: %w", config.Partition, header.Height, err)

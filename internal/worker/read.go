@@ -99,8 +99,17 @@ func (l *Ledger) ListChains(from protocol.ChainID, limit int) ([]protocol.ChainI
 	return ids[:min(len(ids), limit)], err
 }
 
-// ListSenders returns, in order, the running chains whose outbox is not empty.
-func (l *Ledger) ListSenders() []protocol.ChainID { return slices.Sorted(maps.Keys(l.senders)) }
+// ListSenders returns, in order, the running chains whose outbox is not empty. It
+// examines every loaded chain.
+func (l *Ledger) ListSenders() (ids []protocol.ChainID) {
+	for _, w := range l.evictionQueue {
+		if w.size.outboxCount > 0 {
+			ids = append(ids, w.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
 
 // UnavailableChain is a chain that the node neither serves nor signs for.
 type UnavailableChain struct {
@@ -145,7 +154,7 @@ func (l *Ledger) Status() Status {
 	return Status{
 		ChainCount:     l.manifest.Count() + uint64(len(l.newChains)),
 		OutboxMessages: l.outboxMessages, RebuiltOutboxMessages: l.rebuiltOutboxMessages,
-		UncoveredChains: l.uncovered.Len(), OldestUncovered: oldestUncovered,
+		UncoveredChains: l.uncoveredCount, OldestUncovered: oldestUncovered,
 		LoadedChains: len(l.workers), ResidentBytes: l.residentBytes,
 		QueuedSaves: len(l.saver.queue), SavepointHeight: l.saver.durable.Certificate.Header.Height,
 	}

@@ -17,7 +17,9 @@ func (l *Ledger) markUncovered(w *worker, height protocol.BatchHeight, timestamp
 	if len(l.cohorts) == 0 || l.cohorts[len(l.cohorts)-1].timestamp != timestamp {
 		l.cohorts = append(l.cohorts, &cohort{timestamp: timestamp})
 	}
-	w.uncoveredSince, w.cohort, w.queueElement = height, l.cohorts[len(l.cohorts)-1], l.uncovered.PushBack(w)
+	w.uncoveredSince, w.cohort, w.older, w.newer = height, l.cohorts[len(l.cohorts)-1], l.uncovered.older, &l.uncovered
+	w.older.newer, w.newer.older = w, w
+	l.uncoveredCount++
 	w.cohort.chainCount++
 }
 
@@ -25,10 +27,11 @@ func (l *Ledger) markCovered(w *worker) {
 	if w.uncoveredSince == 0 {
 		return
 	}
-	l.uncovered.Remove(w.queueElement)
+	w.older.newer, w.newer.older = w.newer, w.older
+	l.uncoveredCount--
 	w.cohort.chainCount--
-	w.uncoveredSince, w.cohort, w.queueElement = 0, nil, nil
-	if len(l.cohorts) > 2*l.uncovered.Len() { // Empty cohorts accumulate behind a chain that is down.
+	w.uncoveredSince, w.cohort, w.older, w.newer = 0, nil, nil, nil
+	if len(l.cohorts) > 2*l.uncoveredCount { // Empty cohorts accumulate behind a chain that is down.
 		l.cohorts = slices.DeleteFunc(l.cohorts, func(c *cohort) bool { return c.chainCount == 0 })
 	}
 	for len(l.cohorts) > 0 && l.cohorts[0].chainCount == 0 {
@@ -37,8 +40,8 @@ func (l *Ledger) markCovered(w *worker) {
 }
 
 func (l *Ledger) iterateUncovered(yield func(*worker) bool) {
-	for element := l.uncovered.Front(); element != nil; element = element.Next() {
-		if !yield(element.Value.(*worker)) {
+	for w := l.uncovered.newer; w != &l.uncovered; w = w.newer {
+		if !yield(w) {
 			return
 		}
 	}
@@ -107,7 +110,7 @@ func (l *Ledger) FindOldestUncovered(skip func(protocol.ChainID) bool) (timestam
 
 // ListUncovered returns the chains with changes that no checkpoint covers, oldest first.
 func (l *Ledger) ListUncovered() []protocol.ChainID {
-	ids := make([]protocol.ChainID, 0, l.uncovered.Len())
+	ids := make([]protocol.ChainID, 0, l.uncoveredCount)
 	for w := range l.iterateUncovered {
 		ids = append(ids, w.id)
 	}

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"container/list"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/chain"
@@ -34,6 +33,17 @@ type checkpoint struct {
 	nextEffect protocol.BatchHeight
 }
 
+// newLoadedCheckpoint allocates a checkpoint and a copy of block as one object.
+func newLoadedCheckpoint(entry protocol.ManifestEntry, block *protocol.Block, version *chain.Chain) *checkpoint {
+	all := &struct {
+		checkpoint
+		blockCopy protocol.Block
+		roots     protocol.Checkpoint
+	}{checkpoint{entry: entry, version: version}, *block, *block.Checkpoint}
+	all.block, all.blockCopy.Checkpoint = &all.blockCopy, &all.roots
+	return &all.checkpoint
+}
+
 // getEntry returns the manifest entry of c, which is zero if c is nil.
 func (c *checkpoint) getEntry() protocol.ManifestEntry {
 	if c == nil {
@@ -44,28 +54,44 @@ func (c *checkpoint) getEntry() protocol.ManifestEntry {
 
 // worker is the only path to one chain. A chain in the manifest that has no
 // worker is running, saved, covered by its checkpoint, and has an empty outbox.
+//
+// The fields that every block reads come first, and share a cache line.
 type worker struct {
-	id    protocol.ChainID
-	state ChainState
-	cause error
-	// generation increases when queued saves and repair steps become void.
-	generation uint32
-
 	current *chain.Chain // nil unless the chain is running and loaded
+	size    versionSize  // of current
 	latest  *checkpoint  // the one in the manifest; nil if there is none
-	stored  *checkpoint  // the last one known to be in the store; nil if there is none
-
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
-	cohort         *cohort
-	queueElement   *list.Element // in Ledger.uncovered
 	// unsavedSince is at most the first batch with an effect after stored, or 0.
 	unsavedSince protocol.BatchHeight
-	queuedSaves  int
-	isSaving     bool
-
+	id           protocol.ChainID
+	// generation increases when queued saves and repair steps become void.
+	generation   uint32
+	state        ChainState
 	isRegistered bool // in Ledger.workers
 	isReferenced bool // used since the last eviction scan
+	isSaving     bool
+
+	stored      *checkpoint // the last one known to be in the store; nil if there is none
+	queuedSaves int
+	cause       error
+	cohort      *cohort
+	// older and newer link the workers that have uncovered effects.
+	older, newer *worker
+}
+
+// versionSize caches what the ledger's totals need of a version, so that Commit
+// does not read the maps of the version that it replaces.
+type versionSize struct {
+	outboxCount   uint64
+	residentBytes int
+}
+
+func measureVersion(version *chain.Chain) versionSize {
+	if version == nil {
+		return versionSize{}
+	}
+	return versionSize{version.OutboxCount(), version.ResidentBytes()}
 }
 
 // exists reports whether the chain has a committed block.
@@ -90,22 +116,13 @@ func unloadCheckpoint(c *checkpoint) *checkpoint {
 
 // setCurrent replaces the version of w and maintains the ledger's totals.
 func (l *Ledger) setCurrent(w *worker, next *chain.Chain) {
-	var previousCount, nextCount uint64
-	if w.current != nil {
-		previousCount = w.current.OutboxCount()
-		l.residentBytes -= w.current.ResidentBytes()
-	}
-	if next != nil {
-		nextCount = next.OutboxCount()
-		l.residentBytes += next.ResidentBytes()
-	}
-	l.outboxMessages += nextCount - previousCount
-	if previousCount == 0 && nextCount > 0 {
-		l.senders[w.id] = struct{}{}
-	} else if previousCount > 0 && nextCount == 0 {
-		delete(l.senders, w.id)
-	}
-	w.current = next
+	l.setMeasuredCurrent(w, next, measureVersion(next))
+}
+
+func (l *Ledger) setMeasuredCurrent(w *worker, next *chain.Chain, size versionSize) {
+	l.outboxMessages += size.outboxCount - w.size.outboxCount
+	l.residentBytes += size.residentBytes - w.size.residentBytes
+	w.current, w.size = next, size
 }
 
 // disableChain discards the memory of w and makes it refuse requests. Nothing but
