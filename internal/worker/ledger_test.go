@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"flag"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/hugepage"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -62,6 +64,7 @@ func TestCorruptHeadIsRefusedUntilAnotherCopyVerifies(t *testing.T) {
 	n := newTestNetwork(t, 3, DefaultOptions())
 	n.isFetchFailing = true
 	n.subject.corruptKey(n.subject.store.LocateHead(1, 0))
+	n.subject.restartNode(1)
 	n.submitPayment(1, 0)
 	n.submitPayment(2, 1)
 	require.Equal(t, []protocol.ChainID{1}, n.certifyBatch(n.reference, 0, 0))
@@ -128,6 +131,8 @@ func TestBurstOfChangesIsCheckpointedWithinTheInterval(t *testing.T) {
 	}
 }
 
+var usesHugePages = flag.Bool("hugepages", false, "give BenchmarkVoter huge pages, as a node has")
+
 // BenchmarkVoter measures Execute, Commit and saves to a memory engine for
 // 250,000 chains at 30,000 payments/s, in batches of 50 ms.
 // Use -benchtime 1200x for a minute of ledger time.
@@ -135,6 +140,10 @@ func BenchmarkVoter(b *testing.B) {
 	const chainCount, merchantCount, batchSize = 250_000, 10_000, 1500
 	options := DefaultOptions()
 	options.CacheBytes = 2 << 30
+	if *usesHugePages {
+		*usesHugePages = false // The first call covers the process.
+		require.NoError(b, hugepage.AdviseHeap(16<<30))
+	}
 	n := newTestNetwork(b, chainCount, options)
 	n.reference.config.CacheBytes = options.CacheBytes
 	random := rand.New(rand.NewPCG(1, 2))

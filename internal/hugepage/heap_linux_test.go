@@ -1,0 +1,22 @@
+package hugepage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestAdvisedHeapIsNotResident(t *testing.T) {
+	const heapBytes = 1 << 30
+	err := AdviseHeap(heapBytes)
+	if errors.Is(err, unix.EINVAL) {
+		t.Skip("the kernel has no transparent huge pages")
+	}
+	require.NoError(t, err)
+	var usage unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	t.Logf("peak resident memory: %d KiB", usage.Maxrss)
+	require.Less(t, int64(usage.Maxrss)<<10, int64(heapBytes/4))
+}
