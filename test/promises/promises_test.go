@@ -56,6 +56,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		network := harness.Launch(t, spec)
 		clients := startWorkload(t, network)
 		newNemesis(t, network).injectFaults(*faultCountFlag)
+		network.RequireCleanAudit(audit.Options{StateOnly: true})
 		clients.stopSubmissions()
 
 		network.WaitUntilDrained(network.ListNodes())
@@ -69,5 +70,16 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			require.True(t, report.FromGenesis, "the archive must hold every batch")
 		}
 		clients.checkEvents()
+		checkBareQuorum(t, network)
 	})
+}
+
+// checkBareQuorum stops f validators, so that a payment needs the vote of each other one.
+func checkBareQuorum(t *testing.T, network *harness.Network) {
+	stopped := rand.New(rand.NewPCG(network.Spec.Seed, 3)).Perm(network.Spec.Validators)[:network.Directory.Genesis.Committee.FaultLimit()]
+	require.NoError(t, network.Kill(network.NewContext(), network.ListValidatorNodes(stopped...)))
+	transfer := network.SignAsOwner(client.NewTransfer(0, client.Leg{Recipient: 1, Amount: 1, HasVia: true, Via: relayChain}))
+	result, err := network.NewClient().Submit(network.NewContext(), transfer, client.SubmitOptions{Wait: client.WaitCredited})
+	require.NoError(t, err)
+	require.Equal(t, client.StatusCredited, result.Status)
 }

@@ -80,6 +80,10 @@ func (w *workload) stopSubmissions() {
 		if payment.Status == string(client.StatusSent) || payment.Status == string(client.StatusUnknown) {
 			assert.Equal(w.t, "outcome_unknown", payment.Reason, "payment %+v must have a final result after the faults end", *payment)
 		}
+		if payment.Reason == "outcome_unknown" {
+			age := time.UnixMicro(payment.CompletedAt).Sub(payment.ID.Timestamp().Time())
+			assert.GreaterOrEqual(w.t, age, w.Spec.OutcomeRetention, "the outcome of %+v was dropped early", *payment)
+		}
 	})
 	w.t.Logf("results %v", counts)
 }
