@@ -1,9 +1,11 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -97,11 +99,12 @@ func TestPebbleStoreRecoversFromFailureOfEachCall(t *testing.T) {
 	history := []testCheckpoint{{}, {1, 0b0011}, {2, 0b0110}, {3, 0b1001}}
 	var durable protocol.BatchHeight
 	restore := func(store *PartitionStore) error {
-		items := []Item{{store.LocateHead(testChain+1, 1), make([]byte, minIngestBytes)}}
+		var mutations []Mutation
 		for key, value := range history[1].listValues(store) {
-			items = append(items, Item{key, value})
+			mutations = append(mutations, Mutation{key[:], value})
 		}
-		return errors.Join(store.Import(items), store.CommitRestore(newSavepoint(1), nil))
+		slices.SortFunc(mutations, func(a, b Mutation) int { return bytes.Compare(a.Key, b.Key) })
+		return errors.Join(store.engine.Ingest(mutations), store.CommitRestore(newSavepoint(1), nil))
 	}
 	saveNext := func(store *PartitionStore) error {
 		return errors.Join(history[durable+1].saveTo(store, history[durable]), store.CollectGarbage(durable), store.Sync())

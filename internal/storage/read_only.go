@@ -59,17 +59,33 @@ func (r *ReadOnlyDirectory) OpenLog(partition protocol.PartitionID) (*Log, Recov
 	if err == nil && len(view.firsts) == 0 {
 		err = fs.ErrNotExist
 	}
-	var content []byte
+	var recovered Recovered
 	if err == nil {
-		content, err = readFile(log.files, log.getPath(view.getLastSegment()))
+		view.batches, recovered, err = log.readLiveSegment(view.getLastSegment())
 	}
 	if err != nil {
 		return nil, Recovered{}, fmt.Errorf("open batch log %s: %w", log.directory, err)
 	}
-	index := indexSegment(view.getLastSegment().first, content)
-	view.batches, log.err = index.batches, errReadOnly
+	log.err = errReadOnly
 	log.view.Store(&view)
-	return log, index.copyRecovered(hasMarkerAfter(content, index.size)), nil
+	return log, recovered, nil
+}
+
+// readLiveSegment reads a segment that another process may append to. One read
+// can miss a write and see a later one, so damage counts only if a second read
+// finds it at the same offset.
+func (l *Log) readLiveSegment(id segmentID) ([]batchExtents, Recovered, error) {
+	for previousSize := -1; ; {
+		content, err := readFile(l.files, l.getPath(id))
+		if err != nil {
+			return nil, Recovered{}, err
+		}
+		index := indexSegment(id.first, content)
+		if isDamaged := hasMarkerAfter(content, index.size); !isDamaged || index.size == previousSize {
+			return index.batches, index.copyRecovered(isDamaged), nil
+		}
+		previousSize = index.size
+	}
 }
 
 // Close closes the store and releases the lock.

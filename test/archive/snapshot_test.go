@@ -64,3 +64,37 @@ func requireAlteredFilesRefused(t *testing.T, node *offline.Node, path string) {
 	require.NoError(t, err)
 	require.Empty(t, written)
 }
+
+func TestFilesVerifyAcrossCommitteeChange(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) { spec.Archives = 1 })
+	archive, path := n.ListArchiveNodes(), filepath.Join(t.TempDir(), "snapshot")
+	require.NoError(t, n.Replace(n.NewContext(), n.ListValidatorNodes(3)))
+	n.WaitUntilReady(n.ListNodes())
+	n.sendPayments(2, "credited")
+	n.waitUntilPruned()
+	require.Equal(t, 3, n.countVerifiedOperations(archive[0]), "two payments and the committee change")
+
+	require.NoError(t, n.Kill(n.NewContext(), archive))
+	runOffline[offline.SnapshotPartition](n, archive[0], "snapshot", "export", path)
+	for _, verified := range runOffline[offline.SnapshotPartition](n, archive[0], "snapshot", "verify", path) {
+		require.EqualValues(t, 1, verified.Epoch)
+	}
+}
+
+func TestValidatorCatchesUpFromASnapshotFileOlderThanEveryLog(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) { spec.Archives, spec.Config.History.PruneWithoutArchive = 0, true })
+	joiner, path := n.ListValidatorNodes(3), filepath.Join(t.TempDir(), "snapshot")
+	n.waitUntilPruned()
+	require.NoError(t, n.Kill(n.NewContext(), joiner))
+	runOffline[offline.SnapshotPartition](n, joiner[0], "snapshot", "export", path)
+	require.NoError(t, n.Start(n.NewContext(), joiner))
+	n.WaitUntilReady(joiner)
+	n.sendPayments(3, "credited")
+	n.waitUntilPruned()
+
+	require.NoError(t, n.EraseData(n.NewContext(), joiner))
+	runOffline[offline.SnapshotPartition](n, joiner[0], "snapshot", "import", path)
+	require.NoError(t, n.Start(n.NewContext(), joiner))
+	n.WaitUntilReady(joiner)
+	require.Empty(t, n.RequireCleanAudit(audit.Options{}).UncheckedNodes)
+}
