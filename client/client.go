@@ -82,35 +82,30 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.facts = make([]factCache, c.network.PartitionCount)
 	c.pending = make(chan struct{}, cmp.Or(config.MaxPending, defaultMaxPending))
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	sessionFailed := make(chan struct{}, 1)
 	for partition := range c.heights {
 		p := &pipeline{
 			pool: c.pool, partition: PartitionID(partition), flushInterval: cmp.Or(config.FlushInterval, defaultFlushInterval),
-			notify: make(chan struct{}, 1), inFlight: map[uint64]*request{},
+			notify: make(chan struct{}, 1), inFlight: map[uint64]*request{}, window: maxWindow,
+			reportFailure: func() { sendSignal(sessionFailed) },
 		}
 		c.pipelines = append(c.pipelines, p)
 		c.tasks.Go(func() { p.runSessions(c.ctx) })
 	}
-	c.startTicker(timerInterval, c.visitPipelines((*pipeline).checkTimers))
-	c.startTicker(deadlineInterval, c.visitPipelines((*pipeline).checkDeadlines))
+	c.startTicker(timerInterval, (*pipeline).checkTimers)
+	c.startTicker(deadlineInterval, (*pipeline).checkDeadlines)
 	if !config.DisableDiscovery {
-		// After a failure the known nodes stay in use until the next attempt.
-		c.startTicker(discoveryInterval, func() { _ = c.DiscoverNodes(c.ctx) })
+		c.tasks.Go(func() { c.repeatDiscovery(sessionFailed) })
 	}
 	return c, nil
 }
 
-func (c *Client) visitPipelines(visit func(*pipeline, time.Time)) func() {
-	return func() {
-		for _, p := range c.pipelines {
-			visit(p, time.Now())
-		}
-	}
-}
-
-func (c *Client) startTicker(interval time.Duration, task func()) {
+func (c *Client) startTicker(interval time.Duration, visit func(*pipeline, time.Time)) {
 	c.tasks.Go(func() {
 		for sleepContext(c.ctx, interval); c.ctx.Err() == nil; sleepContext(c.ctx, interval) {
-			task()
+			for _, p := range c.pipelines {
+				visit(p, time.Now())
+			}
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -86,6 +87,19 @@ func (c *Client) DiscoverNodes(ctx context.Context) error {
 	}
 	c.mergeNodes(nodes)
 	return nil
+}
+
+// repeatDiscovery calls DiscoverNodes periodically and after a failed session, until Close.
+func (c *Client) repeatDiscovery(sessionFailed <-chan struct{}) {
+	for ; ; sleepContext(c.ctx, minDiscoveryInterval) {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-sessionFailed:
+		case <-time.After(discoveryInterval):
+		}
+		_ = c.DiscoverNodes(c.ctx) // The known nodes stay in use until the next attempt.
+	}
 }
 
 // mergeNodes sets the pool to the configured nodes, the discovered nodes of other

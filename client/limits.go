@@ -13,6 +13,15 @@ const (
 	targetMessageBytes = 1 << 20
 )
 
+// The window of unanswered submissions in one partition.
+const (
+	minWindow = 64
+	maxWindow = 1 << 14
+	// windowIncrement is the growth per result, and so about the share of submissions
+	// that an overloaded node must refuse.
+	windowIncrement = 1.0 / 8
+)
+
 // Failover and retries.
 const (
 	// silenceTimeout detects a paused node. A node with outstanding requests sends
@@ -39,4 +48,6 @@ const (
 	// which costs less than one context.AfterFunc per operation.
 	deadlineInterval  = 250 * time.Millisecond
 	discoveryInterval = 30 * time.Second
+	// minDiscoveryInterval applies while sessions fail.
+	minDiscoveryInterval = time.Second
 )

@@ -13,22 +13,28 @@ import (
 
 // pipeline carries one partition's submissions and credit queries over one stream
 // at a time, and moves the unanswered ones to another node when that stream fails.
-// A request is in exactly one of queued, inFlight and delayed, and whoever removes
-// it from all three completes it.
+// A request is in exactly one of the two queues, inFlight and delayed, and whoever
+// removes it from all completes it.
 type pipeline struct {
 	pool          *nodepool.Pool
 	partition     PartitionID
 	flushInterval time.Duration
-	// notify signals that queued is not empty.
+	// reportFailure is called when a session ends.
+	reportFailure func()
+	// notify signals that there may be something to send.
 	notify chan struct{}
 
-	mutex    sync.Mutex
-	closed   bool
-	queued   []*request
-	inFlight map[uint64]*request
-	delayed  []*request
-	lastTag  uint64
-	session  *session
+	mutex  sync.Mutex
+	closed bool
+	// Credit queries have their own queue, because window does not limit them.
+	submissions, queries []*request
+	// window limits submissionCount, the submissions in inFlight. See takeAnswered.
+	window          float64
+	submissionCount int
+	inFlight        map[uint64]*request
+	delayed         []*request
+	lastTag         uint64
+	session         *session
 	// failedSessions counts the sessions that have ended since the latest result.
 	failedSessions int
 	// sessionError is why the latest of them ended.
@@ -40,19 +46,37 @@ func (p *pipeline) enqueue(request *request) {
 	p.mutex.Lock()
 	closed := p.closed
 	if !closed {
-		p.queued = append(p.queued, request)
+		p.appendToQueue(request)
 	}
 	p.mutex.Unlock()
 	if closed {
 		request.abandon(errClosed, nil)
 		return
 	}
-	p.signalQueued()
+	sendSignal(p.notify)
 }
 
-func (p *pipeline) signalQueued() {
+func (p *pipeline) appendToQueue(request *request) {
+	if request.leg == wholeOperation {
+		p.submissions = append(p.submissions, request)
+	} else {
+		p.queries = append(p.queries, request)
+	}
+}
+
+func (p *pipeline) removeInFlight(request *request) {
+	delete(p.inFlight, request.tag)
+	if request.leg == wholeOperation {
+		if p.submissionCount--; len(p.submissions) > 0 {
+			sendSignal(p.notify)
+		}
+	}
+}
+
+// sendSignal sets a channel of capacity 1 without blocking.
+func sendSignal(channel chan<- struct{}) {
 	select {
-	case p.notify <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }
@@ -75,6 +99,7 @@ func (p *pipeline) runSessions(ctx context.Context) {
 			err = candidates[0].WrapError(p.runSession(ctx, candidates[0]))
 			candidates[0].MarkFailed()
 		}
+		p.reportFailure()
 		if p.endSession(err) >= len(candidates) {
 			sleepContext(ctx, reconnectDelay)
 		}
@@ -86,18 +111,22 @@ func (p *pipeline) runSessions(ctx context.Context) {
 func (p *pipeline) endSession(cause error) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	unanswered := make([]*request, 0, len(p.inFlight)+len(p.queued))
+	unanswered := make([]*request, 0, len(p.inFlight))
 	for _, request := range p.inFlight {
 		request.ambiguous = true
 		unanswered = append(unanswered, request)
 	}
 	slices.SortFunc(unanswered, compareTags)
-	p.queued = append(unanswered, p.queued...)
+	unanswered = slices.Concat(unanswered, p.submissions, p.queries)
+	p.submissions, p.queries, p.submissionCount = nil, nil, 0
+	for _, request := range unanswered {
+		p.appendToQueue(request)
+	}
 	clear(p.inFlight)
 	p.session, p.sessionError = nil, cause
 	p.failedSessions++
-	if len(p.queued) > 0 {
-		p.signalQueued()
+	if len(unanswered) > 0 {
+		sendSignal(p.notify)
 	}
 	return p.failedSessions
 }
@@ -109,8 +138,8 @@ func (p *pipeline) checkTimers(now time.Time) {
 	p.delayed = slices.DeleteFunc(p.delayed, func(request *request) bool {
 		due := !now.Before(request.retryAt)
 		if due {
-			p.queued = append(p.queued, request)
-			p.signalQueued()
+			p.appendToQueue(request)
+			sendSignal(p.notify)
 		}
 		return due
 	})
@@ -146,12 +175,13 @@ func (p *pipeline) abandonRequests(findCause func(*request) error) {
 		return ended
 	}
 	p.mutex.Lock()
-	p.queued = slices.DeleteFunc(p.queued, remove)
+	p.submissions = slices.DeleteFunc(p.submissions, remove)
+	p.queries = slices.DeleteFunc(p.queries, remove)
 	p.delayed = slices.DeleteFunc(p.delayed, remove)
-	for tag, request := range p.inFlight {
+	for _, request := range p.inFlight {
 		if remove(request) {
 			request.ambiguous = true
-			delete(p.inFlight, tag)
+			p.removeInFlight(request)
 		}
 	}
 	sessionError := p.sessionError

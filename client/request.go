@@ -44,7 +44,7 @@ func (r *request) appendTo(message *cairnv1.SubmitStreamRequest) int {
 }
 
 // scheduleRetry reports whether failure, which may be nil, calls for a retry, and
-// if so sets its time with exponential backoff and jitter.
+// if so sets its time.
 func (r *request) scheduleRetry(now time.Time, failure *Error) bool {
 	if !failure.GetRetryable() {
 		return false
@@ -54,10 +54,15 @@ func (r *request) scheduleRetry(now time.Time, failure *Error) bool {
 	if overloaded && r.submission.options.FailOnOverload && r.leg == wholeOperation && !r.ambiguous {
 		return false
 	}
-	delay := minRetryDelay << min(r.retryCount, maxRetryDoublings)
-	r.retryAt, r.lastFailure = now.Add(delay+rand.N(delay)), failure
+	r.retryAt, r.lastFailure = now.Add(drawRetryDelay(r.retryCount)), failure
 	r.retryCount++
 	return true
+}
+
+// drawRetryDelay returns an exponential backoff with jitter.
+func drawRetryDelay(retryCount int) time.Duration {
+	delay := minRetryDelay << min(retryCount, maxRetryDoublings)
+	return delay + rand.N(delay)
 }
 
 // abandon completes the request without an answer, because of cause. sessionError,

@@ -19,7 +19,6 @@ type session struct {
 	cancel context.CancelCauseFunc
 	// established reports that the node has answered the opening message.
 	established bool
-	startedAt   time.Time
 	// responseAt and resultAt are the times of the latest response and of the
 	// latest one with results. Both restart when an idle session gets work.
 	responseAt, resultAt time.Time
@@ -35,8 +34,7 @@ func (s *session) detectStall(now time.Time, failedSessions int) error {
 		return fmt.Errorf("no response for %v", silence.Round(time.Millisecond))
 	}
 	limit := progressTimeout << min(failedSessions, maxTimeoutDoublings)
-	// A node that is restoring or stopped still delivers results, by forwarding.
-	if min(s.nodeIdle, now.Sub(s.resultAt)) > limit || min(s.nodeIdle, now.Sub(s.startedAt)) > resultTimeout {
+	if min(s.nodeIdle, now.Sub(s.resultAt)) > limit {
 		return fmt.Errorf("no batch certified for %v", s.nodeIdle)
 	}
 	return nil
@@ -47,7 +45,7 @@ func (p *pipeline) runSession(ctx context.Context, endpoint *nodepool.Endpoint) 
 	ctx, cancel := context.WithCancelCause(ctx)
 	now := time.Now()
 	p.mutex.Lock()
-	p.session = &session{cancel: cancel, startedAt: now, responseAt: now, resultAt: now}
+	p.session = &session{cancel: cancel, responseAt: now, resultAt: now}
 	p.mutex.Unlock()
 
 	stream, err := endpoint.Service.SubmitStream(ctx)
@@ -104,7 +102,8 @@ func (p *pipeline) sendRequests(ctx context.Context, stream *submitStream) error
 func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.queued) == 0 {
+	sendableCount := min(len(p.submissions), max(int(p.window)-p.submissionCount, 0))
+	if sendableCount+len(p.queries) == 0 {
 		return nil, false
 	}
 	now := time.Now()
@@ -112,17 +111,22 @@ func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore 
 		p.session.responseAt, p.session.resultAt = now, now
 	}
 	message = &cairnv1.SubmitStreamRequest{}
-	count := 0
-	for size := 0; count < min(len(p.queued), maxMessageRequests) && size < targetMessageBytes; count++ {
-		request := p.queued[count]
-		p.lastTag++
-		request.tag, request.sentAt = p.lastTag, now
-		p.inFlight[request.tag] = request
-		size += request.appendTo(message)
+	takeRequests := func(queue []*request, limit int) []*request {
+		count := 0
+		for size := 0; count < min(limit, maxMessageRequests) && size < targetMessageBytes; count++ {
+			request := queue[count]
+			p.lastTag++
+			request.tag, request.sentAt = p.lastTag, now
+			p.inFlight[request.tag] = request
+			size += request.appendTo(message)
+		}
+		clear(queue[:count])
+		hasMore = hasMore || count < limit
+		return queue[count:]
 	}
-	clear(p.queued[:count])
-	p.queued = p.queued[count:]
-	return message, len(p.queued) > 0
+	p.submissions, p.queries = takeRequests(p.submissions, sendableCount), takeRequests(p.queries, len(p.queries))
+	p.submissionCount += len(message.Submissions)
+	return message, hasMore
 }
 
 // receiveResponse reads one response and completes or retries its requests.
@@ -155,21 +159,34 @@ func (p *pipeline) receiveResponse(stream *submitStream, endpoint *nodepool.Endp
 			request.submission.handleCredit(request.leg, response.Credits[index-len(response.Results)])
 		}
 	}
+	if response.NotServing && endpoint.SelectRouting() == cairnv1.Routing_ROUTING_LOCAL {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "partition %d is restoring or stopped", p.partition)
+	}
 	return nil
 }
 
 // takeAnswered removes the request with tag from inFlight and returns it. It returns
 // nil if the request has been abandoned, or if failure has scheduled a retry.
+//
+// Each refusal for overload shrinks the window to what is still in flight, which
+// converges on what the node admitted. The excess then waits here at no cost to the
+// node, instead of being refused again and again.
 func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *request {
 	request := p.inFlight[tag]
-	delete(p.inFlight, tag)
-	if request != nil && request.scheduleRetry(now, failure) {
-		p.delayed = append(p.delayed, request)
-		if failure.Is(ErrNotReady) || failure.Is(ErrNotHosted) || failure.Is(ErrUnavailable) {
-			p.session.cancel(failure)
-		}
-		return nil
+	if request != nil {
+		p.removeInFlight(request)
 	}
-	p.session.resultAt, p.failedSessions, p.sessionError = now, 0, nil
-	return request
+	if request == nil || !request.scheduleRetry(now, failure) {
+		p.session.resultAt, p.failedSessions, p.sessionError = now, 0, nil
+		p.window = min(p.window+windowIncrement, maxWindow)
+		return request
+	}
+	p.delayed = append(p.delayed, request)
+	switch {
+	case failure.Is(ErrOverloaded) || failure.Is(ErrRateLimited):
+		p.window = float64(max(p.submissionCount, minWindow))
+	case failure.Is(ErrNotReady) || failure.Is(ErrNotHosted) || failure.Is(ErrUnavailable):
+		p.session.cancel(failure)
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -26,12 +28,22 @@ type scriptedNode struct {
 	answer func(attempt int64) *cairnv1.SubmitResult
 	// reportsIdle makes the node send heartbeats for unanswered attempts, as a node
 	// that is cut off does, instead of falling silent as a paused one does.
-	reportsIdle  bool
-	creditStatus cairnv1.Status
-	attemptCount atomic.Int64
+	reportsIdle bool
+	// notServingCount is the number of first streams that are told that the node is restoring.
+	notServingCount int64
+	streamCount     atomic.Int64
+	// endVerification is called once verification has been attempted several times.
+	endVerification func()
+	lookupCount     atomic.Int64
+	creditStatus    cairnv1.Status
+	attemptCount    atomic.Int64
 }
 
 func (n *scriptedNode) SubmitStream(ctx context.Context, stream *connect.BidiStream[cairnv1.SubmitStreamRequest, cairnv1.SubmitStreamResponse]) error {
+	if n.streamCount.Add(1) <= n.notServingCount {
+		defer sleepContext(ctx, time.Minute)
+		return stream.Send(&cairnv1.SubmitStreamResponse{NotServing: true})
+	}
 	for {
 		request, err := stream.Receive()
 		if err != nil {
@@ -60,6 +72,13 @@ func (n *scriptedNode) SubmitStream(ctx context.Context, stream *connect.BidiStr
 			return err
 		}
 	}
+}
+
+func (n *scriptedNode) GetPayment(context.Context, *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
+	if n.lookupCount.Add(1) > 4 {
+		n.endVerification()
+	}
+	return nil, errors.New("no history")
 }
 
 func answerSent(int64) *cairnv1.SubmitResult {
@@ -143,6 +162,9 @@ func TestSubmitReportsWhatIsKnown(t *testing.T) {
 		"expiry after an unanswered attempt": {
 			node: &scriptedNode{answer: answerInTurn(answerNever, expired)}, expectedStatus: StatusExpired, expectedError: ErrExpired,
 		},
+		"restoring node receives no attempt": {
+			node: &scriptedNode{answer: unknownRecipient, notServingCount: 1}, expectedStatus: StatusRejected, expectedError: ErrUnknownRecipient,
+		},
 		"refund": {
 			node: &scriptedNode{answer: answerSent, creditStatus: cairnv1.Status_STATUS_REFUNDED}, options: SubmitOptions{Wait: WaitCredited}, expectedStatus: StatusRefunded,
 		},
@@ -153,7 +175,11 @@ func TestSubmitReportsWhatIsKnown(t *testing.T) {
 			t.Parallel()
 			config := newScriptedConfig(t, test.node)
 			config.TrustNodes = !test.verifies
-			result, err := newTestClient(t, config).Submit(t.Context(), newTestTransfer(), test.options)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			test.node.endVerification = cancel
+			result, err := newTestClient(t, config).Submit(ctx, newTestTransfer(), test.options)
+			require.Equal(t, test.verifies, ctx.Err() != nil, "verification must be retried until the context ends")
 			require.ErrorIs(t, err, test.expectedError)
 			require.Equal(t, test.expectedStatus, result.Status)
 		})
@@ -195,6 +221,8 @@ func TestEachOperationCompletesOnceAcrossFailovers(t *testing.T) {
 			return nil
 		case attempt%50 == 0:
 			return answerWithError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE)(attempt)
+		case attempt%70 == 0:
+			return answerWithError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED)(attempt)
 		}
 		return answerSent(attempt)
 	}}

@@ -3,8 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,9 +17,34 @@ import (
 // maxConcurrentProofs bounds the proofs that one transfer fetches at a time.
 const maxConcurrentProofs = 32
 
-// verifyAnswer returns the answer if the blocks that it names support it. Otherwise it
-// returns what a receipt proves or, failing that, what f+1 validators agree on.
+// errNoAgreement reports that every known member has answered without f+1 agreeing.
+var errNoAgreement = errors.New("too few of the known committee members agree")
+
+// verifyAnswer repeats attemptVerification until it succeeds or the caller's context
+// ends, because nodes can fail between a result and its proof.
 func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
+	for retryCount := 0; ; retryCount++ {
+		answer, err := s.attemptVerification()
+		if err == nil {
+			return answer
+		}
+		// An error has no block proof that a later attempt could fetch.
+		if !errors.Is(err, errNoAgreement) || s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
+			select {
+			case <-time.After(drawRetryDelay(retryCount)):
+				continue
+			case <-s.ctx.Done():
+			case <-s.client.ctx.Done():
+			}
+		}
+		return &cairnv1.SubmitResult{Error: newProofError("the answer of %s for operation %v is neither proven nor confirmed by f+1 validators: %v",
+			s.validator, s.operation.ID, err)}
+	}
+}
+
+// attemptVerification returns the answer if the blocks that it names support it. Otherwise it
+// returns what a receipt proves or, failing that, what f+1 validators agree on.
+func (s *submission) attemptVerification() (*cairnv1.SubmitResult, error) {
 	// The caller's context may have ended the wait for credits; "sent" still needs its proof.
 	ctx, cancel := context.WithTimeout(s.client.ctx, metadataTimeout)
 	defer cancel()
@@ -32,23 +58,22 @@ func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 	}
 	if isUnknown || !isAcceptable {
 		if answer := s.lookUpAnswer(ctx); answer != nil {
-			return answer
+			return answer, nil
 		}
 	}
 	if isAcceptable {
-		return s.answer
+		return s.answer, nil
 	}
 	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil
 	confirmed, err := s.collectConfirmations(ctx, s.waitsForCredits() && !creditsFailed)
 	if err != nil {
-		return &cairnv1.SubmitResult{Error: newProofError("the answer of %s for operation %v is neither proven nor confirmed by f+1 validators: %v",
-			s.validator, s.operation.ID, err)}
+		return nil, err
 	}
 	confirmed.Repeated = s.answer.Repeated
 	if creditsFailed && confirmed.Status == cairnv1.Status_STATUS_SENT {
 		confirmed.Error = s.answer.Error
 	}
-	return confirmed
+	return confirmed, nil
 }
 
 // checkProofs checks the operation's block and each credit's block against the answer.
@@ -146,7 +171,7 @@ func (s *submission) collectConfirmations(ctx context.Context, waitForCredits bo
 		}
 		candidates = slices.DeleteFunc(candidates, func(e *nodepool.Endpoint) bool { return e.Key == next.member })
 	}
-	return nil, fmt.Errorf("fewer than %d of the known committee members agree", committee.FaultLimit()+1)
+	return nil, errNoAgreement
 }
 
 func extractVerdict(answer *cairnv1.SubmitResult) verdict {

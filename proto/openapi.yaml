@@ -2857,6 +2857,12 @@ components:
           description: |-
             The time since the node applied a batch of the monitored partition. A high
              value shows that the node is cut off or that there is no quorum.
+        notServing:
+          type: boolean
+          title: not_serving
+          description: |-
+            Whether the node hosts the monitored partition but is restoring or stopped, so
+             that it could only forward requests.
       title: SubmitStreamResponse
       additionalProperties: false
       description: |-

@@ -45,7 +45,7 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 	for _, waiter := range waiters {
 		request.Queries = append(request.Queries, waiter.query)
 	}
-	results, failure := forwardItems(ctx, s.listCandidates(to), len(waiters), localFailure,
+	results, failure := forwardItems(ctx, s, to, len(waiters), localFailure,
 		func(ctx context.Context, service cairnv1.CairnServiceClient) ([]*cairnv1.CreditResult, error) {
 			response, err := service.WaitCredits(ctx, request)
 			return response.GetResults(), err

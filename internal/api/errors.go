@@ -31,8 +31,14 @@ var errorReasons = []struct {
 	{storage.ErrPruned, cairnv1.ErrorReason_ERROR_REASON_PRUNED},
 }
 
+// errOverloaded is shared, so that refusing an operation formats no message.
+var errOverloaded = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED, "%v", replica.ErrOverloaded)
+
 // convertError classifies err for a client. It returns nil if err is nil.
 func convertError(err error) *cairnv1.Error {
+	if err == replica.ErrOverloaded { //nolint:errorlint // A wrapped one has a message of its own.
+		return errOverloaded
+	}
 	for _, entry := range errorReasons {
 		if errors.Is(err, entry.cause) {
 			return cairnv1.NewError(entry.reason, "%v", err)

@@ -29,7 +29,9 @@ const (
 
 // Limits on the server's memory.
 const (
-	maxCreditWaiters  = 1 << 20
+	maxCreditWaiters = 1 << 20
+	// maxForwardedCalls bounds the submissions and credit queries, in groups, that wait on other nodes.
+	maxForwardedCalls = 2048
 	maxCachedChains   = 1 << 20
 	maxTrackedClients = 1 << 16
 	// recentBatchCount is the number of decoded batches kept per partition, so that

@@ -46,6 +46,19 @@ func newPartition(id protocol.PartitionID, validator string, hosted *replica.Rep
 	}
 }
 
+// checkServing refuses work, without occupying its loop, for a replica that is restoring or stopped.
+func (p *partition) checkServing() error {
+	status := p.replica.Status()
+	if status.Serving {
+		return nil
+	}
+	reason := cairnv1.ErrorReason_ERROR_REASON_NOT_READY
+	if status.Phase == replica.PhaseStopped {
+		reason = cairnv1.ErrorReason_ERROR_REASON_STOPPED
+	}
+	return cairnv1.NewError(reason, "partition %d is %s", p.id, explainPhase(status))
+}
+
 // handleBatch runs on the replica's loop.
 func (p *partition) handleBatch(batch *protocol.CertifiedBatch) {
 	p.credits.addBatch(batch)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,14 +48,15 @@ type Config struct {
 // Server implements cairnv1.CairnServiceHandler. Its methods may also be called
 // directly; they take ownership of the request.
 type Server struct {
-	config     Config
-	network    *protocol.Network
-	startedAt  time.Time
-	partitions map[protocol.PartitionID]*partition
-	pool       *nodepool.Pool
-	limiter    *rateLimiter
-	recipients *recipientCache
-	httpServer *http.Server
+	config       Config
+	network      *protocol.Network
+	startedAt    time.Time
+	partitions   map[protocol.PartitionID]*partition
+	pool         *nodepool.Pool
+	limiter      *rateLimiter
+	recipients   *recipientCache
+	httpServer   *http.Server
+	forwardCount atomic.Int64
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -128,6 +128,7 @@ func (q *responseQueue) takeResponse() *cairnv1.SubmitStreamResponse {
 	}
 	if q.monitored != nil {
 		response.IdleMs = uint32(min(q.monitored.measureIdleTime().Milliseconds(), math.MaxUint32))
+		response.NotServing = !q.monitored.replica.Status().Serving
 	}
 	return response
 }

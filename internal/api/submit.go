@@ -98,7 +98,11 @@ func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submi
 	}
 	for id, group := range groupByPartition(s.network, submissions, func(entry *submission) protocol.ChainID { return entry.operation.Chain }) {
 		to := destination{partition: id, routing: routing, submission: true}
-		if p, err := s.findPartition(to); err == nil {
+		p, err := s.findPartition(to)
+		if err == nil {
+			err = p.checkServing()
+		}
+		if err == nil {
 			s.admitSubmissions(ctx, p, group, func(admitted []*submission) { s.submitLocally(ctx, p, to, admitted) })
 		} else {
 			s.forwardSubmissions(ctx, to, group, convertError(err))
@@ -173,7 +177,7 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 			request.Submissions = append(request.Submissions, entry.request)
 		}
 		var attemptCount atomic.Int32
-		results, failure := forwardItems(ctx, s.listCandidates(to), len(submissions), localFailure,
+		results, failure := forwardItems(ctx, s, to, len(submissions), localFailure,
 			func(ctx context.Context, service cairnv1.CairnServiceClient) ([]*cairnv1.SubmitResult, error) {
 				attemptCount.Add(1)
 				response, err := service.Submit(ctx, request)

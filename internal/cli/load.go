@@ -63,7 +63,7 @@ func newLoadCommand() *cobra.Command {
 	flags.BoolVar(&load.options.FailOnOverload, "fail-on-overload", false, "count a refusal by an overloaded node as a failure instead of retrying")
 	flags.TimeVar(&load.options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the schedule starts (default now)")
 	flags.IntVar(&load.target.ClientCount, "clients", 1, clientsUsage)
-	flags.BoolVar(&load.target.Verify, "verify", false, "verify the certificates of every result, at a much lower rate")
+	flags.BoolVar(&load.target.Verify, "verify", false, "verify the certificates of every result, at about twice the CPU")
 	flags.BoolVar(&load.includeSeries, "series", false, seriesUsage)
 	command.MarkFlagsOneRequired("rate", "trace")
 	command.MarkFlagsRequiredTogether("rate", "duration")

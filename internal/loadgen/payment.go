@@ -16,6 +16,8 @@ type Payment struct {
 	Offset time.Duration
 	Sender client.ChainID
 	client.Leg
+	// RecipientIsOpen reports that the generator has seen the recipient and the relay on the network.
+	RecipientIsOpen bool
 }
 
 // attemptResult is the final answer to one operation ID.
@@ -53,7 +55,9 @@ func (r *Run) submitAttempt(payment *Payment, onSent func(client.Result), done f
 		}
 	}
 	submittedAt := r.getOffset()
-	options := client.SubmitOptions{Wait: r.options.Wait, OnSent: markSent, FailOnOverload: r.options.FailOnOverload}
+	options := client.SubmitOptions{
+		Wait: r.options.Wait, OnSent: markSent, FailOnOverload: r.options.FailOnOverload, SkipRecipientCheck: payment.RecipientIsOpen,
+	}
 	network.SubmitAsync(r.getAttemptContext(submittedAt), operation, options, func(answer client.Result, err error) {
 		if answer.Status == client.StatusSent && r.options.Wait == client.WaitSent {
 			markSent(answer)

@@ -87,6 +87,9 @@ type sharedContext struct {
 // Start begins to submit workload to target. The end of ctx fails the pending payments.
 func Start(ctx context.Context, target *Target, workload Workload, options Options) *Run {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
+	if synthetic, ok := workload.(*Synthetic); ok && synthetic.CountPayments()/synthetic.profile.ShardCount > len(synthetic.senders) {
+		target.expandKeys(synthetic.senders)
+	}
 	r := &Run{target: target, options: options, id: rand.Text(), start: time.Now(), done: make(chan struct{})}
 	if !options.StartAt.IsZero() {
 		r.start = r.start.Add(options.StartAt.Sub(r.start))

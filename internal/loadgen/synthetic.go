@@ -147,6 +147,7 @@ func (s *Synthetic) GeneratePayment(index int) *Payment {
 			Recipient: s.merchants[s.drawMerchantRank(random)],
 			Amount:    1 + client.Amount(random.Uint64N(uint64(s.profile.MaxAmount))),
 		},
+		RecipientIsOpen: true,
 	}
 	if len(s.relays) > 0 && random.Float64() < s.profile.RelayShare {
 		payment.HasVia, payment.Via = true, s.relays[random.IntN(len(s.relays))]

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -35,8 +36,8 @@ type TargetOptions struct {
 	// ClientCount is the number of clients, each of which submits to one random node
 	// per partition. The default is 1.
 	ClientCount int
-	// Verify checks the certificates of every result. It is off because it costs two
-	// more requests per payment, and an audit of the history checks the same facts
+	// Verify checks the certificates of every result. It is off because it doubles the
+	// generator's CPU, and an audit of the history checks the same facts
 	// (journal/load-generator.md). Turn it on to test the client's verification.
 	Verify bool
 }
@@ -96,6 +97,19 @@ func (t *Target) findSigner(sender client.ChainID) (client.Signer, error) {
 	signer := key.NewSigner()
 	t.signers.Store(sender, signer)
 	return signer, nil
+}
+
+// expandKeys fills the signer cache, so that a run's first payments cost no more than its last.
+func (t *Target) expandKeys(senders []client.ChainID) {
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(senders, len(senders)/runtime.GOMAXPROCS(0)+1) {
+		workers.Go(func() {
+			for _, sender := range chunk {
+				_, _ = t.findSigner(sender) // The sender's payments report a missing key.
+			}
+		})
+	}
+	workers.Wait()
 }
 
 // Account is an open chain from which a synthetic workload may choose.

@@ -808,7 +808,10 @@ type SubmitStreamResponse struct {
 	Credits []*CreditResult        `protobuf:"bytes,2,rep,name=credits,proto3" json:"credits,omitempty"`
 	// The time since the node applied a batch of the monitored partition. A high
 	// value shows that the node is cut off or that there is no quorum.
-	IdleMs        uint32 `protobuf:"varint,3,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	IdleMs uint32 `protobuf:"varint,3,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
+	// Whether the node hosts the monitored partition but is restoring or stopped, so
+	// that it could only forward requests.
+	NotServing    bool `protobuf:"varint,4,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,6 +865,13 @@ func (x *SubmitStreamResponse) GetIdleMs() uint32 {
 		return x.IdleMs
 	}
 	return 0
+}
+
+func (x *SubmitStreamResponse) GetNotServing() bool {
+	if x != nil {
+		return x.NotServing
+	}
+	return false
 }
 
 var File_cairn_v1_submit_proto protoreflect.FileDescriptor
@@ -919,11 +929,13 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\x0ecredit_queries\x18\x02 \x03(\v2\x15.cairn.v1.CreditQueryR\rcreditQueries\x12+\n" +
 	"\arouting\x18\x03 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x124\n" +
 	"\x13monitored_partition\x18\x04 \x01(\rH\x00R\x12monitoredPartition\x88\x01\x01B\x16\n" +
-	"\x14_monitored_partition\"\x93\x01\n" +
+	"\x14_monitored_partition\"\xb4\x01\n" +
 	"\x14SubmitStreamResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.cairn.v1.SubmitResultR\aresults\x120\n" +
 	"\acredits\x18\x02 \x03(\v2\x16.cairn.v1.CreditResultR\acredits\x12\x17\n" +
-	"\aidle_ms\x18\x03 \x01(\rR\x06idleMs*>\n" +
+	"\aidle_ms\x18\x03 \x01(\rR\x06idleMs\x12\x1f\n" +
+	"\vnot_serving\x18\x04 \x01(\bR\n" +
+	"notServing*>\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tWAIT_SENT\x10\x01\x12\x11\n" +

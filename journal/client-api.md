@@ -1,0 +1,63 @@
+# Client API: credits, verification and overload
+
+All measurements are from a shared 32-core machine with a load average of 40 to 100, with four validators on it. CPU
+times there are inflated and rates are noisy. Compare only within a table.
+
+## Waiting for credits when a validator is many nodes
+
+The sender's node does not see the recipient's partition.
+
+| Option | Cost | Result |
+|---|---|---|
+| The sender's node asks the recipient's node | P x P streams; about one message per payment at 32 nodes (estimated) | Kept for plain API callers |
+| Each client follows every partition's credits | Every client receives all payments | Not built |
+| The client asks the recipient's node on the stream that it already has | P streams; a map insert and a lookup | Chosen |
+
+A query is matched against the last one to two seconds of batches. A miss is traced through channel sequence numbers,
+which needs no history. Testing "is it still in the outbox" instead is wrong behind a relay, where a lagging node has no
+entry because it has not consumed the payment yet. The bound on the sequence number must also be fixed at the first read:
+a busy channel never catches up with a fresh one.
+
+## Flush interval
+
+Measured at 15,000 payments/s: API and HTTP/2 CPU of all four nodes per payment, from profiles, alternating.
+
+| Interval | us per payment | p50, ms |
+|---|---|---|
+| 2 ms | 26, 19, 27 | 124, 98, 111 |
+| 5 ms (chosen) | 18, 19, 21 | 112, 98, 115 |
+
+That is 5% of the nodes' CPU. The guess of a few microseconds in all was wrong: more than half is HTTP/2 and message
+framing. The credit index costs each node about 1 us.
+
+## Verifying results
+
+The first version fetched one block proof per result. Each repeats the certificate, and makes the node compute a Merkle
+path. Now the fifth result in a batch downloads the batch once. Measured alternately with
+`CAIRN_NETWORK=... go test ./test/clientapi -run '^$' -bench Settlement -benchtime 40000x`:
+
+| Version | Client us per payment | Payments/s |
+|---|---|---|
+| A proof per result | 910, 871, 973 | 2,587, 4,440, 2,972 |
+| Whole batch above four results | 56, 82, 70 | 25,872, 16,428, 20,772 |
+| `TrustNodes` | 17, 25, 26 | 29,220, 21,438, 22,885 |
+
+## Overload
+
+With backoff alone, every refused operation returns about once a second, so refusals grow with the backlog. A window per
+partition now shrinks to what the node admitted. Measured alternately with `cairn load --rate 24000 --duration 10s` on
+nodes with one core each, which settled about 8,300/s when offered 9,000/s:
+
+| Client | Settled per second | Generator CPU, s |
+|---|---|---|
+| Backoff only | 6,032, 6,070 | 38.4, 36.9 |
+| Window (with keys expanded before the run, and no recipient check) | 6,424, 6,703 | 15.4, 14.7 |
+| `--fail-on-overload`, one run of 8 s | 7,442 | 8.6 |
+
+Signing is 40% of the generator's CPU (measured). Reusing nonces would remove it, but would reveal the keyring's keys.
+
+## Restoring nodes
+
+A client used to stay on a restoring node, because forwarding kept results coming. In a profile of a joiner, the forwarded
+calls were about a quarter of its CPU. The stream now reports `not_serving`, the client leaves before it sends anything,
+and a node forwards at most 2,048 calls at a time. The gain was not measured.
