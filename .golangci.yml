@@ -97,6 +97,9 @@ linters:
     rules:
       - linters: [forbidigo]
         path-except: internal/(codec|merkle|protocol|chain|consensus|worker|delivery|statesync|replica)/
+      # Code that writes checks Close explicitly; a deferred Close releases a reader or a lock.
+      - linters: [errcheck]
+        source: ^\s*defer .*Close\(\)$
       - linters: [forbidigo]
         path: _test\.go
 

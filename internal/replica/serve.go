@@ -20,8 +20,8 @@ type waitingRequest struct {
 }
 
 func (r *Replica) handleBatchRequest(requester protocol.PublicKey, from protocol.BatchHeight) {
-	waiting := slices.DeleteFunc(r.server.waiting, func(request waitingRequest) bool { return request.peer == requester })
-	r.server.waiting = append(waiting, waitingRequest{requester, from})
+	r.server.waiting = slices.DeleteFunc(r.server.waiting, func(request waitingRequest) bool { return request.peer == requester })
+	r.server.waiting = append(r.server.waiting, waitingRequest{requester, from})
 	r.serveWaitingRequests()
 }
 
