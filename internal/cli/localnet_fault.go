@@ -65,7 +65,7 @@ func newRuleCommand(name, summary string, setRule func(*fault.Settings, fault.Ru
 	var rule fault.Rule
 	command := newInjectionCommand(name, summary, func(settings *fault.Settings) { setRule(settings, rule) })
 	command.Flags().Float64Var(&rule.Probability, "probability", 1, "probability from 0 to 1; 0 ends the fault")
-	chain := command.Flags().Uint64("chain", 0, "affect only the chain with this `ID`")
+	chain := addDecimalFlag(command, "chain", "affect only the chain with this `ID`")
 	command.PreRun = func(command *cobra.Command, _ []string) {
 		if command.Flags().Changed("chain") {
 			rule.Chain = (*protocol.ChainID)(chain)

@@ -19,8 +19,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	flags.SortFlags = false
 	flags.IntVar(&spec.Validators, "validators", spec.Validators, "number of validators")
 	flags.IntVar(&spec.Chains, "chains", spec.Chains, "number of chains, numbered from 0")
-	flags.Uint64Var((*uint64)(&spec.InitialBalance), "initial-balance", uint64(spec.InitialBalance),
-		"balance of each chain, in the currency's smallest unit")
+	flags.Var((*decimalValue)(&spec.InitialBalance), "initial-balance", "balance of each chain, in the currency's smallest unit")
 	flags.IntVar(&spec.Partitions, "partitions", spec.Partitions,
 		"number of partitions (0: one per node of a validator, at least 2)")
 	flags.IntVar(&spec.NodesPerValidator, "nodes-per-validator", spec.NodesPerValidator, "processes per validator")
@@ -32,7 +31,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	relayChains := flags.UintSlice("relay-chains", nil, "`IDs` of the chains that are relays")
 	flags.Var(&spec.StateBytes, "state-bytes", "total size of the chains' records, such as 2GB")
 	flags.Var(&spec.HugeChainBytes, "huge-chain-bytes", "size of the additional records of --huge-chain")
-	flags.Uint64Var((*uint64)(&spec.HugeChain), "huge-chain", uint64(spec.HugeChain), "`ID` of the chain that gets --huge-chain-bytes")
+	flags.Var((*decimalValue)(&spec.HugeChain), "huge-chain", "`ID` of the chain that gets --huge-chain-bytes")
 	flags.Uint64Var(&spec.Seed, "seed", 0, "seed of all keys and records (default random)")
 	for _, flag := range []struct {
 		name, usage string

@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,9 +8,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
-
-// ErrInjected is the cause of a write failure that an Injector requested.
-var ErrInjected = errors.New("injected write failure")
 
 // WriteOutcome says how an injected fault affects one write.
 type WriteOutcome uint8

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 func newDocument() *protocol.Genesis {
@@ -49,6 +50,21 @@ func TestFileAndSliceGiveTheSameGenesis(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(path, encoded[:len(encoded)-1], 0o600))
 	require.ErrorContains(t, CommitAccounts(actual, IterateFile(path)), "unexpected EOF")
+}
+
+func TestImportCommitsOnlyTheAccountsOfItsGenesis(t *testing.T) {
+	accounts, document := newAccounts(100), newDocument()
+	DistributeRecordBytes(accounts, 1<<20, 1)
+	require.NoError(t, CommitAccounts(document, IterateSlice(accounts)))
+	store, err := storage.NewStore(storage.NewMemoryEngine(nil), nil).OpenPartition(1)
+	require.NoError(t, err)
+
+	require.ErrorContains(t, ImportPartition(document, 1, IterateSlice(newAccounts(100)), store), "does not belong to this genesis")
+	require.Empty(t, store.ListSavepoints())
+	require.NoError(t, ImportPartition(document, 1, IterateSlice(accounts), store))
+	require.Equal(t, document.Certificate(1), store.ListSavepoints()[0].Certificate)
+	_, err = store.ManifestPages().ReadPage(document.ManifestRoots[1])
+	require.NoError(t, err)
 }
 
 func TestInvalidAccountsAreRefused(t *testing.T) {

@@ -22,20 +22,26 @@ func (n *Network) UpdateFaults(ctx context.Context, nodes []Node, change func(*f
 			return err
 		}
 		defer lock.Close()
-		path := node.GetPath(testnet.FaultFile)
-		var settings fault.Settings
-		if err := config.ReadJSON(path, &settings); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		settings, err := node.readFaults()
+		if err != nil {
 			return err
 		}
 		change(&settings)
 		if err := settings.Validate(); err != nil {
 			return err
 		}
-		if err := config.WriteJSON(path, settings, config.PublicFileMode); err != nil {
+		if err := config.WriteJSON(node.GetPath(testnet.FaultFile), settings, config.PublicFileMode); err != nil {
 			return err
 		}
 		return node.callAdmin(ctx, func(ctx context.Context) error { return node.Admin().SetFaults(ctx, settings) })
 	})
+}
+
+func (n Node) readFaults() (settings fault.Settings, err error) {
+	if err = config.ReadJSON(n.GetPath(testnet.FaultFile), &settings); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return settings, err
 }
 
 // callAdmin skips a stopped or paused process, and retries while one is starting.

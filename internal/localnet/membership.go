@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/governance"
 	"github.com/corvane-pay/cairn/internal/netclient"
 	"github.com/corvane-pay/cairn/internal/netdir"
@@ -35,7 +36,7 @@ func (n *Network) Reshard(ctx context.Context, nodes []Node, nodeCount int) erro
 		if err != nil {
 			return err
 		}
-		added, err := n.createNodes(current[0], current[0].Name, key, nodeCount)
+		added, err := n.createNodes(ctx, current[0], current[0].Name, key, nodeCount)
 		if err != nil {
 			return err
 		}
@@ -99,7 +100,7 @@ func (n *Network) changeValidators(nodes []Node, change func(current []Node) err
 // holds the nodes of two keys.
 func (n *Network) replaceValidator(ctx context.Context, current []Node) error {
 	last := current[len(current)-1]
-	added, err := n.createNodes(last, n.formatSuccessorName(last), netdir.GenerateKey(), last.NodeIndex+1)
+	added, err := n.createNodes(ctx, last, n.formatSuccessorName(last), netdir.GenerateKey(), last.NodeIndex+1)
 	if err != nil {
 		return err
 	}
@@ -179,8 +180,9 @@ func (n *Network) formatSuccessorName(predecessor Node) string {
 	return fmt.Sprintf("validator-%d.%d", predecessor.Index, generation)
 }
 
-// createNodes writes the directories of a validator that has the index and the settings of predecessor.
-func (n *Network) createNodes(predecessor Node, name string, key netdir.PrivateKey, nodeCount int) ([]Node, error) {
+// createNodes writes the directories of a validator that has the index, the
+// settings and the injected faults of predecessor.
+func (n *Network) createNodes(ctx context.Context, predecessor Node, name string, key netdir.PrivateKey, nodeCount int) ([]Node, error) {
 	genesis, err := netdir.ReadGenesis(filepath.Join(n.Path, netdir.GenesisFile))
 	if err != nil {
 		return nil, err
@@ -207,7 +209,12 @@ func (n *Network) createNodes(predecessor Node, name string, key netdir.PrivateK
 			return nil, err
 		}
 	}
-	return n.resolveNodes(nodes), nil
+	faults, err := predecessor.readFaults()
+	if err != nil {
+		return nil, err
+	}
+	created := n.resolveNodes(nodes)
+	return created, n.UpdateFaults(ctx, created, func(settings *fault.Settings) { *settings = faults })
 }
 
 func (n *Network) retireNodes(ctx context.Context, retired, added []Node) error {

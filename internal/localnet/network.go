@@ -149,12 +149,12 @@ func Open(directory string, launcher Launcher) (*Network, error) {
 
 // Close stops every process and releases the ports. The directory remains.
 func (n *Network) Close() error {
-	return errors.Join(n.Terminate(context.Background(), n.ListNodes()), releasePorts(n.Path))
+	return errors.Join(n.Terminate(context.Background(), append(n.ListNodes(), n.ListRetiredNodes()...)), releasePorts(n.Path))
 }
 
 // Delete kills every process and deletes the files that Create and the nodes wrote.
 func (n *Network) Delete() error {
-	if err := n.Kill(context.Background(), n.ListNodes()); err != nil {
+	if err := n.Kill(context.Background(), append(n.ListNodes(), n.ListRetiredNodes()...)); err != nil {
 		return err
 	}
 	err := releasePorts(n.Path)

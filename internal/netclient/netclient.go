@@ -9,7 +9,7 @@ import (
 
 // BuildConfig returns the configuration of a verifying client for directory.
 func BuildConfig(directory *netdir.Directory) client.Config {
-	config := client.Config{Genesis: directory.Genesis}
+	config := client.Config{Genesis: directory.Genesis, TrustedEpoch: directory.TrustedEpoch}
 	for _, node := range directory.Nodes {
 		config.Nodes = append(config.Nodes, ConvertNode(node))
 	}

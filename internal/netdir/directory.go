@@ -4,7 +4,9 @@
 package netdir
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/corvane-pay/cairn/internal/config"
@@ -13,11 +15,12 @@ import (
 
 // The names of the files in a network directory. Only the first two are required.
 const (
-	GenesisFile   = "genesis.json"
-	NodesFile     = "nodes.toml"
-	AccountsFile  = "accounts.bin"
-	KeyringFile   = "keyring.toml"
-	OwnerKeysFile = "owner-keys.csv"
+	GenesisFile      = "genesis.json"
+	NodesFile        = "nodes.toml"
+	TrustedEpochFile = "trusted-epoch.json"
+	AccountsFile     = "accounts.bin"
+	KeyringFile      = "keyring.toml"
+	OwnerKeysFile    = "owner-keys.csv"
 )
 
 // Directory is the public content of a network directory.
@@ -25,9 +28,11 @@ type Directory struct {
 	Path    string
 	Genesis *protocol.Genesis
 	Nodes   []Node
+	// TrustedEpoch, if not nil, replaces the genesis committee as the trust root.
+	TrustedEpoch *protocol.EpochRecord
 }
 
-// Open reads the genesis file and the node addresses of the directory at path.
+// Open reads the public files of the directory at path.
 func Open(path string) (*Directory, error) {
 	genesis, err := ReadGenesis(filepath.Join(path, GenesisFile))
 	if err != nil {
@@ -37,7 +42,11 @@ func Open(path string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Directory{Path: path, Genesis: genesis, Nodes: nodes}, nil
+	directory := &Directory{Path: path, Genesis: genesis, Nodes: nodes}
+	if err := config.ReadJSON(filepath.Join(path, TrustedEpochFile), &directory.TrustedEpoch); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return directory, nil
 }
 
 // ReadGenesis reads and validates the genesis file at path.

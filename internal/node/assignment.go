@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,9 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
-
-// siblingTimeout bounds the wait, at start, for the validator's other nodes.
-const siblingTimeout = 300 * time.Millisecond
 
 // CheckOwnEntries returns an error if nodes assigns one of partitions to another
 // node with the same key. A node runs only while this succeeds, so that moving a
@@ -44,7 +40,7 @@ func (n *node) checkAssignment(ctx context.Context) error {
 	if len(siblings) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
+	ctx, cancel := context.WithTimeout(ctx, n.tuning.Runtime.SiblingTimeout)
 	defer cancel()
 	network, err := client.New(ctx, client.Config{Genesis: n.genesis, Nodes: siblings, DisableDiscovery: true})
 	if err != nil {

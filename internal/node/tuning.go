@@ -2,6 +2,7 @@ package node
 
 import (
 	"runtime/debug"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/peer"
@@ -33,6 +34,8 @@ type Tuning struct {
 
 // RuntimeOptions holds the limits of the process as a whole.
 type RuntimeOptions struct {
+	// SiblingTimeout bounds the wait, at start, for the other nodes of the validator.
+	SiblingTimeout time.Duration
 	// GCPercent and GoMemoryBytes replace GOGC and GOMEMLIMIT.
 	GCPercent     int
 	GoMemoryBytes int64
@@ -50,6 +53,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	percentBytes := int64(configuration.MemoryLimit) / 100
 	tuning := Tuning{
 		Runtime: RuntimeOptions{
+			SiblingTimeout:   500 * time.Millisecond,
 			GCPercent:        200,
 			GoMemoryBytes:    goMemoryPercent * percentBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),

@@ -118,7 +118,7 @@ func (n *Network) WaitUntilDrained(nodes []localnet.Node) {
 func (n *Network) RequireCleanAudit(options audit.Options) *audit.Report {
 	n.t.Helper()
 	if name := n.Spec.Config.Testing.TraceFile; name != "" {
-		for _, node := range n.ListNodes() {
+		for _, node := range append(n.ListNodes(), n.ListRetiredNodes()...) {
 			options.TraceFiles = append(options.TraceFiles, node.GetPath(name))
 		}
 	}

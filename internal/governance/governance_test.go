@@ -1,0 +1,67 @@
+package governance
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func newMember(name byte) protocol.Member {
+	return protocol.Member{Name: string(name), Key: protocol.PublicKey{name}}
+}
+
+func newRecord() *protocol.EpochRecord {
+	return &protocol.EpochRecord{
+		Members:        []protocol.Member{newMember('a'), newMember('b'), newMember('c')},
+		GovernanceKeys: []protocol.PublicKey{{1}}, GovernanceThreshold: 1, RegistrarKey: protocol.PublicKey{2}, ProtocolVersion: 1,
+	}
+}
+
+func TestReplacementKeepsTheMemberIndex(t *testing.T) {
+	current := newRecord()
+	change := Change{
+		ReplaceMembers: map[string]protocol.Member{"a": newMember('x')}, RemoveMembers: []string{"c"}, AddMembers: []protocol.Member{newMember('y')},
+	}
+	next, err := change.ApplyTo(current)
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Member{newMember('x'), newMember('b'), newMember('y')}, next.Members)
+	require.Len(t, ListDifferences(current, next), 4)
+	require.Equal(t, newRecord(), current)
+}
+
+func TestInvalidChangeIsRefused(t *testing.T) {
+	for expected, change := range map[string]Change{
+		"both removed and replaced": {RemoveMembers: []string{"a"}, ReplaceMembers: map[string]protocol.Member{"a": newMember('x')}},
+		"repeats the name or key":   {AddMembers: []protocol.Member{newMember('a')}},
+		"governance threshold is 2": {GovernanceThreshold: 2},
+		"0 members":                 {RemoveMembers: []string{"a", "b", "c"}},
+	} {
+		_, err := change.ApplyTo(newRecord())
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestCopiesOfDifferentProposalsAreNotMerged(t *testing.T) {
+	first, second := filepath.Join(t.TempDir(), "first.json"), filepath.Join(t.TempDir(), "second.json")
+	require.NoError(t, (&Proposal{Committee: newRecord()}).Save(first))
+	require.NoError(t, (&Proposal{Committee: newRecord(), Network: protocol.Hash{1}}).Save(second))
+	_, err := ReadProposal(first, second)
+	require.ErrorContains(t, err, "different proposals")
+}
+
+func FuzzReadProposal(f *testing.F) {
+	f.Add(`{"lost_disk":{"not_after_ms":1},"signatures":[{}]}`)
+	f.Add(`null`)
+	path := filepath.Join(f.TempDir(), "proposal.json")
+	f.Fuzz(func(t *testing.T, text string) {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
+		if proposal, err := ReadProposal(path); err == nil {
+			proposal.Sign(protocol.NewSigner([32]byte{}))
+			require.NoError(t, proposal.validate())
+		}
+	})
+}

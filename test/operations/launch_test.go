@@ -1,0 +1,153 @@
+package operations
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/corvane-pay/cairn/internal/admin"
+	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/testnet"
+)
+
+// ceremony follows docs/operating/launch.md for four operators.
+type ceremony struct {
+	root        string
+	directories []string
+	addresses   []testnet.Addresses
+	ownerKey    string
+	// arguments are those of the genesis command, without --total and --output.
+	arguments []string
+}
+
+func newCeremony(t *testing.T) *ceremony {
+	c := &ceremony{root: t.TempDir()}
+	var err error
+	c.addresses, err = localnet.ReserveAddresses(c.root, 4)
+	require.NoError(t, err)
+	c.ownerKey = requireSuccess(t, "keygen", filepath.Join(c.root, "owner.key"))
+	c.arguments = []string{
+		"--name", "corvane", "--currency", "EUR", "--partitions", "2", "--decimal", "--accounts", filepath.Join(c.root, "accounts.csv"),
+		"--governance-threshold", "1", "--governance-keys", requireSuccess(t, "keygen", filepath.Join(c.root, "governance.key")),
+		"--registrar-key", requireSuccess(t, "keygen", filepath.Join(c.root, "registrar.key")),
+	}
+	for index, name := range []string{"alpha", "beta", "gamma", "delta"} {
+		directory, addresses := filepath.Join(c.root, name), c.addresses[index]
+		requireSuccess(t, "init --name "+name, directory)
+		editor := strings.NewReplacer("\n", "\r\n", "127.0.0.1:7400", addresses.Peer, "127.0.0.1:7401", addresses.API, "127.0.0.1:7402", addresses.Admin)
+		for _, file := range []string{"config.toml", "entry.toml"} {
+			text, err := os.ReadFile(filepath.Join(directory, file))
+			require.NoError(t, err)
+			writeUTF16(t, filepath.Join(directory, file), editor.Replace(string(text)))
+		}
+		c.directories, c.arguments = append(c.directories, directory), append(c.arguments, filepath.Join(directory, "entry.toml"))
+	}
+	return c
+}
+
+func writeUTF16(t *testing.T, path, text string) {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes([]byte(text))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, encoded, config.PrivateFileMode))
+}
+
+// writeAccounts writes accounts of 12.50 each as a European spreadsheet does, and then extraRows.
+func (c *ceremony) writeAccounts(t *testing.T, count int, extraRows string) {
+	text := []byte("\ufeffOpening balances;;;\r\n;;;\r\nID;Owner Key;Balance;Kind\r\n")
+	for id := count; id > 0; id-- {
+		text = fmt.Appendf(text, "%d;%s;12,5;Account\r\n", id, strings.ToUpper(c.ownerKey))
+	}
+	text = append(text, strings.ReplaceAll(extraRows, "KEY", c.ownerKey)...)
+	require.NoError(t, os.WriteFile(filepath.Join(c.root, "accounts.csv"), text, config.PublicFileMode))
+}
+
+func (c *ceremony) createGenesis(t *testing.T, total string) (networkDirectory string) {
+	networkDirectory = t.TempDir()
+	requireSuccess(t, "genesis --total "+total, append(c.arguments, "--output", networkDirectory)...)
+	return networkDirectory
+}
+
+func TestNetworkLaunchesFromSeparateDirectories(t *testing.T) {
+	c := newCeremony(t)
+	c.writeAccounts(t, 250_000, ";;;\r\n")
+	network := c.createGenesis(t, "3125000.00")
+	for _, directory := range c.directories {
+		require.NoError(t, os.CopyFS(directory, os.DirFS(network)))
+		startNode(t, filepath.Join(directory, "config.toml"))
+	}
+	for _, addresses := range c.addresses {
+		waitUntil(t, func() bool {
+			status, err := admin.Client{Address: addresses.Admin}.GetStatus(t.Context())
+			return err == nil && status.Ready
+		})
+	}
+	require.NotContains(t, requireSuccess(t, "doctor --config", filepath.Join(c.directories[0], "config.toml")), "fix:")
+	_, err := admin.Client{Address: c.addresses[0].Admin}.GetFaults(t.Context())
+	require.ErrorContains(t, err, "fault injection is disabled")
+
+	privateKey, err := os.ReadFile(filepath.Join(c.root, "owner.key"))
+	require.NoError(t, err)
+	writeUTF16(t, filepath.Join(network, netdir.OwnerKeysFile), "250000,"+string(privateKey))
+	requireSuccess(t, "pay --from 250000 --to 1 --amount 250 --wait credited --network", network)
+	waitUntil(t, func() bool { return readBalance(t, network, "1") == "1500" })
+}
+
+func TestGenesisNamesBadInputAndWritesNothing(t *testing.T) {
+	c, output := newCeremony(t), filepath.Join(t.TempDir(), "network")
+	for extraRows, expected := range map[string]string{
+		"2;KEY;0;":                    "line 6: chain 2 is also on line 4",
+		"3;abc;0;":                    "line 6: owner",
+		"3;KEY;1.250,00;":             "line 6: balance",
+		"3;KEY;-1;":                   "line 6: balance",
+		"1,23457E+17;KEY;0;":          "line 6",
+		"3;KEY;0;merchant":            "line 6: kind",
+		"18446744073709551615;KEY;0;": "line 6",
+		"3;KEY;0,01;":                 "add up to 25.01, but --total is 25",
+	} {
+		c.writeAccounts(t, 2, extraRows)
+		requireFailure(t, expected, "genesis --total 25", append(c.arguments, "--output", output)...)
+	}
+	c.writeAccounts(t, 2, "")
+	partial := filepath.Join(c.root, "partial")
+	requireSuccess(t, "init --name partial --partitions 0", partial)
+	requireFailure(t, `"partial" has no node for partitions [1]`, "genesis --total 25 --dry-run", append(c.arguments, filepath.Join(partial, "entry.toml"))...)
+	requireFailure(t, "already exists", "init --name partial", partial)
+	requireFailure(t, "file exists", "keygen", filepath.Join(c.root, "owner.key"))
+	requireSuccess(t, "genesis --total 25 --dry-run", append(c.arguments, "--output", output)...)
+	require.NoDirExists(t, output)
+}
+
+func TestDoctorNamesTheMistake(t *testing.T) {
+	c := newCeremony(t)
+	c.writeAccounts(t, 2, "")
+	network := c.createGenesis(t, "25")
+	c.writeAccounts(t, 4, "")
+	otherNetwork := c.createGenesis(t, "50")
+	configPath := filepath.Join(c.directories[0], "config.toml")
+	requireFailure(t, "copy the network's genesis.json", "doctor --config", configPath)
+	require.NoError(t, os.CopyFS(c.directories[0], os.DirFS(network)))
+	require.Contains(t, requireSuccess(t, "doctor --config", configPath), "start the node")
+
+	listener, err := net.Listen("tcp", c.addresses[0].Peer)
+	require.NoError(t, err)
+	requireFailure(t, "stop the program that uses the port", "doctor --config", configPath)
+	require.Contains(t, startNode(t, configPath)(), "peer.listen")
+	require.NoError(t, listener.Close())
+
+	require.NoError(t, os.CopyFS(c.directories[1], os.DirFS(otherNetwork)))
+	startNode(t, filepath.Join(c.directories[1], "config.toml"))
+	waitUntil(t, func() bool {
+		stdout, _, exitCode := runCommand(t, "doctor --network", network)
+		return exitCode != 0 && strings.Contains(stdout, "the same genesis.json")
+	})
+	require.NoError(t, os.Rename(filepath.Join(otherNetwork, netdir.AccountsFile), filepath.Join(c.directories[0], netdir.AccountsFile)))
+	requireFailure(t, "belongs to another genesis file", "doctor --config", configPath)
+}
