@@ -64,6 +64,7 @@ func (m *Machine) requestValidations() {
 		candidate.state = candidateValidating
 		validation := Validation{
 			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.isPrepared(candidate.hash),
+			half: protocol.GetMemberHalf(m.committee.self),
 		}
 		if !validation.Prepared {
 			validation.Evidence = candidate.evidence

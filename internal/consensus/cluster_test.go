@@ -18,9 +18,10 @@ type cluster struct {
 	events eventQueue
 	nodes  []*node
 
-	timing        Timing
-	archives      []protocol.PublicKey
-	batchInterval time.Duration
+	timing          Timing
+	proposalOptions ProposalOptions
+	archives        []protocol.PublicKey
+	batchInterval   time.Duration
 	// maxDelay bounds the duration of a message, a write and a validation.
 	maxDelay             time.Duration
 	lossProbability      float64
@@ -67,7 +68,8 @@ func newCluster(seed uint64, memberCount, observerCount int) *cluster {
 	c := &cluster{
 		fixture: newFixture(memberCount, observerCount), checker: newChecker(),
 		random: rand.New(rand.NewPCG(seed, 0)), now: genesisTime,
-		timing: DefaultTiming(), batchInterval: 50 * time.Millisecond, maxDelay: 4 * time.Millisecond,
+		timing: DefaultTiming(), proposalOptions: DefaultProposalOptions(),
+		batchInterval: 50 * time.Millisecond, maxDelay: 4 * time.Millisecond,
 	}
 	for index, signer := range c.signers {
 		c.nodes = append(c.nodes, &node{cluster: c, index: index, signer: signer})

@@ -28,16 +28,19 @@ func (c *collector) addVote(vote protocol.Vote) {
 	}
 }
 
-// finishCollection returns the votes of a certificate, once, when c has a
-// verified quorum. With withMargin it first waits, for a bounded time, for the
-// durability margin. Otherwise it returns nil.
+// finishCollection returns the votes of a certificate, once, when c has verified
+// votes that satisfy areEnough. With withMargin it first waits, for a bounded time,
+// for the durability margin. Otherwise it returns nil.
 func (m *Machine) finishCollection(
-	c *collector, withMargin bool, computeDigest func(*protocol.Vote) protocol.Hash,
+	c *collector, withMargin bool, areEnough func([]protocol.Vote) bool, computeDigest func(*protocol.Vote) protocol.Hash,
 ) []protocol.Vote {
 	record := m.committee.record
 	for !c.complete && protocol.HasQuorum(c.votes, record.Quorum()) {
 		if c.quorumTime.IsZero() {
 			c.quorumTime = m.now
+		}
+		if !areEnough(c.votes) {
+			break
 		}
 		marginMissed := withMargin && len(c.votes) < record.Margin()
 		marginDeadline := c.quorumTime.Add(m.timer.getMarginWait())
@@ -49,7 +52,7 @@ func (m *Machine) finishCollection(
 				m.counters.MarginMisses++
 			}
 			c.complete = true
-			return selectVotes(c.votes, record.Quorum())
+			return selectVotes(c.votes, record.Quorum(), areEnough)
 		}
 	}
 	return nil
@@ -80,14 +83,14 @@ func (c *collector) verifyVotes(
 	return allValid
 }
 
-// selectVotes returns a small subset of votes that is still a quorum, sorted by
+// selectVotes returns a small subset of votes that satisfies areEnough, sorted by
 // member. The margin's extra votes matter only until the certificate is released;
 // in the certificate they would cost every verifier time.
-func selectVotes(votes []protocol.Vote, quorum int) []protocol.Vote {
+func selectVotes(votes []protocol.Vote, quorum int, areEnough func([]protocol.Vote) bool) []protocol.Vote {
 	selected := slices.Clone(votes)
 	slices.SortStableFunc(selected, func(a, b protocol.Vote) int { return len(a.Excluded) - len(b.Excluded) })
 	count := quorum
-	for !protocol.HasQuorum(selected[:count], quorum) {
+	for !areEnough(selected[:count]) {
 		count++
 	}
 	selected = selected[:count]

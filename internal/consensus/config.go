@@ -19,8 +19,9 @@ type Config struct {
 	// LaunchDeadline is the last time at which a start from genesis is accepted.
 	LaunchDeadline protocol.Timestamp
 	// Nonce must be drawn at random for every Machine.
-	Nonce  Nonce
-	Timing Timing
+	Nonce     Nonce
+	Timing    Timing
+	Proposals ProposalOptions
 	// ListExcluded returns, in ascending order, the chains of a batch whose
 	// workers are not running now. The Machine calls it just before it sends a
 	// vote, and only for a header at the current height that was passed to
@@ -46,7 +47,7 @@ type Timing struct {
 	// sent again. It grows slowly with the round timeout.
 	RetransmitInterval time.Duration
 	// MarginWait bounds the wait for the durability margin once a quorum exists.
-	// It grows in proportion to the round timeout.
+	// It grows in proportion to the round timeout. 0 disables the margin.
 	MarginWait time.Duration
 	// ActivityWindow is how long a member counts as voting after its last vote,
 	// and as unreachable after a refused connection.
@@ -79,6 +80,29 @@ func DefaultTiming() Timing {
 		ShortFenceGrace:    200 * time.Millisecond,
 		LongFenceGrace:     30 * time.Second,
 	}
+}
+
+// ProposalOptions holds a leader's choices. They may differ between members, and
+// safety depends on none of them.
+type ProposalOptions struct {
+	// SplitMinOperations is the number of operations from which the voters of a
+	// batch each check half of its owner signatures. With 0 they always check all.
+	// See journal/split-signature-checks.md.
+	SplitMinOperations int
+	// SplitSpareVoters is the number of voting members, beyond the f+1 that a lock
+	// needs, that each half must have for a split.
+	SplitSpareVoters int
+}
+
+// DefaultProposalOptions returns the production settings.
+func DefaultProposalOptions() ProposalOptions {
+	return ProposalOptions{SplitMinOperations: 16, SplitSpareVoters: 1}
+}
+
+// ShouldSplitChecks reports whether a batch of operationCount operations is large
+// enough to split its signature checks.
+func (o *ProposalOptions) ShouldSplitChecks(operationCount int) bool {
+	return o.SplitMinOperations > 0 && operationCount >= o.SplitMinOperations
 }
 
 // Recovered is the durable state that a Machine starts from.

@@ -12,6 +12,9 @@ const (
 	// activityHeights is the number of heights for which a member counts as
 	// voting after its last vote, if they last longer than Timing.ActivityWindow.
 	activityHeights = 2
+	// splitBackoffWindows is the time after a round change, in Timing.ActivityWindow,
+	// for which a leader does not split signature checks.
+	splitBackoffWindows = 3
 	// reportLifetimeIntervals is the lifetime of a report, in Timing.ReportInterval.
 	reportLifetimeIntervals = 3
 )
@@ -31,6 +34,8 @@ const (
 	silentLeaderDivisor = 4
 	// lockedBodyWaitDivisor bounds a leader's wait for the body of a higher lock.
 	lockedBodyWaitDivisor = 2
+	// splitWaitDivisor bounds a leader's wait for the votes of one half once it has a quorum.
+	splitWaitDivisor = 2
 	// roundPacingDivisor gives the minimum duration of a round per round number,
 	// so that rounds that fail at once do not become a busy loop.
 	roundPacingDivisor = 100

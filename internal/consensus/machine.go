@@ -53,6 +53,8 @@ type Machine struct {
 
 	resigning     bool
 	timeoutReason string
+	// roundChangeTime is when the node last entered a round above 0.
+	roundChangeTime time.Time
 	// marginMissHeight is the last height certified here without the margin.
 	marginMissHeight protocol.BatchHeight
 }
@@ -275,7 +277,7 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.pruneCandidates()
 	m.position.Round = 0
 	if certificate != nil {
-		m.position = certificate.getPosition()
+		m.position, m.roundChangeTime = certificate.getPosition(), m.now
 	}
 	m.height.timeoutCertificate = certificate
 	m.round = roundState{leader: m.committee.findLeader(&m.tip.Header, m.position.Round)}

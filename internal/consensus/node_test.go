@@ -62,7 +62,7 @@ func (n *node) startProcess() {
 	c := n.cluster
 	config := Config{
 		Signer: n.signer, Verifier: c.newVerifier(n.trustRoot, n.disk.epoch), Archives: c.archives,
-		LaunchDeadline: c.genesis.LaunchDeadline, Timing: c.timing,
+		LaunchDeadline: c.genesis.LaunchDeadline, Timing: c.timing, Proposals: c.proposalOptions,
 		ListExcluded: func(protocol.Hash) []protocol.ChainID { return n.excluded },
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], c.random.Uint64())
@@ -221,7 +221,7 @@ func (n *node) scheduleProposal() {
 		body := binary.BigEndian.AppendUint64(nil, c.random.Uint64())
 		header := &protocol.Header{
 			Timestamp: max(tip.Timestamp, protocol.NewTimestamp(n.getTime())), BodyHash: sha256.Sum256(body),
-			ReplayFrom: 1, SwitchesEpoch: tip.NextEpoch() < c.targetEpoch,
+			ReplayFrom: 1, SplitsChecks: true, SwitchesEpoch: tip.NextEpoch() < c.targetEpoch,
 		}
 		n.learnEpoch(c.targetEpoch)
 		if _, err := n.machine.Propose(n.getTime(), header, body, nil); err != nil {

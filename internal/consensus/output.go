@@ -60,6 +60,8 @@ type Validation struct {
 	// Prepared reports that a quorum has already validated the batch. It has no
 	// Evidence and needs no check of proofs or owner signatures.
 	Prepared bool
+
+	half protocol.Half
 }
 
 // Certified is a verified commit certificate above the tip.

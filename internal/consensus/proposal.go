@@ -29,7 +29,8 @@ func (m *Machine) mustPropose() bool {
 
 // Propose proposes a batch that the driver has executed. The driver sets
 // Timestamp, which must not be below the tip's, BodyHash, the roots, ReplayFrom
-// and SwitchesEpoch. Propose fills the other fields of *header and returns its
+// and SwitchesEpoch. It sets SplitsChecks if ProposalOptions.ShouldSplitChecks, and
+// Propose may clear it. Propose fills the other fields of *header and returns its
 // hash. It retains body.
 func (m *Machine) Propose(now time.Time, header *protocol.Header, body, evidence []byte) (protocol.Hash, error) {
 	m.now = now
@@ -41,6 +42,9 @@ func (m *Machine) Propose(now time.Time, header *protocol.Header, body, evidence
 	proposal := m.addCandidate(&message.header, header.ComputeHash(), body, nil)
 	m.acceptCandidate(proposal)
 	m.resigning = false
+	if header.SplitsChecks {
+		m.counters.SplitProposals++
+	}
 	m.sendProposal(proposal.hash, message)
 	m.applyRules()
 	return proposal.hash, nil
@@ -52,6 +56,7 @@ func (m *Machine) fillHeader(header *protocol.Header) error {
 	}
 	header.Network, header.Partition = m.network.ID, m.config.Partition
 	header.Epoch, header.Height, header.Parent = m.committee.epoch, m.position.Height, m.tip.hash
+	header.SplitsChecks = header.SplitsChecks && m.canSplitChecks()
 	header.EpochStart = m.computeEpochStart(header)
 	next, known := m.config.Verifier.FindEpoch(header.NextEpoch())
 	if !known {
@@ -129,6 +134,9 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 func (m *Machine) checkProposal(leader protocol.MemberIndex, message *proposalMessage, receiveTime time.Time) error {
 	if message.lock != nil {
 		return m.offerLock(leader, message.lock)
+	}
+	if message.header.SplitsChecks && m.position.Round > 0 {
+		return errSplitAfterRoundZero
 	}
 	if err := m.checkSuccessor(&message.header); err != nil {
 		return err

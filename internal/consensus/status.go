@@ -81,6 +81,8 @@ type Counters struct {
 	LockAdoptions uint64
 	// Reproposals counts the locked batches that this node proposed again.
 	Reproposals uint64
+	// SplitProposals counts this node's proposals that split the signature checks.
+	SplitProposals uint64
 	// BodyRequests counts requests for the body of a locked batch.
 	BodyRequests uint64
 	// InvalidMessages counts the messages that HandleMessage rejected.

@@ -65,6 +65,8 @@ func (m *Machine) findTimeoutReason() string {
 		return "invalid proposal: " + m.round.proposalErr.Error()
 	case m.isUnreachable(m.round.leader):
 		return "leader is unreachable"
+	case m.isSplitStalled():
+		return "too few votes from one half of the committee"
 	case m.isLeaderSuspected():
 		return "f+1 members suspect the leader"
 	case timeouts.senders.Contains(m.round.leader):
@@ -121,7 +123,8 @@ func (m *Machine) countTimeout(member protocol.MemberIndex, message *timeoutMess
 
 // collectTimeouts ends the round once this node has collected a timeout certificate.
 func (m *Machine) collectTimeouts() {
-	votes := m.finishCollection(&m.round.timeouts, true, func(*protocol.Vote) protocol.Hash {
+	isQuorum := func(votes []protocol.Vote) bool { return len(votes) >= m.committee.record.Quorum() }
+	votes := m.finishCollection(&m.round.timeouts, true, isQuorum, func(*protocol.Vote) protocol.Hash {
 		return m.computeTimeoutDigest(m.committee.epoch, m.position)
 	})
 	if votes != nil {

@@ -132,14 +132,15 @@ func (m *Machine) collectVotes() {
 }
 
 func (m *Machine) buildCertificate(votes *collector, phase protocol.Phase, proposal *candidate) *hashedCertificate {
-	quorum := m.finishCollection(votes, phase == protocol.PhaseCommit, func(vote *protocol.Vote) protocol.Hash {
+	newCertificate := func(votes []protocol.Vote) protocol.Certificate {
+		return protocol.Certificate{Header: *proposal.header, Round: m.position.Round, Phase: phase, Votes: votes}
+	}
+	areEnough := func(votes []protocol.Vote) bool { return new(newCertificate(votes)).HasEnoughVotes(m.committee.record) }
+	selected := m.finishCollection(votes, phase == protocol.PhaseCommit, areEnough, func(vote *protocol.Vote) protocol.Hash {
 		return m.computeVoteDigest(phase, proposal.hash, vote.Excluded)
 	})
-	if quorum == nil {
+	if selected == nil {
 		return nil
 	}
-	return &hashedCertificate{
-		Certificate: &protocol.Certificate{Header: *proposal.header, Round: m.position.Round, Phase: phase, Votes: quorum},
-		hash:        proposal.hash,
-	}
+	return &hashedCertificate{Certificate: new(newCertificate(selected)), hash: proposal.hash}
 }

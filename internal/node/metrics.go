@@ -126,6 +126,7 @@ func collectConsensus(sink metricSink, status *consensus.Status) {
 	sink.addFlag("voting", "Whether the node has passed its signing fence and votes.", status.Voting)
 	sink.add("active_members", "Members that the latest header records as voting.", float64(len(status.ActiveMembers)))
 	sink.addFlag("margin_missed", "Whether certificates lack the durability margin.", status.MarginMissed)
+	sink.add("split_proposals_total", "Proposals of the node whose voters each checked half of the owner signatures.", float64(status.Counters.SplitProposals))
 	sink.add("margin_misses_total", "Certificates that the node collected without the durability margin.", float64(status.Counters.MarginMisses))
 	sink.add("round_timeouts_total", "Rounds in which the node timed out.", float64(status.Counters.Timeouts))
 	sink.add("round_changes_total", "Rounds entered through a timeout certificate.", float64(status.Counters.RoundChanges))

@@ -52,6 +52,8 @@ type Header struct {
 	ReplayFrom BatchHeight
 	// SwitchesEpoch reports that the body has an EpochChange.
 	SwitchesEpoch bool
+	// SplitsChecks reports that each voter checks only the owner signatures of its Half.
+	SplitsChecks bool
 	// EpochStart is the timestamp of the partition's latest epoch switch, or of genesis.
 	EpochStart Timestamp
 	Leadership Leadership
@@ -79,7 +81,8 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, h.BlocksRoot[:]...)
 	buffer = append(buffer, h.MessagesRoot[:]...)
 	buffer = codec.AppendUvarint(h.ManifestRoot.AppendTo(buffer), h.ReplayFrom)
-	buffer = codec.AppendInt64(codec.AppendBool(buffer, h.SwitchesEpoch), h.EpochStart)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, h.SwitchesEpoch), h.SplitsChecks)
+	buffer = codec.AppendInt64(buffer, h.EpochStart)
 	buffer = codec.AppendInt64(codec.AppendUvarint(buffer, h.Leadership.Leader), h.Leadership.TermStart)
 	for _, word := range h.Leadership.Active {
 		buffer = codec.AppendUvarint(buffer, word)
@@ -101,6 +104,7 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.ManifestRoot.Decode(reader)
 	h.ReplayFrom = BatchHeight(reader.ReadUvarint())
 	h.SwitchesEpoch = reader.ReadBool()
+	h.SplitsChecks = reader.ReadBool()
 	h.EpochStart = Timestamp(reader.ReadInt64())
 	h.Leadership.Leader = codec.ReadUnsigned[MemberIndex](reader)
 	h.Leadership.TermStart = Timestamp(reader.ReadInt64())

@@ -117,7 +117,7 @@ func (v *Verifier) verifyVotes(certificate *Certificate, phase Phase) error {
 	if !known {
 		return fmt.Errorf("%w %d in batch %d of partition %d", ErrUnknownEpoch, header.Epoch, header.Height, header.Partition)
 	}
-	if !HasQuorum(certificate.Votes, record.Quorum()) {
+	if !certificate.HasEnoughVotes(record) {
 		return newError("has no quorum")
 	}
 	headerHash := header.ComputeHash()

@@ -42,6 +42,7 @@ type Options struct {
 	FetchBytes int
 
 	Consensus consensus.Timing
+	Proposals consensus.ProposalOptions
 	Ledger    worker.Options
 	Delivery  delivery.Options
 	StateSync statesync.Options
@@ -62,6 +63,7 @@ func DefaultOptions() Options {
 		FetchTimeout:         time.Second,
 		FetchBytes:           4 << 20,
 		Consensus:            consensus.DefaultTiming(),
+		Proposals:            consensus.DefaultProposalOptions(),
 		Ledger:               worker.DefaultOptions(),
 		Delivery:             delivery.DefaultOptions(),
 		StateSync:            statesync.DefaultOptions(),

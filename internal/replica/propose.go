@@ -99,6 +99,7 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	header := &protocol.Header{
 		Timestamp: input.Timestamp, BodyHash: summary.BodyHash, BlocksRoot: summary.BlocksRoot, MessagesRoot: summary.MessagesRoot,
 		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: summary.SwitchesEpoch,
+		SplitsChecks: r.options.Proposals.ShouldSplitChecks(len(execution.Authorizations)),
 	}
 	// Propose votes, and so lists the excluded chains, before it returns the header's hash.
 	built := &candidate{execution: execution, selection: selection}

@@ -63,7 +63,7 @@ func (r *Replica) recoverLog() error {
 	var err error
 	r.machine, err = consensus.New(consensus.Config{
 		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, Archives: config.Archives,
-		LaunchDeadline: config.Genesis.LaunchDeadline, Nonce: nonce, Timing: r.options.Consensus,
+		LaunchDeadline: config.Genesis.LaunchDeadline, Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		ListExcluded: r.listExcluded, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{
 		Tip: follower.machineTip, VotingState: r.writer.state.machineState, Bodies: config.Recovered.Bodies,

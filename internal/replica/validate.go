@@ -81,7 +81,10 @@ func (r *Replica) validateProposal(proposal consensus.Validation) (missingSource
 		return nil, err
 	}
 	if !proposal.Prepared {
-		unverified := slices.DeleteFunc(slices.Clone(execution.Authorizations), r.mempool.isVerified)
+		unverified := slices.DeleteFunc(slices.Clone(execution.Authorizations), func(request chain.Request) bool {
+			isAssigned := request.Operation.Kind == protocol.OperationChangeCommittee || proposal.MustCheckSignature(request.Digest)
+			return !isAssigned || r.mempool.isVerified(request)
+		})
 		for index, err := range r.verifyAuthorizations(unverified) {
 			if err != nil {
 				return nil, fmt.Errorf("operation %s: %w", unverified[index].Operation.ID, err)

@@ -13,6 +13,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica"
 )
 
+const eventLockWithoutHalf = "Byzantine lock with too few votes from one half"
+
 // adversary makes a member Byzantine. The member runs the production code, and
 // the adversary alters, drops and adds messages around it.
 type adversary struct {
@@ -24,6 +26,9 @@ type adversary struct {
 	equivocates bool
 	// forgesBatches proposes batches with consistent roots and invalid content.
 	forgesBatches bool
+	// forgesSignatures proposes, in any round, batches with split checks and one
+	// invalid owner signature, and adds the votes of all Byzantine members.
+	forgesSignatures bool
 	// altersMessages flips bits in proofs, certificates, batches and everything else.
 	altersMessages bool
 	// censors ignores forwarded operations and deliveries.
@@ -41,6 +46,10 @@ type adversary struct {
 }
 
 func (s *simulation) makeByzantine(n *node) {
+	if s.scenario.onlyForgesSignatures {
+		n.adversary = &adversary{simulation: s, node: n, forgesSignatures: true}
+		return
+	}
 	isEnabled := func(name string) bool {
 		if !s.drawBool(0.35) {
 			return false
@@ -53,6 +62,7 @@ func (s *simulation) makeByzantine(n *node) {
 		equivocates: isEnabled("equivocation"), forgesBatches: isEnabled("forged batches"), altersMessages: isEnabled("altered messages"),
 		censors: isEnabled("censorship"), withholdsCheckpoints: isEnabled("withheld checkpoints"),
 		liesAtFence: isEnabled("fence answers"), withholdsCommits: isEnabled("withheld commits"),
+		forgesSignatures: isEnabled("forged owner signatures"),
 	}
 	if n.adversary = a; isEnabled("snapshots") {
 		n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: drawElement(s.random, 0.3, 1)}})
@@ -87,6 +97,8 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 		message.payload = a.rewriteProposal(message, func(p *proposal, _ *protocol.Body) { p.header.Timestamp++ })
 	case kind == wireProposal && a.forgesBatches && a.sides>>62 != 0:
 		message.payload = a.rewriteProposal(message, forgeBatch)
+	case kind == wireProposal && a.forgesSignatures:
+		message.payload = a.rewriteProposal(message, forgeSignature)
 	case a.altersMessages && s.drawBool(0.2):
 		s.checker.observeMessage(message)
 		message.payload = s.flipRandomBit(message.payload)
@@ -111,7 +123,7 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 				a.sendMessage(message.from, message.partition, encodeConsensusMessage(wireVote, a.signVote(&p.header, p.round, phase)))
 			}
 		}
-	case (a.equivocates || a.forgesBatches) && kind == wireVote:
+	case (a.equivocates || a.forgesBatches || a.forgesSignatures) && kind == wireVote:
 		if received, err := codec.Decode[vote](message.payload[wireHeaderBytes:]); err == nil {
 			a.certifyIfPossible(received)
 		}
@@ -156,11 +168,14 @@ func (a *adversary) certifyIfPossible(received *vote) {
 	if len(certificate.Votes) < committee.Quorum() {
 		return
 	}
+	if protocol.HasQuorum(certificate.Votes, committee.Quorum()) && !certificate.HasEnoughVotes(committee) {
+		s.recordEvent(eventLockWithoutHalf, "node", a.node.Name)
+	}
 	payload := encodeConsensusMessage(wireCommit, certificate)
 	if received.phase == protocol.PhasePrepare {
 		payload = encodeConsensusMessage(wireLock, certificate)
 	}
-	for _, n := range s.listNodes(func(n *node) bool { return n != a.node && s.drawBool(0.5) }) {
+	for _, n := range s.listNodes(func(n *node) bool { return n != a.node && (a.forgesSignatures || s.drawBool(0.5)) }) {
 		a.sendMessage(n, batch.header.Partition, payload)
 	}
 }
@@ -193,6 +208,16 @@ func forgeEvidence(p *proposal, ack protocol.Ack) {
 	forged.Certificate.Header.MessagesRoot, forged.Path = merkle.ComputeListRoot(hashes), merkle.ProveRange(hashes, 0, 1)
 	deliveries := codec.ReadList[delivery.Delivery](codec.NewReader(p.evidence), protocol.MaxEvidenceDeliveries)
 	p.evidence = codec.AppendList(nil, append(deliveries, forged))
+}
+
+func forgeSignature(p *proposal, body *protocol.Body) {
+	for index := range body.Blocks {
+		if operations := body.Blocks[index].Operations; len(operations) > 0 {
+			operations[0].Operation.Signature[0]++
+			p.header.SplitsChecks = true
+			return
+		}
+	}
 }
 
 // forgeBatch makes one change, the same for every recipient of the proposal.

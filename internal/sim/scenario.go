@@ -13,6 +13,8 @@ type scenario struct {
 	validatorCount, partitionCount, byzantineCount int
 	hasArchive                                     bool
 	options                                        replica.Options
+	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.
+	onlyForgesSignatures bool
 
 	maxNetworkDelay, maxDiskDelay time.Duration
 	// refusalProbability is the chance that a message to a node that is down is
@@ -71,5 +73,6 @@ func drawOptions(random *rand.Rand) replica.Options {
 	options.Ledger.CacheBytes = drawElement(random, 0, options.Ledger.CacheBytes)
 	options.StateSync.ChunkBytes = drawElement(random, 2<<10, 256<<10)
 	options.StateSync.LeaseDuration = 2 * time.Second
+	options.Proposals.SplitMinOperations, options.Proposals.SplitSpareVoters = drawElement(random, 0, 1, 1), 0
 	return options
 }

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Voters share the owner signatures of a header with SplitsChecks. Safety rests on
+// two rules: its lock of round 0 needs f+1 votes from each half of the committee
+// (protocol.Certificate.HasEnoughVotes), and a later round accepts it only with a
+// lock (checkProposal). The leader's choices in this file affect only liveness.
+
+var errSplitAfterRoundZero = errors.New("fresh proposal splits signature checks in a round above 0")
+
+// MustCheckSignature reports whether this node must check the owner's or
+// registrar's signature over operationDigest, in a batch that is not Prepared.
+func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
+	return !v.Header.SplitsChecks || protocol.GetOperationHalf(operationDigest) == v.half
+}
+
+// canSplitChecks reports whether a proposal with SplitsChecks can expect a lock.
+// After a round change, the view of the voting members needs time to settle.
+func (m *Machine) canSplitChecks() bool {
+	return m.position.Round == 0 && m.tip.Round == 0 && !m.reports.anyUnavailable &&
+		m.now.Sub(m.roundChangeTime) >= splitBackoffWindows*m.config.Timing.ActivityWindow &&
+		m.countInSmallerHalf(m.isVoting) > m.committee.record.FaultLimit()+m.config.Proposals.SplitSpareVoters
+}
+
+// isSplitStalled reports whether this leader's proposal is unlikely to get enough
+// votes from one half. The next round needs only a quorum.
+func (m *Machine) isSplitStalled() bool {
+	proposal, prepares := m.findCandidate(m.round.proposalHash), &m.round.prepares
+	if m.round.proposalPayload == nil || m.position.Round > 0 || prepares.complete || proposal == nil || !proposal.header.SplitsChecks {
+		return false
+	}
+	possibleCount := m.countInSmallerHalf(func(member protocol.MemberIndex) bool {
+		return prepares.senders.Contains(member) || !m.isUnreachable(member)
+	})
+	return possibleCount <= m.committee.record.FaultLimit() ||
+		!prepares.quorumTime.IsZero() && m.isDue(prepares.quorumTime.Add(m.timer.timeout/splitWaitDivisor))
+}
+
+// countInSmallerHalf counts the members that satisfy condition in each half, and
+// returns the lower count.
+func (m *Machine) countInSmallerHalf(condition func(protocol.MemberIndex) bool) int {
+	var counts [protocol.HalfCount]int
+	for member := range protocol.MemberIndex(len(m.committee.keys)) {
+		if condition(member) {
+			counts[protocol.GetMemberHalf(member)]++
+		}
+	}
+	return slices.Min(counts[:])
+}
