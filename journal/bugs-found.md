@@ -10,3 +10,14 @@
 | Seeds 2045, 2593 | A restore replaced the ledger and forgot its unavailable chains. The seeds showed a missing "running again" report. Reading the code showed that a stopped chain would also run again without a restart (P3). | The new ledger inherits stopped chains and reports the others. |
 | Seeds 2208, 2354, 2541, 2654 | A manifest page corrupted between its download and the opening of the ledger stopped the partition. | The node restores again. |
 | `TestFaultyNodeConvergesWithReference` | After a failed save, repair could need batches that were already pruned. | See `ledger.md`. |
+
+## By the storage tests
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `TestPebbleStoreRecoversFromFailureOfEachCall` | An I/O error while looking for the corruption marker counted as finding it, and discarded a healthy store. | The open fails instead. |
+| The same, in one run of several; now `TestPowerLossDuringOpenKeepsStore` | Pebble creates a manifest and its marker before one directory sync. A power loss that kept only the marker lost the store. | The directory is synced before a marker is created. |
+| `TestDirectoryRefusesSecondProcessAndOtherNetwork` | Newly created ancestors of a data directory were not synced, so a power loss could remove all of it. | Each new ancestor is synced. |
+| `TestGarbageCollectionKeepsExactlyWhatSavepointsNeed` | After a restart, a garbage list that held only outdated revivals was never deleted. | Every stored list is indexed. |
+| `TestDamagedPebbleFileNeverYieldsWrongDataOrPreventsOpening` | With value separation, a damaged blob file panics Pebble. | No value separation: see `store-write-volume.md`. |
+| Reading the code | One corrupt body made the rest of its closed segment unreadable. An imported page could be deleted by an earlier garbage list. | Indexes come from record headers. Imports revive pages. |

@@ -348,7 +348,6 @@ func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certi
 	if err != nil {
 		return nil, nil, err
 	}
-	file = bypassCache(file)
 	defer func() {
 		if err = errors.Join(err, file.Close()); err != nil {
 			l.indexes.Remove(id) // A transient read error may have produced the index.
@@ -362,6 +361,8 @@ func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certi
 	if height-id.first >= protocol.BatchHeight(len(batches)) {
 		return nil, nil, ErrCorrupt
 	}
+	// The many small reads that build an index use the page cache; the batch does not.
+	file = bypassCache(file)
 	extents := batches[height-id.first]
 	certificate, certificateErr := extents.certificate.readData(file, EntryCertificate, height)
 	body, bodyErr := extents.body.readData(file, EntryBody, height)
