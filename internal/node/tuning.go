@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/hugepage"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -39,6 +40,9 @@ type RuntimeOptions struct {
 	// GCPercent and GoMemoryBytes replace GOGC and GOMEMLIMIT.
 	GCPercent     int
 	GoMemoryBytes int64
+	// HugePageBytes is the part of the heap for which the node asks for transparent
+	// huge pages. Set it to 0 if page faults stall in the kernel's memory compaction.
+	HugePageBytes int64
 	// The node admits no operations above MaxLiveHeapBytes or below MinFreeDiskBytes.
 	MaxLiveHeapBytes uint64
 	MinFreeDiskBytes uint64
@@ -56,6 +60,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			SiblingTimeout:   500 * time.Millisecond,
 			GCPercent:        200,
 			GoMemoryBytes:    goMemoryPercent * percentBytes,
+			HugePageBytes:    goMemoryPercent * percentBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
 			MinFreeDiskBytes: 1 << 30,
 			DownloadSlots:    12,
@@ -71,6 +76,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 }
 
 func (o *RuntimeOptions) configureGarbageCollector() {
+	_ = hugepage.AdviseHeap(o.HugePageBytes) // A kernel without huge pages is only slower.
 	debug.SetGCPercent(o.GCPercent)
 	debug.SetMemoryLimit(o.GoMemoryBytes)
 }
