@@ -1,11 +1,18 @@
 GO ?= go
+VERSION ?= $(shell git describe --tags --match "v[0-9]*" --always --dirty 2>/dev/null)
+BINARY ?= bin/cairn
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build test test-unit test-process lint model generate clean
+.PHONY: build release test test-unit test-process lint model generate clean
 
 build:
-	CGO_ENABLED=0 $(GO) build -o bin/cairn ./cmd/cairn
+	CGO_ENABLED=0 $(GO) build -trimpath -ldflags "-X github.com/corvane-pay/cairn/internal/version.release=$(VERSION)" -o "$(BINARY)" ./cmd/cairn
+
+# Archives and their checksums, in dist/.
+release:
+	packaging/release.sh "$(VERSION)" $(PLATFORMS)
 
 test: test-unit test-process
 
@@ -30,6 +37,7 @@ model:
 
 generate:
 	proto/generate.sh
+	$(GO) run ./internal/cli/docgen > docs/reference/cli.md
 
 clean:
 	rm -rf bin dist

@@ -1664,6 +1664,13 @@ components:
           title: savepoint_batch_height
           format: int64
           description: The latest batch whose manifest and snapshots are durable in the store.
+        oldestSender:
+          type:
+            - integer
+            - string
+          title: oldest_sender
+          format: int64
+          description: The sender of the oldest undelivered message, if oldest_undelivered_ms is not 0.
       title: LedgerStatus
       additionalProperties: false
       description: LedgerStatus describes a partition's chains and outboxes.
@@ -2200,6 +2207,9 @@ components:
           title: pending_operations
           format: int64
           description: The admitted operations that have no result yet.
+        traffic:
+          title: traffic
+          $ref: '#/components/schemas/cairn.v1.TrafficStatus'
       title: PartitionStatus
       additionalProperties: false
       description: PartitionStatus is the state of one partition on one node.
@@ -2868,6 +2878,38 @@ components:
       description: |-
         SubmitStreamResponse carries results in the order of their completion. While
          results are outstanding, the node sends one at least every 100 ms.
+    cairn.v1.TrafficStatus:
+      type: object
+      properties:
+        credits:
+          type:
+            - integer
+            - string
+          title: credits
+          format: int64
+        latencyBoundsMs:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: latency_bounds_ms
+          description: The inclusive upper bounds of the buckets of latency_counts.
+        latencyCounts:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: latency_counts
+          description: |-
+            The credits by time since the timestamp in their operation ID. The last
+             bucket has no upper bound.
+      title: TrafficStatus
+      additionalProperties: false
+      description: TrafficStatus counts the payments that a node has seen credited since it started.
     cairn.v1.UnavailableChain:
       type: object
       properties:

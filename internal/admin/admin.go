@@ -1,6 +1,6 @@
 // Package admin implements both ends of a node's administrative HTTP interface:
-// health checks, metrics, profiles, fault injection and lost-disk statements. It
-// may import fault and protocol.
+// health checks, metrics, the web page, profiles, fault injection and lost-disk
+// statements. It may import fault and protocol.
 package admin
 
 import (

@@ -32,7 +32,7 @@ func (b *fakeBackend) SetFaults(settings fault.Settings) error {
 }
 
 func TestClientSetsAndReadsFaults(t *testing.T) {
-	server := httptest.NewServer(NewHandler(&fakeBackend{}, http.NotFoundHandler()))
+	server := httptest.NewServer(NewHandler(&fakeBackend{}, http.NotFoundHandler(), http.NotFoundHandler()))
 	defer server.Close()
 	client := Client{Address: server.Listener.Addr().String()}
 	expected := fault.Settings{
@@ -67,7 +67,7 @@ func TestHandlerReportsTheCause(t *testing.T) {
 			request := httptest.NewRequest(test.method, test.path, strings.NewReader(test.body))
 			request.Header.Set("Origin", test.origin)
 			response := httptest.NewRecorder()
-			NewHandler(&test.backend, http.NotFoundHandler()).ServeHTTP(response, request)
+			NewHandler(&test.backend, http.NotFoundHandler(), http.NotFoundHandler()).ServeHTTP(response, request)
 			require.Equal(t, test.expectedCode, response.Code)
 			require.Contains(t, response.Body.String(), test.expectedText)
 		})

@@ -10,7 +10,7 @@ import (
 
 // NewHandler returns the handler of the admin listener. It rejects cross-origin
 // writes, so that a web page cannot act on a loopback listener.
-func NewHandler(backend Backend, metrics http.Handler) http.Handler {
+func NewHandler(backend Backend, metrics, webPage http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, request *http.Request) {
 		if err := backend.CheckLiveness(request.Context()); err != nil {
@@ -39,6 +39,7 @@ func NewHandler(backend Backend, metrics http.Handler) http.Handler {
 	mux.Handle("PUT "+faultsPath, newActionHandler(backend.SetFaults))
 	mux.Handle("POST "+lostDiskPath, newActionHandler(backend.AddLostDiskStatement))
 	mux.Handle("GET /metrics", metrics)
+	mux.Handle("GET /", webPage)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

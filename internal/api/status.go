@@ -47,6 +47,9 @@ func describeReplica(status *replica.Status, now time.Time) *cairnv1.PartitionSt
 		Consensus: describeConsensus(&status.Consensus, status.Equivocations),
 		Ledger:    describeLedger(status, now),
 		Restore:   describeRestore(&status.Restore, now),
+		Traffic: &cairnv1.TrafficStatus{
+			Credits: status.Traffic.Credits, LatencyBoundsMs: replica.LatencyBoundsMs[:], LatencyCounts: status.Traffic.LatencyCounts[:],
+		},
 	}
 	if status.Applied != nil {
 		described.BatchTimestampMs, described.ReplayFrom = int64(status.Applied.Header.Timestamp), uint64(status.Applied.Header.ReplayFrom)
@@ -98,6 +101,7 @@ func describeLedger(status *replica.Status, now time.Time) *cairnv1.LedgerStatus
 		ChainCount: ledger.ChainCount, OutboxMessages: ledger.OutboxMessages, RebuiltOutboxMessages: ledger.RebuiltOutboxMessages,
 		OldestUndeliveredMs: measureAgeMs(status.Delivery.OldestUndelivered), OldestUncoveredMs: measureAgeMs(ledger.OldestUncovered),
 		UnavailableChainCount: uint64(len(status.UnavailableChains)), SavepointBatchHeight: uint64(ledger.SavepointHeight),
+		OldestSender: uint64(status.Delivery.OldestSender),
 	}
 	for _, unavailable := range status.UnavailableChains[:min(len(status.UnavailableChains), maxReportedChains)] {
 		described.UnavailableChains = append(described.UnavailableChains,

@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newReceiptCommand(),
 		newStatementCommand(),
 		newChainCommand(),
+		newWebCommand(),
 		newStatusCommand(),
 		newSnapshotCommand(),
 		newArchiveCommand(),

@@ -149,7 +149,7 @@ func (s *Survey) explainChain(network *protocol.Network, id protocol.ChainID) (C
 	voters := map[protocol.PublicKey]bool{}
 	var absent, exclusions []string
 	for report, status := range s.iterateReplicas(int(partition)) {
-		if !s.isVoter(report, status) {
+		if !s.IsVoter(report, status) {
 			continue
 		}
 		voters[report.Node.Key] = true

@@ -30,7 +30,7 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 		var latest *cairnv1.PartitionStatus
 		voterCount := 0
 		for report, status := range s.iterateReplicas(partition) {
-			if s.isVoter(report, status) {
+			if s.IsVoter(report, status) {
 				voterCount++
 			}
 			if status.Ready == latest.GetReady() && status.BatchHeight >= latest.GetBatchHeight() || status.Ready && !latest.GetReady() {
@@ -92,7 +92,7 @@ func (s *Survey) SummarizeValidators() []*ValidatorSummary {
 func (s *Survey) addPartition(summary *ValidatorSummary, report *NodeReport, status *cairnv1.PartitionStatus) {
 	summary.OutboxMessages += status.Ledger.GetOutboxMessages()
 	summary.RebuiltOutboxMessages += status.Ledger.GetRebuiltOutboxMessages()
-	if s.isVoter(report, status) {
+	if s.IsVoter(report, status) {
 		summary.VotingPartitions++
 	}
 	for _, key := range status.Consensus.GetWaitingFor() {

@@ -77,8 +77,8 @@ func (s *Survey) iterateReplicas(partition int) iter.Seq2[*NodeReport, *cairnv1.
 	}
 }
 
-// isVoter reports whether a replica is an intact committee member that is voting now.
-func (s *Survey) isVoter(report *NodeReport, status *cairnv1.PartitionStatus) bool {
+// IsVoter reports whether a replica is an intact committee member that is voting now.
+func (s *Survey) IsVoter(report *NodeReport, status *cairnv1.PartitionStatus) bool {
 	_, isMember := s.Committee.FindMember(report.Node.Key)
 	return isMember && status.Ready && status.Consensus.GetVoting() && status.Consensus.GetIntact() &&
 		measureBatchAge(report, status) <= maxBatchAge

@@ -55,7 +55,7 @@ func (s *Survey) countRemainingVoters(partition int, wiped []protocol.PublicKey)
 	for report, status := range s.iterateReplicas(partition) {
 		unavailable := status.Ledger.GetUnavailableChains()
 		listIsComplete := uint64(len(unavailable)) == status.Ledger.GetUnavailableChainCount()
-		if slices.Contains(wiped, report.Node.Key) || !s.isVoter(report, status) || !listIsComplete {
+		if slices.Contains(wiped, report.Node.Key) || !s.IsVoter(report, status) || !listIsComplete {
 			continue
 		}
 		voters[report.Node.Key] = true

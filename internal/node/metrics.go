@@ -1,10 +1,13 @@
 package node
 
 import (
+	"errors"
 	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -12,10 +15,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/version"
 	"github.com/corvane-pay/cairn/internal/worker"
 )
@@ -42,6 +47,13 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	for kind := range warningKindCount {
 		sink.withLabel("kind", warningNames[kind]).addFlag("warning", "Whether the node has a problem of this kind.", n.warnings.getWarning(kind) != nil)
 	}
+	sink.addFlag("storage_failed", "Whether a disk error has stopped the store or a batch log.", n.hasStorageFailure())
+	committee := n.verifier.LatestEpoch()
+	sink.add("committee_members", "Size of the latest committee.", float64(len(committee.Members)))
+	sink.add("quorum_members", "Votes that a certificate needs.", float64(committee.Quorum()))
+	sink.add("margin_members", "Votes that the durability margin needs.", float64(committee.Margin()))
+	sink.addFlag("archives_configured", "Whether the nodes file lists an archive.",
+		slices.ContainsFunc(n.addresses.listNodes(), func(entry netdir.Node) bool { return entry.Archive }))
 	set := n.replicas.Load()
 	if set == nil {
 		return
@@ -58,10 +70,18 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		collectLedger(sink, status)
 		collectConsensus(sink, &status.Consensus)
 		collectRestore(sink, &status.Restore)
+		collectTraffic(sink, &status.Traffic)
 		if !n.config.Archive {
 			sink.add("unarchived_batches", "Batches that too few archives have stored.", float64(status.LastLogHeight-status.ArchivedHeight))
 		}
 	}
+}
+
+func (n *node) hasStorageFailure() bool {
+	return n.warnings.getWarning(warningStorage) != nil || slices.ContainsFunc(n.listPartitions(), func(hosted hostedPartition) bool {
+		err := hosted.replica.Status().Err
+		return errors.As(err, new(syscall.Errno)) || errors.Is(err, storage.ErrInjected)
+	})
 }
 
 func collectTransport(sink metricSink, status peer.Status) {
@@ -144,6 +164,22 @@ func collectRestore(sink metricSink, progress *statesync.Progress) {
 	sink.add("restore_invalid_items_total", "Snapshot items from peers that failed verification.", float64(invalidCount))
 }
 
+func collectTraffic(sink metricSink, traffic *replica.Traffic) {
+	for result, count := range map[string]uint64{"applied": traffic.AppliedOperations, "declined": traffic.DeclinedOperations} {
+		sink.withLabel("result", result).add("operations_total", "Certified operations.", float64(count))
+	}
+	sink.add("credits_total", "Payments that reached their final recipient.", float64(traffic.Credits))
+	sink.add("refunds_total", "Payments that returned to their payer.", float64(traffic.Refunds))
+	sink.add("checkpoints_total", "Certified checkpoint blocks.", float64(traffic.Checkpoints))
+	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
+	for index, boundMs := range replica.LatencyBoundsMs {
+		cumulativeCount += traffic.LatencyCounts[index]
+		buckets[float64(boundMs)/1000] = cumulativeCount
+	}
+	description := sink.describeMetric("settlement_seconds", "Time from the timestamp in a payment's operation ID until the node applied its credit.")
+	sink.output <- prometheus.MustNewConstHistogram(description, traffic.Credits, float64(traffic.LatencySumMs)/1000, buckets)
+}
+
 // metricSink emits metrics that share some labels.
 type metricSink struct {
 	output chan<- prometheus.Metric
@@ -162,7 +198,11 @@ func (s metricSink) add(name, help string, value float64) {
 	if strings.HasSuffix(name, "_total") {
 		valueType = prometheus.CounterValue
 	}
-	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cairn_"+name, help, nil, s.labels), valueType, value)
+	s.output <- prometheus.MustNewConstMetric(s.describeMetric(name, help), valueType, value)
+}
+
+func (s metricSink) describeMetric(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("cairn_"+name, help, nil, s.labels)
 }
 
 func (s metricSink) addFlag(name, help string, isSet bool) {

@@ -164,7 +164,7 @@ func (n *node) startAdmin() error {
 	if err != nil {
 		return fmt.Errorf("admin.listen: %w", err)
 	}
-	server := &http.Server{Handler: admin.NewHandler(n, n.newMetricsHandler()), ReadHeaderTimeout: adminHeaderTimeout}
+	server := &http.Server{Handler: admin.NewHandler(n, n.newMetricsHandler(), n.newWebHandler()), ReadHeaderTimeout: adminHeaderTimeout}
 	n.addCloser(server.Close)
 	n.tasks.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -128,6 +128,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	r.delivery.HandleBatch(batch)
 	r.resolveCheckpointRequests()
 	r.notifySubscribers(batch)
+	r.traffic.recordBatch(batch.Body, r.config.Loop.Now())
 	r.publishStatus()
 	return nil
 }

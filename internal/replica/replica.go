@@ -39,6 +39,7 @@ type Replica struct {
 	mempool     mempool
 	checkpoints checkpointRequests
 	retention   retentionState
+	traffic     Traffic
 	subscribers []*subscriber
 	// savedEpoch is the latest epoch whose change is durable in the store.
 	savedEpoch     protocol.Epoch

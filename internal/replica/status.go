@@ -54,6 +54,7 @@ type Status struct {
 	Ledger    worker.Status
 	Delivery  delivery.Status
 	Restore   statesync.Progress
+	Traffic   Traffic
 
 	// Err says why the partition is stopped, or cannot proceed without an operator.
 	Err error
@@ -84,7 +85,7 @@ func (r *Replica) getPhase() Phase {
 func (r *Replica) publishStatus() {
 	status := &Status{
 		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
-		PendingOperations: r.mempool.count, Equivocations: r.proposer.equivocationCount,
+		PendingOperations: r.mempool.count, Equivocations: r.proposer.equivocationCount, Traffic: r.traffic,
 		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.machine.Err()),
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()

@@ -226,7 +226,8 @@ type PartitionStatus struct {
 	// Absent unless the node has downloaded snapshots since it started.
 	Restore *RestoreStatus `protobuf:"bytes,12,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The admitted operations that have no result yet.
-	PendingOperations uint64 `protobuf:"varint,13,opt,name=pending_operations,json=pendingOperations,proto3" json:"pending_operations,omitempty"`
+	PendingOperations uint64         `protobuf:"varint,13,opt,name=pending_operations,json=pendingOperations,proto3" json:"pending_operations,omitempty"`
+	Traffic           *TrafficStatus `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -352,6 +353,77 @@ func (x *PartitionStatus) GetPendingOperations() uint64 {
 	return 0
 }
 
+func (x *PartitionStatus) GetTraffic() *TrafficStatus {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// TrafficStatus counts the payments that a node has seen credited since it started.
+type TrafficStatus struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Credits uint64                 `protobuf:"varint,1,opt,name=credits,proto3" json:"credits,omitempty"`
+	// The inclusive upper bounds of the buckets of latency_counts.
+	LatencyBoundsMs []uint64 `protobuf:"varint,2,rep,packed,name=latency_bounds_ms,json=latencyBoundsMs,proto3" json:"latency_bounds_ms,omitempty"`
+	// The credits by time since the timestamp in their operation ID. The last
+	// bucket has no upper bound.
+	LatencyCounts []uint64 `protobuf:"varint,3,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrafficStatus) Reset() {
+	*x = TrafficStatus{}
+	mi := &file_cairn_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrafficStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrafficStatus) ProtoMessage() {}
+
+func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
+func (*TrafficStatus) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TrafficStatus) GetCredits() uint64 {
+	if x != nil {
+		return x.Credits
+	}
+	return 0
+}
+
+func (x *TrafficStatus) GetLatencyBoundsMs() []uint64 {
+	if x != nil {
+		return x.LatencyBoundsMs
+	}
+	return nil
+}
+
+func (x *TrafficStatus) GetLatencyCounts() []uint64 {
+	if x != nil {
+		return x.LatencyCounts
+	}
+	return nil
+}
+
 // LogStatus describes the batches that a node stores.
 type LogStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -366,7 +438,7 @@ type LogStatus struct {
 
 func (x *LogStatus) Reset() {
 	*x = LogStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[4]
+	mi := &file_cairn_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +450,7 @@ func (x *LogStatus) String() string {
 func (*LogStatus) ProtoMessage() {}
 
 func (x *LogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[4]
+	mi := &file_cairn_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +463,7 @@ func (x *LogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
 func (*LogStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogStatus) GetFirstBatchHeight() uint64 {
@@ -442,7 +514,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[5]
+	mi := &file_cairn_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +526,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[5]
+	mi := &file_cairn_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +539,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ConsensusStatus) GetEpoch() uint64 {
@@ -576,13 +648,15 @@ type LedgerStatus struct {
 	UnavailableChains []*UnavailableChain `protobuf:"bytes,7,rep,name=unavailable_chains,json=unavailableChains,proto3" json:"unavailable_chains,omitempty"`
 	// The latest batch whose manifest and snapshots are durable in the store.
 	SavepointBatchHeight uint64 `protobuf:"varint,8,opt,name=savepoint_batch_height,json=savepointBatchHeight,proto3" json:"savepoint_batch_height,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The sender of the oldest undelivered message, if oldest_undelivered_ms is not 0.
+	OldestSender  uint64 `protobuf:"varint,20,opt,name=oldest_sender,json=oldestSender,proto3" json:"oldest_sender,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	mi := &file_cairn_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +668,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	mi := &file_cairn_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +681,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerStatus) GetChainCount() uint64 {
@@ -666,6 +740,13 @@ func (x *LedgerStatus) GetSavepointBatchHeight() uint64 {
 	return 0
 }
 
+func (x *LedgerStatus) GetOldestSender() uint64 {
+	if x != nil {
+		return x.OldestSender
+	}
+	return 0
+}
+
 // UnavailableChain is a chain that the node neither serves nor signs for.
 type UnavailableChain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -678,7 +759,7 @@ type UnavailableChain struct {
 
 func (x *UnavailableChain) Reset() {
 	*x = UnavailableChain{}
-	mi := &file_cairn_v1_status_proto_msgTypes[7]
+	mi := &file_cairn_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +771,7 @@ func (x *UnavailableChain) String() string {
 func (*UnavailableChain) ProtoMessage() {}
 
 func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[7]
+	mi := &file_cairn_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +784,7 @@ func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableChain.ProtoReflect.Descriptor instead.
 func (*UnavailableChain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UnavailableChain) GetChain() uint64 {
@@ -748,7 +829,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[8]
+	mi := &file_cairn_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +841,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[8]
+	mi := &file_cairn_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +854,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreStatus) GetPivotBatchHeight() uint64 {
@@ -859,7 +940,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x129\n" +
 	"\n" +
 	"partitions\x18\b \x03(\v2\x19.cairn.v1.PartitionStatusR\n" +
-	"partitions\"\xf3\x03\n" +
+	"partitions\"\xa6\x04\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x14\n" +
@@ -875,7 +956,12 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	" \x01(\v2\x19.cairn.v1.ConsensusStatusR\tconsensus\x12.\n" +
 	"\x06ledger\x18\v \x01(\v2\x16.cairn.v1.LedgerStatusR\x06ledger\x121\n" +
 	"\arestore\x18\f \x01(\v2\x17.cairn.v1.RestoreStatusR\arestore\x12-\n" +
-	"\x12pending_operations\x18\r \x01(\x04R\x11pendingOperations\"\x99\x01\n" +
+	"\x12pending_operations\x18\r \x01(\x04R\x11pendingOperations\x121\n" +
+	"\atraffic\x18\x14 \x01(\v2\x17.cairn.v1.TrafficStatusR\atraffic\"|\n" +
+	"\rTrafficStatus\x12\x18\n" +
+	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
+	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
+	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\x99\x01\n" +
 	"\tLogStatus\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
 	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\x122\n" +
@@ -895,7 +981,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"waitingFor\x12%\n" +
 	"\x0eactive_members\x18\v \x01(\rR\ractiveMembers\x12#\n" +
 	"\rmargin_missed\x18\f \x01(\bR\fmarginMissed\x12$\n" +
-	"\requivocations\x18\r \x01(\x04R\requivocations\"\xad\x03\n" +
+	"\requivocations\x18\r \x01(\x04R\requivocations\"\xd2\x03\n" +
 	"\fLedgerStatus\x12\x1f\n" +
 	"\vchain_count\x18\x01 \x01(\x04R\n" +
 	"chainCount\x12'\n" +
@@ -905,7 +991,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x13oldest_uncovered_ms\x18\x05 \x01(\x03R\x11oldestUncoveredMs\x126\n" +
 	"\x17unavailable_chain_count\x18\x06 \x01(\x04R\x15unavailableChainCount\x12I\n" +
 	"\x12unavailable_chains\x18\a \x03(\v2\x1a.cairn.v1.UnavailableChainR\x11unavailableChains\x124\n" +
-	"\x16savepoint_batch_height\x18\b \x01(\x04R\x14savepointBatchHeight\"T\n" +
+	"\x16savepoint_batch_height\x18\b \x01(\x04R\x14savepointBatchHeight\x12#\n" +
+	"\roldest_sender\x18\x14 \x01(\x04R\foldestSender\"T\n" +
 	"\x10UnavailableChain\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
@@ -938,35 +1025,37 @@ func file_cairn_v1_status_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_status_proto_rawDescData
 }
 
-var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cairn_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: cairn.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 1: cairn.v1.GetStatusResponse
 	(*NodeStatus)(nil),        // 2: cairn.v1.NodeStatus
 	(*PartitionStatus)(nil),   // 3: cairn.v1.PartitionStatus
-	(*LogStatus)(nil),         // 4: cairn.v1.LogStatus
-	(*ConsensusStatus)(nil),   // 5: cairn.v1.ConsensusStatus
-	(*LedgerStatus)(nil),      // 6: cairn.v1.LedgerStatus
-	(*UnavailableChain)(nil),  // 7: cairn.v1.UnavailableChain
-	(*RestoreStatus)(nil),     // 8: cairn.v1.RestoreStatus
-	nil,                       // 9: cairn.v1.RestoreStatus.InvalidItemsEntry
-	(*Node)(nil),              // 10: cairn.v1.Node
+	(*TrafficStatus)(nil),     // 4: cairn.v1.TrafficStatus
+	(*LogStatus)(nil),         // 5: cairn.v1.LogStatus
+	(*ConsensusStatus)(nil),   // 6: cairn.v1.ConsensusStatus
+	(*LedgerStatus)(nil),      // 7: cairn.v1.LedgerStatus
+	(*UnavailableChain)(nil),  // 8: cairn.v1.UnavailableChain
+	(*RestoreStatus)(nil),     // 9: cairn.v1.RestoreStatus
+	nil,                       // 10: cairn.v1.RestoreStatus.InvalidItemsEntry
+	(*Node)(nil),              // 11: cairn.v1.Node
 }
 var file_cairn_v1_status_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.GetStatusResponse.status:type_name -> cairn.v1.NodeStatus
-	10, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
+	11, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
 	3,  // 2: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
-	4,  // 3: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
-	5,  // 4: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
-	6,  // 5: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
-	8,  // 6: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
-	7,  // 7: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	9,  // 8: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 3: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
+	6,  // 4: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
+	7,  // 5: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
+	9,  // 6: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
+	4,  // 7: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
+	8,  // 8: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	10, // 9: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
@@ -981,7 +1070,7 @@ func file_cairn_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_status_proto_rawDesc), len(file_cairn_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,14 @@
+package node
+
+import (
+	"net/http"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/web"
+)
+
+func (n *node) newWebHandler() http.Handler {
+	server := web.NewServer(func() client.Config { return client.Config{Genesis: n.genesis, Nodes: n.listPoolNodes()} })
+	n.addStopper(server.Close)
+	return server
+}

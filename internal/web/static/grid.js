@@ -1,0 +1,54 @@
+// Renders the table of validators by partition. Cells are updated in place, so that
+// the one under the pointer keeps its highlight.
+
+import { createElement, getElement } from "./dom.js";
+import { formatInteger } from "./format.js";
+
+// Above this number of rows or columns, cells are small.
+const denseThreshold = 16;
+
+const grid = getElement("grid");
+let validators = [];
+let selectedCell = null;
+
+function renderDetail() {
+  let text = "● marks a leader. Point at a cell for details.";
+  if (selectedCell?.isConnected) {
+    const validator = validators[selectedCell.parentNode.rowIndex - 1];
+    const partition = selectedCell.cellIndex - 1;
+    const { state, address, height, detail } = validator.replicas[partition];
+    text = [validator.name, `partition ${partition}`, address, height && `batch ${formatInteger(height)}`, state, detail].filter(Boolean).join(" · ");
+  }
+  getElement("cell-detail").textContent = text;
+  grid.title = selectedCell ? text : "";
+}
+
+grid.addEventListener("pointerover", (event) => {
+  selectedCell = event.target.closest("td");
+  renderDetail();
+});
+
+function rebuildGrid(partitions) {
+  grid.classList.toggle("dense", Math.max(validators.length, partitions.length) > denseThreshold);
+  grid.style.setProperty("--partitions", partitions.length);
+  grid.replaceChildren(
+    createElement("tr", {}, createElement("th"), ...partitions.map(({ partition }) => createElement("th", { scope: "col" }, partition))),
+    ...validators.map(() => createElement("tr", {}, createElement("th", { scope: "row" }), ...partitions.map(() => createElement("td")))));
+}
+
+export function renderGrid(overview) {
+  validators = overview.validators;
+  if (grid.rows.length !== validators.length + 1 || grid.rows[0].cells.length !== overview.partitions.length + 1) {
+    rebuildGrid(overview.partitions);
+  }
+  validators.forEach((validator, index) => {
+    const [heading, ...cells] = grid.rows[index + 1].cells;
+    heading.textContent = heading.title = validator.name;
+    validator.replicas.forEach((replica, partition) => {
+      const cell = cells[partition];
+      cell.className = cell.ariaLabel = replica.state + (overview.partitions[partition].leader === validator.name ? " leader" : "");
+      cell.style.setProperty("--progress", `${100 * (replica.restored_fraction ?? 0)}%`);
+    });
+  });
+  renderDetail();
+}
