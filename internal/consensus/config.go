@@ -82,8 +82,8 @@ func DefaultTiming() Timing {
 	}
 }
 
-// ProposalOptions holds a leader's choices. They may differ between members, and
-// safety depends on none of them.
+// ProposalOptions holds the settings for checking and sending proposals. They may
+// differ between members, and safety depends on none of them.
 type ProposalOptions struct {
 	// SplitMinOperations is the number of operations from which the voters of a
 	// batch each check half of its owner signatures. With 0 they always check all.
@@ -92,11 +92,18 @@ type ProposalOptions struct {
 	// SplitSpareVoters is the number of voting members, beyond the f+1 that a lock
 	// needs, that each half must have for a split.
 	SplitSpareVoters int
+	// RelayMinTotalBytes is the size of a proposal, times the number of other
+	// members, from which voters relay it. With 0 the leader always sends every
+	// copy. See journal/proposal-relays.md.
+	RelayMinTotalBytes int
+	// RelayWait is how long a voter waits for its relay before it asks the leader.
+	// It grows with the size of the proposal.
+	RelayWait time.Duration
 }
 
 // DefaultProposalOptions returns the production settings.
 func DefaultProposalOptions() ProposalOptions {
-	return ProposalOptions{SplitMinOperations: 16, SplitSpareVoters: 1}
+	return ProposalOptions{SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 4 << 20, RelayWait: 15 * time.Millisecond}
 }
 
 // ShouldSplitChecks reports whether a batch of operationCount operations is large

@@ -33,6 +33,9 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message) err
 		m.handleBodyRequest(from, message)
 	case *bodyResponse:
 		m.handleBodyResponse(from, message)
+	case *proposalMessage:
+		m.forwardProposal(from, message)
+		return m.routeRoundMessage(from, message, m.now)
 	case roundMessage:
 		return m.routeRoundMessage(from, message, m.now)
 	}
@@ -73,6 +76,8 @@ func (m *Machine) handleRoundMessage(from protocol.PublicKey, received roundMess
 	switch message := received.(type) {
 	case *proposalMessage:
 		return m.handleProposal(member, message, receiveTime)
+	case *relayNotice:
+		return m.handleRelayNotice(member, message, receiveTime)
 	case *lockMessage:
 		return m.offerLock(member, &message.Certificate)
 	case *timeoutMessage:

@@ -15,6 +15,8 @@ const (
 	// splitBackoffWindows is the time after a round change, in Timing.ActivityWindow,
 	// for which a leader does not split signature checks.
 	splitBackoffWindows = 3
+	// relayWaitBytes is the proposal size that adds one ProposalOptions.RelayWait to a leaf's wait.
+	relayWaitBytes = 256 << 10
 	// reportLifetimeIntervals is the lifetime of a report, in Timing.ReportInterval.
 	reportLifetimeIntervals = 3
 )

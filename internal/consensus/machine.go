@@ -55,6 +55,8 @@ type Machine struct {
 	timeoutReason string
 	// roundChangeTime is when the node last entered a round above 0.
 	roundChangeTime time.Time
+	// forwardedHeight is the last height at which the node acted as a relay.
+	forwardedHeight protocol.BatchHeight
 	// marginMissHeight is the last height certified here without the margin.
 	marginMissHeight protocol.BatchHeight
 }
@@ -90,6 +92,7 @@ type roundState struct {
 	// vote is this node's latest vote.
 	vote     *voteMessage
 	timedOut bool
+	leaf     leafState
 
 	prepares, commits, timeouts collector
 }
@@ -213,6 +216,7 @@ func (m *Machine) applyRules() {
 		m.checkRoundTimeout()
 		m.castVote()
 	}
+	m.checkRelayTimeout()
 	m.retransmitMessages()
 	m.updateReports()
 }

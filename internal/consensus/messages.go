@@ -24,6 +24,7 @@ const (
 	kindBodyRequest
 	kindBodyResponse
 	kindReport
+	kindRelayNotice
 )
 
 type message interface {
@@ -65,6 +66,8 @@ func newMessage(kind messageKind) message {
 		return &bodyResponse{}
 	case kindReport:
 		return &reportMessage{}
+	case kindRelayNotice:
+		return &relayNotice{}
 	}
 	return nil
 }
@@ -84,6 +87,9 @@ func decodeMessage(payload []byte) (message, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("message kind %d: %w", kind, err)
 	}
+	if proposal, isProposal := decoded.(*proposalMessage); isProposal {
+		proposal.payload = payload
+	}
 	return decoded, nil
 }
 
@@ -102,7 +108,11 @@ type proposalMessage struct {
 	header protocol.Header
 	// timeoutCertificate ended the previous round. It is nil in round 0.
 	timeoutCertificate *timeoutCertificate
-	body, evidence     []byte
+	// relays lists the members that forward the proposal, if any do.
+	relays         []protocol.MemberIndex
+	body, evidence []byte
+	// payload is the whole message as it was received.
+	payload []byte
 }
 
 func (*proposalMessage) getKind() messageKind { return kindProposal }
@@ -118,7 +128,7 @@ func (p *proposalMessage) AppendTo(buffer []byte) []byte {
 	if buffer = codec.AppendOptional(buffer, p.lock); p.lock == nil {
 		buffer = p.header.AppendTo(buffer)
 	}
-	buffer = codec.AppendOptional(buffer, p.timeoutCertificate)
+	buffer = codec.AppendUvarints(codec.AppendOptional(buffer, p.timeoutCertificate), p.relays)
 	buffer = slices.Grow(buffer, len(p.body)+len(p.evidence)+smallMessageBytes)
 	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
@@ -130,8 +140,33 @@ func (p *proposalMessage) Decode(reader *codec.Reader) {
 		p.header.Decode(reader)
 	}
 	p.timeoutCertificate = readTimeoutCertificate(reader, p.header.Height)
+	p.relays = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
 	p.body = reader.ReadBytes(protocol.MaxBodyBytes)
 	p.evidence = reader.ReadBytes(protocol.MaxEvidenceBytes)
+}
+
+// relayNotice tells a voter which relay forwards the proposal of round 0 to it.
+type relayNotice struct {
+	height       protocol.BatchHeight
+	relay        protocol.MemberIndex
+	payloadBytes uint32
+	payloadHash  protocol.Hash
+}
+
+func (*relayNotice) getKind() messageKind { return kindRelayNotice }
+
+func (n *relayNotice) getPosition() Position { return Position{Height: n.height} }
+
+func (n *relayNotice) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, n.height), n.relay)
+	return append(codec.AppendUvarint(buffer, n.payloadBytes), n.payloadHash[:]...)
+}
+
+func (n *relayNotice) Decode(reader *codec.Reader) {
+	n.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	n.relay = codec.ReadUnsigned[protocol.MemberIndex](reader)
+	n.payloadBytes = codec.ReadUnsigned[uint32](reader)
+	reader.ReadFixed(n.payloadHash[:])
 }
 
 // voteMessage carries a prepare or commit vote to the leader.

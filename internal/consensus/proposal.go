@@ -91,9 +91,18 @@ func (m *Machine) proposeLockedBatch() {
 // proposing in this round again.
 func (m *Machine) sendProposal(headerHash protocol.Hash, message *proposalMessage) {
 	message.timeoutCertificate = m.height.timeoutCertificate
+	message.relays = m.selectRelays(len(message.body) + len(message.evidence))
 	m.round.proposalHash, m.round.proposalPayload = headerHash, encodeMessage(message)
 	m.timer.recordProgress(m.now)
-	m.sendPayload(m.round.proposalPayload, m.committee.otherKeys...)
+	// Each member may request each new proposal at once.
+	for member := range m.committee.members {
+		m.committee.members[member].lastBodyTime = time.Time{}
+	}
+	if len(message.relays) > 0 {
+		m.sendThroughRelays(message.relays)
+	} else {
+		m.sendPayload(m.round.proposalPayload, m.committee.otherKeys...)
+	}
 }
 
 func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalMessage, receiveTime time.Time) error {
@@ -106,6 +115,9 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 		return nil
 	}
 	if member != m.round.leader {
+		if len(message.relays) > 0 {
+			return m.handleRelayedCopy(member, message)
+		}
 		return fmt.Errorf("proposal from member %d, but member %d leads round %d", member, m.round.leader, m.position.Round)
 	}
 	headerHash := message.header.ComputeHash()

@@ -147,6 +147,8 @@ func collectConsensus(sink metricSink, status *consensus.Status) {
 	sink.add("active_members", "Members that the latest header records as voting.", float64(len(status.ActiveMembers)))
 	sink.addFlag("margin_missed", "Whether certificates lack the durability margin.", status.MarginMissed)
 	sink.add("split_proposals_total", "Proposals of the node whose voters each checked half of the owner signatures.", float64(status.Counters.SplitProposals))
+	sink.add("relayed_proposals_total", "Proposals that the node sent through relaying voters.", float64(status.Counters.RelayedProposals))
+	sink.add("relay_fallbacks_total", "Proposals that the node requested from the leader because a relaying voter failed.", float64(status.Counters.RelayFallbacks))
 	sink.add("margin_misses_total", "Certificates that the node collected without the durability margin.", float64(status.Counters.MarginMisses))
 	sink.add("round_timeouts_total", "Rounds in which the node timed out.", float64(status.Counters.Timeouts))
 	sink.add("round_changes_total", "Rounds entered through a timeout certificate.", float64(status.Counters.RoundChanges))

@@ -110,6 +110,8 @@ func (s *simulation) collectCounters(p *process) {
 		s.counters["lock adoption"] += int(status.Consensus.Counters.LockAdoptions)
 		s.counters["locked batch proposed again"] += int(status.Consensus.Counters.Reproposals)
 		s.counters["proposal with split checks"] += int(status.Consensus.Counters.SplitProposals)
+		s.counters["relayed proposal"] += int(status.Consensus.Counters.RelayedProposals)
+		s.counters["relay fallback"] += int(status.Consensus.Counters.RelayFallbacks)
 		s.counters["fetch of source certificates"] += int(status.Delivery.CertificateFetches)
 		s.counters["delivery retry with a batch proof"] += int(status.Delivery.BatchRetries)
 		s.counters["delivery retry with a checkpoint proof"] += int(status.Delivery.CheckpointRetries)

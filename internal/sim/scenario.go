@@ -74,5 +74,6 @@ func drawOptions(random *rand.Rand) replica.Options {
 	options.StateSync.ChunkBytes = drawElement(random, 2<<10, 256<<10)
 	options.StateSync.LeaseDuration = 2 * time.Second
 	options.Proposals.SplitMinOperations, options.Proposals.SplitSpareVoters = drawElement(random, 0, 1, 1), 0
+	options.Proposals.RelayMinTotalBytes = drawElement(random, 0, 1, 2<<10)
 	return options
 }

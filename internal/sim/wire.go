@@ -38,6 +38,7 @@ type proposal struct {
 	lock   *protocol.Certificate
 	header protocol.Header
 	round  protocol.Round
+	relays []protocol.MemberIndex
 	// timeoutCertificate stays encoded, with its presence flag.
 	timeoutCertificate, body, evidence []byte
 }
@@ -46,7 +47,8 @@ func (p *proposal) AppendTo(buffer []byte) []byte {
 	if buffer = codec.AppendOptional(buffer, p.lock); p.lock == nil {
 		buffer = p.header.AppendTo(buffer)
 	}
-	return codec.AppendBytes(codec.AppendBytes(append(buffer, p.timeoutCertificate...), p.body), p.evidence)
+	buffer = codec.AppendUvarints(append(buffer, p.timeoutCertificate...), p.relays)
+	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
 
 func (p *proposal) Decode(reader *codec.Reader) {
@@ -64,7 +66,8 @@ func (p *proposal) Decode(reader *codec.Reader) {
 			reader.ReadRaw(len(protocol.Signature{}))
 		}
 	}
-	p.timeoutCertificate, p.body, p.evidence = reader.SliceFrom(start), reader.ReadBytes(math.MaxInt), reader.ReadBytes(math.MaxInt)
+	p.timeoutCertificate, p.relays = reader.SliceFrom(start), codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+	p.body, p.evidence = reader.ReadBytes(math.MaxInt), reader.ReadBytes(math.MaxInt)
 }
 
 type vote struct {

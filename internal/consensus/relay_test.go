@@ -1,0 +1,88 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func launchRelayingCluster(t *testing.T, memberCount int) *cluster {
+	t.Helper()
+	c := launchCluster(t, 1, memberCount, 0)
+	for _, n := range c.nodes {
+		n.machine.config.Proposals.RelayMinTotalBytes = 1
+	}
+	return c
+}
+
+func TestRelaysDeliverOneCopyToEachVoter(t *testing.T) {
+	t.Parallel()
+	c := launchRelayingCluster(t, 40)
+	sentCounts, receivedCounts := map[*node]int{}, map[*node]int{}
+	c.filter = func(from, to *node, sent message) bool {
+		if sent.getKind() == kindProposal || sent.getKind() == kindBodyResponse {
+			sentCounts[from]++
+			receivedCounts[to]++
+		}
+		return true
+	}
+	require.True(t, c.runBatches(1, time.Second))
+	require.Equal(t, 6, sentCounts[c.findLeader()])
+	for _, n := range c.listFollowers() {
+		require.Equal(t, 1, receivedCounts[n])
+		require.LessOrEqual(t, sentCounts[n], 6)
+	}
+}
+
+func TestFaultyRelaysCauseNoTimeout(t *testing.T) {
+	t.Parallel()
+	for name, filterCopy := range map[string]func(*proposalMessage) bool{
+		"dropped":          func(*proposalMessage) bool { return false },
+		"altered header":   func(p *proposalMessage) bool { p.header.ReplayFrom++; return true },
+		"altered body":     func(p *proposalMessage) bool { p.body = []byte("altered"); return true },
+		"altered evidence": func(p *proposalMessage) bool { p.evidence = []byte("altered"); return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := launchRelayingCluster(t, 16)
+			leader, timeoutCount := c.findLeader(), c.countTimeouts()
+			c.filter = func(from, _ *node, sent message) bool {
+				proposal, isProposal := sent.(*proposalMessage)
+				return !isProposal || from == leader || filterCopy(proposal)
+			}
+			const batchCount, leafCount = 10, 11
+			gap := c.measureLongestGap(batchCount)
+			t.Log(gap)
+			require.Less(t, gap, 120*time.Millisecond)
+			require.Equal(t, timeoutCount, c.countTimeouts())
+			var fallbackCount uint64
+			for _, n := range c.nodes {
+				require.Empty(t, n.conflicts)
+				fallbackCount += n.machine.counters.RelayFallbacks
+			}
+			require.EqualValues(t, batchCount*leafCount, fallbackCount)
+		})
+	}
+}
+
+func TestRelayForwardsOnlyForLeaderAndOncePerHeight(t *testing.T) {
+	t.Parallel()
+	c := launchRelayingCluster(t, 7)
+	leader, relay, other, proposal := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1], buildProposal(t, c)
+	listForwarded := func(from *node) []Message {
+		require.NoError(t, deliverMessage(from, relay, proposal))
+		return slices.DeleteFunc(relay.machine.TakeOutput().ImmediateMessages, func(sent Message) bool {
+			return messageKind(sent.Payload[1]) != kindProposal
+		})
+	}
+	proposal.relays = []protocol.MemberIndex{relay.machine.committee.self}
+	require.Empty(t, listForwarded(leader), "too few relays")
+	proposal.relays = append(proposal.relays, other.machine.committee.self)
+	require.Empty(t, listForwarded(other))
+	require.Len(t, listForwarded(leader), 1)
+	require.Empty(t, listForwarded(leader))
+}
