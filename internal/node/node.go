@@ -115,7 +115,14 @@ func (n *node) startServices(ctx context.Context) error {
 	if err := n.openTrace(); err != nil {
 		return err
 	}
+	serviceCount := len(n.closers)
 	replicas, err := n.openReplicas()
+	// A store that was found corrupt is discarded when it is next opened. No replica has
+	// started yet, so that needs no second restart.
+	if errors.Is(err, storage.ErrCorrupt) {
+		n.logger.Error("reopening data_directory", "error", errors.Join(err, n.closeServices(serviceCount)))
+		replicas, err = n.openReplicas()
+	}
 	switch {
 	case errors.Is(err, storage.ErrIncompatible):
 		return err
@@ -133,11 +140,7 @@ func (n *node) startServices(ctx context.Context) error {
 func (n *node) stopServices() error {
 	result := make(chan error, 1)
 	go func() {
-		var err error
-		for _, closeService := range slices.Backward(n.closers) {
-			err = errors.Join(err, closeService())
-		}
-		if err != nil {
+		if err := n.closeServices(0); err != nil {
 			n.logger.Warn("shutdown was not clean; the next start recovers from the batch log", "error", err)
 		}
 		result <- n.tasks.Wait()
@@ -148,6 +151,15 @@ func (n *node) stopServices() error {
 	case <-time.After(shutdownTimeout):
 		return fmt.Errorf("shutdown did not finish within %s; the next start recovers from the batch log", shutdownTimeout)
 	}
+}
+
+// closeServices closes all but the first keptCount services, in reverse order.
+func (n *node) closeServices(keptCount int) (err error) {
+	for _, closeService := range slices.Backward(n.closers[keptCount:]) {
+		err = errors.Join(err, closeService())
+	}
+	n.closers = n.closers[:keptCount]
+	return err
 }
 
 func (n *node) addCloser(closeService func() error) { n.closers = append(n.closers, closeService) }

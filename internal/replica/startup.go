@@ -31,6 +31,9 @@ func (r *Replica) recoverLog() error {
 	config, follower := &r.config, &r.follower
 	first, last := config.Log.Bounds()
 	*follower = newFollower(first, last)
+	if config.Recovered.Damaged {
+		config.Logger.Error("the batch log is damaged; fetching the lost batches from peers", "last_valid_height", last)
+	}
 	if encoded := config.Recovered.VotingState; encoded != nil {
 		state, err := codec.Decode[durableState](encoded)
 		if err != nil {
