@@ -169,6 +169,39 @@ func TestFourMembersStayLiveWithOneDeadAndOneRestarted(t *testing.T) {
 	require.Positive(t, c.nodes[1].machine.Status().Counters.LockAdoptions)
 }
 
+func TestWipedMemberVotesAtItsFenceHeightOnlyAfterAdoptingALock(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	dead, wiped := c.listFollowers()[0], c.listFollowers()[1]
+	dead.killProcess()
+	var forgottenVote, firstVote *voteMessage
+	c.filter = func(from, _ *node, sent message) bool {
+		if vote, ok := sent.(*voteMessage); ok && from == wiped && vote.phase == protocol.PhaseCommit {
+			forgottenVote = vote
+			return false
+		}
+		return true
+	}
+	require.True(t, c.runUntil(time.Second, func() bool { return forgottenVote != nil }))
+	wiped.restartWithDisk(disk{})
+
+	// Timeout certificates still move the member past its fenced rounds, but they carry no lock.
+	dropsTimeouts := true
+	c.filter = func(from, to *node, sent message) bool {
+		if vote, ok := sent.(*voteMessage); ok && from == wiped && firstVote == nil {
+			firstVote = vote
+		}
+		_, isTimeout := sent.(*timeoutMessage)
+		return !dropsTimeouts || !isTimeout || to != wiped
+	}
+	require.False(t, c.runUntil(10*time.Second, func() bool { return firstVote != nil }))
+	require.True(t, wiped.machine.needsAdoption())
+
+	dropsTimeouts = false
+	require.NoError(t, c.runUntilVoting(30*time.Second))
+	require.Equal(t, forgottenVote.headerHash, firstVote.headerHash)
+}
+
 func TestRestartOfAllMembersWaitsLongForMissingOne(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)

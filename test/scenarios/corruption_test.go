@@ -1,0 +1,129 @@
+package scenarios
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/testnet"
+)
+
+// P2.
+func TestJoinerRefusesCorruptSnapshotUntilAnHonestSourceExists(t *testing.T) {
+	s := startScenario(t, newSpec())
+	joiners := s.ListValidatorNodes(3)
+	chains := s.listQuietChains(0)
+	corruptChain, otherChain := chains[0], chains[1]
+	s.setFaults(s.ListNodes(), fault.Settings{CorruptSnapshots: fault.Rule{Probability: 1, Chain: &corruptChain}})
+
+	s.applyAction(s.Wipe, joiners)
+
+	require.NotEmpty(t, s.waitForUnavailableChain(joiners[0], corruptChain, "refused"))
+	require.Regexp(t, fmt.Sprintf(`chain=%d\b`, corruptChain), s.readLog(joiners[0]))
+	require.NotEmpty(t, s.getStatus(t, joiners[0]).Partitions[0].Restore.InvalidItems, "the status must name the sources")
+	s.requireRefusal(joiners[0], corruptChain, client.ErrChainRefused)
+	_, err := s.readChain(joiners[0], otherChain)
+	require.NoError(t, err)
+	// The audit checks that the joiner's votes exclude this block.
+	payment := client.Leg{Recipient: corruptChain, Amount: 1}
+	s.submitOperation(client.NewTransfer(otherChain, payment), client.WaitCredited)
+	_, err = s.client.CheckpointChain(s.NewContext(), corruptChain)
+	require.NoError(t, err)
+
+	// Now every quorum needs the joiner: the other chains proceed, and the refused one cannot.
+	s.applyAction(s.Kill, s.ListValidatorNodes(0))
+	s.waitForSettlement()
+	s.submitOperation(client.NewTransfer(otherChain, payment), client.WaitSent)
+	s.waitForSettlement()
+	s.requireBalanceChange(corruptChain, 1)
+
+	s.setFaults(s.ListValidatorNodes(1), fault.Settings{})
+	s.WaitUntilReady(joiners)
+	s.finishWithAudit(s.ListValidatorNodes(0)...)
+	s.requireBalanceChange(corruptChain, 2)
+}
+
+// P2.
+func TestCorruptLocalStoreIsDetectedAndRepaired(t *testing.T) {
+	t.Parallel()
+	for name, alter := range map[string]func([]byte) []byte{
+		"altered tables":   invertMiddleByte,
+		"truncated tables": func(data []byte) []byte { return data[:len(data)/2] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t, newSpec())
+			nodes := s.ListValidatorNodes(3)
+			s.waitUntilPruned(nodes)
+			s.applyAction(s.Kill, nodes)
+			alterFiles(t, nodes[0], "store/*.sst", alter)
+
+			s.applyAction(s.Start, nodes)
+
+			// A block is verified when it is loaded, so the detection may need these reads.
+			s.waitUntil("the node reports the corruption", func(c *assert.CollectT) {
+				for chain := client.ChainID(0); !strings.Contains(s.readLog(nodes[0]), "corrupt"); chain++ {
+					s.readContents(c, nodes[0], chain)
+				}
+			})
+			// A node that was already running stops, and its operator must restart it.
+			if log := s.readLog(nodes[0]); !strings.Contains(log, "reopening") && !strings.Contains(log, "cannot be opened") {
+				s.waitUntil("the node has stopped", func(c *assert.CollectT) {
+					require.Regexp(c, "stopped until restart.*corrupt", s.getStatus(c, nodes[0]).Warnings)
+				})
+				s.restartNodes(nodes)
+			}
+			s.WaitUntilReady(nodes)
+			s.requireSettlementWithout(s.ListValidatorNodes(0))
+			s.finishWithAudit()
+			s.requireEqualFields(s.ListArchiveNodes()[0], nodes[0])
+		})
+	}
+}
+
+func TestDamagedLogIsReportedAndRepaired(t *testing.T) {
+	spec := newSpec()
+	spec.Archives = 0 // Without pruning, later writes follow the damaged one in its segment.
+	s := startScenario(t, spec)
+	nodes := s.ListValidatorNodes(3)
+	s.applyAction(s.Kill, nodes)
+	alterFiles(t, nodes[0], "log-*/*", invertEarlyByte)
+
+	s.applyAction(s.Start, nodes)
+
+	s.WaitUntilReady(nodes)
+	require.Contains(t, s.readLog(nodes[0]), "the batch log is damaged")
+	s.requireSettlementWithout(s.ListValidatorNodes(0))
+	s.finishWithAudit()
+}
+
+func invertMiddleByte(data []byte) []byte {
+	data[len(data)/2] ^= 0xff
+	return data
+}
+
+// invertEarlyByte suits a file whose end may be preallocated and unused.
+func invertEarlyByte(data []byte) []byte {
+	invertMiddleByte(data[:min(len(data), 1024)])
+	return data
+}
+
+func alterFiles(t *testing.T, node localnet.Node, pattern string, alter func([]byte) []byte) {
+	paths, err := filepath.Glob(filepath.Join(node.GetPath(testnet.DataDirectory), pattern))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths, "files that match %s", pattern)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if len(data) > 0 {
+			require.NoError(t, os.WriteFile(path, alter(data), 0o600))
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package scenarios
+
+import (
+	"errors"
+	"os"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/testnet"
+)
+
+const smallDiskBytes = 512 << 20
+
+// F2.
+func TestRealFullDiskStopsNodeUntilRestart(t *testing.T) {
+	s, nodes, filler := startOnFullDisk(t)
+
+	require.NoError(t, filler.Truncate(0))
+
+	s.requireStoppedNode(nodes[0])
+	s.requireRestartWithoutFullDownload(nodes)
+	s.finishWithAudit()
+}
+
+func TestNodeOpensAndPrunesWithAThousandthOfItsDiskFree(t *testing.T) {
+	s, nodes, filler := startOnFullDisk(t)
+	info, err := filler.Stat()
+	require.NoError(t, err)
+
+	require.NoError(t, filler.Truncate(info.Size()-smallDiskBytes/1000))
+
+	s.restartNodes(nodes)
+	s.WaitUntilReady(nodes)
+	s.waitUntilPruned(nodes)
+	s.finishWithAudit()
+}
+
+// startOnFullDisk moves one validator to a small file system, and returns once it has
+// stopped because filler occupies all free space.
+func startOnFullDisk(t *testing.T) (s *scenario, nodes []localnet.Node, filler *os.File) {
+	s = startScenario(t, newFullDiskSpec())
+	nodes = s.ListValidatorNodes(3)
+	path := nodes[0].GetPath(testnet.DataDirectory)
+	s.applyAction(s.EraseData, nodes)
+	mountSmallDisk(t, path)
+	s.applyAction(s.Start, nodes)
+	s.WaitUntilReady(nodes)
+	s.waitForSettlement()
+
+	filler, err := os.CreateTemp(path, "filler")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, filler.Close()) })
+	block := make([]byte, 1<<20)
+	// Pruning frees space, so the disk may need filling more than once.
+	s.waitUntil("the node reports its full disk", func(c *assert.CollectT) {
+		var err error
+		for err == nil {
+			_, err = filler.Write(block)
+		}
+		require.ErrorIs(c, err, syscall.ENOSPC)
+		s.requireFullDiskReport(c, nodes[0])
+	})
+	s.requireStoppedNode(nodes[0])
+	return s, nodes, filler
+}
+
+func mountSmallDisk(t *testing.T, path string) {
+	err := syscall.Mount("tmpfs", path, "tmpfs", 0, "size="+strconv.Itoa(smallDiskBytes))
+	if errors.Is(err, os.ErrPermission) {
+		t.Skipf("mounting a small file system needs CAP_SYS_ADMIN: %v", err)
+	}
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH)) })
+}
