@@ -36,10 +36,26 @@ of 40 members (estimated), and none while batches are less than 150 ms apart.
 | Leader cut off while idle, 4 members (worst of 30 seeds) | 643 ms |
 | Leader and 12 others of 40 killed / wiped (worst of 20 runs) | 79 / 155 ms |
 | Leader and the next 12 indexes cut off (worst of 10) | 755 ms |
-| Leader and 12 random others cut off (worst of 10) | 1,383 ms |
+| Leader and 12 random others cut off (worst of 10) | 888 ms |
 
-The last row is over 1 s because several successors in a row are cut off too. Each costs a quarter of the timeout
-and does not raise it. Doubling per round would have made five such leaders cost 15 s (estimated).
+## Successive leaders that are cut off
+
+The last row was first 1,383 ms, and we assumed that each cut-off successor cost 125 ms. It cost 315 ms. The first
+expiry had raised the timeout to 750 ms, so each round waited 187 ms for its leader. Its timeout certificate then
+waited 120 ms for a margin that 27 members cannot reach, because members counted as voting for two heights and the
+height was not advancing.
+
+Every running member sends a timeout at the first round change, so one wait shows who is missing. There is now one
+deadline per height. After it, a silent member is neither awaited as a leader nor counted towards the margin.
+
+| Of the 12 others, leaders of the next rounds | Wait per round | One deadline per height |
+|---|---|---|
+| 0 | 753 ms | 753 ms |
+| 1 | 1,067 ms | 830 ms |
+| 3 | 1,697 ms | 840 ms |
+| 6 | 2,642 ms | 864 ms |
+| 12 | 4,528 ms | 906 ms |
+| Random, worst of 10 new draws | 2,641 ms | 888 ms |
 
 ## Wrong guess
 

@@ -111,7 +111,9 @@ func (m *Machine) isVoting(member protocol.MemberIndex) bool {
 	state := &m.committee.members[member]
 	recent := state.lastVoteHeight+activityHeights >= m.position.Height ||
 		m.now.Sub(state.lastVoteTime) < m.config.Timing.ActivityWindow
-	return recent && !m.isUnreachable(member)
+	isSilent := m.position.Round > 0 && !m.now.Before(m.height.silenceDeadline) &&
+		m.height.timeouts[member] == nil && state.lastVoteHeight < m.position.Height
+	return recent && !isSilent && !m.isUnreachable(member)
 }
 
 // isMarginExpected reports whether enough members are voting to wait for the

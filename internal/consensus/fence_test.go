@@ -158,6 +158,54 @@ func TestNetworkWaitsForSignersOfBareQuorum(t *testing.T) {
 	}
 }
 
+// A bare quorum sends commit votes, so a certificate may exist. One of its members
+// is wiped and cannot get the locked body, and an unlocked member leads a later round.
+func TestWipedMemberVotesOnlyAfterAdoptingLock(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	unlocked, wiped := c.listFollowers()[0], c.listFollowers()[1]
+	var committedHash protocol.Hash
+	conflictingProposalCount := 0
+	c.filter = func(from, to *node, sent message) bool {
+		switch message := sent.(type) {
+		case *voteMessage:
+			if from == wiped && committedHash != (protocol.Hash{}) {
+				require.Equal(t, committedHash, message.headerHash, "vote at %v", message.position)
+			} else if from == wiped && message.phase == protocol.PhaseCommit {
+				committedHash = message.headerHash
+			}
+			return message.phase == protocol.PhasePrepare
+		case *proposalMessage:
+			if from == unlocked && to == wiped && wiped.machine.canSign() && !wiped.machine.isFenced() {
+				conflictingProposalCount++
+			}
+			return to != unlocked && message.lock == nil
+		}
+		return sent.getKind() != kindBodyResponse
+	}
+	require.True(t, c.runUntil(time.Second, func() bool { return committedHash != protocol.Hash{} }))
+	wiped.restartWithDisk(disk{})
+	require.True(t, c.runUntil(time.Minute, func() bool { return conflictingProposalCount == 2 }))
+
+	c.filter = nil
+	height := c.certifiedHeight + 1
+	require.NoError(t, c.runUntilVoting(time.Minute))
+	require.Equal(t, committedHash, c.certified[height].Header.ComputeHash())
+}
+
+func TestZeroMarginWaitCertifiesAtQuorum(t *testing.T) {
+	t.Parallel()
+	measureGap := func(marginWait time.Duration) time.Duration {
+		c := launchCluster(t, 1, 4, 0)
+		c.findLeader().machine.timer.timing.MarginWait = marginWait
+		c.listFollowers()[0].side = 1
+		return c.measureLongestGap(5)
+	}
+	marginWait := DefaultTiming().MarginWait
+	require.Greater(t, measureGap(marginWait), marginWait)
+	require.Less(t, measureGap(0), marginWait)
+}
+
 func TestFourMembersStayLiveWithOneDeadAndOneRestarted(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)

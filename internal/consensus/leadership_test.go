@@ -55,6 +55,23 @@ func TestFailedLeaderIsReplacedWithinItsBound(t *testing.T) {
 	}
 }
 
+func TestLeaderAndTwelveOthersCutOffCostUnderOneSecond(t *testing.T) {
+	t.Parallel()
+	// successorCount of the twelve are the leaders of the next rounds.
+	for _, successorCount := range []protocol.Round{0, 3, 6, 12} {
+		c := launchCluster(t, 1, 40, 0)
+		m := c.findLeader().machine
+		for round := range protocol.Round(14) {
+			if round != successorCount+1 {
+				c.nodes[m.committee.findLeader(&m.tip.Header, round)].side = 1
+			}
+		}
+		gap := c.measureLongestGap(3)
+		t.Logf("%d successors: gap %s", successorCount, gap)
+		require.Less(t, gap, time.Second)
+	}
+}
+
 func TestHandoversCostNoTimeoutAndSkipDeadMember(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)

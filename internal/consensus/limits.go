@@ -31,9 +31,9 @@ const (
 	// retransmitGrowthDivisor makes the retransmit interval grow more slowly than
 	// the timeout, so that a longer round also allows more attempts.
 	retransmitGrowthDivisor = 16
-	// silentLeaderDivisor shortens the timeout for a leader that took no part in
-	// the round change that selected it.
-	silentLeaderDivisor = 4
+	// silentMemberDivisor bounds the wait, once per height, for the members that
+	// took no part in its round changes.
+	silentMemberDivisor = 4
 	// lockedBodyWaitDivisor bounds a leader's wait for the body of a higher lock.
 	lockedBodyWaitDivisor = 2
 	// splitWaitDivisor bounds a leader's wait for the votes of one half once it has a quorum.

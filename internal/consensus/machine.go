@@ -74,6 +74,9 @@ type heightState struct {
 	// offeredLocks and timeouts hold the latest of each member, by member index.
 	offeredLocks []*hashedCertificate
 	timeouts     []*timeoutMessage
+	// silenceDeadline is when every running member should have sent a timeout for
+	// the first round change. It is zero in round 0.
+	silenceDeadline time.Time
 	// ownTimeout caches the signature of this node's latest timeout.
 	ownTimeout timeoutMessage
 	bodyFetch  bodyFetch
@@ -282,6 +285,9 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.position.Round = 0
 	if certificate != nil {
 		m.position, m.roundChangeTime = certificate.getPosition(), m.now
+		if m.height.silenceDeadline.IsZero() {
+			m.height.silenceDeadline = m.now.Add(m.timer.timeout / silentMemberDivisor)
+		}
 	}
 	m.height.timeoutCertificate = certificate
 	m.round = roundState{leader: m.committee.findLeader(&m.tip.Header, m.position.Round)}

@@ -38,7 +38,7 @@ func (m *Machine) checkRoundTimeout() {
 		// Another round would need the same timeouts as this one.
 		return
 	case m.position.Round > 0 && !timer.hasProgress() && m.height.timeouts[m.round.leader] == nil:
-		if !m.isDue(timer.roundStart.Add(timer.timeout / silentLeaderDivisor)) {
+		if !m.isDue(m.height.silenceDeadline) {
 			return
 		}
 		reason = "leader took no part in the round change"
