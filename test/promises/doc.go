@@ -2,7 +2,7 @@
 // network of real processes, and checks the record against docs/guarantees.md. It uses
 // only the client API, the documented file formats and the audit.
 //
-// By default it runs short schedules with fixed seeds. For a long run with a new seed:
+// By default it runs a short schedule with a fixed seed. For a long run with a new seed:
 //
 //	go test ./test/promises -v -timeout 0 -promises.seed $RANDOM -promises.faults 100
 //

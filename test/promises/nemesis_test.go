@@ -16,10 +16,7 @@ import (
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
-const (
-	maxFaultDuration = 2500 * time.Millisecond
-	pollInterval     = 50 * time.Millisecond
-)
+const pollInterval = 50 * time.Millisecond
 
 // faultKinds lists the faults. Each begins with every node ready, and ends all that it injected.
 var faultKinds = []struct {
@@ -81,7 +78,7 @@ func (n *nemesis) injectFault(index int) {
 }
 
 func (n *nemesis) drawDuration() time.Duration {
-	return time.Duration(n.random.Int64N(int64(maxFaultDuration)))
+	return time.Duration(n.random.Int64N(int64(*faultDurationFlag)))
 }
 
 // drawValidators returns the nodes of 1 to limit validators.

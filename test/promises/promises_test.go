@@ -15,9 +15,10 @@ import (
 )
 
 var (
-	seedFlag       = flag.Uint64("promises.seed", 0, "run this seed, on a network drawn from it, instead of the fixed one")
-	faultCountFlag = flag.Int("promises.faults", len(faultKinds), "number of faults; each kind occurs once before any repeats")
-	rateFlag       = flag.Float64("promises.rate", 300, "payments per second")
+	seedFlag          = flag.Uint64("promises.seed", 0, "run this seed, on a network drawn from it, instead of the fixed one")
+	faultCountFlag    = flag.Int("promises.faults", len(faultKinds), "number of faults; each kind occurs once before any repeats")
+	faultDurationFlag = flag.Duration("promises.duration", 2500*time.Millisecond, "longest duration of one fault")
+	rateFlag          = flag.Float64("promises.rate", 300, "payments per second")
 )
 
 const (
