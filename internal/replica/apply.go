@@ -123,6 +123,9 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	}
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
+		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),
+			"messages", len(executed.selection.Messages), "checkpoints", len(batch.Body.Checkpoints), "bytes", len(batch.Summary.Encoded),
+			"pending_operations", r.mempool.count, "duration_ms", r.config.Loop.Now().Sub(r.proposer.lastProposalTime).Milliseconds())
 	}
 	r.resolveOperations(executed.execution.Authorizations)
 	r.delivery.HandleBatch(batch)
