@@ -101,7 +101,7 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 func (r *Replica) checkCapacity(isFromClient bool) error {
 	pool := &r.mempool
 	if pool.count >= r.options.MaxPendingOperations || pool.bytes >= r.options.MaxPendingBytes ||
-		isFromClient && (pool.count >= r.options.MaxPendingOperations/2 || pool.overdueCount >= r.options.MaxBatchOperations/8) {
+		isFromClient && (pool.count >= r.options.MaxPendingOperations/2 || pool.overdueCount >= r.options.MaxBatchOperations) {
 		return ErrOverloaded
 	}
 	if r.config.CheckResources != nil && isFromClient {

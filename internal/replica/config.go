@@ -53,9 +53,9 @@ func DefaultOptions() Options {
 	return Options{
 		BatchInterval:        40 * time.Millisecond,
 		IdleInterval:         time.Second,
-		MaxBatchOperations:   2048,
+		MaxBatchOperations:   4096,
 		MaxBatchMessages:     16384,
-		MaxPendingOperations: 8192,
+		MaxPendingOperations: 16384,
 		MaxPendingBytes:      32 << 20,
 		MaxChannelBacklog:    10_000,
 		MaintenanceInterval:  500 * time.Millisecond,
