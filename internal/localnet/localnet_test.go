@@ -67,7 +67,7 @@ func runFakeNode(configPath string) error {
 	}
 	exit := make(chan error)
 	go func() {
-		exit <- http.ListenAndServe(configuration.Admin.Listen, admin.NewHandler(node, http.NotFoundHandler()))
+		exit <- http.ListenAndServe(configuration.Admin.Listen, admin.NewHandler(node, http.NotFoundHandler(), http.NotFoundHandler()))
 	}()
 	go func() {
 		_, err := io.Copy(io.Discard, os.Stdin)
