@@ -18,7 +18,11 @@ linters:
     - wastedassign
   settings:
     errcheck:
-      exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
+      exclude-functions:
+        - fmt.Fprint
+        - fmt.Fprintf
+        - fmt.Fprintln
+        - github.com/corvane-pay/cairn/internal/async.Sleep # Its error is the context's.
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -87,7 +88,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		p := &pipeline{
 			pool: c.pool, partition: PartitionID(partition), flushInterval: cmp.Or(config.FlushInterval, defaultFlushInterval),
 			notify: make(chan struct{}, 1), inFlight: map[uint64]*request{}, window: maxWindow,
-			reportFailure: func() { sendSignal(sessionFailed) },
+			reportFailure: func() { async.SendSignal(sessionFailed) },
 		}
 		c.pipelines = append(c.pipelines, p)
 		c.tasks.Go(func() { p.runSessions(c.ctx) })
@@ -102,7 +103,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 
 func (c *Client) startTicker(interval time.Duration, visit func(*pipeline, time.Time)) {
 	c.tasks.Go(func() {
-		for sleepContext(c.ctx, interval); c.ctx.Err() == nil; sleepContext(c.ctx, interval) {
+		for async.Sleep(c.ctx, interval) == nil {
 			for _, p := range c.pipelines {
 				visit(p, time.Now())
 			}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -91,7 +92,7 @@ func (c *Client) DiscoverNodes(ctx context.Context) error {
 
 // repeatDiscovery calls DiscoverNodes periodically and after a failed session, until Close.
 func (c *Client) repeatDiscovery(sessionFailed <-chan struct{}) {
-	for ; ; sleepContext(c.ctx, minDiscoveryInterval) {
+	for ; ; async.Sleep(c.ctx, minDiscoveryInterval) {
 		select {
 		case <-c.ctx.Done():
 			return

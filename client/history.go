@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -196,6 +197,6 @@ func receiveStream[Response, T any](ctx context.Context, c *Client, partition Pa
 		if !options.Follow || !cairnv1.ConvertError(err).GetRetryable() {
 			return err
 		}
-		sleepContext(ctx, reconnectDelay)
+		async.Sleep(ctx, reconnectDelay)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -53,7 +54,7 @@ func (p *pipeline) enqueue(request *request) {
 		request.abandon(errClosed, nil)
 		return
 	}
-	sendSignal(p.notify)
+	async.SendSignal(p.notify)
 }
 
 func (p *pipeline) appendToQueue(request *request) {
@@ -68,16 +69,8 @@ func (p *pipeline) removeInFlight(request *request) {
 	delete(p.inFlight, request.tag)
 	if request.leg == wholeOperation {
 		if p.submissionCount--; len(p.submissions) > 0 {
-			sendSignal(p.notify)
+			async.SendSignal(p.notify)
 		}
-	}
-}
-
-// sendSignal sets a channel of capacity 1 without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }
 
@@ -101,7 +94,7 @@ func (p *pipeline) runSessions(ctx context.Context) {
 		}
 		p.reportFailure()
 		if p.endSession(err) >= len(candidates) {
-			sleepContext(ctx, reconnectDelay)
+			async.Sleep(ctx, reconnectDelay)
 		}
 	}
 }
@@ -126,7 +119,7 @@ func (p *pipeline) endSession(cause error) int {
 	p.session, p.sessionError = nil, cause
 	p.failedSessions++
 	if len(unanswered) > 0 {
-		sendSignal(p.notify)
+		async.SendSignal(p.notify)
 	}
 	return p.failedSessions
 }
@@ -139,7 +132,7 @@ func (p *pipeline) checkTimers(now time.Time) {
 		due := !now.Before(request.retryAt)
 		if due {
 			p.appendToQueue(request)
-			sendSignal(p.notify)
+			async.SendSignal(p.notify)
 		}
 		return due
 	})
@@ -188,13 +181,5 @@ func (p *pipeline) abandonRequests(findCause func(*request) error) {
 	p.mutex.Unlock()
 	for _, request := range abandoned {
 		request.abandon(findCause(request), sessionError)
-	}
-}
-
-// sleepContext returns after delay or when ctx ends.
-func sleepContext(ctx context.Context, delay time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -92,7 +93,7 @@ func (p *pipeline) sendRequests(ctx context.Context, stream *submitStream) error
 			return err
 		}
 		if !hasMore {
-			sleepContext(ctx, p.flushInterval)
+			async.Sleep(ctx, p.flushInterval)
 		}
 	}
 	return ctx.Err()

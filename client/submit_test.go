@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -41,7 +42,7 @@ type scriptedNode struct {
 
 func (n *scriptedNode) SubmitStream(ctx context.Context, stream *connect.BidiStream[cairnv1.SubmitStreamRequest, cairnv1.SubmitStreamResponse]) error {
 	if n.streamCount.Add(1) <= n.notServingCount {
-		defer sleepContext(ctx, time.Minute)
+		defer async.Sleep(ctx, time.Minute)
 		return stream.Send(&cairnv1.SubmitStreamResponse{NotServing: true})
 	}
 	for {
@@ -52,7 +53,7 @@ func (n *scriptedNode) SubmitStream(ctx context.Context, stream *connect.BidiStr
 		response := &cairnv1.SubmitStreamResponse{}
 		for _, submission := range request.Submissions {
 			result := n.answer(n.attemptCount.Add(1))
-			for ; result == nil && ctx.Err() == nil; sleepContext(ctx, timerInterval) {
+			for ; result == nil && ctx.Err() == nil; async.Sleep(ctx, timerInterval) {
 				if n.reportsIdle {
 					_ = stream.Send(&cairnv1.SubmitStreamResponse{IdleMs: 60_000})
 				}

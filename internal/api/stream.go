@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -94,7 +95,7 @@ func (q *responseQueue) update(change func()) {
 	q.mutex.Lock()
 	change()
 	q.mutex.Unlock()
-	sendSignal(q.notify)
+	async.SendSignal(q.notify)
 }
 
 // sendResponses sends results as they arrive, and heartbeats while any are outstanding.
@@ -124,7 +125,7 @@ func (q *responseQueue) takeResponse() *cairnv1.SubmitStreamResponse {
 	defer q.mutex.Unlock()
 	response := &cairnv1.SubmitStreamResponse{Results: takeItems(&q.results), Credits: takeItems(&q.credits)}
 	if len(q.results)+len(q.credits) > 0 {
-		sendSignal(q.notify)
+		async.SendSignal(q.notify)
 	}
 	if q.monitored != nil {
 		response.IdleMs = uint32(min(q.monitored.measureIdleTime().Milliseconds(), math.MaxUint32))
@@ -139,12 +140,4 @@ func takeItems[T any](queue *[]T) []T {
 	taken := (*queue)[:count:count]
 	*queue = (*queue)[count:]
 	return taken
-}
-
-// sendSignal sets a channel of capacity 1 without blocking.
-func sendSignal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -154,7 +155,7 @@ func (t *creditTracker) addWaiters(waiters []*creditWaiter, now time.Time) {
 			t.waiters[key] = append(t.waiters[key], waiter)
 			t.untraced = append(t.untraced, waiter)
 			if waiter.query.Retry {
-				sendSignal(t.traceEarly)
+				async.SendSignal(t.traceEarly)
 			} else {
 				waiter.traceAt = now.Add(traceDelay)
 			}

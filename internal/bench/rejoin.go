@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadgen"
 	"github.com/corvane-pay/cairn/internal/localnet"
 )
@@ -115,7 +116,7 @@ func (s *Session) wipeUnderLoad(ctx context.Context, options RejoinOptions) ([]W
 	wipes := make([]Wipe, len(options.WipeAfter))
 	for index, delay := range options.WipeAfter {
 		s.printStep("Running %.0f payments/s for %s", s.config.Profile.Rate, delay)
-		if err := loadgen.SleepContext(ctx, delay+time.Duration(random.Int64N(int64(maxJitter)))); err != nil {
+		if err := async.Sleep(ctx, delay+time.Duration(random.Int64N(int64(maxJitter)))); err != nil {
 			return nil, nil, err
 		}
 		if wipes[index], err = s.measureWipe(ctx, run, options); err != nil {
@@ -127,7 +128,7 @@ func (s *Session) wipeUnderLoad(ctx context.Context, options RejoinOptions) ([]W
 			}
 		}
 	}
-	err = loadgen.SleepContext(ctx, cooldown)
+	err = async.Sleep(ctx, cooldown)
 	run.Stop()
 	report := run.Wait()
 	// The plain writes follow the load, whose fsyncs they would delay.

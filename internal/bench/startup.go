@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane-pay/cairn/internal/loadgen"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/netclient"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -44,7 +44,7 @@ func (s *Session) observeStartups(ctx context.Context, nodes []netdir.Node, sinc
 
 func (s *Session) observeStartup(ctx context.Context, node netdir.Node, since time.Time, observed *startup) error {
 	lastReason := errors.New("no status received")
-	for loadgen.SleepContext(ctx, pollInterval) == nil {
+	for async.Sleep(ctx, pollInterval) == nil {
 		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
 		requestedAt := time.Now()
 		status, err := s.client.GetNodeStatus(requestContext, netclient.ConvertNode(node))

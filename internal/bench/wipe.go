@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadgen"
 	"github.com/corvane-pay/cairn/internal/localnet"
 	"github.com/corvane-pay/cairn/internal/netdir"
@@ -72,7 +73,7 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 
 	maxPending := int64(s.config.Profile.Rate*s.config.LatencyLimit.Seconds()) + 1
 	for run.GetProgress().Pending > maxPending {
-		if err := loadgen.SleepContext(ctx, pollInterval); err != nil {
+		if err := async.Sleep(ctx, pollInterval); err != nil {
 			return wipe, fmt.Errorf("%d payments are pending, expected at most %d: %w", run.GetProgress().Pending, maxPending, err)
 		}
 	}

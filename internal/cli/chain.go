@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -80,7 +81,7 @@ func newChainShowCommand() *cobra.Command {
 		}
 		state, position := response.Chain, response.Position
 		report := chainReport{
-			Chain: state.Id, Kind: formatEnum(state.Kind, "CHAIN_KIND_"), Owner: state.Owner, Balance: state.Balance,
+			Chain: state.Id, Kind: apiconv.FormatEnum(state.Kind, "CHAIN_KIND_"), Owner: state.Owner, Balance: state.Balance,
 			Height: state.Height, BlockHash: state.BlockHash, StateHash: state.StateHash, CheckpointHeight: state.CheckpointHeight,
 			OutboxMessages: state.OutboxMessages, Subscribers: state.Subscribers,
 			Partition: position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
@@ -110,11 +111,11 @@ func newChainOutboxCommand() *cobra.Command {
 			}
 			outbox.Entries, outbox.HasMore = append(outbox.Entries, page.Entries...), page.HasMore
 		}
-		return printResult(command, messageJSON{outbox}, func(output io.Writer) {
+		return printResult(command, apiconv.MessageJSON{Message: outbox}, func(output io.Writer) {
 			fmt.Fprintln(output, "RECIPIENT\tSEQUENCE\tKIND\tAMOUNT\tBLOCK\tAGE\tOPERATION")
 			for _, entry := range outbox.Entries {
 				message := entry.Message
-				fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%v\t%s\n", message.Recipient, message.Sequence, formatEnum(message.Kind, "MESSAGE_KIND_"),
+				fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%v\t%s\n", message.Recipient, message.Sequence, apiconv.FormatEnum(message.Kind, "MESSAGE_KIND_"),
 					message.Amount, entry.BlockHeight, time.Since(time.UnixMilli(entry.TimestampMs)).Round(time.Millisecond), message.OperationId)
 			}
 		})

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/table"
 )
 
@@ -127,7 +128,7 @@ func openChainRow(ctx context.Context, network *connection, row chainRow, regist
 	if err != nil {
 		return false, err
 	}
-	if kind := formatEnum(existing.Chain.Kind, "CHAIN_KIND_"); existing.Chain.Owner != row.owner.String() || kind != row.kind.String() {
+	if kind := apiconv.FormatEnum(existing.Chain.Kind, "CHAIN_KIND_"); existing.Chain.Owner != row.owner.String() || kind != row.kind.String() {
 		err = fmt.Errorf("chain %d is already open with kind %s and owner %s", row.id, kind, existing.Chain.Owner)
 	}
 	return false, err

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 )
 
 func newChainRecordCommand() *cobra.Command {
@@ -32,7 +33,7 @@ func newRecordGetCommand() *cobra.Command {
 			return err
 		}
 		// The table writer would expand the value's tabs.
-		printErr := printResult(command, messageJSON{record}, func(io.Writer) { _, err = command.OutOrStdout().Write(record.Value) })
+		printErr := printResult(command, apiconv.MessageJSON{Message: record}, func(io.Writer) { _, err = command.OutOrStdout().Write(record.Value) })
 		return errors.Join(err, printErr)
 	})
 }

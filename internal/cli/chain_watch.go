@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -68,14 +69,14 @@ func printBlocks(command *cobra.Command, cursor uint64, timestamp time.Time, blo
 		return nil
 	}
 	update := &cairnv1.WatchChainResponse{BatchHeight: cursor, TimestampMs: timestamp.UnixMilli(), Blocks: blocks}
-	return printResult(command, messageJSON{update}, func(output io.Writer) {
+	return printResult(command, apiconv.MessageJSON{Message: update}, func(output io.Writer) {
 		for _, block := range blocks {
 			prefix := fmt.Sprintf("%d %s chain %d", cursor, formatTimestamp(update.TimestampMs), block.Chain)
 			for _, message := range block.Consumed {
 				fmt.Fprintf(output, "%s received from %d: %s\n", prefix, message.Sender, formatMessage(message))
 			}
 			for _, executed := range block.Operations {
-				fmt.Fprintf(output, "%s executed %s %s: %s\n", prefix, formatEnum(executed.Operation.Kind, "OPERATION_KIND_"),
+				fmt.Fprintf(output, "%s executed %s %s: %s\n", prefix, apiconv.FormatEnum(executed.Operation.Kind, "OPERATION_KIND_"),
 					executed.Operation.Id, cmp.Or(executed.DeclineReason, "applied"))
 			}
 			for _, message := range block.Outgoing {
@@ -87,5 +88,5 @@ func printBlocks(command *cobra.Command, cursor uint64, timestamp time.Time, blo
 
 func formatMessage(message *cairnv1.Message) string {
 	return fmt.Sprintf("%s amount=%d payer=%d id=%s data=%q",
-		formatEnum(message.Kind, "MESSAGE_KIND_"), message.Amount, message.Payer, message.OperationId, message.Data)
+		apiconv.FormatEnum(message.Kind, "MESSAGE_KIND_"), message.Amount, message.Payer, message.OperationId, message.Data)
 }

@@ -5,12 +5,9 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/netclient"
@@ -81,16 +78,4 @@ func (c *connection) findValidatorKey(nameOrIndex string) (*protocol.PublicKey, 
 		return &keys[index], nil
 	}
 	return nil, fmt.Errorf("validator %q is neither a name in %s nor an index from 0 to %d", nameOrIndex, netdir.NodesFile, len(keys)-1)
-}
-
-// messageJSON encodes an API message with its protobuf field names and zero values.
-type messageJSON struct{ proto.Message }
-
-func (m messageJSON) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
-}
-
-// formatEnum returns the name of an API enum value in lower case, without prefix.
-func formatEnum(value fmt.Stringer, prefix string) string {
-	return strings.ToLower(strings.TrimPrefix(value.String(), prefix))
 }

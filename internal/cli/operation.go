@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -82,7 +83,7 @@ func (c *connection) submitOperation(ctx context.Context, operation *client.Oper
 	switch failure := cairnv1.ConvertError(err); {
 	case failure != nil:
 		report.Error = &errorReport{
-			formatEnum(failure.Reason, "ERROR_REASON_"), formatEnum(failure.Effect, "ERROR_EFFECT_"), failure.Retryable, failure.Message,
+			apiconv.FormatEnum(failure.Reason, "ERROR_REASON_"), apiconv.FormatEnum(failure.Effect, "ERROR_EFFECT_"), failure.Retryable, failure.Message,
 		}
 		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, report))
 	case result.Status == client.StatusDeclined:

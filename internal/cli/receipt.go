@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/receipt"
@@ -42,7 +43,7 @@ func newReceiptCommand() *cobra.Command {
 		}
 		response, err := network.GetPayment(ctx, client.ChainID(*sender), id)
 		if err == nil && *outputPath != "" {
-			err = config.WriteJSON(*outputPath, messageJSON{response.Receipt}, config.PublicFileMode)
+			err = config.WriteJSON(*outputPath, apiconv.MessageJSON{Message: response.Receipt}, config.PublicFileMode)
 		}
 		if err != nil {
 			return err
@@ -127,15 +128,15 @@ type stepReport struct {
 
 func printPayment(command *cobra.Command, genesis *client.Genesis, payment *cairnv1.Payment) error {
 	report := paymentReport{
-		ID: payment.Id, Status: formatEnum(payment.Status, "STATUS_"), DeclineReason: payment.DeclineReason,
+		ID: payment.Id, Status: apiconv.FormatEnum(payment.Status, "STATUS_"), DeclineReason: payment.DeclineReason,
 		Sender: payment.Sender, Height: payment.BlockHeight, Time: formatTimestamp(payment.TimestampMs),
 	}
 	for _, leg := range payment.Legs {
 		var steps []stepReport
 		for _, step := range leg.Steps {
-			steps = append(steps, stepReport{formatEnum(step.Kind, "ENTRY_KIND_"), step.Chain, step.BlockHeight, formatTimestamp(step.TimestampMs)})
+			steps = append(steps, stepReport{apiconv.FormatEnum(step.Kind, "ENTRY_KIND_"), step.Chain, step.BlockHeight, formatTimestamp(step.TimestampMs)})
 		}
-		report.Legs = append(report.Legs, legReport{leg.Recipient, leg.Amount, leg.Via, leg.Reference, formatEnum(leg.Status, "STATUS_"), steps})
+		report.Legs = append(report.Legs, legReport{leg.Recipient, leg.Amount, leg.Via, leg.Reference, apiconv.FormatEnum(leg.Status, "STATUS_"), steps})
 	}
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "id\t%s\nstatus\t%s\n", report.ID, strings.TrimSuffix(report.Status+": "+report.DeclineReason, ": "))

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/table"
@@ -111,7 +112,7 @@ func formatStatementRow(row *cairnv1.StatementRow, scale uint8) []string {
 		via = strconv.FormatUint(*row.Via, 10)
 	}
 	return []string{
-		formatTimestamp(row.TimestampMs), strconv.FormatUint(row.BlockHeight, 10), formatEnum(row.Kind, "ENTRY_KIND_"),
+		formatTimestamp(row.TimestampMs), strconv.FormatUint(row.BlockHeight, 10), apiconv.FormatEnum(row.Kind, "ENTRY_KIND_"),
 		strconv.FormatUint(row.Counterparty, 10), via, debit, credit, formatDecimal(row.Balance, scale),
 		row.OperationId, strconv.Itoa(int(row.Leg)), table.EscapeText(row.Reference),
 	}

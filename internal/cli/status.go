@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -40,7 +41,7 @@ type validatorReport struct {
 	Index int `json:"index"`
 	*netstatus.ValidatorSummary
 	Wipe  netstatus.WipeAssessment `json:"wipe"`
-	Nodes []messageJSON            `json:"nodes"`
+	Nodes []apiconv.MessageJSON    `json:"nodes"`
 }
 
 func newStatusCommand() *cobra.Command {
@@ -90,10 +91,10 @@ func buildStatusReport(network *connection, survey *netstatus.Survey) *statusRep
 		if summary.Archive {
 			list = &report.Archives
 		}
-		validator := validatorReport{Index: len(*list), ValidatorSummary: summary, Wipe: survey.AssessWipe(summary.Key), Nodes: []messageJSON{}}
+		validator := validatorReport{Index: len(*list), ValidatorSummary: summary, Wipe: survey.AssessWipe(summary.Key), Nodes: []apiconv.MessageJSON{}}
 		for _, node := range survey.Nodes {
 			if node.Node.Key == summary.Key && node.Err == nil {
-				validator.Nodes = append(validator.Nodes, messageJSON{node.Status})
+				validator.Nodes = append(validator.Nodes, apiconv.MessageJSON{Message: node.Status})
 			}
 		}
 		*list = append(*list, validator)

@@ -10,7 +10,6 @@ package codec
 
 import (
 	"encoding/binary"
-	"math/bits"
 )
 
 // Encoder is a value with a canonical encoding.
@@ -56,11 +55,6 @@ func Decode[T any, P DecoderPointer[T]](data []byte) (*T, error) {
 // AppendUvarint appends value as a minimal unsigned LEB128 integer.
 func AppendUvarint[T Unsigned](buffer []byte, value T) []byte {
 	return binary.AppendUvarint(buffer, uint64(value))
-}
-
-// MeasureUvarint returns the number of bytes that AppendUvarint appends for value.
-func MeasureUvarint[T Unsigned](value T) int {
-	return (bits.Len64(uint64(value)|1) + 6) / 7
 }
 
 // AppendInt64 appends the two's complement of value as a uvarint. Negative

@@ -53,9 +53,6 @@ func TestOnlyTheCompleteEncodingDecodes(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, encoded, codec.Encode(decoded))
 		require.Equal(t, value.Signed, decoded.Signed)
-		for _, number := range value.Numbers {
-			require.Len(t, codec.AppendUvarint(nil, number), codec.MeasureUvarint(number))
-		}
 		_, err = codec.Decode[sample](encoded[:rapid.IntRange(0, len(encoded)-1).Draw(t, "length")])
 		require.ErrorIs(t, err, codec.ErrMalformed)
 		_, err = codec.Decode[sample](append(encoded, 0))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/audit"
 	"github.com/corvane-pay/cairn/internal/localnet"
 	"github.com/corvane-pay/cairn/internal/netclient"
@@ -118,12 +119,8 @@ func (s *scenario) printStep(format string, arguments ...any) {
 
 // waitUntil polls condition until it holds.
 func waitUntil(ctx context.Context, description string, condition func() bool) error {
-	for !condition() {
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait until %s: %w", description, ctx.Err())
-		case <-time.After(pollInterval):
-		}
+	if err := async.PollUntil(ctx, pollInterval, func() (bool, error) { return condition(), nil }); err != nil {
+		return fmt.Errorf("wait until %s: %w", description, err)
 	}
 	return nil
 }

@@ -18,5 +18,5 @@ func TestAdvisedHeapIsNotResident(t *testing.T) {
 	var usage unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	t.Logf("peak resident memory: %d KiB", usage.Maxrss)
-	require.Less(t, int64(usage.Maxrss)<<10, int64(heapBytes/4))
+	require.Less(t, usage.Maxrss<<10, int64(heapBytes/4))
 }

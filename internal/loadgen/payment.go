@@ -2,10 +2,10 @@ package loadgen
 
 import (
 	"cmp"
-	"strings"
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -112,5 +112,5 @@ func formatReason(err error) string {
 	if err == nil {
 		return ""
 	}
-	return strings.ToLower(strings.TrimPrefix(cairnv1.ConvertError(err).Reason.String(), "ERROR_REASON_"))
+	return apiconv.FormatEnum(cairnv1.ConvertError(err).Reason, "ERROR_REASON_")
 }

@@ -2,10 +2,11 @@ package loadgen
 
 import (
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/corvane-pay/cairn/internal/cputime"
 )
 
 // Latency histograms count in latencyUnit, with an error below 1%.
@@ -28,7 +29,7 @@ type recorder struct {
 }
 
 func newRecorder(start time.Time) *recorder {
-	return &recorder{startCPU: measureProcessCPU(), report: Report{StartedAt: start.UTC(), Failures: map[string]int64{}}}
+	return &recorder{startCPU: cputime.MeasureProcess(), report: Report{StartedAt: start.UTC(), Failures: map[string]int64{}}}
 }
 
 func (r *recorder) recordSubmission(scheduled time.Duration) {
@@ -80,14 +81,7 @@ func (r *recorder) getCounts() Counts {
 
 // buildReport must follow the last measurement.
 func (r *recorder) buildReport() *Report {
-	r.report.CPUSeconds = (measureProcessCPU() - r.startCPU).Seconds()
+	r.report.CPUSeconds = (cputime.MeasureProcess() - r.startCPU).Seconds()
 	r.report.computeSummary()
 	return &r.report
-}
-
-// measureProcessCPU returns the user and system time of this process.
-func measureProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
 )
 
@@ -144,7 +145,7 @@ func (r *Run) convertOffset(offset time.Duration) int64 { return r.start.Add(off
 // waitUntil returns true at offset, or false if the schedule has ended.
 func (r *Run) waitUntil(offset time.Duration) bool {
 	if delay := offset - r.getOffset(); delay > 0 {
-		return SleepContext(r.schedule, max(delay, minSleep)) == nil
+		return async.Sleep(r.schedule, max(delay, minSleep)) == nil
 	}
 	return r.schedule.Err() == nil
 }
@@ -158,13 +159,4 @@ func (r *Run) getAttemptContext(now time.Duration) context.Context {
 		r.attemptContext.Store(shared)
 	}
 	return shared.Context
-}
-
-// SleepContext returns nil after delay, or the error of ctx if that ends first.
-func SleepContext(ctx context.Context, delay time.Duration) error {
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
-	return ctx.Err()
 }

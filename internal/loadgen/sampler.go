@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
 )
 
@@ -24,7 +25,7 @@ func (r *Run) startSamplers(samplers *sync.WaitGroup) {
 	}
 	for key, name := range names {
 		samplers.Go(func() {
-			for readCount := 0; SleepContext(r.ctx, r.options.ReadInterval) == nil; readCount++ {
+			for readCount := 0; async.Sleep(r.ctx, r.options.ReadInterval) == nil; readCount++ {
 				if payment := r.latestPayment.Load(); payment != nil {
 					r.sampleChain(key, name, [...]client.ChainID{payment.FirstHop(), payment.Sender}[readCount%2])
 				}

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/testnet"
@@ -46,7 +47,7 @@ func (n Node) readFaults() (settings fault.Settings, err error) {
 
 // callAdmin skips a stopped or paused process, and retries while one is starting.
 func (n Node) callAdmin(ctx context.Context, call func(context.Context) error) error {
-	return pollUntil(ctx, statusPollInterval, func() (bool, error) {
+	return async.PollUntil(ctx, statusPollInterval, func() (bool, error) {
 		if !n.IsRunning() || n.isPaused() {
 			return true, nil
 		}

@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/corvane-pay/cairn/internal/admin"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/testnet"
 )
@@ -64,7 +65,7 @@ func (n Node) IsRunning() bool {
 // FindProcessID returns the ID of the node's process, or ErrNotRunning.
 func (n Node) FindProcessID(ctx context.Context) (processID int, err error) {
 	// The file is empty between the lock and the end of a concurrent start.
-	err = pollUntil(ctx, processPollInterval, func() (bool, error) {
+	err = async.PollUntil(ctx, processPollInterval, func() (bool, error) {
 		if !n.IsRunning() {
 			return false, ErrNotRunning
 		}
@@ -96,7 +97,7 @@ func (n Node) sendSignal(ctx context.Context, signal syscall.Signal) error {
 }
 
 func (n Node) waitForExit(ctx context.Context) error {
-	return pollUntil(ctx, processPollInterval, func() (bool, error) { return !n.IsRunning(), nil })
+	return async.PollUntil(ctx, processPollInterval, func() (bool, error) { return !n.IsRunning(), nil })
 }
 
 // describeExit returns ErrNotRunning with the last lines of the node's log.
@@ -122,7 +123,7 @@ func (n *Network) startProcess(ctx context.Context, node Node) error {
 	defer lock.Close()
 	// A concurrent IsRunning call holds a shared lock for a moment.
 	var isLocked bool
-	err = pollUntil(ctx, processPollInterval, func() (bool, error) {
+	err = async.PollUntil(ctx, processPollInterval, func() (bool, error) {
 		err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			return node.IsRunning(), nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/admin"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -58,7 +59,7 @@ func waitForPartitions(ctx context.Context, nodes []Node, check func(admin.Parti
 	interval := max(statusPollInterval, time.Duration(len(nodes))*time.Millisecond)
 	err := applyToNodes(nodes, func(node Node) error {
 		var reason error
-		err := pollUntil(ctx, interval, func() (bool, error) {
+		err := async.PollUntil(ctx, interval, func() (bool, error) {
 			if !node.IsRunning() {
 				cancel(fmt.Errorf("%s: %w", node, node.describeExit()))
 				return false, ErrNotRunning
@@ -95,19 +96,4 @@ func (n Node) checkStatus(ctx context.Context, check func(admin.PartitionStatus)
 		err = errors.Join(err, check(partition))
 	}
 	return err
-}
-
-// pollUntil calls isDone at once and then after each interval, until it returns
-// true or an error, or ctx ends.
-func pollUntil(ctx context.Context, interval time.Duration, isDone func() (bool, error)) error {
-	for {
-		if done, err := isDone(); done || err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-time.After(interval):
-		}
-	}
 }

@@ -6,13 +6,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/cputime"
 	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -32,12 +32,12 @@ func BenchmarkRestore(b *testing.B) {
 			b.ReportAllocs()
 			var cpuTime time.Duration
 			for b.Loop() {
-				directory, cpuStart := b.TempDir(), measureCPUTime(b)
+				directory, cpuStart := b.TempDir(), cputime.MeasureProcess()
 				engine := openEngine(b, directory)
 				stores := state.openStores(storage.NewStore(engine, nil))
 				copyState(b, state, stores)
 				b.StopTimer()
-				cpuTime += measureCPUTime(b) - cpuStart
+				cpuTime += cputime.MeasureProcess() - cpuStart
 				require.Zero(b, state.countDifferences(stores))
 				require.NoError(b, engine.Close())
 				require.NoError(b, os.RemoveAll(directory))
@@ -84,12 +84,6 @@ func openEngine(b *testing.B, directory string) storage.Engine {
 	return engine
 }
 
-func measureCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // directSender connects the services of one partition. A key's first byte is its service's index.
 type directSender struct {
 	key      protocol.PublicKey
@@ -113,7 +107,7 @@ func copyState(b *testing.B, state *testState, stores []*storage.PartitionStore)
 	const sourceCount = 12
 	var budgets []*Budget
 	for range 1 + sourceCount {
-		budgets = append(budgets, NewDefaultBudget())
+		budgets = append(budgets, newTestBudget())
 	}
 	results := make(chan error, len(stores))
 	for partition, store := range stores {

@@ -23,9 +23,6 @@ func NewBudget(downloadSlots, uploadSlots int) *Budget {
 	}
 }
 
-// NewDefaultBudget returns the production Budget.
-func NewDefaultBudget() *Budget { return NewBudget(12, 2) }
-
 // semaphore grants slots by callback, lowest rank first, then in order of arrival.
 type semaphore struct {
 	mutex   sync.Mutex

@@ -24,6 +24,9 @@ const (
 	testChainCount     = 300
 )
 
+// newTestBudget returns a Budget with the default slot counts of a node.
+func newTestBudget() *Budget { return NewBudget(12, 2) }
+
 // testNetwork connects nodes in virtual time. Each node sends and receives at a limited rate.
 type testNetwork struct {
 	*testState
@@ -94,7 +97,7 @@ func (n *testNetwork) addJoiner() *testNode {
 }
 
 func (n *testNode) startProcess() {
-	n.loop, n.budget, n.results = n.network.scheduler.NewLoop(), NewDefaultBudget(), nil
+	n.loop, n.budget, n.results = n.network.scheduler.NewLoop(), newTestBudget(), nil
 	n.stores = n.network.openStores(storage.NewStore(n.engine, n.faults))
 	for partition, store := range n.stores {
 		n.services = append(n.services, New(Config{

@@ -36,8 +36,8 @@ func TestRestoreSurvivesRandomFaultsAndReleasesItsBudget(t *testing.T) {
 		network.scheduler.RunFor(time.Hour)
 		require.Empty(t, joiner.services[0].requests)
 		for _, node := range network.nodes {
-			require.Equal(t, NewDefaultBudget().downloads.free, node.budget.downloads.free)
-			require.Equal(t, NewDefaultBudget().uploads.free, node.budget.uploads.free)
+			require.Equal(t, newTestBudget().downloads.free, node.budget.downloads.free)
+			require.Equal(t, newTestBudget().uploads.free, node.budget.uploads.free)
 		}
 	})
 }

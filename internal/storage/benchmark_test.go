@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/cputime"
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -71,12 +71,6 @@ func (s *storeBenchmark) drawRef(locator int) merkle.Ref {
 	return ref
 }
 
-func (s *storeBenchmark) measureCPU() time.Duration {
-	var usage syscall.Rusage
-	require.NoError(s, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 func (s *storeBenchmark) waitForCompactions() {
 	for isCompacting := true; isCompacting; isCompacting = s.engine.database.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(20 * time.Millisecond)
@@ -86,27 +80,27 @@ func (s *storeBenchmark) waitForCompactions() {
 func (s *storeBenchmark) resetCounters() {
 	s.waitForCompactions()
 	s.writes.writtenBytes.Store(0)
-	s.startCPU = s.measureCPU()
+	s.startCPU = cputime.MeasureProcess()
 }
 
 // reportUsage reports the resources used per unit since resetCounters, compactions included.
 func (s *storeBenchmark) reportUsage(unitCount float64, unit string) {
 	s.StopTimer()
 	s.waitForCompactions()
-	s.ReportMetric((s.measureCPU()-s.startCPU).Seconds()*1000/unitCount, "cpu-ms/"+unit)
+	s.ReportMetric((cputime.MeasureProcess()-s.startCPU).Seconds()*1000/unitCount, "cpu-ms/"+unit)
 	s.ReportMetric(float64(s.writes.writtenBytes.Load())/megabyte/unitCount, "written-MB/"+unit)
 }
 
 // reportReadCost reports the CPU time of reading a key that drawKey returns.
 func (s *storeBenchmark) reportReadCost(unit string, drawKey func() Key) {
 	const readCount = 20_000
-	start := s.measureCPU()
+	start := cputime.MeasureProcess()
 	for range readCount {
 		if _, err := s.partitions[0].Read(drawKey()); err != nil {
 			s.Fatal(err)
 		}
 	}
-	s.ReportMetric(float64((s.measureCPU()-start).Microseconds())/readCount, "cpu-us/"+unit)
+	s.ReportMetric(float64((cputime.MeasureProcess()-start).Microseconds())/readCount, "cpu-us/"+unit)
 }
 
 type countingFS struct {

@@ -43,11 +43,6 @@ func (r *ReadOnlyDirectory) OpenStore() (*Store, error) {
 	return NewStore(engine, nil), nil
 }
 
-// ListPartitions returns, in order, the partitions that have a log.
-func (r *ReadOnlyDirectory) ListPartitions() ([]protocol.PartitionID, error) {
-	return r.directory.ListPartitions()
-}
-
 // OpenLog returns the batches that the log of partition has now. Append, Reset
 // and Prune fail on it, and it need not be closed.
 func (r *ReadOnlyDirectory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, error) {

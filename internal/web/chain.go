@@ -5,20 +5,17 @@ import (
 	"errors"
 	"net/http"
 
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/apiconv"
 )
 
 // chainDocument is the document behind the view of one chain.
 type chainDocument struct {
-	Currency  string        `json:"currency"`
-	Scale     uint8         `json:"scale"`
-	Partition uint32        `json:"partition"`
-	Chain     messageJSON   `json:"chain"`
-	Outbox    []messageJSON `json:"outbox"`
+	Currency  string                `json:"currency"`
+	Scale     uint8                 `json:"scale"`
+	Partition uint32                `json:"partition"`
+	Chain     apiconv.MessageJSON   `json:"chain"`
+	Outbox    []apiconv.MessageJSON `json:"outbox"`
 	// Blocks is sorted by height, highest first.
 	Blocks []blockRow `json:"blocks"`
 	// BlocksError says why Blocks ends early, such as a pruned log.
@@ -27,19 +24,12 @@ type chainDocument struct {
 
 // blockRow holds a block whose lists are cut to maxListedMessages, and their full lengths.
 type blockRow struct {
-	Block          messageJSON `json:"block"`
-	BatchHeight    uint64      `json:"batch_height"`
-	TimestampMs    int64       `json:"timestamp_ms"`
-	OperationCount int         `json:"operation_count"`
-	ConsumedCount  int         `json:"consumed_count"`
-	OutgoingCount  int         `json:"outgoing_count"`
-}
-
-// messageJSON encodes an API message with its 64-bit integers as strings.
-type messageJSON struct{ proto.Message }
-
-func (m messageJSON) MarshalJSON() ([]byte, error) {
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(m.Message)
+	Block          apiconv.MessageJSON `json:"block"`
+	BatchHeight    uint64              `json:"batch_height"`
+	TimestampMs    int64               `json:"timestamp_ms"`
+	OperationCount int                 `json:"operation_count"`
+	ConsumedCount  int                 `json:"consumed_count"`
+	OutgoingCount  int                 `json:"outgoing_count"`
 }
 
 // readChain lists blocks from the latest one, or from the one that the query
@@ -68,10 +58,10 @@ func readChain(ctx context.Context, network *client.Client, request *http.Reques
 	}
 	document := &chainDocument{
 		Currency: network.Genesis().Currency, Scale: network.Genesis().Scale, Partition: state.Position.Partition,
-		Chain: messageJSON{state.Chain}, Outbox: []messageJSON{}, Blocks: []blockRow{},
+		Chain: apiconv.MessageJSON{Message: state.Chain}, Outbox: []apiconv.MessageJSON{}, Blocks: []blockRow{},
 	}
 	for _, entry := range truncateList(outbox.Entries) {
-		document.Outbox = append(document.Outbox, messageJSON{entry})
+		document.Outbox = append(document.Outbox, apiconv.MessageJSON{Message: entry})
 	}
 	// A chain's first block is in no batch if genesis created it.
 	for ; batchHeight > 0 && len(document.Blocks) < blocksPerPage; height-- {
@@ -89,7 +79,7 @@ func readChain(ctx context.Context, network *client.Client, request *http.Reques
 func describeBlock(proof *client.BlockProof) blockRow {
 	block, header := apiconv.DescribeBlock(proof.Block, proof.Block.ComputeHash()), &proof.Certificate.Header
 	row := blockRow{
-		Block: messageJSON{block}, BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
+		Block: apiconv.MessageJSON{Message: block}, BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
 		OperationCount: len(block.Operations), ConsumedCount: len(block.Consumed), OutgoingCount: len(block.Outgoing),
 	}
 	block.Operations, block.Consumed, block.Outgoing = truncateList(block.Operations), truncateList(block.Consumed), truncateList(block.Outgoing)

@@ -4,13 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/cputime"
 	"github.com/corvane-pay/cairn/internal/netclient"
 	"github.com/corvane-pay/cairn/internal/netdir"
 )
@@ -37,7 +36,7 @@ func BenchmarkSettlement(b *testing.B) {
 				transfers[index] = client.NewTransfer(rand.N[client.ChainID](senderCount), client.Leg{Recipient: rand.N[client.ChainID](senderCount), Amount: 1})
 				network.SignOperation(transfers[index], keyring.ListOwnerKeys(transfers[index].Chain)[0].NewSigner())
 			}
-			statuses, start := make(chan client.Status, b.N), measureCPU(b)
+			statuses, start := make(chan client.Status, b.N), cputime.MeasureProcess()
 			b.ResetTimer()
 			for _, transfer := range transfers {
 				network.SubmitAsync(b.Context(), transfer, client.SubmitOptions{Wait: client.WaitCredited}, func(result client.Result, _ error) { statuses <- result.Status })
@@ -45,14 +44,8 @@ func BenchmarkSettlement(b *testing.B) {
 			for range transfers {
 				require.Equal(b, client.StatusCredited, <-statuses)
 			}
-			b.ReportMetric(float64((measureCPU(b)-start).Microseconds())/float64(b.N), "client-us/payment")
+			b.ReportMetric(float64((cputime.MeasureProcess()-start).Microseconds())/float64(b.N), "client-us/payment")
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "payments/s")
 		})
 	}
-}
-
-func measureCPU(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

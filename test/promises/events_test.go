@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/loadgen"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
@@ -63,7 +63,7 @@ func (w *workload) watchEvents(subscriber client.ChainID) {
 
 // publishEvents publishes one event at a time, so that their order is defined.
 func (w *workload) publishEvents() {
-	for loadgen.SleepContext(w.schedule, readInterval) == nil {
+	for async.Sleep(w.schedule, readInterval) == nil {
 		event := w.SignAsOwner(client.NewPublish(publisherChain, []byte("event")))
 		switch result, err := w.clients[1].Submit(w.NewContext(), event, client.SubmitOptions{}); {
 		case result.Status == client.StatusSent:

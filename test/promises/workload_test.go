@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadgen"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
 	"github.com/corvane-pay/cairn/test/harness"
@@ -99,7 +100,7 @@ func (w *workload) forEachPayment(visit func(*loadhistory.Payment)) {
 
 func (w *workload) scheduleRetriedPayments() {
 	random := rand.New(rand.NewPCG(w.Spec.Seed, 2))
-	for loadgen.SleepContext(w.schedule, retryInterval) == nil {
+	for async.Sleep(w.schedule, retryInterval) == nil {
 		leg := client.Leg{Recipient: client.ChainID(40 + random.IntN(5)), Amount: client.Amount(1 + random.IntN(100))}
 		switch random.IntN(5) {
 		case 0:
@@ -122,7 +123,7 @@ func (w *workload) payRepeatedly(transfer *client.Operation, delay time.Duration
 	concurrent := make(chan *loadhistory.Payment)
 	go func() { concurrent <- w.submitPayment(w.clients[0], transfer) }()
 	results := []*loadhistory.Payment{w.submitPayment(w.clients[1], transfer), <-concurrent}
-	_ = loadgen.SleepContext(w.schedule, delay) // The end of the schedule only shortens the delay.
+	_ = async.Sleep(w.schedule, delay) // The end of the schedule only shortens the delay.
 	results = append(results, w.submitPayment(w.clients[0], transfer))
 
 	var first *loadhistory.Payment
