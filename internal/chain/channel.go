@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -45,16 +44,6 @@ func (c *Chain) ReadChannel(peer protocol.ChainID) (channel Channel, err error) 
 		channel, err = decodeChannel(encoded)
 	}
 	return channel, c.wrapMapError(MapChannels, err)
-}
-
-// IterateChannels calls visit, in order and until it returns false, for each
-// channel with a peer of at least fromPeer.
-func (c *Chain) IterateChannels(fromPeer protocol.ChainID, visit func(protocol.ChainID, Channel) bool) error {
-	first := encodeChannelKey(fromPeer)
-	return c.iterateMap(MapChannels, first[:], nil, func(key, encoded []byte) (bool, error) {
-		channel, err := decodeChannel(encoded)
-		return err == nil && visit(protocol.ChainID(binary.BigEndian.Uint64(key)), channel), err
-	})
 }
 
 // CheckAck verifies that c may emit ack: it must name the last sequence that c

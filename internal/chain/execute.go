@@ -14,9 +14,6 @@ type Context struct {
 	Epoch       *protocol.EpochRecord
 	BatchHeight protocol.BatchHeight
 	Timestamp   protocol.Timestamp
-	// MaxBlockBytes, if positive, lowers the protocol's limit on the encoded size
-	// of a block that Execute builds. VerifyBlock ignores it.
-	MaxBlockBytes int
 }
 
 // Request is an operation together with its signed digest and the signing key.
@@ -55,9 +52,6 @@ type Execution struct {
 func (c *Chain) Execute(context *Context, messages []protocol.Message, requests []Request) (Execution, error) {
 	e := acquireExecutor(c, context)
 	defer e.release()
-	if context.MaxBlockBytes > 0 {
-		e.limitBytes = min(e.limitBytes, context.MaxBlockBytes)
-	}
 	if err := e.applyInputs(messages, requests); err != nil {
 		return Execution{}, err
 	}

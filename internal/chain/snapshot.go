@@ -106,9 +106,6 @@ type Head struct {
 	rootPages  [MapKindCount][]byte
 }
 
-// State returns the scalar execution state at the checkpoint.
-func (h *Head) State() State { return h.commitment.state }
-
 func (h *Head) getRoot(kind MapKind) merkle.Ref {
 	if kind == MapOutbox {
 		return h.Block.Checkpoint.Unfinished

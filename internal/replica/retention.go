@@ -62,7 +62,7 @@ func (r *Replica) pruneStorage() {
 		return
 	}
 	oldest := r.findOldestRetainedSavepoint()
-	garbageHeight := min(oldest.Height(), r.ledger.GarbageFloor())
+	garbageHeight := min(oldest.Height(), r.ledger.Status().SavepointHeight)
 	logHeight := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.findArchivedHeight()+1, r.follower.durableHeight)
 	if garbageHeight <= retention.collectedHeight && logHeight <= r.follower.firstHeight {
 		return

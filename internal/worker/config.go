@@ -95,8 +95,6 @@ type Config struct {
 
 	// OnChainStateChange reports that a chain has stopped running or runs again.
 	OnChainStateChange func(id protocol.ChainID, state ChainState, cause error)
-	// OnSavepoint reports that a savepoint is durable.
-	OnSavepoint func(*storage.Savepoint)
 	// OnFailure reports a failed write that stops every chain of the partition.
 	OnFailure func(error)
 }

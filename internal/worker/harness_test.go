@@ -158,7 +158,7 @@ func (node *testNode) readBatch(height protocol.BatchHeight) (*protocol.Certifie
 
 func (node *testNode) pruneHistory() {
 	node.prunedBelow = max(node.prunedBelow, node.RetentionFloor())
-	require.NoError(node.network.t, node.store.CollectGarbage(node.GarbageFloor()))
+	require.NoError(node.network.t, node.store.CollectGarbage(node.Status().SavepointHeight))
 }
 
 // fetchSnapshot copies a snapshot from the reference node's store.

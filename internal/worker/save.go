@@ -148,9 +148,6 @@ func (l *Ledger) startSavepoint(queued *queuedSavepoint) {
 		return l.config.Store.Sync()
 	}, func() {
 		l.saver.durable, l.saver.durableManifest = savepoint, queued.manifest
-		if l.config.OnSavepoint != nil {
-			l.config.OnSavepoint(savepoint)
-		}
 	})
 }
 
@@ -176,18 +173,9 @@ func (l *Ledger) collectUnsaved(manifest merkle.Map) (unsaved []storage.UnsavedC
 
 // RetentionFloor returns the lowest batch that the log must keep for a restart.
 func (l *Ledger) RetentionFloor() protocol.BatchHeight {
-	return min(l.saver.durable.Certificate.Header.ReplayFrom, l.GarbageFloor()+1)
-}
-
-// GarbageFloor returns the greatest height that may be passed to the store's
-// CollectGarbage. A save that was reported as failed may have been applied, and
-// then has marked as obsolete the checkpoint that a restart will start from.
-func (l *Ledger) GarbageFloor() protocol.BatchHeight {
-	floor := l.saver.durable.Height()
+	floor := l.saver.durable.Certificate.Header.ReplayFrom
 	for _, unsaved := range l.saver.durable.Unsaved {
-		if unsaved.ReplayFrom != 0 {
-			floor = min(floor, unsaved.ReplayFrom-1)
-		}
+		floor = min(floor, cmp.Or(unsaved.ReplayFrom, floor))
 	}
 	return floor
 }
