@@ -9,8 +9,8 @@ does not mention P, so the old deletion stands. Saving every checkpoint makes re
 ## A failed save may have been applied
 
 It has then marked as obsolete the checkpoint from which a restart repairs the chain. If that happens on every validator, no peer
-can supply the chain either. `GarbageFloor` therefore holds garbage collection below the chain's first unsaved batch, as
-`RetentionFloor` holds the log. The cost is that disk use grows until the node restarts.
+can supply the chain either. The ledger first held all garbage collection below the chain's first unsaved batch. The store now spares
+only the unsaved chains. `RetentionFloor` still holds the log at that batch, so the log grows until the node restarts.
 
 The first version recorded "the batch after the last saved checkpoint" as that height whenever another save was queued. That
 seemed conservative, but the log below the savepoint's `ReplayFrom` was already pruned, so the repair asked for batches that

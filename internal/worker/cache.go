@@ -67,11 +67,6 @@ func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntr
 	if err != nil {
 		return nil, fmt.Errorf("read checkpoint %d of chain %d: %w", entry.Height, id, err)
 	}
-	return l.restoreCheckpoint(id, entry, data)
-}
-
-// restoreCheckpoint verifies the head in data, which it does not retain.
-func (l *Ledger) restoreCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry, data []byte) (*checkpoint, error) {
 	head, err := chain.DecodeHead(id, entry, data)
 	if err != nil {
 		return nil, err
@@ -103,13 +98,11 @@ func (l *Ledger) ensureLoaded(w *worker) bool {
 	return w.state == StateRunning
 }
 
-func (l *Ledger) getCacheBytes() int { return l.residentBytes + len(l.workers)*workerOverheadBytes }
-
 // trimCache examines at most scanLimit workers, by the CLOCK algorithm, while the
 // cache exceeds its budget.
 func (l *Ledger) trimCache(scanLimit int) {
 	for range min(scanLimit, len(l.evictionQueue)) {
-		if l.getCacheBytes() <= l.config.CacheBytes {
+		if l.residentBytes+len(l.workers)*workerOverheadBytes <= l.config.CacheBytes {
 			return
 		}
 		w := l.evictionQueue[0]

@@ -40,9 +40,6 @@ const (
 	releaseThresholdDivisor = 64
 	// evictionScanFactor is the number of workers examined for each chain used.
 	evictionScanFactor = 4
-	// A preload step reads headsPerTask heads in each of preloadTaskCount parallel tasks.
-	headsPerTask     = 512
-	preloadTaskCount = 8
 	// maxSavesPerWrite bounds the chains in one store write.
 	maxSavesPerWrite = 1024
 	// maxRepairStepBatches bounds the batches that one offloaded repair step reads.

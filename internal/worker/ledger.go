@@ -56,7 +56,7 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 		newChains: map[protocol.ChainID]struct{}{},
 	}
 	l.pages, l.uncovered.older, l.uncovered.newer = &pageSource{l}, &l.uncovered, &l.uncovered
-	heads, senders, err := l.loadManifest(header.ManifestRoot)
+	senders, err := l.loadManifest(header.ManifestRoot)
 	if err != nil {
 		return nil, fmt.Errorf("load manifest of partition %d at batch %d: %w", config.Partition, header.Height, err)
 	}
@@ -79,7 +79,6 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 		l.disableChain(w, state, errNotInSavepoint)
 		l.queueRepair(w, false)
 	}
-	l.preloadChains(heads)
 	for _, id := range senders {
 		if w := l.findWorker(id); l.ensureLoaded(w) {
 			l.rebuiltOutboxMessages += w.current.OutboxCount()
@@ -93,11 +92,11 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	return l, nil
 }
 
-// loadManifest reads the whole manifest into memory and returns every head, and the
-// chains that have unfinished messages.
-func (l *Ledger) loadManifest(root merkle.Ref) (heads []headLocation, senders []protocol.ChainID, err error) {
+// loadManifest reads the whole manifest into memory and returns the chains that
+// have unfinished messages.
+func (l *Ledger) loadManifest(root merkle.Ref) (senders []protocol.ChainID, err error) {
 	if l.manifest, err = merkle.LoadMap(protocol.ManifestLayout, root, l.config.Store.ManifestPages()); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	var decodeErr error
 	err = l.manifest.Iterate(nil, func(key, value []byte) bool {
@@ -105,10 +104,9 @@ func (l *Ledger) loadManifest(root merkle.Ref) (heads []headLocation, senders []
 		if entry, decodeErr = decodeManifestEntry(value); entry.UnfinishedMessages > 0 {
 			senders = append(senders, protocol.DecodeManifestKey(key))
 		}
-		heads = append(heads, headLocation{entry.BatchHeight, protocol.DecodeManifestKey(key)})
 		return decodeErr == nil
 	})
-	return heads, senders, errors.Join(err, decodeErr)
+	return senders, errors.Join(err, decodeErr)
 }
 
 func decodeManifestEntry(value []byte) (entry protocol.ManifestEntry, err error) {
