@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"strings"
@@ -15,7 +16,7 @@ import (
 // this package need not import the packages that it configures.
 type Tuning map[string]any
 
-// ParseTuning builds a Tuning from assignments such as "replica.idle_interval=2s".
+// ParseTuning builds a Tuning from assignments such as "replica.batch_interval=20ms".
 func ParseTuning(assignments []string) (Tuning, error) {
 	tuning := Tuning{}
 	for _, assignment := range assignments {
@@ -79,22 +80,46 @@ func formatScalar(from, _ reflect.Kind, value any) (any, error) {
 }
 
 // FormatTuning returns one TOML assignment for each scalar field of the struct options.
-func FormatTuning(options any) []string {
-	return appendAssignments(nil, "", reflect.ValueOf(options))
-}
-
-func appendAssignments(lines []string, prefix string, options reflect.Value) []string {
-	for field, value := range options.Fields() {
-		key := prefix + strcase.ToSnake(field.Name)
+func FormatTuning(options any) (lines []string) {
+	visitFields("", reflect.ValueOf(options), func(key string, value reflect.Value) {
 		switch {
-		case !field.IsExported():
-		case value.Kind() == reflect.Struct:
-			lines = appendAssignments(lines, key+".", value)
-		case field.Type == reflect.TypeFor[time.Duration](), value.Kind() == reflect.String:
+		case value.Type() == reflect.TypeFor[time.Duration](), value.Kind() == reflect.String:
 			lines = append(lines, fmt.Sprintf("%s = %q", key, value.Interface()))
 		case value.CanInt(), value.CanUint(), value.CanFloat(), value.Kind() == reflect.Bool:
 			lines = append(lines, fmt.Sprintf("%s = %v", key, value.Interface()))
 		}
-	}
+	})
 	return lines
+}
+
+// CheckTuningMinimums reports each integer field of the struct options that is below
+// its entry in minimums. Without an entry, the minimum is 1 or, for a duration, 1 ms.
+func CheckTuningMinimums(options any, minimums map[string]int64) (err error) {
+	visitFields("", reflect.ValueOf(options), func(key string, value reflect.Value) {
+		minimum, isListed := minimums[key]
+		switch {
+		case isListed:
+		case value.Type() == reflect.TypeFor[time.Duration]():
+			minimum = int64(time.Millisecond)
+		default:
+			minimum = 1
+		}
+		if value.CanInt() && value.Int() < minimum || value.CanUint() && value.Uint() < uint64(minimum) {
+			err = errors.Join(err, fmt.Errorf("%s is %v, expected at least %v", key, value, reflect.ValueOf(minimum).Convert(value.Type())))
+		}
+	})
+	return err
+}
+
+// visitFields calls visit with the dotted key of each exported field of options that is not a struct.
+func visitFields(prefix string, options reflect.Value, visit func(key string, value reflect.Value)) {
+	for field, value := range options.Fields() {
+		switch key := prefix + strcase.ToSnake(field.Name); {
+		case !field.IsExported():
+		case value.Kind() == reflect.Struct:
+			visitFields(key+".", value, visit)
+		default:
+			visit(key, value)
+		}
+	}
 }

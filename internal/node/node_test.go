@@ -117,11 +117,34 @@ func TestEveryListedTuningKeyIsAccepted(t *testing.T) {
 	configuration := config.DefaultNode()
 	expected, err := ResolveTuning(configuration, 1)
 	require.NoError(t, err)
-	expected.Replica.BatchInterval = time.Hour
+	expected.Replica.BatchInterval = 777 * time.Millisecond
 	configuration.Tuning, err = config.ParseTuning(strings.Split(strings.ReplaceAll(strings.Join(config.FormatTuning(expected), "\n"), `"`, ""), "\n"))
 	require.NoError(t, err)
-	configuration.Tuning.Set(BatchIntervalKey, "1h")
+	configuration.Tuning.Set(BatchIntervalKey, "777ms")
 	actual, err := ResolveTuning(configuration, 1)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestTuningRanges(t *testing.T) {
+	for assignment, expectedError := range map[string]string{
+		"replica.consensus.margin_wait=0s":         "",
+		"replica.proposals.split_min_operations=0": "",
+		"replica.maintenance_interval=0s":          "replica.maintenance_interval is 0s, expected at least 1ms",
+		"replica.consensus.term=500us":             "replica.consensus.term is 500µs, expected at least 1ms",
+		"runtime.download_slots=0":                 "runtime.download_slots is 0, expected at least 1",
+		"replica.max_channel_backlog=0":            "replica.max_channel_backlog is 0, expected at least 1",
+		"replica.max_pending_operations=1":         "replica.max_pending_operations is 1, expected at least 2",
+		"replica.idle_interval=1h":                 "replica.idle_interval is 1h0m0s, expected less than replica.consensus.max_idle",
+		"replica.consensus.round_timeout=1h":       "expected less than replica.consensus.max_round_timeout",
+	} {
+		configuration := config.DefaultNode()
+		key, value, _ := strings.Cut(assignment, "=")
+		configuration.Tuning.Set(key, value)
+		if _, err := ResolveTuning(configuration, 1); expectedError == "" {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, expectedError)
+		}
+	}
 }

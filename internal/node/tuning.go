@@ -71,8 +71,10 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 		Replica: replica.DefaultOptions(),
 	}
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
-	err := configuration.Tuning.ApplyTo(&tuning)
-	return tuning, err
+	if err := configuration.Tuning.ApplyTo(&tuning); err != nil {
+		return Tuning{}, err
+	}
+	return tuning, tuning.validate()
 }
 
 func (o *RuntimeOptions) configureGarbageCollector() {
