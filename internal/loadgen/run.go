@@ -88,8 +88,8 @@ type sharedContext struct {
 // Start begins to submit workload to target. The end of ctx fails the pending payments.
 func Start(ctx context.Context, target *Target, workload Workload, options Options) *Run {
 	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	if synthetic, ok := workload.(*Synthetic); ok && synthetic.CountPayments()/synthetic.profile.ShardCount > len(synthetic.senders) {
-		target.expandKeys(synthetic.senders)
+	if synthetic, ok := workload.(*Synthetic); ok && synthetic.CountPayments() > len(synthetic.senders) {
+		target.expandKeys(synthetic.listShardSenders())
 	}
 	r := &Run{target: target, options: options, id: rand.Text(), start: time.Now(), done: make(chan struct{})}
 	if !options.StartAt.IsZero() {
@@ -112,7 +112,7 @@ func (r *Run) executeWorkload(workload Workload) {
 		defer func() {
 			history.Append(loadhistory.Record{End: &loadhistory.End{Run: r.id, Time: r.convertOffset(r.getOffset())}})
 		}()
-		r.startSamplers(&samplers)
+		r.startSamplers(&samplers, workload)
 	}
 	workload.schedulePayments(r)
 	r.pending.Wait()

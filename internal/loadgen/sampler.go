@@ -14,20 +14,26 @@ import (
 const readTimeout = 2 * time.Second
 
 // startSamplers starts one goroutine per validator and archive that reads chains
-// from it until the run ends. The reads let a checker verify P2 and P5.
-func (r *Run) startSamplers(samplers *sync.WaitGroup) {
+// from it until the run ends. The reads let a checker verify P2 and P5. The shards
+// of a workload divide the validators among them.
+func (r *Run) startSamplers(samplers *sync.WaitGroup, workload Workload) {
 	if r.options.ReadInterval <= 0 {
 		return
 	}
-	names := map[client.PublicKey]string{}
-	for _, node := range r.target.selectClient(0).ListNodes() {
-		names[node.Key] = node.Name
+	shardIndex, shardCount := 0, 1
+	if synthetic, ok := workload.(*Synthetic); ok {
+		shardIndex, shardCount = synthetic.profile.ShardIndex, synthetic.profile.ShardCount
 	}
-	for key, name := range names {
+	isListed := map[client.PublicKey]bool{}
+	for _, node := range r.target.selectClient(0).ListNodes() {
+		isSampled := !isListed[node.Key] && len(isListed)%shardCount == shardIndex
+		if isListed[node.Key] = true; !isSampled {
+			continue
+		}
 		samplers.Go(func() {
 			for readCount := 0; async.Sleep(r.ctx, r.options.ReadInterval) == nil; readCount++ {
 				if payment := r.latestPayment.Load(); payment != nil {
-					r.sampleChain(key, name, [...]client.ChainID{payment.FirstHop(), payment.Sender}[readCount%2])
+					r.sampleChain(node.Key, node.Name, [...]client.ChainID{payment.FirstHop(), payment.Sender}[readCount%2])
 				}
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // Limits and defaults of a synthetic workload.
@@ -88,6 +89,8 @@ func isWithin[T cmp.Ordered](value, low, high T) bool { return value >= low && v
 type Synthetic struct {
 	profile                    Profile
 	senders, merchants, relays []client.ChainID
+	// isShardSender tells, by index in senders, whose payments this shard submits.
+	isShardSender []bool
 	// cumulativeWeights holds the running total of the merchants' Zipf weights.
 	cumulativeWeights []float64
 }
@@ -114,17 +117,25 @@ func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
 		candidates[i], candidates[j] = candidates[j], candidates[i]
 	})
 	var totalWeight, totalBalance float64
+	var senderIndexes [protocol.MaxPartitions][]int
 	for rank, account := range candidates {
 		if rank < merchantCount {
 			totalWeight += math.Pow(float64(rank+1), -profile.Skew)
 			s.merchants, s.cumulativeWeights = append(s.merchants, account.ID), append(s.cumulativeWeights, totalWeight)
 		} else if account.HasKey && account.Balance > 0 {
 			totalBalance += float64(account.Balance)
+			senderIndexes[account.Partition] = append(senderIndexes[account.Partition], len(s.senders))
 			s.senders = append(s.senders, account.ID)
 		}
 	}
 	if len(s.senders) == 0 {
 		return nil, errors.New("no chain besides the merchants has both a balance and an owner key in the keyring")
+	}
+	// Shards take equal ranges of the senders in partition order. Each then submits to
+	// few nodes, so the number of messages does not grow with the number of shards.
+	s.isShardSender = make([]bool, len(s.senders))
+	for position, index := range slices.Concat(senderIndexes[:]...) {
+		s.isShardSender[index] = position*profile.ShardCount/len(s.senders) == profile.ShardIndex
 	}
 	meanAmount := totalBalance / float64(s.CountPayments()) / runsPerBalance
 	s.profile.MaxAmount = cmp.Or(profile.MaxAmount, client.Amount(min(max(2*meanAmount, 1), maxDefaultAmount)))
@@ -139,10 +150,10 @@ func (s *Synthetic) CountPayments() int {
 // GeneratePayment returns the payment at index. It depends only on the profile, the
 // accounts and index, so any number of goroutines and shards produce the same workload.
 func (s *Synthetic) GeneratePayment(index int) *Payment {
-	random := rand.New(rand.NewPCG(s.profile.Seed, s.profile.Stream<<indexBits|uint64(index)))
+	senderIndex, random := s.drawSender(index)
 	payment := &Payment{
 		Offset: time.Duration(float64(index) / s.profile.Rate * float64(time.Second)),
-		Sender: s.senders[random.IntN(len(s.senders))],
+		Sender: s.senders[senderIndex],
 		Leg: client.Leg{
 			Recipient: s.merchants[s.drawMerchantRank(random)],
 			Amount:    1 + client.Amount(random.Uint64N(uint64(s.profile.MaxAmount))),
@@ -153,6 +164,21 @@ func (s *Synthetic) GeneratePayment(index int) *Payment {
 		payment.HasVia, payment.Via = true, s.relays[random.IntN(len(s.relays))]
 	}
 	return payment
+}
+
+// drawSender returns the index in senders for the payment at index, and the source of its other fields.
+func (s *Synthetic) drawSender(index int) (senderIndex int, random *rand.Rand) {
+	random = rand.New(rand.NewPCG(s.profile.Seed, s.profile.Stream<<indexBits|uint64(index)))
+	return random.IntN(len(s.senders)), random
+}
+
+func (s *Synthetic) listShardSenders() (senders []client.ChainID) {
+	for index, sender := range s.senders {
+		if s.isShardSender[index] {
+			senders = append(senders, sender)
+		}
+	}
+	return senders
 }
 
 func (s *Synthetic) drawMerchantRank(random *rand.Rand) int {
@@ -173,7 +199,10 @@ func (s *Synthetic) schedulePayments(run *Run) {
 	var schedulers sync.WaitGroup
 	for scheduler := range schedulerCount {
 		schedulers.Go(func() {
-			for index := s.profile.ShardIndex + scheduler*shardCount; index < paymentCount; index += schedulerCount * shardCount {
+			for index := scheduler; index < paymentCount; index += schedulerCount {
+				if senderIndex, _ := s.drawSender(index); !s.isShardSender[senderIndex] {
+					continue
+				}
 				payment := s.GeneratePayment(index)
 				if !run.waitUntil(payment.Offset) {
 					return

@@ -114,9 +114,10 @@ func (t *Target) expandKeys(senders []client.ChainID) {
 
 // Account is an open chain from which a synthetic workload may choose.
 type Account struct {
-	ID      client.ChainID
-	Balance client.Amount
-	IsRelay bool
+	ID        client.ChainID
+	Partition client.PartitionID
+	Balance   client.Amount
+	IsRelay   bool
 	// HasKey reports that the keyring has an owner key for the chain.
 	HasKey bool
 }
@@ -162,5 +163,8 @@ func (t *Target) fetchAccounts(ctx context.Context) ([]Account, error) {
 }
 
 func (t *Target) buildAccount(id client.ChainID, balance client.Amount, isRelay bool) Account {
-	return Account{ID: id, Balance: balance, IsRelay: isRelay, HasKey: len(t.keyring.ListOwnerKeys(id)) > 0}
+	return Account{
+		ID: id, Partition: t.selectClient(0).Network().PartitionOf(id), Balance: balance,
+		IsRelay: isRelay, HasKey: len(t.keyring.ListOwnerKeys(id)) > 0,
+	}
 }
