@@ -40,6 +40,8 @@ type cluster struct {
 	nodeVerifiers       map[int]*protocol.Verifier
 	keys                []protocol.PublicKey
 	source, destination *partition
+	// crossValidatorCount counts the payloads from one validator to another.
+	crossValidatorCount int
 }
 
 // partition is a delivery.Ledger and the services that use it.
@@ -132,6 +134,9 @@ func (p *partition) setLeader(leader int, afterTimeout bool) {
 func (c *cluster) receivePayload(from, to protocol.PublicKey, id protocol.PartitionID, payload []byte) {
 	p := []*partition{c.source, c.destination}[id]
 	p.payloads = append(p.payloads, payload)
+	if from != to {
+		c.crossValidatorCount++
+	}
 	if member := slices.Index(c.keys, to); member >= 0 && p.services[member] != nil && !p.isIsolated {
 		require.NoError(c.t, p.services[member].HandleMessage(from, payload))
 	}
@@ -211,6 +216,12 @@ func (p *partition) certifyBatch(change *protocol.EpochChange) {
 		header.EpochStart = header.Timestamp
 	}
 	header.ManifestRoot, header.Leadership.Leader = p.manifest.Root(), protocol.MemberIndex(p.leader)
+	header.Leadership.Active = protocol.MemberSet{}
+	for member, service := range p.services {
+		if service != nil {
+			header.Leadership.Active.Add(protocol.MemberIndex(member))
+		}
+	}
 	batch := c.committee.CertifyBatch(header, body)
 	missing, err := delivery.VerifyEvidence(c.verifier, &batch.Certificate.Header, body, selection.EncodeEvidence(0))
 	require.NoError(c.t, err)

@@ -14,9 +14,10 @@ type route struct {
 	updatedAt protocol.Timestamp
 	// forwarder is the member that received the latest retry.
 	forwarder protocol.PublicKey
-	// localCopyEnd is set when this validator replaces a failed leader. Until then
-	// it copies deliveries to itself, since a source leader may not know of the change.
-	localCopyEnd time.Time
+	// receiver is the leader to which this node sends each new batch, or zero.
+	receiver protocol.PublicKey
+	// See repairFirstSenders.
+	nextSubscription, directSendEnd time.Time
 }
 
 // misdirectedQueue holds the unverified payloads that arrived while this node
@@ -46,7 +47,7 @@ func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
 	s.routes[s.config.Partition].leader = leader
 	notice := leaderNotice{partition: s.config.Partition, leader: leader}
 	if afterTimeout {
-		notice.lostSince = s.tip.Header.Timestamp.Add(-s.config.Options.RetryInterval / 4)
+		notice.lostSince = s.computeResendStart()
 	}
 	payload := notice.AppendTo([]byte{kindLeaderNotice})
 	for partition := range s.routes {
@@ -61,8 +62,11 @@ func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
 			s.config.Send(leader, s.config.Partition, entry.AppendTo([]byte{kindForwardedDelivery}))
 		}
 	} else if afterTimeout {
-		s.resendRecent(notice.lostSince, selectEveryPartition)
+		for partition := range s.routes {
+			s.resendRecent(protocol.PartitionID(partition), notice.lostSince)
+		}
 	}
+	s.updateReceiver(s.config.Partition)
 }
 
 // HandleMessage processes a payload from another Service and retains it.
@@ -94,6 +98,7 @@ func (s *Service) handleEnvelope(from protocol.PublicKey, encoded []byte, isForw
 	case s.config.Faults.IsDeliveryHeld():
 		return nil
 	case s.isLeader():
+		s.repairFirstSenders(from, received)
 		return s.admitEnvelope(received)
 	}
 	payload, now := append([]byte{kindForwardedDelivery}, encoded...), s.config.Loop.Now()
@@ -125,14 +130,17 @@ func (s *Service) handleLeaderNotice(from protocol.PublicKey, encoded []byte) er
 		route.leader, route.updatedAt = notice.leader, protocol.NewTimestamp(s.config.Loop.Now())
 		route.forwarder = protocol.PublicKey{}
 	}
-	if notice.lostSince == 0 || from != s.config.Self {
+	if from != s.config.Self {
 		return nil
 	}
-	if notice.leader == s.config.Self {
-		route.localCopyEnd = s.config.Loop.Now().Add(s.config.Options.Retention)
+	if notice.lostSince != 0 && (s.isLeader() || notice.leader == s.config.Self) {
+		route.receiver = route.leader
+		s.resendRecent(notice.partition, notice.lostSince)
 	}
-	if s.isLeader() || notice.leader == s.config.Self {
-		s.resendRecent(notice.lostSince, func(destination protocol.PartitionID) bool { return destination == notice.partition })
+	s.updateReceiver(notice.partition)
+	// The notice may be the first of a restarted node. An answer names this validator, so it gets none.
+	if s.isLeader() && notice.leader != s.config.Self {
+		s.subscribeToSource(notice.partition)
 	}
 	return nil
 }
@@ -148,11 +156,6 @@ func (s *Service) learnRoute(header *protocol.Header) {
 	if record, known := s.config.Verifier.FindEpoch(header.NextEpoch()); known && int(header.Leadership.Leader) < len(record.Members) {
 		route.leader, route.updatedAt = record.Members[header.Leadership.Leader].Key, header.Timestamp
 	}
-}
-
-func (s *Service) needsLocalCopy(partition protocol.PartitionID) bool {
-	route := &s.routes[partition]
-	return route.leader == s.config.Self && s.config.Loop.Now().Before(route.localCopyEnd)
 }
 
 func (s *Service) isLeader() bool { return s.routes[s.config.Partition].leader == s.config.Self }

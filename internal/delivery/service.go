@@ -70,12 +70,11 @@ func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 	}
 	expiry := s.tip.Header.Timestamp.Add(-s.config.Options.Retention)
 	s.recent = slices.DeleteFunc(s.recent, func(old sourceBatch) bool { return old.certificate.Header.Timestamp < expiry })
-	s.recent = append(s.recent, newSourceBatch(batch))
-	if s.isLeader() {
-		s.sendBundles(newSourceBatch(batch), selectEveryPartition, s.findLeader, nil)
-	} else {
-		s.sendBundles(newSourceBatch(batch), s.needsLocalCopy, s.findLeader, nil)
+	for partition := range s.routes {
+		s.updateReceiver(protocol.PartitionID(partition))
 	}
+	s.recent = append(s.recent, newSourceBatch(batch))
+	s.sendBundles(newSourceBatch(batch), s.isFirstSender, s.findLeader, nil)
 }
 
 // Status returns a snapshot of s.
@@ -89,16 +88,6 @@ func (s *Service) Status() Status {
 		}
 	}
 	return status
-}
-
-func selectEveryPartition(protocol.PartitionID) bool { return true }
-
-func (s *Service) resendRecent(since protocol.Timestamp, isSelected func(protocol.PartitionID) bool) {
-	for _, batch := range s.recent {
-		if batch.certificate.Header.Timestamp >= since {
-			s.sendBundles(batch, isSelected, s.findLeader, nil)
-		}
-	}
 }
 
 // sendBundles sends the bundles of batch to the selected destinations. overdue

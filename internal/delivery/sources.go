@@ -30,7 +30,7 @@ func (s *Service) AnnounceCertificate(certificate *protocol.Certificate, bundles
 		case destination == s.config.Partition || index > 0 && bundles[index-1].Destination == destination:
 		case s.routes[destination].leader == s.config.Self:
 			// A leader serves the votes to others, so it must know that these exact ones are valid.
-			s.config.Send(s.config.Self, destination, codec.AppendList([]byte{kindCertificates}, []protocol.Certificate{*certificate}))
+			s.sendVerifiedCertificate(destination, certificate)
 		default:
 			s.config.Send(s.config.Self, destination, notice)
 		}

@@ -45,7 +45,8 @@ type Options struct {
 	// AckTimeout closes a connection whose data stays unacknowledged, so that
 	// recovery from a network cut does not wait for TCP's retransmission backoff.
 	AckTimeout time.Duration
-	// IdleTimeout closes unused connections, except those that carry votes.
+	// IdleTimeout closes unused connections, except those that carry votes and
+	// those between the nodes of one validator.
 	IdleTimeout time.Duration
 }
 

@@ -129,11 +129,13 @@ func (l *link) detachConnection(detached *connection) {
 	l.startDialing()
 }
 
-// isVotingConnection reports whether candidate must stay open while it is idle.
-func (l *link) isVotingConnection(candidate *connection) bool {
+// isPersistent reports whether candidate must stay open while it is idle. Votes and
+// deliveries use only such connections, so a leader change waits for no handshake.
+func (l *link) isPersistent(candidate *connection) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.carriesVotes && l.connection == candidate
+	isToSibling := !l.bulk && l.remote.key == l.transport.self.key
+	return (l.carriesVotes || isToSibling) && l.connection == candidate
 }
 
 func (l *link) startDialing() {

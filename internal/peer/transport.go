@@ -239,7 +239,7 @@ func (t *Transport) maintainConnections(now time.Time) {
 	defer t.mutex.Unlock()
 	for key, connections := range t.connections {
 		for c, owner := range connections {
-			if c.isActive.Swap(false) || owner.isVotingConnection(c) {
+			if c.isActive.Swap(false) || owner.isPersistent(c) {
 				c.lastActiveAt = now
 			}
 			if now.Sub(c.lastActiveAt) > t.options.IdleTimeout || !t.isAuthorized(key) {
