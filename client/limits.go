@@ -19,7 +19,7 @@ const (
 	maxWindow = 1 << 14
 	// windowIncrement is the growth per result, and so about the share of submissions
 	// that an overloaded node must refuse.
-	windowIncrement = 1.0 / 8
+	windowIncrement = 1.0 / 4
 )
 
 // Failover and retries.

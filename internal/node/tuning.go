@@ -63,7 +63,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			HugePageBytes:    goMemoryPercent * percentBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
 			MinFreeDiskBytes: 1 << 30,
-			DownloadSlots:    12,
+			DownloadSlots:    24,
 			UploadSlots:      2,
 		},
 		Storage: storage.DefaultOptions(),

@@ -121,6 +121,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	if !r.isParticipating() {
 		return nil
 	}
+	r.recordBatchDuration(executed.selection != nil)
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
 		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),

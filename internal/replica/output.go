@@ -44,7 +44,7 @@ func (r *Replica) processOutput() bool {
 	}
 	r.flushLog()
 	for _, validation := range output.Validate {
-		r.answerValidation(validation)
+		r.queueValidation(validation)
 	}
 	return len(output.Validate) > 0
 }

@@ -16,6 +16,8 @@ type proposer struct {
 	// candidates holds the batches that this node proposed or found valid.
 	candidates       map[protocol.Hash]*candidate
 	lastProposalTime time.Time
+	// typicalDuration averages the time from proposal to application under other leaders.
+	typicalDuration time.Duration
 	// deadline is when the node's next proposal is due, or zero.
 	deadline time.Time
 
@@ -107,6 +109,19 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	headerHash, err := r.machine.Propose(now, header, summary.Encoded, selection.EncodeEvidence(round))
 	r.proposer.candidates[headerHash] = built
 	return err
+}
+
+// recordBatchDuration ends the term of a leader that is much slower than the
+// others were, such as one whose machine is short of CPU time.
+func (r *Replica) recordBatchDuration(isOwnProposal bool) {
+	const smoothingFactor, slownessFactor = 32, 3
+	proposer := &r.proposer
+	duration := min(r.config.Loop.Now().Sub(proposer.lastProposalTime), r.options.CensorshipTimeout)
+	if !isOwnProposal {
+		proposer.typicalDuration += (duration - proposer.typicalDuration) / smoothingFactor
+	} else if duration > slownessFactor*max(proposer.typicalDuration, r.options.BatchInterval) {
+		r.machine.ResignLeadership()
+	}
 }
 
 func (r *Replica) listExcluded(headerHash protocol.Hash) []protocol.ChainID {

@@ -14,6 +14,20 @@ import (
 // per signature, so that larger sets are split over cores.
 const signatureGroupSize = 512
 
+// queueValidation first handles the messages that wait for the loop. If they
+// certify the height, a node that has fallen behind saves the checks and the votes.
+func (r *Replica) queueValidation(proposal consensus.Validation) {
+	if r.queuedMessageBytes.Load() == 0 {
+		r.answerValidation(proposal)
+		return
+	}
+	r.postTask(func() {
+		if proposal.Header.Height > r.machine.HighestCertificate().Header.Height {
+			r.answerValidation(proposal)
+		}
+	})
+}
+
 // answerValidation gives the machine its verdict on a proposal, after fetching
 // the source certificates that the evidence omits and this node lacks.
 func (r *Replica) answerValidation(proposal consensus.Validation) {
