@@ -57,7 +57,7 @@ const (
 	listTimeSlice = 5 * time.Millisecond
 	// lookupTimeout bounds one round of channel lookups on other nodes.
 	lookupTimeout    = 400 * time.Millisecond
-	lookupHedgeDelay = 50 * time.Millisecond
+	lookupHedgeDelay = 100 * time.Millisecond
 	maxLookupNodes   = 3
 	// staleStateAge is the batch age above which a lookup's source is taken to be cut off.
 	staleStateAge     = 5 * time.Second
