@@ -55,7 +55,8 @@ func newDeployGenerateCommand() *cobra.Command {
 			return err
 		}
 		return printResult(command, report, func(output io.Writer) {
-			fmt.Fprintf(output, "%d nodes on %d hosts, at most %d on one.\n", report.Nodes, report.Hosts, report.MaxNodesPerHost)
+			fmt.Fprintf(output, "%d nodes on %d hosts, at most %d on one, whose memory limits total %s.\n",
+				report.Nodes, report.Hosts, report.MaxNodesPerHost, config.ByteSize(report.MaxNodesPerHost)*options.Spec.Config.MemoryLimit)
 			fmt.Fprintf(output, "Every partition keeps its quorum if any %d hosts fail.\n", report.ToleratedHostFailures)
 			if !options.IsTestNetwork {
 				fmt.Fprintf(output, "Before a node starts, put its validator's key in its directory as %s.\n", testnet.KeyFile)

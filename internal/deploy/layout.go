@@ -68,10 +68,19 @@ func AssignAddresses(nodes []testnet.Node, hosts []string, firstPort int) ([]tes
 		host, port := hosts[position%len(hosts)], firstPort+position/len(hosts)*portsPerNode
 		addresses[index] = testnet.Addresses{
 			Peer: net.JoinHostPort(host, strconv.Itoa(port)), API: net.JoinHostPort(host, strconv.Itoa(port+1)),
-			Admin: config.FormatLoopbackAddress(port + 2),
+			Admin: formatAdminAddress(host, port+2),
 		}
 	}
 	return addresses, nil
+}
+
+// formatAdminAddress keeps a host that is itself a loopback address, so that one
+// machine can rehearse a layout of several.
+func formatAdminAddress(host string, port int) string {
+	if net.ParseIP(host).IsLoopback() {
+		return net.JoinHostPort(host, strconv.Itoa(port))
+	}
+	return config.FormatLoopbackAddress(port)
 }
 
 func getHost(node testnet.Node) string {
