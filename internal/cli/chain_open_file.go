@@ -62,6 +62,9 @@ func readChainRows(command *cobra.Command, path string) (rows []chainRow, err er
 		rows = append(rows, parsed)
 		return err
 	})
+	if err == nil && len(rows) == 0 {
+		err = fmt.Errorf("%s has no chains", path)
+	}
 	return rows, err
 }
 

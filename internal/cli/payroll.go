@@ -75,9 +75,9 @@ func readPayroll(command *cobra.Command, path string, scale uint8) (legs []clien
 		amount, err := parseDecimal(row.GetText("amount"), scale)
 		switch {
 		case err != nil && scale == 0:
-			return fmt.Errorf("%w (see --decimal)", err)
+			return fmt.Errorf("amount: %w (see --decimal)", err)
 		case err != nil:
-			return err
+			return fmt.Errorf("amount: %w", err)
 		case amount == 0 || total+amount < total:
 			return errors.New("amount is 0, or makes the total exceed 64 bits")
 		case len(leg.Reference) > protocol.MaxReferenceBytes:

@@ -38,37 +38,6 @@ func formatTimestamp(unixMs int64) string {
 	return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
-// formatDecimal returns an amount of smallest units in the currency's main unit.
-func formatDecimal(amount uint64, scale uint8) string {
-	digits := strconv.FormatUint(amount, 10)
-	if scale == 0 {
-		return digits
-	}
-	digits = strings.Repeat("0", max(0, int(scale)+1-len(digits))) + digits
-	point := len(digits) - int(scale)
-	return digits[:point] + "." + digits[point:]
-}
-
-// formatAmount is formatDecimal followed by the currency.
-func formatAmount(genesis *protocol.Genesis, amount uint64) string {
-	return formatDecimal(amount, genesis.Scale) + " " + genesis.Currency
-}
-
-// parseDecimal is the inverse of formatDecimal. It accepts a point or a comma, and
-// refuses what could be a thousands separator.
-func parseDecimal(text string, scale uint8) (uint64, error) {
-	const groupDigits = 3
-	whole, fraction, _ := strings.Cut(strings.ReplaceAll(text, ",", "."), ".")
-	amount, err := strconv.ParseUint(whole+fraction+strings.Repeat("0", max(0, int(scale)-len(fraction))), 10, 64)
-	if err != nil || whole == "" || len(fraction) > int(scale) {
-		return 0, fmt.Errorf("%.40q is not an amount with at most %d decimals and no thousands separator or symbol", text, scale)
-	}
-	if len(fraction) == groupDigits && len(whole) <= groupDigits && whole[0] != '0' {
-		return 0, fmt.Errorf("%q could have a decimal or a thousands separator; write 0%s for the first, or use smallest units", text, text)
-	}
-	return amount, nil
-}
-
 // decimalValue is a flag value. pflag's own integers would read "0100" as octal.
 type decimalValue uint64
 

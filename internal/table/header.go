@@ -37,7 +37,7 @@ func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 		if bytes.ContainsRune(bytes.TrimSpace(content), '\r') {
 			return nil, fmt.Errorf("line %d ends in a carriage return alone; save the file with Windows or Unix line endings", line)
 		}
-		for _, separator := range separators {
+		for _, separator := range fieldSeparators {
 			fields, _ := newFieldReader(bytes.NewReader(content), separator).Read() // A title need not be valid CSV.
 			candidate := matchHeader(fields, columns)
 			candidate.line, candidate.separator = line, separator

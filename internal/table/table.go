@@ -22,9 +22,13 @@ const (
 	maxLineBytes  = 1 << 16
 	// MaxFileBytes is the size of the largest file.
 	MaxFileBytes = 4 << 30
-	// maxReportedErrors is the number of bad rows at which Read gives up.
+	// maxReportedErrors is the number of bad rows at which Read stops.
 	maxReportedErrors = 20
-	separators        = ",;\t|"
+	// maxFloatDigits is the length up to which a float64 holds every whole number exactly.
+	maxFloatDigits = 15
+
+	fieldSeparators  = ",;\t|"
+	numberSeparators = ".,' \u00a0\u202f"
 )
 
 // Column describes one column. Headers match whatever their letter case, spaces and punctuation.
@@ -137,9 +141,13 @@ func (r *Row) GetText(column string) string {
 	return strings.TrimSpace(r.fields[index])
 }
 
-// ParseUint returns the whole number in column. Any other value fails the row and reads as 0.
+// ParseUint returns the whole number in column, which may end in ".0" as data frame
+// libraries write a column with empty cells. Any other value fails the row and reads as 0.
 func (r *Row) ParseUint(column string) uint64 {
 	text := r.GetText(column)
+	if digits := strings.TrimSuffix(text, ".0"); digits != "" && len(digits) <= maxFloatDigits {
+		text = digits
+	}
 	value, err := strconv.ParseUint(text, 10, 64)
 	if err == nil {
 		return value
@@ -150,11 +158,12 @@ func (r *Row) ParseUint(column string) uint64 {
 		cause = "is empty"
 	case errors.Is(err, strconv.ErrRange):
 		cause = "does not fit 64 bits"
+	case !strings.ContainsAny(text, "0123456789") || strings.Trim(text, "0123456789+-eE"+numberSeparators) != "":
 	case text[0] == '-':
 		cause = "is negative"
 	case strings.Contains(strings.ToUpper(text), "E+"):
 		cause = "is in scientific notation, which loses digits; format the column as text"
-	case strings.ContainsAny(text, ".,' \u00a0\u202f"):
+	case strings.ContainsAny(text, numberSeparators):
 		cause = "has a decimal or thousands separator; write only digits, and amounts in the currency's smallest unit"
 	}
 	r.err = cmp.Or(r.err, fmt.Errorf("%s %.40q %s", column, text, cause))

@@ -25,6 +25,7 @@ func TestSavedVariantsReadTheSame(t *testing.T) {
 		"chain_id,amount,reference\n1,10,\"é, b\"\n2,20,\n",
 		"\ufeffsep=;\r\nPayroll \"May\";;\r\n;;\r\nChain ID;AMOUNT;Reference;\r\n1;10;é, b;\r\n;;;\r\n\r\n2;020",
 		"reference | amount | to\n \"é, b\"| 10 | 1 \n|20|2\n",
+		"to,amount,reference\n1.0,10.0,\"é, b\"\n2.0,20.0,\n",
 		utf16,
 	} {
 		rows, ignored, err := readTestRows(text)
@@ -49,6 +50,8 @@ func TestErrorsNameLineAndCause(t *testing.T) {
 		"title\nto,amount\n\n1,1,000\n":      "line 4: row has 3 fields",
 		"to;amount\n1;12,50\n":               "line 2: amount \"12,50\" has a decimal",
 		"to,amount\n1.2E+17,1\n":             "scientific notation",
+		"to,amount\n1,20 ms\n":               "is not a whole number",
+		"to,amount\n9007199254740992.0,1\n":  "has a decimal",
 		"to,amount\n1,-1\n2\n":               "is negative\nline 3: amount \"\" is empty",
 		"to,amount\n1,99999999999999999999":  "64 bits",
 		"to,amount,reference\n1,1,\xe9\n":    "UTF-8",

@@ -105,12 +105,13 @@ func TestGenesisNamesBadInputAndWritesNothing(t *testing.T) {
 	for extraRows, expected := range map[string]string{
 		"2;KEY;0;":                    "line 6: chain 2 is also on line 4",
 		"3;abc;0;":                    "line 6: owner",
-		"3;KEY;1.250,00;":             "line 6: balance",
+		"3;KEY;1.250;":                "line 6: balance",
 		"3;KEY;-1;":                   "line 6: balance",
 		"1,23457E+17;KEY;0;":          "line 6",
 		"3;KEY;0;merchant":            "line 6: kind",
 		"18446744073709551615;KEY;0;": "line 6",
 		"3;KEY;0,01;":                 "add up to 25.01, but --total is 25",
+		"3;KEY;1.250,00;":             "add up to 1275.00, but --total is 25",
 	} {
 		c.writeAccounts(t, 2, extraRows)
 		requireFailure(t, expected, "genesis --total 25", append(c.arguments, "--output", output)...)
