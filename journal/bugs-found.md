@@ -21,3 +21,14 @@
 | `TestGarbageCollectionKeepsExactlyWhatSavepointsNeed` | After a restart, a garbage list that held only outdated revivals was never deleted. | Every stored list is indexed. |
 | `TestDamagedPebbleFileNeverYieldsWrongDataOrPreventsOpening` | With value separation, a damaged blob file panics Pebble. | No value separation: see `store-write-volume.md`. |
 | Reading the code | One corrupt body made the rest of its closed segment unreadable. An imported page could be deleted by an earlier garbage list. | Indexes come from record headers. Imports revive pages. |
+
+## By the scenarios on real processes
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `TestCorruptLocalStoreIsDetectedAndRepaired` | A corrupt block that was read while the node loaded its savepoints stopped the node until a second restart, although nothing had run yet. | The node reopens its data directory once, which discards the store. |
+| `TestDamagedLogIsReportedAndRepaired` | A damaged batch log was cut and fetched again with no message, so a failing disk stayed hidden from its operator. | The replica logs an error. |
+
+The first version of the store test expected a repair without any restart. A running node that meets a checksum error
+stops every chain and needs one restart, as `docs/operating/disk.md` says, so the test now takes that step once the node
+has named the cause. Only wrong data under a valid checksum is repaired for one chain while the others run.
