@@ -206,7 +206,6 @@ func (p *partition) certifyBatch(change *protocol.EpochChange) {
 	header.Height, header.Timestamp = header.Height+1, max(protocol.NewTimestamp(c.Now()), selection.MinimumTimestamp)
 	body := p.executeSelection(selection, &chain.Context{
 		Network: c.committee.Network, Epoch: &c.committee.Record, BatchHeight: header.Height, Timestamp: header.Timestamp,
-		MaxBlockBytes: protocol.MaxBlockBytes,
 	})
 	if p.isCheckpointDue {
 		header.ReplayFrom, p.isCheckpointDue = header.Height+1, false

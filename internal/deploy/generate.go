@@ -12,7 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/testnet"
 )
 
-// LayoutFile, in a network directory, lists every node with its addresses.
+// LayoutFile is the file in a network directory that lists every node with its addresses.
 const LayoutFile = "layout.json"
 
 // Options describes a deployment.

@@ -45,7 +45,7 @@ func ReadHosts(input io.Reader) ([]string, error) {
 	return hosts, nil
 }
 
-// AssignAddresses returns the addresses of each node. It deals the nodes to the
+// AssignAddresses returns the addresses of each node. It assigns the nodes to the
 // hosts shard by shard, so the nodes of one partition share a host only if there
 // are fewer hosts than validators. Admin listeners stay on loopback.
 func AssignAddresses(nodes []testnet.Node, hosts []string, firstPort int) ([]testnet.Addresses, error) {
