@@ -69,12 +69,22 @@ func (p *partition) readBlock(request *cairnv1.GetBlockRequest) (*cairnv1.GetBlo
 			response.Block = apiconv.DescribeBlock(block.Block, batch.Summary.BlockHashes[block.index])
 		}
 		if includesCanonical(request.Encoding) {
-			response.Proof = codec.Encode(batch.ProveBlock(block.index))
+			response.Proof, err = p.encodeBlockProof(batch, block.index)
 		}
-		return response, nil
+		return response, err
 	}
 	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
 		"batch %d of partition %d has no block of chain %d at height %d", request.BatchHeight, p.id, request.Chain, request.Height)
+}
+
+// encodeBlockProof checks the votes first. A validator authenticates the batches
+// that it fetches by parent hashes, so a faulty peer can have altered their votes.
+func (p *partition) encodeBlockProof(batch *protocol.CertifiedBatch, blockIndex int) ([]byte, error) {
+	if err := p.verifier.VerifyCertificate(batch.Certificate); err != nil {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"%s has no valid certificate of batch %d of partition %d: %v", p.validator, batch.Certificate.Header.Height, p.id, err)
+	}
+	return codec.Encode(batch.ProveBlock(blockIndex)), nil
 }
 
 // attachProofs adds the available block proofs to results, up to maxProofBytes.

@@ -165,7 +165,11 @@ func (p *partition) sendChainBlocks(request *cairnv1.WatchChainRequest, latest p
 				response.Blocks = append(response.Blocks, apiconv.DescribeBlock(block.Block, batch.Summary.BlockHashes[block.index]))
 			}
 			if includesCanonical(request.Encoding) {
-				response.Proofs = append(response.Proofs, codec.Encode(batch.ProveBlock(block.index)))
+				proof, err := p.encodeBlockProof(batch, block.index)
+				if err != nil {
+					return err
+				}
+				response.Proofs = append(response.Proofs, proof)
 			}
 		}
 		if err := send(response); err != nil {

@@ -23,6 +23,7 @@ type partition struct {
 	replica   *replica.Replica
 	credits   *creditTracker
 	network   *protocol.Network
+	verifier  *protocol.Verifier
 	// index is nil on a node without a history index.
 	index atomic.Pointer[history.Index]
 
@@ -39,9 +40,9 @@ type batchTimestamp struct {
 	timestamp protocol.Timestamp
 }
 
-func newPartition(id protocol.PartitionID, validator string, hosted *replica.Replica, network *protocol.Network) *partition {
+func newPartition(id protocol.PartitionID, validator string, hosted *replica.Replica, verifier *protocol.Verifier) *partition {
 	return &partition{
-		id: id, validator: validator, replica: hosted, network: network, credits: newCreditTracker(),
+		id: id, validator: validator, replica: hosted, network: verifier.Network(), verifier: verifier, credits: newCreditTracker(),
 		appliedAt: time.Now(), nextBatch: make(chan struct{}),
 	}
 }

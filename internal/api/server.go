@@ -80,7 +80,7 @@ func NewServer(config Config) *Server {
 	s.httpServer = s.newHTTPServer()
 	s.pool.SetNodes(config.ListNodes())
 	for id, hosted := range config.Replicas {
-		s.partitions[id] = newPartition(id, config.Self.Name, hosted, s.network)
+		s.partitions[id] = newPartition(id, config.Self.Name, hosted, config.Verifier)
 	}
 	for _, p := range s.partitions {
 		unsubscribe := p.replica.Subscribe(p.handleBatch)

@@ -92,7 +92,7 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 	opened, err := replica.New(replica.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Partition: partition, Signer: n.signer,
 		Loop: loop, Sender: set.transport, Store: store, Log: log, Recovered: recovered, RestoreBudget: set.budget,
-		Archive: n.config.Archive, Archives: listArchives(n.addresses.listNodes(), partition),
+		Archive: n.config.Archive, ListArchives: func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) },
 		ArchiveQuorum: n.config.History.ArchiveQuorum, PruneWithoutArchive: n.config.History.PruneWithoutArchive,
 		ImportGenesis: func() error {
 			return genesis.ImportPartition(n.genesis, partition, genesis.IterateFile(n.config.AccountsFile), store)

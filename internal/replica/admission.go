@@ -48,7 +48,7 @@ func (r *Replica) admitOperation(operation *protocol.Operation, waiters []result
 	}
 	request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(r.network.ID)}
 	if entry := r.mempool.entries[request.Digest]; entry != nil && entry.Operation.Signature == operation.Signature {
-		entry.waiters = append(entry.waiters, waiters...)
+		entry.addWaiters(waiters)
 		return Result{}, false
 	}
 	if err := r.checkCapacity(waiters != nil); err != nil {
@@ -115,6 +115,10 @@ func (r *Replica) checkCapacity(isFromClient bool) error {
 func (r *Replica) checkAdmission(sender *chain.Chain, operation *protocol.Operation) error {
 	if lead := operation.ID.Timestamp().Sub(protocol.NewTimestamp(r.config.Loop.Now())); lead > r.network.OperationTTL/2 {
 		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the node's clock", ErrInvalidOperation, operation.ID, lead)
+	}
+	isShareUsed := r.mempool.count >= r.options.MaxPendingOperations/blockedChainDivisor || r.mempool.bytes >= r.options.MaxPendingBytes/blockedChainDivisor
+	if isShareUsed && r.machine.IsChainBlocked(operation.Chain) {
+		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)
 	}
 	if sender.OutboxCount() < r.options.MaxChannelBacklog {
 		return nil

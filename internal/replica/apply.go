@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -11,6 +13,8 @@ const (
 	// maxQueuedSaves is the backlog of checkpoint saves at which the ledger waits for the store.
 	maxQueuedSaves   = 1 << 16
 	saveBacklogDelay = 10 * time.Millisecond
+	// readRetryDelay follows a read that lacked file descriptors or memory.
+	readRetryDelay = time.Second
 )
 
 // applyNextBatch applies one durable batch, and schedules itself while more
@@ -83,8 +87,13 @@ func (r *Replica) readAhead() {
 		}
 	}, func() {
 		follower.isReading = false
-		switch {
+		switch errno, _ := errors.AsType[syscall.Errno](err); {
 		case r.ledger != ledger:
+		case errno.Temporary() || errno == syscall.ENOMEM:
+			// The log is intact, and may hold batches that no archive has.
+			r.config.Logger.Warn("cannot read the batch log; retrying", "error", err)
+			r.scheduleApply(readRetryDelay)
+			return
 		case err != nil:
 			r.discardLog(err)
 		default:

@@ -93,9 +93,10 @@ type Config struct {
 
 	// Archive makes the replica execute and keep every batch from genesis.
 	Archive bool
-	// A validator keeps a batch until ArchiveQuorum of Archives hold it. Without
-	// archives it keeps every batch, unless PruneWithoutArchive is set.
-	Archives            []protocol.PublicKey
+	// A validator keeps a batch until ArchiveQuorum of ListArchives hold it. Without
+	// archives it keeps every batch, unless PruneWithoutArchive is set. The list
+	// may change; the signing fence uses the one at the start.
+	ListArchives        func() []protocol.PublicKey
 	ArchiveQuorum       int
 	PruneWithoutArchive bool
 

@@ -24,6 +24,9 @@ type fetcher struct {
 	source protocol.PublicKey
 	// untried lists the peers that have not been asked since the last progress.
 	untried []protocol.PublicKey
+	// requested holds the peers whose next response with batches may be verified.
+	// A response of any other peer could postpone the source's timeout indefinitely.
+	requested map[protocol.PublicKey]bool
 	// hint is a peer that is known to have the next batch.
 	hint protocol.PublicKey
 	// deadline is when the request, or the pause after a pass over all peers,
@@ -65,7 +68,7 @@ func (r *Replica) fetchMissingBatches() {
 	if fetcher.source.IsZero() {
 		fetcher.source = r.chooseFetchSource()
 	}
-	fetcher.deadline = now.Add(r.options.FetchTimeout)
+	fetcher.deadline, fetcher.requested[fetcher.source] = now.Add(r.options.FetchTimeout), true
 	r.sendMessage(fetcher.source, peer.LaneReplica, encodeMessage(kindBatchRequest, &batchRequest{r.follower.nextHeight}))
 }
 
@@ -120,7 +123,7 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 	fetcher, next := &r.fetcher, r.follower.nextHeight
 	end := response.from + protocol.BatchHeight(len(response.batches))
 	switch {
-	case r.startup.pivot == nil || fetcher.isVerifying:
+	case !fetcher.requested[from] || fetcher.isVerifying:
 		return
 	case response.from == next && end == next:
 		fetcher.sawPruned = fetcher.sawPruned || response.pruned && from == fetcher.source
@@ -132,6 +135,7 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 		}
 		return
 	}
+	delete(fetcher.requested, from)
 	fetcher.isVerifying, fetcher.deadline = true, time.Time{}
 	var certificates []*protocol.Certificate
 	var err error
@@ -171,6 +175,11 @@ func (r *Replica) verifyBatches(response *batchResponse) ([]*protocol.Certificat
 		if header.Partition != r.config.Partition || header.Height != height || header.BodyHash != protocol.ComputeBodyHash(batch.body) ||
 			index > 0 && header.Parent != certificates[index-1].Header.ComputeHash() {
 			return nil, fmt.Errorf("%w: fetched batch %d does not match its position, body or parent", protocol.ErrInvalidCertificate, height)
+		}
+		// Otherwise a retired committee's votes could authenticate a parent that names the current epoch.
+		if index > 0 && header.Epoch != certificates[index-1].Header.NextEpoch() {
+			return nil, fmt.Errorf("%w: fetched batch %d has epoch %d, expected %d",
+				protocol.ErrInvalidCertificate, height, header.Epoch, certificates[index-1].Header.NextEpoch())
 		}
 		if r.config.Archive || index == len(certificates)-1 {
 			if err := r.config.Verifier.VerifyCertificate(certificate); err != nil {

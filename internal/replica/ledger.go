@@ -15,6 +15,10 @@ func (r *Replica) openLedger() error {
 	savepoints := r.config.Store.ListSavepoints()
 	savepoint := savepoints[len(savepoints)-1]
 	pivot := savepoint.Certificate
+	if err := r.checkProtocolVersion(pivot.Header.NextEpoch()); err != nil {
+		r.stopPartition(err) // No other savepoint can help.
+		return err
+	}
 	if !r.canLogReplay(pivot) {
 		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
 			savepoint.Height(), pivot.Header.ReplayFrom, r.follower.firstHeight, r.follower.nextHeight-1)
@@ -38,7 +42,7 @@ func (r *Replica) openLedger() error {
 	}
 	r.appendBufferedBatches()
 	r.scheduleApply(0)
-	return r.checkProtocolVersion(pivot.Header.NextEpoch())
+	return nil
 }
 
 // closeLedger ends every request that waits for the ledger.

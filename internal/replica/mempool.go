@@ -1,11 +1,21 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// maxResultWaiters bounds the submissions that wait for one operation. Without
+	// a quorum nothing expires, and every retry of a client adds one.
+	maxResultWaiters = 64
+	// blockedChainDivisor limits the operations of chains that cannot get a quorum
+	// to this fraction of the mempool, since they stay until they expire.
+	blockedChainDivisor = 8
 )
 
 // mempool holds admitted operations, in order of arrival, until a certified
@@ -34,6 +44,16 @@ type resultWaiter struct {
 	index int
 }
 
+// addWaiters interrupts the oldest waiters beyond maxResultWaiters.
+func (e *mempoolEntry) addWaiters(waiters []resultWaiter) {
+	e.waiters = append(e.waiters, waiters...)
+	excessCount := max(0, len(e.waiters)-maxResultWaiters)
+	for _, waiter := range e.waiters[:excessCount] {
+		waiter.done(waiter.index, Result{Err: fmt.Errorf("%w: %d later submissions wait for it", ErrInterrupted, maxResultWaiters)})
+	}
+	e.waiters = slices.Delete(e.waiters, 0, excessCount)
+}
+
 func newMempool() mempool { return mempool{entries: map[protocol.Hash]*mempoolEntry{}} }
 
 func (m *mempool) addUnverified(entry *mempoolEntry) {
@@ -44,7 +64,8 @@ func (m *mempool) addUnverified(entry *mempoolEntry) {
 // addVerified reports whether entry is new. If not, its waiters join the earlier entry.
 func (m *mempool) addVerified(entry *mempoolEntry) bool {
 	if earlier := m.entries[entry.Digest]; earlier != nil {
-		earlier.waiters, entry.waiters = append(earlier.waiters, entry.waiters...), nil
+		earlier.addWaiters(entry.waiters)
+		entry.waiters = nil
 		m.finishEntry(entry, Result{})
 		return false
 	}

@@ -65,7 +65,8 @@ func New(config Config) (*Replica, error) {
 	r.options = &r.config.Options
 	r.startup.storeLoop.Loop = config.Loop
 	r.proposer.candidates = map[protocol.Hash]*candidate{}
-	r.retention.archived = map[protocol.PublicKey]protocol.BatchHeight{}
+	r.fetcher.requested = map[protocol.PublicKey]bool{}
+	r.retention.reports = map[protocol.PublicKey]archiveReport{}
 	r.stateSync = statesync.New(statesync.Config{
 		Partition: config.Partition, Verifier: config.Verifier, Loop: &r.startup.storeLoop, Store: config.Store,
 		Sender: config.Sender, Budget: config.RestoreBudget, Faults: config.Faults, Logger: config.Logger,
@@ -141,7 +142,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case *epochResponse:
 		r.handleEpochResponse(from, content)
 	case *archivedNotice:
-		r.retention.archived[from] = content.height
+		r.handleArchivedNotice(from, content)
 	}
 	return nil
 }
@@ -216,6 +217,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.pollEpochs()
 	r.announceArchivedHeight()
+	r.expireArchiveReports()
 	if r.isParticipating() {
 		r.sweepMempool()
 		r.forwardCheckpointRequests()

@@ -2,20 +2,32 @@ package replica
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// retainedSavepoints is the number of durable savepoints that a joiner can choose from.
-const retainedSavepoints = 2
+const (
+	// retainedSavepoints is the number of durable savepoints that a joiner can choose from.
+	retainedSavepoints = 2
+	// archiveReportIntervals is the number of maintenance intervals for which an
+	// archive's report counts. An archive that stopped reporting may have lost its disk.
+	archiveReportIntervals = 20
+)
+
+type archiveReport struct {
+	height protocol.BatchHeight
+	expiry time.Time
+}
 
 type retentionState struct {
-	// archived holds the height that each archive last reported.
-	archived map[protocol.PublicKey]protocol.BatchHeight
+	// reports holds the latest report of each configured archive.
+	reports map[protocol.PublicKey]archiveReport
 	// collectedHeight is the argument of the latest garbage collection.
 	collectedHeight protocol.BatchHeight
 	isPruning       bool
@@ -27,6 +39,18 @@ func (r *Replica) announceArchivedHeight() {
 	}
 }
 
+func (r *Replica) handleArchivedNotice(from protocol.PublicKey, notice *archivedNotice) {
+	if slices.Contains(r.config.ListArchives(), from) {
+		r.retention.reports[from] = archiveReport{notice.height, r.config.Loop.Now().Add(archiveReportIntervals * r.options.MaintenanceInterval)}
+	}
+}
+
+func (r *Replica) expireArchiveReports() {
+	maps.DeleteFunc(r.retention.reports, func(key protocol.PublicKey, report archiveReport) bool {
+		return r.config.Loop.Now().After(report.expiry) || !slices.Contains(r.config.ListArchives(), key)
+	})
+}
+
 // findArchivedHeight returns the height up to which this log is not needed as history.
 func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 	quorum := r.config.ArchiveQuorum
@@ -35,12 +59,12 @@ func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 		return 0
 	case r.config.PruneWithoutArchive:
 		return math.MaxInt64
-	case quorum < 1 || quorum > len(r.config.Archives):
+	case quorum < 1 || quorum > len(r.retention.reports):
 		return 0
 	}
-	heights := make([]protocol.BatchHeight, len(r.config.Archives))
-	for index, key := range r.config.Archives {
-		heights[index] = r.retention.archived[key]
+	heights := make([]protocol.BatchHeight, 0, len(r.retention.reports))
+	for _, report := range r.retention.reports {
+		heights = append(heights, report.height)
 	}
 	slices.Sort(heights)
 	return heights[len(heights)-quorum]

@@ -65,7 +65,7 @@ func (r *Replica) recoverLog() error {
 	binary.BigEndian.PutUint64(nonce[8:], config.Rand.Uint64())
 	var err error
 	r.machine, err = consensus.New(consensus.Config{
-		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, Archives: config.Archives,
+		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, Archives: config.ListArchives(),
 		LaunchDeadline: config.Genesis.LaunchDeadline, Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		ListExcluded: r.listExcluded, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{
@@ -142,7 +142,7 @@ func (r *Replica) startRestore() {
 				if r.startup.pivot = pivot; !r.canLogReplay(pivot) {
 					r.resetLog()
 				}
-				r.fetcher = fetcher{isVerifying: r.fetcher.isVerifying}
+				r.fetcher = fetcher{requested: r.fetcher.requested, isVerifying: r.fetcher.isVerifying}
 				r.startup.storeLoop.runAfterPending(proceed)
 			})
 		},

@@ -112,12 +112,18 @@ func (c *storeChange) markObsolete(key Key) { c.entries = append(c.entries, garb
 func (p *PartitionStore) writeChange(change *storeChange) error {
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
-	list, number := &garbageList{change.height, change.entries}, p.garbage.nextNumber
+	return p.engine.Write(p.appendGarbageList(change.mutations, &garbageList{change.height, change.entries}))
+}
+
+// appendGarbageList indexes list and appends the mutation that stores it, unless
+// it is empty. The caller holds writeMutex.
+func (p *PartitionStore) appendGarbageList(mutations []Mutation, list *garbageList) []Mutation {
+	number := p.garbage.nextNumber
 	if p.garbage.addPages(number, list); len(list.entries) > 0 {
 		p.garbage.addList(number, list.height)
-		change.mutations = append(change.mutations, Mutation{p.encodeNumberedKey(spaceGarbage, number), codec.Encode(list)})
+		mutations = append(mutations, Mutation{p.encodeNumberedKey(spaceGarbage, number), codec.Encode(list)})
 	}
-	return p.engine.Write(change.mutations)
+	return mutations
 }
 
 // revivePages cancels the pending deletion of any of items.
@@ -141,6 +147,7 @@ func (p *PartitionStore) revivePages(items []Item) error {
 //
 // It deletes nothing of an unsaved chain. A save that was applied but reported as
 // failed, or that preceded a crash, has listed the checkpoint that the chain needs.
+// Those keys move to a new list, for a later call.
 func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
@@ -151,6 +158,7 @@ func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 		mutations = append(mutations, Mutation{Key: p.encodeSavepoint(savepoints[0]).Key})
 	}
 	p.savepoints.Store(&savepoints)
+	deferred := garbageList{height: height + 1}
 	for garbage := &p.garbage; len(garbage.lists) > 0 && garbage.lists[0].height <= height; garbage.lists = garbage.lists[1:] {
 		number := garbage.lists[0].number
 		listKey := p.encodeNumberedKey(spaceGarbage, number)
@@ -164,13 +172,15 @@ func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 				continue
 			}
 			delete(garbage.obsoletePages, *key)
-			if id, hasChain := key.findChain(); !hasChain || !isUnsaved[id] {
+			if id, hasChain := key.findChain(); hasChain && isUnsaved[id] {
+				deferred.entries = append(deferred.entries, garbageEntry{key: *key})
+			} else {
 				mutations = append(mutations, Mutation{Key: key[:]})
 			}
 		}
 		mutations = append(mutations, Mutation{Key: listKey})
 	}
-	return p.engine.Write(mutations)
+	return p.engine.Write(p.appendGarbageList(mutations, &deferred))
 }
 
 func (p *PartitionStore) readGarbageList(key []byte) (*garbageList, error) {
@@ -181,14 +191,14 @@ func (p *PartitionStore) readGarbageList(key []byte) (*garbageList, error) {
 	return decodeValue[garbageList](key, encoded)
 }
 
-// collectUnsavedChains returns the chains that one of savepoints recovers from an older checkpoint.
+// collectUnsavedChains returns the chains that one of savepoints lacks. A chain with
+// no stored checkpoint counts too: its repair can stop at a checkpoint that an
+// earlier repair, ended by a crash, has listed as obsolete.
 func collectUnsavedChains(savepoints []*Savepoint) map[protocol.ChainID]bool {
 	isUnsaved := map[protocol.ChainID]bool{}
 	for _, savepoint := range savepoints {
 		for _, unsaved := range savepoint.Unsaved {
-			if unsaved.Stored != nil {
-				isUnsaved[unsaved.Chain] = true
-			}
+			isUnsaved[unsaved.Chain] = true
 		}
 	}
 	return isUnsaved

@@ -150,7 +150,36 @@ func TestFailedSaveAffectsOneChainAndKeepsItsStoredCheckpoint(t *testing.T) {
 		require.NoError(t, store.SaveSavepoint(newSavepoint(2, UnsavedChain{testChain, &protocol.ManifestEntry{BatchHeight: 1}, 2}), nil, nil))
 		require.NoError(t, store.CollectGarbage(2))
 		requireCompleteSavepoints(t, store, []testCheckpoint{2: stored})
+
+		// Once the chain is saved, the deferred deletions take effect.
+		faults.Set(fault.Settings{})
+		if appliedFraction == 0 {
+			_, err = store.SaveChains([]ChainSave{next.buildSave(testChain, stored)})
+			require.NoError(t, err)
+		}
+		for _, height := range []protocol.BatchHeight{3, 4} {
+			require.NoError(t, store.SaveSavepoint(newSavepoint(height), nil, nil))
+			require.NoError(t, store.CollectGarbage(height))
+		}
+		for checkpoint, expected := range map[testCheckpoint]error{stored: ErrNotFound, next: nil} {
+			_, err = store.Read(store.LocateHead(testChain, checkpoint.height))
+			require.ErrorIs(t, err, expected)
+			page := checkpoint.buildSave(testChain, testCheckpoint{}).Snapshot.Added[0]
+			_, err = store.ReadPage(testChain, page.Kind, page.Ref)
+			require.ErrorIs(t, err, expected)
+		}
 	}
+}
+
+func TestRepairFromPlaceholderKeepsIntermediateCheckpoints(t *testing.T) {
+	store := openTestPartition(t, NewMemoryEngine(nil), nil)
+	first, second := testCheckpoint{1, 0b01}, testCheckpoint{2, 0b10}
+	require.NoError(t, store.SaveSavepoint(newSavepoint(3, UnsavedChain{Chain: testChain, ReplayFrom: 1}), nil, nil))
+	_, err := store.SaveChains([]ChainSave{first.buildSave(testChain, testCheckpoint{}), second.buildSave(testChain, first)})
+	require.NoError(t, err)
+	require.NoError(t, store.CollectGarbage(3))
+	_, err = store.Read(store.LocateHead(testChain, first.height))
+	require.NoError(t, err)
 }
 
 func TestImportCancelsPendingDeletion(t *testing.T) {

@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+)
+
+func TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch(t *testing.T) {
+	retired := protocoltest.NewCommittee(4, 1)
+	current, change := retired.ProposeSuccessor()
+	r := &Replica{config: Config{Verifier: retired.NewVerifier(t)}}
+	require.NoError(t, r.config.Verifier.AddEpochChange(retired.CertifyChange(change, protocol.ResultApplied)))
+
+	unsigned := current.CertifyBatch(protocol.Header{Height: 10, ReplayFrom: 1}, &protocol.Body{})
+	unsigned.Certificate.Votes = nil
+	verifyWithChild := func(signers *protocoltest.Committee) error {
+		child := signers.CertifyBatch(protocol.Header{Height: 11, ReplayFrom: 1, Parent: unsigned.Certificate.Header.ComputeHash()}, &protocol.Body{})
+		_, err := r.verifyBatches(&batchResponse{from: 10, batches: []encodedBatch{
+			{codec.Encode(unsigned.Certificate), unsigned.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
+		}})
+		return err
+	}
+	require.NoError(t, verifyWithChild(current))
+	require.ErrorIs(t, verifyWithChild(retired), protocol.ErrInvalidCertificate)
+}
+
+func TestUnsolicitedResponsesDoNotPostponeFetchTimeout(t *testing.T) {
+	c := launchCluster(t, nil)
+	lagging := c.nodes[0]
+	lagging.loop.Stop()
+	c.RunFor(5 * time.Second)
+	lagging.restartProcess()
+	c.waitUntil("batch request", func() bool { return !lagging.fetcher.source.IsZero() })
+	var sender protocol.PublicKey
+	for _, n := range c.nodes[1:] {
+		if n.dropsBatches = n.self == lagging.fetcher.source; !n.dropsBatches {
+			sender = n.self
+		}
+	}
+
+	missingHeight := lagging.follower.nextHeight
+	payload := encodeMessage(kindBatchResponse, &batchResponse{from: missingHeight, batches: make([]encodedBatch, 1)})
+	for range 10 {
+		lagging.HandleMessage(sender, peer.LaneBatches, payload)
+		c.RunFor(lagging.options.FetchTimeout / 2)
+	}
+	require.Greater(t, lagging.follower.nextHeight, missingHeight)
+}
+
+func TestReplayDiscardsLogOnlyIfReadErrorIsPermanent(t *testing.T) {
+	for cause, expectsRestore := range map[syscall.Errno]bool{syscall.EMFILE: false, syscall.EIO: true} {
+		t.Run(cause.Error(), func(t *testing.T) {
+			c := launchCluster(t, nil)
+			n := c.nodes[0]
+			require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+			n.restartProcess()
+			n.interceptFileCall = func(call errorfs.Op) error {
+				if call.Kind != errorfs.OpOpen {
+					return nil
+				}
+				n.interceptFileCall = nil
+				return cause
+			}
+			c.waitUntilReady()
+			require.Nil(t, n.interceptFileCall)
+			require.Equal(t, expectsRestore, !n.Status().Restore.StartTime.IsZero())
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func (n *testNode) reportArchivedHeight(archive protocol.PublicKey, height protocol.BatchHeight) {
+	n.HandleMessage(archive, peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{height}))
+	n.cluster.RunFor(3 * n.options.MaintenanceInterval)
+}
+
+func TestLogIsPrunedOnlyBelowArchiveQuorumAndSavepoints(t *testing.T) {
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		config.ArchiveQuorum, config.ListArchives = 2, func() []protocol.PublicKey { return archives }
+	})
+	archives = []protocol.PublicKey{{1}, {2}, {1}} // A repeated key is one archive.
+	c.RunFor(time.Minute)
+	n := c.nodes[0]
+	n.reportArchivedHeight(archives[0], 1000)
+	n.reportArchivedHeight(c.nodes[1].self, 1000)
+	require.EqualValues(t, 1, n.Status().FirstLogHeight)
+	n.reportArchivedHeight(archives[1], 20)
+	require.Greater(t, n.Status().FirstLogHeight, protocol.BatchHeight(1))
+	require.LessOrEqual(t, n.Status().FirstLogHeight, protocol.BatchHeight(21))
+
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	n.reportArchivedHeight(archives[1], 1000)
+	require.Greater(t, n.Status().FirstLogHeight, protocol.BatchHeight(21))
+	for _, savepoint := range n.config.Store.ListSavepoints() {
+		require.LessOrEqual(t, n.Status().FirstLogHeight, savepoint.Certificate.Header.ReplayFrom)
+	}
+}
+
+func TestArchiveReportCountsOnlyWhileCurrentAndConfigured(t *testing.T) {
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+	})
+	n, archive := c.nodes[0], protocol.PublicKey{1}
+	for name, invalidateReport := range map[string]func(){
+		"wiped":   func() { n.reportArchivedHeight(archive, 0) },
+		"stopped": func() { c.RunFor(archiveReportIntervals * n.options.MaintenanceInterval) },
+		"removed": func() { archives = nil },
+	} {
+		archives = []protocol.PublicKey{archive}
+		n.reportArchivedHeight(archive, 1)
+		require.EqualValues(t, 1, n.Status().ArchivedHeight, name)
+		invalidateReport()
+		c.RunFor(n.options.MaintenanceInterval)
+		require.Zero(t, n.Status().ArchivedHeight, name)
+	}
+}
+
+func TestStoppedChainDoesNotHaltGarbageCollectionAndRecoversWithoutPeers(t *testing.T) {
+	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
+	c.stopChain(0, c.nodes...)
+	n := c.nodes[0]
+	countKeysAfterPayments := func(paymentCount int) int {
+		for range paymentCount {
+			require.NoError(t, n.submitOperation(c.newTransfer(2, 3, 0)).Err)
+			c.RunFor(time.Second)
+		}
+		c.RunFor(10 * time.Second)
+		keys, err := n.config.Store.ListKeys()
+		require.NoError(t, err)
+		return len(keys)
+	}
+	require.Equal(t, countKeysAfterPayments(10), countKeysAfterPayments(30))
+	for _, n := range c.nodes {
+		n.restartProcess()
+	}
+	c.waitUntilReady()
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+}

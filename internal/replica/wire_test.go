@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+)
+
+func addMessageSeeds(f *testing.F) {
+	committee := protocoltest.NewCommittee(4, 1)
+	_, change := committee.ProposeSuccessor()
+	batch := committee.CertifyBatch(protocol.Header{Height: 3, ReplayFrom: 1}, &protocol.Body{})
+	f.Add(encodeMessage(kindOperations, &forwardedOperations{[]protocol.Operation{{
+		ID: protocol.ComposeOperationID(protocoltest.GenesisTime, [16]byte{}), Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 1, Amount: 1}},
+	}}}))
+	for _, height := range []protocol.BatchHeight{0, 3, math.MaxUint64} {
+		f.Add(encodeMessage(kindCheckpointRequest, &checkpointRequest{[]protocol.ChainID{1, 1, testChainCount, protocol.AdminChain}, height}))
+		f.Add(encodeMessage(kindBatchRequest, &batchRequest{height}))
+		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, pruned: true}))
+		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, batches: []encodedBatch{{codec.Encode(batch.Certificate), batch.Summary.Encoded}}}))
+		f.Add(encodeMessage(kindArchived, &archivedNotice{height}))
+	}
+	f.Add(encodeMessage(kindEpochRequest, &epochRequest{^protocol.Epoch(0), ^protocol.PartitionID(0)}))
+	f.Add(encodeMessage(kindEpochResponse, &epochResponse{[]protocol.EpochChange{*committee.CertifyChange(change, protocol.ResultApplied)}}))
+	f.Add([]byte{})
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	addMessageSeeds(f)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if content, err := decodeMessage(payload); err == nil {
+			require.Equal(t, payload, encodeMessage(messageKind(payload[0]), content))
+		}
+	})
+}
+
+// FuzzHandleMessage has one member send a payload to every node, none of which may stop.
+func FuzzHandleMessage(f *testing.F) {
+	addMessageSeeds(f)
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		c := launchCluster(t, nil)
+		sender := c.nodes[0].self
+		for _, n := range c.nodes {
+			n.fetcher.requested[sender] = true
+			n.HandleMessage(sender, peer.LaneReplica, payload)
+		}
+		require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)).Err)
+		c.waitUntilReady()
+	})
+}
+
+func FuzzDecodeDurableState(f *testing.F) {
+	floor := protocoltest.NewCommittee(4, 1).CertifyHeader(protocol.Header{Height: 1, ReplayFrom: 1}, protocol.PhaseCommit)
+	protocoltest.FuzzDecoder(f, &durableState{machineState: []byte{1}, floor: floor})
+}
