@@ -32,3 +32,30 @@
 The first version of the store test expected a repair without any restart. A running node that meets a checksum error
 stops every chain and needs one restart, as `docs/operating/disk.md` says, so the test now takes that step once the node
 has named the cause. Only wrong data under a valid checksum is repaired for one chain while the others run.
+
+## By a review of the replica
+
+A model that had not written the code read it. The tests are in `internal/replica` unless another package is named.
+
+| Bug | Fix | Test |
+|---|---|---|
+| Only the last certificate of a fetched run had its votes checked, against the epoch that it named. A quorum of retired keys could sign a child of an unsigned batch of the current epoch. The parent then counted as certified. | Epochs must be consecutive within a run. | `TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch` |
+| Any peer's batch response cleared the fetch deadline. Two invalid responses a second kept a node on a silent source indefinitely. | One response is verified per request. | `TestUnsolicitedResponsesDoNotPostponeFetchTimeout` |
+| Any read error during replay, such as `EMFILE`, discarded the whole log with its unarchived history. | Errors that report a shortage are retried. | `TestReplayDiscardsLogOnlyIfReadErrorIsPermanent` |
+| Operations of a chain without a quorum filled the mempool until they expired, so the partition refused every chain. | They are admitted only while the mempool is under an eighth full. | `TestBlockedChainLeavesMempoolCapacityForOtherChains` |
+| Without a quorum nothing expires, and each retry of a pending operation added a waiter without limit. | The oldest beyond 64 is interrupted. | `TestRepeatsWithoutQuorumKeepBoundedWaiters` |
+| One stopped chain halted garbage collection of its partition: 38 keys became 130 after 30 payments (measured). | The store defers only that chain's deletions. It used to forget them, which leaked the keys. | `TestStoppedChainDoesNotHaltGarbageCollectionAndRecoversWithoutPeers` |
+| The store protected only unsaved chains that had a stored checkpoint. We first assumed that this sufficed. Without the halt, the ledger's property test lost a chain: a repair from the placeholder made a checkpoint obsolete, crashed, and next time stopped at that checkpoint. | Every unsaved chain is protected. 8,000 schedules then passed. | `storage`: `TestRepairFromPlaceholderKeepsIntermediateCheckpoints` |
+| The report of a stopped or removed archive counted until restart, and an added archive did not count. | Reports expire after 10 s, and follow the reloaded nodes file. | `TestArchiveReportCountsOnlyWhileCurrentAndConfigured` |
+| At a restart, a savepoint that activates an unsupported protocol version caused only a warning, and its ledger stayed open. | The partition stops. | `TestSavepointThatActivatesUnsupportedVersionStopsPartition` |
+| Block proofs and receipts could carry the unchecked votes of a fetched batch. | The API verifies them, or leaves the request to another node. | `api`: `TestBlockWithInvalidVotesIsLeftToAnotherNode` |
+
+Chain repair does not lose pages that are pending deletion: it imports every page, and an import revives each.
+
+Found by reading and left as they are:
+
+- A stopped or blocked chain pins the log until enough nodes restart. Its repair needs those batches if no peer has the chain.
+- `StreamBatches`, and a read during catching up, can return a fetched certificate with altered votes. A verifying client refuses it.
+- The limits on queued peer messages and on the mempool are per partition, not per peer. A member that floods can displace the others.
+- Below a restore's pivot, a quorum of retired keys can make a node discard its log and fetch it again.
+- A checkpoint request for a blocked chain occupies one of 4,096 slots until the chain runs.

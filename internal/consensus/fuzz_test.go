@@ -53,9 +53,6 @@ func FuzzHandleMessage(f *testing.F) {
 	addMessageSeeds(f)
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := newCluster(1, 4, 0)
-		if hasValidCertificate(c.newVerifier(nil, 0), payload) {
-			t.Skip("a quorum signed a batch that no node has, which is outside the fault model")
-		}
 		c.startStoppedNodes()
 		for range 30 {
 			for _, n := range c.nodes[1:] {
@@ -63,7 +60,10 @@ func FuzzHandleMessage(f *testing.F) {
 			}
 			c.runFor(10 * time.Millisecond)
 		}
-		require.NoError(t, c.runUntilVoting(time.Minute))
+		// A quorum that signed a batch that no node has is outside the fault model, but must cause no panic.
+		if !hasValidCertificate(c.newVerifier(nil, 0), payload) {
+			require.NoError(t, c.runUntilVoting(time.Minute))
+		}
 	})
 }
 

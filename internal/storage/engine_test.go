@@ -132,6 +132,31 @@ func TestPebbleStoreRecoversFromFailureOfEachCall(t *testing.T) {
 	})
 }
 
+func TestLargeImportRecoversFromFailureOfEachCall(t *testing.T) {
+	value := bytes.Repeat([]byte{1}, minIngestBytes)
+	var isAcknowledged bool
+	failEachCall(t, func(files vfs.FS) {
+		isAcknowledged = false
+		engine, err := OpenPebbleEngine(files, testStorePath, discardLogger)
+		if err != nil {
+			return
+		}
+		store, err := NewStore(engine, nil).OpenPartition(0)
+		isAcknowledged = err == nil && store.Import([]Item{{store.LocateHead(testChain, 1), value}}) == nil &&
+			store.CommitRestore(newSavepoint(1), nil) == nil
+		_ = engine.Close() // The failed call can be one of Close.
+	}, func(files vfs.FS) {
+		engine := openTestEngine(t, files)
+		if store := openTestPartition(t, engine, nil); isAcknowledged || len(store.ListSavepoints()) > 0 {
+			require.Len(t, store.ListSavepoints(), 1)
+			stored, err := store.Read(store.LocateHead(testChain, 1))
+			require.NoError(t, err)
+			require.Equal(t, value, stored)
+		}
+		require.NoError(t, engine.Close())
+	})
+}
+
 func TestPowerLossDuringOpenKeepsStore(t *testing.T) {
 	files := vfs.NewCrashableMem()
 	engine := openTestEngine(t, files)

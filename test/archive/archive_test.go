@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -70,7 +71,7 @@ func TestDamagedArchiveIsDetectedAndRefillsFromAnother(t *testing.T) {
 	require.NoError(t, n.Kill(n.NewContext(), damaged))
 	content, err := os.ReadFile(segments[0])
 	require.NoError(t, err)
-	content[len(content)/3] ^= 1
+	content[len(bytes.TrimRight(content, "\x00"))/3] ^= 1 // Zeros follow the last record.
 	require.NoError(t, os.WriteFile(segments[0], content, 0o600))
 	n.requireRefusal("partition 0: .*corrupt", damaged[0], "archive", "verify")
 

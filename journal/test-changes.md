@@ -1,0 +1,26 @@
+# Changes to fault tests
+
+A fault test that is wrong may be replaced only by one as strict. A model that wrote none of the changes in the first
+table checked them against `git log -p`. A mutation is a deliberate bug that the test must detect.
+
+| Change | Verdict |
+|---|---|
+| `storage`: visibility of a write that was applied but reported as failed | The first assertion was never committed, so no comparison is possible. The present one is the right property: the readable height equals the height that survives a power loss. It detects the mutation that publishes a batch before its fsync. |
+| `storage`: an empty data directory | Also never committed, and the assertion cannot be identified with certainty. `TestLogKeepsAcknowledgedWritesAcrossCrashes` detects the mutation that drops `Recovered.Empty`, and every acknowledged batch and vote must survive each failed call. |
+| `storage`, 513de34: no 512 KiB item in `TestPebbleStoreRecoversFromFailureOfEachCall` | **Weaker.** The assertions are the same, but it bypassed `Import` and no longer failed the writes of a large table. `TestLargeImportRecoversFromFailureOfEachCall` restores both, and also compares the value. |
+| `consensus`: `FuzzHandleMessage` skips valid certificates of batches that no node has | Justified for liveness: test signatures are forgeable, and the specified result is a halt. **Weaker** for panics, since the payload was never delivered. It now is, and only the final assertion is omitted. |
+| `consensus`, 9992f5a: two more faults, and a broader mutation of lock adoption | No assertion, limit or seed count changed, and the faults add schedules. The mutation now removes locks from all timeouts, so it shows that the checker detects a fork, but no longer that adoption at the fence alone prevents one. |
+| `sim`, ca934f5: recovery | Stricter. Outboxes must also drain before the final payments. The wait for expiry has its own liveness timeout, so the last drain can start its timeout up to one time to live later. |
+| `sim`, f6d3225: a stopped chain may be reported as stopped again | As strict. Any other state is still a violation of P3. |
+| `test/harness`, 60bebc9: the audit reads retired nodes' traces | Stricter. |
+| `test/promises`, 1ca5dec: fault duration is a flag | The same: the default is the former constant. |
+| `test/clientapi`, 656016a; `test/promises`, 9778d63 | Cleanup and renaming only. |
+
+## Not yet checked independently
+
+The author of the verdicts above made these two changes in `test/archive`.
+
+| Test | Why it was wrong | Replacement |
+|---|---|---|
+| `TestDamagedArchiveIsDetectedAndRefillsFromAnother` | It flipped byte 23,210 of a segment whose records ended at byte 8,640 (measured), so it damaged only padding. | It flips the byte at a third of the records. |
+| `TestValidatorAndArchiveRebuildACorruptStore` | It polled for the corruption marker. A node that finds corruption while starting now discards the store, marker included, at once. | It waits for the marker or the discard, and in the end also requires the discard. |
