@@ -178,7 +178,10 @@ func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 				mutations = append(mutations, Mutation{Key: key[:]})
 			}
 		}
-		mutations = append(mutations, Mutation{Key: listKey})
+		// Heads sort by batch, so while every chain is active, new tables overlap only recent
+		// ones, and Pebble never reaches the depth that starts a compaction. Deleting the
+		// unused key before the first head makes this table overlap all the older ones.
+		mutations = append(mutations, Mutation{Key: listKey}, Mutation{Key: p.appendPrefix(nil, spaceHead)})
 	}
 	return p.engine.Write(p.appendGarbageList(mutations, &deferred))
 }
