@@ -1,0 +1,67 @@
+#!/usr/bin/env bash
+# Usage: calls.sh CHAIN_COUNT RATE
+# Times commands and API calls under load, and prints milliseconds. Half of the payments
+# go to one merchant. Further arguments are passed to "cairn localnet up".
+package=$(cd "$(dirname "$0")" && pwd)
+source "$package/common.sh"
+chain_count=$1 rate=$2
+
+# time_command NAME ARGUMENT... runs one cairn command, with its output in output.txt.
+time_command() {
+	local start=${EPOCHREALTIME/./}
+	cairn "${@:2}" >output.txt
+	echo "$1 $(((${EPOCHREALTIME/./} - start) / 1000))"
+}
+
+go -C "$package" test -c -o "$work_directory/calls.test"
+time_command localnet-up localnet up --validators 4 --archives 1 --chains "$chain_count" --relay-chains 3,17 \
+	--initial-balance 1000000000 --cores-per-node 4 --memory-limit 4GiB "${@:3}"
+cairn load --rate "$rate" --duration 110s --top-merchant-share 0.5 --history history.jsonl --json >load.json &
+load_process=$!
+sleep 30
+{
+	./calls.test -test.bench 'Calls/./Read' -test.benchtime 500x &
+	./calls.test -test.bench 'Calls/./Other' -test.benchtime 5x >other.txt
+	wait $!
+} >read.txt &
+calls_process=$!
+
+time_command pay pay --from 20 --to 21 --amount 1 --json
+time_command receipt receipt --from 20 --id "$(jq -r .id output.txt)" --output receipt.json
+time_command receipt-verify receipt verify receipt.json
+time_command status status
+time_command doctor doctor
+time_command committee-show committee show
+time_command delivery-explain delivery explain --chain 20
+for command in show outbox checkpoint change-owner; do time_command "$command" chain "$command" 17; done
+time_command open chain open "$chain_count"
+time_command record-set chain record set 20 name value
+time_command record-get chain record get 20 name
+time_command record-list chain record list 20
+time_command record-delete chain record delete 20 name
+time_command subscribe chain subscribe 20 21
+time_command publish chain publish 21 event
+time_command unsubscribe chain unsubscribe 20 21
+time_command watch chain watch 20 --cursor 0 --follow=false
+time_command statement statement 20
+{ echo recipient,amount && seq -f %g,1 100 999; } >payroll.csv
+time_command payroll payroll payroll.csv --from 20
+wait "$calls_process" || { cat read.txt other.txt >&2 && exit 1; }
+awk '/p99-ms/ { print $1, $3, $5 }' read.txt other.txt
+time_command checkpoint-all chain checkpoint --all
+[ ! -s load.json ] || echo "the load ended before the last call"
+
+wait "$load_process"
+jq -c '{failed, worst_window_p99_ms}' load.json
+merchant=$(head -n 2000 history.jsonl | jq -rs 'map(.payment.recipient // empty) | group_by(.) | max_by(length)[0]')
+time_command merchant-statement statement "$merchant"
+echo "merchant-statement-rows $(wc -l <output.txt)"
+time_command audit audit --history history.jsonl
+cairn localnet fault stop --validators 3 >&2
+config=$CAIRN_NETWORK/nodes/validator-3-node-0/config.toml
+time_command inspect inspect --config "$config"
+time_command snapshot-export snapshot export snapshot.bin --config "$config"
+time_command snapshot-verify snapshot verify snapshot.bin --config "$config"
+time_command prune prune --config "$config"
+rm -r "$(dirname "$config")/data"
+time_command snapshot-import snapshot import snapshot.bin --config "$config"
