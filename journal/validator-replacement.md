@@ -11,8 +11,8 @@ without a quorum of that same committee.
 - **The new member restores before the change,** as an observer, and `submit` refuses while it is not ready.
 - **"The old member may stop" is a certificate, not a status report.** `submit` waits for a batch of the new
   epoch in every partition, which only a quorum of the new committee with the state can produce.
-- **A node never deletes a partition that it no longer hosts.** The deletion exists in storage, but calling it
-  at start would let a mistyped `partitions` list delete unarchived history.
+- **A node never deletes a partition that it no longer hosts.** The deletion was built and then removed, because
+  calling it at start would let a mistyped `partitions` list delete unarchived history.
 - **A node asks its siblings at start, but does not wait for them.** Requiring an answer would make one dead
   machine stop the rest of its validator.
 

@@ -3,8 +3,6 @@ package api
 import (
 	"net/netip"
 	"time"
-
-	"github.com/corvane-pay/cairn/internal/replica"
 )
 
 // Limits on one request or response.
@@ -80,11 +78,6 @@ type Limits struct {
 	// RelayBacklog is the number of undelivered messages from a relay to one
 	// recipient at which further payments on that route are refused.
 	RelayBacklog uint64
-}
-
-// DefaultLimits returns limits that one load generator stays below.
-func DefaultLimits() Limits {
-	return Limits{RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000, RelayBacklog: replica.DefaultOptions().MaxChannelBacklog}
 }
 
 // checkItemCount refuses a message with more than maxRequestItems items.

@@ -3,19 +3,15 @@ package api
 import (
 	"cmp"
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/history"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/receipt"
-	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -116,83 +112,4 @@ func (c *proofCollector) addProof(encoded []byte) error {
 	c.evidence.AddBlock(proof)
 	c.receipt.Blocks, c.latestEpoch = append(c.receipt.Blocks, encoded), max(c.latestEpoch, proof.Certificate.Header.Epoch)
 	return nil
-}
-
-// FindBlock implements cairnv1.CairnServiceHandler.
-func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
-	if size := len(request.OperationId); size != len(protocol.OperationID{}) && (size > 0 || request.Sequence == 0) {
-		return nil, newRequestError("request needs an operation_id of 16 bytes or a positive sequence")
-	}
-	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
-	return routeCall(ctx, s, to, request, (*partition).findBlock, cairnv1.CairnServiceClient.FindBlock)
-}
-
-func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
-	current, position, err := readState(ctx, p, nil, func(view *replica.View) (*chain.Chain, error) { return readChainOrPlaceholder(view, request.Chain) })
-	if err != nil {
-		return nil, err
-	}
-	search := blockSearch{reader: p.newHistoryReader(position, ctx.Err), current: current}
-	if len(request.OperationId) > 0 {
-		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
-	} else {
-		err = search.findMessage(protocol.ChainID(request.Sender), protocol.Sequence(request.Sequence), protocol.Timestamp(request.SentMs))
-	}
-	if err != nil || search.batchHeight == 0 {
-		return &cairnv1.FindBlockResponse{}, err
-	}
-	block, err := p.readBlock(&cairnv1.GetBlockRequest{
-		Chain: request.Chain, Height: uint64(search.blockHeight), BatchHeight: uint64(search.batchHeight), Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
-	})
-	return &cairnv1.FindBlockResponse{Proof: block.GetProof()}, err
-}
-
-// blockSearch locates one block of a chain. batchHeight stays 0 if there is none yet.
-type blockSearch struct {
-	reader      *history.Reader
-	current     *chain.Chain
-	blockHeight protocol.BlockHeight
-	batchHeight protocol.BatchHeight
-}
-
-// scanPeriod looks for an entry that matches, unless the block has been found.
-func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*history.Entry) bool) error {
-	if b.batchHeight != 0 {
-		return nil
-	}
-	return b.reader.VisitEntries(b.current.ID(), from, to, func(entry *history.Entry) bool {
-		if matches(entry) {
-			b.blockHeight, b.batchHeight = entry.BlockHeight, entry.BatchHeight
-		}
-		return b.batchHeight == 0
-	})
-}
-
-func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.Network, now protocol.Timestamp) error {
-	outcome, _, err := b.current.FindOutcome(id)
-	b.blockHeight, b.batchHeight = outcome.BlockHeight, outcome.BatchHeight
-	expiry := id.Timestamp().Add(network.OperationTTL)
-	if err == nil && b.current.IsOutcomeDropped(id) {
-		matches := func(entry *history.Entry) bool {
-			return entry.Direction.IsOrigin() && entry.Message.OperationID == id
-		}
-		// An operation executes before its ID's timestamp only if the caller's clock is ahead.
-		if err = b.scanPeriod(id.Timestamp().Add(-usualClockSkew), expiry+1, matches); err == nil {
-			err = b.scanPeriod(id.Timestamp().Add(-network.OperationTTL), id.Timestamp(), matches)
-		}
-	}
-	if err == nil && b.batchHeight == 0 && now > expiry {
-		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "chain %d did not execute operation %v, which expired at %v", b.current.ID(), id, expiry.Time())
-	}
-	return err
-}
-
-func (b *blockSearch) findMessage(sender protocol.ChainID, sequence protocol.Sequence, sentAt protocol.Timestamp) error {
-	channel, err := b.current.ReadChannel(sender)
-	if err != nil || channel.Received < sequence {
-		return err
-	}
-	return b.scanPeriod(sentAt, math.MaxInt64, func(entry *history.Entry) bool {
-		return entry.Direction == history.Incoming && entry.Message.Sender == sender && entry.Message.Sequence == sequence
-	})
 }

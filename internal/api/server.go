@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -167,12 +168,7 @@ func (s *Server) startTask(task func()) {
 }
 
 func (s *Server) refreshNodes() {
-	for ticks := time.Tick(nodeRefreshInterval); ; {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-ticks:
-			s.pool.SetNodes(s.config.ListNodes())
-		}
+	for async.Sleep(s.ctx, nodeRefreshInterval) == nil {
+		s.pool.SetNodes(s.config.ListNodes())
 	}
 }

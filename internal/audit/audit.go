@@ -66,7 +66,7 @@ type Options struct {
 // Run audits the network of directory. An error means that the audit could not
 // finish. Report.Err tells whether it passed.
 func Run(ctx context.Context, directory *netdir.Directory, options Options) (*Report, error) {
-	connection, err := client.New(ctx, netclient.BuildConfig(directory))
+	connection, err := netclient.Connect(ctx, directory)
 	if err != nil {
 		return nil, err
 	}

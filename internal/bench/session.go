@@ -66,7 +66,7 @@ func (s *Session) openResources(ctx context.Context) (err error) {
 	if s.directory, err = netdir.Open(s.config.Path); err != nil {
 		return err
 	}
-	if s.client, err = client.New(ctx, netclient.BuildConfig(s.directory)); err != nil {
+	if s.client, err = netclient.Connect(ctx, s.directory); err != nil {
 		return err
 	}
 	if s.target, err = loadgen.OpenTarget(ctx, s.config.Path, loadgen.TargetOptions{ClientCount: s.config.ClientCount}); err != nil {

@@ -23,7 +23,7 @@ func (e *executor) consumeMessage(message *protocol.Message) error {
 		return nil
 	}
 	// The supply fits an Amount, so only a forged message can overflow.
-	overflows := isPayment(message) && message.Amount > math.MaxUint64-e.state.Balance
+	overflows := message.IsPayment() && message.Amount > math.MaxUint64-e.state.Balance
 	if message.Sequence != channel.Received+1 || overflows {
 		return nil
 	}
@@ -59,10 +59,6 @@ const (
 	actionRefund
 	actionUpdateSubscribers
 )
-
-func isPayment(message *protocol.Message) bool {
-	return message.Kind == protocol.MessageCredit || message.Kind == protocol.MessageRefund
-}
 
 func (e *executor) chooseAction(message *protocol.Message) messageAction {
 	switch message.Kind {

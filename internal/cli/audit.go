@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/internal/audit"
+	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/testnet"
@@ -85,7 +86,7 @@ func writeBalances(filePath string, balances []audit.Balance) error {
 	for _, balance := range balances {
 		content = fmt.Appendf(content, "%d,%d\n", balance.Chain, balance.Amount)
 	}
-	return os.WriteFile(filePath, content, 0o644)
+	return os.WriteFile(filePath, content, config.PublicFileMode)
 }
 
 func printAudit(output io.Writer, genesis *protocol.Genesis, report *audit.Report, listInFlight bool) {

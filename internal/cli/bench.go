@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/internal/bench"
+	"github.com/corvane-pay/cairn/internal/config"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -44,7 +45,7 @@ func newBenchRejoinCommand() *cobra.Command {
 			}
 		}
 		if *plotDirectory != "" {
-			if err := os.MkdirAll(*plotDirectory, 0o755); err != nil {
+			if err := os.MkdirAll(*plotDirectory, config.DirectoryMode); err != nil {
 				return err
 			}
 		}

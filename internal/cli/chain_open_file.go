@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -23,36 +22,11 @@ const (
 	openProgressRows = 20_000
 )
 
-var chainColumns = []table.Column{
-	{Name: "id", Aliases: []string{"chain", "chain_id", "account"}},
-	{Name: "owner", Aliases: []string{"owner_key", "key", "public_key"}},
-	{Name: "kind", Optional: true},
-}
-
-// chainRow is one chain to open.
-type chainRow struct {
-	line  int
-	id    client.ChainID
-	owner client.PublicKey
-	kind  client.ChainKind
-}
-
 type openReport struct {
 	Opened      int64 `json:"opened"`
 	AlreadyOpen int64 `json:"already_open"`
 	// Remaining counts the rows that are not known to be open.
 	Remaining int64 `json:"remaining"`
-}
-
-func parseChainKind(name string) (client.ChainKind, error) {
-	switch strings.ToLower(name) {
-	case "", "account":
-		return client.ChainAccount, nil
-	case "relay":
-		return client.ChainRelay, nil
-	default:
-		return 0, fmt.Errorf("kind is %.40q, expected account or relay", name)
-	}
 }
 
 func readChainRows(command *cobra.Command, path string) (rows []chainRow, err error) {
@@ -66,22 +40,6 @@ func readChainRows(command *cobra.Command, path string) (rows []chainRow, err er
 		err = fmt.Errorf("%s has no chains", path)
 	}
 	return rows, err
-}
-
-// parseChainRow reads chainColumns. lines holds the line of each chain so far.
-func parseChainRow(row *table.Row, lines map[client.ChainID]int) (parsed chainRow, err error) {
-	parsed = chainRow{line: row.Line, id: client.ChainID(row.ParseUint("id"))}
-	if err := parsed.owner.UnmarshalText([]byte(row.GetText("owner"))); err != nil {
-		return parsed, fmt.Errorf("owner: %w", err)
-	}
-	if parsed.kind, err = parseChainKind(row.GetText("kind")); err != nil {
-		return parsed, err
-	}
-	if line, ok := lines[parsed.id]; ok {
-		return parsed, fmt.Errorf("chain %d is also on line %d", parsed.id, line)
-	}
-	lines[parsed.id] = row.Line
-	return parsed, client.NewOpenChain(parsed.id, parsed.owner, parsed.kind).Validate()
 }
 
 // openChainsFromFile opens nothing unless the whole file is valid. It stops at the

@@ -49,7 +49,7 @@ func withConnection(command *cobra.Command, defaultTimeout time.Duration,
 		if err != nil {
 			return err
 		}
-		network, err := client.New(ctx, netclient.BuildConfig(directory))
+		network, err := netclient.Connect(ctx, directory)
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,15 @@
 package cli
 
 import (
+	"fmt"
+	"math"
 	"os"
+	"strconv"
 
 	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // networkVariable is the environment variable that supplies the default of --network.
@@ -25,5 +31,46 @@ func addNetworkFlag(command *cobra.Command) *string {
 func requireFlags(command *cobra.Command, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
+
+// decimalValue is a flag value. pflag's own integers would read "0100" as octal.
+type decimalValue uint64
+
+func addDecimalFlag(command *cobra.Command, name, usage string) *decimalValue {
+	value := new(decimalValue)
+	command.Flags().Var(value, name, usage)
+	return value
+}
+
+func (d *decimalValue) String() string { return strconv.FormatUint(uint64(*d), 10) }
+
+func (*decimalValue) Type() string { return "uint" }
+
+func (d *decimalValue) Set(text string) error {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return fmt.Errorf("%q is not a whole number from 0 to %d", text, uint64(math.MaxUint64))
+	}
+	*d = decimalValue(value)
+	return nil
+}
+
+func parseChainID(text string) (protocol.ChainID, error) {
+	var id decimalValue
+	if err := id.Set(text); err != nil {
+		return 0, fmt.Errorf("chain ID: %w", err)
+	}
+	return protocol.ChainID(id), nil
+}
+
+func parseWait(name string) (client.Wait, error) {
+	switch name {
+	case "sent":
+		return client.WaitSent, nil
+	case "credited":
+		return client.WaitCredited, nil
+	default:
+		return 0, fmt.Errorf("--wait is %q, expected sent or credited", name)
 	}
 }

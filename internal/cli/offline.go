@@ -1,20 +1,15 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
-	"golang.org/x/time/rate"
 
 	"github.com/corvane-pay/cairn/internal/offline"
 )
-
-const replayProgressInterval = 2 * time.Second
 
 // withNodeFiles adds --config and --json to command, and makes it call run with that node's files.
 func withNodeFiles(command *cobra.Command, run func(command *cobra.Command, node *offline.Node, arguments []string) error) *cobra.Command {
@@ -42,15 +37,15 @@ func newInspectCommand() *cobra.Command {
 		return printResult(command, inspection, func(output io.Writer) {
 			fmt.Fprintf(output, "network %s, epoch %d, %s free\n", inspection.Network, inspection.Epoch, humanize.IBytes(inspection.FreeBytes))
 			fmt.Fprintln(output, "PARTITION\tBATCHES\tLOG SIZE\tDAMAGED\tRESTART NEEDS\tSAVEPOINT\tCHAINS\tUNSAVED")
-			for _, each := range inspection.Partitions {
+			for _, partition := range inspection.Partitions {
 				savepoint := "none\t\t"
-				if len(each.Savepoints) > 0 {
-					latest := each.Savepoints[len(each.Savepoints)-1]
+				if len(partition.Savepoints) > 0 {
+					latest := partition.Savepoints[len(partition.Savepoints)-1]
 					savepoint = fmt.Sprintf("%d at %s\t%d\t%d",
 						latest.BatchHeight, latest.Time.Format(time.RFC3339), latest.ChainCount, len(latest.UnsavedChains))
 				}
-				fmt.Fprintf(output, "%d\t%d-%d\t%s\t%t\t%d\t%s\n", each.Partition, each.FirstBatchHeight, each.LastBatchHeight,
-					humanize.IBytes(each.LogBytes), each.LogDamaged, each.RestartHeight, savepoint)
+				fmt.Fprintf(output, "%d\t%d-%d\t%s\t%t\t%d\t%s\n", partition.Partition, partition.FirstBatchHeight, partition.LastBatchHeight,
+					humanize.IBytes(partition.LogBytes), partition.LogDamaged, partition.RestartHeight, savepoint)
 			}
 		})
 	})
@@ -73,43 +68,9 @@ func newPruneCommand() *cobra.Command {
 		}
 		return printResult(command, map[string]any{"partitions": pruned}, func(output io.Writer) {
 			fmt.Fprintln(output, "PARTITION\tFIRST BATCH\tFREED")
-			for _, each := range pruned {
-				fmt.Fprintf(output, "%d\t%d\t%s\n", each.Partition, each.FirstBatchHeight, humanize.IBytes(each.FreedBytes))
+			for _, partition := range pruned {
+				fmt.Fprintf(output, "%d\t%d\t%s\n", partition.Partition, partition.FirstBatchHeight, humanize.IBytes(partition.FreedBytes))
 			}
 		})
 	})
-}
-
-func newArchiveCommand() *cobra.Command {
-	verify := &cobra.Command{
-		Use:   "verify",
-		Short: "Re-execute all of an archive's history from genesis",
-		Long: "Re-execute every batch of an archive from the genesis accounts, and check every certificate,\n" +
-			"state hash and owner signature. The archive may be running.",
-		Args: cobra.NoArgs,
-	}
-	scratchParent := verify.Flags().String("scratch-directory", os.TempDir(), "`directory` with space for a temporary copy of the state")
-	withNodeFiles(verify, func(command *cobra.Command, node *offline.Node, _ []string) error {
-		scratchPath, err := os.MkdirTemp(*scratchParent, "cairn-verify-")
-		if err != nil {
-			return err
-		}
-		progress := rate.Sometimes{Interval: replayProgressInterval}
-		replayed, err := node.VerifyArchive(command.Context(), scratchPath, func(each offline.ReplayedPartition) {
-			progress.Do(func() {
-				printProgress(command, "partition %d: batch %d of %d", each.Partition, each.BatchHeight, each.LastBatchHeight)
-			})
-		})
-		if err := errors.Join(err, os.RemoveAll(scratchPath)); err != nil {
-			return err
-		}
-		return printResult(command, map[string]any{"partitions": replayed}, func(output io.Writer) {
-			fmt.Fprintln(output, "PARTITION\tVERIFIED BATCHES\tBLOCKS\tOPERATIONS\tUP TO\tHEADER HASH")
-			for _, each := range replayed {
-				fmt.Fprintf(output, "%d\t%d\t%d\t%d\t%s\t%s\n",
-					each.Partition, each.BatchHeight, each.BlockCount, each.OperationCount, each.Time.Format(time.RFC3339), each.HeaderHash)
-			}
-		})
-	})
-	return newCommandGroup("archive", "Check an archive", verify)
 }

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"path/filepath"
 	"text/tabwriter"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 )
 
@@ -36,4 +40,16 @@ func printResult(command *cobra.Command, result any, printText func(output io.Wr
 // printProgress writes one line to standard error.
 func printProgress(command *cobra.Command, format string, arguments ...any) {
 	fmt.Fprintln(command.ErrOrStderr(), fmt.Sprintf(format, arguments...))
+}
+
+// writeAtomically replaces the file at path with what write produces. A failure leaves no partial file.
+func writeAtomically[T any](path string, mode fs.FileMode, write func(io.Writer) (T, error)) (result T, err error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(mode))
+	if err != nil {
+		return result, err
+	}
+	if result, err = write(file); err == nil {
+		err = file.CloseAtomicallyReplace()
+	}
+	return result, errors.Join(err, file.Cleanup())
 }

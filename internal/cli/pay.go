@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -38,15 +37,4 @@ func newPayCommand() *cobra.Command {
 		})
 		return network.submitAsOwner(ctx, transfer, client.SubmitOptions{Wait: wait, SkipRecipientCheck: *skipCheck})
 	})
-}
-
-func parseWait(name string) (client.Wait, error) {
-	switch name {
-	case "sent":
-		return client.WaitSent, nil
-	case "credited":
-		return client.WaitCredited, nil
-	default:
-		return 0, fmt.Errorf("--wait is %q, expected sent or credited", name)
-	}
 }

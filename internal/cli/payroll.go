@@ -94,12 +94,3 @@ func readPayroll(command *cobra.Command, path string, scale uint8) (legs []clien
 	}
 	return legs, total, err
 }
-
-// readTable is table.ReadFile with a warning about unknown columns.
-func readTable(command *cobra.Command, path string, columns []table.Column, visit func(*table.Row) error) error {
-	ignored, err := table.ReadFile(path, columns, visit)
-	if len(ignored) > 0 {
-		printProgress(command, "Ignoring the columns %q of %s.", ignored, path)
-	}
-	return err
-}

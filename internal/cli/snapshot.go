@@ -5,12 +5,11 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/offline"
 )
 
@@ -30,15 +29,10 @@ func newSnapshotCommand() *cobra.Command {
 }
 
 func exportSnapshot(command *cobra.Command, node *offline.Node, arguments []string) error {
-	file, err := renameio.NewPendingFile(arguments[0], renameio.WithTempDir(filepath.Dir(arguments[0])))
+	partitions, err := writeAtomically(arguments[0], config.PrivateFileMode, func(output io.Writer) ([]offline.SnapshotPartition, error) {
+		return node.ExportSnapshot(command.Context(), output)
+	})
 	if err != nil {
-		return err
-	}
-	partitions, err := node.ExportSnapshot(command.Context(), file)
-	if err == nil {
-		err = file.CloseAtomicallyReplace()
-	}
-	if err := errors.Join(err, file.Cleanup()); err != nil {
 		return err
 	}
 	return printSnapshot(command, partitions)
@@ -64,9 +58,9 @@ func newSnapshotReadCommand(
 func printSnapshot(command *cobra.Command, partitions []offline.SnapshotPartition) error {
 	return printResult(command, map[string]any{"partitions": partitions}, func(output io.Writer) {
 		fmt.Fprintln(output, "PARTITION\tEPOCH\tBATCH\tTIME\tCHAINS\tUNFINISHED MESSAGES")
-		for _, each := range partitions {
+		for _, partition := range partitions {
 			fmt.Fprintf(output, "%d\t%d\t%d\t%s\t%d\t%d\n",
-				each.Partition, each.Epoch, each.BatchHeight, each.Time.Format(time.RFC3339), each.ChainCount, each.UnfinishedMessages)
+				partition.Partition, partition.Epoch, partition.BatchHeight, partition.Time.Format(time.RFC3339), partition.ChainCount, partition.UnfinishedMessages)
 		}
 	})
 }

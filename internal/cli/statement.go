@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"strconv"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/client"
@@ -56,17 +54,11 @@ func newStatementCommand() *cobra.Command {
 			_, err := writeStatement(ctx, network, id, from, to, command.OutOrStdout())
 			return err
 		}
-		// A failure leaves no partial statement.
-		file, err := renameio.NewPendingFile(*outputPath, renameio.WithTempDir(filepath.Dir(*outputPath)), renameio.WithPermissions(config.PublicFileMode))
+		report, err := writeAtomically(*outputPath, config.PublicFileMode, func(output io.Writer) (*statementReport, error) {
+			return writeStatement(ctx, network, id, from, to, output)
+		})
 		if err != nil {
 			return err
-		}
-		report, err := writeStatement(ctx, network, id, from, to, file)
-		if err == nil {
-			err = file.CloseAtomicallyReplace()
-		}
-		if err != nil {
-			return errors.Join(err, file.Cleanup())
 		}
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "rows\t%d\nopening balance\t%s\nclosing balance\t%s at %s\n", report.RowCount,

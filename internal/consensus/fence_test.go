@@ -220,8 +220,8 @@ func TestFourMembersStayLiveWithOneDeadAndOneRestarted(t *testing.T) {
 func TestWipedMemberVotesAtItsFenceHeightOnlyAfterAdoptingALock(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
-	dead, wiped := c.listFollowers()[0], c.listFollowers()[1]
-	dead.killProcess()
+	crashed, wiped := c.listFollowers()[0], c.listFollowers()[1]
+	crashed.killProcess()
 	var forgottenVote, firstVote *voteMessage
 	c.filter = func(from, _ *node, sent message) bool {
 		if vote, ok := sent.(*voteMessage); ok && from == wiped && vote.phase == protocol.PhaseCommit {

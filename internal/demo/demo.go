@@ -90,7 +90,7 @@ func Run(ctx context.Context, path string, launcher localnet.Launcher, progress 
 	if s.keyring, err = netdir.OpenKeyring(path); err != nil {
 		return result, err
 	}
-	if s.client, err = client.New(ctx, netclient.BuildConfig(s.directory)); err != nil {
+	if s.client, err = netclient.Connect(ctx, s.directory); err != nil {
 		return result, err
 	}
 	defer s.client.Close()

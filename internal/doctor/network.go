@@ -40,7 +40,7 @@ func CheckNetwork(ctx context.Context, directory *netdir.Directory) *Report {
 }
 
 func (r *Report) checkNetwork(ctx context.Context, directory *netdir.Directory) {
-	network, err := client.New(ctx, netclient.BuildConfig(directory))
+	network, err := netclient.Connect(ctx, directory)
 	if r.addProblem("genesis", LevelError, err, "copy the network's genesis.json again") {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -117,10 +118,8 @@ func waitForEpoch(ctx context.Context, network *client.Client, epoch protocol.Ep
 			certificates = append(certificates, *certificate)
 			continue
 		}
-		select {
-		case <-ctx.Done():
+		if async.Sleep(ctx, pollInterval) != nil {
 			return nil, fmt.Errorf("partition %d has certified no batch in epoch %d: %w", partition, epoch, errors.Join(context.Cause(ctx), err))
-		case <-time.After(pollInterval):
 		}
 	}
 	return certificates, nil

@@ -78,7 +78,7 @@ func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *En
 	for direction, messages := range [...][]protocol.Message{Incoming: block.Consumed, Outgoing: block.Outgoing[:split], Paid: block.Outgoing[split:]} {
 		entry.Direction = Direction(direction)
 		for _, entry.Message = range messages {
-			if kind := entry.Message.Kind; (kind == protocol.MessageCredit || kind == protocol.MessageRefund) && !visit(entry) {
+			if entry.Message.IsPayment() && !visit(entry) {
 				return false
 			}
 		}

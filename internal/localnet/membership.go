@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/governance"
@@ -127,7 +126,7 @@ func (n *Network) changeMember(ctx context.Context, current []Node, successor pr
 	if err != nil {
 		return err
 	}
-	network, err := client.New(ctx, netclient.BuildConfig(directory))
+	network, err := netclient.Connect(ctx, directory)
 	if err != nil {
 		return err
 	}

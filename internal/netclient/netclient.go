@@ -3,9 +3,16 @@
 package netclient
 
 import (
+	"context"
+
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/netdir"
 )
+
+// Connect returns a verifying client for directory. The caller must close it.
+func Connect(ctx context.Context, directory *netdir.Directory) (*client.Client, error) {
+	return client.New(ctx, BuildConfig(directory))
+}
 
 // BuildConfig returns the configuration of a verifying client for directory.
 func BuildConfig(directory *netdir.Directory) client.Config {

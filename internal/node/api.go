@@ -25,11 +25,12 @@ func (n *node) startAPI() error {
 	serverConfig := api.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
 		Replicas: map[protocol.PartitionID]*replica.Replica{}, HistoryIndex: n.openHistoryIndex(),
-		Version: version.Get(), ListWarnings: n.warnings.listWarnings, Limits: api.DefaultLimits(), Logger: n.logger,
+		Version: version.Get(), ListWarnings: n.warnings.listWarnings, Logger: n.logger,
+		Limits: api.Limits{
+			RequestsPerSecond: settings.RequestsPerSecond, OperationsPerSecond: settings.OperationsPerSecond,
+			Exempt: settings.ExemptClients, RelayBacklog: n.tuning.Replica.MaxChannelBacklog,
+		},
 	}
-	serverConfig.Limits.RequestsPerSecond = settings.RequestsPerSecond
-	serverConfig.Limits.OperationsPerSecond = settings.OperationsPerSecond
-	serverConfig.Limits.Exempt = settings.ExemptClients
 	for index, hosted := range n.listPartitions() {
 		serverConfig.Replicas[n.partitionIDs[index]] = hosted.replica
 	}

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/admin"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/netdir"
@@ -188,15 +189,11 @@ func (n *node) startAdmin() error {
 }
 
 func (n *node) runMaintenance(ctx context.Context) error {
-	for ticks := time.Tick(maintenanceInterval); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-			if err := n.reloadNodesIfChanged(); err != nil {
-				return err
-			}
-			n.updateWarnings()
+	for async.Sleep(ctx, maintenanceInterval) == nil {
+		if err := n.reloadNodesIfChanged(); err != nil {
+			return err
 		}
+		n.updateWarnings()
 	}
+	return nil
 }

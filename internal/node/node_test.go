@@ -40,7 +40,7 @@ func createNode(t *testing.T, seed uint64) *testNode {
 	require.NoError(t, err)
 	directory, err := netdir.Open(network.Path)
 	require.NoError(t, err)
-	n.connection, err = client.New(t.Context(), netclient.BuildConfig(directory))
+	n.connection, err = netclient.Connect(t.Context(), directory)
 	require.NoError(t, err)
 	t.Cleanup(n.connection.Close)
 	return n

@@ -68,7 +68,7 @@ func (n *Node) queryArchivedHeights(ctx context.Context) (map[protocol.Partition
 	if err != nil {
 		return nil, err
 	}
-	network, err := client.New(ctx, netclient.BuildConfig(&netdir.Directory{Genesis: n.Genesis, Nodes: nodes}))
+	network, err := netclient.Connect(ctx, &netdir.Directory{Genesis: n.Genesis, Nodes: nodes})
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func (n *Node) ImportSnapshot(ctx context.Context, input io.ReadSeeker) (importe
 	if imported, err = n.VerifySnapshot(ctx, input); err != nil {
 		return nil, err
 	}
-	imported = slices.DeleteFunc(imported, func(each SnapshotPartition) bool { return !slices.Contains(n.Partitions, each.Partition) })
+	imported = slices.DeleteFunc(imported, func(partition SnapshotPartition) bool { return !slices.Contains(n.Partitions, partition.Partition) })
 	if len(imported) == 0 {
 		return nil, fmt.Errorf("the snapshot file has none of the hosted partitions %v", n.Partitions)
 	}
@@ -54,8 +54,8 @@ func (n *Node) ImportSnapshot(ctx context.Context, input io.ReadSeeker) (importe
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	targets := map[protocol.PartitionID]*importTarget{}
-	for _, each := range imported {
-		if targets[each.Partition], err = openImportTarget(directory, each.Partition); err != nil {
+	for _, partition := range imported {
+		if targets[partition.Partition], err = openImportTarget(directory, partition.Partition); err != nil {
 			return nil, err
 		}
 	}

@@ -41,6 +41,9 @@ type Message struct {
 	Kind              MessageKind
 }
 
+// IsPayment reports whether the message moves money.
+func (m *Message) IsPayment() bool { return m.Kind == MessageCredit || m.Kind == MessageRefund }
+
 // AppendTo implements codec.Encoder.
 func (m *Message) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, m.Sender)

@@ -82,8 +82,7 @@ func (e *Evidence) iteratePayments(messages []protocol.Message) iter.Seq[*protoc
 	return func(yield func(*protocol.Message) bool) {
 		for index := range messages {
 			message := &messages[index]
-			isPayment := message.Kind == protocol.MessageCredit || message.Kind == protocol.MessageRefund
-			if isPayment && message.Payer == e.sender && message.OperationID == e.id && !yield(message) {
+			if message.IsPayment() && message.Payer == e.sender && message.OperationID == e.id && !yield(message) {
 				return
 			}
 		}

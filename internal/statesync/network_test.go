@@ -24,7 +24,6 @@ const (
 	testChainCount     = 300
 )
 
-// newTestBudget returns a Budget with the default slot counts of a node.
 func newTestBudget() *Budget { return NewBudget(12, 2) }
 
 // testNetwork connects nodes in virtual time. Each node sends and receives at a limited rate.

@@ -125,19 +125,6 @@ func (d *Directory) ListPartitions() (partitions []protocol.PartitionID, err err
 	return partitions, err
 }
 
-// DropPartition deletes the checkpoints and then the log of partition, which must
-// not be open. After a failure ListPartitions still returns it.
-func (d *Directory) DropPartition(partition protocol.PartitionID) error {
-	store, err := d.Store.OpenPartition(partition)
-	if err != nil {
-		return err
-	}
-	if err := store.DeleteAll(); err != nil {
-		return err
-	}
-	return errors.Join(d.files.RemoveAll(d.getLogPath(partition)), syncDirectory(d.files, d.path))
-}
-
 func (d *Directory) getLogPath(partition protocol.PartitionID) string {
 	return d.files.PathJoin(d.path, fmt.Sprintf(logNameFormat, partition))
 }

@@ -45,7 +45,7 @@ func TestOpenReleasesReserveBeforeItsFirstWrite(t *testing.T) {
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
 
-func TestDropPartitionLeavesOtherPartitions(t *testing.T) {
+func TestDeleteAllLeavesOtherPartitions(t *testing.T) {
 	files := vfs.NewMem()
 	directory, err := openTestDirectory(files, 1, nil)
 	require.NoError(t, err)
@@ -62,16 +62,18 @@ func TestDropPartitionLeavesOtherPartitions(t *testing.T) {
 
 	directory, err = openTestDirectory(files, 1, nil)
 	require.NoError(t, err)
-	require.NoError(t, directory.DropPartition(1))
+	deleted, err := directory.Store.OpenPartition(1)
+	require.NoError(t, err)
+	require.NoError(t, deleted.DeleteAll())
 	partitions, err := directory.ListPartitions()
 	require.NoError(t, err)
-	require.Equal(t, []protocol.PartitionID{0}, partitions)
+	require.ElementsMatch(t, []protocol.PartitionID{0, 1}, partitions)
 	require.EqualValues(t, 1, requireCompleteSavepoints(t, openTestPartition(t, directory.Store.engine, nil), history))
-	dropped, err := directory.Store.OpenPartition(1)
+	reopened, err := directory.Store.OpenPartition(1)
 	require.NoError(t, err)
-	keys, err := dropped.ListKeys()
+	keys, err := reopened.ListKeys()
 	require.NoError(t, err)
 	require.Empty(t, keys)
-	require.Empty(t, dropped.ListSavepoints())
+	require.Empty(t, reopened.ListSavepoints())
 	require.NoError(t, directory.Close())
 }

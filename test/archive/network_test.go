@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bytes"
 	"encoding/json"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/cli"
 	"github.com/corvane-pay/cairn/internal/localnet"
 	"github.com/corvane-pay/cairn/internal/netclient"
 	"github.com/corvane-pay/cairn/internal/testnet"
@@ -39,12 +37,12 @@ func launchNetwork(t *testing.T, adjustSpec func(*testnet.Spec)) *testNetwork {
 // runCommand returns the standard error of a command, and decodes its output into result if it succeeds.
 func (n *testNetwork) runCommand(expectedExitCode int, result any, arguments ...string) string {
 	n.t.Helper()
-	var stdout, stderr bytes.Buffer
-	require.Equal(n.t, expectedExitCode, cli.Run(n.NewContext(), append(arguments, "--json"), &stdout, &stderr), stderr.String())
+	stdout, stderr, exitCode := harness.RunCommand(n.NewContext(), append(arguments, "--json")...)
+	require.Equal(n.t, expectedExitCode, exitCode, stderr)
 	if result != nil {
-		require.NoError(n.t, json.Unmarshal(stdout.Bytes(), result))
+		require.NoError(n.t, json.Unmarshal([]byte(stdout), result))
 	}
-	return stderr.String()
+	return stderr
 }
 
 // runOffline runs a command on the files of node and returns its result for each partition.

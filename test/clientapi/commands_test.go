@@ -1,7 +1,6 @@
 package clientapi
 
 import (
-	"bytes"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -12,16 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/cli"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/test/harness"
 )
 
 // runCommand returns the standard output, the standard error and the exit code of a command line.
 func (n *testNetwork) runCommand(line string) (stdout, stderr string, exitCode int) {
-	var output, errorOutput bytes.Buffer
-	exitCode = cli.Run(n.ctx, append(strings.Fields(line), "--network", n.Path), &output, &errorOutput)
-	return output.String(), errorOutput.String(), exitCode
+	return harness.RunCommand(n.ctx, append(strings.Fields(line), "--network", n.Path)...)
 }
 
 // requireReport runs a command with --json and requires its output to include the fields of expected.

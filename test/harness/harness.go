@@ -89,7 +89,7 @@ func (n *Network) NewContext() context.Context {
 // NewClient returns a verifying client that closes with the test.
 func (n *Network) NewClient() *client.Client {
 	n.t.Helper()
-	connection, err := client.New(n.NewContext(), netclient.BuildConfig(n.Directory))
+	connection, err := netclient.Connect(n.NewContext(), n.Directory)
 	require.NoError(n.t, err)
 	n.t.Cleanup(connection.Close)
 	return connection

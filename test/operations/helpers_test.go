@@ -13,7 +13,6 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/audit"
-	"github.com/corvane-pay/cairn/internal/cli"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/loadgen"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
@@ -29,9 +28,8 @@ func TestMain(m *testing.M) { harness.Main(m) }
 func runCommand(t *testing.T, words string, arguments ...string) (stdout, stderr string, exitCode int) {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
-	var output, errorOutput strings.Builder
-	exitCode = cli.Run(ctx, append(strings.Fields(words), arguments...), &output, &errorOutput)
-	return strings.TrimSpace(output.String()), errorOutput.String(), exitCode
+	stdout, stderr, exitCode = harness.RunCommand(ctx, append(strings.Fields(words), arguments...)...)
+	return strings.TrimSpace(stdout), stderr, exitCode
 }
 
 func requireSuccess(t *testing.T, words string, arguments ...string) string {

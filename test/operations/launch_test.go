@@ -18,8 +18,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/testnet"
 )
 
-// ceremony follows docs/operating/launch.md for four operators.
-type ceremony struct {
+// launchFixture follows docs/operating/launch.md for four operators.
+type launchFixture struct {
 	root        string
 	directories []string
 	addresses   []testnet.Addresses
@@ -28,19 +28,19 @@ type ceremony struct {
 	arguments []string
 }
 
-func newCeremony(t *testing.T) *ceremony {
-	c := &ceremony{root: t.TempDir()}
+func newLaunchFixture(t *testing.T) *launchFixture {
+	f := &launchFixture{root: t.TempDir()}
 	var err error
-	c.addresses, err = localnet.ReserveAddresses(c.root, 4)
+	f.addresses, err = localnet.ReserveAddresses(f.root, 4)
 	require.NoError(t, err)
-	c.ownerKey = requireSuccess(t, "keygen", filepath.Join(c.root, "owner.key"))
-	c.arguments = []string{
-		"--name", "corvane", "--currency", "EUR", "--partitions", "2", "--decimal", "--accounts", filepath.Join(c.root, "accounts.csv"),
-		"--governance-threshold", "1", "--governance-keys", requireSuccess(t, "keygen", filepath.Join(c.root, "governance.key")),
-		"--registrar-key", requireSuccess(t, "keygen", filepath.Join(c.root, "registrar.key")),
+	f.ownerKey = requireSuccess(t, "keygen", filepath.Join(f.root, "owner.key"))
+	f.arguments = []string{
+		"--name", "corvane", "--currency", "EUR", "--partitions", "2", "--decimal", "--accounts", filepath.Join(f.root, "accounts.csv"),
+		"--governance-threshold", "1", "--governance-keys", requireSuccess(t, "keygen", filepath.Join(f.root, "governance.key")),
+		"--registrar-key", requireSuccess(t, "keygen", filepath.Join(f.root, "registrar.key")),
 	}
 	for index, name := range []string{"alpha", "beta", "gamma", "delta"} {
-		directory, addresses := filepath.Join(c.root, name), c.addresses[index]
+		directory, addresses := filepath.Join(f.root, name), f.addresses[index]
 		requireSuccess(t, "init --name "+name, directory)
 		editor := strings.NewReplacer("\n", "\r\n", "127.0.0.1:7400", addresses.Peer, "127.0.0.1:7401", addresses.API, "127.0.0.1:7402", addresses.Admin)
 		for _, file := range []string{"config.toml", "entry.toml"} {
@@ -48,9 +48,9 @@ func newCeremony(t *testing.T) *ceremony {
 			require.NoError(t, err)
 			writeUTF16(t, filepath.Join(directory, file), editor.Replace(string(text)))
 		}
-		c.directories, c.arguments = append(c.directories, directory), append(c.arguments, filepath.Join(directory, "entry.toml"))
+		f.directories, f.arguments = append(f.directories, directory), append(f.arguments, filepath.Join(directory, "entry.toml"))
 	}
-	return c
+	return f
 }
 
 func writeUTF16(t *testing.T, path, text string) {
@@ -60,40 +60,40 @@ func writeUTF16(t *testing.T, path, text string) {
 }
 
 // writeAccounts writes accounts of 12.50 each as a European spreadsheet does, and then extraRows.
-func (c *ceremony) writeAccounts(t *testing.T, count int, extraRows string) {
+func (f *launchFixture) writeAccounts(t *testing.T, count int, extraRows string) {
 	text := []byte("\ufeffOpening balances;;;\r\n;;;\r\nID;Owner Key;Balance;Kind\r\n")
 	for id := count; id > 0; id-- {
-		text = fmt.Appendf(text, "%d;%s;12,5;Account\r\n", id, strings.ToUpper(c.ownerKey))
+		text = fmt.Appendf(text, "%d;%s;12,5;Account\r\n", id, strings.ToUpper(f.ownerKey))
 	}
-	text = append(text, strings.ReplaceAll(extraRows, "KEY", c.ownerKey)...)
-	require.NoError(t, os.WriteFile(filepath.Join(c.root, "accounts.csv"), text, config.PublicFileMode))
+	text = append(text, strings.ReplaceAll(extraRows, "KEY", f.ownerKey)...)
+	require.NoError(t, os.WriteFile(filepath.Join(f.root, "accounts.csv"), text, config.PublicFileMode))
 }
 
-func (c *ceremony) createGenesis(t *testing.T, total string) (networkDirectory string) {
+func (f *launchFixture) createGenesis(t *testing.T, total string) (networkDirectory string) {
 	networkDirectory = t.TempDir()
-	requireSuccess(t, "genesis --total "+total, append(c.arguments, "--output", networkDirectory)...)
+	requireSuccess(t, "genesis --total "+total, append(f.arguments, "--output", networkDirectory)...)
 	return networkDirectory
 }
 
 func TestNetworkLaunchesFromSeparateDirectories(t *testing.T) {
-	c := newCeremony(t)
-	c.writeAccounts(t, 250_000, ";;;\r\n")
-	network := c.createGenesis(t, "3125000.00")
-	for _, directory := range c.directories {
+	f := newLaunchFixture(t)
+	f.writeAccounts(t, 250_000, ";;;\r\n")
+	network := f.createGenesis(t, "3125000.00")
+	for _, directory := range f.directories {
 		require.NoError(t, os.CopyFS(directory, os.DirFS(network)))
 		startNode(t, filepath.Join(directory, "config.toml"))
 	}
-	for _, addresses := range c.addresses {
+	for _, addresses := range f.addresses {
 		waitUntil(t, func() bool {
 			status, err := admin.Client{Address: addresses.Admin}.GetStatus(t.Context())
 			return err == nil && status.Ready
 		})
 	}
-	require.NotContains(t, requireSuccess(t, "doctor --config", filepath.Join(c.directories[0], "config.toml")), "fix:")
-	_, err := admin.Client{Address: c.addresses[0].Admin}.GetFaults(t.Context())
+	require.NotContains(t, requireSuccess(t, "doctor --config", filepath.Join(f.directories[0], "config.toml")), "fix:")
+	_, err := admin.Client{Address: f.addresses[0].Admin}.GetFaults(t.Context())
 	require.ErrorContains(t, err, "fault injection is disabled")
 
-	privateKey, err := os.ReadFile(filepath.Join(c.root, "owner.key"))
+	privateKey, err := os.ReadFile(filepath.Join(f.root, "owner.key"))
 	require.NoError(t, err)
 	writeUTF16(t, filepath.Join(network, netdir.OwnerKeysFile), "250000,"+string(privateKey))
 	requireSuccess(t, "pay --from 250000 --to 1 --amount 250 --wait credited --network", network)
@@ -101,7 +101,7 @@ func TestNetworkLaunchesFromSeparateDirectories(t *testing.T) {
 }
 
 func TestGenesisNamesBadInputAndWritesNothing(t *testing.T) {
-	c, output := newCeremony(t), filepath.Join(t.TempDir(), "network")
+	f, output := newLaunchFixture(t), filepath.Join(t.TempDir(), "network")
 	for extraRows, expected := range map[string]string{
 		"2;KEY;0;":                    "line 6: chain 2 is also on line 4",
 		"3;abc;0;":                    "line 6: owner",
@@ -113,42 +113,42 @@ func TestGenesisNamesBadInputAndWritesNothing(t *testing.T) {
 		"3;KEY;0,01;":                 "add up to 25.01, but --total is 25",
 		"3;KEY;1.250,00;":             "add up to 1275.00, but --total is 25",
 	} {
-		c.writeAccounts(t, 2, extraRows)
-		requireFailure(t, expected, "genesis --total 25", append(c.arguments, "--output", output)...)
+		f.writeAccounts(t, 2, extraRows)
+		requireFailure(t, expected, "genesis --total 25", append(f.arguments, "--output", output)...)
 	}
-	c.writeAccounts(t, 2, "")
-	partial := filepath.Join(c.root, "partial")
+	f.writeAccounts(t, 2, "")
+	partial := filepath.Join(f.root, "partial")
 	requireSuccess(t, "init --name partial --partitions 0", partial)
-	requireFailure(t, `"partial" has no node for partitions [1]`, "genesis --total 25 --dry-run", append(c.arguments, filepath.Join(partial, "entry.toml"))...)
+	requireFailure(t, `"partial" has no node for partitions [1]`, "genesis --total 25 --dry-run", append(f.arguments, filepath.Join(partial, "entry.toml"))...)
 	requireFailure(t, "already exists", "init --name partial", partial)
-	requireFailure(t, "file exists", "keygen", filepath.Join(c.root, "owner.key"))
-	requireSuccess(t, "genesis --total 25 --dry-run", append(c.arguments, "--output", output)...)
+	requireFailure(t, "file exists", "keygen", filepath.Join(f.root, "owner.key"))
+	requireSuccess(t, "genesis --total 25 --dry-run", append(f.arguments, "--output", output)...)
 	require.NoDirExists(t, output)
 }
 
 func TestDoctorNamesTheMistake(t *testing.T) {
-	c := newCeremony(t)
-	c.writeAccounts(t, 2, "")
-	network := c.createGenesis(t, "25")
-	c.writeAccounts(t, 4, "")
-	otherNetwork := c.createGenesis(t, "50")
-	configPath := filepath.Join(c.directories[0], "config.toml")
+	f := newLaunchFixture(t)
+	f.writeAccounts(t, 2, "")
+	network := f.createGenesis(t, "25")
+	f.writeAccounts(t, 4, "")
+	otherNetwork := f.createGenesis(t, "50")
+	configPath := filepath.Join(f.directories[0], "config.toml")
 	requireFailure(t, "copy the network's genesis.json", "doctor --config", configPath)
-	require.NoError(t, os.CopyFS(c.directories[0], os.DirFS(network)))
+	require.NoError(t, os.CopyFS(f.directories[0], os.DirFS(network)))
 	require.Contains(t, requireSuccess(t, "doctor --config", configPath), "start the node")
 
-	listener, err := net.Listen("tcp", c.addresses[0].Peer)
+	listener, err := net.Listen("tcp", f.addresses[0].Peer)
 	require.NoError(t, err)
 	requireFailure(t, "stop the program that uses the port", "doctor --config", configPath)
 	require.Contains(t, startNode(t, configPath)(), "peer.listen")
 	require.NoError(t, listener.Close())
 
-	require.NoError(t, os.CopyFS(c.directories[1], os.DirFS(otherNetwork)))
-	startNode(t, filepath.Join(c.directories[1], "config.toml"))
+	require.NoError(t, os.CopyFS(f.directories[1], os.DirFS(otherNetwork)))
+	startNode(t, filepath.Join(f.directories[1], "config.toml"))
 	waitUntil(t, func() bool {
 		stdout, _, exitCode := runCommand(t, "doctor --network", network)
 		return exitCode != 0 && strings.Contains(stdout, "the same genesis.json")
 	})
-	require.NoError(t, os.Rename(filepath.Join(otherNetwork, netdir.AccountsFile), filepath.Join(c.directories[0], netdir.AccountsFile)))
+	require.NoError(t, os.Rename(filepath.Join(otherNetwork, netdir.AccountsFile), filepath.Join(f.directories[0], netdir.AccountsFile)))
 	requireFailure(t, "belongs to another genesis file", "doctor --config", configPath)
 }

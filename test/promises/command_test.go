@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/audit"
-	"github.com/corvane-pay/cairn/internal/cli"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/test/harness"
 )
@@ -23,17 +21,17 @@ func TestAuditCommand(t *testing.T) {
 	network := harness.Launch(t, spec)
 	balancesPath := filepath.Join(t.TempDir(), "balances.csv")
 	runAudit := func(expectedExitCode int, expectedBalances string, arguments ...string) (report audit.Report) {
-		var stdout, stderr bytes.Buffer
 		arguments = append([]string{"audit", "--network", network.Path, "--json", "--balances", balancesPath}, arguments...)
-		require.Equal(t, expectedExitCode, cli.Run(network.NewContext(), arguments, &stdout, &stderr), "%s", &stderr)
-		require.NoError(t, json.Unmarshal(stdout.Bytes(), &report))
+		stdout, stderr, exitCode := harness.RunCommand(network.NewContext(), arguments...)
+		require.Equal(t, expectedExitCode, exitCode, stderr)
+		require.NoError(t, json.Unmarshal([]byte(stdout), &report))
 		balances, err := os.ReadFile(balancesPath)
 		require.NoError(t, err)
 		require.Equal(t, "chain,balance\n"+expectedBalances, string(balances))
 		return report
 	}
 
-	faults := newNemesis(t, network)
+	faults := newFaultScheduler(t, network)
 	faults.setFaults(network.ListNodes(), fault.Settings{HoldDelivery: true})
 	transfer := network.SignAsOwner(client.NewTransfer(0, client.Leg{Recipient: 1, Amount: 30}))
 	_, err := network.NewClient().Submit(network.NewContext(), transfer, client.SubmitOptions{})

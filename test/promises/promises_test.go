@@ -56,7 +56,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	t.Run(name, func(t *testing.T) {
 		network := harness.Launch(t, spec)
 		clients := startWorkload(t, network)
-		newNemesis(t, network).injectFaults(*faultCountFlag)
+		newFaultScheduler(t, network).injectFaults(*faultCountFlag)
 		network.RequireCleanAudit(audit.Options{StateOnly: true})
 		clients.stopSubmissions()
 

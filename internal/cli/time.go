@@ -2,14 +2,8 @@ package cli
 
 import (
 	"fmt"
-	"math"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/spf13/cobra"
-
-	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // timeLayouts are the unambiguous spellings of a time. Those without a zone mean UTC.
@@ -36,34 +30,4 @@ func parseTime(flagName, text string, dateOffset time.Duration) (time.Time, erro
 
 func formatTimestamp(unixMs int64) string {
 	return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z")
-}
-
-// decimalValue is a flag value. pflag's own integers would read "0100" as octal.
-type decimalValue uint64
-
-func addDecimalFlag(command *cobra.Command, name, usage string) *decimalValue {
-	value := new(decimalValue)
-	command.Flags().Var(value, name, usage)
-	return value
-}
-
-func (d *decimalValue) String() string { return strconv.FormatUint(uint64(*d), 10) }
-
-func (*decimalValue) Type() string { return "uint" }
-
-func (d *decimalValue) Set(text string) error {
-	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return fmt.Errorf("%q is not a whole number from 0 to %d", text, uint64(math.MaxUint64))
-	}
-	*d = decimalValue(value)
-	return nil
-}
-
-func parseChainID(text string) (protocol.ChainID, error) {
-	var id decimalValue
-	if err := id.Set(text); err != nil {
-		return 0, fmt.Errorf("chain ID: %w", err)
-	}
-	return protocol.ChainID(id), nil
 }
