@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // Config selects a network and how far its nodes are trusted.
@@ -137,5 +138,21 @@ func (c *Client) observeHeight(partition PartitionID, height uint64) {
 	highest := &c.heights[partition]
 	for current := highest.Load(); current < height && !highest.CompareAndSwap(current, height); {
 		current = highest.Load()
+	}
+}
+
+// shareFetch runs fetch once for all concurrent callers with the same key.
+func shareFetch[T any](ctx context.Context, c *Client, key string, fetch func(context.Context) (T, error)) (value T, err error) {
+	results := c.fetches.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout)
+		defer cancel()
+		return fetch(ctx)
+	})
+	select {
+	case result := <-results:
+		value, _ = result.Val.(T)
+		return value, result.Err
+	case <-ctx.Done():
+		return value, cairnv1.ConvertError(ctx.Err())
 	}
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -152,67 +151,4 @@ func (c *Client) GetNodeStatus(ctx context.Context, node Node) (*cairnv1.NodeSta
 		return nil, newProofError("node at %s has key %s, expected %v", node.Address, actual, node.Key)
 	}
 	return response.Status, nil
-}
-
-// SyncEpochs verifies the committee changes that a node knows, and returns the
-// latest committee. If minimum is positive, it tries nodes until one proves that epoch.
-func (c *Client) SyncEpochs(ctx context.Context, minimum uint64) (*EpochRecord, error) {
-	return callAnyNode(ctx, c, func(ctx context.Context, endpoint *nodepool.Endpoint) (*EpochRecord, error) {
-		for {
-			latest := c.verifier.LatestEpoch()
-			response, err := endpoint.Service.ListEpochChanges(ctx, &cairnv1.ListEpochChangesRequest{AfterEpoch: uint64(latest.Epoch)})
-			if err != nil {
-				return nil, err
-			}
-			for _, described := range response.Changes {
-				change, err := codec.Decode[protocol.EpochChange](described.Proof)
-				if err == nil {
-					err = c.verifier.AddEpochChange(change)
-				}
-				if err != nil {
-					return nil, newProofError("committee change after epoch %d: %v", c.verifier.LatestEpoch().Epoch, err)
-				}
-			}
-			if c.verifier.LatestEpoch().Epoch > latest.Epoch {
-				continue
-			}
-			if uint64(latest.Epoch) < minimum {
-				return nil, newProofError("no committee change proves epoch %d; the latest is %d", minimum, latest.Epoch)
-			}
-			return latest, nil
-		}
-	})
-}
-
-// verifyWithEpochs runs verify, after fetching committee changes
-// if certificate is from an epoch that the client has not seen.
-func (c *Client) verifyWithEpochs(ctx context.Context, certificate *protocol.Certificate, verify func() error) error {
-	if epoch := certificate.Header.Epoch; epoch > c.verifier.LatestEpoch().Epoch {
-		_, err := shareFetch(ctx, c, fmt.Sprint("epoch ", epoch), func(ctx context.Context) (*EpochRecord, error) {
-			return c.SyncEpochs(ctx, uint64(epoch))
-		})
-		if err != nil {
-			return err
-		}
-	}
-	if err := verify(); err != nil {
-		return newProofError("batch %d of partition %d: %v", certificate.Header.Height, certificate.Header.Partition, err)
-	}
-	return nil
-}
-
-// shareFetch runs fetch once for all concurrent callers with the same key.
-func shareFetch[T any](ctx context.Context, c *Client, key string, fetch func(context.Context) (T, error)) (value T, err error) {
-	results := c.fetches.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout)
-		defer cancel()
-		return fetch(ctx)
-	})
-	select {
-	case result := <-results:
-		value, _ = result.Val.(T)
-		return value, result.Err
-	case <-ctx.Done():
-		return value, cairnv1.ConvertError(ctx.Err())
-	}
 }

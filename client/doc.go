@@ -1,6 +1,6 @@
 // Package client is the Go client of a Cairn network.
 //
-//	c, err := client.New(ctx, client.Config{NetworkID: id, Addresses: []string{"10.0.0.1:7400"}})
+//	c, err := client.New(ctx, client.Config{NetworkID: id, Addresses: []string{"10.0.0.1:7401"}})
 //	if err != nil {
 //		return err
 //	}

@@ -44,6 +44,8 @@ type (
 	Network = protocol.Network
 	// EpochRecord names a committee.
 	EpochRecord = protocol.EpochRecord
+	// Certificate is a batch header with a quorum of votes.
+	Certificate = protocol.Certificate
 	// BlockProof is a block with its certificate.
 	BlockProof = protocol.BlockProof
 	// CertifiedBatch is a batch with its certificate.

@@ -118,8 +118,8 @@ func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
 	return err
 }
 
-// verdict is the part of an answer on which honest validators agree.
-type verdict struct {
+// answerSummary is the part of an answer on which honest validators agree.
+type answerSummary struct {
 	status                   cairnv1.Status
 	declineReason            string
 	blockHeight, batchHeight uint64
@@ -160,12 +160,12 @@ func (s *submission) collectConfirmations(ctx context.Context, waitForCredits bo
 		_, isMember := committee.FindMember(e.Key)
 		return !isMember
 	})
-	for counts := map[verdict]int{}; len(candidates) > 0; {
+	for counts := map[answerSummary]int{}; len(candidates) > 0; {
 		next, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, invoke)
 		if err != nil {
 			return nil, err
 		}
-		key := extractVerdict(next.answer)
+		key := summarizeAnswer(next.answer)
 		if counts[key]++; counts[key] > committee.FaultLimit() {
 			return key.buildAnswer(next.answer.Error.GetMessage()), nil
 		}
@@ -174,17 +174,17 @@ func (s *submission) collectConfirmations(ctx context.Context, waitForCredits bo
 	return nil, errNoAgreement
 }
 
-func extractVerdict(answer *cairnv1.SubmitResult) verdict {
+func summarizeAnswer(answer *cairnv1.SubmitResult) answerSummary {
 	legStatuses := make([]byte, len(answer.Credits))
 	for leg, credit := range answer.Credits {
 		legStatuses[leg] = byte(credit.Status)
 	}
-	return verdict{answer.Status, answer.DeclineReason, answer.BlockHeight, answer.BatchHeight, answer.Error.GetReason(), string(legStatuses)}
+	return answerSummary{answer.Status, answer.DeclineReason, answer.BlockHeight, answer.BatchHeight, answer.Error.GetReason(), string(legStatuses)}
 }
 
 // buildAnswer returns an answer with no field that only one validator vouches for,
 // except errorMessage.
-func (v verdict) buildAnswer(errorMessage string) *cairnv1.SubmitResult {
+func (v answerSummary) buildAnswer(errorMessage string) *cairnv1.SubmitResult {
 	answer := &cairnv1.SubmitResult{
 		Status: v.status, DeclineReason: v.declineReason, BlockHeight: v.blockHeight, BatchHeight: v.batchHeight,
 	}

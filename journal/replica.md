@@ -17,7 +17,7 @@ The cost is callback style in start-up code, and that page reads block a partiti
 second become about 300. It would also tie pruning to the slowest partition, and mix a restored partition's old
 tail with live records. Separate logs make reset, pruning and moving a partition independent.
 
-**Apply after the certificate's fsync.** The next height could start one fsync (2 ms, from the hardware table)
+**Apply after the certificate's fsync.** The next height could start one fsync (2 ms, taken from earlier measurements)
 earlier if the ledger applied first and reads waited separately. With a 40 ms batch interval that fsync is not on
 the critical path, so the simpler order stays.
 

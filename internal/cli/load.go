@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/loadgen"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
 )
@@ -169,7 +169,7 @@ func newLoadMergeCommand() *cobra.Command {
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		reports := make([]*loadgen.Report, len(paths))
 		for index, path := range paths {
-			text, err := os.ReadFile(path)
+			text, err := config.ReadText(path)
 			if err != nil {
 				return err
 			}

@@ -1,7 +1,7 @@
 // Package governance prepares, signs and submits the decisions that need a
 // threshold of governance keys: committee changes and lost-disk statements. A
 // proposal is a file of public data, so each key can sign on an offline machine.
-// The package may import client, netstatus, config and protocol.
+// The package may import client, netstatus, config, protocol and async.
 package governance
 
 import (

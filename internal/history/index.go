@@ -82,7 +82,7 @@ func (x *Index) NextHeight() protocol.BatchHeight { return x.open.lastHeight + 1
 func (x *Index) AddBatch(batch *protocol.CertifiedBatch) error {
 	header := &batch.Certificate.Header
 	if header.Height != x.NextHeight() {
-		return fmt.Errorf("history index of partition %d got batch %d, expected %d", x.partition, header.Height, x.NextHeight())
+		return fmt.Errorf("history index of partition %d received batch %d, expected %d", x.partition, header.Height, x.NextHeight())
 	}
 	var entry Entry
 	for index := range batch.Body.Blocks {

@@ -81,7 +81,7 @@ func (d *download) finishFetch(err error) {
 	}
 }
 
-// retryItems queues items for the sources that have not failed, or gives them up if there are none.
+// retryItems queues items for the sources that have not failed, or abandons them if there are none.
 func (d *download) retryItems(items []item, failedSources []*source) {
 	switch {
 	case len(items) == 0:

@@ -111,7 +111,7 @@ func (d *download) expireRequest(request *pendingRequest) {
 	d.requestChunks()
 }
 
-// abandonExhaustedChunks gives up the queued chunks that only silent sources could still serve.
+// abandonExhaustedChunks removes the queued chunks that only silent sources could still serve.
 func (d *download) abandonExhaustedChunks() {
 	for _, queued := range d.queue {
 		if !queued.isAnswered && d.areSourcesExhausted(queued.failedSources) {

@@ -80,8 +80,8 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 		result.discovered, result.storedBytes = append(result.discovered, children...), result.storedBytes+len(answer)
 	}
 	if len(d.planner.localKeys) > 0 {
-		for _, each := range stored {
-			result.storedKeys = append(result.storedKeys, each.Key)
+		for _, storedItem := range stored {
+			result.storedKeys = append(result.storedKeys, storedItem.Key)
 		}
 	}
 	result.err = store.Import(stored)

@@ -125,7 +125,7 @@ func (s *Service) choosePivot(attempt *restore) {
 	candidates := slices.DeleteFunc(attempt.candidates, func(offered *candidate) bool {
 		return !attempt.callbacks.IsAcceptable(offered.certificates[0])
 	})
-	// A third of the peers may be faulty, so their word alone does not refuse a chain.
+	// A third of the peers may be faulty, so their answers alone do not refuse a chain.
 	canRefuse := len(attempt.responders) > len(s.config.Sender.ListPeers())/3
 	attempt.candidates, attempt.responders = nil, nil
 	mostSources := 0

@@ -112,7 +112,7 @@ func (d *download) penalizeSource(failed *source, backoff, demotion time.Duratio
 
 func (d *download) isMajority(sourceCount int) bool { return 2*sourceCount > len(d.sources) }
 
-// areSourcesExhausted reports whether to give up the items that failedSources did
+// areSourcesExhausted reports whether to abandon the items that failedSources did
 // not serve. A silent minority must not block a refusal, and so delay all other chains.
 func (d *download) areSourcesExhausted(failedSources []*source) bool {
 	return d.isMajority(len(failedSources)) &&

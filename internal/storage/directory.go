@@ -149,8 +149,8 @@ func (d *Directory) MeasureUsage() (vfs.DiskUsage, error) { return d.files.GetDi
 
 // Close closes the logs and the store, and then releases the lock.
 func (d *Directory) Close() (err error) {
-	for index := len(d.closers) - 1; index >= 0; index-- {
-		err = errors.Join(err, d.closers[index].Close())
+	for _, closer := range slices.Backward(d.closers) {
+		err = errors.Join(err, closer.Close())
 	}
 	return err
 }

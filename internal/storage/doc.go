@@ -3,7 +3,7 @@
 // above both. docs/internals/storage.md gives the formats.
 //
 // Calls block and are safe for concurrent use. A failed write has an unknown
-// outcome and is never retried: the log or store that suffered it returns the
+// outcome and is never retried: the log or store in which it failed returns the
 // same error until it is opened again.
 //
 // The package may import codec, merkle, protocol, chain and fault.

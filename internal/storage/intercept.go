@@ -18,7 +18,7 @@ type interceptedFS struct {
 	onWriteError func(error)
 }
 
-// InjectFaults returns a file system that suffers the faults of injector.
+// InjectFaults returns a file system that applies the faults of injector.
 func InjectFaults(files vfs.FS, injector *fault.Injector) vfs.FS {
 	return &interceptedFS{files, injector, func(error) {}}
 }

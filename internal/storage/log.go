@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -53,98 +52,6 @@ type Log struct {
 	active     segmentIndex
 	buffer     []byte
 	err        error
-}
-
-// Recovered is what OpenLog found beside the certified batches.
-type Recovered struct {
-	VotingState []byte
-	// Bodies holds the uncertified bodies by header hash.
-	Bodies map[protocol.Hash][]byte
-	// Empty reports a new log. Damaged reports that records which had been synced
-	// were lost. The voting state is then dropped, so that the loss stays visible.
-	Empty, Damaged bool
-}
-
-// OpenLog opens or creates the log in directory. It rewrites the valid part of
-// the last segment, because the page cache can hold bytes whose fsync failed.
-func OpenLog(files vfs.FS, directory string, segmentBytes int, faults *fault.Injector) (*Log, Recovered, error) {
-	log, err := newLog(files, directory)
-	if err != nil {
-		return nil, Recovered{}, err
-	}
-	log.segmentBytes, log.faults = segmentBytes, faults
-	recovered, err := log.recoverSegments()
-	if err != nil {
-		return nil, Recovered{}, fmt.Errorf("open batch log %s: %w", directory, err)
-	}
-	return log, recovered, nil
-}
-
-func newLog(files vfs.FS, directory string) (*Log, error) {
-	indexes, err := lru.New[segmentID, []batchExtents](cachedIndexCount)
-	return &Log{files: files, directory: directory, indexes: indexes}, err
-}
-
-func (l *Log) recoverSegments() (Recovered, error) {
-	if err := createDirectory(l.files, l.directory); err != nil {
-		return Recovered{}, err
-	}
-	view, obsolete, err := l.listSegments()
-	if err := errors.Join(err, l.removeSegments(obsolete)); err != nil {
-		return Recovered{}, err
-	}
-	if len(view.firsts) == 0 {
-		return Recovered{Empty: true}, l.startSegment(logView{firsts: []protocol.BatchHeight{1}}, nil)
-	}
-	last := view.getLastSegment()
-	content, err := readFile(l.files, l.getPath(last))
-	if err != nil {
-		return Recovered{}, err
-	}
-	validBytes := indexSegment(last.first, content).size
-	isDamaged := hasMarkerAfter(content, validBytes)
-	var entries []Entry
-	for offset := 0; offset < validBytes; {
-		entry, _ := parseRecord(content[offset:])
-		offset += recordHeaderBytes + len(entry.Data)
-		if !isDamaged || entry.Kind != EntryVotingState {
-			entries = append(entries, entry)
-		}
-	}
-	if err := l.startSegment(view, entries); err != nil {
-		return Recovered{}, err
-	}
-	return l.active.copyRecovered(isDamaged), nil
-}
-
-func (s *segmentIndex) copyRecovered(isDamaged bool) Recovered {
-	recovered := Recovered{VotingState: slices.Clone(s.votingState), Bodies: map[protocol.Hash][]byte{}, Damaged: isDamaged}
-	for _, body := range s.uncertified {
-		recovered.Bodies[body.entry.HeaderHash] = slices.Clone(body.entry.Data)
-	}
-	return recovered
-}
-
-// listSegments returns the segments of the latest generation, and those of earlier ones.
-func (l *Log) listSegments() (view logView, obsolete []segmentID, err error) {
-	names, err := l.files.List(l.directory)
-	if err != nil {
-		return view, nil, err
-	}
-	slices.Sort(names)
-	for _, name := range slices.Backward(names) {
-		var id segmentID
-		if _, parseErr := fmt.Sscanf(name, segmentNameFormat, &id.generation, &id.first); parseErr != nil {
-			continue
-		}
-		if len(view.firsts) == 0 || id.generation == view.generation {
-			view.generation, view.firsts = id.generation, append(view.firsts, id.first)
-		} else {
-			obsolete = append(obsolete, id)
-		}
-	}
-	slices.Reverse(view.firsts)
-	return view, obsolete, nil
 }
 
 func (l *Log) getPath(id segmentID) string {
@@ -299,85 +206,6 @@ func (l *Log) removeSegments(ids []segmentID) error {
 		}
 	}
 	return nil
-}
-
-// MeasureSize returns the total size of the log's files in bytes.
-func (l *Log) MeasureSize() (size uint64, err error) {
-	view := l.view.Load()
-	for _, first := range view.firsts {
-		info, err := l.files.Stat(l.getPath(segmentID{view.generation, first}))
-		if err != nil {
-			return 0, err
-		}
-		size += uint64(info.Size())
-	}
-	return size, nil
-}
-
-// Bounds returns the first and last durable heights. An empty log has last = first - 1.
-func (l *Log) Bounds() (first, last protocol.BatchHeight) {
-	view := l.view.Load()
-	return view.firsts[0], view.firsts[len(view.firsts)-1] + protocol.BatchHeight(len(view.batches)) - 1
-}
-
-// ReadBatch returns the encoded certificate and body at height. The error wraps
-// ErrPruned, ErrNotFound or ErrCorrupt, unless the file system fails.
-func (l *Log) ReadBatch(height protocol.BatchHeight) (certificate, body []byte, err error) {
-	if certificate, body, err = l.readBatchInView(l.view.Load(), height); err == nil {
-		return certificate, body, nil
-	}
-	if first, _ := l.Bounds(); height < first {
-		err = ErrPruned
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = errors.Join(ErrCorrupt, err)
-	}
-	return nil, nil, fmt.Errorf("read batch %d of %s: %w", height, l.files.PathBase(l.directory), err)
-}
-
-func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certificate, body []byte, err error) {
-	segmentCount, _ := slices.BinarySearch(view.firsts, height+1)
-	if segmentCount == 0 {
-		return nil, nil, ErrNotFound
-	}
-	id, batches := segmentID{view.generation, view.firsts[segmentCount-1]}, view.batches
-	isClosed := segmentCount < len(view.firsts)
-	if !isClosed && height-id.first >= protocol.BatchHeight(len(batches)) {
-		return nil, nil, ErrNotFound
-	}
-	file, err := l.files.Open(l.getPath(id))
-	if err != nil {
-		return nil, nil, err
-	}
-	defer func() {
-		if err = errors.Join(err, file.Close()); err != nil {
-			l.indexes.Remove(id) // A transient read error may have produced the index.
-		}
-	}()
-	if isClosed {
-		if batches, err = l.loadIndex(id, file); err != nil {
-			return nil, nil, err
-		}
-	}
-	if height-id.first >= protocol.BatchHeight(len(batches)) {
-		return nil, nil, ErrCorrupt
-	}
-	// The many small reads that build an index use the page cache; the batch does not.
-	file = bypassCache(file)
-	extents := batches[height-id.first]
-	certificate, certificateErr := extents.certificate.readData(file, EntryCertificate, height)
-	body, bodyErr := extents.body.readData(file, EntryBody, height)
-	return certificate, body, errors.Join(certificateErr, bodyErr)
-}
-
-func (l *Log) loadIndex(id segmentID, file vfs.File) ([]batchExtents, error) {
-	if batches, found := l.indexes.Get(id); found {
-		return batches, nil
-	}
-	batches, err := locateBatches(id.first, file)
-	if err == nil {
-		l.indexes.Add(id, batches)
-	}
-	return batches, err
 }
 
 // Close closes the log's file.

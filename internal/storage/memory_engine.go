@@ -11,7 +11,7 @@ import (
 )
 
 // MemoryEngine is a deterministic Engine for tests and the simulator. It can
-// lose unsynced writes, and it fails for good on an injected full disk, write
+// lose unsynced writes, and it fails permanently on an injected full disk, write
 // error or sync error.
 type MemoryEngine struct {
 	faults *fault.Injector

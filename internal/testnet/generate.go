@@ -116,7 +116,7 @@ func Generate(directory string, spec Spec, addresses []Addresses) ([]Node, error
 	}
 	nodes := spec.ListNodes()
 	if len(addresses) != len(nodes) {
-		return nil, fmt.Errorf("got addresses for %d nodes, expected %d", len(addresses), len(nodes))
+		return nil, fmt.Errorf("addresses has %d elements, expected %d", len(addresses), len(nodes))
 	}
 	if err := PrepareDirectory(directory); err != nil {
 		return nil, err

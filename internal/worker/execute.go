@@ -91,7 +91,7 @@ func countTasks(changeCount int) int { return (changeCount + changesPerTask - 1)
 
 // runChanges calls work in parallel for each index of changes. It then registers
 // the loaded workers and refuses the chains whose local data has failed, so that
-// only errors that condemn the batch remain in changes.
+// only errors that invalidate the batch remain in changes.
 func (l *Ledger) runChanges(changes []change, work func(index int)) {
 	l.config.Loop.RunParallel(countTasks(len(changes)), func(task int) {
 		start, end := task*changesPerTask, min((task+1)*changesPerTask, len(changes))

@@ -28,7 +28,7 @@ type Ledger struct {
 	// uncovered is the sentinel of the ring of workers with uncovered effects.
 	uncovered      worker
 	uncoveredCount int
-	cohorts        []*cohort // of the workers in uncovered, oldest first
+	buckets        []*timestampBucket // of the workers in uncovered, oldest first
 	// newChains holds the chains that have a block and no checkpoint.
 	newChains map[protocol.ChainID]struct{}
 	// unsaved holds the workers that are not running, or were not at the last savepoint.

@@ -7,20 +7,20 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// cohort counts the uncovered chains that first changed at one timestamp.
-type cohort struct {
+// timestampBucket counts the uncovered chains that first changed at one timestamp.
+type timestampBucket struct {
 	timestamp  protocol.Timestamp
 	chainCount int
 }
 
 func (l *Ledger) markUncovered(w *worker, height protocol.BatchHeight, timestamp protocol.Timestamp) {
-	if len(l.cohorts) == 0 || l.cohorts[len(l.cohorts)-1].timestamp != timestamp {
-		l.cohorts = append(l.cohorts, &cohort{timestamp: timestamp})
+	if len(l.buckets) == 0 || l.buckets[len(l.buckets)-1].timestamp != timestamp {
+		l.buckets = append(l.buckets, &timestampBucket{timestamp: timestamp})
 	}
-	w.uncoveredSince, w.cohort, w.older, w.newer = height, l.cohorts[len(l.cohorts)-1], l.uncovered.older, &l.uncovered
+	w.uncoveredSince, w.bucket, w.older, w.newer = height, l.buckets[len(l.buckets)-1], l.uncovered.older, &l.uncovered
 	w.older.newer, w.newer.older = w, w
 	l.uncoveredCount++
-	w.cohort.chainCount++
+	w.bucket.chainCount++
 }
 
 func (l *Ledger) markCovered(w *worker) {
@@ -29,13 +29,13 @@ func (l *Ledger) markCovered(w *worker) {
 	}
 	w.older.newer, w.newer.older = w.newer, w.older
 	l.uncoveredCount--
-	w.cohort.chainCount--
-	w.uncoveredSince, w.cohort, w.older, w.newer = 0, nil, nil, nil
-	if len(l.cohorts) > 2*l.uncoveredCount { // Empty cohorts accumulate behind a chain that is down.
-		l.cohorts = slices.DeleteFunc(l.cohorts, func(c *cohort) bool { return c.chainCount == 0 })
+	w.bucket.chainCount--
+	w.uncoveredSince, w.bucket, w.older, w.newer = 0, nil, nil, nil
+	if len(l.buckets) > 2*l.uncoveredCount { // Empty buckets accumulate behind a chain that is down.
+		l.buckets = slices.DeleteFunc(l.buckets, func(c *timestampBucket) bool { return c.chainCount == 0 })
 	}
-	for len(l.cohorts) > 0 && l.cohorts[0].chainCount == 0 {
-		l.cohorts = l.cohorts[1:]
+	for len(l.buckets) > 0 && l.buckets[0].chainCount == 0 {
+		l.buckets = l.buckets[1:]
 	}
 }
 
@@ -51,7 +51,7 @@ func (l *Ledger) iterateUncovered(yield func(*worker) bool) {
 // every change which is not overdue by its deadline.
 func (l *Ledger) computeCheckpointRate(timestamp protocol.Timestamp) (rate float64) {
 	chainCount := 0
-	for _, c := range l.cohorts {
+	for _, c := range l.buckets {
 		if deadline := c.timestamp.Add(l.config.Network.CheckpointInterval); deadline > timestamp {
 			chainCount += c.chainCount
 			rate = max(rate, float64(chainCount)/deadline.Sub(l.timestamp).Seconds())
@@ -72,7 +72,7 @@ func (l *Ledger) selectCheckpoints(timestamp protocol.Timestamp, requested []pro
 	isEligible := func(id protocol.ChainID) bool { return l.IsRunning(id) && (skip == nil || !skip(id)) }
 	var selected []protocol.ChainID
 	for w := range l.iterateUncovered {
-		age := timestamp.Sub(w.cohort.timestamp)
+		age := timestamp.Sub(w.bucket.timestamp)
 		if len(selected) == limit || age < interval/2 || age < interval && float64(len(selected)) >= quota {
 			break
 		}
@@ -102,7 +102,7 @@ func (l *Ledger) HasDueCheckpoints(timestamp protocol.Timestamp, skip func(proto
 func (l *Ledger) FindOldestUncovered(skip func(protocol.ChainID) bool) (timestamp protocol.Timestamp, found bool) {
 	for w := range l.iterateUncovered {
 		if skip == nil || !skip(w.id) {
-			return w.cohort.timestamp, true
+			return w.bucket.timestamp, true
 		}
 	}
 	return 0, false

@@ -75,7 +75,7 @@ type worker struct {
 	stored      *checkpoint // the last one known to be in the store; nil if there is none
 	queuedSaves int
 	cause       error
-	cohort      *cohort
+	bucket      *timestampBucket
 	// older and newer link the workers that have uncovered effects.
 	older, newer *worker
 }
