@@ -1,0 +1,73 @@
+# Scaling out to 1,280 nodes
+
+## Problem
+
+The target is 40 validators of 32 nodes on one-core machines. There a message costs about 45 us of CPU at each end, and
+the first packet to a peer that was silent for 30 s can take seconds (both taken from elsewhere). One machine cannot
+run 1,280 nodes, so each dimension was measured alone: 7 x 32 and 10 x 32 for the partition count, 40 x 3 for the
+committee size. All measurements are from a shared 32-core AMD EPYC machine at a load average of 30 to 190, with
+`cairn localnet up` or `cairn deploy`, and `cairn load`. Latencies are therefore only indicative. They are single
+runs unless three values are given.
+
+| Quantity | Measured | At 40 x 32 (estimated) |
+|---|---|---|
+| Node CPU at 937 payments/s per partition, 250 ms batches | 40 x 3: mean 9.7%, maximum 25.5% | 13% |
+| Node CPU with 3,600 credits/s | 4 x 4: 29% to 32% | 25% to 30% for the top merchant's partition |
+| Idle node CPU | 4 x 2: 2.2%; 7 x 32: 2.5%; 40 x 3: 2.6% | 3% |
+| Idle messages sent per node | 7 x 32: mean 11/s | 15/s |
+| Resident memory | 85 MB idle; 124 MB under load; at most 159 MB after 140 s | The same: 82 MB measured at start, with 1,280 addresses |
+| Start with genesis import, 2 GB in 32 partitions | 0.5 s of CPU per node, 8 of 1,280 nodes running | |
+| `deploy generate`, 1,280 nodes, 2 GB | 12 s, 30 MB of files | |
+| `status` | 224 nodes: 0.19 s; 320 nodes: 1.2 s, with 1 s of CPU | 4 s of CPU |
+| `audit`, 250,000 chains, pruned | 224 nodes: 7.7 s; 320 nodes: 17 s | About 60 s of CPU |
+
+Eight nodes on one core would need about 105% of it, so 160 such machines are not expected to hold 30,000 payments/s.
+
+## Who sends a delivery
+
+At first the source leader sent each batch to the 31 other leaders. All leaders change at the same instant, so each term
+opened about 500 connections that had closed since their last use, on the path of every payment.
+
+| Option | Result |
+|---|---|
+| Open the connections before the term | Not built. Any failover changes the set of leaders, and each leader still sends 31 deliveries. |
+| Relay through the source leader's own node for the destination | Not built. It adds a hop between validators. |
+| The destination leader's own validator sends, from its node for the source | Chosen. That node has the batch anyway, and the connection already carries notices. |
+
+Measured alternately, 7 x 32, 4,000 payments/s for 13 s, 250 ms batches, 5 s terms. Every payment was credited, with no retry.
+
+| Sender | Mean connections per node | Mean node CPU | p99 |
+|---|---|---|---|
+| Source leader | 65, 69, 66 | 8.1%, 8.1%, 7.7% | 771, 720, 758 ms |
+| Destination's validator | 48, 49, 49 | 7.6%, 8.0%, 7.7% | 774, 790, 682 ms |
+
+CPU and latency are equal within the noise, as expected where a connection opens in a millisecond. The gain on a
+network with slow first packets was not measured here. The largest connection count barely fell (122 to 143, against 128
+to 136). The likely cause is the launch, where rounds time out: after a timeout a leader still sends to all others.
+
+The first version stalled in the random-fault test. Acks have no retries of their own, so a node that had missed its
+sibling's leader notice never sent them, while the source leader saw that validator voting and did not either. Now a
+retried message makes the leader send its acks directly as well, and a delivery from another validator repeats the notice.
+
+## Load generators
+
+Shards took every n-th payment, so each of them submitted to all 32 partitions, mostly one payment per message, and each
+entry node filled its own cache of recipients. Each also read from all nodes for the history. Now a shard takes the
+senders of few partitions and the reads of few validators. Measured alternately for one of 32 shards on one core
+(937 payments/s for 8 s, 4 x 32): 3.5, 3.0 and 3.5 s of CPU before, and 2.4, 2.6 and 2.5 s after.
+
+## Rehearsal
+
+10 x 32 on 40 loopback hosts, 2,000 payments/s for 40 s. Three hosts were killed, and then a whole validator was wiped.
+All 80,000 payments were credited and the audit found no violation. The p99 of a second was 0.7 to 1.2 s at first, up to
+2.1 s after the hosts failed, and up to 10.8 s after the wipe, with the machine at a load average near 190.
+
+## Wrong guesses, and what is left
+
+- Memory per process, genesis import and the fan-out of `status` were suspects. None needed a change.
+- Idle CPU does not depend on the node count. One thread, probably the Go runtime's monitor, woke 260 times a second and used 45% of it.
+- The next bottleneck that grows with the partition count is the 31 certified notices per node and batch: 140 of the 160
+  messages a second of the median node at 7 x 32. Sending them through one node per validator would leave three messages
+  per batch, and save an estimated 1.3% of a core per node at 250 ms batches. It adds a round trip to each vote and needs
+  a failover for that node, so it was not built.
+- At 40 x 3, signature checks take 27% of a node's CPU and execution 26%.
