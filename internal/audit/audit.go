@@ -35,8 +35,9 @@ const (
 	// tailBatchCount replaces it while the chains of a pruning network are listed.
 	tailBatchCount = 1 << 14
 
-	statusTimeout = 3 * time.Second
-	callTimeout   = 15 * time.Second
+	// DefaultNodeTimeout is the default of Options.NodeTimeout.
+	DefaultNodeTimeout = 3 * time.Second
+	callTimeout        = 15 * time.Second
 	// cutTimeout bounds the wait for a partition to certify a batch after a given time.
 	cutTimeout   = 5 * time.Second
 	pollInterval = 50 * time.Millisecond
@@ -55,6 +56,8 @@ type Options struct {
 	TraceFiles []string
 	// ClockSkew bounds the difference between the clocks of nodes and load generators.
 	ClockSkew time.Duration
+	// NodeTimeout is the wait for a node's status, after which the node stays unchecked.
+	NodeTimeout time.Duration
 	// At, if not zero, is the time of Report.Ledger. It needs history from genesis.
 	At time.Time
 	// StateOnly starts from the listed state even if the nodes hold every batch.

@@ -100,7 +100,7 @@ func (p *partition) queryChannels(ctx context.Context, channels []*channelAudit,
 			}
 			request.Queries = append(request.Queries, query)
 		}
-		response, err := nodepool.Call(ctx, p.listCandidates(chunkIndex), statusTimeout, func(ctx context.Context, target *node) (*cairnv1.GetChannelsResponse, error) {
+		response, err := nodepool.Call(ctx, p.listCandidates(chunkIndex), DefaultNodeTimeout, func(ctx context.Context, target *node) (*cairnv1.GetChannelsResponse, error) {
 			response, err := target.Service.GetChannels(ctx, request)
 			if err == nil && (len(response.States) != len(request.Queries) || slices.ContainsFunc(response.States, hasError)) {
 				err = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "some chains are not available")

@@ -67,7 +67,7 @@ func (a *auditor) surveyNodes(ctx context.Context) error {
 func (a *auditor) surveyNode(ctx context.Context, target *node) {
 	a.callSlots <- struct{}{}
 	defer func() { <-a.callSlots }()
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.options.NodeTimeout, DefaultNodeTimeout))
 	defer cancel()
 	response, err := target.Service.GetStatus(ctx, &cairnv1.GetStatusRequest{})
 	if err != nil {

@@ -34,6 +34,7 @@ func newAuditCommand() *cobra.Command {
 	flags.StringArrayVar(&options.HistoryFiles, "history", nil, "history `file` of cairn load; more files may follow")
 	flags.BoolVar(&options.CompleteHistory, "complete-history", false, "the histories hold every payment since genesis, so balances must match them")
 	flags.StringArrayVar(&options.TraceFiles, "trace", nil, "trace `file` of a node; may be repeated (default: those in the network directory)")
+	flags.DurationVar(&options.NodeTimeout, "node-timeout", audit.DefaultNodeTimeout, "how long to wait for each node's status")
 	flags.DurationVar(&options.ClockSkew, "clock-skew", defaultAuditClockSkew, "largest difference between the clocks that wrote histories and traces")
 	flags.BoolVar(&options.StateOnly, "state-only", false, "start from the current state even if a node has every batch")
 	balancesPath := flags.String("balances", "", "write each chain's balance to this CSV `file`")

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/internal/config"
@@ -56,7 +57,7 @@ func newDeployGenerateCommand() *cobra.Command {
 		}
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "%d nodes on %d hosts, at most %d on one, whose memory limits total %s.\n",
-				report.Nodes, report.Hosts, report.MaxNodesPerHost, config.ByteSize(report.MaxNodesPerHost)*options.Spec.Config.MemoryLimit)
+				report.Nodes, report.Hosts, report.MaxNodesPerHost, humanize.IBytes(uint64(report.MaxNodesPerHost)*uint64(options.Spec.Config.MemoryLimit)))
 			fmt.Fprintf(output, "Every partition keeps its quorum if any %d hosts fail.\n", report.ToleratedHostFailures)
 			if !options.IsTestNetwork {
 				fmt.Fprintf(output, "Before a node starts, put its validator's key in its directory as %s.\n", testnet.KeyFile)

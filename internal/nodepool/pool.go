@@ -27,7 +27,8 @@ const (
 	maxResponseBytes = 256 << 20
 	// failurePenalty is how long a failed node is ranked after the others.
 	failurePenalty = 10 * time.Second
-	dialTimeout    = 3 * time.Second
+	// dialTimeout does not delay a failover: calls, streams and sessions have shorter limits.
+	dialTimeout = 15 * time.Second
 	// pingTimeout is the idle time before a connection is probed, and the time
 	// allowed for the answer.
 	pingTimeout = 10 * time.Second
