@@ -30,6 +30,9 @@ const (
 	// progressTimeout detects a node that is cut off from the other validators. It
 	// exceeds a leader change, during which no other node would do better.
 	progressTimeout = 900 * time.Millisecond
+	// slowResultLatency detects a node that lags behind the other validators.
+	slowResultLatency   = 500 * time.Millisecond
+	minSlowNodeInterval = time.Second
 	// resultTimeout detects a node that drops single operations.
 	resultTimeout       = 10 * time.Second
 	maxTimeoutDoublings = 3

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,9 @@ type pipeline struct {
 	failedSessions int
 	// sessionError is why the latest of them ended.
 	sessionError error
+	// slowNodeCount counts the consecutive sessions that leaveSlowNode ended, the latest at lastSlowNodeAt.
+	slowNodeCount  int
+	lastSlowNodeAt time.Time
 }
 
 // enqueue takes ownership of request.
@@ -140,7 +144,23 @@ func (p *pipeline) checkTimers(now time.Time) {
 		if err := p.session.detectStall(now, p.failedSessions); err != nil {
 			p.session.cancel(err)
 		}
+		p.leaveSlowNode(now)
 	}
+}
+
+// leaveSlowNode ends the session with a node that answers late, which is usually
+// one that lags behind the quorum. If other nodes are no faster, it does so less
+// and less often, since each change repeats the unanswered requests.
+func (p *pipeline) leaveSlowNode(now time.Time) {
+	elapsed, interval := now.Sub(p.lastSlowNodeAt), minSlowNodeInterval<<p.slowNodeCount
+	if p.session.latency < slowResultLatency || elapsed < interval {
+		return
+	}
+	if p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings); elapsed > 2*interval {
+		p.slowNodeCount = 0
+	}
+	p.lastSlowNodeAt = now
+	p.session.cancel(fmt.Errorf("a result took %v", p.session.latency.Round(time.Millisecond)))
 }
 
 // checkDeadlines completes the requests whose context has ended, and ends a

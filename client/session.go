@@ -25,6 +25,8 @@ type session struct {
 	responseAt, resultAt time.Time
 	// nodeIdle is the time for which the node reports having applied no batch.
 	nodeIdle time.Duration
+	// latency is the time that the latest answered submission took.
+	latency time.Duration
 }
 
 // detectStall returns an error if another node is likely to do better. The limits
@@ -175,7 +177,9 @@ func (p *pipeline) receiveResponse(stream *submitStream, endpoint *nodepool.Endp
 func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *request {
 	request := p.inFlight[tag]
 	if request != nil {
-		p.removeInFlight(request)
+		if p.removeInFlight(request); request.leg == wholeOperation {
+			p.session.latency = now.Sub(request.sentAt)
+		}
 	}
 	if request == nil || !request.scheduleRetry(now, failure) {
 		p.session.resultAt, p.failedSessions, p.sessionError = now, 0, nil

@@ -58,7 +58,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	tuning := Tuning{
 		Runtime: RuntimeOptions{
 			SiblingTimeout:   500 * time.Millisecond,
-			GCPercent:        200,
+			GCPercent:        400,
 			GoMemoryBytes:    goMemoryPercent * percentBytes,
 			HugePageBytes:    goMemoryPercent * percentBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
