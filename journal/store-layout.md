@@ -40,4 +40,5 @@ The last four rows are one run each, with the default `GOGC`.
 Wrong guess: batches would lose by write amplification. Sorted batches write no more than ingestion does. They lose on
 time, probably because everything is copied through one memtable and flushed by one goroutine. Chunks with overlapping
 key ranges cost a quarter more bytes, which is why state sync requests items in key order. Record pages have since moved
-to direct I/O: see `direct-io.md`.
+to direct I/O, as have the logs, because buffered writes cost 4 to 6 ms of CPU per MB on virtual machines and delayed
+log fsyncs (taken from the message of commit c2b10d8).

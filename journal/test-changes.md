@@ -16,9 +16,13 @@ table checked them against `git log -p`. A mutation is a deliberate bug that the
 | `test/promises`, 1ca5dec: fault duration is a flag | The same: the default is the former constant. |
 | `test/clientapi`, 656016a; `test/promises`, 9778d63 | Cleanup and renaming only. |
 
-## Not yet checked independently
+## Archive tests
 
-The author of the verdicts above made these two changes in `test/archive`.
+The author of the verdicts above made these two changes in `test/archive`. Another model had diagnosed the same two
+failures before it saw the changes, and then read them. The first is as strict: the assertions are unchanged, and the flip
+again hits a record. The second is as strict too: detection is still required before the next payment, and the discard
+is a new assertion. In that model's failing run the corruption was found during the start, so this test does not reliably
+cover a running node that stays up after it finds corruption.
 
 | Test | Why it was wrong | Replacement |
 |---|---|---|

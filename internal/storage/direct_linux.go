@@ -11,7 +11,7 @@ import (
 )
 
 // Logs and restored record pages are written once and seldom read, so they
-// bypass the page cache. journal/direct-io.md has the measurements.
+// bypass the page cache. See journal/store-layout.md.
 const (
 	blockBytes        = 4 << 10
 	directBufferBytes = 1 << 20
