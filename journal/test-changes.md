@@ -28,3 +28,15 @@ cover a running node that stays up after it finds corruption.
 |---|---|---|
 | `TestDamagedArchiveIsDetectedAndRefillsFromAnother` | It flipped byte 23,210 of a segment whose records ended at byte 8,640 (measured), so it damaged only padding. | It flips the byte at a third of the records. |
 | `TestValidatorAndArchiveRebuildACorruptStore` | It polled for the corruption marker. A node that finds corruption while starting now discards the store, marker included, at once. | It waits for the marker or the discard, and in the end also requires the discard. |
+
+## `TestForgedOwnerSignatureIsNeverCertified`
+
+After 00e93d8 its coverage assertion failed for 5 validators. No guarantee was violated. The case needs the forged
+signature to be checked by a half without which the other members make a quorum, and the test drew both the Byzantine
+members and the operation digests at random. With 5 members, 8 of 10 seeds never reached it (measured). The commit only
+changed the order of events, and so the draws.
+
+The replacement puts the Byzantine members and every operation in one half, and requires the case in each run instead
+of once per committee size. It reached the case in 120 of 120 runs, and it detects the mutation that removes the
+per-half rule from `HasEnoughVotes` (both measured). The six former runs remain, with their safety assertion, as
+`TestForgedOwnerSignatureInARandomHalfIsNeverCertified`.

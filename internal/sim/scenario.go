@@ -15,6 +15,8 @@ type scenario struct {
 	options                                        replica.Options
 	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.
 	onlyForgesSignatures bool
+	// byzantineHalf, if not nil, contains every Byzantine member and checks every owner signature.
+	byzantineHalf *protocol.Half
 
 	maxNetworkDelay, maxDiskDelay time.Duration
 	// refusalProbability is the chance that a message to a node that is down is
@@ -25,6 +27,10 @@ type scenario struct {
 	loadDuration time.Duration
 	maxFaultGap  time.Duration
 	faults       []faultKind
+}
+
+func (s *scenario) excludesHalf(half protocol.Half) bool {
+	return s.byzantineHalf != nil && *s.byzantineHalf != half
 }
 
 func drawElement[T any](random *rand.Rand, elements ...T) T {

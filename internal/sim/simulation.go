@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/eventloop"
@@ -105,7 +106,10 @@ func (s *simulation) runScenario() (report Report, err error) {
 		return Report{}, err
 	}
 	s.waitUntil("launch", s.areNodesReady)
-	for _, index := range s.random.Perm(s.scenario.validatorCount)[:s.scenario.byzantineCount] {
+	candidates := slices.DeleteFunc(s.random.Perm(s.scenario.validatorCount), func(index int) bool {
+		return s.scenario.excludesHalf(protocol.GetMemberHalf(protocol.MemberIndex(index)))
+	})
+	for _, index := range candidates[:s.scenario.byzantineCount] {
 		s.makeByzantine(s.nodes[index])
 	}
 	s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)

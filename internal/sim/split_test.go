@@ -6,23 +6,40 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// Byzantine leaders forge one owner signature in a batch with split checks. The
-// half that skips it and the Byzantine members together make a quorum.
+// runForgeryScenario makes Byzantine leaders forge one owner signature in each batch, and set SplitsChecks.
+func runForgeryScenario(t *testing.T, seed uint64, validatorCount int, byzantineHalf *protocol.Half) Report {
+	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+	chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount = validatorCount, 1, (validatorCount-1)/3
+	chosen.faults, chosen.onlyForgesSignatures, chosen.loadDuration = nil, true, 8*time.Second
+	chosen.options.Consensus.Term, chosen.byzantineHalf = 500*time.Millisecond, byzantineHalf
+	report, err := newSimulation(seed, chosen, nil).runScenario()
+	require.NoError(t, err, "%d validators, seed %d", validatorCount, seed)
+	return report
+}
+
+// The Byzantine members are in the half that checks the forged signature, so they
+// make a quorum with the half that skips it.
 func TestForgedOwnerSignatureIsNeverCertified(t *testing.T) {
 	t.Parallel()
-	for _, validatorCount := range []int{4, 5, 7} {
-		forgedLockCount := 0
+	// Of 5 members, half 1 and one Byzantine member of half 0 are no quorum.
+	for validatorCount, halves := range map[int][]protocol.Half{4: {0, 1}, 5: {1}, 7: {0, 1}} {
 		for seed := range uint64(2) {
-			chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
-			chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount = validatorCount, 1, (validatorCount-1)/3
-			chosen.faults, chosen.onlyForgesSignatures, chosen.loadDuration = nil, true, 8*time.Second
-			chosen.options.Consensus.Term = 500 * time.Millisecond
-			report, err := newSimulation(seed, chosen, nil).runScenario()
-			require.NoError(t, err, "%d validators, seed %d", validatorCount, seed)
-			forgedLockCount += report.Counters[eventLockWithoutHalf]
+			half := halves[int(seed)%len(halves)]
+			report := runForgeryScenario(t, seed, validatorCount, &half)
+			require.Positive(t, report.Counters[eventLockWithoutHalf], "%d validators, seed %d, half %d", validatorCount, seed, half)
 		}
-		require.Positive(t, forgedLockCount, "%d validators", validatorCount)
+	}
+}
+
+func TestForgedOwnerSignatureInARandomHalfIsNeverCertified(t *testing.T) {
+	t.Parallel()
+	for _, validatorCount := range []int{4, 5, 7} {
+		for seed := range uint64(2) {
+			runForgeryScenario(t, seed, validatorCount, nil)
+		}
 	}
 }

@@ -52,6 +52,9 @@ func (s *simulation) signOperation(operation protocol.Operation) *protocol.Opera
 	var entropy [16]byte
 	binary.BigEndian.PutUint64(entropy[8:], s.random.Uint64())
 	operation.ID = protocol.ComposeOperationID(protocol.NewTimestamp(s.scheduler.Now()), entropy)
+	if s.scenario.excludesHalf(protocol.GetOperationHalf(operation.ComputeDigest(s.network.ID))) {
+		return s.signOperation(operation) // Another ID gives another digest.
+	}
 	operation.Signature = computeSignature(&operation, s.network)
 	return &operation
 }
