@@ -87,6 +87,7 @@ func NewPublish(chain ChainID, event []byte) *Operation {
 }
 
 // NewSubscribe returns an unsigned operation that subscribes chain to the events of publisher.
+// The publisher can refuse it: see Client.ConfirmSubscription.
 func NewSubscribe(chain, publisher ChainID) *Operation {
 	return &Operation{Chain: chain, ID: NewOperationID(), Kind: protocol.OperationSubscribe, Target: publisher}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // newOwnerCommand returns a command that submits what build returns, signed by the
@@ -26,7 +27,10 @@ func newOwnerCommand(usage, summary string, build func(id client.ChainID, argume
 		if err != nil {
 			return err
 		}
-		return network.submitAsOwner(ctx, operation, client.SubmitOptions{})
+		if err := network.submitAsOwner(ctx, operation, client.SubmitOptions{}); err != nil || operation.Kind != protocol.OperationSubscribe {
+			return err
+		}
+		return network.ConfirmSubscription(ctx, id, operation.Target)
 	})
 }
 

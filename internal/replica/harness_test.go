@@ -53,6 +53,8 @@ type testNode struct {
 	interceptFileCall func(errorfs.Op) error
 	// dropsBatches makes the node send no batch responses.
 	dropsBatches bool
+	// sendDelay is added to the latency of each message that the node sends.
+	sendDelay time.Duration
 }
 
 // launchCluster returns a ready cluster. configure, if set, alters each Config.
@@ -119,7 +121,7 @@ func (n *testNode) restartProcess() {
 func (n *testNode) Send(to protocol.PublicKey, _ protocol.PartitionID, lane peer.Lane, payload []byte) {
 	for _, other := range n.cluster.nodes {
 		if other.signer.PublicKey() == to && (lane != peer.LaneBatches || !n.dropsBatches) {
-			n.cluster.Schedule(time.Millisecond, func() { other.HandleMessage(n.self, lane, payload) })
+			n.cluster.Schedule(time.Millisecond+n.sendDelay, func() { other.HandleMessage(n.self, lane, payload) })
 		}
 	}
 }

@@ -10,9 +10,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/testnet"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -124,6 +128,28 @@ func TestChainCommands(t *testing.T) {
 	n.requireReport(open, 0, `{"opened": 2}`)
 	n.requireReport(open, 0, `{"already_open": 2}`)
 	n.requireFailure("chain open --file "+writeFile(t, "id,owner\n7,"+owner+"\n"), "chain 7 is already open")
+}
+
+func TestSubscriptionBeyondTheLimitIsReported(t *testing.T) {
+	const firstSubscriber = 10
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.Chains = firstSubscriber + protocol.MaxSubscribers })
+	var submissions errgroup.Group
+	for offset := range client.ChainID(protocol.MaxSubscribers) {
+		operation := n.signOperation(client.NewSubscribe(firstSubscriber+offset, 1))
+		submissions.Go(func() error {
+			_, err := n.client.Submit(n.ctx, operation, client.SubmitOptions{})
+			return errors.Join(err, n.client.ConfirmSubscription(n.ctx, operation.Chain, 1))
+		})
+	}
+	require.NoError(t, submissions.Wait())
+
+	n.requireFailure("chain subscribe 2 1", "chain 2 is not subscribed to chain 1, which has 64 subscribers")
+	require.ErrorIs(t, n.client.ConfirmSubscription(n.ctx, 2, 1), client.ErrNotSubscribed)
+	n.requireFailure("chain subscribe 2 9999", "chain 2 is not subscribed to chain 9999")
+
+	n.requireStatus(client.StatusSent, client.NewUnsubscribe(firstSubscriber, 1))
+	require.ErrorIs(t, n.client.ConfirmSubscription(n.ctx, firstSubscriber, 1), client.ErrNotSubscribed)
+	n.requireReport("chain subscribe 2 1", 0, `{"status": "sent"}`)
 }
 
 func TestStatusJudgesAWipe(t *testing.T) {

@@ -1,0 +1,53 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// ErrNotSubscribed reports a chain that a publisher does not list as a subscriber.
+var ErrNotSubscribed = errors.New("not subscribed")
+
+// ConfirmSubscription waits until publisher has consumed every message that
+// subscriber has sent it, and returns ErrNotSubscribed unless publisher then lists
+// subscriber. Call it once the operation of NewSubscribe has StatusSent.
+func (c *Client) ConfirmSubscription(ctx context.Context, subscriber, publisher ChainID) error {
+	outgoing, err := c.waitForChannel(ctx, &cairnv1.ChannelQuery{Chain: uint64(subscriber), Recipient: new(uint64(publisher))}, 0)
+	if err == nil {
+		_, err = c.waitForChannel(ctx, &cairnv1.ChannelQuery{Chain: uint64(publisher), Sender: new(uint64(subscriber))}, outgoing.Sent)
+	}
+	if err != nil {
+		return fmt.Errorf("wait until chain %d has consumed the subscription of chain %d: %w", publisher, subscriber, err)
+	}
+	state, err := c.GetChain(ctx, publisher, ReadOptions{})
+	if err != nil {
+		return fmt.Errorf("read the subscribers of chain %d: %w", publisher, err)
+	}
+	if subscribers := state.GetChain().GetSubscribers(); !slices.Contains(subscribers, uint64(subscriber)) {
+		return fmt.Errorf("chain %d is %w to chain %d, which has %d subscribers: a publisher must be open and have fewer than %d",
+			subscriber, ErrNotSubscribed, publisher, len(subscribers), protocol.MaxSubscribers)
+	}
+	return nil
+}
+
+// waitForChannel repeats query until a node can read the chain and reports at least minReceived.
+func (c *Client) waitForChannel(ctx context.Context, query *cairnv1.ChannelQuery, minReceived uint64) (state *cairnv1.ChannelState, err error) {
+	err = async.PollUntil(ctx, minRetryDelay, func() (bool, error) {
+		response, err := c.GetChannels(ctx, c.Network().PartitionOf(ChainID(query.Chain)), []*cairnv1.ChannelQuery{query}, ReadOptions{})
+		if err != nil {
+			return false, err
+		}
+		if len(response.States) != 1 {
+			return false, newProofError("node returned %d channel states, expected 1", len(response.States))
+		}
+		state = response.States[0]
+		return state.Error == nil && state.Received >= minReceived, nil
+	})
+	return state, err
+}
