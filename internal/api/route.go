@@ -58,10 +58,14 @@ func (s *Server) listCandidates(to destination) []*nodepool.Endpoint {
 			return true
 		}
 		if endpoint.Key == s.config.Self.Key {
-			return s.partitions[to.partition] != nil
+			return s.partitions[to.partition] != nil || s.hasFailedToOpen(to.partition)
 		}
 		return to.routing == cairnv1.Routing_ROUTING_VALIDATOR
 	})
+}
+
+func (s *Server) hasFailedToOpen(id protocol.PartitionID) bool {
+	return s.config.StorageFailure != nil && slices.Contains(s.config.Self.Partitions, id)
 }
 
 // findPartition returns the local partition that can take a request.
@@ -71,6 +75,9 @@ func (s *Server) findPartition(to destination) (*partition, error) {
 	}
 	if p := s.partitions[to.partition]; p != nil {
 		return p, nil
+	}
+	if s.hasFailedToOpen(to.partition) {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_STOPPED, "partition %d is stopped: %v", to.partition, s.config.StorageFailure)
 	}
 	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "this node of %s does not host partition %d", s.config.Self.Name, to.partition)
 }

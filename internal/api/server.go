@@ -33,6 +33,8 @@ type Config struct {
 	// ListNodes returns every node of the network. It is polled for changes.
 	ListNodes func() []nodepool.Node
 	Replicas  map[protocol.PartitionID]*replica.Replica
+	// StorageFailure, if not nil, is why the partitions of Self have no Replicas.
+	StorageFailure error
 	// HistoryIndex, if not nil, stores the history index. It must stay open until Close returns.
 	HistoryIndex storage.Engine
 	Version      string

@@ -26,7 +26,8 @@ const (
 // methods are safe for concurrent use. A nil Injector injects nothing, and every
 // method but Set accepts one.
 type Injector struct {
-	settings atomic.Pointer[Settings]
+	settings       atomic.Pointer[Settings]
+	hasFailedWrite atomic.Bool
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -87,6 +88,9 @@ func (i *Injector) DrawChainSave(chain protocol.ChainID) WriteOutcome {
 	return i.drawWriteOutcome(&chain)
 }
 
+// HasFailedWrite reports whether DrawWrite or DrawChainSave has ever drawn a failure.
+func (i *Injector) HasFailedWrite() bool { return i != nil && i.hasFailedWrite.Load() }
+
 // DrawSnapshotCorruption reports whether to alter served data of chain.
 func (i *Injector) DrawSnapshotCorruption(chain protocol.ChainID) bool {
 	return i.drawRule(i.Settings().CorruptSnapshots, &chain)
@@ -115,14 +119,14 @@ func (i *Injector) IsPeerCut(peer protocol.PublicKey) bool {
 
 func (i *Injector) drawWriteOutcome(chain *protocol.ChainID) WriteOutcome {
 	settings := i.Settings()
-	switch {
-	case !i.drawRule(settings.FailWrites, chain):
+	if !i.drawRule(settings.FailWrites, chain) {
 		return WriteSucceeds
-	case i.Draw(settings.AppliedFraction):
-		return WriteAppliedButFailed
-	default:
-		return WriteLost
 	}
+	i.hasFailedWrite.Store(true)
+	if i.Draw(settings.AppliedFraction) {
+		return WriteAppliedButFailed
+	}
+	return WriteLost
 }
 
 // drawRule reports whether rule selects an event. chain is nil for an event that

@@ -22,9 +22,10 @@ const historyIndexName = "history"
 
 func (n *node) startAPI() error {
 	settings := &n.config.API
+	n.historyIndex = n.openHistoryIndex()
 	serverConfig := api.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
-		Replicas: map[protocol.PartitionID]*replica.Replica{}, HistoryIndex: n.openHistoryIndex(),
+		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndex: n.historyIndex,
 		Version: version.Get(), ListWarnings: n.warnings.listWarnings, Logger: n.logger,
 		Limits: api.Limits{
 			RequestsPerSecond: settings.RequestsPerSecond, OperationsPerSecond: settings.OperationsPerSecond,

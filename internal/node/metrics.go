@@ -48,6 +48,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		sink.withLabel("kind", warningNames[kind]).addFlag("warning", "Whether the node has a problem of this kind.", n.warnings.getWarning(kind) != nil)
 	}
 	sink.addFlag("storage_failed", "Whether a disk error has stopped the store or a batch log.", n.hasStorageFailure())
+	sink.add("store_repairs_total", "Corrupt stores that the running node has discarded to rebuild them.", float64(n.repairCount))
 	committee := n.verifier.LatestEpoch()
 	sink.add("committee_members", "Size of the latest committee.", float64(len(committee.Members)))
 	sink.add("quorum_members", "Votes that a certificate needs.", float64(committee.Quorum()))

@@ -56,6 +56,10 @@ type node struct {
 	warnings  warningSet
 	// replicas is nil while the data directory is being opened, and if that failed.
 	replicas atomic.Pointer[replicaSet]
+	// historyIndex is nil unless the node is an archive and has opened it.
+	historyIndex storage.Engine
+	// repairCount is the number of times that this process has restarted its services.
+	repairCount int
 
 	// started is closed when the attempt to start the services has ended.
 	started chan struct{}
@@ -66,21 +70,40 @@ type node struct {
 }
 
 // Run runs a node until ctx ends. It returns an error at once if the
-// configuration is unusable. After a storage failure it keeps running, without
-// voting or answering for the affected chains, to report the cause.
+// configuration is unusable. After a failed write it keeps running, without
+// voting or answering for the affected chains, to report the cause. After a
+// checksum error in its store it restarts its services, which rebuilds the store.
 func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) error {
-	n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{})}
-	if err := n.loadFiles(); err != nil {
-		return err
+	var storageFailure error
+	for repairCount := 0; ; repairCount++ {
+		n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{}), repairCount: repairCount}
+		if err := n.loadFiles(); err != nil {
+			return err
+		}
+		if repairCount == 0 {
+			n.tuning.Runtime.configureGarbageCollector()
+		}
+		n.warnings.setWarning(warningStorage, storageFailure)
+		if err := n.runServices(ctx); !errors.Is(err, errRepairNeeded) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // The caller requested a shutdown. The next start repairs the store.
+		}
+		if n.replicas.Load().directory.HasFailedWrite() {
+			storageFailure = errWriteFailedDuringRepair
+		}
 	}
-	n.tuning.Runtime.configureGarbageCollector()
+}
+
+func (n *node) runServices(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	n.tasks, ctx = errgroup.WithContext(ctx)
 	err := n.startServices(ctx)
 	close(n.started)
 	if err == nil {
 		<-ctx.Done()
-		logger.Info("shutting down")
+		n.logger.Info("shutting down")
 	}
 	cancel()
 	return errors.Join(err, n.stopServices())
@@ -116,6 +139,20 @@ func (n *node) startServices(ctx context.Context) error {
 	if err := n.openTrace(); err != nil {
 		return err
 	}
+	if n.warnings.getWarning(warningStorage) == nil {
+		if err := n.startPartitions(); err != nil {
+			return err
+		}
+	}
+	if err := n.startAPI(); err != nil {
+		return err
+	}
+	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
+	return nil
+}
+
+// startPartitions raises warningStorage if the disk fails, and returns any other error.
+func (n *node) startPartitions() error {
 	serviceCount := len(n.closers)
 	replicas, err := n.openReplicas()
 	// A store that was found corrupt is discarded when it is next opened. No replica has
@@ -129,13 +166,9 @@ func (n *node) startServices(ctx context.Context) error {
 		return err
 	case err != nil:
 		n.warnings.setWarning(warningStorage, fmt.Errorf("every chain is stopped until restart: open data_directory: %w", err))
-	default:
-		if err := n.startReplicas(replicas); err != nil {
-			return err
-		}
+		return nil
 	}
-	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
-	return n.startAPI()
+	return n.startReplicas(replicas)
 }
 
 func (n *node) stopServices() error {
@@ -192,6 +225,10 @@ func (n *node) runMaintenance(ctx context.Context) error {
 	for async.Sleep(ctx, maintenanceInterval) == nil {
 		if err := n.reloadNodesIfChanged(); err != nil {
 			return err
+		}
+		if cause := n.findRepairableCorruption(); cause != nil {
+			n.logger.Error("restarting to rebuild a corrupt store", "error", cause, "repair", n.repairCount+1, "max_repairs", maxRepairs)
+			return errRepairNeeded
 		}
 		n.updateWarnings()
 	}

@@ -95,7 +95,8 @@ func TestNodeWithAFullDiskStaysUpAndReportsTheCause(t *testing.T) {
 		return err == nil && !status.Ready && strings.Contains(status.String(), "no space left")
 	}, testTimeout, 10*time.Millisecond)
 	_, err := n.connection.GetChain(t.Context(), 1, client.ReadOptions{})
-	require.Error(t, err)
+	require.ErrorIs(t, err, client.ErrStopped)
+	require.ErrorContains(t, err, "no space left")
 	require.NoError(t, n.Admin().SetFaults(t.Context(), fault.Settings{}))
 	n.waitForReason(t, "no space left")
 

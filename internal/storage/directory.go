@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,6 +46,8 @@ type Directory struct {
 	path    string
 	options Options
 	closers []io.Closer
+
+	hasWriteError atomic.Bool
 }
 
 // OpenDirectory locks or creates the data directory of network at path, releases
@@ -55,7 +58,8 @@ func OpenDirectory(
 	if err := createDirectory(files, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	d := &Directory{files: InjectFaults(files, faults), path: path, options: options}
+	d := &Directory{path: path, options: options}
+	d.files = &interceptedFS{files, faults, func(error) { d.hasWriteError.Store(true) }}
 	if err := d.acquireLock(); err != nil {
 		return nil, err
 	}
@@ -142,6 +146,11 @@ func (d *Directory) AllocateReserve() error {
 		return fmt.Errorf("allocate disk reserve: %w", err)
 	}
 	return errors.Join(file.Preallocate(0, reserveBytes), file.Close())
+}
+
+// HasFailedWrite reports whether any write to a log or the store has failed since OpenDirectory.
+func (d *Directory) HasFailedWrite() bool {
+	return d.hasWriteError.Load() || d.Store.faults.HasFailedWrite()
 }
 
 // MeasureUsage returns the size and free space of the directory's file system.

@@ -39,6 +39,8 @@ type pebbleEngine struct {
 	// closeMutex is held for reading during each call into Pebble.
 	closeMutex sync.RWMutex
 	tableCount atomic.Uint64
+	// openFiles has a key for each *trackedFile.
+	openFiles sync.Map
 }
 
 // OpenPebbleEngine opens or creates the engine at path. It replaces a corrupt
@@ -69,7 +71,9 @@ func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: e.handleBackgroundError,
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			e.fail(errors.Join(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details), markCorrupt(files, path)))
+			if e.Err() == nil { // After a failure, path may already hold a new store.
+				e.fail(errors.Join(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details), markCorrupt(files, path)))
+			}
 		},
 	}
 	options.EnsureDefaults()
@@ -223,10 +227,14 @@ func (e *pebbleEngine) Ingest(mutations []Mutation) error {
 
 func (e *pebbleEngine) Sync() error { return e.runUntilFailure(e.database.Flush) }
 
-// Close abandons a failed engine, whose parked goroutines would block it.
+// Close abandons a failed engine, whose parked goroutines would block it. It
+// closes the tables, so that discarding the store frees their disk space.
 func (e *pebbleEngine) Close() error {
 	if e.Err() != nil {
-		return nil //nolint:nilerr // The call that failed has reported the error.
+		for file := range e.openFiles.Range {
+			_ = file.(*trackedFile).Close()
+		}
+		return nil // The call that failed has reported the error.
 	}
 	go func() {
 		e.closeMutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"io"
+	"io/fs"
 	"strings"
 	"sync"
 
@@ -42,7 +43,7 @@ func (f *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		}
 	}
 	file, err := f.interceptedFS.Create(path, category)
-	if isTable := strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob"); err != nil || !isTable {
+	if err != nil || !isTable(path) {
 		return file, err
 	}
 	if category == coldWrites {
@@ -53,6 +54,21 @@ func (f *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	return &bufferedFile{file, writer}, nil
 }
 
+func (f *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.interceptedFS.Open(path, options...)
+	if err != nil || !isTable(path) {
+		return file, err
+	}
+	tracked := &trackedFile{File: file, openFiles: &f.engine.openFiles}
+	tracked.openFiles.Store(tracked, nil)
+	return tracked, nil
+}
+
+func (f *pebbleFS) Link(oldPath, newPath string) error {
+	f.parkIfFailed()
+	return f.FS.Link(oldPath, newPath)
+}
+
 func (f *pebbleFS) Remove(path string) error {
 	f.parkIfFailed()
 	return f.FS.Remove(path)
@@ -60,6 +76,58 @@ func (f *pebbleFS) Remove(path string) error {
 
 // Lock takes no lock, since a failed engine could not release it.
 func (f *pebbleFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
+func isTable(path string) bool {
+	return strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob")
+}
+
+// trackedFile is a read-only table that a failed engine may close while Pebble still reads it.
+type trackedFile struct {
+	vfs.File
+	openFiles *sync.Map
+	mutex     sync.RWMutex
+	isClosed  bool
+}
+
+func (f *trackedFile) runIfOpen(call func() error) error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	if f.isClosed {
+		return fs.ErrClosed
+	}
+	return call()
+}
+
+func (f *trackedFile) ReadAt(data []byte, offset int64) (count int, err error) {
+	err = f.runIfOpen(func() error {
+		count, err = f.File.ReadAt(data, offset)
+		return err
+	})
+	return count, err
+}
+
+func (f *trackedFile) Stat() (info vfs.FileInfo, err error) {
+	err = f.runIfOpen(func() error {
+		info, err = f.File.Stat()
+		return err
+	})
+	return info, err
+}
+
+func (f *trackedFile) Prefetch(offset, length int64) error {
+	return f.runIfOpen(func() error { return f.File.Prefetch(offset, length) })
+}
+
+func (f *trackedFile) Close() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isClosed {
+		return nil
+	}
+	f.isClosed = true
+	f.openFiles.Delete(f)
+	return f.File.Close()
+}
 
 var tableWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableWriteBytes) }}
 

@@ -38,18 +38,9 @@ func TestValidatorAndArchiveRebuildACorruptStore(t *testing.T) {
 			log, err := os.ReadFile(nodes[0].GetPath(localnet.LogFile))
 			return err == nil && bytes.Contains(log, []byte("discarding the corrupt checkpoint store"))
 		}
-		// Corruption that is found during the start is discarded at once.
-		require.Eventually(t, func() bool {
-			_, err := os.Stat(filepath.Join(storePath, "CORRUPT"))
-			return err == nil || isDiscarded()
-		}, harness.Timeout, pollInterval)
+		require.Eventually(t, isDiscarded, harness.Timeout, pollInterval)
 		n.sendPayments(1, "credited")
-		require.True(t, nodes[0].IsRunning())
-
-		require.NoError(t, n.Terminate(n.NewContext(), nodes))
-		require.NoError(t, n.Start(n.NewContext(), nodes))
 		n.WaitUntilReady(nodes)
-		require.True(t, isDiscarded())
 	}
 	require.Empty(t, n.RequireCleanAudit(audit.Options{}).UncheckedNodes)
 }

@@ -1,7 +1,9 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -73,19 +75,68 @@ func TestCorruptLocalStoreIsDetectedAndRepaired(t *testing.T) {
 					s.readContents(c, nodes[0], chain)
 				}
 			})
-			// A node that was already running stops, and its operator must restart it.
-			if log := s.readLog(nodes[0]); !strings.Contains(log, "reopening") && !strings.Contains(log, "cannot be opened") {
-				s.waitUntil("the node has stopped", func(c *assert.CollectT) {
-					require.Regexp(c, "stopped until restart.*corrupt", s.getStatus(c, nodes[0]).Warnings)
-				})
-				s.restartNodes(nodes)
-			}
 			s.WaitUntilReady(nodes)
 			s.requireSettlementWithout(s.ListValidatorNodes(0))
 			s.finishWithAudit()
 			s.requireEqualFields(s.ListArchiveNodes()[0], nodes[0])
 		})
 	}
+}
+
+const repairLogMessage = "restarting to rebuild a corrupt store"
+
+// P2.
+func TestRunningNodeRepairsItsCorruptStore(t *testing.T) {
+	s := startScenario(t, newSpec())
+	nodes := s.ListValidatorNodes(3)
+
+	s.corruptRunningStore(nodes[0], repairLogMessage)
+
+	s.waitUntil("the store is discarded", func(c *assert.CollectT) {
+		require.Contains(c, s.readLog(nodes[0]), "discarding the corrupt checkpoint store")
+	})
+	s.WaitUntilReady(nodes)
+	s.requireSettlementWithout(s.ListValidatorNodes(0))
+	s.finishWithAudit()
+	s.requireEqualFields(s.ListArchiveNodes()[0], nodes[0])
+}
+
+// P3.
+func TestCorruptStoreAfterAFailedWriteStaysStoppedUntilRestart(t *testing.T) {
+	s := startScenario(t, newSpec())
+	nodes, stoppedChain := s.ListValidatorNodes(3), s.listQuietChains(0)[0]
+	s.stopChain(nodes, stoppedChain)
+
+	s.corruptRunningStore(nodes[0], "every chain is stopped until restart")
+
+	s.waitForCheckpoints(relayChain, 1)
+	s.requireRefusal(nodes[0], stoppedChain, client.ErrStopped)
+	require.NotContains(t, s.readLog(nodes[0]), repairLogMessage)
+	s.restartNodes(nodes)
+	s.WaitUntilReady(nodes)
+	s.finishWithAudit()
+}
+
+// corruptRunningStore overwrites the tables of node with zeros, and reads records until node logs expectedMessage.
+func (s *scenario) corruptRunningStore(node localnet.Node, expectedMessage string) {
+	paths, err := filepath.Glob(filepath.Join(node.GetPath(testnet.DataDirectory), "store/*.sst"))
+	require.NoError(s.t, err)
+	for _, path := range paths {
+		table, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if errors.Is(err, fs.ErrNotExist) { // A compaction has deleted it.
+			continue
+		}
+		require.NoError(s.t, err)
+		info, err := table.Stat()
+		require.NoError(s.t, err)
+		_, err = table.Write(make([]byte, info.Size()))
+		require.NoError(s.t, errors.Join(err, table.Close()))
+	}
+	s.waitUntil("the node reports the corruption", func(c *assert.CollectT) {
+		for chain := client.ChainID(0); !strings.Contains(s.readLog(node), expectedMessage); chain++ {
+			s.readContents(c, node, chain)
+		}
+	})
 }
 
 func TestDamagedLogIsReportedAndRepaired(t *testing.T) {
