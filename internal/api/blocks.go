@@ -51,15 +51,15 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 	if _, _, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{MinBatchHeight: request.BatchHeight}); err != nil {
 		return nil, err
 	}
-	return p.readBlock(request)
-}
-
-// readBlock answers a request for a batch that has been applied.
-func (p *partition) readBlock(request *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {
 	batch, err := p.readBatch(protocol.BatchHeight(request.BatchHeight))
 	if err != nil {
 		return nil, err
 	}
+	return p.selectBlock(batch, request)
+}
+
+// selectBlock answers a request for a block of batch.
+func (p *partition) selectBlock(batch *protocol.CertifiedBatch, request *cairnv1.GetBlockRequest) (_ *cairnv1.GetBlockResponse, err error) {
 	for _, block := range findChainBlocks(batch, request.Chain) {
 		if uint64(block.Height) != request.Height {
 			continue

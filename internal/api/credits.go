@@ -10,6 +10,14 @@ import (
 
 // WaitCredits implements cairnv1.CairnServiceHandler.
 func (s *Server) WaitCredits(ctx context.Context, request *cairnv1.WaitCreditsRequest) (*cairnv1.WaitCreditsResponse, error) {
+	// The credit of an old payment has left the index, so waiting for it there only delays
+	// the answer. Forwarded queries are exempt: under overload, all of them are old.
+	indexedFrom := protocol.NewTimestamp(time.Now().Add(-creditRetention))
+	for _, query := range request.Queries {
+		if request.Routing != cairnv1.Routing_ROUTING_LOCAL && len(query.OperationId) == len(protocol.OperationID{}) {
+			query.Retry = query.Retry || protocol.OperationID(query.OperationId).Timestamp() < indexedFrom
+		}
+	}
 	results, err := collectResults(ctx, s, len(request.Queries), func(done func(int, *cairnv1.CreditResult)) {
 		s.startCreditQueries(ctx, request.Queries, request.Routing, done)
 	})

@@ -26,6 +26,7 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 		return nil, err
 	}
 	search := blockSearch{reader: p.newHistoryReader(position, ctx.Err), current: current}
+	search.reader.ReadBatch = cacheLastBatch(p.readBatch)
 	if len(request.OperationId) > 0 {
 		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
 	} else {
@@ -34,10 +35,25 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 	if err != nil || search.batchHeight == 0 {
 		return &cairnv1.FindBlockResponse{}, err
 	}
-	block, err := p.readBlock(&cairnv1.GetBlockRequest{
+	batch, err := search.reader.ReadBatch(search.batchHeight)
+	if err != nil {
+		return nil, err
+	}
+	block, err := p.selectBlock(batch, &cairnv1.GetBlockRequest{
 		Chain: request.Chain, Height: uint64(search.blockHeight), BatchHeight: uint64(search.batchHeight), Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
 	})
 	return &cairnv1.FindBlockResponse{Proof: block.GetProof()}, err
+}
+
+// cacheLastBatch saves decoding the batch in which a search ends a second time, for the proof.
+func cacheLastBatch(read func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)) func(protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+	var last *protocol.CertifiedBatch
+	return func(height protocol.BatchHeight) (_ *protocol.CertifiedBatch, err error) {
+		if last == nil || last.Certificate.Header.Height != height {
+			last, err = read(height)
+		}
+		return last, err
+	}
 }
 
 // blockSearch locates one block of a chain. batchHeight stays 0 if there is none yet.

@@ -1,15 +1,15 @@
 #!/usr/bin/env bash
-# Usage: overload.sh CAPACITY [LOAD_FLAG...]
+# Usage: overload.sh CAPACITY [LOCALNET_FLAG...]
 # Offers half of CAPACITY payments/s throughout, and twice CAPACITY from second 15 to second 45,
 # to 4 validators of one core each. It needs Linux for the peak memory.
 source "$(dirname "$0")/common.sh"
 capacity=$1
 
 cairn localnet up --validators 4 --chains 25000 --initial-balance 1000000000 --relay-chains 3,17 --prune \
-	--cores-per-node 1 --memory-limit 1GiB >&2
+	--cores-per-node 1 --memory-limit 1GiB "${@:2}" >&2
 start=$((EPOCHSECONDS + 3))
-load=(cairn load --series --json "${@:2}")
-"${load[@]}" --rate $((capacity / 2)) --duration 75s --start-at "$(date -Is -d @$start)" \
+load=(cairn load --series --json --fail-on-overload --clients "${CLIENT_COUNT:-4}")
+"${load[@]}" --rate $((capacity / 2)) --duration 60s --start-at "$(date -Is -d @$start)" \
 	--history steady.jsonl >steady.json &
 "${load[@]}" --rate $((capacity * 3 / 2)) --duration 30s --start-at "$(date -Is -d @$((start + 15)))" \
 	--history excess.jsonl >excess.json
