@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,15 +21,31 @@ import (
 // replicaSet is the hosted partitions with the disk and the transport that they
 // share. It does not change once it has started.
 type replicaSet struct {
-	directory  *storage.Directory
-	transport  *peer.Transport
-	budget     *statesync.Budget
-	partitions map[protocol.PartitionID]hostedPartition
+	directory   *storage.Directory
+	transport   *peer.Transport
+	budget      *statesync.Budget
+	partitions  map[protocol.PartitionID]hostedPartition
+	hasRejoined atomic.Bool
 }
 
 type hostedPartition struct {
 	loop    *eventloop.Runner
 	replica *replica.Replica
+}
+
+// isRejoining reports true until every partition has caught up at once, or has stopped.
+func (s *replicaSet) isRejoining() bool {
+	if s.hasRejoined.Load() {
+		return false
+	}
+	for _, hosted := range s.partitions {
+		switch hosted.replica.Status().Phase {
+		case replica.PhaseStarting, replica.PhaseRestoring, replica.PhaseReplaying:
+			return true
+		}
+	}
+	s.hasRejoined.Store(true)
+	return false
 }
 
 // HandleMessage implements peer.Receiver.
@@ -97,6 +114,7 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 		ImportGenesis: func() error {
 			return genesis.ImportPartition(n.genesis, partition, genesis.IterateFile(n.config.AccountsFile), store)
 		},
+		IsRejoining:    set.isRejoining,
 		CheckResources: func() error { return n.warnings.getWarning(warningResources) },
 		Faults:         n.faults, Observer: n.newObserver(), Logger: n.logger.With("partition", partition),
 		Rand: rand.New(rand.NewChaCha8(netdir.GenerateKey())), Options: n.tuning.Replica,

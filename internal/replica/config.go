@@ -105,6 +105,8 @@ type Config struct {
 	// CheckResources, if set, returns an error while the node is short of disk
 	// or memory. The replica then admits no operations.
 	CheckResources func() error
+	// IsRejoining, if set, reports that a partition of the node has not caught up since it started.
+	IsRejoining func() bool
 
 	// Faults and Observer may be nil.
 	Faults   *fault.Injector

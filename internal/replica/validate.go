@@ -16,16 +16,22 @@ const signatureGroupSize = 512
 
 // queueValidation first handles the messages that wait for the loop. If they
 // certify the height, a node that has fallen behind saves the checks and the votes.
+// While the node's other partitions are still restoring, it waits longer, and so
+// spends its CPU time on a vote only if the quorum needs it.
 func (r *Replica) queueValidation(proposal consensus.Validation) {
-	if r.queuedMessageBytes.Load() == 0 {
-		r.answerValidation(proposal)
-		return
-	}
-	r.postTask(func() {
+	answerUnlessCertified := func() {
 		if proposal.Header.Height > r.machine.HighestCertificate().Header.Height {
 			r.answerValidation(proposal)
 		}
-	})
+	}
+	switch {
+	case r.config.IsRejoining != nil && r.config.IsRejoining():
+		r.config.Loop.Schedule(r.options.Consensus.RoundTimeout/2, func() { r.runTask(answerUnlessCertified) })
+	case r.queuedMessageBytes.Load() > 0:
+		r.postTask(answerUnlessCertified)
+	default:
+		r.answerValidation(proposal)
+	}
 }
 
 // answerValidation gives the machine its verdict on a proposal, after fetching

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -20,7 +21,7 @@ type chunkResult struct {
 	err                error
 }
 
-func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkResponse) {
+func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkResponse, payload []byte) {
 	index := slices.IndexFunc(s.requests, func(request *pendingRequest) bool { return request.id == response.id && request.source.key == from })
 	if index < 0 {
 		return
@@ -47,6 +48,7 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 	answers := append(response.answers, nil)[:min(max(len(response.answers), 1), len(answered.items))]
 	var result chunkResult
 	s.config.Loop.Offload(func() { result = d.storeAnswers(answered.items, answers) }, func() {
+		peer.ReleasePayload(payload)
 		if releaseSlot(); result.err != nil || !d.isActive() {
 			d.finishFetch(result.err)
 			return

@@ -65,7 +65,9 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 	case kindChunkRequest:
 		return dispatchMessage(from, payload, s.handleChunkRequest)
 	case kindChunkResponse:
-		return dispatchMessage(from, payload, s.handleChunkResponse)
+		return dispatchMessage(from, payload, func(from protocol.PublicKey, response *chunkResponse) {
+			s.handleChunkResponse(from, response, payload)
+		})
 	default:
 		return fmt.Errorf("%w: unknown snapshot message kind %d", codec.ErrMalformed, kind)
 	}

@@ -1,0 +1,27 @@
+package peer
+
+import "sync"
+
+// Snapshot payloads in this range of sizes reuse their memory. A restore would
+// otherwise grow the heap by as much as it downloads.
+const (
+	minPooledPayloadBytes = 1 << 20
+	maxPooledPayloadBytes = 6 << 20
+)
+
+var pooledPayloads = sync.Pool{New: func() any { return new([maxPooledPayloadBytes]byte) }}
+
+func allocatePayload(kind frameKind, size uint32) []byte {
+	if kind != frameKind(LaneSnapshots) || size < minPooledPayloadBytes || size > maxPooledPayloadBytes {
+		return make([]byte, size)
+	}
+	return pooledPayloads.Get().(*[maxPooledPayloadBytes]byte)[:size]
+}
+
+// ReleasePayload lets the transport reuse the memory of a received payload, to
+// which the caller must hold no further reference. Calling it is optional.
+func ReleasePayload(payload []byte) {
+	if cap(payload) == maxPooledPayloadBytes {
+		pooledPayloads.Put((*[maxPooledPayloadBytes]byte)(payload[:maxPooledPayloadBytes]))
+	}
+}
