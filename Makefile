@@ -4,6 +4,8 @@ BINARY ?= bin/cairn
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+# Each package of process tests runs several networks, so it gets ten cores.
+PROCESS_TEST_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 20 ? 1 : cores / 10)))
 
 .PHONY: build release test test-unit test-process lint model generate clean
 
@@ -22,7 +24,7 @@ test-unit:
 
 # Scenarios on real processes, sockets and disks.
 test-process:
-	$(GO) test -p 1 -timeout 60m ./test/...
+	$(GO) test -p $(PROCESS_TEST_JOBS) -timeout 60m ./test/...
 
 lint: $(GOLANGCI_LINT)
 	$(GO) vet ./...

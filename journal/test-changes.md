@@ -31,7 +31,7 @@ cover a running node that stays up after it finds corruption.
 
 ## `TestForgedOwnerSignatureIsNeverCertified`
 
-After 00e93d8 its coverage assertion failed for 5 validators. No guarantee was violated. The case needs the forged
+After 345c82d its coverage assertion failed for 5 validators. No guarantee was violated. The case needs the forged
 signature to be checked by a half without which the other members make a quorum, and the test drew both the Byzantine
 members and the operation digests at random. With 5 members, 8 of 10 seeds never reached it (measured). The commit only
 changed the order of events, and so the draws.
@@ -40,3 +40,9 @@ The replacement puts the Byzantine members and every operation in one half, and 
 of once per committee size. It reached the case in 120 of 120 runs, and it detects the mutation that removes the
 per-half rule from `HasEnoughVotes` (both measured). The six former runs remain, with their safety assertion, as
 `TestForgedOwnerSignatureInARandomHalfIsNeverCertified`.
+
+## `TestHistorySignedByRetiredKeysIsRefused`
+
+It timed out once in its setup. It gave the fork the joiner's address while the joiner still ran with its real history.
+The logs show a retired node reloading the address and learning the four committee changes 7 ms later (measured), which
+correctly ended the fork. The test now stops the joiner first. No assertion or timeout changed.

@@ -104,8 +104,10 @@ func TestHistorySignedByRetiredKeysIsRefused(t *testing.T) {
 	requireFailure(t, "unknown epoch", "chain show 2 --network", fork)
 
 	// A joiner that reaches only the fork follows it from genesis, and not from a current trust root.
-	writeDirectory(t, network, fork, slices.Concat(retired, joiner)...)
+	// It stops before the fork gets its address, or it would send the fork the committee changes.
 	require.NoError(t, network.Isolate(network.NewContext(), joiner))
+	require.NoError(t, network.Kill(network.NewContext(), joiner))
+	writeDirectory(t, network, fork, slices.Concat(retired, joiner)...)
 	editConfiguration(t, joiner[0], func(configuration *config.Node) { configuration.NodesFile = forkNodesFile })
 	require.NoError(t, network.Wipe(network.NewContext(), joiner))
 	network.WaitUntilReady(joiner)
