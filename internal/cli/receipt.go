@@ -61,7 +61,7 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	genesisPath := command.Flags().String("genesis", "", "the network's genesis `file`")
-	directory := command.Flags().String("network", os.Getenv(networkVariable), "`directory` with the genesis file, instead of --genesis")
+	directory := command.Flags().String("network", os.Getenv(networkVariable), "`directory` with the genesis file and any trusted epoch, instead of --genesis")
 	epochPath := command.Flags().String("trusted-epoch", "", "JSON `file` of an epoch record; earlier committees are then not trusted")
 	addJSONFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
@@ -72,6 +72,8 @@ func newReceiptVerifyCommand() *cobra.Command {
 		var trustedEpoch *client.EpochRecord
 		if err == nil && *epochPath != "" {
 			err = config.ReadJSON(*epochPath, &trustedEpoch)
+		} else if err == nil && *genesisPath == "" {
+			trustedEpoch, err = netdir.ReadTrustedEpoch(*directory)
 		}
 		if err != nil {
 			return err

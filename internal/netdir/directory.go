@@ -43,10 +43,18 @@ func Open(path string) (*Directory, error) {
 		return nil, err
 	}
 	directory := &Directory{Path: path, Genesis: genesis, Nodes: nodes}
-	if err := config.ReadJSON(filepath.Join(path, TrustedEpochFile), &directory.TrustedEpoch); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if directory.TrustedEpoch, err = ReadTrustedEpoch(path); err != nil {
 		return nil, err
 	}
 	return directory, nil
+}
+
+// ReadTrustedEpoch returns the trusted epoch of the network directory at path, or nil if it has none.
+func ReadTrustedEpoch(path string) (record *protocol.EpochRecord, err error) {
+	if err := config.ReadJSON(filepath.Join(path, TrustedEpochFile), &record); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return record, nil
 }
 
 // ReadGenesis reads and validates the genesis file at path.

@@ -8,7 +8,10 @@ import (
 )
 
 func (n *node) newWebHandler() http.Handler {
-	server := web.NewServer(func() client.Config { return client.Config{Genesis: n.genesis, Nodes: n.listPoolNodes()} })
+	trustRoot := n.verifier.LatestEpoch() // The node has not loaded any committee change yet.
+	server := web.NewServer(func() client.Config {
+		return client.Config{Genesis: n.genesis, TrustedEpoch: trustRoot, Nodes: n.listPoolNodes()}
+	})
 	n.addStopper(server.Close)
 	return server
 }

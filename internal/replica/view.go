@@ -31,11 +31,6 @@ func (v *View) Certificate() *protocol.Certificate { return v.replica.follower.a
 // IsChainBlocked reports whether too few validators run the chain for a quorum.
 func (v *View) IsChainBlocked(id protocol.ChainID) bool { return v.replica.machine.IsChainBlocked(id) }
 
-// CheckBacklog returns ErrBackpressure if the channel from sender to recipient admits no payments.
-func (v *View) CheckBacklog(sender *chain.Chain, recipient protocol.ChainID) error {
-	return v.replica.checkBacklog(sender, recipient)
-}
-
 // Read calls read with a view, or with ErrNotReady or ErrStopped.
 func (r *Replica) Read(read func(view *View, err error)) {
 	r.config.Loop.Post(func() {

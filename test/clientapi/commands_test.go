@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -99,6 +100,11 @@ func TestPayrollReceiptAndStatement(t *testing.T) {
 
 	n.stopNodes(n.ListNodes()...)
 	require.Equal(t, online, n.requireReport("receipt verify "+receipt, 0, `{}`))
+
+	laterEpoch := n.directory.Genesis.Committee
+	laterEpoch.Epoch++
+	require.NoError(t, config.WriteJSON(filepath.Join(n.Path, netdir.TrustedEpochFile), &laterEpoch, config.PublicFileMode))
+	n.requireFailure("receipt verify "+receipt, "unknown epoch")
 }
 
 func TestChainCommands(t *testing.T) {
