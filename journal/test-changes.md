@@ -46,3 +46,16 @@ per-half rule from `HasEnoughVotes` (both measured). The six former runs remain,
 It timed out once in its setup. It gave the fork the joiner's address while the joiner still ran with its real history.
 The logs show a retired node reloading the address and learning the four committee changes 7 ms later (measured), which
 correctly ended the fork. The test now stops the joiner first. No assertion or timeout changed.
+
+## Check of the forgery and corrupt-store replacements
+
+A model that wrote none of these changes read them and ran the mutations (measured, one run each, at d38250d).
+
+| Change | Verdict |
+|---|---|
+| `internal/sim/split_test.go`, d64d9df | Stricter. The case must occur in every run. Without `byzantineHalf` the simulator makes the same draws, so the six former runs are unchanged. Both tests detect the removal of the per-half rule. |
+| `test/scenarios/corruption_test.go`, d38250d | Stricter: the node must recover without a restart. The removed "stopped until restart" assertion now applies only after a failed write, and has its own test, which fails if `HasFailedWrite` returns false. |
+| `test/archive/store_test.go`, d38250d | Stricter: the discard must precede the next payment, without a restart. `WaitUntilReady` fails if the process has exited, which replaces `IsRunning`. |
+
+With `maxRepairs = 0`, only the new `TestRunningNodeRepairsItsCorruptStore` fails. The two older tests recover through
+the repair at startup, so no test is known to cover the repair of a running archive.
