@@ -59,3 +59,9 @@ A model that wrote none of these changes read them and ran the mutations (measur
 
 With `maxRepairs = 0`, only the new `TestRunningNodeRepairsItsCorruptStore` fails. The two older tests recover through
 the repair at startup, so no test is known to cover the repair of a running archive.
+
+## Nodes that share the process of `test/clientapi`
+
+`TestJSONAndPlainGRPC` was once refused with "the live heap is 836 MiB" (measured). A starting node allocates 13 regions
+of 64 MiB, or 832 MiB, to request huge pages, and then frees them. In production it serves nothing until then, but here
+the nodes of other tests measured the same heap. These nodes no longer request huge pages. No assertion changed.

@@ -75,6 +75,9 @@ func startNetwork(t *testing.T, adjust func(*testnet.Spec)) *testNetwork {
 func (n *testNetwork) startNode(member localnet.Node) {
 	configuration, err := config.LoadNode(member.GetPath(testnet.ConfigFile))
 	require.NoError(n.t, err)
+	// All nodes share this process. A node that requests huge pages briefly allocates
+	// its whole heap, which the running nodes would count against their memory_limit.
+	configuration.Tuning.Set("runtime.huge_page_bytes", "0")
 	ctx, cancel := context.WithCancel(context.WithoutCancel(n.ctx))
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx, configuration, slog.New(slog.DiscardHandler)) }()
