@@ -61,7 +61,7 @@ func readFrame(reader io.Reader, maxPayloadBytes uint32) (frame, error) {
 	if size > maxPayloadBytes {
 		return frame{}, fmt.Errorf("frame has %d bytes, expected at most %d", size, maxPayloadBytes)
 	}
-	f := frame{frameKind(header[6]), protocol.PartitionID(binary.BigEndian.Uint16(header[4:])), make([]byte, size)}
+	f := frame{frameKind(header[6]), protocol.PartitionID(binary.BigEndian.Uint16(header[4:])), allocatePayload(frameKind(header[6]), size)}
 	_, err := io.ReadFull(reader, f.payload)
 	return f, err
 }
