@@ -140,6 +140,9 @@ func (p *pipeline) checkTimers(now time.Time) {
 		}
 		return due
 	})
+	if p.session != nil && p.session.isRefusing {
+		p.leaveSlowNode(now)
+	}
 	if p.session != nil && (len(p.inFlight) > 0 || !p.session.established) {
 		if err := p.session.detectStall(now, p.failedSessions); err != nil {
 			p.session.cancel(err)
@@ -148,18 +151,22 @@ func (p *pipeline) checkTimers(now time.Time) {
 	}
 }
 
-// leaveSlowNode ends the session with a node that answers late, which is usually
-// one that lags behind the quorum. If other nodes are no faster, it does so less
-// and less often, since each change repeats the unanswered requests.
+// leaveSlowNode ends the session with a node that answers late or refuses work, as
+// one does that lags or is short of disk or memory. If other nodes are no better, it does
+// so less and less often, since each change repeats the unanswered requests.
 func (p *pipeline) leaveSlowNode(now time.Time) {
 	elapsed, interval := now.Sub(p.lastSlowNodeAt), minSlowNodeInterval<<p.slowNodeCount
-	if p.session.latency < slowResultLatency || elapsed < interval {
+	if p.session.latency < slowResultLatency && !p.session.isRefusing || elapsed < interval {
 		return
 	}
 	if p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings); elapsed > 2*interval {
 		p.slowNodeCount = 0
 	}
 	p.lastSlowNodeAt = now
+	if p.session.isRefusing {
+		p.session.cancel(ErrOverloaded)
+		return
+	}
 	p.session.cancel(fmt.Errorf("a result took %v", p.session.latency.Round(time.Millisecond)))
 }
 

@@ -27,6 +27,8 @@ type session struct {
 	nodeIdle time.Duration
 	// latency is the time that the latest answered submission took.
 	latency time.Duration
+	// isRefusing reports that the node refused that submission for overload.
+	isRefusing bool
 }
 
 // detectStall returns an error if another node is likely to do better. The limits
@@ -178,7 +180,7 @@ func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *requ
 	request := p.inFlight[tag]
 	if request != nil {
 		if p.removeInFlight(request); request.leg == wholeOperation {
-			p.session.latency = now.Sub(request.sentAt)
+			p.session.latency, p.session.isRefusing = now.Sub(request.sentAt), failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_OVERLOADED
 		}
 	}
 	if request == nil || !request.scheduleRetry(now, failure) {

@@ -59,3 +59,9 @@ Found by reading and left as they are:
 - The limits on queued peer messages and on the mempool are per partition, not per peer. A member that floods can displace the others.
 - Below a restore's pivot, a quorum of retired keys can make a node discard its log and fetch it again.
 - A checkpoint request for a blocked chain occupies one of 4,096 slots until the chain runs.
+
+## A client stayed with a node that was short of disk or memory
+
+The final promise check found that 8 of 24 payments timed out while one of four validators refused admission. The
+client treated the refusal as overload of the whole network and retried at the same node. It now leaves a refusing
+node, with the backoff that it uses for a slow one. `TestClientLeavesValidatorsThatAreShortOfMemory` hangs without the fix.
