@@ -46,6 +46,7 @@ per-half rule from `HasEnoughVotes` (both measured). The six former runs remain,
 It timed out once in its setup. It gave the fork the joiner's address while the joiner still ran with its real history.
 The logs show a retired node reloading the address and learning the four committee changes 7 ms later (measured), which
 correctly ended the fork. The test now stops the joiner first. No assertion or timeout changed.
+A model that did not write the change read it and found it as strict.
 
 ## Check of the forgery and corrupt-store replacements
 
