@@ -15,6 +15,8 @@ type inbox struct {
 	known   map[protocol.Hash]*inboxEntry
 	bytes   int
 	hasWork bool
+	// mayHaveUsed is false if no entry is evictable, so that a full inbox refuses in constant time.
+	mayHaveUsed bool
 }
 
 type inboxEntry struct {
@@ -62,7 +64,8 @@ func compareEntries(a, b *inboxEntry) int {
 // reserveBytes reports whether size more bytes fit. If necessary it evicts the
 // entries that only wait, for an earlier message or for a chain that is down.
 func (i *inbox) reserveBytes(size int) bool {
-	if i.bytes+size > maxInboxBytes {
+	if i.bytes+size > maxInboxBytes && i.mayHaveUsed {
+		i.mayHaveUsed = false
 		for _, entry := range i.entries {
 			entry.removed = !entry.usedAt.IsZero()
 		}
@@ -241,7 +244,7 @@ func (s *Service) ConfirmSelection(selection *Selection, body *protocol.Body) {
 	}
 	isConsumed := consumedCount == selection.consumableCount
 	for _, entry := range selection.used {
-		entry.usedAt = s.config.Loop.Now()
+		entry.usedAt, s.inbox.mayHaveUsed = s.config.Loop.Now(), true
 	}
 	for _, entry := range selection.complete {
 		entry.removed = isConsumed

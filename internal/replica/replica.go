@@ -14,8 +14,15 @@ import (
 	"github.com/corvane-pay/cairn/internal/worker"
 )
 
-// maxQueuedMessageBytes bounds the peer messages that wait for the loop.
-const maxQueuedMessageBytes = 256 << 20
+const (
+	// maxQueuedMessageBytes bounds the peer messages that wait for the loop.
+	maxQueuedMessageBytes = 256 << 20
+	// Deliveries are dropped much earlier, so that the retries of every other
+	// partition cannot delay the votes that would consume them. Notices are smaller
+	// than minDeliveryBytes.
+	maxQueuedDeliveryBytes = 8 << 20
+	minDeliveryBytes       = 256
+)
 
 // Replica is one partition on one node.
 type Replica struct {
@@ -91,7 +98,11 @@ func (r *Replica) Start() {
 func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload []byte) {
 	const overheadBytes = 256
 	size := int64(len(payload) + overheadBytes)
-	if r.queuedMessageBytes.Add(size) > maxQueuedMessageBytes {
+	limit := int64(maxQueuedMessageBytes)
+	if lane == peer.LaneDelivery && len(payload) >= minDeliveryBytes {
+		limit = maxQueuedDeliveryBytes
+	}
+	if r.queuedMessageBytes.Add(size) > limit {
 		r.queuedMessageBytes.Add(-size)
 		return
 	}
