@@ -47,4 +47,7 @@ cairn audit --history history.jsonl
 These runs miss the goal, and they cannot attribute the miss. In run 1 the worst second (588 ms) came before
 any replacement; the worst seconds during the first six were 143 to 231 ms, and 460 ms around the last. Runs 2
 and 3 overlapped, 26 s apart, and their worst seconds fell at the same wall-clock time, which points to other
-work on the machine. The goal needs a measurement on a quiet machine.
+work on the machine.
+
+On a machine without other work, `test/measurements/replacement.sh` meets the goal with no change for that purpose. In three
+runs the steady p99 was 128 to 129 ms and the worst window's 130 to 131 ms, no payment failed, and the audits passed (measured).
