@@ -65,3 +65,12 @@ Found by reading and left as they are:
 The final promise check found that 8 of 24 payments timed out while one of four validators refused admission. The
 client treated the refusal as overload of the whole network and retried at the same node. It now leaves a refusing
 node, with the backoff that it uses for a slow one. `TestClientLeavesValidatorsThatAreShortOfMemory` hangs without the fix.
+
+## An overloaded partition stopped voting
+
+At 300,000 payments/s on 4 validators of 16 nodes, the partition of the busiest merchant fell behind and then stopped
+certifying. 1.69 million messages stayed in outboxes after the load had ended, which breaks the promise that no
+payment stalls. No local test had reached a backlog of that size.
+
+The other 31 partitions retried their deliveries. Each refused delivery scanned the whole inbox, and deliveries were
+handled ahead of waiting votes, so every round timed out. Commit b39972e removes the scan and keeps deliveries from delaying votes.

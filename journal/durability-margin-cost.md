@@ -17,3 +17,7 @@ we had not expected it, in every timeout certificate of a failover: see
 
 The margin stays on. Without it, wiping the fastest quorum forks the partition
 (`TestMarginSurvivesWipeOfFastestQuorum`).
+
+On 40 VMs of 4 cores at 30,000 payments/s the cost is visible, because the 31st vote is more often that of a node that
+is collecting garbage or is short of CPU time. One pair of runs **measured** p50 630 and p99 5,018 ms with the margin,
+and 480 and 2,944 ms without. Runs of one configuration differ by as much, so the size is uncertain. Neither meets the target.

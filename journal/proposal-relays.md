@@ -48,3 +48,15 @@ refused most repeated fallbacks. Each new proposal now resets the limit.
 Evidence repeats each consumed message and ack, about 50 of the 350 bytes (estimated). Removing them needs a second
 encoding of bundles that refers into the body and handles partly consumed bundles. It was not built: it saves a
 seventh, where the tree divides the leader's traffic by 6.5.
+
+## On 40 machines
+
+All **measured**, one run each, on 40 VMs of 4 cores at 30,000 payments/s (see [latency-at-40-machines.md](latency-at-40-machines.md)).
+
+- With relays, p50 was 477 ms and p99 3,302 ms. Without them, 419 and 5,811 ms. That is within the variation between runs.
+- Leaves fell back to the leader 5,057 times for 1,107 proposals. A relay that waits for a core is late, so the leader
+  sent many bodies anyway.
+- A direct send to 39 members took 12 ms for 130 KB and 29 ms for 600 KB.
+
+We had expected the leader's bandwidth to be the limit. It was not. Relays now start only when the direct sends of one
+proposal would exceed 32 MiB.

@@ -46,3 +46,9 @@ The leader waits for the slower half. With 40 members and delays of 0 to 4 ms, t
 - `TestForgedOwnerSignatureIsNeverCertified` has Byzantine leaders forge a signature while all Byzantine members vote
   for it. We removed each safety rule in turn. Without the lock rule, 4 validators certified the forged operation.
   Without the rule for later rounds, 7 did.
+
+## On 40 machines
+
+At 30,000 payments/s on 40 VMs of 4 cores, signature checks take 0.56 of a validator's 2.0 busy cores with the split
+(**measured**, CPU profile). The change landed together with relays, and the two together moved p50 from 1,389 to
+477 ms (**measured**, one run each). Turning relays off again changed little, so most of that gain is probably the split's.

@@ -1,0 +1,83 @@
+# Settlement latency and rejoin on 40 machines
+
+The targets at 30,000 payments/s are p50 150 ms, p99 500 ms and a rejoin in 20 s. We missed all three. This entry
+records what we tried. The setup is that of [docs/performance.md](../docs/performance.md). Figures are **measured**
+unless marked. Tuning runs were made once each and were not audited, and VMs of the same size differ by a factor of 2,
+so only large differences mean anything.
+
+## The roofline
+
+| One payment, per validator | Limit (estimated) | Measured |
+|---|---|---|
+| CPU | 35 us | 65 us: 19 signatures, 12 kernel, 34 the rest |
+| Received | 350 B | 345 B |
+| Written | 350 B of log | 1,500 B with checkpoints and compaction |
+
+| Rejoin of 2.2 GB | Limit (estimated) | Measured |
+|---|---|---|
+| Network, from four peers | 5.6 s, and 11 s of CPU | 10.0 to 11.9 s for the whole download |
+| Hashing | 1.5 s of CPU | overlaps the network |
+| Disk | 11 s buffered, 1.1 s with direct I/O | overlaps the network |
+| Outbox rebuild, replay of about 45 s of batches, fence | 6 s at 18 us per payment on 4 cores | 9.1 to 13.0 s |
+
+The download takes twice the network's limit, and shares the cores with the partitions that already replay. The rest is CPU time.
+
+## Why the tail is long at half of the CPU capacity
+
+A validator uses 2.0 of its 4 cores on average, and we expected queues to be short. But a batch needs 31 of 40 votes
+twice, and a payment needs two batches, or three through a relay. So a payment is late whenever ten validators are slow at
+any of four to six moments. The garbage collector marks for about 1 s in every 6 s, each node checkpoints and compacts,
+and the slowest VMs have half the speed. A batch took about 50 ms at the median and 350 to 430 ms at p99. A late batch
+makes the next one larger, and so later still.
+
+## Options
+
+Settlement p50 / p99 in ms at 30,000 payments/s. The runs span several sets of VMs and several commits.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Split signature checks, with relays | 1,389 / 10,752 | 477 / 3,302 | yes |
+| Relays off | 477 / 3,302 | 419 / 5,811 | off below 32 MiB |
+| `GOMAXPROCS` 8, or 3 | 419 / 5,811 | 531 / 7,782, or 870 / 6,707 | no |
+| CUBIC congestion control | 419 / 5,811 | 442 / 2,509 | no: a host setting, and one run |
+| No durability margin | 630 / 5,018 | 480 / 2,944 | no: unsafe |
+| 16 partitions instead of 8 | 630 / 5,018 | 909 / 5,760 | no |
+| Checkpoints every 15 s instead of 30 s, and no huge pages | 630 / 5,018 | 2,202 / 9,421 | no |
+| Clients leave a lagging node, and the collector's target is 400% | 630 / 5,018 | 370 / 2,227 | yes |
+
+Two rows mix two changes, because each cluster start cost minutes. Their separate gains are unknown.
+
+### Partition count
+
+| Partitions | 15,000/s | 30,000/s |
+|---|---|---|
+| 2 | 232 / 832 | not held |
+| 4 | 157 / 426 | 707 / 6,246 |
+| 8 | 142 / 454 | 370 / 2,227 |
+| 16 | 338 / 1,235 | |
+
+A partition has one event loop, so few partitions leave cores unused while the busiest one queues. Each batch
+costs about 2 ms whatever its size, so 16 partitions at 40 ms need 0.8 cores before any payment (estimated). We chose 8 for 4 cores.
+
+### Checkpoint interval
+
+At 15 s a node wrote 56 MB/s instead of 40 MB/s and rejoined in 35.7 s instead of more than 40 s. The shorter tail did
+not pay for the latency, so the interval stays at 30 s.
+
+### Rejoin
+
+Rejoins under load took 24 to 45 s, and 48.5, 60.1 and 74.6 s on one set of slow VMs. We had guessed that the disk was the
+limit, and [direct I/O](direct-io.md) did fix the download. The profile then showed the rest: the first partitions to
+catch up began to vote, and their signature checks took the cores from those still replaying. A joiner now delays
+voting while other partitions catch up (af6e1e5), and reads snapshot frames into pooled memory (aba46e8).
+
+Alternating on one network of 100 validators: 37.2, 36.2 and 28.8 s before, and 19.5, 32.8 and 32.2 s after. On 40
+validators the result is 21.0, 23.6 and 21.4 s.
+
+## What we would do next
+
+1. Keep chain state in pointer-free memory, so that a collection does not mark 250,000 chains.
+2. Pipeline batches, so that one slow vote does not delay the next proposal. Today a partition has one batch in flight.
+3. Replay a partition's tail while its snapshot is still being written.
+
+Adding nodes also removes the tail: 4 validators of 16 nodes held 200,000 payments/s with p99 382 ms.
