@@ -22,8 +22,10 @@ simulates two minutes, which did not show it.
 The cost is that a partition's live heads are rewritten about every 40 savepoints, as they already are when long-dormant
 chains become active. `TestReplacedHeadsReleaseDiskSpaceWhenEveryChainIsActive` fails without the change.
 
-Peak resident memory rose by about 1 MiB a minute in the second run, and similarly in the first. No heap profile was taken,
-so a cache that is still filling and a slow leak are both possible. A run of several hours would tell.
+Peak resident memory rose by about 1 MiB a minute in the second run, and similarly in the first. In a further run of four
+minutes with checkpoints ten times as frequent, resident memory was 108, 181, 209 and 208 MiB at intervals of 47 s, while the
+live Go heap stayed at 22 to 25 MB. Its profile grew only in log write buffers and in a bounded LRU cache of hashes (2 MB).
+That suggests caches that are still filling, and does not exclude a slow leak. A run of several hours would tell.
 
 ## Calls
 
