@@ -59,7 +59,8 @@ A model that wrote none of these changes read them and ran the mutations (measur
 | `test/archive/store_test.go`, d38250d | Stricter: the discard must precede the next payment, without a restart. `WaitUntilReady` fails if the process has exited, which replaces `IsRunning`. |
 
 With `maxRepairs = 0`, only the new `TestRunningNodeRepairsItsCorruptStore` fails. The two older tests recover through
-the repair at startup, so no test is known to cover the repair of a running archive.
+the repair at startup, so no test is known to cover the repair of a running archive. The new test has since been
+extended to corrupt the archive too.
 
 ## Nodes that share the process of `test/clientapi`
 

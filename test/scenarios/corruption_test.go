@@ -88,17 +88,20 @@ const repairLogMessage = "restarting to rebuild a corrupt store"
 // P2.
 func TestRunningNodeRepairsItsCorruptStore(t *testing.T) {
 	s := startScenario(t, newSpec())
-	nodes := s.ListValidatorNodes(3)
+	validator, archive := s.ListValidatorNodes(3), s.ListArchiveNodes()
 
-	s.corruptRunningStore(nodes[0], repairLogMessage)
+	for _, nodes := range [][]localnet.Node{validator, archive} {
+		s.corruptRunningStore(nodes[0], repairLogMessage)
+		s.waitUntil("the store is discarded", func(c *assert.CollectT) {
+			require.Contains(c, s.readLog(nodes[0]), "discarding the corrupt checkpoint store")
+		})
+		s.WaitUntilReady(nodes)
+	}
 
-	s.waitUntil("the store is discarded", func(c *assert.CollectT) {
-		require.Contains(c, s.readLog(nodes[0]), "discarding the corrupt checkpoint store")
-	})
-	s.WaitUntilReady(nodes)
 	s.requireSettlementWithout(s.ListValidatorNodes(0))
 	s.finishWithAudit()
-	s.requireEqualFields(s.ListArchiveNodes()[0], nodes[0])
+	s.requireEqualFields(archive[0], validator[0])
+	s.requireEqualFields(s.ListValidatorNodes(1)[0], validator[0])
 }
 
 // P3.
