@@ -136,6 +136,13 @@ type channelPosition struct {
 	isAvailable        bool
 }
 
+// computeMaxProofCount bounds the deliveries of one proposal. The leader sends the
+// certificate of each old delivery to every voter, which must fit into one round.
+// Four per source partition let a backlog drain faster than it grows.
+func computeMaxProofCount(partitionCount int) int {
+	return min(max(4*partitionCount, 128), protocol.MaxEvidenceDeliveries)
+}
+
 // Select returns about maxItems messages and acks, oldest first, without
 // messages for the chains that skip reports. They stay in the inbox until
 // ConfirmSelection.
@@ -149,10 +156,10 @@ func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Select
 	s.latestSelection = selection
 	next := s.describeNextBatch()
 	positions := map[channelID]channelPosition{}
-	proofBytes := 0
+	proofBytes, maxProofCount := 0, computeMaxProofCount(len(s.routes))
 	for _, entry := range s.inbox.entries {
 		source := &entry.delivery.Certificate.Header
-		if len(selection.Messages)+len(selection.Acks) >= maxItems || len(selection.proofs) == protocol.MaxEvidenceDeliveries ||
+		if len(selection.Messages)+len(selection.Acks) >= maxItems || len(selection.proofs) == maxProofCount ||
 			proofBytes+len(entry.encodedDelivery) > maxDeliveryBytes {
 			break
 		}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/delivery"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -257,5 +259,25 @@ func TestEveryPaymentArrivesOnceUnderRandomFaults(t *testing.T) {
 			clear(c.destination.stoppedChains)
 			c.requireDelivered(paymentCount, withRetries)
 		})
+	}
+}
+
+func TestBacklogOfSmallDeliveriesIsSpreadOverProposals(t *testing.T) {
+	const deliveryCount = 300
+	c := newCluster(t)
+	c.destination.isIsolated, c.destination.payloads = true, nil
+	for range deliveryCount {
+		c.submitPayment()
+		c.source.certifyBatch(nil)
+	}
+	c.RunFor(batchInterval)
+	c.destination.isIsolated = false
+	for _, payload := range c.destination.payloads {
+		require.NoError(t, c.destination.services[0].HandleMessage(c.keys[0], payload))
+	}
+	c.requireDelivered(deliveryCount, 10*batchInterval)
+	for _, evidence := range c.destination.evidence {
+		proofCount := len(codec.ReadList[delivery.Delivery](codec.NewReader(evidence), protocol.MaxEvidenceDeliveries))
+		require.LessOrEqual(t, proofCount, 128)
 	}
 }
