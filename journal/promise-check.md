@@ -29,12 +29,12 @@ Names in code font are checks of `cairn audit`.
 | The client retries until its context ends | api.md | Every payment has a final result, or a dropped outcome |
 | The archive holds all history | guarantees.md | The audit replays every batch from genesis |
 
-Not covered here: Byzantine members, clock skew and loss of unsynced writes (the simulator has them); wiping a whole
+Not covered by `test/promises`: Byzantine members, clock skew and loss of unsynced writes (the simulator has them); wiping a whole
 quorum, which rests on the durability margin; lost-disk statements, loss of every disk, duplicate keys and committee changes;
 receipts, statements, multi-leg transfers and request limits; every figure for speed or size. The runs used one machine
 and at most 7 validators.
 
-## Runs (measured, on a shared 32-core machine with a load average of 60 to 230)
+## First runs (measured, on a shared 32-core machine with a load average of 60 to 230)
 
 | Seeds | Flags | Result |
 |---|---|---|
@@ -48,3 +48,84 @@ and at most 7 validators.
 All nine failures had one cause. If the nodes died between a result and the fetch of its proof, the verifying client
 returned `unknown` at once, with two minutes of its context left. No answer was wrong. Verification now retries until the
 context ends. The audit found no violation in any run.
+
+## The final check
+
+A model that wrote none of the product repeated the check against the final docs. All figures below are measured.
+
+### Added promises
+
+| Promise | Source | Check |
+|---|---|---|
+| A power loss loses nothing that was confirmed | recovery.md | Unsynced writes are dropped on one validator, on all, and on the archive |
+| A receipt verifies offline and proves the outcome | payments.md | A sample of each status, with and without a relay, against the history |
+| A statement omits no row | statements.md | For three chains, the received IDs equal the history's and the closing balance equals the audit's |
+| Every leg of a transfer arrives once | payments.md | Two-leg transfers in cycles with no net effect; `conservation`, `client_results` |
+| Payments continue through an epoch change | committee.md | The registrar key is rotated every 35 s during the faults |
+| The archive re-executes from genesis | archives.md | `cairn archive verify` after its power losses and a full disk |
+| Clients leave a node that admits no operations | runbook.md | 24 payments with one of 4 validators over its heap limit. **Failed**; see the findings. |
+| A process repairs its store three times, then stops | disk.md | One local probe |
+| An archive rebuilds a deleted history index, and `prune` refuses it | api.md, disk.md | One local probe |
+| Oversized requests, unknown fields and an unreached `min_batch_height` are refused | api.md | One local probe |
+
+### One machine
+
+`go test ./test/promises -promises.seed SEED -promises.faults 24`. Each seed ran once, and all passed.
+
+| Commit | Seeds |
+|---|---|
+| aba46e8 | 7101 |
+| 3177a73 | 7102 to 7105 |
+| b39972e | 7106 to 7109 |
+| 074bf3d | 7301 to 7303; 7302 with `-promises.rate 3000` |
+
+### Separate machines
+
+Twelve virtual machines ran 10 validators (3 cores each), an archive (4) and the clients (6). Ten is enough members for
+split signature checks. The network had 4 partitions, 20,000 chains and 100 MB of records, with checkpoints every 5 s,
+a time to live of 10 s and an outcome retention of 30 s. The clients were those of `test/promises` at 3,000 payments/s,
+plus the two-leg cycles. The audit ran from genesis with `--complete-history` and all 11 nodes' traces. The scripts
+that drove the machines are not in the repository.
+
+Each run had 130 s of random faults, about 3 s apart, and then 100 s of fixed ones:
+
+1. A validator's file system is filled. It must still refuse reads 2 s after space is freed.
+2. Three validators are cut off from the other nodes but not from clients, and are then rolled back.
+3. The validators are partitioned 6 to 4, so neither side has a quorum.
+4. A validator is wiped, and every node loses power a second later.
+5. All validators lose power, and 6 return with empty disks.
+6. The archive's file system is filled.
+
+| | Run 1 |
+|---|---|
+| Commit | 8c79e44 |
+| Seed | 7201 |
+| Random power losses: one validator, all, the archive | 1, 4, 3 |
+| Random pauses, partitions, wipes, rollbacks | 5, 2, 2, 6 |
+| Epoch changes | 6 |
+| Operations; consumed messages | 704,662; 1,130,834 |
+| Client reads; traced votes | 88,349; 385,904 |
+| Audit checks passed; payments in flight | 9 of 9; 0 |
+| Receipts that agree | 144 of 144 |
+| Statements, events, `archive verify` | Passed |
+| Most whole seconds without any credit | 3 |
+| Retries answered `outcome_unknown` | 131 |
+
+Each `outcome_unknown` answered a repeat of an ID that was older than the retention and already had a final result. They
+coincide, to 10 s, with the outages of the only archive.
+
+### Findings
+
+| Finding | Result |
+|---|---|
+| A validator that was short of memory answered `OVERLOADED`, and its clients stayed with it: 8 of 24 payments failed after 10 s while three validators were healthy. | Fixed in ea24373. Then 0 of 24 failed. |
+| With one of 4 validators dead, each further outage of another, 3 s after the last, tends to pause the network longer. Six store repairs took 2, 4, 13, 7, 29 and 33 s, and five restarts 2, 3, 7, 10 and 9 s. | Not fixed. No promise is broken. The probable cause, from reading `consensus/timer.go`, is that the round timeout grows in each outage and decays slowly. |
+| An earlier fault run by another model stalled for 30 to 41 s after a power loss of all validators. | Locally, a restart of 7 validators takes 0.9 to 1.4 s, and 31.4 s if one stays down, which is the long fence grace. recovery.md now says so. That run's script had probably lost an unsynced parent of one data directory. This is inferred, because the node logs were not kept. |
+
+### Not covered
+
+- Left to the simulator and the other process tests: Byzantine members, clock skew, corrupt snapshots on separate machines, 30 of 40
+  wiped, lost-disk statements, loss of every disk, duplicate keys and changes of members.
+- Validators with several nodes ran only on one machine. The power loss tears no 4 KiB block. No figure for speed or size was checked.
+- The three local probes have no test in the repository.
+- Neither a test nor this check reaches the report "batch N is certified, but no reachable peer has it".
