@@ -71,3 +71,25 @@ All 80,000 payments were credited and the audit found no violation. The p99 of a
   per batch, and save an estimated 1.3% of a core per node at 250 ms batches. It adds a round trip to each vote and needs
   a failover for that node, so it was not built.
 - At 40 x 3, signature checks take 27% of a node's CPU and execution 26%.
+
+## On separate machines
+
+The results are in [docs/performance.md](../docs/performance.md). All figures here are **measured**.
+
+**The next bottleneck is the busiest merchant's partition.** With 16 nodes per validator, 200,000 payments/s had p99 382 ms.
+At 300,000 the other partitions kept up, and that one fell behind. One chain's credits cannot be split, so more nodes do not help.
+
+**One-core hosts.** We had extrapolated that eight nodes fit a core at 10,000 payments/s, because 32 nodes on four cores
+held it. They did not: a leader's burst has no other core to run on. That run also exposed two faults of recovery.
+
+1. After the wipe of 30 validators, two partitions were still fenced 3.5 minutes later. The nodes whose answers were missing
+   had three times the usual heap. We infer that retried deliveries had filled their 256 MiB queue, so that fence queries
+   were dropped. Restarted with b39972e, which drops deliveries first, both partitions certified again.
+2. Five partitions then certified only one batch in 10 to 20 s. A node's metrics showed large proposals and several
+   rounds for few heights. A proposal could carry 1,024 old deliveries, each with its own certificate, to 39 voters.
+   654713a bounds them at four per partition, and at least 128.
+
+We repeated the whole run on new VMs with both fixes. The load was again not held (30% credited in time, against 39%).
+No node was fenced three minutes after the wipe, and the outboxes then fell from 369,000 to 258,000 messages in 115 s, against 26,000 in
+66 s before the second fix. The VMs and backlogs differ, so that is no controlled comparison. The machines were returned before the
+outboxes were empty. What remains is that a batch's size does not adapt to a leader that keeps timing out.
