@@ -90,6 +90,6 @@ held it. They did not: a leader's burst has no other core to run on. That run al
    654713a bounds them at four per partition, and at least 128.
 
 We repeated the whole run on new VMs with both fixes. The load was again not held (30% credited in time, against 39%).
-No node was fenced three minutes after the wipe, and the outboxes then fell from 369,000 to 258,000 messages in 115 s, against 26,000 in
+Every partition had certified new batches four minutes after the wipe, and the outboxes fell from 369,000 to 258,000 messages in 115 s, against 26,000 in
 66 s before the second fix. The VMs and backlogs differ, so that is no controlled comparison. The machines were returned before the
 outboxes were empty. What remains is that a batch's size does not adapt to a leader that keeps timing out.

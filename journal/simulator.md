@@ -31,3 +31,9 @@ only surviving signer cut off between its fence answer and its timeout. Random s
 
 A signature is the key followed by the digest, and the store is a map. A seed then takes 0.16 s of CPU for 12 s of load and about
 120 certified batches.
+
+## Fresh seeds
+
+All **measured**, with no failure: 130,400 seeds from 5,000,000 upwards on 243 VMs, shortly before 654713a, and
+seeds 9,000,000 to 9,019,999 at that commit. Earlier commits passed 32,500 more. The simulator has no model of CPU time, so it
+missed both [faults under overload](scale-out.md#on-separate-machines).
