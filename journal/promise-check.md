@@ -96,23 +96,24 @@ Each run had 130 s of random faults, about 3 s apart, and then 100 s of fixed on
 5. All validators lose power, and 6 return with empty disks.
 6. The archive's file system is filled.
 
-| | Run 1 |
-|---|---|
-| Commit | 8c79e44 |
-| Seed | 7201 |
-| Random power losses: one validator, all, the archive | 1, 4, 3 |
-| Random pauses, partitions, wipes, rollbacks | 5, 2, 2, 6 |
-| Epoch changes | 6 |
-| Operations; consumed messages | 704,662; 1,130,834 |
-| Client reads; traced votes | 88,349; 385,904 |
-| Audit checks passed; payments in flight | 9 of 9; 0 |
-| Receipts that agree | 144 of 144 |
-| Statements, events, `archive verify` | Passed |
-| Most whole seconds without any credit | 3 |
-| Retries answered `outcome_unknown` | 131 |
+| | Run 1 | Run 2 |
+|---|---|---|
+| Commit | 8c79e44 | c8948e5 |
+| Seed | 7201 | 7401 |
+| Random power losses: one validator, all, the archive | 1, 4, 3 | 2, 1, 2 |
+| Random pauses, partitions, wipes, rollbacks | 5, 2, 2, 6 | 4, 8 (5 one-way), 1, 2 |
+| Epoch changes | 6 | 6 |
+| Operations; consumed messages | 704,662; 1,130,834 | 710,948; 1,140,682 |
+| Client reads; traced votes | 88,349; 385,904 | 93,261; 386,105 |
+| Audit checks passed; payments in flight | 9 of 9; 0 | 9 of 9; 0 |
+| Receipts that agree | 144 of 144 | 144 of 144 |
+| Statements, events, `archive verify` | Passed | Passed |
+| Most whole seconds without any credit | 3 | 3 |
+| Retries answered `outcome_unknown` | 131 | 152 |
 
+Run 2 includes 654713a, a delivery fix that run 1 lacks.
 Each `outcome_unknown` answered a repeat of an ID that was older than the retention and already had a final result. They
-coincide, to 10 s, with the outages of the only archive.
+coincide, to 10 s, with the periods in which the only archive was down, restarting or partitioned.
 
 ### Findings
 
