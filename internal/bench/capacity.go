@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/loadgen"
@@ -147,8 +148,6 @@ func stopAtBacklog(run *loadgen.Run, maxPending int64) error {
 
 // measureValidatorCPU returns the mean CPU seconds of a local validator, or 0.
 func (s *Session) measureValidatorCPU(ctx context.Context) float64 {
-	if s.config.Local == nil {
-		return 0
-	}
-	return measureUsage(ctx, s.config.Local.ListValidatorNodes()).cpuSeconds / float64(len(s.listValidators()))
+	validators := s.listValidators()
+	return s.measureUsage(ctx, slices.Concat(validators...)).CPUSeconds / float64(len(validators))
 }

@@ -1,8 +1,8 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadgen"
-	"github.com/corvane-pay/cairn/internal/localnet"
 )
 
 const (
@@ -27,6 +26,8 @@ type RejoinOptions struct {
 	JoinerCount int
 	// SingleNode wipes only the first node of each joiner.
 	SingleNode bool
+	// KeepData restarts the joiners with their disks instead of wiping them.
+	KeepData bool
 	// WipeAfter has one element per wipe: the duration of the load since the start or
 	// the previous rejoin. A random part of a savepoint interval is added to each.
 	WipeAfter []time.Duration
@@ -65,7 +66,7 @@ type Rejoin struct {
 }
 
 // MeasureRejoin wipes validators under load and times their return. On a network that
-// is not local, it waits for the operator to wipe them.
+// is neither local nor a deployed test network, it waits for the operator to wipe them.
 func (s *Session) MeasureRejoin(ctx context.Context, options RejoinOptions) (result Rejoin, err error) {
 	localArchiveCount := 0
 	if s.config.Local != nil {
@@ -90,10 +91,12 @@ func (s *Session) MeasureRejoin(ctx context.Context, options RejoinOptions) (res
 	if err := s.checkLatency(result.Load); err != nil && options.JoinerCount <= s.client.LatestEpoch().FaultLimit() {
 		result.Violations = append(result.Violations, err.Error())
 	}
-	if s.config.Local != nil {
-		err = s.proveVoting(ctx, options)
-		result.VotingProven = err == nil
+	if s.controller == nil {
+		result.Violations = append(result.Violations, "the joiners' votes are not proven, because the benchmark cannot stop this network's validators")
+		return result, nil
 	}
+	err = s.proveVoting(ctx, options)
+	result.VotingProven = err == nil
 	return result, err
 }
 
@@ -131,11 +134,9 @@ func (s *Session) wipeUnderLoad(ctx context.Context, options RejoinOptions) ([]W
 	err = async.Sleep(ctx, cooldown)
 	run.Stop()
 	report := run.Wait()
-	// The plain writes follow the load, whose fsyncs they would delay.
-	for index := 0; index < len(wipes) && err == nil && s.config.Local != nil; index++ {
-		var elapsed time.Duration
-		elapsed, err = measurePlainWrite(s.config.Path, wipes[index].DownloadedBytes)
-		wipes[index].PlainWriteSeconds = elapsed.Seconds()
+	// The plain copies follow the load, whose fsyncs they would delay.
+	for index := 0; index < len(wipes) && err == nil && s.controller != nil && !options.KeepData; index++ {
+		err = s.measurePlainCopy(ctx, &wipes[index], options)
 	}
 	return wipes, report, err
 }
@@ -144,22 +145,18 @@ func (s *Session) wipeUnderLoad(ctx context.Context, options RejoinOptions) ([]W
 func (s *Session) proveVoting(ctx context.Context, options RejoinOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
 	defer cancel()
-	validators, local := s.listValidators(), s.config.Local
+	validators := s.listValidators()
 	stoppedCount := min(s.client.LatestEpoch().FaultLimit(), len(validators)-options.JoinerCount)
-	stopped := s.findLocalNodes(slices.Concat(validators[:stoppedCount]...))
 	s.printStep("Stopping %d of the other validators, so that every certificate needs a joiner", stoppedCount)
-	if err := local.Kill(ctx, stopped); err != nil {
-		return err
-	}
-	run, err := s.startLoad(ctx, proofRate, proofDuration)
-	if err == nil {
-		err = run.Wait().CheckFailures()
-	}
-	if err != nil {
-		err = fmt.Errorf("with %d other validators stopped: %w", stoppedCount, err)
-	}
-	if err := errors.Join(err, local.Start(context.WithoutCancel(ctx), stopped)); err != nil {
-		return err
-	}
-	return localnet.WaitUntilReady(ctx, stopped)
+	_, err := s.runWhileStopped(ctx, slices.Concat(validators[:stoppedCount]...), func() error {
+		run, err := s.startLoad(ctx, proofRate, proofDuration)
+		if err == nil {
+			err = run.Wait().CheckFailures()
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return fmt.Errorf("with %d other validators stopped: %w", stoppedCount, err)
+		}
+		return nil
+	})
+	return err
 }

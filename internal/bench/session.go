@@ -1,5 +1,5 @@
 // Package bench measures a network's rejoin time and capacity under generated load.
-// It may import loadgen, localnet, client and the packages below them.
+// It may import loadgen, localnet, deploy, client and the packages below them.
 package bench
 
 import (
@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/deploy"
 	"github.com/corvane-pay/cairn/internal/loadgen"
 	"github.com/corvane-pay/cairn/internal/loadhistory"
 	"github.com/corvane-pay/cairn/internal/localnet"
@@ -43,10 +45,12 @@ type Config struct {
 type Session struct {
 	config    Config
 	directory *netdir.Directory
-	client    *client.Client
-	target    *loadgen.Target
-	accounts  []loadgen.Account
-	history   *loadhistory.Writer
+	// controller is nil if only the operator can stop and start the nodes.
+	controller nodeController
+	client     *client.Client
+	target     *loadgen.Target
+	accounts   []loadgen.Account
+	history    *loadhistory.Writer
 	// runCount is the number of loads that the session has started.
 	runCount uint64
 	// observedUntil is the time after which a restart of a remote node is a new wipe.
@@ -64,6 +68,13 @@ func Open(ctx context.Context, config Config) (*Session, error) {
 
 func (s *Session) openResources(ctx context.Context) (err error) {
 	if s.directory, err = netdir.Open(s.config.Path); err != nil {
+		return err
+	}
+	if s.config.Local != nil {
+		s.controller = localController{s.config.Local}
+	} else if controller, err := deploy.OpenController(s.config.Path); err == nil {
+		s.controller = controller
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if s.client, err = netclient.Connect(ctx, s.directory); err != nil {

@@ -25,9 +25,11 @@ type startup struct {
 	// last one was ready and, on a validator, voting.
 	startedAt, restoredAt, readyAt         time.Time
 	downloadedBytes, rebuiltOutboxMessages uint64
+	stages                                 []Stages
 }
 
-// observeStartups waits until each of nodes has started after since and become ready.
+// observeStartups waits until each of nodes is ready. since is the time at which the
+// session started them or, if the operator starts them, a time before that.
 func (s *Session) observeStartups(ctx context.Context, nodes []netdir.Node, since time.Time) ([]startup, error) {
 	startups := make([]startup, len(nodes))
 	group, ctx := errgroup.WithContext(ctx)
@@ -50,10 +52,14 @@ func (s *Session) observeStartup(ctx context.Context, node netdir.Node, since ti
 		status, err := s.client.GetNodeStatus(requestContext, netclient.ConvertNode(node))
 		cancel()
 		if err == nil {
-			// The node's uptime gives its start time without comparing two clocks. Every
-			// estimate is early by at most a round trip, so the latest is the closest.
-			uptime := time.Duration(status.TimeMs-status.StartTimeMs) * time.Millisecond
-			observed.startedAt = selectLatest(observed.startedAt, requestedAt.Add(-uptime))
+			if s.controller != nil {
+				observed.startedAt = since // A node's own start time omits the loading of its executable.
+			} else {
+				// The node's uptime gives its start time without comparing two clocks. Every
+				// estimate is early by at most a round trip, so the latest is the closest.
+				uptime := time.Duration(status.TimeMs-status.StartTimeMs) * time.Millisecond
+				observed.startedAt = selectLatest(observed.startedAt, requestedAt.Add(-uptime))
+			}
 			if observed.startedAt.Before(since) {
 				err = errors.New("the node has not restarted")
 			} else if err = observed.recordStatus(status, node.Archive, time.Now()); err == nil || errors.Is(err, errPartitionStopped) {
@@ -76,7 +82,11 @@ func (o *startup) recordStatus(status *cairnv1.NodeStatus, isArchive bool, now t
 	}
 	isRestored := len(status.Partitions) > 0
 	o.downloadedBytes, o.rebuiltOutboxMessages = 0, 0
-	for _, partition := range status.Partitions {
+	if len(o.stages) != len(status.Partitions) {
+		o.stages = make([]Stages, len(status.Partitions))
+	}
+	for index, partition := range status.Partitions {
+		o.stages[index].recordStatus(partition, now.Sub(o.startedAt).Seconds())
 		o.downloadedBytes += partition.GetRestore().GetDownloadedBytes()
 		o.rebuiltOutboxMessages += partition.GetLedger().GetRebuiltOutboxMessages()
 		phase := replica.Phase(partition.Phase)

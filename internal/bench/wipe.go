@@ -2,17 +2,20 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/loadgen"
-	"github.com/corvane-pay/cairn/internal/localnet"
 	"github.com/corvane-pay/cairn/internal/netdir"
 )
 
-// Wipe is the measurement of one simultaneous wipe.
+// startTimeout bounds the creation of the nodes' processes.
+const startTimeout = time.Minute
+
+// Wipe is the measurement of one simultaneous wipe or restart.
 type Wipe struct {
 	// Seconds is the longest time of any wiped node from its start until it had
 	// verified every chain and was voting in every partition.
@@ -32,20 +35,26 @@ type Wipe struct {
 	// Latency describes the payments scheduled from the wipe to the rejoin.
 	loadgen.Latency
 
-	// PeakMemoryBytes is the highest resident size of a wiped node, on a local network.
-	PeakMemoryBytes uint64 `json:"peak_memory_bytes,omitempty"`
-	// PlainWriteSeconds is the time to write DownloadedBytes to the same disk, on a local network.
+	// NodeSeconds has the rejoin time of each wiped node, in the order of the nodes file.
+	NodeSeconds []float64 `json:"node_seconds"`
+	// Stages has the timeline of each partition of the slowest node.
+	Stages []Stages `json:"stages"`
+
+	// PeakMemoryBytes is the highest resident size of a wiped node, and CPUSeconds
+	// their mean CPU time. Both are absent if the operator wipes the nodes.
+	PeakMemoryBytes uint64  `json:"peak_memory_bytes,omitempty"`
+	CPUSeconds      float64 `json:"cpu_seconds,omitempty"`
+	// PlainWriteSeconds is the time to copy DownloadedBytes to the same disks, likewise.
 	PlainWriteSeconds float64 `json:"plain_write_seconds,omitempty"`
 	// ReplaySeconds is the time of an archive from an empty disk to ready.
 	ReplaySeconds float64 `json:"genesis_replay_seconds,omitempty"`
 
 	startedAt time.Time
+	// bytesByAddress divides DownloadedBytes by the nodes' API addresses.
+	bytesByAddress map[string]uint64
 }
 
-func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions) (Wipe, error) {
-	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
-	defer cancel()
-	var joiners []netdir.Node
+func (s *Session) listJoiners(options RejoinOptions) (joiners []netdir.Node) {
 	validators := s.listValidators()
 	for _, nodes := range validators[len(validators)-options.JoinerCount:] {
 		if options.SingleNode {
@@ -53,22 +62,34 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 		}
 		joiners = append(joiners, nodes...)
 	}
-	wipe := Wipe{HistoryPayments: run.GetProgress().Sent}
-	startups, err := s.wipeNodes(ctx, joiners)
+	return joiners
+}
+
+func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions) (Wipe, error) {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	joiners := s.listJoiners(options)
+	wipe := Wipe{HistoryPayments: run.GetProgress().Sent, bytesByAddress: map[string]uint64{}}
+	startups, err := s.restartNodes(ctx, joiners, options.KeepData)
 	if err != nil {
 		return wipe, err
 	}
 	for index, node := range startups {
-		if node.downloadedBytes == 0 {
+		if node.downloadedBytes == 0 && !options.KeepData {
 			return wipe, fmt.Errorf("%s became ready without a download, so its data directory was not empty", joiners[index].Name)
 		}
 		wipe.startedAt = selectLatest(wipe.startedAt, node.startedAt)
-		wipe.Seconds = max(wipe.Seconds, node.readyAt.Sub(node.startedAt).Seconds())
+		seconds := node.readyAt.Sub(node.startedAt).Seconds()
+		if wipe.NodeSeconds = append(wipe.NodeSeconds, seconds); seconds > wipe.Seconds {
+			wipe.Seconds, wipe.Stages = seconds, node.stages
+		}
+		wipe.bytesByAddress[joiners[index].APIAddress] = node.downloadedBytes
 		wipe.RestoreSeconds = max(wipe.RestoreSeconds, node.restoredAt.Sub(node.startedAt).Seconds())
 		wipe.DownloadedBytes += node.downloadedBytes
 		wipe.RebuiltOutboxMessages += node.rebuiltOutboxMessages
 	}
-	wipe.PeakMemoryBytes = measureUsage(ctx, s.findLocalNodes(joiners)).peakMemoryBytes
+	usage := s.measureUsage(ctx, joiners)
+	wipe.PeakMemoryBytes, wipe.CPUSeconds = usage.PeakMemoryBytes, usage.CPUSeconds/float64(len(joiners))
 	s.printStep("Rejoined in %.2f s", wipe.Seconds)
 
 	maxPending := int64(s.config.Profile.Rate*s.config.LatencyLimit.Seconds()) + 1
@@ -94,7 +115,7 @@ func (s *Session) measureReplay(ctx context.Context, timeout time.Duration) (flo
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	archives := s.config.Local.ListArchiveNodes()
-	startups, err := s.wipeNodes(ctx, []netdir.Node{archives[len(archives)-1].BuildEntry()})
+	startups, err := s.restartNodes(ctx, []netdir.Node{archives[len(archives)-1].BuildEntry()}, false)
 	if err != nil {
 		return 0, err
 	}
@@ -103,42 +124,60 @@ func (s *Session) measureReplay(ctx context.Context, timeout time.Duration) (flo
 	return seconds, nil
 }
 
-// wipeNodes restarts nodes with empty disks, or asks the operator to, and observes their startups.
-func (s *Session) wipeNodes(ctx context.Context, nodes []netdir.Node) ([]startup, error) {
+// restartNodes kills nodes, erases their disks unless keepData is set, and starts
+// them, or asks the operator to. It observes their startups.
+func (s *Session) restartNodes(ctx context.Context, nodes []netdir.Node, keepData bool) ([]startup, error) {
 	names := make([]string, len(nodes))
 	for index, node := range nodes {
 		names[index] = node.Name
 	}
 	names = slices.Compact(names)
-	if s.config.Local == nil {
-		s.printStep("Waiting for you to wipe and restart %v", names)
+	step, request := "Wiping", "wipe and restart"
+	if keepData {
+		step, request = "Restarting", "restart"
+	}
+	if s.controller == nil {
+		s.printStep("Waiting for you to %s %v", request, names)
 		startups, err := s.observeStartups(ctx, nodes, s.observedUntil)
 		s.observedUntil = time.Now()
 		return startups, err
 	}
-	s.printStep("Wiping %v", names)
-	localNodes := s.findLocalNodes(nodes)
-	if err := s.config.Local.EraseData(ctx, localNodes); err != nil {
-		return nil, err
-	}
-	startedAt := time.Now()
-	if err := s.config.Local.Start(ctx, localNodes); err != nil {
-		return nil, err
-	}
-	startups, err := s.observeStartups(ctx, nodes, time.Time{})
-	// A node's own start time omits the loading of its executable.
-	for index := range startups {
-		startups[index].startedAt = startedAt
-	}
-	return startups, err
+	s.printStep("%s %v", step, names)
+	return s.runWhileStopped(ctx, nodes, func() error {
+		if keepData {
+			return nil
+		}
+		return applyToNodes(ctx, nodes, s.controller.EraseData)
+	})
 }
 
-// findLocalNodes returns the processes of nodes, or nil if the network is not local.
-func (s *Session) findLocalNodes(nodes []netdir.Node) []localnet.Node {
-	if s.config.Local == nil {
-		return nil
+// runWhileStopped kills nodes, calls action, starts them and observes their
+// startups. It starts them even after a failure or a cancellation.
+func (s *Session) runWhileStopped(ctx context.Context, nodes []netdir.Node, action func() error) ([]startup, error) {
+	err := applyToNodes(ctx, nodes, s.controller.Kill)
+	if err == nil {
+		err = action()
 	}
-	return slices.DeleteFunc(s.config.Local.ListNodes(), func(local localnet.Node) bool {
-		return !slices.ContainsFunc(nodes, func(node netdir.Node) bool { return node.APIAddress == local.BuildEntry().APIAddress })
+	startContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), startTimeout)
+	defer cancel()
+	startedAt := time.Now()
+	if err := errors.Join(err, applyToNodes(startContext, nodes, s.controller.Start)); err != nil {
+		return nil, err
+	}
+	return s.observeStartups(ctx, nodes, startedAt)
+}
+
+// measurePlainCopy copies to the disks of all wiped nodes at once as many bytes as each downloaded.
+func (s *Session) measurePlainCopy(ctx context.Context, wipe *Wipe, options RejoinOptions) error {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	times, err := collectFromNodes(ctx, s.listJoiners(options), func(ctx context.Context, node netdir.Node) (time.Duration, error) {
+		return s.controller.MeasurePlainCopy(ctx, node, int64(wipe.bytesByAddress[node.APIAddress]))
 	})
+	if err != nil {
+		return fmt.Errorf("plain copy: %w", err)
+	}
+	wipe.PlainWriteSeconds = slices.Max(times).Seconds()
+	s.printStep("Copied %.0f MB in %.2f s", float64(wipe.DownloadedBytes)/1e6, wipe.PlainWriteSeconds)
+	return nil
 }

@@ -31,6 +31,7 @@ func newBenchRejoinCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.JoinerCount, "joiners", 1, "number of validators to wipe at once; they are the last of the nodes file")
 	flags.BoolVar(&options.SingleNode, "single-node", false, "wipe only the first node of each joiner")
+	flags.BoolVar(&options.KeepData, "keep-data", false, "kill and restart the joiners without wiping their disks")
 	flags.DurationSliceVar(&options.WipeAfter, "wipe-after", []time.Duration{45 * time.Second}, "`durations` of the load before each wipe")
 	flags.BoolVar(&options.MeasureReplay, "genesis-replay", false, "after each rejoin, time a wiped archive's replay from genesis; needs --archives 2")
 	flags.DurationVar(&options.Timeout, "timeout", 5*time.Minute, "limit on each rejoin")
@@ -79,7 +80,14 @@ func writeRejoin(output io.Writer, result bench.Rejoin) {
 		fmt.Fprintf(output, "  download\t%.2f s, %.0f MB, %d outbox messages rebuilt\n", wipe.RestoreSeconds, float64(wipe.DownloadedBytes)/1e6, wipe.RebuiltOutboxMessages)
 		fmt.Fprintf(output, "  settlement\tp50 %.1f ms, p99 %.1f ms, no backlog after %.2f s\n", wipe.P50, wipe.P99, wipe.DrainedSeconds)
 		if wipe.PlainWriteSeconds > 0 {
-			fmt.Fprintf(output, "  plain write\t%.2f s\n  peak memory\t%.0f MB\n", wipe.PlainWriteSeconds, float64(wipe.PeakMemoryBytes)/1e6)
+			fmt.Fprintf(output, "  plain copy\t%.2f s; the rejoin took %.2f times as long\n", wipe.PlainWriteSeconds, wipe.Seconds/wipe.PlainWriteSeconds)
+		}
+		if wipe.PeakMemoryBytes > 0 {
+			fmt.Fprintf(output, "  peak memory\t%.0f MB\n  CPU time\t%.2f s\n", float64(wipe.PeakMemoryBytes)/1e6, wipe.CPUSeconds)
+		}
+		for _, stages := range wipe.Stages {
+			fmt.Fprintf(output, "  partition %d\tfence %.2f, download %.2f, open %.2f, replay %.2f (%d batches), ready %.2f s\n", stages.Partition,
+				stages.FenceSeconds, stages.DownloadSeconds, stages.OpenSeconds, stages.ReplaySeconds, stages.ReplayedBatches, stages.ReadySeconds)
 		}
 		if wipe.ReplaySeconds > 0 {
 			fmt.Fprintf(output, "  genesis replay\t%.2f s\n", wipe.ReplaySeconds)

@@ -50,7 +50,7 @@ func Generate(directory string, options Options) (Report, error) {
 		return Report{}, err
 	}
 	return Report{
-		Hosts: min(len(options.Hosts), len(nodes)), Nodes: len(nodes), MaxNodesPerHost: (len(nodes)-1)/len(options.Hosts) + 1,
+		Hosts: min(len(options.Hosts), len(nodes)), Nodes: len(nodes), MaxNodesPerHost: countNodesPerHost(len(nodes), len(options.Hosts)),
 		ToleratedHostFailures: CountToleratedFailures(nodes, written.Genesis.Committee.FaultLimit()),
 	}, config.WriteJSON(filepath.Join(directory, LayoutFile), nodes, config.PublicFileMode)
 }
@@ -60,7 +60,20 @@ func generateTestNetwork(directory string, options Options) ([]testnet.Node, err
 	if err != nil {
 		return nil, err
 	}
-	return testnet.Generate(directory, options.Spec, addresses)
+	settings, err := newControlSettings(options)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := testnet.Generate(directory, options.Spec, addresses)
+	if err != nil {
+		return nil, err
+	}
+	return nodes, config.WriteJSON(filepath.Join(directory, ControlFile), settings, config.PrivateFileMode)
+}
+
+func readLayout(directory string) (nodes []testnet.Node, err error) {
+	err = config.ReadJSON(filepath.Join(directory, LayoutFile), &nodes)
+	return nodes, err
 }
 
 func generateForGenesis(directory string, options Options) ([]testnet.Node, error) {

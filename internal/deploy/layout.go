@@ -1,6 +1,6 @@
-// Package deploy spreads the nodes of a network over a list of hosts, and
-// supervises the processes of one host. It may import testnet and the packages
-// below it.
+// Package deploy spreads the nodes of a network over a list of hosts, supervises
+// the processes of one host, and lets benchmarks control those of a test network.
+// It may import testnet and the packages below it.
 package deploy
 
 import (
@@ -49,7 +49,7 @@ func ReadHosts(input io.Reader) ([]string, error) {
 // hosts shard by shard, so the nodes of one partition share a host only if there
 // are fewer hosts than validators. Admin listeners stay on loopback.
 func AssignAddresses(nodes []testnet.Node, hosts []string, firstPort int) ([]testnet.Addresses, error) {
-	if lastPort := firstPort + portsPerNode*((len(nodes)-1)/len(hosts)+1) - 1; firstPort < 1 || lastPort > math.MaxUint16 {
+	if lastPort := firstPort + portsPerNode*countNodesPerHost(len(nodes), len(hosts)) - 1; firstPort < 1 || lastPort > math.MaxUint16 {
 		return nil, fmt.Errorf("the layout needs ports %d to %d, expected 1 to %d", firstPort, lastPort, math.MaxUint16)
 	}
 	order := make([]int, len(nodes))
@@ -73,6 +73,9 @@ func AssignAddresses(nodes []testnet.Node, hosts []string, firstPort int) ([]tes
 	}
 	return addresses, nil
 }
+
+// countNodesPerHost returns the node count of the fullest host.
+func countNodesPerHost(nodeCount, hostCount int) int { return (nodeCount-1)/hostCount + 1 }
 
 // formatAdminAddress keeps a host that is itself a loopback address, so that one
 // machine can rehearse a layout of several.

@@ -76,7 +76,7 @@ func (n *Network) EraseData(ctx context.Context, nodes []Node) error {
 	if err := n.Kill(ctx, nodes); err != nil {
 		return err
 	}
-	return applyToNodes(nodes, func(node Node) error { return clearDirectory(node.GetPath(testnet.DataDirectory)) })
+	return applyToNodes(nodes, func(node Node) error { return testnet.ClearDirectory(node.GetPath(testnet.DataDirectory)) })
 }
 
 // BackUp copies the data directories of nodes aside for RollBack. Each process is
@@ -128,20 +128,4 @@ func (n Node) copyDataToBackup() error {
 		return err
 	}
 	return errors.Join(os.RemoveAll(backup), os.Rename(partial, backup))
-}
-
-// clearDirectory keeps path itself, which may be a mount point or a symbolic link.
-func clearDirectory(path string) error {
-	root, err := os.OpenRoot(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer root.Close()
-	entries, err := fs.ReadDir(root.FS(), ".")
-	for _, entry := range entries {
-		err = errors.Join(err, root.RemoveAll(entry.Name()))
-	}
-	return err
 }

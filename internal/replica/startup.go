@@ -148,6 +148,7 @@ func (r *Replica) startRestore() {
 		},
 		OnDone: func(err error) {
 			r.runTask(func() {
+				r.publishStatus()
 				if r.startup.isRestoring = false; err == nil {
 					err = r.openLedger()
 				}

@@ -1,7 +1,9 @@
 package testnet
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -163,17 +165,33 @@ func WriteNodeConfig(networkDirectory string, node Node, template config.Node) e
 	template.Partitions = node.Partitions
 	template.Archive = node.Archive
 	template.History.PruneWithoutArchive = template.History.PruneWithoutArchive && !node.Archive
-	template.Peer.Listen = chooseListenAddress(node.Addresses.Peer)
-	template.API.Listen = chooseListenAddress(node.Addresses.API)
+	template.Peer.Listen = ChooseListenAddress(node.Addresses.Peer)
+	template.API.Listen = ChooseListenAddress(node.Addresses.API)
 	template.Admin.Listen = node.Addresses.Admin
 	return template.Save(filepath.Join(networkDirectory, node.Directory, ConfigFile))
 }
 
-// chooseListenAddress uses every interface for a host name, which a machine may
-// resolve to loopback although others do not.
-func chooseListenAddress(address string) string {
+// ChooseListenAddress returns where to listen for connections to address. It uses
+// every interface for a host name, which a machine may resolve to loopback although others do not.
+func ChooseListenAddress(address string) string {
 	if host, port, err := net.SplitHostPort(address); err == nil && host != "localhost" && net.ParseIP(host) == nil {
 		return net.JoinHostPort(net.IPv4zero.String(), port)
 	}
 	return address
+}
+
+// ClearDirectory deletes the entries of path. It keeps path itself, which may be a mount point or a symbolic link.
+func ClearDirectory(path string) error {
+	root, err := os.OpenRoot(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer root.Close()
+	entries, err := fs.ReadDir(root.FS(), ".")
+	for _, entry := range entries {
+		err = errors.Join(err, root.RemoveAll(entry.Name()))
+	}
+	return err
 }

@@ -41,7 +41,14 @@ func waitUntilClosed(t *testing.T, address string) {
 	})
 }
 
-func TestDeployedNetworkSurvivesAKilledNodeAndAFailedHost(t *testing.T) {
+// deployedNetwork is four validators, each on its own loopback address.
+type deployedNetwork struct {
+	path, generateOutput string
+	nodes                []testnet.Node
+	supervisors          []*exec.Cmd
+}
+
+func startDeployedNetwork(t *testing.T, generateFlags string) deployedNetwork {
 	// Linux routes all of 127.0.0.0/8 to loopback. The process ID keeps concurrent tests apart.
 	var hosts []string
 	for index := range byte(4) {
@@ -50,10 +57,8 @@ func TestDeployedNetworkSurvivesAKilledNodeAndAFailedHost(t *testing.T) {
 	path, dataRoot := t.TempDir(), t.TempDir()
 	hostsPath := filepath.Join(path, "hosts.txt")
 	require.NoError(t, os.WriteFile(hostsPath, []byte(strings.Join(hosts, "\n")), config.PublicFileMode))
-	output := requireSuccess(t, "deploy generate --test-network --validators 4 --nodes-per-validator 2 --memory-limit 512MiB",
+	output := requireSuccess(t, "deploy generate --test-network --validators 4 --memory-limit 512MiB "+generateFlags,
 		"--network", path, "--hosts", hostsPath, "--data-root", dataRoot)
-	require.Contains(t, output, "8 nodes on 4 hosts, at most 2 on one, whose memory limits total 1.0 GiB")
-	require.Contains(t, output, "if any 1 hosts fail")
 	var nodes []testnet.Node
 	require.NoError(t, config.ReadJSON(filepath.Join(path, deploy.LayoutFile), &nodes))
 	var supervisors []*exec.Cmd
@@ -66,6 +71,14 @@ func TestDeployedNetworkSurvivesAKilledNodeAndAFailedHost(t *testing.T) {
 		return exitCode == 0 && otherExitCode == 0
 	})
 	require.DirExists(t, filepath.Join(dataRoot, nodes[0].String()))
+	return deployedNetwork{path, output, nodes, supervisors}
+}
+
+func TestDeployedNetworkSurvivesAKilledNodeAndAFailedHost(t *testing.T) {
+	network := startDeployedNetwork(t, "--nodes-per-validator 2")
+	path, nodes, supervisors := network.path, network.nodes, network.supervisors
+	require.Contains(t, network.generateOutput, "8 nodes on 4 hosts, at most 2 on one, whose memory limits total 1.0 GiB")
+	require.Contains(t, network.generateOutput, "if any 1 hosts fail")
 
 	historyPath := filepath.Join(path, "history.jsonl")
 	runShard := func(shard string) {
