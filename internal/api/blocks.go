@@ -77,12 +77,17 @@ func (p *partition) selectBlock(batch *protocol.CertifiedBatch, request *cairnv1
 		"batch %d of partition %d has no block of chain %d at height %d", request.BatchHeight, p.id, request.Chain, request.Height)
 }
 
-// encodeBlockProof checks the votes first. A validator authenticates the batches
-// that it fetches by parent hashes, so a faulty peer can have altered their votes.
+// proveBlock returns the encoded proof of a block of batch.
+func (p *partition) proveBlock(batch *protocol.CertifiedBatch, id protocol.ChainID, height protocol.BlockHeight) ([]byte, error) {
+	response, err := p.selectBlock(batch, &cairnv1.GetBlockRequest{
+		Chain: uint64(id), Height: uint64(height), BatchHeight: uint64(batch.Certificate.Header.Height), Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
+	})
+	return response.GetProof(), err
+}
+
 func (p *partition) encodeBlockProof(batch *protocol.CertifiedBatch, blockIndex int) ([]byte, error) {
-	if err := p.verifier.VerifyCertificate(batch.Certificate); err != nil {
-		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-			"%s has no valid certificate of batch %d of partition %d: %v", p.validator, batch.Certificate.Header.Height, p.id, err)
+	if err := p.checkCertificate(batch.Certificate); err != nil {
+		return nil, err
 	}
 	return codec.Encode(batch.ProveBlock(blockIndex)), nil
 }

@@ -2,13 +2,13 @@ package api
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/worker"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -19,76 +19,46 @@ func (s *Server) GetChain(ctx context.Context, request *cairnv1.GetChainRequest)
 }
 
 func (p *partition) getChain(ctx context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
-	response, position, err := readState(ctx, p, request.Options, func(view *replica.View) (*cairnv1.GetChainResponse, error) {
-		described, err := describeChain(view, protocol.ChainID(request.Chain))
-		if err != nil {
-			return nil, err
-		}
-		if described.Height < request.MinHeight {
-			return nil, fmt.Errorf("chain %d is at height %d, %w %d", request.Chain, described.Height, errBelowMinimum, request.MinHeight)
-		}
-		response := &cairnv1.GetChainResponse{Chain: described}
-		if request.Options.IncludeProof {
-			response.Proof, err = proveChainState(view, described)
-		}
-		return response, err
-	})
+	view, position, err := p.readChainView(ctx, request.Chain, request.MinHeight, request.Options)
 	if err != nil {
 		return nil, err
 	}
-	response.Position = position
-	// No checkpoint covers an ordinary latest block, so the log still has its batch.
-	if proof, state := response.Proof, response.Chain; proof != nil && proof.CheckpointBlock == nil {
-		block, err := p.getBlock(ctx, &cairnv1.GetBlockRequest{
-			Chain: state.Id, Height: state.Height, BatchHeight: state.BatchHeight, Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
-		})
-		if err != nil {
-			return nil, err
-		}
-		proof.BlockProof = block.Proof
+	response := &cairnv1.GetChainResponse{Position: position, Chain: describeChain(view)}
+	if request.Options.IncludeProof {
+		response.Proof, err = p.proveChainState(view)
 	}
-	return response, nil
+	return response, err
 }
 
-func describeChain(view *replica.View, id protocol.ChainID) (*cairnv1.Chain, error) {
-	current, err := view.ReadChain(id)
-	if err != nil {
-		return nil, err
-	}
-	checkpoint, _, err := view.FindManifestEntry(id)
-	if err != nil {
-		return nil, err
-	}
-	described := apiconv.DescribeState(id, current.State(), current.ComputeStateHash())
+func describeChain(view worker.ChainView) *cairnv1.Chain {
+	current := view.Chain
+	described := apiconv.DescribeState(current.ID(), current.State(), current.ComputeStateHash())
 	described.Height = uint64(current.Height())
 	described.BlockHash = current.BlockHash().String()
 	described.BatchHeight = uint64(current.BatchHeight())
-	described.CheckpointHeight = uint64(checkpoint.Height)
 	described.OutboxMessages = current.OutboxCount()
-	return described, nil
+	if view.Checkpoint != nil {
+		described.CheckpointHeight = uint64(view.Checkpoint.Height)
+	}
+	return described
 }
 
-func proveChainState(view *replica.View, described *cairnv1.Chain) (*cairnv1.ChainProof, error) {
-	id := protocol.ChainID(described.Id)
-	current, err := view.ReadChain(id)
-	if err != nil {
-		return nil, err
-	}
+func (p *partition) proveChainState(view worker.ChainView) (*cairnv1.ChainProof, error) {
+	current := view.Chain
 	proof := &cairnv1.ChainProof{State: current.EncodeState()}
-	if described.Height != described.CheckpointHeight {
-		return proof, nil
+	if view.Checkpoint != nil && view.Checkpoint.Height == current.Height() {
+		key := protocol.EncodeManifestKey(current.ID())
+		pages, err := view.Manifest.ProveRange(key, key)
+		proof.CheckpointBlock, proof.ManifestProof = codec.Encode(view.Checkpoint), codec.Encode(pages)
+		return proof, err
 	}
-	_, block, err := view.ReadCheckpoint(id)
+	// No checkpoint covers an ordinary latest block, so the log still has its batch.
+	batch, err := p.readBatch(current.BatchHeight())
 	if err != nil {
 		return nil, err
 	}
-	key := protocol.EncodeManifestKey(id)
-	pages, err := view.Manifest().ProveRange(key, key)
-	if err != nil {
-		return nil, err
-	}
-	proof.CheckpointBlock, proof.ManifestProof = codec.Encode(block), codec.Encode(pages)
-	return proof, nil
+	proof.BlockProof, err = p.proveBlock(batch, current.ID(), current.Height())
+	return proof, err
 }
 
 // ListChains implements cairnv1.CairnServiceHandler.
@@ -113,11 +83,11 @@ func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsR
 				response.NextChain = new(uint64(id))
 				break
 			}
-			described, err := describeChain(view, id)
+			chainView, err := view.ReadChainView(id)
 			if err != nil {
 				return nil, err
 			}
-			response.Chains = append(response.Chains, described)
+			response.Chains = append(response.Chains, describeChain(chainView))
 		}
 		return response, nil
 	})

@@ -7,15 +7,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
-
-// readChain returns the current version of a chain. Versions are immutable, so the
-// caller reads its records and outbox without occupying the replica's loop.
-func (p *partition) readChain(ctx context.Context, id uint64, options *cairnv1.ReadOptions) (*chain.Chain, *cairnv1.Position, error) {
-	return readState(ctx, p, options, func(view *replica.View) (*chain.Chain, error) { return view.ReadChain(protocol.ChainID(id)) })
-}
 
 // GetRecord implements cairnv1.CairnServiceHandler.
 func (s *Server) GetRecord(ctx context.Context, request *cairnv1.GetRecordRequest) (*cairnv1.GetRecordResponse, error) {

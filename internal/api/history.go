@@ -79,22 +79,33 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 				return err
 			}
 		}
-		response := &cairnv1.StreamBatchesResponse{BatchHeight: request.AfterBatchHeight + 1}
-		batch, err := p.readBatch(protocol.BatchHeight(response.BatchHeight))
+		batch, err := p.readBatch(protocol.BatchHeight(request.AfterBatchHeight + 1))
 		if err != nil {
 			return err
 		}
-		if includesDecoded(request.Encoding) {
-			response.Batch = apiconv.DescribeBatch(batch)
+		response, err := p.describeBatch(batch, request.Encoding)
+		if err == nil {
+			err = send(response)
 		}
-		if includesCanonical(request.Encoding) {
-			response.Certificate, response.Body = codec.Encode(batch.Certificate), batch.Summary.Encoded
-		}
-		if err := send(response); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (p *partition) describeBatch(batch *protocol.CertifiedBatch, encoding cairnv1.Encoding) (*cairnv1.StreamBatchesResponse, error) {
+	if err := p.checkCertificate(batch.Certificate); err != nil {
+		return nil, err
+	}
+	response := &cairnv1.StreamBatchesResponse{BatchHeight: uint64(batch.Certificate.Header.Height)}
+	if includesDecoded(encoding) {
+		response.Batch = apiconv.DescribeBatch(batch)
+	}
+	if includesCanonical(encoding) {
+		response.Certificate, response.Body = codec.Encode(batch.Certificate), batch.Summary.Encoded
+	}
+	return response, nil
 }
 
 // WatchChain implements cairnv1.CairnServiceHandler.

@@ -38,6 +38,8 @@ const (
 	// recentTimestampCount is the number of batch timestamps kept per partition, so
 	// that a search by time does not decode a batch for each probe.
 	recentTimestampCount = 1 << 16
+	// fingerprintBatchCount is the number of batches in a fingerprintRing: a few minutes.
+	fingerprintBatchCount = 1 << 12
 )
 
 // Timeouts and intervals.

@@ -1,14 +1,11 @@
 package api
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/history"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -25,7 +22,8 @@ type partition struct {
 	network   *protocol.Network
 	verifier  *protocol.Verifier
 	// index is nil on a node without a history index.
-	index atomic.Pointer[history.Index]
+	index    atomic.Pointer[history.Index]
+	consumed fingerprintRing
 
 	mutex      sync.Mutex
 	recent     [recentBatchCount]*protocol.CertifiedBatch
@@ -62,6 +60,7 @@ func (p *partition) checkServing() error {
 
 // handleBatch runs on the replica's loop.
 func (p *partition) handleBatch(batch *protocol.CertifiedBatch) {
+	p.consumed.addBatch(batch)
 	p.credits.addBatch(batch)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -121,70 +120,13 @@ func (p *partition) readTimestamp(height protocol.BatchHeight) (protocol.Timesta
 	return batch.Certificate.Header.Timestamp, nil
 }
 
-// errBelowMinimum makes readState try again after the next batch.
-var errBelowMinimum = errors.New("below the requested minimum height")
-
-// readState runs read on the replica's loop once the partition has reached the
-// minimum height of options, and returns its result and the position that it saw.
-func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOptions,
-	read func(*replica.View) (T, error),
-) (T, *cairnv1.Position, error) {
-	type answer struct {
-		value       T
-		certificate *protocol.Certificate
-		err         error
+// checkCertificate must precede each use of votes in a response. A validator
+// authenticates the batches that it fetches by parent hashes, so a faulty peer can
+// have altered their votes. The error sends the request to another node.
+func (p *partition) checkCertificate(certificate *protocol.Certificate) error {
+	if err := p.verifier.VerifyOldCertificate(certificate); err != nil {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"%s has no valid certificate of batch %d of partition %d: %v", p.validator, certificate.Header.Height, p.id, err)
 	}
-	var zero T
-	answers := make(chan answer, 1)
-	minimum := protocol.BatchHeight(options.GetMinBatchHeight())
-	for deadline := time.Now().Add(minHeightTimeout); ; {
-		nextBatch := p.watchNextBatch()
-		p.replica.Read(func(view *replica.View, err error) {
-			if err != nil {
-				answers <- answer{err: err}
-			} else if height := view.Certificate().Header.Height; height < minimum {
-				answers <- answer{err: fmt.Errorf("partition %d is at batch %d, %w %d", p.id, height, errBelowMinimum, minimum)}
-			} else {
-				value, err := read(view)
-				answers <- answer{value, view.Certificate(), err}
-			}
-		})
-		var result answer
-		select {
-		case result = <-answers:
-		case <-ctx.Done():
-			return zero, nil, ctx.Err()
-		}
-		if result.err == nil {
-			return result.value, p.describePosition(result.certificate, options.GetIncludeProof()), nil
-		}
-		if !errors.Is(result.err, errBelowMinimum) {
-			return zero, nil, result.err
-		}
-		select {
-		case <-nextBatch:
-		case <-time.After(time.Until(deadline)):
-			return zero, nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "%v", result.err)
-		}
-	}
-}
-
-// readPosition returns the latest position, which is at least at batch height minimum.
-func (p *partition) readPosition(ctx context.Context, minimum uint64) (*cairnv1.Position, error) {
-	_, position, err := readState(ctx, p, &cairnv1.ReadOptions{MinBatchHeight: minimum},
-		func(*replica.View) (struct{}, error) { return struct{}{}, nil })
-	return position, err
-}
-
-func (p *partition) describePosition(certificate *protocol.Certificate, includeCertificate bool) *cairnv1.Position {
-	position := &cairnv1.Position{
-		Partition:   uint32(p.id),
-		BatchHeight: uint64(certificate.Header.Height),
-		TimestampMs: int64(certificate.Header.Timestamp),
-		Validator:   p.validator,
-	}
-	if includeCertificate {
-		position.Certificate = codec.Encode(certificate)
-	}
-	return position
+	return nil
 }

@@ -2,12 +2,17 @@ package api
 
 import (
 	"context"
+	"errors"
+	"iter"
 	"math"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/history"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/receipt"
 	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/worker"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -21,7 +26,10 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 }
 
 func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
-	current, position, err := readState(ctx, p, nil, func(view *replica.View) (*chain.Chain, error) { return readChainOrPlaceholder(view, request.Chain) })
+	current, position, err := p.readChain(ctx, request.Chain, nil)
+	if errors.Is(err, worker.ErrUnknownChain) {
+		current, position, err = readState(ctx, p, nil, func(view *replica.View) (*chain.Chain, error) { return readChainOrPlaceholder(view, request.Chain) })
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -30,7 +38,11 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 	if len(request.OperationId) > 0 {
 		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
 	} else {
-		err = search.findMessage(protocol.ChainID(request.Sender), protocol.Sequence(request.Sequence), protocol.Timestamp(request.SentMs))
+		hop := receipt.PendingHop{
+			Hop:    receipt.Hop{Sender: protocol.ChainID(request.Sender), Recipient: current.ID(), Sequence: protocol.Sequence(request.Sequence)},
+			SentAt: protocol.Timestamp(request.SentMs),
+		}
+		err = search.findMessage(hop, p.consumed.iterateCandidates(hop, search.reader.LastHeight))
 	}
 	if err != nil || search.batchHeight == 0 {
 		return &cairnv1.FindBlockResponse{}, err
@@ -39,10 +51,8 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 	if err != nil {
 		return nil, err
 	}
-	block, err := p.selectBlock(batch, &cairnv1.GetBlockRequest{
-		Chain: request.Chain, Height: uint64(search.blockHeight), BatchHeight: uint64(search.batchHeight), Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
-	})
-	return &cairnv1.FindBlockResponse{Proof: block.GetProof()}, err
+	proof, err := p.proveBlock(batch, current.ID(), search.blockHeight)
+	return &cairnv1.FindBlockResponse{Proof: proof}, err
 }
 
 // cacheLastBatch saves decoding the batch in which a search ends a second time, for the proof.
@@ -96,12 +106,24 @@ func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.N
 	return err
 }
 
-func (b *blockSearch) findMessage(sender protocol.ChainID, sequence protocol.Sequence, sentAt protocol.Timestamp) error {
-	channel, err := b.current.ReadChannel(sender)
-	if err != nil || channel.Received < sequence {
+// findMessage tries the batches in candidates before it scans the history.
+func (b *blockSearch) findMessage(hop receipt.PendingHop, candidates iter.Seq[protocol.BatchHeight]) error {
+	channel, err := b.current.ReadChannel(hop.Sender)
+	if err != nil || channel.Received < hop.Sequence {
 		return err
 	}
-	return b.scanPeriod(sentAt, math.MaxInt64, func(entry *history.Entry) bool {
-		return entry.Direction == history.Incoming && entry.Message.Sender == sender && entry.Message.Sequence == sequence
+	matches := func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop }
+	for height := range candidates {
+		batch, err := b.reader.ReadBatch(height)
+		if err != nil {
+			return err
+		}
+		if blocks := findChainBlocks(batch, uint64(hop.Recipient)); len(blocks) > 0 && slices.ContainsFunc(blocks[0].Consumed, matches) {
+			b.blockHeight, b.batchHeight = blocks[0].Height, height
+			return nil
+		}
+	}
+	return b.scanPeriod(hop.SentAt, math.MaxInt64, func(entry *history.Entry) bool {
+		return entry.Direction == history.Incoming && matches(entry.Message)
 	})
 }

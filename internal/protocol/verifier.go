@@ -73,6 +73,15 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) error {
 	return nil
 }
 
+// VerifyOldCertificate is VerifyCertificate, except that it does not cache the
+// result, so that reading history cannot evict the certificates of recent batches.
+func (v *Verifier) VerifyOldCertificate(certificate *Certificate) error {
+	if v.verified.Contains(computeCertificateHash(certificate)) {
+		return nil
+	}
+	return v.verifyVotes(certificate, PhaseCommit)
+}
+
 // VerifyLock checks a prepare certificate.
 func (v *Verifier) VerifyLock(lock *Certificate) error { return v.verifyVotes(lock, PhasePrepare) }
 

@@ -73,7 +73,7 @@ func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
 		case next.Kind == protocol.MessageRefund:
 			kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
 		}
-		e.consumptions[getHop(message)] = consumption{proof, kind, next}
+		e.consumptions[GetHop(message)] = consumption{proof, kind, next}
 	}
 }
 
@@ -89,7 +89,8 @@ func (e *Evidence) iteratePayments(messages []protocol.Message) iter.Seq[*protoc
 	}
 }
 
-func getHop(message *protocol.Message) Hop {
+// GetHop returns the position of message on its channel.
+func GetHop(message *protocol.Message) Hop {
 	return Hop{message.Sender, message.Recipient, message.Sequence}
 }
 
@@ -130,9 +131,9 @@ func (e *Evidence) DerivePayment() (*cairnv1.Payment, []PendingHop, error) {
 // followLeg adds the steps that follow message to leg, and returns the pending hop, if any.
 func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, message *protocol.Message) []PendingHop {
 	for header := &e.origin.Certificate.Header; message != nil; {
-		step, ok := e.consumptions[getHop(message)]
+		step, ok := e.consumptions[GetHop(message)]
 		if !ok || len(leg.Steps) == maxSteps {
-			return []PendingHop{{getHop(message), header.Timestamp}}
+			return []PendingHop{{GetHop(message), header.Timestamp}}
 		}
 		header, message = &step.proof.Certificate.Header, step.next
 		leg.Steps = append(leg.Steps, &cairnv1.PaymentStep{

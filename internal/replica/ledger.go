@@ -56,6 +56,7 @@ func (r *Replica) closeLedger(cause error) {
 		r.delivery.Close()
 	}
 	r.ledger, r.delivery, r.follower.applied, r.proposer.leader = nil, nil, nil, protocol.PublicKey{}
+	r.publishLedger()
 	clear(r.follower.decoded)
 	clear(r.proposer.candidates)
 	r.mempool.finishAll(newInterruption(cause))

@@ -59,6 +59,8 @@ type Replica struct {
 	cancelWake func()
 	failure    error
 
+	// servingLedger is ledger while the replica serves reads, and otherwise nil.
+	servingLedger      atomic.Pointer[worker.Ledger]
 	status             atomic.Pointer[Status]
 	queuedMessageBytes atomic.Int64
 }
@@ -200,6 +202,7 @@ func (r *Replica) runTask(task func()) {
 		r.flushLog()
 		r.scheduleWake()
 	}
+	r.publishLedger()
 }
 
 // scheduleWake arranges a task at the earliest deadline, unless one comes sooner.
@@ -245,6 +248,7 @@ func (r *Replica) stopPartition(cause error) {
 		return
 	}
 	r.failure = fmt.Errorf("%w until restart: partition %d: %w", ErrStopped, r.config.Partition, cause)
+	r.publishLedger()
 	r.config.Logger.Error("every chain of the partition is stopped until restart", "error", cause)
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveFailure(r.config.Partition, cause)

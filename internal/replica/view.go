@@ -7,11 +7,13 @@ import (
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 // LedgerReader is the read-only part of a worker.Ledger.
 type LedgerReader interface {
 	ReadChain(id protocol.ChainID) (*chain.Chain, error)
+	ReadChainView(id protocol.ChainID) (worker.ChainView, error)
 	ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error)
 	FindManifestEntry(id protocol.ChainID) (entry protocol.ManifestEntry, found bool, err error)
 	ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error)
@@ -28,9 +30,6 @@ type View struct {
 // Certificate returns the certificate of the latest applied batch.
 func (v *View) Certificate() *protocol.Certificate { return v.replica.follower.applied }
 
-// IsChainBlocked reports whether too few validators run the chain for a quorum.
-func (v *View) IsChainBlocked(id protocol.ChainID) bool { return v.replica.machine.IsChainBlocked(id) }
-
 // Read calls read with a view, or with ErrNotReady or ErrStopped.
 func (r *Replica) Read(read func(view *View, err error)) {
 	r.config.Loop.Post(func() {
@@ -40,6 +39,24 @@ func (r *Replica) Read(read func(view *View, err error)) {
 		}
 		read(&View{r.ledger, r}, nil)
 	})
+}
+
+// PeekChain returns, without waiting for the loop, what ReadChainView would return
+// within Read. If it reports false, only Read can give the answer or the refusal.
+func (r *Replica) PeekChain(id protocol.ChainID) (view worker.ChainView, ok bool) {
+	if ledger := r.servingLedger.Load(); ledger != nil {
+		return ledger.PeekChain(id)
+	}
+	return view, false
+}
+
+// publishLedger makes PeekChain agree with checkServing (P3, P5).
+func (r *Replica) publishLedger() {
+	if r.failure == nil && r.isServing() {
+		r.servingLedger.Store(r.ledger)
+	} else {
+		r.servingLedger.Store(nil)
+	}
 }
 
 type subscriber struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/worker"
@@ -115,16 +116,24 @@ type chainRead struct {
 	outboxCount uint64
 }
 
+func newChainRead(version *chain.Chain) chainRead {
+	return chainRead{version.ID(), version.Height(), version.ComputeStateHash(), version.State().Balance, version.OutboxCount()}
+}
+
 // readChain calls onAnswer unless n refuses. An unknown chain has height 0.
 func (s *simulation) readChain(n *node, id protocol.ChainID, onAnswer func(chainRead)) {
 	p := n.process
-	p.replicas[s.network.PartitionOf(id)].Read(func(view *replica.View, err error) {
+	hosted := p.replicas[s.network.PartitionOf(id)]
+	if view, ok := hosted.PeekChain(id); ok {
+		s.checker.observeRead(p, &view.Certificate.Header, newChainRead(view.Chain))
+	}
+	hosted.Read(func(view *replica.View, err error) {
 		if err != nil {
 			return
 		}
 		read := chainRead{id: id}
 		if version, err := view.ReadChain(id); err == nil {
-			read = chainRead{id, version.Height(), version.ComputeStateHash(), version.State().Balance, version.OutboxCount()}
+			read = newChainRead(version)
 		} else if !errors.Is(err, worker.ErrUnknownChain) {
 			return
 		}

@@ -80,6 +80,8 @@ func (l *Ledger) registerWorker(w *worker) {
 	if w.isReferenced = true; w.isRegistered {
 		return
 	}
+	l.peekLock.beginWrite()
+	defer l.peekLock.endWrite()
 	current := w.current
 	w.isRegistered, w.current = true, nil
 	l.setCurrent(w, current)
@@ -113,9 +115,7 @@ func (l *Ledger) trimCache(scanLimit int) {
 		case w.isReferenced || w.uncoveredSince != 0 || w.size.outboxCount > 0:
 			l.releasePages(w)
 		default:
-			l.setCurrent(w, nil)
-			delete(l.workers, w.id)
-			w.isRegistered = false
+			l.evictWorker(w)
 			continue
 		}
 		w.isReferenced = false
@@ -123,11 +123,21 @@ func (l *Ledger) trimCache(scanLimit int) {
 	}
 }
 
+func (l *Ledger) evictWorker(w *worker) {
+	l.peekLock.beginWrite()
+	defer l.peekLock.endWrite()
+	l.setCurrent(w, nil)
+	delete(l.workers, w.id)
+	w.isRegistered = false
+}
+
 // releasePages drops the stored pages of a large chain that must stay loaded.
 func (l *Ledger) releasePages(w *worker) {
 	if w.size.residentBytes < l.config.CacheBytes/releaseThresholdDivisor {
 		return
 	}
+	l.peekLock.beginWrite()
+	defer l.peekLock.endWrite()
 	saved := w.stored.version
 	l.setCurrent(w, w.current.Release(saved))
 	w.stored = newLoadedCheckpoint(w.stored.entry, w.stored.block, saved.Release(saved))

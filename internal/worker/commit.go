@@ -18,13 +18,15 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	if header.BodyHash != execution.Summary.BodyHash || header.Timestamp != execution.context.Timestamp {
 		return fmt.Errorf("certificate %d of partition %d is not that of the executed batch", header.Height, l.config.Partition)
 	}
+	l.peekLock.beginWrite()
 	for i := range execution.changes {
 		if c := &execution.changes[i]; !c.isCovered {
 			l.commitChange(execution.context, c)
 		}
 	}
 	isSavepoint := header.Height > l.pivot.Height && l.findSavepointPeriod(header.Timestamp) > l.findSavepointPeriod(l.timestamp)
-	l.height, l.timestamp, l.manifest = header.Height, header.Timestamp, execution.manifest
+	l.height, l.timestamp, l.manifest, l.certificate = header.Height, header.Timestamp, execution.manifest, certificate
+	l.peekLock.endWrite()
 	if isSavepoint {
 		l.saver.queue = append(l.saver.queue, queuedSave{savepoint: &queuedSavepoint{certificate, l.manifest}})
 	}

@@ -22,7 +22,9 @@ type Ledger struct {
 	height        protocol.BatchHeight // of the last committed batch
 	timestamp     protocol.Timestamp
 	manifest      merkle.Map
-	manifestEdits merkle.Batch // scratch
+	manifestEdits merkle.Batch          // scratch
+	certificate   *protocol.Certificate // of the last committed batch
+	peekLock      peekLock
 
 	workers map[protocol.ChainID]*worker
 	// uncovered is the sentinel of the ring of workers with uncovered effects.
@@ -53,7 +55,7 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	l := &Ledger{
 		config: config, pivot: *header, height: header.ReplayFrom - 1, timestamp: header.Timestamp,
 		workers: map[protocol.ChainID]*worker{}, unsaved: map[protocol.ChainID]*worker{},
-		newChains: map[protocol.ChainID]struct{}{},
+		newChains: map[protocol.ChainID]struct{}{}, certificate: savepoint.Certificate,
 	}
 	l.pages, l.uncovered.older, l.uncovered.newer = &pageSource{l}, &l.uncovered, &l.uncovered
 	senders, err := l.loadManifest(header.ManifestRoot)

@@ -171,11 +171,13 @@ func (l *Ledger) advanceRepair(r *repair) {
 		l.queueSave(w, passed)
 	}
 	if r.unqueued = nil; isCurrent {
+		l.peekLock.beginWrite()
 		if w.latest = r.last; w.queuedSaves == 0 {
 			w.unsavedSince = w.uncoveredSince
 		}
 		l.setCurrent(w, r.version)
 		l.setState(w, StateRunning, nil)
+		l.peekLock.endWrite()
 	} else {
 		l.repairer.pending = append(l.repairer.pending, r)
 	}

@@ -131,6 +131,8 @@ func (l *Ledger) disableChain(w *worker, state ChainState, cause error) {
 	if w.state == StateStopped {
 		return
 	}
+	l.peekLock.beginWrite()
+	defer l.peekLock.endWrite()
 	l.registerWorker(w)
 	l.setCurrent(w, nil)
 	w.latest, w.stored = unloadCheckpoint(w.latest), unloadCheckpoint(w.stored)

@@ -19,11 +19,7 @@ time_command localnet-up localnet up --validators 4 --archives 1 --chains "$chai
 cairn load --rate "$rate" --duration 110s --top-merchant-share 0.5 --history history.jsonl --json >load.json &
 load_process=$!
 sleep 30
-{
-	./calls.test -test.bench 'Calls/./Read' -test.benchtime 500x &
-	./calls.test -test.bench 'Calls/./Other' -test.benchtime 5x >other.txt
-	wait $!
-} >read.txt &
+./calls.test -test.bench Calls -test.benchtime 5x >calls.txt &
 calls_process=$!
 
 time_command pay pay --from 20 --to 21 --amount 1 --json
@@ -46,8 +42,8 @@ time_command watch chain watch 20 --cursor 0 --follow=false
 time_command statement statement 20
 { echo recipient,amount && seq -f %g,1 100 999; } >payroll.csv
 time_command payroll payroll payroll.csv --from 20
-wait "$calls_process" || { cat read.txt other.txt >&2 && exit 1; }
-awk '/p99-ms/ { print $1, $3, $5 }' read.txt other.txt
+wait "$calls_process" || { cat calls.txt >&2 && exit 1; }
+awk '/p99-ms/ { print $1, $3, $5 }' calls.txt
 time_command checkpoint-all chain checkpoint --all
 [ ! -s load.json ] || echo "the load ended before the last call"
 

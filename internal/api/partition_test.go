@@ -1,0 +1,32 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func TestCertificateWithInvalidVotesIsLeftToAnotherNode(t *testing.T) {
+	committee := protocoltest.NewCommittee(4, 1)
+	p := newPartition(0, "v0", nil, committee.NewVerifier(t))
+	batch := committee.CertifyBatch(protocol.Header{Height: 1, ReplayFrom: 1}, &protocol.Body{Blocks: []protocol.Block{{Chain: 7, Height: 1}}})
+	for name, respond := range map[string]func() (any, error){
+		"block proof":     func() (any, error) { return p.proveBlock(batch, 7, 1) },
+		"canonical batch": func() (any, error) { return p.describeBatch(batch, cairnv1.Encoding_ENCODING_CANONICAL) },
+		"decoded batch":   func() (any, error) { return p.describeBatch(batch, cairnv1.Encoding_ENCODING_UNSPECIFIED) },
+		"position": func() (any, error) {
+			return p.describePosition(batch.Certificate, &cairnv1.ReadOptions{IncludeProof: true})
+		},
+	} {
+		_, err := respond()
+		require.NoError(t, err, name)
+		batch.Certificate.Votes[0].Signature[0]++
+		_, err = respond()
+		require.True(t, isNodeFailure(convertError(err)), "%s: error %v", name, err)
+		batch.Certificate.Votes[0].Signature[0]--
+	}
+}
