@@ -182,15 +182,11 @@ func receiveStream[Response, T any](ctx context.Context, c *Client, partition Pa
 		return err
 	}}
 	for {
-		var preferred, others []*nodepool.Endpoint
-		for _, endpoint := range c.listCandidates(partition, options.Validator) {
-			if endpoint.Archive && options.PreferArchives {
-				preferred = append(preferred, endpoint)
-			} else {
-				others = append(others, endpoint)
-			}
+		candidates := c.listCandidates(partition, options.Validator)
+		if options.PreferArchives {
+			nodepool.PreferArchives(candidates)
 		}
-		err := stream.Receive(ctx, append(preferred, others...))
+		err := stream.Receive(ctx, candidates)
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

@@ -89,13 +89,18 @@ func (s *Server) serveOrForward(to destination, serve func(*partition) error, fo
 	if err == nil {
 		err = serve(p)
 	}
-	if err == nil || !isNodeFailure(convertError(err)) {
+	failure := convertError(err)
+	if !isNodeFailure(failure) {
 		return err
 	}
-	if candidates := s.listCandidates(to); len(candidates) > 0 {
-		return forward(candidates)
+	candidates := s.listCandidates(to)
+	if len(candidates) == 0 {
+		return err
 	}
-	return err
+	if failure.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
+		nodepool.PreferArchives(candidates)
+	}
+	return forward(candidates)
 }
 
 // unaryMethod is a method expression of cairnv1.CairnServiceClient.

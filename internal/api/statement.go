@@ -60,14 +60,13 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 		return ctx.Err()
 	})
 	// Counting back from the current balance needs no history before the period.
-	from := protocol.Timestamp(w.request.FromMs)
-	change, err := reader.SumBalanceChanges(current.ID(), from)
+	statement, err := reader.OpenStatement(current.ID(), current.BatchHeight(), protocol.Timestamp(w.request.FromMs))
 	if err != nil {
 		return err
 	}
-	balance, skipCount := current.State().Balance-change, w.request.SkipRows
+	balance, skipCount := current.State().Balance-statement.BalanceChange, w.request.SkipRows
 	sendErr := w.sendResponse(&cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: to, OpeningBalance: uint64(balance)}})
-	err = reader.VisitEntries(current.ID(), from, protocol.Timestamp(to), func(entry *history.Entry) bool {
+	err = statement.VisitEntries(protocol.Timestamp(to), func(entry *history.Entry) bool {
 		balance += entry.ComputeBalanceChange()
 		switch {
 		case entry.Direction == history.Executed:

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"sort"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -19,7 +18,7 @@ type Reader struct {
 	ReadBatch               func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
 	// ReadTimestamp returns the timestamp of a batch.
 	ReadTimestamp func(protocol.BatchHeight) (protocol.Timestamp, error)
-	// ReportProgress is called before each window or batch. Its error ends the read.
+	// ReportProgress is called after each window or batch. Its error ends the read.
 	ReportProgress func() error
 }
 
@@ -27,37 +26,41 @@ type Reader struct {
 // chain id with a timestamp in [from, to). visit must not retain its argument. The
 // error wraps storage.ErrPruned if a missing batch could hold such an entry.
 func (r *Reader) VisitEntries(id protocol.ChainID, from, to protocol.Timestamp, visit func(*Entry) bool) error {
-	return r.scan(id, from, to, nil, visit)
+	return r.scanEntries(id, from, to, func(protocol.BatchHeight) bool { return true }, visit)
 }
 
-// SumBalanceChanges returns, modulo 2^64, what the entries of chain id at or after
-// from have added to its balance.
-func (r *Reader) SumBalanceChanges(id protocol.ChainID, from protocol.Timestamp) (sum protocol.Amount, err error) {
-	err = r.scan(id, from, math.MaxInt64, func(change protocol.Amount) { sum += change }, func(entry *Entry) bool {
-		sum += entry.ComputeBalanceChange()
-		return true
-	})
-	return sum, err
-}
-
-// scan is VisitEntries. If addWindow is not nil, it receives the balance change of
-// the windows that are known to start at or after from, instead of their entries.
-func (r *Reader) scan(id protocol.ChainID, from, to protocol.Timestamp, addWindow func(protocol.Amount), visit func(*Entry) bool) error {
+// scanEntries is VisitEntries. Of the log, it reads only the batches that mayHaveBlock accepts.
+func (r *Reader) scanEntries(id protocol.ChainID, from, to protocol.Timestamp, mayHaveBlock func(protocol.BatchHeight) bool, visit func(*Entry) bool) error {
 	visitInRange := func(entry *Entry) bool { return entry.Timestamp < from || entry.Timestamp < to && visit(entry) }
-	var indexed window
-	if r.Index != nil {
-		var isComplete bool
-		var err error
-		if indexed, isComplete, err = r.scanIndex(id, from, to, addWindow, visitInRange); isComplete || err != nil {
+	indexed, isComplete, err := r.scanIndex(id, from, to, nil, visitInRange)
+	if isComplete || err != nil {
+		return err
+	}
+	first, err := r.findLogStart(id, indexed.lastHeight+1, from)
+	var entry Entry
+	for height := first; err == nil && height <= r.LastHeight; height, err = height+1, r.ReportProgress() {
+		if !mayHaveBlock(height) {
+			continue
+		}
+		batch, err := r.ReadBatch(height)
+		if err != nil || batch.Certificate.Header.Timestamp >= to {
 			return err
 		}
+		if block := findBlock(batch.Body.Blocks, id); block != nil && !visitBlockEntries(&batch.Certificate.Header, block, &entry, visitInRange) {
+			return nil
+		}
 	}
-	return r.scanLog(id, indexed.lastHeight+1, from, to, visitInRange)
+	return err
 }
 
-// scanIndex returns the last window that it has read or skipped.
+// scanIndex returns the last window that it has read or skipped. If addWindow is not
+// nil, it receives the balance change of the windows that are known to start at or
+// after from, instead of their entries.
 func (r *Reader) scanIndex(id protocol.ChainID, from, to protocol.Timestamp, addWindow func(protocol.Amount), visit func(*Entry) bool,
 ) (last window, isComplete bool, err error) {
+	if r.Index == nil {
+		return last, false, nil
+	}
 	count := int(r.Index.windowCount.Load())
 	first, err := searchFirst(0, count, func(number int) (bool, error) {
 		candidate, err := r.Index.readWindow(number)
@@ -91,33 +94,23 @@ func (r *Reader) scanIndex(id protocol.ChainID, from, to protocol.Timestamp, add
 	return last, last.lastTimestamp >= to, err
 }
 
-// scanLog reads the batches from height start that are in the time range.
-func (r *Reader) scanLog(id protocol.ChainID, start protocol.BatchHeight, from, to protocol.Timestamp, visit func(*Entry) bool) error {
+// findLogStart returns the first batch from height start whose timestamp is at least from.
+func (r *Reader) findLogStart(id protocol.ChainID, start protocol.BatchHeight, from protocol.Timestamp) (protocol.BatchHeight, error) {
 	available := int(max(start, r.FirstHeight))
 	first, err := searchFirst(available, int(r.LastHeight)+1, func(height int) (bool, error) {
 		timestamp, err := r.ReadTimestamp(protocol.BatchHeight(height))
 		return timestamp >= from, err
 	})
-	if err != nil {
-		return err
+	if err == nil && first == available && start < r.FirstHeight {
+		err = fmt.Errorf("%w: the history of chain %d from %v needs batches below %d", storage.ErrPruned, id, from.Time(), r.FirstHeight)
 	}
-	if first == available && start < r.FirstHeight {
-		return fmt.Errorf("%w: the history of chain %d from %v needs batches below %d", storage.ErrPruned, id, from.Time(), r.FirstHeight)
-	}
-	var entry Entry
-	for height := protocol.BatchHeight(first); height <= r.LastHeight; height++ {
-		if err := r.ReportProgress(); err != nil {
-			return err
-		}
-		batch, err := r.ReadBatch(height)
-		if err != nil || batch.Certificate.Header.Timestamp >= to {
-			return err
-		}
-		blocks := batch.Body.Blocks
-		index, found := sort.Find(len(blocks), func(i int) int { return cmp.Compare(id, blocks[i].Chain) })
-		if found && !visitBlockEntries(&batch.Certificate.Header, &blocks[index], &entry, visit) {
-			return nil
-		}
+	return protocol.BatchHeight(first), err
+}
+
+// findBlock returns the block of chain id among blocks in chain order, or nil.
+func findBlock(blocks []protocol.Block, id protocol.ChainID) *protocol.Block {
+	if index, found := sort.Find(len(blocks), func(i int) int { return cmp.Compare(id, blocks[i].Chain) }); found {
+		return &blocks[index]
 	}
 	return nil
 }

@@ -30,13 +30,25 @@ func generateBatch(height protocol.BatchHeight, chainCount int) *protocol.Certif
 		return messages
 	}
 	for id := range protocol.ChainID(chainCount) {
-		if random.IntN(4) > 0 {
-			batch.Body.Blocks = append(batch.Body.Blocks, protocol.Block{
-				Chain: id, Consumed: drawMessages(), Outgoing: drawMessages(), Operations: make([]protocol.ExecutedOperation, random.IntN(8)/7),
-			})
+		block := protocol.Block{Chain: id, PreviousBatch: findLatestBatch(id, height-1)}
+		switch {
+		case findLatestBatch(id, height) != height:
+		case random.IntN(8) == 0:
+			batch.Body.Checkpoints = append(batch.Body.Checkpoints, block)
+		default:
+			block.Consumed, block.Outgoing, block.Operations = drawMessages(), drawMessages(), make([]protocol.ExecutedOperation, random.IntN(8)/7)
+			batch.Body.Blocks = append(batch.Body.Blocks, block)
 		}
 	}
 	return batch
+}
+
+// findLatestBatch returns the last generated batch up to height with a block of chain id, or 0.
+func findLatestBatch(id protocol.ChainID, height protocol.BatchHeight) protocol.BatchHeight {
+	for height > 0 && rand.NewPCG(uint64(height), uint64(id)).Uint64()%4 == 0 {
+		height--
+	}
+	return height
 }
 
 func newTestReader(index *Index, lastHeight protocol.BatchHeight, chainCount int) *Reader {
@@ -93,18 +105,21 @@ func TestReaderAgreesWithAFullScan(t *testing.T) {
 		}
 		require.NoError(t, reader.VisitEntries(0, from, to, func(entry *Entry) bool { actual = append(actual, *entry); return true }))
 		require.Equal(t, expected, actual)
-		sum, err := reader.SumBalanceChanges(0, from)
+		statement, err := reader.OpenStatement(0, findLatestBatch(0, reader.LastHeight), from)
 		require.NoError(t, err)
-		require.Equal(t, expectedSum, sum)
+		require.Equal(t, expectedSum, statement.BalanceChange)
+		actual = nil
+		require.NoError(t, statement.VisitEntries(to, func(entry *Entry) bool { actual = append(actual, *entry); return true }))
+		require.Equal(t, expected, actual)
 	})
 }
 
 func TestPrunedRangeIsReported(t *testing.T) {
 	reader := newTestReader(nil, 100, 1)
 	reader.FirstHeight = 31 // Batches 30 to 32 have timestamp 11.
-	_, err := reader.SumBalanceChanges(0, 11)
+	_, err := reader.OpenStatement(0, findLatestBatch(0, 100), 11)
 	require.ErrorIs(t, err, storage.ErrPruned)
-	_, err = reader.SumBalanceChanges(0, 12)
+	_, err = reader.OpenStatement(0, findLatestBatch(0, 100), 12)
 	require.NoError(t, err)
 }
 

@@ -22,10 +22,11 @@ const (
 var errNoCandidates = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "no eligible node hosts the partition")
 
 // Call returns the first success or non-retryable error that invoke gets from
-// candidates. It starts the next candidate when one fails or has pruned the data
-// or, without cancelling the earlier ones, when none has answered for hedgeDelay. So a paused node costs
-// hedgeDelay, and a slow answer is never discarded. The delay doubles each time to
-// bound the extra load. Every error wraps a *cairnv1.Error.
+// candidates, which it may reorder. It starts the next candidate when one fails or
+// has pruned the data or, without cancelling the earlier ones, when none has answered
+// for hedgeDelay. So a paused node costs hedgeDelay, and a slow answer is never
+// discarded. The delay doubles each time to bound the extra load. Every error wraps
+// a *cairnv1.Error.
 func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) (T, error) {
@@ -74,6 +75,7 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 				failure = endpoint.WrapError(cause)
 			}
 			if cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
+				PreferArchives(candidates[started:])
 				continue
 			}
 			if !cause.Retryable || ctx.Err() != nil {

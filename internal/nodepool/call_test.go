@@ -45,7 +45,7 @@ func TestCallFailsOver(t *testing.T) {
 		"dead":          {func(context.Context) error { return io.ErrUnexpectedEOF }, "other", 0, true},
 		"paused":        {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, "other", ReadHedgeDelay, true},
 		"stopped":       {fail(cairnv1.ErrorReason_ERROR_REASON_STOPPED), "other", 0, true},
-		"pruned":        {fail(cairnv1.ErrorReason_ERROR_REASON_PRUNED), "other", 0, false},
+		"pruned":        {fail(cairnv1.ErrorReason_ERROR_REASON_PRUNED), "archive", 0, false},
 		"unknown chain": {fail(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN), "", 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {

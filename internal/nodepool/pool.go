@@ -153,6 +153,22 @@ func (p *Pool) ListCandidates(partition protocol.PartitionID) []*Endpoint {
 	return candidates
 }
 
+// PreferArchives moves the archives without a recent failure to the front of
+// candidates. Validators prune at about the same height, so once one has pruned a
+// batch, asking the others first would cost a round trip each.
+func PreferArchives(candidates []*Endpoint) {
+	penaltyStart := time.Now().Add(-failurePenalty).UnixNano()
+	var archives, others []*Endpoint
+	for _, endpoint := range candidates {
+		if endpoint.Archive && endpoint.failedAt.Load() <= penaltyStart {
+			archives = append(archives, endpoint)
+		} else {
+			others = append(others, endpoint)
+		}
+	}
+	copy(candidates, append(archives, others...))
+}
+
 func (p *Pool) listHosts(partition protocol.PartitionID) []*Endpoint {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

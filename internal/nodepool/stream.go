@@ -23,16 +23,18 @@ type Stream[T any] struct {
 
 // Receive reads the stream to its end, trying each candidate once. It moves on
 // when a node fails, is silent, or has pruned the cursor. The error is
-// ERROR_REASON_PRUNED only if no candidate can still have the cursor.
+// ERROR_REASON_PRUNED only if no candidate can still have the cursor. It may reorder
+// candidates.
 func (s Stream[T]) Receive(ctx context.Context, candidates []*Endpoint) error {
 	var pruned, transient error
-	for _, endpoint := range candidates {
+	for index, endpoint := range candidates {
 		cause := cairnv1.ConvertError(s.receiveFrom(ctx, endpoint))
 		switch {
 		case cause == nil:
 			return nil
 		case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
 			pruned = endpoint.WrapError(cause)
+			PreferArchives(candidates[index+1:])
 		case !cause.Retryable || ctx.Err() != nil:
 			return endpoint.WrapError(cause)
 		default:

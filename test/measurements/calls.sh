@@ -6,13 +6,6 @@ package=$(cd "$(dirname "$0")" && pwd)
 source "$package/common.sh"
 chain_count=$1 rate=$2
 
-# time_command NAME ARGUMENT... runs one cairn command, with its output in output.txt.
-time_command() {
-	local start=${EPOCHREALTIME/./}
-	cairn "${@:2}" >output.txt
-	echo "$1 $(((${EPOCHREALTIME/./} - start) / 1000))"
-}
-
 go -C "$package" test -c -o "$work_directory/calls.test"
 time_command localnet-up localnet up --validators 4 --archives 1 --chains "$chain_count" --relay-chains 3,17 \
 	--initial-balance 1000000000 --cores-per-node 4 --memory-limit 4GiB "${@:3}"
@@ -53,10 +46,13 @@ merchant=$(head -n 2000 history.jsonl | jq -rs 'map(.payment.recipient // empty)
 time_command merchant-statement statement "$merchant"
 echo "merchant-statement-rows $(wc -l <output.txt)"
 time_command audit audit --history history.jsonl
+time_command audit-at audit --at "$(date -u -d '1 minute ago' +%FT%TZ)"
+time_command archive-verify archive verify --config "$CAIRN_NETWORK/nodes/archive-0-node-0/config.toml"
 cairn localnet fault stop --validators 3 >&2
 config=$CAIRN_NETWORK/nodes/validator-3-node-0/config.toml
 time_command inspect inspect --config "$config"
 time_command snapshot-export snapshot export snapshot.bin --config "$config"
+echo "snapshot-bytes $(wc -c <snapshot.bin)"
 time_command snapshot-verify snapshot verify snapshot.bin --config "$config"
 time_command prune prune --config "$config"
 rm -r "$(dirname "$config")/data"

@@ -6,3 +6,11 @@ work_directory=$(mktemp -d)
 export CAIRN_NETWORK=$work_directory/network
 trap 'cairn localnet down >&2; rm -rf "$work_directory"' EXIT
 cd "$work_directory"
+
+# time_command NAME ARGUMENT... runs one cairn command, with its output in output.txt,
+# and prints NAME and the milliseconds.
+time_command() {
+	local start=${EPOCHREALTIME/./}
+	cairn "${@:2}" >output.txt
+	echo "$1 $(((${EPOCHREALTIME/./} - start) / 1000))"
+}

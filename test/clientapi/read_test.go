@@ -1,0 +1,65 @@
+package clientapi
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/fault"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+type positionedResponse interface{ GetPosition() *cairnv1.Position }
+
+func TestReadIsNeverBelowMinimumHeight(t *testing.T) {
+	n := startNetwork(t, useOnePartition)
+	isolated := n.ListNodes()[:1]
+	service := n.connectNode(isolated[0])
+	n.setFaults(isolated, fault.Settings{CutPeers: listKeys(n.client.ListNodes()[1:])})
+	result := n.requireStatus(client.StatusSent, client.NewSetRecord(1, []byte("key"), []byte("value")))
+	minimum := uint64(result.BatchHeight)
+	local := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}
+
+	stale, err := service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: local})
+	require.NoError(t, err)
+	require.Less(t, stale.Position.BatchHeight, minimum)
+	_, err = service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, MinHeight: uint64(result.BlockHeight), Options: local})
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ConvertError(err).GetReason())
+
+	// The first call reads outside the partition's loop, and the second on it.
+	reads := map[string]func(*cairnv1.ReadOptions) (positionedResponse, error){
+		"GetChain": func(options *cairnv1.ReadOptions) (positionedResponse, error) {
+			return service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: options})
+		},
+		"ListChains": func(options *cairnv1.ReadOptions) (positionedResponse, error) {
+			return service.ListChains(n.ctx, &cairnv1.ListChainsRequest{Options: options})
+		},
+	}
+	local.MinBatchHeight = minimum
+	for name, read := range reads {
+		_, err := read(local)
+		require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ConvertError(err).GetReason(), name)
+		forwarded, err := read(&cairnv1.ReadOptions{MinBatchHeight: minimum})
+		require.NoError(t, err, name)
+		require.GreaterOrEqual(t, forwarded.GetPosition().BatchHeight, minimum, name)
+		require.NotEqual(t, stale.Position.Validator, forwarded.GetPosition().Validator, name)
+	}
+
+	n.setFaults(isolated, fault.Settings{})
+	for name, read := range reads {
+		var response positionedResponse
+		n.waitUntil(func() bool {
+			response, err = read(local)
+			return err == nil
+		})
+		require.GreaterOrEqual(t, response.GetPosition().BatchHeight, minimum, name)
+	}
+}
+
+func listKeys(nodes []client.Node) (keys []client.PublicKey) {
+	for _, node := range nodes {
+		keys = append(keys, node.Key)
+	}
+	return keys
+}
