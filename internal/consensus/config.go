@@ -14,8 +14,9 @@ type Config struct {
 	Partition protocol.PartitionID
 	Signer    protocol.Signer
 	Verifier  *protocol.Verifier
-	// Archives must all answer the fence query when too few members are intact.
-	Archives []protocol.PublicKey
+	// ListArchives returns the archives that are configured now. They must all
+	// answer the fence query when too few members are intact.
+	ListArchives func() []protocol.PublicKey
 	// LaunchDeadline is the last time at which a start from genesis is accepted.
 	LaunchDeadline protocol.Timestamp
 	// Nonce must be drawn at random for every Machine.

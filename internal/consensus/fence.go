@@ -147,7 +147,7 @@ func (m *Machine) summarizeFenceAnswers() answerSummary {
 			}
 		}
 	}
-	for _, archive := range m.config.Archives {
+	for _, archive := range m.config.ListArchives() {
 		if archive != m.key && !m.fence.answers[archive].received {
 			total.missing = append(total.missing, archive)
 			total.sufficient = total.sufficient && !total.fewIntact

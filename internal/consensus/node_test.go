@@ -61,7 +61,7 @@ func (n *node) canReach(other *node) bool { return other.machine != nil && n.sid
 func (n *node) startProcess() {
 	c := n.cluster
 	config := Config{
-		Signer: n.signer, Verifier: c.newVerifier(n.trustRoot, n.disk.epoch), Archives: c.archives,
+		Signer: n.signer, Verifier: c.newVerifier(n.trustRoot, n.disk.epoch), ListArchives: func() []protocol.PublicKey { return c.archives },
 		LaunchDeadline: c.genesis.LaunchDeadline, Timing: c.timing, Proposals: c.proposalOptions,
 		ListExcluded: func(protocol.Hash) []protocol.ChainID { return n.excluded },
 	}

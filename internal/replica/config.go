@@ -94,8 +94,7 @@ type Config struct {
 	// Archive makes the replica execute and keep every batch from genesis.
 	Archive bool
 	// A validator keeps a batch until ArchiveQuorum of ListArchives hold it. Without
-	// archives it keeps every batch, unless PruneWithoutArchive is set. The list
-	// may change; the signing fence uses the one at the start.
+	// archives it keeps every batch, unless PruneWithoutArchive is set. The list may change.
 	ListArchives        func() []protocol.PublicKey
 	ArchiveQuorum       int
 	PruneWithoutArchive bool

@@ -65,7 +65,7 @@ func (r *Replica) recoverLog() error {
 	binary.BigEndian.PutUint64(nonce[8:], config.Rand.Uint64())
 	var err error
 	r.machine, err = consensus.New(consensus.Config{
-		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, Archives: config.ListArchives(),
+		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, ListArchives: config.ListArchives,
 		LaunchDeadline: config.Genesis.LaunchDeadline, Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		ListExcluded: r.listExcluded, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{

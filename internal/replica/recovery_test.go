@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+func restartWithEmptyDisks(nodes []*testNode) {
+	for _, n := range nodes {
+		n.files, n.engine = vfs.NewMem(), storage.NewMemoryEngine(n.faults)
+		n.restartProcess()
+	}
+}
+
+func TestFenceUsesTheCurrentArchiveList(t *testing.T) {
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) { config.ListArchives = func() []protocol.PublicKey { return archives } })
+	archives = []protocol.PublicKey{{1}}
+	restartWithEmptyDisks(c.nodes[1:])
+	for _, archives = range [][]protocol.PublicKey{{{1}}, {{1}, {2}}, {{2}}} {
+		c.RunFor(virtualTimeout)
+		require.Equal(t, archives, c.nodes[1].Status().Consensus.WaitingFor)
+	}
+
+	archives = nil
+
+	c.waitUntilReady()
+	require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+// The only surviving disk proves the certificates, and its node sends no batches.
+func TestPartitionHaltsWhileNoPeerHasACertifiedBatch(t *testing.T) {
+	c := launchCluster(t, nil)
+	survivor, wiped := c.nodes[0], c.nodes[1:]
+	transfer := c.newTransfer(0, 1, 0)
+	require.NoError(t, survivor.submitOperation(transfer).Err)
+	certified := survivor.follower.tip.Header
+	survivor.dropsBatches = true
+
+	restartWithEmptyDisks(wiped)
+
+	c.waitUntil("halt", func() bool {
+		return !slices.ContainsFunc(wiped, func(n *testNode) bool { return n.Status().Err == nil })
+	})
+	c.RunFor(2 * survivor.options.Consensus.LongFenceGrace)
+	for _, n := range wiped {
+		status := n.Status()
+		require.ErrorContains(t, status.Err, "is certified, but no reachable peer has it")
+		require.False(t, status.Serving)
+		require.False(t, status.Consensus.Voting, "the wiped nodes are a quorum, and could certify another history")
+		require.Equal(t, certified.Height, status.Consensus.CertifiedHeight)
+	}
+
+	survivor.dropsBatches = false
+
+	c.waitUntilReady()
+	for _, n := range wiped {
+		require.NoError(t, n.Status().Err)
+		batch, err := n.ReadBatch(certified.Height)
+		require.NoError(t, err)
+		require.Equal(t, certified, batch.Certificate.Header)
+	}
+}
