@@ -166,6 +166,13 @@ func (v *Verifier) FindEpoch(epoch Epoch) (*EpochRecord, bool) {
 	return v.records[epoch-first], true
 }
 
+// IsBeforeTrustRoot reports whether epoch ended before the trust root, so that v can never learn its record.
+func (v *Verifier) IsBeforeTrustRoot(epoch Epoch) bool {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return epoch < v.records[0].Epoch
+}
+
 // LatestEpoch returns the newest known record, which the caller must not modify.
 func (v *Verifier) LatestEpoch() *EpochRecord {
 	v.mutex.RLock()

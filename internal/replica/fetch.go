@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,9 @@ const (
 	// replays fewer batches than catching up does.
 	maxLagIntervals = 3
 )
+
+// errBeforeTrustRoot reports votes that the node can never verify. Like a pruned batch, it leads to a restore.
+var errBeforeTrustRoot = errors.New("the epoch is before the trust root")
 
 // fetcher downloads the batches between the log and the highest known
 // certificate. It keeps one source until that source fails.
@@ -143,6 +147,7 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 		fetcher.isVerifying = false
 		if err != nil {
 			r.reportInvalidMessage(from, err)
+			fetcher.sawPruned = fetcher.sawPruned || errors.Is(err, errBeforeTrustRoot) && from == fetcher.source
 		}
 		next := r.follower.nextHeight
 		for index, certificate := range certificates {
@@ -182,6 +187,9 @@ func (r *Replica) verifyBatches(response *batchResponse) ([]*protocol.Certificat
 				protocol.ErrInvalidCertificate, height, header.Epoch, certificates[index-1].Header.NextEpoch())
 		}
 		if r.config.Archive || index == len(certificates)-1 {
+			if r.config.Verifier.IsBeforeTrustRoot(header.Epoch) {
+				return nil, fmt.Errorf("fetched batch %d has epoch %d: %w", height, header.Epoch, errBeforeTrustRoot)
+			}
 			if err := r.config.Verifier.VerifyCertificate(certificate); err != nil {
 				return nil, err
 			}

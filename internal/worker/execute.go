@@ -81,7 +81,10 @@ func (l *Ledger) checkHeight(height protocol.BatchHeight) error {
 
 func (l *Ledger) newContext(header *protocol.Header) (*chain.Context, error) {
 	epoch, found := l.config.Verifier.FindEpoch(header.Epoch)
-	if !found {
+	if l.config.Verifier.IsBeforeTrustRoot(header.Epoch) {
+		// Such a batch is only replayed. Its signatures are not checked, so it needs no keys.
+		epoch = &protocol.EpochRecord{Epoch: header.Epoch}
+	} else if !found {
 		return nil, fmt.Errorf("%w %d in batch %d", protocol.ErrUnknownEpoch, header.Epoch, header.Height)
 	}
 	return &chain.Context{Network: l.config.Network, Epoch: epoch, BatchHeight: header.Height, Timestamp: header.Timestamp}, nil

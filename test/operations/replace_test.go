@@ -134,3 +134,28 @@ func TestHistorySignedByRetiredKeysIsRefused(t *testing.T) {
 	require.NoError(t, network.Kill(network.NewContext(), retired))
 	network.RequireCleanAudit(audit.Options{})
 }
+
+// No node prunes, so the peers offer batches whose votes the trust root cannot verify.
+func TestOldDiskCatchesUpFromACurrentTrustRoot(t *testing.T) {
+	spec := harness.DefaultSpec()
+	spec.Config.Tuning = config.Tuning{"replica": map[string]any{"fetch_bytes": 500}} // One batch per response.
+	network := harness.Launch(t, spec)
+	t.Setenv("CAIRN_NETWORK", network.Path)
+	returning, trustRoot := network.ListValidatorNodes(0), filepath.Join(t.TempDir(), netdir.TrustedEpochFile)
+	requireSuccess(t, "chain open 500")
+	requireSuccess(t, "pay --from 1 --to 500 --amount 7 --wait credited")
+	network.WaitUntilDrained(network.ListNodes())
+	require.NoError(t, network.Kill(network.NewContext(), returning))
+	for range 5 {
+		requireSuccess(t, "pay --from 1 --to 500 --amount 1 --wait credited")
+	}
+	require.NoError(t, network.Replace(network.NewContext(), network.ListValidatorNodes(3)))
+	requireSuccess(t, "committee show --output", trustRoot)
+	editConfiguration(t, returning[0], func(configuration *config.Node) { configuration.TrustedEpochFile = trustRoot })
+
+	require.NoError(t, network.Start(network.NewContext(), returning))
+
+	network.WaitUntilReady(returning)
+	require.Equal(t, "12", readBalance(t, network.Path, "500", "--validator", "0"))
+	network.RequireCleanAudit(audit.Options{})
+}
