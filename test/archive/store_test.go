@@ -26,21 +26,28 @@ func TestValidatorAndArchiveRebuildACorruptStore(t *testing.T) {
 		require.NoError(t, n.Kill(n.NewContext(), nodes))
 		tables, err := filepath.Glob(filepath.Join(storePath, "*.sst"))
 		require.NoError(t, err)
-		for _, path := range tables {
-			table, err := os.OpenFile(path, os.O_WRONLY, 0)
-			require.NoError(t, err)
-			_, err = table.WriteString("overwritten")
-			require.NoError(t, err)
-			require.NoError(t, table.Close())
-		}
+		overwriteFileStarts(t, tables)
 		require.NoError(t, n.Start(n.NewContext(), nodes))
-		isDiscarded := func() bool {
-			log, err := os.ReadFile(nodes[0].GetPath(localnet.LogFile))
-			return err == nil && bytes.Contains(log, []byte("discarding the corrupt checkpoint store"))
-		}
-		require.Eventually(t, isDiscarded, harness.Timeout, pollInterval)
+		n.waitUntilDiscarded(nodes[0], storePath)
 		n.sendPayments(1, "credited")
 		n.WaitUntilReady(nodes)
 	}
 	require.Empty(t, n.RequireCleanAudit(audit.Options{}).UncheckedNodes)
+}
+
+func overwriteFileStarts(t *testing.T, paths []string) {
+	for _, path := range paths {
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		_, err = file.WriteString("overwritten")
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+	}
+}
+
+func (n *testNetwork) waitUntilDiscarded(node localnet.Node, storePath string) {
+	require.Eventually(n.t, func() bool {
+		log, err := os.ReadFile(node.GetPath(localnet.LogFile))
+		return err == nil && bytes.Contains(log, []byte(`discarding the corrupt checkpoint store" path=`+storePath))
+	}, harness.Timeout, pollInterval)
 }

@@ -104,6 +104,28 @@ func TestRunningNodeRepairsItsCorruptStore(t *testing.T) {
 	s.requireEqualFields(s.ListValidatorNodes(1)[0], validator[0])
 }
 
+func TestFourthCorruptionStaysStoppedUntilRestart(t *testing.T) {
+	const maxRepairs = 3
+	s := startScenario(t, newSpec())
+	nodes := s.ListValidatorNodes(3)
+	for repair := 1; repair <= maxRepairs; repair++ {
+		s.corruptRunningStore(nodes[0], fmt.Sprintf(" repair=%d ", repair))
+		s.waitUntil("the store is discarded", func(c *assert.CollectT) {
+			require.Equal(c, repair, strings.Count(s.readLog(nodes[0]), "discarding the corrupt checkpoint store"))
+		})
+		s.WaitUntilReady(nodes)
+	}
+
+	s.corruptRunningStore(nodes[0], "every chain is stopped until restart")
+
+	s.waitForCheckpoints(relayChain, 1)
+	s.requireRefusal(nodes[0], relayChain, client.ErrStopped)
+	require.Equal(t, maxRepairs, strings.Count(s.readLog(nodes[0]), repairLogMessage))
+	s.restartNodes(nodes)
+	s.WaitUntilReady(nodes)
+	s.finishWithAudit()
+}
+
 // P3.
 func TestCorruptStoreAfterAFailedWriteStaysStoppedUntilRestart(t *testing.T) {
 	s := startScenario(t, newSpec())
