@@ -111,6 +111,10 @@ func (s *Survey) addPartition(summary *ValidatorSummary, report *NodeReport, sta
 			problems = append(problems, fmt.Sprintf("the latest batch is %v old", age.Round(time.Second)))
 		}
 	}
+	if slices.ContainsFunc(status.Ledger.GetUnavailableChains(), func(entry *cairnv1.UnavailableChain) bool { return entry.State == "stopped" }) {
+		problems = append(problems, fmt.Sprintf("the log grows until the node restarts: it keeps batches %d to %d for its stopped chains",
+			status.Log.GetFirstBatchHeight(), status.Log.GetLastBatchHeight()))
+	}
 	for _, unavailable := range status.Ledger.GetUnavailableChains() {
 		problems = append(problems, fmt.Sprintf("chain %d is %s: %s", unavailable.Chain, unavailable.State, unavailable.Cause))
 	}

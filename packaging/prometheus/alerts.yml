@@ -92,7 +92,7 @@ groups:
         expr: sum by (job, instance) (cairn_unavailable_chains{state="stopped"}) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has stopped {{ $value }} chains after a failed save"
+          summary: "{{ $labels.instance }} has stopped {{ $value }} chains after a failed save, and prunes no log of theirs until it restarts"
           runbook: docs/operating/runbook.md#cairnchainsstopped
 
       - alert: CairnChainsRefused

@@ -7,11 +7,13 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/localnet"
 	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/test/harness"
 )
 
 const smallDiskBytes = 512 << 20
@@ -40,9 +42,36 @@ func TestNodeOpensAndPrunesWithAThousandthOfItsDiskFree(t *testing.T) {
 	s.finishWithAudit()
 }
 
-// startOnFullDisk moves one validator to a small file system, and returns once it has
-// stopped because filler occupies all free space.
-func startOnFullDisk(t *testing.T) (s *scenario, nodes []localnet.Node, filler *os.File) {
+func TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt(t *testing.T) {
+	const freeBytes = 8 << 20
+	s, nodes, filler := startOnSmallDisk(t)
+	stoppedChain := s.listQuietChains(0)[0]
+	s.stopChain(nodes, stoppedChain)
+	stopHeight := s.getStatus(t, nodes[0]).Partitions[0].BatchHeight
+	waitForStatusText := func(expected string) {
+		s.waitUntil("the status command reports the problem", func(c *assert.CollectT) {
+			stdout, _, _ := harness.RunCommand(t.Context(), "status", "--network", s.Path)
+			require.Contains(c, stdout, expected)
+		})
+	}
+	waitForStatusText("partition 0: the log grows until the node restarts")
+	usage, err := vfs.Default.GetDiskUsage(filler.Name())
+	require.NoError(t, err)
+
+	require.NoError(t, syscall.Fallocate(int(filler.Fd()), 0, 0, int64(usage.AvailBytes)-freeBytes))
+
+	waitForStatusText("admitting no operations: the disk has")
+	waitForStatusText(syscall.ENOSPC.Error())
+	require.LessOrEqual(t, s.getStatus(t, nodes[0]).Partitions[0].Log.FirstBatchHeight, stopHeight)
+
+	s.restartNodes(nodes) // Only the reserve is free.
+	s.WaitUntilReady(nodes)
+	s.waitUntilPruned(nodes)
+	s.finishWithAudit()
+}
+
+// startOnSmallDisk moves one validator to a small file system that also holds the empty file filler.
+func startOnSmallDisk(t *testing.T) (s *scenario, nodes []localnet.Node, filler *os.File) {
 	s = startScenario(t, newFullDiskSpec())
 	nodes = s.ListValidatorNodes(3)
 	path := nodes[0].GetPath(testnet.DataDirectory)
@@ -55,6 +84,12 @@ func startOnFullDisk(t *testing.T) (s *scenario, nodes []localnet.Node, filler *
 	filler, err := os.CreateTemp(path, "filler")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, filler.Close()) })
+	return s, nodes, filler
+}
+
+// startOnFullDisk returns once the validator has stopped because filler occupies all free space.
+func startOnFullDisk(t *testing.T) (s *scenario, nodes []localnet.Node, filler *os.File) {
+	s, nodes, filler = startOnSmallDisk(t)
 	block := make([]byte, 1<<20)
 	// Pruning frees space, so the disk may need filling more than once.
 	s.waitUntil("the node reports its full disk", func(c *assert.CollectT) {
