@@ -186,6 +186,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/merkle$
             - github.com/corvane-pay/cairn/internal/netclient$
             - github.com/corvane-pay/cairn/internal/netdir$
+            - github.com/corvane-pay/cairn/internal/netstatus$
             - github.com/corvane-pay/cairn/internal/nodepool$
             - github.com/corvane-pay/cairn/internal/peer$
             - github.com/corvane-pay/cairn/internal/protocol$

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/admin"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/governance"
+	"github.com/corvane-pay/cairn/internal/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -33,7 +34,12 @@ func newLostDiskProposeCommand() *cobra.Command {
 	outputPath := addProposalOutputFlag(command)
 	requireFlags(command, "validator")
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, _ []string) error {
-		current, err := network.SyncEpochs(ctx, 0)
+		// A wiped node may know no committee change, so every node is asked for its epoch.
+		survey, err := netstatus.CollectSurvey(ctx, network.Client, nodeStatusTimeout)
+		if err != nil {
+			return err
+		}
+		current, err := network.SyncEpochs(ctx, uint64(survey.Committee.Epoch))
 		if err != nil {
 			return err
 		}

@@ -26,6 +26,15 @@ func withNodeFiles(command *cobra.Command, run func(command *cobra.Command, node
 	return command
 }
 
+// withArchiveOverride is withNodeFiles with a flag that sets history.prune_without_archive.
+func withArchiveOverride(command *cobra.Command, run func(command *cobra.Command, node *offline.Node) error) *cobra.Command {
+	withoutArchive := command.Flags().Bool("without-archive", false, "ask no archive; history that no other node has is lost for ever")
+	return withNodeFiles(command, func(command *cobra.Command, node *offline.Node, _ []string) error {
+		node.Config.History.PruneWithoutArchive = node.Config.History.PruneWithoutArchive || *withoutArchive
+		return run(command, node)
+	})
+}
+
 func newInspectCommand() *cobra.Command {
 	return withNodeFiles(&cobra.Command{
 		Use: "inspect", Short: "Describe the data directory of a stopped node; works on a full disk", Args: cobra.NoArgs,
@@ -59,9 +68,7 @@ func newPruneCommand() *cobra.Command {
 			"history.archive_quorum archives report as stored. It writes nothing, so it works on a full disk.",
 		Args: cobra.NoArgs,
 	}
-	withoutArchive := command.Flags().Bool("without-archive", false, "ask no archive; history that no other node has is lost for ever")
-	return withNodeFiles(command, func(command *cobra.Command, node *offline.Node, _ []string) error {
-		node.Config.History.PruneWithoutArchive = node.Config.History.PruneWithoutArchive || *withoutArchive
+	return withArchiveOverride(command, func(command *cobra.Command, node *offline.Node) error {
 		pruned, err := node.PruneLogs(command.Context())
 		if err != nil {
 			return err

@@ -55,6 +55,7 @@ func newRootCommand() *cobra.Command {
 		newArchiveCommand(),
 		newInspectCommand(),
 		newPruneCommand(),
+		newDropCommand(),
 		newDeliveryCommand(),
 		newDeployCommand(),
 		newLoadCommand(),

@@ -18,6 +18,7 @@ import (
 
 const (
 	probeTimeout = 3 * time.Second
+	syncTimeout  = 10 * time.Second
 	// A clock offset is a warning above MaxClockSkew/skewWarningDivisor. It is an
 	// error above half of MaxClockSkew, because two such clocks can then disagree too much.
 	skewWarningDivisor = 10
@@ -45,12 +46,8 @@ func (r *Report) checkNetwork(ctx context.Context, directory *netdir.Directory) 
 		return
 	}
 	defer network.Close()
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
 	probes := make([]probe, len(directory.Nodes))
 	var group sync.WaitGroup
-	// Without an answer, the genesis committee is the latest that is known.
-	group.Go(func() { _, _ = network.SyncEpochs(ctx, 0) })
 	for index, entry := range directory.Nodes {
 		group.Go(func() { probes[index] = probeNode(ctx, network, entry) })
 	}
@@ -58,32 +55,58 @@ func (r *Report) checkNetwork(ctx context.Context, directory *netdir.Directory) 
 
 	var answeredCount int
 	var hasLaunched bool
+	var reportedEpoch uint64
 	for index, result := range probes {
 		r.checkReachability(&result)
 		if result.status != nil {
 			answeredCount++
 			r.checkStatus(&result, &directory.Nodes[index], directory.Genesis.MaxClockSkew)
-			hasLaunched = hasLaunched || slices.ContainsFunc(result.status.Partitions, func(status *cairnv1.PartitionStatus) bool {
-				return status.GetConsensus().GetCertifiedHeight() > 0
-			})
+		}
+		for _, partition := range result.status.GetPartitions() {
+			hasLaunched = hasLaunched || partition.GetConsensus().GetCertifiedHeight() > 0
+			reportedEpoch = max(reportedEpoch, partition.GetConsensus().GetEpoch())
 		}
 	}
+	isCommitteeCurrent := r.syncCommittee(ctx, network, reportedEpoch)
 	if deadline := directory.Genesis.LaunchDeadline.Time(); !hasLaunched && time.Now().After(deadline) {
 		r.addProblem("genesis", LevelWarning, fmt.Errorf("the launch window closed at %s, and no reachable node has a certified batch", deadline),
 			"start the nodes that have data; only if the network never ran, create a new genesis")
+		isCommitteeCurrent = false
 	}
 	r.addSuccess("genesis", "network ID %s", network.Network().ID)
 	r.addSuccess("reachability", "%d of %d nodes answer", answeredCount, len(probes))
 	if answeredCount > 0 {
 		r.addSuccess("clock", "%d nodes agree with this machine", answeredCount)
 	}
-	committee := network.LatestEpoch()
-	r.addProblem("coverage", LevelError, netdir.CheckCoverage(directory.Nodes, committee.Members, directory.Genesis.PartitionCount),
-		"add the missing entries to the nodes file")
+	r.checkCoverage(directory, network.LatestEpoch(), isCommitteeCurrent)
+}
+
+// syncCommittee verifies the committee changes up to reportedEpoch, and reports whether it could.
+func (r *Report) syncCommittee(ctx context.Context, network *client.Client, reportedEpoch uint64) bool {
+	if reportedEpoch <= uint64(network.LatestEpoch().Epoch) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncTimeout)
+	defer cancel()
+	_, err := network.SyncEpochs(ctx, reportedEpoch)
+	return !r.addProblem("committee", LevelError, err,
+		"use a current trust root from \"cairn committee show --output\", or list a running archive in the nodes file")
+}
+
+func (r *Report) checkCoverage(directory *netdir.Directory, committee *protocol.EpochRecord, isCurrent bool) {
+	err := netdir.CheckCoverage(directory.Nodes, committee.Members, directory.Genesis.PartitionCount)
+	if isCurrent {
+		r.addProblem("coverage", LevelError, err, "add the missing entries to the nodes file")
+	} else {
+		r.addProblem("coverage", LevelWarning, err,
+			fmt.Sprintf("run doctor again when a current node answers; the committee of epoch %d may have been replaced", committee.Epoch))
+	}
 	r.addSuccess("coverage", "each of the %d members of epoch %d has a node for every partition", len(committee.Members), committee.Epoch)
 }
 
 func probeNode(ctx context.Context, network *client.Client, entry netdir.Node) probe {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
 	result := probe{label: fmt.Sprintf("%s at %s", entry.Name, entry.APIAddress)}
 	start := time.Now()
 	if result.status, result.statusErr = network.GetNodeStatus(ctx, netclient.ConvertNode(entry)); result.statusErr != nil {

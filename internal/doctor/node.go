@@ -44,6 +44,11 @@ func CheckNode(ctx context.Context, path string) *Report {
 	if r.addProblem("genesis", LevelError, err, "copy the network's genesis.json to genesis_file") {
 		return r
 	}
+	_, verifier, err := netdir.LoadTrustRoot(configuration.GenesisFile, configuration.TrustedEpochFile)
+	if r.addProblem("committee", LevelError, err, "write trusted_epoch_file with \"cairn committee show --output\"") {
+		return r
+	}
+	directory.TrustedEpoch = verifier.LatestEpoch()
 	directory.Nodes, err = netdir.ReadNodes(configuration.NodesFile, directory.Genesis.PartitionCount)
 	if r.addProblem("coverage", LevelError, err, "copy the network's nodes.toml to nodes_file, or correct it") {
 		return r

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // CheckOwnEntries returns an error if nodes assigns one of partitions to another
@@ -61,4 +62,15 @@ func (n *node) checkAssignment(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// checkStoredPartitions returns an error if directory holds partitions that the node does not
+// host. The node never deletes them: a mistyped partitions list would then lose history.
+func (n *node) checkStoredPartitions(directory *storage.Directory) error {
+	stored, err := directory.ListPartitions()
+	unhosted := slices.DeleteFunc(stored, func(partition protocol.PartitionID) bool { return slices.Contains(n.partitionIDs, partition) })
+	if len(unhosted) > 0 {
+		return fmt.Errorf("data_directory keeps partitions %v, which the node no longer hosts: stop it and run \"cairn drop\"", unhosted)
+	}
+	return err
 }

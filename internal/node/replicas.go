@@ -85,10 +85,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 			return nil, fmt.Errorf("partition %d: %w", partition, err)
 		}
 	}
-	// Deleting this data could turn a mistyped partitions list into lost history.
-	if stored, err := directory.ListPartitions(); err == nil && len(stored) > len(n.partitionIDs) {
-		n.logger.Warn("data_directory keeps partitions that the node no longer hosts", "stored", stored, "hosted", n.partitionIDs)
-	}
+	n.warnings.setWarning(warningUnhostedData, n.checkStoredPartitions(directory))
 	if err := directory.AllocateReserve(); err != nil {
 		n.logger.Warn("running without a disk reserve", "error", err)
 	}

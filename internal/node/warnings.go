@@ -22,10 +22,11 @@ const (
 	warningNodesFile
 	warningHistoryIndex
 	warningTrace
+	warningUnhostedData
 	warningKindCount
 )
 
-var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "nodes_file", "history_index", "trace"}
+var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "nodes_file", "history_index", "trace", "unhosted_data"}
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
 type warningSet struct {

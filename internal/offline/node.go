@@ -4,17 +4,25 @@
 package offline
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/netclient"
 	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
+
+const nodeStatusTimeout = 5 * time.Second
 
 // Node is the configuration and the trust root of a node. It holds no private key.
 type Node struct {
@@ -42,6 +50,27 @@ func LoadNode(path string) (n *Node, err error) {
 
 func (n *Node) openDirectory() (*storage.ReadOnlyDirectory, error) {
 	return storage.OpenReadOnlyDirectory(n.Files, n.Config.DataDirectory, n.Verifier.Network().ID)
+}
+
+func (n *Node) openWritableDirectory() (*storage.Directory, error) {
+	return storage.OpenDirectory(n.Files, n.Config.DataDirectory, n.Verifier.Network().ID, storage.DefaultOptions(), nil, slog.Default())
+}
+
+// collectSurvey asks the nodes in nodes_file, and no others, for their status. It
+// follows the committee changes from the verifier's latest epoch.
+func (n *Node) collectSurvey(ctx context.Context) (*netstatus.Survey, error) {
+	nodes, err := netdir.ReadNodes(n.Config.NodesFile, n.Genesis.PartitionCount)
+	if err != nil {
+		return nil, err
+	}
+	clientConfig := netclient.BuildConfig(&netdir.Directory{Genesis: n.Genesis, Nodes: nodes, TrustedEpoch: n.Verifier.LatestEpoch()})
+	clientConfig.DisableDiscovery = true
+	network, err := client.New(ctx, clientConfig)
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	return netstatus.CollectSurvey(ctx, network, nodeStatusTimeout)
 }
 
 // storedPartition is the read-only data of one partition.
@@ -110,7 +139,7 @@ func readVerifiedBatch(
 	if header.Height != height || parent != nil && (header.Parent != parent.ComputeHash() || header.Epoch != parent.NextEpoch()) {
 		return nil, fmt.Errorf("the header does not extend batch %d", height-1)
 	}
-	if _, isKnown := verifier.FindEpoch(header.Epoch); isKnown || header.Epoch > verifier.LatestEpoch().Epoch {
+	if !verifier.IsBeforeTrustRoot(header.Epoch) {
 		if err := verifier.VerifyCertificate(certificate); err != nil {
 			return nil, err
 		}

@@ -4,16 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
-	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/netclient"
-	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
-
-const archiveStatusTimeout = 5 * time.Second
 
 // PrunedLog is the effect of PruneLogs on one partition.
 type PrunedLog struct {
@@ -28,13 +21,13 @@ func (n *Node) PruneLogs(ctx context.Context) (pruned []PrunedLog, err error) {
 	if n.Config.Archive {
 		return nil, errors.New("the node is an archive, which keeps every batch")
 	}
-	var archivedHeights map[protocol.PartitionID]protocol.BatchHeight
-	if !n.Config.History.PruneWithoutArchive {
-		if archivedHeights, err = n.queryArchivedHeights(ctx); err != nil {
-			return nil, err
+	err = n.readPartitions(func(partitions []storedPartition) (err error) {
+		var archivedHeights map[protocol.PartitionID]protocol.BatchHeight
+		if !n.Config.History.PruneWithoutArchive {
+			if archivedHeights, err = n.queryArchivedHeights(ctx); err != nil {
+				return err
+			}
 		}
-	}
-	err = n.readPartitions(func(partitions []storedPartition) error {
 		for _, partition := range partitions {
 			height := partition.findRestartHeight()
 			if !n.Config.History.PruneWithoutArchive {
@@ -64,48 +57,15 @@ func (p *storedPartition) pruneLog(height protocol.BatchHeight) (PrunedLog, erro
 // queryArchivedHeights returns, for each hosted partition, the last batch that
 // archive_quorum archives hold together with all earlier ones.
 func (n *Node) queryArchivedHeights(ctx context.Context) (map[protocol.PartitionID]protocol.BatchHeight, error) {
-	nodes, err := netdir.ReadNodes(n.Config.NodesFile, n.Genesis.PartitionCount)
+	survey, err := n.collectSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	network, err := netclient.Connect(ctx, &netdir.Directory{Genesis: n.Genesis, Nodes: nodes})
-	if err != nil {
-		return nil, err
-	}
-	defer network.Close()
-	reported, queryErr := queryArchives(ctx, network, nodes)
-	archived, quorum := map[protocol.PartitionID]protocol.BatchHeight{}, max(n.Config.History.ArchiveQuorum, 1)
+	heights := map[protocol.PartitionID]protocol.BatchHeight{}
 	for _, id := range n.Partitions {
-		heights := reported[id]
-		if len(heights) < quorum {
-			return nil, errors.Join(fmt.Errorf("%d archives reported history of partition %d, expected history.archive_quorum = %d",
-				len(heights), id, quorum), queryErr)
-		}
-		slices.Sort(heights)
-		archived[id] = heights[len(heights)-quorum]
-	}
-	return archived, nil
-}
-
-// queryArchives returns the last heights of the archives that answered, and the errors of the others.
-func queryArchives(
-	ctx context.Context, network *client.Client, nodes []netdir.Node,
-) (heights map[protocol.PartitionID][]protocol.BatchHeight, queryErr error) {
-	heights = map[protocol.PartitionID][]protocol.BatchHeight{}
-	for _, entry := range nodes {
-		if !entry.Archive {
-			continue
-		}
-		queryContext, cancel := context.WithTimeout(ctx, archiveStatusTimeout)
-		status, err := network.GetNodeStatus(queryContext, netclient.ConvertNode(entry))
-		if cancel(); err != nil {
-			queryErr = errors.Join(queryErr, fmt.Errorf("%s: %w", entry.Name, err))
-		}
-		for _, partition := range status.GetPartitions() {
-			if id := protocol.PartitionID(partition.Partition); partition.GetLog().GetFirstBatchHeight() == 1 {
-				heights[id] = append(heights[id], protocol.BatchHeight(partition.Log.LastBatchHeight))
-			}
+		if heights[id], err = survey.FindArchivedHeight(id, n.Config.History.ArchiveQuorum); err != nil {
+			return nil, err
 		}
 	}
-	return heights, queryErr
+	return heights, nil
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -48,7 +47,7 @@ func (n *Node) ImportSnapshot(ctx context.Context, input io.ReadSeeker) (importe
 	if _, err := input.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	directory, err := storage.OpenDirectory(n.Files, n.Config.DataDirectory, n.Verifier.Network().ID, storage.DefaultOptions(), nil, slog.Default())
+	directory, err := n.openWritableDirectory()
 	if err != nil {
 		return nil, err
 	}

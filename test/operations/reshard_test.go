@@ -3,13 +3,16 @@ package operations
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/audit"
 	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/localnet"
 	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/testnet"
 	"github.com/corvane-pay/cairn/test/harness"
 )
@@ -65,4 +68,50 @@ func TestTwoNodesNeverHostOnePartition(t *testing.T) {
 	for _, recipient := range []string{"2", "3", "4", "5"} {
 		requireSuccess(t, "pay --from 1 --amount 1 --wait credited --to "+recipient+" --network", network.Path)
 	}
+}
+
+func TestMovedPartitionIsDroppedOnlyWhileOtherCopiesExist(t *testing.T) {
+	spec := harness.DefaultSpec()
+	spec.Archives = 1
+	network := harness.Launch(t, spec)
+	t.Setenv("CAIRN_NETWORK", network.Path)
+	requireSuccess(t, "pay --from 1 --to 2 --amount 5 --wait credited")
+	validator, archive := network.ListValidatorNodes(3), network.ListArchiveNodes()
+	configPath, archiveConfigPath := validator[0].GetPath(testnet.ConfigFile), archive[0].GetPath(testnet.ConfigFile)
+	stopAndAssign := func(node localnet.Node, partitions ...protocol.PartitionID) {
+		require.NoError(t, network.Kill(network.NewContext(), []localnet.Node{node}))
+		nodes := network.ListNodes()
+		nodes[slices.IndexFunc(nodes, func(other localnet.Node) bool { return other.Key == node.Key })].Partitions = partitions
+		editConfiguration(t, node, func(configuration *config.Node) {
+			configuration.Partitions, configuration.NodesFile = partitions, writeDirectory(t, network, t.TempDir(), nodes...)
+		})
+	}
+	startUntilReady := func(nodes []localnet.Node) {
+		require.NoError(t, network.Start(network.NewContext(), nodes))
+		network.WaitUntilReady(nodes)
+	}
+
+	stopAndAssign(archive[0], 0)
+	requireFailure(t, "0 archives reported history of partition 1", "drop --partition 1 --without-archive --config", archiveConfigPath)
+	stopAndAssign(validator[0], 0)
+	startUntilReady(validator)
+	require.Contains(t, requireSuccess(t, "status"), "data_directory keeps partitions [1]")
+	requireFailure(t, "another process", "drop --partition 1 --config", configPath)
+	require.NoError(t, network.Kill(network.NewContext(), validator))
+	requireFailure(t, "the node hosts partition 0", "drop --partition 0 --config", configPath)
+	requireFailure(t, "0 archives reported history of partition 1", "drop --partition 1 --config", configPath)
+	stopAndAssign(archive[0], 0, 1)
+	startUntilReady(archive)
+	require.NoError(t, network.Kill(network.NewContext(), network.ListValidatorNodes(2)))
+	requireFailure(t, "expected a quorum of 3", "drop --partition 1 --config", configPath)
+	startUntilReady(network.ListValidatorNodes(2))
+
+	requireSuccess(t, "drop --partition 1 --config", configPath)
+
+	requireFailure(t, "holds partitions [0], not partition 1", "drop --partition 1 --config", configPath)
+	startUntilReady(validator)
+	require.NotContains(t, requireSuccess(t, "status"), "data_directory keeps")
+	stopAndAssign(validator[0], 0, 1)
+	startUntilReady(validator)
+	require.Empty(t, network.RequireCleanAudit(audit.Options{}).UncheckedNodes)
 }

@@ -1,0 +1,42 @@
+package netstatus
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// CountVotersAtHeight returns the number of voters of partition that have applied the batch at height.
+func (s *Survey) CountVotersAtHeight(partition protocol.PartitionID, height protocol.BatchHeight) int {
+	voters := map[protocol.PublicKey]bool{}
+	for report, status := range s.iterateReplicas(int(partition)) {
+		if s.IsVoter(report, status) && status.BatchHeight >= uint64(height) {
+			voters[report.Node.Key] = true
+		}
+	}
+	return len(voters)
+}
+
+// FindArchivedHeight returns the last batch of partition that archiveQuorum archives, and
+// at least one, hold together with all earlier batches. It fails if too few answered.
+func (s *Survey) FindArchivedHeight(partition protocol.PartitionID, archiveQuorum int) (protocol.BatchHeight, error) {
+	heights := map[protocol.PublicKey]protocol.BatchHeight{}
+	for report, status := range s.iterateReplicas(int(partition)) {
+		if report.Node.Archive && status.GetLog().GetFirstBatchHeight() == 1 {
+			heights[report.Node.Key] = protocol.BatchHeight(status.Log.LastBatchHeight)
+		}
+	}
+	if archiveQuorum = max(archiveQuorum, 1); len(heights) >= archiveQuorum {
+		return slices.Sorted(maps.Values(heights))[len(heights)-archiveQuorum], nil
+	}
+	err := fmt.Errorf("%d archives reported history of partition %d, expected history.archive_quorum = %d", len(heights), partition, archiveQuorum)
+	for _, report := range s.Nodes {
+		if report.Node.Archive && report.Err != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", report.Node.Name, report.Err))
+		}
+	}
+	return 0, err
+}

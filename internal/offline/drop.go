@@ -1,0 +1,69 @@
+package offline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// DropPartition deletes from the data directory of a stopped node a partition that the
+// node no longer hosts. It refuses unless a quorum of voters has applied the last stored
+// batch and, as for PruneLogs, enough archives hold the batches. It can be repeated after
+// an interruption.
+func (n *Node) DropPartition(ctx context.Context, partition protocol.PartitionID) (err error) {
+	if slices.Contains(n.Partitions, partition) {
+		return fmt.Errorf("the node hosts partition %d: move it to another node, and remove it from partitions in the configuration", partition)
+	}
+	reader, err := n.openDirectory()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	directory, err := n.openWritableDirectory()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	if stored, err := directory.ListPartitions(); err != nil {
+		return err
+	} else if !slices.Contains(stored, partition) {
+		return fmt.Errorf("data_directory holds partitions %v, not partition %d", stored, partition)
+	}
+	var lastHeight protocol.BatchHeight
+	// An interrupted call can leave a log directory without segments.
+	if log, _, err := reader.OpenLog(partition); err == nil {
+		_, lastHeight = log.Bounds()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := directory.Store.LoadEpochChanges(n.Verifier); err != nil {
+		return err
+	}
+	if err := n.checkOtherCopies(ctx, partition, lastHeight); err != nil {
+		return fmt.Errorf("dropping partition %d now is not safe: %w", partition, err)
+	}
+	return directory.DropPartition(partition)
+}
+
+// checkOtherCopies returns an error unless other nodes hold the state and the history of partition up to lastHeight.
+func (n *Node) checkOtherCopies(ctx context.Context, partition protocol.PartitionID, lastHeight protocol.BatchHeight) error {
+	survey, err := n.collectSurvey(ctx)
+	if err != nil {
+		return err
+	}
+	if count, quorum := survey.CountVotersAtHeight(partition, lastHeight), survey.Committee.Quorum(); count < quorum {
+		return fmt.Errorf("%d voters have applied batch %d, expected a quorum of %d", count, lastHeight, quorum)
+	}
+	if n.Config.History.PruneWithoutArchive && !n.Config.Archive {
+		return nil
+	}
+	archivedHeight, err := survey.FindArchivedHeight(partition, n.Config.History.ArchiveQuorum)
+	if err == nil && archivedHeight < lastHeight {
+		err = fmt.Errorf("the archives hold the batches up to %d, expected %d", archivedHeight, lastHeight)
+	}
+	return err
+}
