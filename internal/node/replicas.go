@@ -70,7 +70,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		return nil, err
 	}
 	set := &replicaSet{
-		directory: directory, budget: statesync.NewBudget(n.tuning.Runtime.DownloadSlots, n.tuning.Runtime.UploadSlots),
+		directory: directory, budget: statesync.NewBudget(n.tuning.Runtime.RestoreSlots, n.tuning.Runtime.DownloadSlots, n.tuning.Runtime.UploadSlots),
 		partitions: map[protocol.PartitionID]hostedPartition{},
 	}
 	set.transport, err = peer.NewTransport(peer.Config{

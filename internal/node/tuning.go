@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -46,6 +47,8 @@ type RuntimeOptions struct {
 	// The node admits no operations above MaxLiveHeapBytes or below MinFreeDiskBytes.
 	MaxLiveHeapBytes uint64
 	MinFreeDiskBytes uint64
+	// RestoreSlots bounds the partitions that download a pivot or replay its tail at once.
+	RestoreSlots int
 	// DownloadSlots and UploadSlots bound the snapshot chunks that all partitions hold in memory.
 	DownloadSlots int
 	UploadSlots   int
@@ -63,6 +66,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			HugePageBytes:    goMemoryPercent * percentBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
 			MinFreeDiskBytes: 1 << 30,
+			RestoreSlots:     max(partitionCount/4, runtime.GOMAXPROCS(0)/2) + 1,
 			DownloadSlots:    24,
 			UploadSlots:      2,
 		},

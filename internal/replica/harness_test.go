@@ -92,7 +92,7 @@ func (n *testNode) restartProcess() {
 	n.loop = c.NewLoop()
 	config := Config{
 		Genesis: c.committee.Genesis, Verifier: c.committee.NewVerifier(c.t), Signer: n.signer, Loop: n.loop, Sender: n,
-		RestoreBudget: statesync.NewBudget(4, 2), Faults: n.faults, Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
+		RestoreBudget: statesync.NewBudget(1, 4, 2), Faults: n.faults, Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
 		Rand:         rand.New(rand.NewPCG(uint64(c.Now().UnixNano()), uint64(slices.Index(c.nodes, n)))),
 		ListArchives: func() []protocol.PublicKey { return nil },
 	}

@@ -134,7 +134,7 @@ func (r *Replica) startRestore() {
 	}
 	r.startup.isRestoring = true
 	r.stateSync.Restore(statesync.RestoreCallbacks{
-		IsAcceptable: r.isPivotAcceptable,
+		IsAcceptable: r.isPivotAcceptable, CountUnreplayed: r.countUnreplayedBatches,
 		OnPivot: func(pivot *protocol.Certificate, proceed func()) {
 			r.runTask(func() {
 				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom)
@@ -160,6 +160,14 @@ func (r *Replica) startRestore() {
 			})
 		},
 	})
+}
+
+func (r *Replica) countUnreplayedBatches() uint64 {
+	if r.ledger == nil {
+		return 0
+	}
+	end := r.startup.pivot.Header.Height + 1
+	return uint64(end - min(r.ledger.NextHeight(), end))
 }
 
 // isPivotAcceptable requires a pivot that gives up no certified batch of the

@@ -120,7 +120,7 @@ func (p *process) openReplicas(d *disk) (err error) {
 	if p.verifier, err = protocol.NewVerifier(s.genesis, scheme{}, nil); err != nil {
 		return err
 	}
-	store, budget := storage.NewStore(d.engine, n.faults), statesync.NewBudget(4, 2)
+	store, budget := storage.NewStore(d.engine, n.faults), statesync.NewBudget(1, 4, 2)
 	if err := store.LoadEpochChanges(p.verifier); err != nil {
 		return err
 	}

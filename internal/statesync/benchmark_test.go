@@ -123,9 +123,10 @@ func copyState(b *testing.B, state *testState, stores []*storage.PartitionStore)
 		}
 		loop.Post(func() {
 			services[0].Restore(RestoreCallbacks{
-				IsAcceptable: func(*protocol.Certificate) bool { return true },
-				OnPivot:      func(_ *protocol.Certificate, proceed func()) { proceed() },
-				OnDone:       func(err error) { results <- err },
+				IsAcceptable:    func(*protocol.Certificate) bool { return true },
+				OnPivot:         func(_ *protocol.Certificate, proceed func()) { proceed() },
+				CountUnreplayed: func() uint64 { return 0 },
+				OnDone:          func(err error) { results <- err },
 			})
 		})
 	}

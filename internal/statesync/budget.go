@@ -3,22 +3,27 @@ package statesync
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// Budget bounds the chunks that all partitions of a node hold in memory. It is
-// safe for concurrent use.
+// Budget bounds the partitions that a node restores at once, and the chunks that
+// they hold in memory. It is safe for concurrent use.
 type Budget struct {
-	downloads, uploads semaphore
-	history            sourceHistory
+	restores, downloads, uploads semaphore
+	// restoreCount counts the restore slots that were granted.
+	restoreCount atomic.Int64
+	// latestPivotBytes is the size of the pivot whose manifest was completed last.
+	latestPivotBytes atomic.Uint64
+	history          sourceHistory
 }
 
-// NewBudget returns a Budget for the given numbers of concurrent chunks.
-func NewBudget(downloadSlots, uploadSlots int) *Budget {
+// NewBudget returns a Budget for the given numbers of concurrent restores and chunks.
+func NewBudget(restoreSlots, downloadSlots, uploadSlots int) *Budget {
 	return &Budget{
-		downloads: semaphore{free: downloadSlots}, uploads: semaphore{free: uploadSlots},
+		restores: semaphore{free: restoreSlots}, downloads: semaphore{free: downloadSlots}, uploads: semaphore{free: uploadSlots},
 		history: sourceHistory{demotedUntil: map[protocol.PublicKey]time.Time{}},
 	}
 }

@@ -34,6 +34,9 @@ const (
 	// A demotion lasts demotionTimeouts, and a download without progress is abandoned after stallTimeouts.
 	demotionTimeouts = 30
 	stallTimeouts    = 10
+	// A partition without progress for slotStallTimeouts continues without its restore slot.
+	slotStallTimeouts = 2
+	slotCheckInterval = 20 * time.Millisecond
 )
 
 // Options holds the sizes and intervals of a Service.
@@ -88,7 +91,8 @@ type Progress struct {
 	Active      bool
 	PivotHeight protocol.BatchHeight
 	StartTime   time.Time
-	// TotalBytes is the size of the pivot's snapshots. It is 0 until the manifest is complete.
+	// TotalBytes is the size of the pivot's snapshots. Until the manifest is complete
+	// it is an estimate: the size of another partition, or 0.
 	TotalBytes uint64
 	// DownloadedBytes counts verified data from peers since the node started, and
 	// ReusedBytes the data of this pivot that the store already had.

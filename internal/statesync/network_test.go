@@ -24,7 +24,7 @@ const (
 	testChainCount     = 300
 )
 
-func newTestBudget() *Budget { return NewBudget(12, 2) }
+func newTestBudget() *Budget { return NewBudget(3, 12, 2) }
 
 // testNetwork connects nodes in virtual time. Each node sends and receives at a limited rate.
 type testNetwork struct {
@@ -54,6 +54,8 @@ type testNode struct {
 
 	pivots  []protocol.BatchHeight
 	results []error
+	// unreplayedCount is what every partition reports to its restore slot.
+	unreplayedCount uint64
 }
 
 func newTestNetwork(state *testState, seed uint64) *testNetwork {
@@ -129,7 +131,8 @@ func (n *testNode) startRestore() {
 				n.pivots = append(n.pivots, pivot.Header.Height)
 				proceed()
 			},
-			OnDone: func(err error) { n.results = append(n.results, err) },
+			CountUnreplayed: func() uint64 { return n.unreplayedCount },
+			OnDone:          func(err error) { n.results = append(n.results, err) },
 		})
 	}
 }

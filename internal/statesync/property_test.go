@@ -36,6 +36,7 @@ func TestRestoreSurvivesRandomFaultsAndReleasesItsBudget(t *testing.T) {
 		network.scheduler.RunFor(time.Hour)
 		require.Empty(t, joiner.services[0].requests)
 		for _, node := range network.nodes {
+			require.Equal(t, newTestBudget().restores.free, node.budget.restores.free)
 			require.Equal(t, newTestBudget().downloads.free, node.budget.downloads.free)
 			require.Equal(t, newTestBudget().uploads.free, node.budget.uploads.free)
 		}

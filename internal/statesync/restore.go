@@ -20,6 +20,8 @@ type RestoreCallbacks struct {
 	OnPivot func(pivot *protocol.Certificate, proceed func())
 	// OnDone reports that the pivot is the store's durable savepoint, or a failed write.
 	OnDone func(error)
+	// CountUnreplayed returns the number of batches up to the pivot that an open ledger has yet to apply.
+	CountUnreplayed func() uint64
 }
 
 // restore is one attempt to download one pivot.
@@ -30,6 +32,9 @@ type restore struct {
 	responders []protocol.PublicKey
 	// download is nil during the search.
 	download *download
+	// isRetry makes the search last a full poll even if every peer has answered.
+	isRetry        bool
+	isAwaitingSlot bool
 }
 
 // candidate is an offered pivot and the peers that hold it.
@@ -40,13 +45,13 @@ type candidate struct {
 	sources      []protocol.PublicKey
 }
 
-// Restore searches for a pivot until it finds one, and downloads it.
+// Restore waits for a slot of the Budget, searches for a pivot until it finds one, and downloads it.
 func (s *Service) Restore(callbacks RestoreCallbacks) {
 	if s.restore == nil {
 		s.progress.StartTime = s.config.Loop.Now()
 	}
-	s.restore = &restore{callbacks: callbacks}
-	s.pollOffers(s.restore, s.config.Options.OfferInterval)
+	s.restore = &restore{callbacks: callbacks, isAwaitingSlot: true}
+	s.waitForRestoreSlot(s.restore)
 }
 
 // CancelRestore ends the current restore, if any, without a callback.
@@ -79,7 +84,7 @@ func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
 }
 
 func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
-	if s.restore == nil {
+	if s.restore == nil || s.restore.isAwaitingSlot {
 		return
 	}
 	if !slices.Contains(s.restore.responders, from) {
@@ -94,6 +99,9 @@ func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
 			d.addSource(from)
 			s.progress.SourceCount = len(d.sources)
 		}
+	}
+	if attempt := s.restore; attempt.download == nil && !attempt.isRetry && len(attempt.responders) >= len(s.config.Sender.ListPeers()) {
+		s.choosePivot(attempt)
 	}
 }
 
@@ -160,6 +168,7 @@ func (s *Service) downloadPivot(attempt *restore, pivot *protocol.Certificate) {
 	}
 	listHeads := func() ([]item, error) {
 		heads, totalBytes, err := d.planner.listHeads(root)
+		s.config.Budget.latestPivotBytes.Store(totalBytes + root.Bytes)
 		s.config.Loop.Post(func() { s.progress.TotalBytes = totalBytes + root.Bytes })
 		return heads, err
 	}
@@ -201,7 +210,7 @@ func (s *Service) finishRestore(attempt *restore, err error) {
 	case errors.Is(err, ErrNoSource):
 		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.download.pivot.Height, "error", err)
 		// The longer wait lets more peers answer, and bounds the rate of attempts.
-		s.restore = &restore{callbacks: attempt.callbacks}
+		s.restore = &restore{callbacks: attempt.callbacks, isRetry: true}
 		s.pollOffers(s.restore, s.config.Options.ChunkTimeout)
 	default:
 		s.restore = nil

@@ -20,9 +20,8 @@ type Service struct {
 	servedChunks map[protocol.PublicKey]int
 	unavailable  atomic.Pointer[[]protocol.ChainID]
 
-	// downloadRank orders the partitions of a node, so that the first ones replay
-	// their tails while the others download. It is random, so that joiners finish
-	// different partitions first and can serve them to each other.
+	// downloadRank orders the partitions of a node by their restore slots, so that
+	// the first ones replay their tails while the others download.
 	downloadRank int
 	// restored is the savepoint that the latest restore wrote.
 	restored *storage.Savepoint
@@ -36,7 +35,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, leases: map[protocol.PublicKey]lease{}, servedChunks: map[protocol.PublicKey]int{},
-		downloadRank: config.Rand.Int(), progress: Progress{InvalidItems: map[protocol.PublicKey]uint64{}},
+		progress: Progress{InvalidItems: map[protocol.PublicKey]uint64{}},
 	}
 	s.SetUnavailableChains(nil)
 	return s
@@ -52,6 +51,9 @@ func (s *Service) Close() {
 func (s *Service) Progress() Progress {
 	progress := s.progress
 	progress.Active, progress.InvalidItems = s.restore != nil, maps.Clone(progress.InvalidItems)
+	if progress.Active && progress.TotalBytes == 0 {
+		progress.TotalBytes = s.config.Budget.latestPivotBytes.Load()
+	}
 	return progress
 }
 

@@ -1,0 +1,56 @@
+package statesync
+
+import "time"
+
+// restoreSlot is one of the Budget's slots for a partition that downloads a pivot
+// or replays the batches below it.
+//
+// A partition must execute every batch that is certified after its pivot. On a
+// node that is short of CPU time, one that waits for a slot finishes no later,
+// and gets a newer pivot. See journal/rejoin-cpu.md.
+type restoreSlot struct {
+	service         *Service
+	countUnreplayed func() uint64
+	// The partition had this progress first at progressTime.
+	downloadedBytes, unreplayedCount uint64
+	progressTime                     time.Time
+}
+
+// waitForRestoreSlot starts the search of attempt once a slot is free. A random
+// delay orders the partitions, so that joiners finish different ones first and
+// can serve them to each other.
+func (s *Service) waitForRestoreSlot(attempt *restore) {
+	config := &s.config
+	delay := config.Rand.IntN(int(slotCheckInterval))
+	config.Loop.Schedule(time.Duration(delay), func() {
+		config.Budget.restores.acquireSlot(delay, func() { config.Loop.Post(func() { s.useRestoreSlot(attempt) }) })
+	})
+}
+
+func (s *Service) useRestoreSlot(attempt *restore) {
+	config := &s.config
+	if s.restore != attempt {
+		config.Budget.restores.releaseSlot()
+		return
+	}
+	attempt.isAwaitingSlot = false
+	s.downloadRank = int(config.Budget.restoreCount.Add(1))
+	s.pollOffers(attempt, config.Options.OfferInterval)
+	slot := &restoreSlot{service: s, countUnreplayed: attempt.callbacks.CountUnreplayed, progressTime: config.Loop.Now()}
+	slot.checkProgress()
+}
+
+// checkProgress releases the slot when the partition has finished, or has stalled
+// and would otherwise block the node's other partitions.
+func (r *restoreSlot) checkProgress() {
+	s, config := r.service, &r.service.config
+	now, unreplayedCount := config.Loop.Now(), r.countUnreplayed()
+	if s.progress.DownloadedBytes != r.downloadedBytes || unreplayedCount != r.unreplayedCount {
+		r.downloadedBytes, r.unreplayedCount, r.progressTime = s.progress.DownloadedBytes, unreplayedCount, now
+	}
+	if s.restore == nil && unreplayedCount == 0 || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*config.Options.ChunkTimeout {
+		config.Budget.restores.releaseSlot()
+		return
+	}
+	config.Loop.Schedule(slotCheckInterval, r.checkProgress)
+}
