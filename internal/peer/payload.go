@@ -2,8 +2,8 @@ package peer
 
 import "sync"
 
-// Snapshot payloads in this range of sizes reuse their memory. A restore would
-// otherwise grow the heap by as much as it downloads.
+// Payloads with snapshots or batches in this range of sizes reuse their memory.
+// A restore would otherwise grow the heap by as much as it downloads.
 const (
 	minPooledPayloadBytes = 1 << 20
 	maxPooledPayloadBytes = 6 << 20
@@ -12,7 +12,7 @@ const (
 var pooledPayloads = sync.Pool{New: func() any { return new([maxPooledPayloadBytes]byte) }}
 
 func allocatePayload(kind frameKind, size uint32) []byte {
-	if kind != frameKind(LaneSnapshots) || size < minPooledPayloadBytes || size > maxPooledPayloadBytes {
+	if kind != frameKind(LaneSnapshots) && kind != frameKind(LaneBatches) || size < minPooledPayloadBytes || size > maxPooledPayloadBytes {
 		return make([]byte, size)
 	}
 	return pooledPayloads.Get().(*[maxPooledPayloadBytes]byte)[:size]

@@ -79,13 +79,9 @@ func (r *Replica) readAhead() {
 		return
 	}
 	follower.isReading = true
-	batches := make([]*protocol.CertifiedBatch, last-first+1)
+	var batches []*protocol.CertifiedBatch
 	var err error
-	r.offloadTask(func() {
-		for index := 0; index < len(batches) && err == nil; index++ {
-			batches[index], err = r.ReadBatch(first + protocol.BatchHeight(index))
-		}
-	}, func() {
+	r.offloadTask(func() { batches, err = r.readBatches(first, int(last-first+1), r.decodeBatch) }, func() {
 		follower.isReading = false
 		switch errno, _ := errors.AsType[syscall.Errno](err); {
 		case r.ledger != ledger:

@@ -123,7 +123,7 @@ func (r *Replica) abandonFetchSource(source protocol.PublicKey) {
 }
 
 // handleBatchResponse accepts a late response too, so that a slow network still makes progress.
-func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchResponse) {
+func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchResponse, payload []byte) {
 	fetcher, next := &r.fetcher, r.follower.nextHeight
 	end := response.from + protocol.BatchHeight(len(response.batches))
 	switch {
@@ -155,6 +155,8 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 				break
 			}
 		}
+		// The log retains no body whose certificate it has.
+		r.writer.runWhenDurable(func() { peer.ReleasePayload(payload) })
 		if r.failure != nil || r.follower.nextHeight <= next {
 			r.abandonFetchSource(from)
 			return
@@ -172,7 +174,7 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 func (r *Replica) verifyBatches(response *batchResponse) ([]*protocol.Certificate, error) {
 	certificates := make([]*protocol.Certificate, len(response.batches))
 	for index, batch := range response.batches {
-		certificate, err := codec.Decode[protocol.Certificate](batch.certificate)
+		certificate, err := codec.Decode[protocol.Certificate](slices.Clone(batch.certificate)) // It outlives the payload.
 		if err != nil {
 			return nil, err
 		}

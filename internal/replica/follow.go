@@ -10,8 +10,12 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// maxBufferedBatches bounds the batches held in memory ahead of the log, and ahead of the ledger.
-const maxBufferedBatches = 16
+const (
+	// maxBufferedBatches bounds the batches held in memory ahead of the log, and ahead of the ledger.
+	maxBufferedBatches = 16
+	// maxLogReadBytes bounds one read of several batches for the ledger.
+	maxLogReadBytes = 4 << 20
+)
 
 // follower tracks certified batches on their way through the log to the ledger.
 type follower struct {
@@ -141,15 +145,33 @@ func selectHighest(certificates ...*protocol.Certificate) (highest *protocol.Cer
 // ReadBatch reads a durable batch from the log. It blocks, and its error may
 // wrap storage.ErrPruned or storage.ErrNotFound.
 func (r *Replica) ReadBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
-	encoded, body, err := r.config.Log.ReadBatch(height)
+	batches, err := r.readBatches(height, 1, r.decodeBatch)
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	return batches[0], nil
+}
+
+// batchDecoder checks a body against its certificate and decodes it. It runs outside the loop.
+type batchDecoder func(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error)
+
+// readBatches returns from 1 to maxCount consecutive batches.
+func (r *Replica) readBatches(first protocol.BatchHeight, maxCount int, decode batchDecoder) ([]*protocol.CertifiedBatch, error) {
+	logged, err := r.config.Log.ReadBatches(first, maxCount, maxLogReadBytes)
 	if err != nil {
-		return nil, fmt.Errorf("certificate %d of partition %d: %w", height, r.config.Partition, err)
+		return nil, err
 	}
-	return r.decodeBatch(certificate, body)
+	batches := make([]*protocol.CertifiedBatch, len(logged))
+	for index, batch := range logged {
+		certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
+		if err != nil {
+			return nil, fmt.Errorf("certificate %d of partition %d: %w", first+protocol.BatchHeight(index), r.config.Partition, err)
+		}
+		if batches[index], err = decode(certificate, batch.Body); err != nil {
+			return nil, err
+		}
+	}
+	return batches, nil
 }
 
 func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {

@@ -149,7 +149,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case *batchRequest:
 		r.handleBatchRequest(from, content.from)
 	case *batchResponse:
-		r.handleBatchResponse(from, content)
+		r.handleBatchResponse(from, content, payload)
 	case *epochRequest:
 		r.handleEpochRequest(from, content)
 	case *epochResponse:

@@ -48,14 +48,19 @@ func (r *Replica) encodeBatchResponse(from protocol.BatchHeight) []byte {
 	const framingBytes = 16
 	response, size := &batchResponse{from: from}, framingBytes
 	_, last := r.config.Log.Bounds()
-	for height := from; height <= last && size < r.options.FetchBytes && len(response.batches) < maxFetchedBatches; height++ {
-		certificate, body, err := r.config.Log.ReadBatch(height)
+	for height := from; height <= last && size < r.options.FetchBytes && len(response.batches) < maxFetchedBatches; {
+		batches, err := r.config.Log.ReadBatches(height, maxFetchedBatches-len(response.batches), r.options.FetchBytes-size)
+		if err != nil {
+			batches, err = r.config.Log.ReadBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
+		}
 		if err != nil {
 			response.pruned = height == from
 			break
 		}
-		response.batches = append(response.batches, encodedBatch{certificate, body})
-		size += len(certificate) + len(body) + framingBytes
+		for _, batch := range batches {
+			response.batches = append(response.batches, encodedBatch{batch.Certificate, batch.Body})
+			height, size = height+1, size+len(batch.Certificate)+len(batch.Body)+framingBytes
+		}
 	}
 	return response.AppendTo(append(make([]byte, 0, size), byte(kindBatchResponse)))
 }

@@ -18,6 +18,8 @@ const (
 	// segmentNameFormat holds the generation, which Reset increments, and the first height.
 	segmentNameFormat = "%08d-%020d.log"
 	cachedIndexCount  = 64
+	// appendBufferBytes is the size at which Append passes encoded entries to the file.
+	appendBufferBytes = 256 << 10
 )
 
 // segmentID names a segment file.
@@ -61,7 +63,11 @@ func (l *Log) getPath(id segmentID) string {
 // startSegment atomically creates or replaces the last segment of view.
 func (l *Log) startSegment(view logView, entries []Entry) error {
 	l.active = segmentIndex{first: view.firsts[len(view.firsts)-1]}
-	content, err := l.encodeEntries(nil, entries)
+	size := 0
+	for _, entry := range entries {
+		size += recordHeaderBytes + len(entry.Data)
+	}
+	content, err := l.encodeEntries(make([]byte, 0, size), entries)
 	if err != nil {
 		return err
 	}
@@ -124,19 +130,16 @@ func (l *Log) runWrite(write func() error) error {
 	return l.err
 }
 
-// Append makes entries durable with one write and one fsync. It retains the
+// Append makes entries durable with one fsync. It retains the
 // data of the voting state and of uncertified bodies.
 func (l *Log) Append(entries []Entry) error {
-	return l.runWrite(func() (err error) {
+	return l.runWrite(func() error {
 		if l.active.size >= l.segmentBytes && len(l.active.batches) > 0 {
 			if err := l.rotateSegment(); err != nil {
 				return err
 			}
 		}
-		if l.buffer, err = l.encodeEntries(l.buffer[:0], append([]Entry{{Kind: entryMarker}}, entries...)); err != nil {
-			return err
-		}
-		if _, err := l.file.Write(l.buffer); err != nil {
+		if err := l.writeEntries(append([]Entry{{Kind: entryMarker}}, entries...)); err != nil {
 			return err
 		}
 		if err := l.file.SyncData(); err != nil {
@@ -147,6 +150,21 @@ func (l *Log) Append(entries []Entry) error {
 		l.view.Store(&view)
 		return nil
 	})
+}
+
+func (l *Log) writeEntries(entries []Entry) (err error) {
+	for index := range entries {
+		if l.buffer, err = l.encodeEntries(l.buffer, entries[index:index+1]); err != nil {
+			return err
+		}
+		if len(l.buffer) >= appendBufferBytes || index == len(entries)-1 {
+			if _, err := l.file.Write(l.buffer); err != nil {
+				return err
+			}
+			l.buffer = l.buffer[:0]
+		}
+	}
+	return nil
 }
 
 // Reset discards every certified batch, so that the next one has height next.

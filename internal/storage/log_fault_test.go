@@ -141,6 +141,43 @@ func TestCorruptBodyInClosedSegmentAffectsOnlyItsBatch(t *testing.T) {
 	}
 }
 
+func TestReadBatchesEndsAtALimitOrBeforeACorruptBatch(t *testing.T) {
+	files := vfs.NewMem()
+	log, _ := openTestLog(t, files)
+	appendBatches(t, log, 12)
+	requireCount := func(expected, maxCount, maxBytes int) {
+		batches, err := log.ReadBatches(1, maxCount, maxBytes)
+		require.NoError(t, err)
+		require.Len(t, batches, expected)
+		for index, batch := range batches {
+			height := protocol.BatchHeight(1 + index)
+			require.Equal(t, LoggedBatch{formatData("certificate", height), formatData("body", height)}, batch)
+		}
+	}
+	requireCount(int(log.view.Load().firsts[1]-1), 100, 1<<20)
+	requireCount(3, 3, 1<<20)
+	requireCount(2, 100, 500)
+	requireCount(1, 100, 0)
+
+	segment, err := readFile(files, firstSegmentPath)
+	require.NoError(t, err)
+	writeTestFile(t, files, firstSegmentPath, flipBit(segment, bytes.Index(segment, formatData("body", 3))))
+	requireCount(2, 100, 1<<20)
+	_, err = log.ReadBatches(3, 100, 1<<20)
+	require.ErrorIs(t, err, ErrCorrupt)
+}
+
+func TestAppendLargerThanItsBufferSurvivesReopening(t *testing.T) {
+	files := vfs.NewMem()
+	log, _ := openTestLog(t, files)
+	votingState := bytes.Repeat([]byte{1}, appendBufferBytes)
+	entries := append(newBatchEntries(1), Entry{Kind: EntryVotingState, Data: votingState})
+	require.NoError(t, log.Append(append(entries, newBatchEntries(2)...)))
+	log, _ = openTestLog(t, files)
+	requireBatch(t, log, 1)
+	requireBatch(t, log, 2)
+}
+
 func TestCorruptReadIsDetectedAndNotCached(t *testing.T) {
 	faults := fault.NewInjector(1)
 	log, _ := openTestLog(t, InjectFaults(vfs.NewMem(), faults))

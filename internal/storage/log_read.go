@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
@@ -30,33 +31,60 @@ func (l *Log) Bounds() (first, last protocol.BatchHeight) {
 	return view.firsts[0], view.firsts[len(view.firsts)-1] + protocol.BatchHeight(len(view.batches)) - 1
 }
 
+// LoggedBatch is an encoded certificate and its body.
+type LoggedBatch struct{ Certificate, Body []byte }
+
 // ReadBatch returns the encoded certificate and body at height. The error wraps
 // ErrPruned, ErrNotFound or ErrCorrupt, unless the file system fails.
 func (l *Log) ReadBatch(height protocol.BatchHeight) (certificate, body []byte, err error) {
-	if certificate, body, err = l.readBatchInView(l.view.Load(), height); err == nil {
-		return certificate, body, nil
+	err = l.useSegment(height, func(file io.ReaderAt, batches []batchExtents) error {
+		batch, err := batches[0].parseBatch(height, func(record extent) ([]byte, error) { return record.readContent(file) })
+		certificate, body = batch.Certificate, batch.Body
+		return err
+	})
+	return certificate, body, err
+}
+
+// ReadBatches returns the batch at height, or an error like that of ReadBatch. It
+// adds the valid batches that follow in the same segment, up to maxCount batches
+// and maxBytes of the file. It takes one read, and the results share one buffer.
+func (l *Log) ReadBatches(height protocol.BatchHeight, maxCount, maxBytes int) (logged []LoggedBatch, err error) {
+	err = l.useSegment(height, func(file io.ReaderAt, batches []batchExtents) (err error) {
+		logged, err = readExtents(file, height, batches[:min(len(batches), maxCount)], maxBytes)
+		return err
+	})
+	return logged, err
+}
+
+// segmentReader reads from a segment. batches locates the requested batch and all that follow it there.
+type segmentReader func(file io.ReaderAt, batches []batchExtents) error
+
+func (l *Log) useSegment(height protocol.BatchHeight, read segmentReader) error {
+	err := l.useSegmentInView(l.view.Load(), height, read)
+	if err == nil {
+		return nil
 	}
 	if first, _ := l.Bounds(); height < first {
 		err = ErrPruned
 	} else if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(ErrCorrupt, err)
 	}
-	return nil, nil, fmt.Errorf("read batch %d of %s: %w", height, l.files.PathBase(l.directory), err)
+	return fmt.Errorf("read batch %d of %s: %w", height, l.files.PathBase(l.directory), err)
 }
 
-func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certificate, body []byte, err error) {
+func (l *Log) useSegmentInView(view *logView, height protocol.BatchHeight, read segmentReader) (err error) {
 	segmentCount, _ := slices.BinarySearch(view.firsts, height+1)
 	if segmentCount == 0 {
-		return nil, nil, ErrNotFound
+		return ErrNotFound
 	}
 	id, batches := segmentID{view.generation, view.firsts[segmentCount-1]}, view.batches
 	isClosed := segmentCount < len(view.firsts)
 	if !isClosed && height-id.first >= protocol.BatchHeight(len(batches)) {
-		return nil, nil, ErrNotFound
+		return ErrNotFound
 	}
 	file, err := l.files.Open(l.getPath(id))
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer func() {
 		if err = errors.Join(err, file.Close()); err != nil {
@@ -65,18 +93,14 @@ func (l *Log) readBatchInView(view *logView, height protocol.BatchHeight) (certi
 	}()
 	if isClosed {
 		if batches, err = l.loadIndex(id, file); err != nil {
-			return nil, nil, err
+			return err
 		}
 	}
 	if height-id.first >= protocol.BatchHeight(len(batches)) {
-		return nil, nil, ErrCorrupt
+		return ErrCorrupt
 	}
-	// The many small reads that build an index use the page cache; the batch does not.
-	file = bypassCache(file)
-	extents := batches[height-id.first]
-	certificate, certificateErr := extents.certificate.readData(file, EntryCertificate, height)
-	body, bodyErr := extents.body.readData(file, EntryBody, height)
-	return certificate, body, errors.Join(certificateErr, bodyErr)
+	// The many small reads that build an index use the page cache; the batches do not.
+	return read(bypassCache(file), batches[height-id.first:])
 }
 
 func (l *Log) loadIndex(id segmentID, file vfs.File) ([]batchExtents, error) {

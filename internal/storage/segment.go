@@ -96,19 +96,69 @@ func hasMarkerAfter(segment []byte, offset int) bool {
 // extent is the position of a record in its segment.
 type extent struct{ offset, length int }
 
-func (e extent) readData(file io.ReaderAt, kind EntryKind, height protocol.BatchHeight) ([]byte, error) {
-	record := make([]byte, e.length)
-	if count, err := file.ReadAt(record, int64(e.offset)); count < e.length {
+// computeUnion returns the shortest extent that contains e and other.
+func (e extent) computeUnion(other extent) extent {
+	offset := min(e.offset, other.offset)
+	return extent{offset, max(e.offset+e.length, other.offset+other.length) - offset}
+}
+
+func (e extent) readContent(file io.ReaderAt) ([]byte, error) {
+	content := make([]byte, e.length)
+	if count, err := file.ReadAt(content, int64(e.offset)); count < e.length {
 		return nil, fmt.Errorf("%w: read %d bytes at offset %d: %w", ErrCorrupt, e.length, e.offset, err)
 	}
-	entry, isValid := parseRecord(record)
-	if !isValid || entry.Kind != kind || entry.Height != height {
-		return nil, fmt.Errorf("%w: record at offset %d", ErrCorrupt, e.offset)
-	}
-	return entry.Data, nil
+	return content, nil
 }
 
 type batchExtents struct{ certificate, body extent }
+
+// parseBatch verifies the two records of the batch at height, which getRecord supplies.
+func (b batchExtents) parseBatch(height protocol.BatchHeight, getRecord func(extent) ([]byte, error)) (LoggedBatch, error) {
+	parseData := func(position extent, kind EntryKind) ([]byte, error) {
+		record, err := getRecord(position)
+		if err != nil {
+			return nil, err
+		}
+		entry, isValid := parseRecord(record)
+		if !isValid || entry.Kind != kind || entry.Height != height {
+			return nil, fmt.Errorf("%w: record at offset %d", ErrCorrupt, position.offset)
+		}
+		return entry.Data, nil
+	}
+	certificate, certificateErr := parseData(b.certificate, EntryCertificate)
+	body, bodyErr := parseData(b.body, EntryBody)
+	return LoggedBatch{certificate, body}, errors.Join(certificateErr, bodyErr)
+}
+
+// readExtents reads the first of batches, which is at height, and the valid ones that follow within maxBytes.
+func readExtents(file io.ReaderAt, height protocol.BatchHeight, batches []batchExtents, maxBytes int) ([]LoggedBatch, error) {
+	span := batches[0].body
+	for index, batch := range batches {
+		extended := span.computeUnion(batch.body).computeUnion(batch.certificate)
+		if index > 0 && extended.length > maxBytes {
+			batches = batches[:index]
+			break
+		}
+		span = extended
+	}
+	content, err := span.readContent(file)
+	if err != nil {
+		return nil, err
+	}
+	getRecord := func(record extent) ([]byte, error) { return content[record.offset-span.offset:][:record.length], nil }
+	logged := make([]LoggedBatch, 0, len(batches))
+	for _, extents := range batches {
+		var batch LoggedBatch
+		if batch, err = extents.parseBatch(height+protocol.BatchHeight(len(logged)), getRecord); err != nil {
+			break
+		}
+		logged = append(logged, batch)
+	}
+	if len(logged) == 0 {
+		return nil, err
+	}
+	return logged, nil
+}
 
 type uncertifiedBody struct {
 	entry  Entry
