@@ -100,15 +100,36 @@ func appendMessages(buffer []byte, messages []Message) []byte {
 
 // Decode reads a value written by AppendTo.
 func (b *Block) Decode(reader *codec.Reader) {
-	b.Chain = ChainID(reader.ReadUvarint())
-	b.Height = BlockHeight(reader.ReadUvarint())
-	reader.ReadFixed(b.Previous[:])
-	b.PreviousBatch = BatchHeight(reader.ReadUvarint())
-	reader.ReadFixed(b.StateHash[:])
+	b.decodeHeader(reader)
 	if b.Checkpoint = codec.ReadOptional[Checkpoint](reader); b.Checkpoint != nil {
 		return
 	}
 	b.Consumed = codec.ReadList[Message](reader, MaxBlockConsumed)
 	b.Operations = codec.ReadList[ExecutedOperation](reader, MaxBlockOperations)
 	b.Outgoing = codec.ReadList[Message](reader, MaxBlockOutgoing)
+}
+
+// skipBlock consumes what Block.Decode would, without allocating its lists.
+func skipBlock(reader *codec.Reader) {
+	if new(Block).decodeHeader(reader); reader.ReadBool() {
+		new(Checkpoint).Decode(reader)
+		return
+	}
+	for range reader.ReadCount(MaxBlockConsumed) {
+		new(Message).Decode(reader)
+	}
+	for range reader.ReadCount(MaxBlockOperations) {
+		new(ExecutedOperation).Decode(reader)
+	}
+	for range reader.ReadCount(MaxBlockOutgoing) {
+		new(Message).Decode(reader)
+	}
+}
+
+func (b *Block) decodeHeader(reader *codec.Reader) {
+	b.Chain = ChainID(reader.ReadUvarint())
+	b.Height = BlockHeight(reader.ReadUvarint())
+	reader.ReadFixed(b.Previous[:])
+	b.PreviousBatch = BatchHeight(reader.ReadUvarint())
+	reader.ReadFixed(b.StateHash[:])
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/merkle"
@@ -54,7 +55,7 @@ type Summary struct {
 }
 
 // Encoded sizes that only choose buffer capacities.
-const typicalBlockBytes, typicalAckBytes = 200, 16
+const minBlockBytes, typicalBlockBytes, typicalAckBytes = 64, 200, 16
 
 // Summarize encodes b and computes its roots.
 func (b *Body) Summarize(network *Network) *Summary {
@@ -76,29 +77,65 @@ func (b *Body) Summarize(network *Network) *Summary {
 // DecodeBody decodes a body of partition, checks its structure and computes its
 // roots. The results alias encoded.
 func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body, *Summary, error) {
+	body, blockHashes, err := decodeBody(network, partition, encoded, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	return body, body.computeRoots(network, encoded, blockHashes), nil
+}
+
+// DecodePartialBody decodes the body that a certified header commits to, without
+// the blocks and acks of the chains that isOmitted reports. It is for a replay, so
+// the summary has no roots or bundles. A body with a block of the admin chain is
+// decoded whole, because the proof of a committee change needs every block hash.
+func DecodePartialBody(network *Network, header *Header, encoded []byte, isOmitted func(ChainID) bool) (*Body, *Summary, error) {
+	if ComputeBodyHash(encoded) != header.BodyHash {
+		return nil, nil, fmt.Errorf("%w: body hash differs from header %d of partition %d", ErrInvalidBody, header.Height, header.Partition)
+	}
+	body, blockHashes, err := decodeBody(network, header.Partition, encoded, func(id ChainID) bool { return id != AdminChain && isOmitted(id) })
+	if err != nil {
+		return nil, nil, err
+	}
+	if count := len(body.Blocks); count > 0 && body.Blocks[count-1].Chain == AdminChain {
+		return DecodeBody(network, header.Partition, encoded)
+	}
+	body.IncomingAcks = slices.DeleteFunc(body.IncomingAcks, func(ack Ack) bool { return isOmitted(ack.Sender) })
+	body.EmittedAcks = slices.DeleteFunc(body.EmittedAcks, func(ack Ack) bool { return isOmitted(ack.Recipient) })
+	return body, &Summary{Encoded: encoded, BodyHash: header.BodyHash, BlockHashes: blockHashes, SwitchesEpoch: body.EpochChange != nil}, nil
+}
+
+// decodeBody leaves out the blocks of the chains that isOmitted, which may be nil, reports.
+func decodeBody(network *Network, partition PartitionID, encoded []byte, isOmitted func(ChainID) bool) (*Body, []Hash, error) {
 	if err := checkLength("body", len(encoded), 1, MaxBodyBytes); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
 	reader := codec.NewReader(encoded)
 	blockHashes := make([]Hash, 0, 2*len(encoded)/typicalBlockBytes)
-	readBlocks := func(areCheckpoints bool) []Block {
-		var previous *ChainID
-		return codec.ReadListFunc(reader, MaxListItems, func(block *Block) {
-			start := reader.Offset()
+	readBlocks := func(areCheckpoints bool) (blocks []Block) {
+		for count := reader.ReadCount(MaxListItems); count > 0 && reader.Err() == nil; count-- {
+			if lookahead := *reader; isOmitted != nil && isOmitted(ChainID(lookahead.ReadUvarint())) {
+				skipBlock(reader)
+				continue
+			}
+			if blocks == nil {
+				blocks = make([]Block, 0, min(count, reader.Remaining()/minBlockBytes))
+			}
+			blocks = append(blocks, Block{})
+			start, block := reader.Offset(), &blocks[len(blocks)-1]
 			block.Decode(reader)
 			switch {
 			case reader.Err() != nil:
-				return
+				return nil
 			case (block.Checkpoint != nil) != areCheckpoints:
 				reader.Failf("block %d of chain %d is in the wrong list", block.Height, block.Chain)
-			case previous != nil && *previous >= block.Chain:
-				reader.Failf("chain %d follows chain %d", block.Chain, *previous)
+			case len(blocks) > 1 && blocks[len(blocks)-2].Chain >= block.Chain:
+				reader.Failf("chain %d follows chain %d", block.Chain, blocks[len(blocks)-2].Chain)
 			case network.PartitionOf(block.Chain) != partition:
 				reader.Failf("chain %d is not in partition %d", block.Chain, partition)
 			}
-			previous = &block.Chain
 			blockHashes = append(blockHashes, computeHash(domainBlock, reader.SliceFrom(start)))
-		})
+		}
+		return blocks
 	}
 	body := &Body{
 		IncomingAcks: codec.ReadList[Ack](reader, MaxListItems),
@@ -110,7 +147,7 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 	if err := cmp.Or(reader.Finish(), body.checkAcks(network, partition)); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
-	return body, body.computeRoots(network, encoded, blockHashes), nil
+	return body, blockHashes, nil
 }
 
 func (b *Body) checkAcks(network *Network, partition PartitionID) error {

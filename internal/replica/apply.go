@@ -79,9 +79,10 @@ func (r *Replica) readAhead() {
 		return
 	}
 	follower.isReading = true
+	decode := r.newReplayDecoder()
 	var batches []*protocol.CertifiedBatch
 	var err error
-	r.offloadTask(func() { batches, err = r.readBatches(first, int(last-first+1), r.decodeBatch) }, func() {
+	r.offloadTask(func() { batches, err = r.readBatches(first, int(last-first+1), decode) }, func() {
 		follower.isReading = false
 		switch errno, _ := errors.AsType[syscall.Errno](err); {
 		case r.ledger != ledger:

@@ -32,6 +32,10 @@ func (r *Replica) openLedger() error {
 	if err != nil {
 		return err
 	}
+	if r.startup.tailCheckpoints, err = ledger.ListTailCheckpoints(); err != nil {
+		ledger.Close()
+		return err
+	}
 	r.ledger, r.startup.pivot = ledger, pivot
 	status := ledger.Status()
 	r.config.Logger.Info("opened a savepoint", "height", savepoint.Height(), "replay_from", pivot.Header.ReplayFrom,
@@ -72,6 +76,7 @@ func (r *Replica) startDelivery() {
 		return
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
+	r.startup.tailCheckpoints = nil
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
 		Send: func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {

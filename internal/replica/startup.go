@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 // startupState is the progress toward an open ledger. Every start takes one
@@ -18,6 +19,8 @@ import (
 type startupState struct {
 	// pivot is the certificate of the savepoint that is open or being downloaded.
 	pivot *protocol.Certificate
+	// tailCheckpoints is set from the opening of a ledger until it is current.
+	tailCheckpoints worker.TailCheckpoints
 	// isRestoring covers the search for a pivot and its download.
 	isRestoring     bool
 	isImporting     bool
