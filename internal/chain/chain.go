@@ -16,17 +16,20 @@ var (
 	ErrInvalidSnapshot = errors.New("snapshot does not match its checkpoint")
 )
 
-// Chain is one immutable version of a chain.
+// Chain is one immutable version of a chain. A copy of the struct is the same
+// version, and for a small chain it refers only to byte slices. An owner of many
+// chains holds them by value, which keeps garbage collection short.
 //
 // Its methods are safe from any goroutine, with one exception. The outbox is
 // hashed only at checkpoints, so calls that create or verify a checkpoint must
 // be serialized with each other and with Release across the versions of a chain.
 type Chain struct {
-	maps [MapKindCount]merkle.Map
-	// recentOutcomes buffers insertions into maps[MapOutcomes], so that a block
+	roots [MapKindCount]merkle.EmbeddedRoot
+	// recentOutcomes buffers insertions into the outcomes map, so that a block
 	// hashes a few outcomes and not the whole retention period. It is empty at a
 	// checkpoint. See journal/chain-execution.md.
-	recentOutcomes merkle.Map
+	recentOutcomes merkle.EmbeddedRoot
+	source         PageSource
 	state          State
 	id             protocol.ChainID
 	height         protocol.BlockHeight
@@ -45,12 +48,8 @@ type Account struct {
 // NewGenesis returns a chain at height 0 and its checkpoint block. recordsRoot
 // is zero, or the root of a records map whose pages the caller stores.
 func NewGenesis(account Account, recordsRoot merkle.Ref, source PageSource) (*Chain, *protocol.Block) {
-	c := &Chain{id: account.ID, state: State{Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}}
-	roots, sources := [MapKindCount]merkle.Ref{MapRecords: recordsRoot}, newMapSources(c.id, source)
-	for kind := range c.maps {
-		c.maps[kind] = merkle.OpenMap(mapLayouts[kind], roots[kind], &sources[kind])
-	}
-	c.recentOutcomes = newRecentOutcomes()
+	c := &Chain{source: source, id: account.ID, state: State{Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}}
+	c.roots[MapRecords] = embedStoredRecords(recordsRoot)
 	block := &protocol.Block{Chain: c.id, StateHash: c.ComputeStateHash(), Checkpoint: c.describeCheckpoint()}
 	c.blockHash = block.ComputeHash()
 	return c, block
@@ -85,16 +84,16 @@ func (c *Chain) State() State { return c.state }
 // CountEntries returns the number of entries in one of the chain's maps.
 func (c *Chain) CountEntries(kind MapKind) uint64 {
 	if kind == MapOutcomes {
-		return c.maps[kind].Count() + c.recentOutcomes.Count()
+		return c.roots[kind].Count() + c.recentOutcomes.Count()
 	}
-	return c.maps[kind].Count()
+	return c.roots[kind].Count()
 }
 
 // ResidentBytes estimates, in constant time, the memory that c keeps reachable.
 func (c *Chain) ResidentBytes() int {
-	total := int(unsafe.Sizeof(*c)+unsafe.Sizeof([MapKindCount]mapSource{})) + c.recentOutcomes.ResidentBytes()
-	for kind := range c.maps {
-		total += c.maps[kind].ResidentBytes()
+	total := int(unsafe.Sizeof(*c)) + c.recentOutcomes.ResidentBytes()
+	for kind := range c.roots {
+		total += c.roots[kind].ResidentBytes()
 	}
 	return total
 }
@@ -106,9 +105,9 @@ func (c *Chain) Release(saved *Chain) *Chain {
 	released := *c
 	for kind := range MapKind(MapKindCount) {
 		if kind.hasInlineRoot() {
-			released.maps[kind] = c.maps[kind].Release(saved.maps[kind])
+			released.roots[kind] = c.openMap(kind).Release(saved.openMap(kind)).Embed()
 		} else {
-			released.maps[kind] = c.maps[kind].ReleaseWithRoot(saved.maps[kind])
+			released.roots[kind] = c.openMap(kind).ReleaseWithRoot(saved.openMap(kind)).Embed()
 		}
 	}
 	return &released
@@ -134,11 +133,11 @@ func (c *Chain) advanceHeight(batchHeight protocol.BatchHeight, blockHash protoc
 //go:noinline
 func PrefetchChains(chains []*Chain) (sum uint64) {
 	for _, c := range chains {
-		sum += uint64(c.height) + uint64(c.state.Balance) + c.maps[MapChannels].Count() + c.maps[MapOutcomes].Count() +
-			c.maps[MapRecords].Count() + c.maps[MapOutbox].Count() + c.recentOutcomes.Count()
+		sum += uint64(c.height) + uint64(c.state.Balance) + c.roots[MapChannels].Count() + c.roots[MapOutcomes].Count() +
+			c.roots[MapRecords].Count() + c.roots[MapOutbox].Count() + c.recentOutcomes.Count()
 	}
 	for _, c := range chains {
-		sum += uint64(c.maps[MapChannels].PrefetchRoot() + c.maps[MapOutbox].PrefetchRoot() + c.recentOutcomes.PrefetchRoot())
+		sum += uint64(c.roots[MapChannels].Prefetch() + c.roots[MapOutbox].Prefetch() + c.recentOutcomes.Prefetch())
 	}
 	return sum
 }

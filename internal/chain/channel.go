@@ -39,7 +39,7 @@ func decodeChannel(encoded []byte) (channel Channel, err error) {
 // ReadChannel returns the channel with peer, which is zero if it was never used.
 func (c *Chain) ReadChannel(peer protocol.ChainID) (channel Channel, err error) {
 	key := encodeChannelKey(peer)
-	encoded, found, err := c.maps[MapChannels].Get(key[:])
+	encoded, found, err := c.openMap(MapChannels).Get(key[:])
 	if found {
 		channel, err = decodeChannel(encoded)
 	}

@@ -50,9 +50,9 @@ func (c *Chain) buildCheckpoint(context *Context) (*Chain, protocol.Block, error
 }
 
 func (c *Chain) describeCheckpoint() *protocol.Checkpoint {
-	checkpoint := &protocol.Checkpoint{Unfinished: c.maps[MapOutbox].Root()}
-	for kind := range c.maps {
-		checkpoint.SnapshotBytes += c.maps[kind].Bytes()
+	checkpoint := &protocol.Checkpoint{Unfinished: c.openMap(MapOutbox).Root()}
+	for kind := range c.roots {
+		checkpoint.SnapshotBytes += c.roots[kind].Bytes()
 	}
 	return checkpoint
 }

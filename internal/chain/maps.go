@@ -59,24 +59,32 @@ type PageSource interface {
 	ReadPage(id protocol.ChainID, kind MapKind, ref merkle.Ref) ([]byte, error)
 }
 
-// mapSource adapts a PageSource to one map of one chain.
-type mapSource struct {
-	source PageSource
-	id     protocol.ChainID
-	kind   MapKind
+// Each of these types is a chain as the merkle.PageSource of one of its maps. A
+// pointer conversion, unlike an adapter, allocates nothing.
+type (
+	channelsSource Chain
+	outcomesSource Chain
+	recordsSource  Chain
+	outboxSource   Chain
+)
+
+func (s *channelsSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	return s.source.ReadPage(s.id, MapChannels, ref)
+}
+func (s *outcomesSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	return s.source.ReadPage(s.id, MapOutcomes, ref)
+}
+func (s *recordsSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	return s.source.ReadPage(s.id, MapRecords, ref)
+}
+func (s *outboxSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	return s.source.ReadPage(s.id, MapOutbox, ref)
 }
 
-func (s *mapSource) ReadPage(ref merkle.Ref) ([]byte, error) {
-	return s.source.ReadPage(s.id, s.kind, ref)
-}
-
-// newMapSources allocates the adapters of all maps as one object.
-func newMapSources(id protocol.ChainID, source PageSource) *[MapKindCount]mapSource {
-	var sources [MapKindCount]mapSource
-	for kind := range MapKind(MapKindCount) {
-		sources[kind] = mapSource{source: source, id: id, kind: kind}
-	}
-	return &sources
+// openMap returns one of the maps of c. It refers to c.
+func (c *Chain) openMap(kind MapKind) merkle.Map {
+	sources := [MapKindCount]merkle.PageSource{(*channelsSource)(c), (*outcomesSource)(c), (*recordsSource)(c), (*outboxSource)(c)}
+	return c.roots[kind].Open(mapLayouts[kind], sources[kind])
 }
 
 func encodeChannelKey(peer protocol.ChainID) (key [8]byte) {
@@ -95,7 +103,7 @@ func (c *Chain) wrapMapError(kind MapKind, err error) error {
 // iterateMap is merkle.Map.IterateRange with a visit function that can fail.
 func (c *Chain) iterateMap(kind MapKind, first, last []byte, visit func(key, value []byte) (bool, error)) error {
 	var visitErr error
-	err := c.maps[kind].IterateRange(first, last, func(key, value []byte) (shouldContinue bool) {
+	err := c.openMap(kind).IterateRange(first, last, func(key, value []byte) (shouldContinue bool) {
 		shouldContinue, visitErr = visit(key, value)
 		return shouldContinue && visitErr == nil
 	})
@@ -103,8 +111,12 @@ func (c *Chain) iterateMap(kind MapKind, first, last []byte, visit func(key, val
 }
 
 // applyBatch updates one map of a new copy of a chain.
-func (c *Chain) applyBatch(kind MapKind, batch *merkle.Batch) (err error) {
-	c.maps[kind], err = c.maps[kind].Apply(batch)
+func (c *Chain) applyBatch(kind MapKind, batch *merkle.Batch) error {
+	if batch.Len() == 0 {
+		return nil
+	}
+	updated, err := c.openMap(kind).Apply(batch)
+	c.roots[kind] = updated.Embed()
 	return c.wrapMapError(kind, err)
 }
 

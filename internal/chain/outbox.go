@@ -7,7 +7,7 @@ import (
 )
 
 // OutboxCount returns the number of sent messages that have no ack yet.
-func (c *Chain) OutboxCount() uint64 { return c.maps[MapOutbox].Count() }
+func (c *Chain) OutboxCount() uint64 { return c.roots[MapOutbox].Count() }
 
 // ApplyAcks returns a version without the outbox entries that acks cover, or c
 // itself if there are none. It ignores acks for other senders.
@@ -22,7 +22,7 @@ func (c *Chain) ApplyAcks(acks []protocol.Ack) (*Chain, error) {
 			continue
 		}
 		first, last := protocol.EncodeOutboxKey(ack.Recipient, 0), protocol.EncodeOutboxKey(ack.Recipient, ack.Sequence)
-		err := c.maps[MapOutbox].IterateRange(first[:], last[:], func(key, _ []byte) bool {
+		err := c.openMap(MapOutbox).IterateRange(first[:], last[:], func(key, _ []byte) bool {
 			e.batch.Delete(key)
 			return true
 		})
@@ -84,6 +84,6 @@ func (c *Chain) CountUnfinishedBlocks() (int, error) {
 // ProveOutbox proves the entries with outbox keys from first to last inclusive
 // against the unfinished record. c must be the version at a checkpoint.
 func (c *Chain) ProveOutbox(first, last []byte) (merkle.MapProof, error) {
-	proof, err := c.maps[MapOutbox].ProveRange(first, last)
+	proof, err := c.openMap(MapOutbox).ProveRange(first, last)
 	return proof, c.wrapMapError(MapOutbox, err)
 }

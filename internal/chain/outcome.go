@@ -55,9 +55,9 @@ func (c *Chain) FindOutcome(id protocol.OperationID) (outcome Outcome, found boo
 	if isIDAfter(id, c.state.HighestExecutedID) {
 		return Outcome{}, false, nil
 	}
-	encoded, found, err := c.recentOutcomes.Get(id[:])
+	encoded, found, err := c.openRecentOutcomes().Get(id[:])
 	if !found && err == nil {
-		encoded, found, err = c.maps[MapOutcomes].Get(id[:])
+		encoded, found, err = c.openMap(MapOutcomes).Get(id[:])
 	}
 	if found {
 		outcome, err = decodeOutcome(encoded)
@@ -71,31 +71,32 @@ func (c *Chain) IsOutcomeDropped(id protocol.OperationID) bool {
 	return !isIDAfter(id, c.state.HighestDroppedID)
 }
 
-func newRecentOutcomes() merkle.Map {
-	return merkle.OpenMap(mapLayouts[MapOutcomes], merkle.Ref{}, nil)
+func (c *Chain) openRecentOutcomes() merkle.Map {
+	return c.recentOutcomes.Open(mapLayouts[MapOutcomes], nil)
 }
 
 // insertOutcomes adds the outcomes in batch to a new copy of a chain.
-func (c *Chain) insertOutcomes(batch *merkle.Batch) (err error) {
+func (c *Chain) insertOutcomes(batch *merkle.Batch) error {
 	if c.recentOutcomes.Count()+uint64(batch.Len()) > maxRecentOutcomes {
 		return c.flushOutcomes(batch)
 	}
-	c.recentOutcomes, err = c.recentOutcomes.Apply(batch)
+	updated, err := c.openRecentOutcomes().Apply(batch)
+	c.recentOutcomes = updated.Embed()
 	return c.wrapMapError(MapOutcomes, err)
 }
 
 // flushOutcomes moves the recent outcomes of a new copy of a chain, and those in
 // batch, to its outcomes map.
 func (c *Chain) flushOutcomes(batch *merkle.Batch) error {
-	err := c.recentOutcomes.Iterate(nil, func(key, value []byte) bool {
+	err := c.openRecentOutcomes().Iterate(nil, func(key, value []byte) bool {
 		batch.Set(key, value)
 		return true
 	})
-	if err == nil {
-		c.recentOutcomes = newRecentOutcomes()
-		c.maps[MapOutcomes], err = c.maps[MapOutcomes].Apply(batch)
+	if err != nil {
+		return c.wrapMapError(MapOutcomes, err)
 	}
-	return c.wrapMapError(MapOutcomes, err)
+	c.recentOutcomes = merkle.EmbeddedRoot{}
+	return c.applyBatch(MapOutcomes, batch)
 }
 
 // dropOutcomes removes, from a new and flushed copy of a chain, the outcomes of
@@ -108,12 +109,14 @@ func (c *Chain) dropOutcomes(cutoff protocol.Timestamp) error {
 	var last protocol.OperationID
 	binary.BigEndian.PutUint64(last[:], uint64(cutoff)<<16-1)
 	binary.BigEndian.PutUint64(last[8:], ^uint64(0))
-	err := c.maps[MapOutcomes].IterateRange(nil, last[:], func(key, _ []byte) bool {
+	err := c.openMap(MapOutcomes).IterateRange(nil, last[:], func(key, _ []byte) bool {
 		c.state.HighestDroppedID = protocol.OperationID(key)
 		return true
 	})
-	if err == nil {
-		c.maps[MapOutcomes], err = c.maps[MapOutcomes].DeleteRange(nil, last[:])
+	if err != nil {
+		return c.wrapMapError(MapOutcomes, err)
 	}
+	remaining, err := c.openMap(MapOutcomes).DeleteRange(nil, last[:])
+	c.roots[MapOutcomes] = remaining.Embed()
 	return c.wrapMapError(MapOutcomes, err)
 }

@@ -23,7 +23,7 @@ func decodeRecord(encoded []byte) (name, value []byte, err error) {
 // ReadRecord returns the value of a record, which the caller must not modify.
 func (c *Chain) ReadRecord(name []byte) (value []byte, found bool, err error) {
 	key := ComputeRecordKey(name)
-	encoded, found, err := c.maps[MapRecords].Get(key[:])
+	encoded, found, err := c.openMap(MapRecords).Get(key[:])
 	if found {
 		_, value, err = decodeRecord(encoded)
 	}

@@ -50,11 +50,14 @@ func (c *Chain) Export(checkpoint *protocol.Block, previous *Chain) (Snapshot, e
 		previous = &Chain{}
 	}
 	for kind := range MapKind(MapKindCount) {
+		if previous.openMap(kind).Root() == c.openMap(kind).Root() {
+			continue
+		}
 		computeDiff := merkle.Diff
 		if kind.hasInlineRoot() {
 			computeDiff = merkle.DiffBelowRoots
 		}
-		added, removed, err := computeDiff(previous.maps[kind], c.maps[kind])
+		added, removed, err := computeDiff(previous.openMap(kind), c.openMap(kind))
 		if err != nil {
 			return Snapshot{}, c.wrapMapError(kind, err)
 		}
@@ -66,6 +69,30 @@ func (c *Chain) Export(checkpoint *protocol.Block, previous *Chain) (Snapshot, e
 		}
 	}
 	return snapshot, nil
+}
+
+// FitsHead reports whether the snapshot of c is a head and record pages, and no
+// other pages. NewExportBase can then replace c as a saved version.
+func (c *Chain) FitsHead() bool {
+	for kind := range MapKind(MapKindCount) {
+		if kind.hasInlineRoot() && !kind.Layout().IsLeaf(merkle.Ref{Bytes: c.roots[kind].Bytes(), Count: c.roots[kind].Count()}) {
+			return false
+		}
+	}
+	return true
+}
+
+// RecordsRoot returns the root of the records map.
+func (c *Chain) RecordsRoot() merkle.Ref { return c.openMap(MapRecords).Root() }
+
+// NewExportBase returns what Export and Release need of a saved version of chain
+// id for which FitsHead is true. It has no other use.
+func NewExportBase(id protocol.ChainID, recordsRoot merkle.Ref, source PageSource) *Chain {
+	return &Chain{id: id, source: source, roots: [MapKindCount]merkle.EmbeddedRoot{MapRecords: embedStoredRecords(recordsRoot)}}
+}
+
+func embedStoredRecords(root merkle.Ref) merkle.EmbeddedRoot {
+	return merkle.OpenMap(MapRecords.Layout(), root, nil).Embed()
 }
 
 // EncodeHead returns the head of c, whose latest block must be checkpoint.
@@ -80,7 +107,7 @@ func (c *Chain) EncodeHead(checkpoint *protocol.Block) ([]byte, error) {
 		if !kind.hasInlineRoot() {
 			continue
 		}
-		page, err := c.maps[kind].ReadRootPage()
+		page, err := c.openMap(kind).ReadRootPage()
 		if err != nil {
 			return nil, c.wrapMapError(kind, err)
 		}
@@ -178,19 +205,19 @@ func (h *Head) verifyRootPages() error {
 func Restore(head *Head, source PageSource) (*Chain, error) {
 	c := &Chain{
 		id: head.Block.Chain, height: head.Block.Height, batchHeight: head.entry.BatchHeight,
-		blockHash: head.entry.BlockHash, state: head.commitment.state, recentOutcomes: newRecentOutcomes(),
+		blockHash: head.entry.BlockHash, state: head.commitment.state, source: source,
 	}
-	sources := newMapSources(c.id, source)
 	for kind := range MapKind(MapKindCount) {
 		if !kind.hasInlineRoot() {
-			c.maps[kind] = merkle.OpenMap(kind.Layout(), head.getRoot(kind), &sources[kind])
+			c.roots[kind] = embedStoredRecords(head.getRoot(kind))
 			continue
 		}
-		var err error
 		page := merkle.Page{Ref: head.getRoot(kind), Data: bytes.Clone(head.rootPages[kind])}
-		if c.maps[kind], err = merkle.OpenMapFromRootPage(kind.Layout(), page, &sources[kind]); err != nil {
+		opened, err := merkle.OpenMapFromRootPage(kind.Layout(), page, nil)
+		if err != nil {
 			return nil, c.wrapMapError(kind, err)
 		}
+		c.roots[kind] = opened.Embed()
 	}
 	if c.OutboxCount() != head.entry.UnfinishedMessages {
 		return nil, fmt.Errorf("%w: rebuilt outbox of chain %d at height %d has %d messages, expected %d",

@@ -77,9 +77,9 @@ func (s *stateCommitment) Decode(reader *codec.Reader) {
 }
 
 func (c *Chain) appendState(buffer []byte) []byte {
-	commitment := stateCommitment{id: c.id, state: c.state, recentOutcomesRoot: c.recentOutcomes.Root()}
+	commitment := stateCommitment{id: c.id, state: c.state, recentOutcomesRoot: c.openRecentOutcomes().Root()}
 	for kind := range commitment.roots {
-		commitment.roots[kind] = c.maps[kind].Root()
+		commitment.roots[kind] = c.openMap(MapKind(kind)).Root()
 	}
 	return commitment.AppendTo(buffer)
 }

@@ -3,7 +3,6 @@ package merkle
 import (
 	"bytes"
 	"encoding/binary"
-	"slices"
 )
 
 // A leaf page is tagLeafPage and then entries in increasing key order. An entry
@@ -15,37 +14,11 @@ func newLeaf(entries []byte, entryCount uint64) *node {
 	if entryCount == 0 {
 		return nil
 	}
-	var n *node
-	switch size := 1 + len(entries); {
-	case size <= 40:
-		n = newInlineLeaf(func(page *[40]byte) []byte { return page[:0] })
-	case size <= 120:
-		n = newInlineLeaf(func(page *[120]byte) []byte { return page[:0] })
-	case size <= 232:
-		n = newInlineLeaf(func(page *[232]byte) []byte { return page[:0] })
-	case size <= 424:
-		n = newInlineLeaf(func(page *[424]byte) []byte { return page[:0] })
-	}
-	if n != nil {
-		n.page = slices.Clip(append(append(n.page, tagLeafPage), entries...))
-	} else {
+	return &node{
+		ref: Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)},
 		// Unlike make, Join does not clear the memory before it copies.
-		n = &node{page: bytes.Join([][]byte{{tagLeafPage}, entries}, nil)}
+		page: bytes.Join([][]byte{{tagLeafPage}, entries}, nil),
 	}
-	n.ref = Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)}
-	return n
-}
-
-// newInlineLeaf allocates a node and the array for its page as one object, which
-// saves a cache miss per read and an object per garbage collection. The array
-// sizes in newLeaf fill size classes of the allocator.
-func newInlineLeaf[Array any](sliceArray func(*Array) []byte) *node {
-	pair := new(struct {
-		node node
-		page Array
-	})
-	pair.node.page = sliceArray(&pair.page)
-	return &pair.node
 }
 
 // cutEntry splits the first entry from entries.

@@ -255,16 +255,3 @@ func replaceWithStubs(n *node, savedNodes map[*node]bool) *node {
 	released.ref.Hash = n.ref.Hash
 	return released
 }
-
-// PrefetchRoot reads one byte of each cache line at the start of a root leaf, and
-// returns their sum so that the compiler keeps the reads. In a loop over many
-// maps, the processor overlaps the cache misses.
-func (m Map) PrefetchRoot() (sum byte) {
-	const cacheLineBytes, maxPrefetchBytes = 64, 512
-	if m.root != nil {
-		for page, offset := m.root.page, 0; offset < min(len(page), maxPrefetchBytes); offset += cacheLineBytes {
-			sum += page[offset]
-		}
-	}
-	return sum
-}

@@ -130,6 +130,9 @@ func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
 	for width := slotCount; width > 1; width /= 2 {
 		parent.branch.spanStarts |= 1 << (slot - slot%width + width/2)
 	}
+	if n == u.root {
+		n = new(*n) // It may be part of an EmbeddedRoot.
+	}
 	parent.branch.children[slot] = n
 	return parent, nil
 }

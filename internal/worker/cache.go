@@ -41,7 +41,7 @@ func (l *Ledger) findWorker(id protocol.ChainID) *worker {
 	}
 	w := &worker{id: id}
 	if found {
-		w.latest = &checkpoint{entry: entry}
+		w.latest = newUnloadedCheckpoint(entry)
 		w.stored = w.latest
 	}
 	return w
@@ -50,29 +50,31 @@ func (l *Ledger) findWorker(id protocol.ChainID) *worker {
 // loadWorker loads the chain of a worker that is not registered. Like
 // findWorker, it does not modify the ledger.
 func (l *Ledger) loadWorker(w *worker) error {
-	if w.stored == nil {
-		w.current = chain.NewPlaceholder(w.id, l.pages)
+	if !w.stored.exists() {
+		w.copyVersion(chain.NewPlaceholder(w.id, l.pages))
 		return nil
 	}
 	loaded, err := l.loadCheckpoint(w.id, w.stored.entry)
 	if err == nil {
-		w.current, w.latest, w.stored = loaded.version, loaded, loaded
+		w.copyVersion(loaded.version)
+		w.stored = loaded.trimVersion()
+		w.latest = w.stored
 	}
 	return err
 }
 
 // loadCheckpoint reads a head and verifies it against entry. It is safe from any goroutine.
-func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry) (*checkpoint, error) {
+func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry) (checkpoint, error) {
 	data, err := l.config.Store.ReadHead(id, entry)
 	if err != nil {
-		return nil, fmt.Errorf("read checkpoint %d of chain %d: %w", entry.Height, id, err)
+		return checkpoint{}, fmt.Errorf("read checkpoint %d of chain %d: %w", entry.Height, id, err)
 	}
 	head, err := chain.DecodeHead(id, entry, data)
 	if err != nil {
-		return nil, err
+		return checkpoint{}, err
 	}
 	version, err := chain.Restore(head, l.pages)
-	return newLoadedCheckpoint(entry, head.Block, version), err
+	return newCheckpoint(entry, head.Block, version), err
 }
 
 // registerWorker makes w, a result of findWorker, the worker of its chain.
@@ -82,9 +84,8 @@ func (l *Ledger) registerWorker(w *worker) {
 	}
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
-	current := w.current
-	w.isRegistered, w.current = true, nil
-	l.setCurrent(w, current)
+	w.isRegistered = true
+	l.setCurrent(w, w.current)
 	l.workers[w.id] = w
 	l.evictionQueue = append(l.evictionQueue, w)
 }
@@ -110,7 +111,7 @@ func (l *Ledger) trimCache(scanLimit int) {
 		w := l.evictionQueue[0]
 		l.evictionQueue[0], l.evictionQueue = nil, l.evictionQueue[1:]
 		switch {
-		case w.queuedSaves > 0 || l.unsaved[w.id] != nil || w.stored == nil:
+		case w.queuedSaves > 0 || l.unsaved[w.id] != nil || !w.stored.exists():
 			// The store cannot replace this worker's memory, or its failure state.
 		case w.isReferenced || w.uncoveredSince != 0 || w.size.outboxCount > 0:
 			l.releasePages(w)
@@ -138,8 +139,10 @@ func (l *Ledger) releasePages(w *worker) {
 	}
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
-	saved := w.stored.version
+	saved := l.getExportBase(w.id, w.stored)
 	l.setCurrent(w, w.current.Release(saved))
-	w.stored = newLoadedCheckpoint(w.stored.entry, w.stored.block, saved.Release(saved))
-	w.latest = w.stored
+	if w.stored.version != nil {
+		w.stored.version = saved.Release(saved)
+		w.latest = w.stored
+	}
 }

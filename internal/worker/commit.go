@@ -66,23 +66,26 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	}
 	switch {
 	case c.checkpoint != nil:
-		if w.latest != nil {
+		if w.latest.exists() {
 			w.latest.nextEffect = cmp.Or(w.uncoveredSince, context.BatchHeight)
 		}
 		l.markCovered(w)
 		delete(l.newChains, w.id)
-		if w.latest = c.newCheckpoint(context.BatchHeight, w.current); w.state == StateRunning {
+		if w.state == StateRunning {
+			w.latest = c.newCheckpoint(context.BatchHeight, c.next)
 			l.queueSave(w, w.latest)
+		} else {
+			w.latest = c.newCheckpoint(context.BatchHeight, nil)
 		}
 	case c.hasEffects() && w.uncoveredSince == 0:
 		l.markUncovered(w, context.BatchHeight, context.Timestamp)
-		if w.latest == nil {
+		if !w.latest.exists() {
 			l.newChains[w.id] = struct{}{}
 		}
 	}
 }
 
-// newCheckpoint copies the checkpoint block, so that it does not retain the body.
-func (c *change) newCheckpoint(height protocol.BatchHeight, version *chain.Chain) *checkpoint {
-	return newLoadedCheckpoint(protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height), c.checkpoint, version)
+// newCheckpoint retains version, but not the body.
+func (c *change) newCheckpoint(height protocol.BatchHeight, version *chain.Chain) checkpoint {
+	return newCheckpoint(protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height), c.checkpoint, version)
 }

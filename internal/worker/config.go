@@ -34,7 +34,7 @@ const (
 	// changesPerTask is the number of chains that one parallel task executes.
 	changesPerTask = 128
 	// workerOverheadBytes estimates the memory of a worker beside its current version.
-	workerOverheadBytes = 1024
+	workerOverheadBytes = 512
 	// releaseThresholdDivisor sets the share of the cache from which a chain that
 	// cannot be evicted releases its stored pages.
 	releaseThresholdDivisor = 64

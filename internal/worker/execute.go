@@ -101,6 +101,9 @@ func (l *Ledger) runChanges(changes []change, work func(index int)) {
 		l.assignWorkers(changes[start:end])
 		for index := start; index < end; index++ {
 			work(index)
+			if c := &changes[index]; c.next == &c.worker.version {
+				c.next = new(*c.next) // An eviction before Commit would clear it.
+			}
 		}
 	})
 	for i := range changes {
@@ -108,7 +111,7 @@ func (l *Ledger) runChanges(changes []change, work func(index int)) {
 		if c.err != nil && !errors.Is(c.err, chain.ErrBlockMismatch) {
 			l.refuseChain(c.worker, c.err)
 			c.next, c.err = nil, nil
-		} else if c.worker.current != nil && c.worker.latest != nil {
+		} else if c.worker.current != nil && c.worker.latest.exists() {
 			l.registerWorker(c.worker)
 		}
 	}

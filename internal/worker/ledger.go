@@ -70,13 +70,13 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	}
 	for _, unsaved := range savepoint.Unsaved {
 		w := l.findWorker(unsaved.Chain)
-		w.stored, w.unsavedSince = nil, unsaved.ReplayFrom
+		w.stored, w.unsavedSince = checkpoint{}, unsaved.ReplayFrom
 		state := StateRefused
 		if unsaved.ReplayFrom != 0 {
 			state = StateRestoring
 		}
 		if unsaved.Stored != nil {
-			w.stored = &checkpoint{entry: *unsaved.Stored}
+			w.stored = newUnloadedCheckpoint(*unsaved.Stored)
 		}
 		l.disableChain(w, state, errNotInSavepoint)
 		l.queueRepair(w, false)

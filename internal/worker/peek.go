@@ -67,18 +67,18 @@ func (l *Ledger) PeekChain(id protocol.ChainID) (view ChainView, ok bool) {
 	if err != nil {
 		return view, false
 	}
-	view.Chain, view.Checkpoint = loaded.version, loaded.block
+	view.Chain, view.Checkpoint = loaded.version, loaded.buildBlock(id)
 	return view, true
 }
 
-// newChainView leaves the chain out if w is nil.
+// newChainView leaves the chain out if w is nil or not running.
 func (l *Ledger) newChainView(w *worker) ChainView {
 	view := ChainView{Certificate: l.certificate, Manifest: l.manifest}
-	if w == nil {
+	if w == nil || w.current == nil {
 		return view
 	}
-	if view.Chain = w.current; w.latest != nil {
-		view.Checkpoint = w.latest.block
+	if view.Chain = new(*w.current); w.latest.exists() {
+		view.Checkpoint = w.latest.buildBlock(w.id)
 	}
 	return view
 }

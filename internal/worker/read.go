@@ -18,7 +18,7 @@ func (l *Ledger) ReadChain(id protocol.ChainID) (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w.current, nil
+	return new(*w.current), nil
 }
 
 // ReadChainOrPlaceholder is ReadChain, except that it returns the implicit
@@ -38,10 +38,17 @@ func (l *Ledger) ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Bl
 	if err != nil {
 		return nil, nil, err
 	}
-	if w.latest == nil {
+	if !w.latest.exists() {
 		return nil, nil, fmt.Errorf("%w: chain %d has no checkpoint yet", ErrUnknownChain, id)
 	}
-	return w.latest.version, w.latest.block, nil
+	latest := w.latest
+	if latest.version == nil {
+		if latest, err = l.loadCheckpoint(id, latest.entry); err != nil {
+			l.refuseChain(w, err)
+			return nil, nil, w.checkRunning()
+		}
+	}
+	return latest.version, latest.buildBlock(id), nil
 }
 
 func (l *Ledger) loadRunningWorker(id protocol.ChainID) (*worker, error) {

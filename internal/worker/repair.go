@@ -29,13 +29,13 @@ type repair struct {
 	generation uint32
 	wasFetched bool
 
-	base       *checkpoint // nil for a chain that starts as a placeholder
-	last       *checkpoint // the last checkpoint that replay has passed
+	base       checkpoint // none for a chain that starts as a placeholder
+	last       checkpoint // the last checkpoint that replay has passed
 	version    *chain.Chain
 	nextHeight protocol.BatchHeight
 	// unqueued holds the checkpoints of the current step. Each is saved, so that
 	// the store sees the same sequence of differences as before the failure.
-	unqueued []*checkpoint
+	unqueued []checkpoint
 	err      error
 }
 
@@ -51,12 +51,12 @@ func (l *Ledger) startRepairStep() {
 	var repairs []*repair
 	first, areLoaded := l.NextHeight(), true
 	l.repairer.pending = slices.DeleteFunc(l.repairer.pending, func(r *repair) bool {
-		if r.base != nil && r.base.entry.BatchHeight > l.height {
+		if r.base.exists() && r.base.entry.BatchHeight > l.height {
 			return false // The stored checkpoint is ahead of the replayed log.
 		}
 		if r.version == nil {
 			r.nextHeight, areLoaded = min(cmp.Or(r.worker.unsavedSince, l.NextHeight()), l.findReplayStart(r.worker)), false
-			if r.base != nil {
+			if r.base.exists() {
 				r.nextHeight = max(r.nextHeight, r.base.entry.BatchHeight+1)
 			}
 		}
@@ -108,7 +108,7 @@ func (l *Ledger) runRepairStep(repairs []*repair, first, last protocol.BatchHeig
 }
 
 func (l *Ledger) loadRepairBase(r *repair) error {
-	if r.base == nil {
+	if !r.base.exists() {
 		r.version = chain.NewPlaceholder(r.id, l.pages)
 		return nil
 	}
@@ -156,7 +156,7 @@ func (l *Ledger) advanceRepair(r *repair) {
 	}
 	if r.err != nil {
 		l.disableChain(w, StateRefused, r.err)
-		if r.wasFetched || w.latest == nil {
+		if r.wasFetched || !w.latest.exists() {
 			l.scheduleRepair(w)
 		} else {
 			l.repairer.fetchQueue = append(l.repairer.fetchQueue, w)
@@ -164,8 +164,8 @@ func (l *Ledger) advanceRepair(r *repair) {
 		}
 		return
 	}
-	if r.base != nil {
-		w.stored, r.base = r.base, nil
+	if r.base.exists() {
+		w.stored, r.base = r.base, checkpoint{}
 	}
 	for _, passed := range r.unqueued {
 		l.queueSave(w, passed)
@@ -206,7 +206,7 @@ func (l *Ledger) startFetches() {
 				w.cause = fmt.Errorf("fetch checkpoint %d: %w", entry.Height, err)
 				l.scheduleRepair(w)
 			default:
-				w.stored, w.unsavedSince = &checkpoint{entry: entry}, replayStart
+				w.stored, w.unsavedSince = newUnloadedCheckpoint(entry), replayStart
 				l.queueRepair(w, true)
 			}
 			l.config.Loop.Post(l.startFetches)

@@ -33,7 +33,7 @@ type queuedSave struct {
 
 	worker               *worker
 	generation           uint32
-	checkpoint, previous *checkpoint
+	checkpoint, previous checkpoint
 	exportErr            error
 }
 
@@ -42,7 +42,7 @@ type queuedSavepoint struct {
 	manifest    merkle.Map
 }
 
-func (l *Ledger) queueSave(w *worker, saved *checkpoint) {
+func (l *Ledger) queueSave(w *worker, saved checkpoint) {
 	w.queuedSaves++
 	l.saver.queue = append(l.saver.queue, queuedSave{worker: w, generation: w.generation, checkpoint: saved})
 }
@@ -70,7 +70,7 @@ func (l *Ledger) startSave() {
 	case len(saves) > 0:
 		var failed []protocol.ChainID
 		l.offloadWrite(func() (err error) {
-			failed, err = l.config.Store.SaveChains(exportSaves(saves))
+			failed, err = l.config.Store.SaveChains(l.exportSaves(saves))
 			return err
 		}, func() { l.finishSaves(saves, failed) })
 	case len(s.queue) > 0:
@@ -96,23 +96,34 @@ func (l *Ledger) offloadWrite(write func() error, onSuccess func()) {
 	})
 }
 
-func exportSaves(saves []queuedSave) []storage.ChainSave {
+// exportSaves is safe from any goroutine.
+func (l *Ledger) exportSaves(saves []queuedSave) []storage.ChainSave {
 	exported := make([]storage.ChainSave, 0, len(saves))
 	for i := range saves {
-		save := &saves[i]
-		chainSave := storage.ChainSave{Chain: save.checkpoint.block.Chain, BatchHeight: save.checkpoint.entry.BatchHeight}
+		save, id := &saves[i], saves[i].worker.id
+		chainSave := storage.ChainSave{Chain: id, BatchHeight: save.checkpoint.entry.BatchHeight}
 		var previous *chain.Chain
-		if save.previous != nil {
-			previous, chainSave.Previous = save.previous.version, &save.previous.entry
+		if save.previous.exists() {
+			previous, chainSave.Previous = l.getExportBase(id, save.previous), &save.previous.entry
 		}
-		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Export(save.checkpoint.block, previous); save.exportErr == nil {
+		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
 			exported = append(exported, chainSave)
 		}
 	}
 	return exported
 }
 
+// getExportBase returns the version of stored, a checkpoint of running chain id, or its substitute.
+func (l *Ledger) getExportBase(id protocol.ChainID, stored checkpoint) *chain.Chain {
+	if stored.version != nil {
+		return stored.version
+	}
+	return chain.NewExportBase(id, stored.recordsRoot, l.pages)
+}
+
 func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
+	l.peekLock.beginWrite()
+	defer l.peekLock.endWrite()
 	slices.Sort(failed)
 	for i := range saves {
 		save, w := &saves[i], saves[i].worker
@@ -125,7 +136,10 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 			l.disableChain(w, StateRefused, save.exportErr)
 			l.scheduleRepair(w)
 		default:
-			w.stored, w.unsavedSince = save.checkpoint, cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
+			w.stored, w.unsavedSince = save.checkpoint.trimVersion(), cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
+			if w.latest == save.checkpoint {
+				w.latest = w.stored
+			}
 			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
 				w.unsavedSince = w.uncoveredSince
 			}
@@ -160,7 +174,7 @@ func (l *Ledger) collectUnsaved(manifest merkle.Map) (unsaved []storage.UnsavedC
 		switch {
 		case err != nil || entry != w.stored.getEntry() || w.state == StateRefused || w.state == StateRestoring:
 			missing := storage.UnsavedChain{Chain: id, ReplayFrom: w.unsavedSince}
-			if w.stored != nil {
+			if w.stored.exists() {
 				missing.Stored = new(w.stored.entry)
 			}
 			unsaved = append(unsaved, missing)

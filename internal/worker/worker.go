@@ -23,43 +23,16 @@ func (s ChainState) String() string {
 	return [...]string{"running", "restoring", "refused", "stopped"}[s]
 }
 
-// checkpoint is a chain's version at a checkpoint block.
-type checkpoint struct {
-	entry   protocol.ManifestEntry
-	block   *protocol.Block
-	version *chain.Chain // nil, as is block, if it is not loaded
-	// nextEffect is the first batch with an effect after the checkpoint. It is 0
-	// until Commit applies the next checkpoint. Only the loop accesses it.
-	nextEffect protocol.BatchHeight
-}
-
-// newLoadedCheckpoint allocates a checkpoint and a copy of block as one object.
-func newLoadedCheckpoint(entry protocol.ManifestEntry, block *protocol.Block, version *chain.Chain) *checkpoint {
-	all := &struct {
-		checkpoint
-		blockCopy protocol.Block
-		roots     protocol.Checkpoint
-	}{checkpoint{entry: entry, version: version}, *block, *block.Checkpoint}
-	all.block, all.blockCopy.Checkpoint = &all.blockCopy, &all.roots
-	return &all.checkpoint
-}
-
-// getEntry returns the manifest entry of c, which is zero if c is nil.
-func (c *checkpoint) getEntry() protocol.ManifestEntry {
-	if c == nil {
-		return protocol.ManifestEntry{}
-	}
-	return c.entry
-}
-
 // worker is the only path to one chain. A chain in the manifest that has no
 // worker is running, saved, covered by its checkpoint, and has an empty outbox.
 //
-// The fields that every block reads come first, and share a cache line.
+// It is the only object with pointers that a small chain has. See journal/garbage-collection.md.
 type worker struct {
-	current *chain.Chain // nil unless the chain is running and loaded
-	size    versionSize  // of current
-	latest  *checkpoint  // the one in the manifest; nil if there is none
+	// current is nil unless the chain is running and loaded, and otherwise points to
+	// version. Commit overwrites that, so only copies may leave the ledger.
+	current *chain.Chain
+	size    versionSize // of current
+	latest  checkpoint  // the one in the manifest
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
 	// unsavedSince is at most the first batch with an effect after stored, or 0.
@@ -72,12 +45,13 @@ type worker struct {
 	isReferenced bool // used since the last eviction scan
 	isSaving     bool
 
-	stored      *checkpoint // the last one known to be in the store; nil if there is none
+	stored      checkpoint // the last one known to be in the store
 	queuedSaves int
 	cause       error
 	bucket      *timestampBucket
 	// older and newer link the workers that have uncovered effects.
 	older, newer *worker
+	version      chain.Chain
 }
 
 // versionSize caches what the ledger's totals need of a version, so that Commit
@@ -95,7 +69,7 @@ func measureVersion(version *chain.Chain) versionSize {
 }
 
 // exists reports whether the chain has a committed block.
-func (w *worker) exists() bool { return w.latest != nil || w.uncoveredSince != 0 }
+func (w *worker) exists() bool { return w.latest.exists() || w.uncoveredSince != 0 }
 
 // checkRunning returns the error with which w refuses requests, if any.
 func (w *worker) checkRunning() error {
@@ -106,12 +80,13 @@ func (w *worker) checkRunning() error {
 	return fmt.Errorf("%w: chain %d: %w", sentinel, w.id, w.cause)
 }
 
-// unloadCheckpoint returns c without its version and block.
-func unloadCheckpoint(c *checkpoint) *checkpoint {
-	if c == nil {
-		return nil
+// copyVersion makes a copy of version, which may be nil, the current one.
+func (w *worker) copyVersion(version *chain.Chain) {
+	if version == nil {
+		w.current, w.version = nil, chain.Chain{}
+	} else {
+		w.current, w.version = &w.version, *version
 	}
-	return &checkpoint{entry: c.entry}
 }
 
 // setCurrent replaces the version of w and maintains the ledger's totals.
@@ -122,7 +97,8 @@ func (l *Ledger) setCurrent(w *worker, next *chain.Chain) {
 func (l *Ledger) setMeasuredCurrent(w *worker, next *chain.Chain, size versionSize) {
 	l.outboxMessages += size.outboxCount - w.size.outboxCount
 	l.residentBytes += size.residentBytes - w.size.residentBytes
-	w.current, w.size = next, size
+	w.size = size
+	w.copyVersion(next)
 }
 
 // disableChain discards the memory of w and makes it refuse requests. Nothing but
@@ -135,7 +111,7 @@ func (l *Ledger) disableChain(w *worker, state ChainState, cause error) {
 	defer l.peekLock.endWrite()
 	l.registerWorker(w)
 	l.setCurrent(w, nil)
-	w.latest, w.stored = unloadCheckpoint(w.latest), unloadCheckpoint(w.stored)
+	w.latest.version, w.stored.version = nil, nil
 	w.generation++
 	w.queuedSaves = 0
 	l.unsaved[w.id] = w

@@ -1,0 +1,70 @@
+package worker
+
+import (
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// checkpoint is a chain at a checkpoint block. The zero checkpoint is none.
+type checkpoint struct {
+	*checkpointRecord
+	// version is nil if the chain is not running or not loaded. It is also nil once
+	// the store has it, if the next save needs only recordsRoot.
+	version *chain.Chain
+}
+
+// checkpointRecord holds no pointers, so the garbage collector does not read it.
+type checkpointRecord struct {
+	entry protocol.ManifestEntry
+	// nextEffect is the first batch with an effect after the checkpoint. It is 0
+	// until Commit applies the next checkpoint. Only the loop accesses it.
+	nextEffect protocol.BatchHeight
+
+	// The other fields are set only if the version is or was loaded.
+	previous, stateHash protocol.Hash
+	previousBatch       protocol.BatchHeight
+	roots               protocol.Checkpoint
+	recordsRoot         merkle.Ref
+}
+
+func newUnloadedCheckpoint(entry protocol.ManifestEntry) checkpoint {
+	return checkpoint{checkpointRecord: &checkpointRecord{entry: entry}}
+}
+
+// newCheckpoint does not retain block. version is nil if the chain is not running.
+func newCheckpoint(entry protocol.ManifestEntry, block *protocol.Block, version *chain.Chain) checkpoint {
+	record := &checkpointRecord{
+		entry: entry, previous: block.Previous, stateHash: block.StateHash, previousBatch: block.PreviousBatch, roots: *block.Checkpoint,
+	}
+	if version != nil {
+		record.recordsRoot = version.RecordsRoot()
+	}
+	return checkpoint{record, version}
+}
+
+func (c checkpoint) exists() bool { return c.checkpointRecord != nil }
+
+// getEntry returns the manifest entry of c, which is zero if c does not exist.
+func (c checkpoint) getEntry() protocol.ManifestEntry {
+	if !c.exists() {
+		return protocol.ManifestEntry{}
+	}
+	return c.entry
+}
+
+// buildBlock returns the checkpoint block of chain id.
+func (r *checkpointRecord) buildBlock(id protocol.ChainID) *protocol.Block {
+	return &protocol.Block{
+		Chain: id, Height: r.entry.Height, Previous: r.previous, PreviousBatch: r.previousBatch, StateHash: r.stateHash, Checkpoint: new(r.roots),
+	}
+}
+
+// trimVersion returns c, which the store holds, without its version, unless the next
+// save or the proof of an unfinished message needs that.
+func (c checkpoint) trimVersion() checkpoint {
+	if c.entry.UnfinishedMessages == 0 && c.version.FitsHead() {
+		c.version = nil
+	}
+	return c
+}
