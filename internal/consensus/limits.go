@@ -28,6 +28,8 @@ const (
 	// decayPeriodTimeouts is the period, in timeouts, at which the timeout halves.
 	// The period is at most Timing.Term.
 	decayPeriodTimeouts = 4
+	// minDecayBatches is the number of batches whose steps alone can set the timeout.
+	minDecayBatches = 8
 	// retransmitGrowthDivisor makes the retransmit interval grow more slowly than
 	// the timeout, so that a longer round also allows more attempts.
 	retransmitGrowthDivisor = 16

@@ -8,12 +8,13 @@ import "time"
 type roundTimer struct {
 	timing  Timing
 	timeout time.Duration
-	// changeTime is when timeout was last raised or halved.
+	// changeTime is when timeout was last raised or lowered.
 	changeTime   time.Time
 	roundStart   time.Time
 	progressTime time.Time
-	// slowestStep is the longest step since changeTime.
+	// slowestStep is the longest step since changeTime, and batchCount the number of batches.
 	slowestStep time.Duration
+	batchCount  int
 }
 
 func (t *roundTimer) startRound(now time.Time) { t.roundStart, t.progressTime = now, now }
@@ -34,17 +35,22 @@ func (t *roundTimer) recordProgress(now time.Time) {
 // recordExpiry raises the timeout by half.
 func (t *roundTimer) recordExpiry(now time.Time) { t.setTimeout(now, t.timeout+t.timeout/2) }
 
-// decayTimeout halves the timeout once per decay period. It is called only when
-// a batch is certified, so the timeout never falls while rounds are failing.
+// decayTimeout lowers the timeout to what recent steps need, or at most by half if it
+// has seen few batches. It is called only when a batch is certified, so the timeout
+// never falls while rounds are failing.
 func (t *roundTimer) decayTimeout(now time.Time) {
-	if now.Sub(t.changeTime) >= min(decayPeriodTimeouts*t.timeout, t.timing.Term) {
+	t.batchCount++
+	switch elapsed := now.Sub(t.changeTime); {
+	case t.batchCount >= minDecayBatches && elapsed >= decayPeriodTimeouts*t.timing.RoundTimeout:
+		t.setTimeout(now, timeoutToStepRatio*t.slowestStep)
+	case elapsed >= min(decayPeriodTimeouts*t.timeout, t.timing.Term):
 		t.setTimeout(now, max(t.timeout/2, timeoutToStepRatio*t.slowestStep))
 	}
 }
 
 func (t *roundTimer) setTimeout(now time.Time, timeout time.Duration) {
 	t.timeout = min(max(timeout, t.timing.RoundTimeout), t.timing.MaxRoundTimeout)
-	t.changeTime, t.slowestStep = now, 0
+	t.changeTime, t.slowestStep, t.batchCount = now, 0, 0
 }
 
 // getMarginWait returns MarginWait times the factor by which the timeout has grown.

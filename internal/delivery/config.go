@@ -16,28 +16,33 @@ const (
 	// maxDeliveryBundles keeps the largest delivery below protocol.MaxEvidenceBytes.
 	maxDeliveryBundles = 8
 	maxDeliveryBytes   = protocol.MaxEvidenceBytes / 2
+	// proofBytesPerItem is the evidence that costs a proposal about as much as one message.
+	proofBytesPerItem = 256
 	// maxProvenEntries bounds the key range of one checkpoint proof.
 	maxProvenEntries    = 1024
 	maxInboxBytes       = 32 << 20
 	maxMisdirectedBytes = 8 << 20
-	// A retry tick reads at most maxScannedEntries outbox entries, of which at
-	// most maxScannedChainEntries belong to one chain, and maxRetriedBatches batches.
-	maxScannedEntries      = 1 << 14
-	maxScannedChainEntries = 1 << 13
-	maxRetriedBatches      = 64
-	ticksPerRetryInterval  = 10
-	// maxRetryTickBytes bounds the average bytes that a retry tick sends.
-	maxRetryTickBytes = 2 << 20
-	// See probeLimiter.
-	maxProbeEntries           = 64
-	maxPartitionProbes        = 16
-	recipientRetentionWindows = 64
+	// For each destination, a retry tick examines about maxScannedMessages messages
+	// and reads at most maxRetriedBatches batches.
+	maxScannedMessages    = 1 << 14
+	maxRetriedBatches     = 64
+	ticksPerRetryInterval = 10
+	// maxInFlightMessages bounds the unacknowledged retries to one destination from all
+	// sources. probeWindow is the bound for each source while the destination sends no acks.
+	maxInFlightMessages = 1 << 15
+	probeWindow         = 8 * minRetryWeight
+	// minRetryWeight is the number of messages that cost about as much as a delivery's proof.
+	minRetryWeight = 32
+	// The log keeps a backlog of at least minRetainedMessages for up to
+	// logRetentionIntervals checkpoint intervals.
+	minRetainedMessages   = 4096
+	logRetentionIntervals = 4
 )
 
 // Options holds the intervals of a Service.
 type Options struct {
-	// RetryInterval is the age at which an unacknowledged message is sent again,
-	// and the period of further retries.
+	// RetryInterval is the age from which an unacknowledged message can count as
+	// lost, and the shortest period of further retries.
 	RetryInterval time.Duration
 	// Retention is how long a source keeps batches for a destination whose
 	// leader fails, and how long an inbox keeps messages that wait for earlier ones.

@@ -45,6 +45,9 @@ func deliverPayments(t testing.TB, paymentCount int, throughCheckpoint bool) *cl
 	c.destination.isIsolated, c.source.isCheckpointDue = throughCheckpoint, throughCheckpoint
 	c.source.submitTransfer(c.source.addChains(2)[0], c.destination.addChains(paymentCount)...)
 	c.RunFor(withoutRetry)
+	if throughCheckpoint {
+		clear(c.source.log)
+	}
 	c.destination.isIsolated = false
 	c.requireDelivered(paymentCount, withRetries)
 	return c

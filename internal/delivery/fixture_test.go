@@ -57,9 +57,12 @@ type partition struct {
 	lastChain   protocol.ChainID
 	services    [memberCount]*delivery.Service
 	leader      int
+	maxItems    int
+	interval    time.Duration
 
 	stoppedChains   map[protocol.ChainID]bool
 	isCheckpointDue bool
+	retainsLog      bool
 	// isIsolated drops every payload for this partition.
 	isIsolated bool
 	// payloads records what was sent to this partition, dropped or not.
@@ -90,6 +93,7 @@ func (c *cluster) newPartition(id protocol.PartitionID) *partition {
 		chains: map[protocol.ChainID]*chain.Chain{}, checkpoints: map[protocol.ChainID]checkpoint{},
 		log: map[protocol.BatchHeight]*protocol.CertifiedBatch{}, evidence: map[protocol.BatchHeight][]byte{},
 		requests: map[protocol.ChainID][]chain.Request{}, stoppedChains: map[protocol.ChainID]bool{},
+		maxItems: 4096, interval: batchInterval,
 	}
 	p.restartServices()
 	c.Schedule(batchInterval, p.runBatchTick)
@@ -192,7 +196,7 @@ func (p *partition) submitTransfer(payer protocol.ChainID, recipients ...protoco
 }
 
 func (p *partition) runBatchTick() {
-	p.cluster.Schedule(batchInterval, p.runBatchTick)
+	p.cluster.Schedule(p.interval, p.runBatchTick)
 	leader, isIdleBatchDue := p.services[p.leader], p.cluster.Now().Sub(p.tip.Header.Timestamp.Time()) >= time.Second
 	if leader != nil && (leader.HasWork() || len(p.requests) > 0 || p.isCheckpointDue || isIdleBatchDue) {
 		p.certifyBatch(nil)
@@ -202,14 +206,16 @@ func (p *partition) runBatchTick() {
 // certifyBatch applies the leader's selection, which must pass a voter's check.
 func (p *partition) certifyBatch(change *protocol.EpochChange) {
 	c, leader, header := p.cluster, p.services[p.leader], p.tip.Header
-	selection := leader.Select(4096, func(id protocol.ChainID) bool { return p.stoppedChains[id] })
+	selection := leader.Select(p.maxItems, func(id protocol.ChainID) bool { return p.stoppedChains[id] })
 	header.Height, header.Timestamp = header.Height+1, max(protocol.NewTimestamp(c.Now()), selection.MinimumTimestamp)
 	body := p.executeSelection(selection, &chain.Context{
 		Network: c.committee.Network, Epoch: &c.committee.Record, BatchHeight: header.Height, Timestamp: header.Timestamp,
 	})
 	if p.isCheckpointDue {
 		header.ReplayFrom, p.isCheckpointDue = header.Height+1, false
-		clear(p.log)
+		if !p.retainsLog {
+			clear(p.log)
+		}
 	}
 	if body.EpochChange = change; change != nil {
 		header.EpochStart = header.Timestamp

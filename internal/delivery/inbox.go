@@ -11,11 +11,12 @@ import (
 
 // inbox holds verified deliveries until a certified batch has used them.
 type inbox struct {
+	// entries is in compareEntries order.
 	entries []*inboxEntry
 	known   map[protocol.Hash]*inboxEntry
 	bytes   int
 	hasWork bool
-	// mayHaveUsed is false if no entry is evictable, so that a full inbox refuses in constant time.
+	// mayHaveUsed is false if no entry has been used, so that a full inbox refuses in constant time.
 	mayHaveUsed bool
 }
 
@@ -35,11 +36,15 @@ func (i *inbox) takeEntries() []*inboxEntry {
 	return entries
 }
 
+func (i *inbox) releaseEntry(entry *inboxEntry) {
+	i.bytes -= len(entry.encodedDelivery)
+	delete(i.known, entry.hash)
+}
+
 func (i *inbox) dropRemoved() {
 	i.entries = slices.DeleteFunc(i.entries, func(entry *inboxEntry) bool {
 		if entry.removed {
-			i.bytes -= len(entry.encodedDelivery)
-			delete(i.known, entry.hash)
+			i.releaseEntry(entry)
 		}
 		return entry.removed
 	})
@@ -61,9 +66,10 @@ func compareEntries(a, b *inboxEntry) int {
 		cmp.Compare(first.Certificate.Header.Height, second.Certificate.Header.Height), cmp.Compare(first.Path.Start, second.Path.Start))
 }
 
-// reserveBytes reports whether size more bytes fit. If necessary it evicts the
-// entries that only wait, for an earlier message or for a chain that is down.
-func (i *inbox) reserveBytes(size int) bool {
+// reserveBytes reports whether added fits. If necessary it evicts the entries that only
+// wait, for an earlier message or for a chain that is down, and then newer entries.
+func (i *inbox) reserveBytes(added *inboxEntry) bool {
+	size := len(added.encodedDelivery)
 	if i.bytes+size > maxInboxBytes && i.mayHaveUsed {
 		i.mayHaveUsed = false
 		for _, entry := range i.entries {
@@ -71,7 +77,15 @@ func (i *inbox) reserveBytes(size int) bool {
 		}
 		i.dropRemoved()
 	}
+	for last := len(i.entries) - 1; i.bytes+size > maxInboxBytes && i.hasNewerEntry(added); last-- {
+		i.releaseEntry(i.entries[last])
+		i.entries = slices.Delete(i.entries, last, last+1)
+	}
 	return i.bytes+size <= maxInboxBytes
+}
+
+func (i *inbox) hasNewerEntry(entry *inboxEntry) bool {
+	return len(i.entries) > 0 && compareEntries(entry, i.entries[len(i.entries)-1]) < 0
 }
 
 func (s *Service) admitEnvelope(received *envelope) error {
@@ -84,11 +98,12 @@ func (s *Service) admitEnvelope(received *envelope) error {
 		}
 		return nil
 	}
-	if !s.inbox.reserveBytes(len(encoded)) {
+	entry := &inboxEntry{envelope: received, hash: hash}
+	if s.inbox.bytes+len(encoded) > maxInboxBytes && !s.inbox.mayHaveUsed && !s.inbox.hasNewerEntry(entry) {
 		return nil // The source retries.
 	}
-	content, err := delivery.Open(s.network, s.config.Partition)
-	if err != nil {
+	var err error
+	if entry.content, err = delivery.Open(s.network, s.config.Partition); err != nil {
 		return err
 	}
 	// Voters may lack the header, so these exact votes must be valid.
@@ -96,8 +111,11 @@ func (s *Service) admitEnvelope(received *envelope) error {
 		return err
 	}
 	s.learnRoute(&delivery.Certificate.Header)
-	entry := &inboxEntry{envelope: received, hash: hash, content: content}
-	s.inbox.entries, s.inbox.known[hash] = append(s.inbox.entries, entry), entry
+	if !s.inbox.reserveBytes(entry) {
+		return nil
+	}
+	index, _ := slices.BinarySearchFunc(s.inbox.entries, entry, compareEntries)
+	s.inbox.entries, s.inbox.known[hash] = slices.Insert(s.inbox.entries, index, entry), entry
 	s.inbox.bytes += len(encoded)
 	s.inbox.hasWork = true
 	return nil
@@ -114,10 +132,9 @@ type Selection struct {
 	// MinimumTimestamp is the earliest timestamp that the batch may have.
 	MinimumTimestamp protocol.Timestamp
 
-	// proofs lists the entries that the evidence needs. It may omit the votes of
-	// those after recentSince, which omitted then holds by header hash.
+	// proofs lists the entries that the evidence needs. It may omit their votes,
+	// which omitted then holds by header hash.
 	proofs        []*inboxEntry
-	recentSince   protocol.Timestamp
 	omitted       map[protocol.Hash]*protocol.Certificate
 	answeredPeers []protocol.PublicKey
 
@@ -147,19 +164,15 @@ func computeMaxProofCount(partitionCount int) int {
 // messages for the chains that skip reports. They stay in the inbox until
 // ConfirmSelection.
 func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Selection {
-	slices.SortStableFunc(s.inbox.entries, compareEntries)
 	expiry := s.config.Loop.Now().Add(-s.config.Options.Retention)
-	selection := &Selection{
-		recentSince: protocol.NewTimestamp(expiry),
-		omitted:     map[protocol.Hash]*protocol.Certificate{},
-	}
+	selection := &Selection{omitted: map[protocol.Hash]*protocol.Certificate{}}
 	s.latestSelection = selection
 	next := s.describeNextBatch()
 	positions := map[channelID]channelPosition{}
 	proofBytes, maxProofCount := 0, computeMaxProofCount(len(s.routes))
 	for _, entry := range s.inbox.entries {
 		source := &entry.delivery.Certificate.Header
-		if len(selection.Messages)+len(selection.Acks) >= maxItems || len(selection.proofs) == maxProofCount ||
+		if max(len(selection.Messages)+len(selection.Acks), proofBytes/proofBytesPerItem) >= maxItems || len(selection.proofs) == maxProofCount ||
 			proofBytes+len(entry.encodedDelivery) > maxDeliveryBytes {
 			break
 		}

@@ -13,8 +13,13 @@ import (
 
 // isFirstSender reports whether this node sends each new batch to destination.
 func (s *Service) isFirstSender(destination protocol.PartitionID) bool {
-	route := &s.routes[destination]
-	return route.leader == s.config.Self || s.isLeader() && (!s.isVoting(route.leader) || s.config.Loop.Now().Before(route.directSendEnd))
+	return s.isAssignedSender(destination) || s.isLeader() && s.config.Loop.Now().Before(s.routes[destination].directSendEnd)
+}
+
+// isAssignedSender reports whether this node is the one that serves the leader of destination.
+func (s *Service) isAssignedSender(destination protocol.PartitionID) bool {
+	leader := s.routes[destination].leader
+	return leader == s.config.Self || s.isLeader() && !s.isVoting(leader)
 }
 
 // repairFirstSenders reacts, on a leader, to a delivery that shows a gap. One from
@@ -73,7 +78,7 @@ func (s *Service) resendRecent(destination protocol.PartitionID, since protocol.
 		if isSibling && s.config.Verifier.VerifyCertificate(batch.certificate) == nil {
 			s.sendVerifiedCertificate(destination, batch.certificate)
 		}
-		s.sendBundles(batch, func(other protocol.PartitionID) bool { return other == destination }, s.findLeader, nil)
+		s.sendBundles(batch, func(other protocol.PartitionID) bool { return other == destination })
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // A batch has a source in nearly every partition, and the votes of those sources
 // would cost more to send and verify than its own payments. So evidence omits the
-// votes of recent sources. A voter learns that they are certified from its own
+// votes of source batches. A voter learns that they are certified from its own
 // validator's node for the source partition, which holds the same key and has
 // verified them already. If that node is down or slow, the voter fetches the
 // votes from the leader. See journal/source-certificates.md.
@@ -42,7 +42,7 @@ func (s *Service) AnnounceCertificate(certificate *protocol.Certificate, bundles
 func (s *Service) FetchCertificates(leader protocol.PublicKey, headerHashes []protocol.Hash, done func(areCertified bool)) {
 	fetch := &certificateFetch{headerHashes, done}
 	s.fetches = append(s.fetches, fetch)
-	s.retries.counters.CertificateFetches++
+	s.counters.CertificateFetches++
 	s.config.Send(leader, s.config.Partition, codec.AppendArrays([]byte{kindCertificateRequest}, headerHashes))
 	s.config.Loop.Schedule(s.config.Options.RetryInterval, func() {
 		s.completeFetches()
@@ -135,7 +135,7 @@ func (s *Selection) EncodeEvidence(round protocol.Round) []byte {
 	evidence := codec.AppendCount(nil, len(s.proofs))
 	for _, entry := range s.proofs {
 		delivery := entry.delivery
-		if header := &delivery.Certificate.Header; round == 0 && delivery.Checkpoint == nil && header.Timestamp > s.recentSince {
+		if header := &delivery.Certificate.Header; round == 0 && delivery.Checkpoint == nil {
 			s.omitted[header.ComputeHash()], delivery.Certificate.Votes = &entry.delivery.Certificate, nil
 		}
 		evidence = delivery.AppendTo(evidence)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -47,7 +48,7 @@ func (r *Replica) admitOperation(operation *protocol.Operation, waiters []result
 		return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
 	}
 	request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(r.network.ID)}
-	if entry := r.mempool.entries[request.Digest]; entry != nil && entry.Operation.Signature == operation.Signature {
+	if entry := r.mempool.findCopy(&request); entry != nil {
 		entry.addWaiters(waiters)
 		return Result{}, false
 	}
@@ -57,6 +58,11 @@ func (r *Replica) admitOperation(operation *protocol.Operation, waiters []result
 	sender, result, isDecided := r.findResult(&request)
 	if isDecided {
 		return result, true
+	}
+	if waiters != nil {
+		if err := r.checkQueueDelay(operation); err != nil {
+			return Result{Err: err}, true
+		}
 	}
 	if err := r.checkAdmission(sender, operation); err != nil {
 		return Result{Err: err}, true
@@ -101,7 +107,7 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 func (r *Replica) checkCapacity(isFromClient bool) error {
 	pool := &r.mempool
 	if pool.count >= r.options.MaxPendingOperations || pool.bytes >= r.options.MaxPendingBytes ||
-		isFromClient && (pool.count >= r.options.MaxPendingOperations/2 || pool.overdueCount >= r.options.MaxBatchOperations) {
+		isFromClient && pool.count >= r.options.MaxPendingOperations/2 {
 		return ErrOverloaded
 	}
 	if r.config.CheckResources != nil && isFromClient {
@@ -156,8 +162,8 @@ func (r *Replica) verifyAdmitted() {
 	if pool.verifying != nil || len(pool.unverified) == 0 {
 		return
 	}
-	entries := pool.unverified
-	pool.unverified, pool.verifying = nil, entries
+	entries := slices.Clone(pool.unverified[:min(len(pool.unverified), maxVerifiedOperations)])
+	pool.unverified, pool.verifying = slices.Delete(pool.unverified, 0, len(entries)), entries
 	requests := make([]chain.Request, len(entries))
 	for index, entry := range entries {
 		requests[index] = entry.Request
@@ -167,6 +173,7 @@ func (r *Replica) verifyAdmitted() {
 		pool.verifying = nil
 		added := entries[:0]
 		for index, entry := range entries {
+			delete(pool.unverifiedByDigest, entry.Digest)
 			switch {
 			case entry.isFinished:
 			case results[index] != nil:
@@ -182,17 +189,22 @@ func (r *Replica) verifyAdmitted() {
 
 // resolveOperations answers the operations that an applied batch executed.
 func (r *Replica) resolveOperations(authorizations []chain.Request) {
-	if len(authorizations) >= r.options.MaxBatchOperations/2 {
-		r.proposer.leaderTime = r.config.Loop.Now()
-	}
-	if len(r.mempool.entries) == 0 {
+	pool, now, resolvedCount := &r.mempool, r.config.Loop.Now(), 0
+	if len(pool.entries) == 0 {
 		return
 	}
+	oldest := pool.listEntries()[0]
 	for _, request := range authorizations {
-		if entry := r.mempool.entries[request.Digest]; entry != nil {
-			r.finishIfDecided(entry)
+		if entry := pool.entries[request.Digest]; entry != nil && r.finishIfDecided(entry) {
+			if resolvedCount++; entry.arrivalTime.After(pool.servedTime) {
+				pool.servedTime = entry.arrivalTime
+			}
 		}
 	}
+	if oldest.isFinished {
+		r.proposer.leaderTime = now
+	}
+	pool.limiter.recordCompletions(now, resolvedCount, now.Sub(pool.servedTime), operationDelayBatches*r.proposer.sizer.getTargetDuration(r.options))
 }
 
 // finishIfDecided ends an admitted operation that the certified state decides,

@@ -127,7 +127,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	if !r.isParticipating() {
 		return nil
 	}
-	r.recordBatchDuration(executed.selection != nil)
+	r.recordBatchDuration(batch, executed.selection != nil)
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
 		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),
@@ -136,6 +136,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	}
 	r.resolveOperations(executed.execution.Authorizations)
 	r.delivery.HandleBatch(batch)
+	r.recordDeliveryProgress()
 	r.resolveCheckpointRequests()
 	r.notifySubscribers(batch)
 	r.traffic.recordBatch(batch.Body, r.config.Loop.Now())

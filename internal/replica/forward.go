@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sort"
+
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -24,21 +26,30 @@ func (r *Replica) forwardOperations(entries []*mempoolEntry, to protocol.PublicK
 }
 
 // sweepMempool ends the waiting operations that are decided and forwards the
-// others again. If the leader keeps leaving some out, it sends them to every
+// lost ones again. If the leader keeps leaving some out, it sends them to every
 // member, so that all of them see the same wait and replace the leader.
 func (r *Replica) sweepMempool() {
 	now := r.config.Loop.Now()
 	var overdue []*mempoolEntry
+	r.mempool.blockedCount = 0
 	for _, entry := range r.mempool.listEntries() {
 		if now.Sub(entry.arrivalTime) < r.options.MaintenanceInterval {
 			break
 		}
-		if !r.finishIfDecided(entry) && !r.machine.IsChainBlocked(entry.Operation.Chain) {
+		switch {
+		case r.finishIfDecided(entry):
+		case r.machine.IsChainBlocked(entry.Operation.Chain):
+			r.mempool.blockedCount++
+		default:
 			overdue = append(overdue, entry)
 		}
 	}
-	r.mempool.overdueCount = len(overdue)
-	r.forwardOperations(overdue, r.proposer.leader)
+	lostCount := min(len(overdue), r.options.MaxBatchOperations)
+	if now.Sub(r.proposer.leaderTime) < r.options.MaintenanceInterval {
+		// A busy leader takes operations in order, so it lacks only those that it has passed over.
+		lostCount = sort.Search(lostCount, func(index int) bool { return !overdue[index].arrivalTime.Before(r.mempool.servedTime) })
+	}
+	r.forwardOperations(overdue[:lostCount], r.proposer.leader)
 	timeout := r.options.CensorshipTimeout
 	if len(overdue) == 0 || now.Sub(overdue[0].arrivalTime) < timeout || now.Sub(r.proposer.leaderTime) < timeout {
 		return

@@ -16,6 +16,9 @@ const (
 	// blockedChainDivisor limits the operations of chains that cannot get a quorum
 	// to this fraction of the mempool, since they stay until they expire.
 	blockedChainDivisor = 8
+	// maxVerifiedOperations bounds one signature check, so that a new leader can
+	// propose the start of a backlog while it checks the rest.
+	maxVerifiedOperations = 2048
 )
 
 // mempool holds admitted operations, in order of arrival, until a certified
@@ -26,10 +29,15 @@ type mempool struct {
 	queue []*mempoolEntry
 	// unverified waits for the signature check that precedes entries, and verifying is in it.
 	unverified, verifying []*mempoolEntry
+	// unverifiedByDigest lets the copies of an operation, from several nodes, share one check.
+	unverifiedByDigest map[protocol.Hash]*mempoolEntry
 	// count and bytes include the entries that are not verified yet.
 	count, bytes int
-	// overdueCount is the number of entries that the last sweep forwarded again.
-	overdueCount int
+	// blockedCount is the number of entries that waited, at the last sweep, for a chain without a quorum.
+	blockedCount int
+	// servedTime is the latest arrival time of an entry that a batch has executed.
+	servedTime time.Time
+	limiter    delayLimiter
 }
 
 type mempoolEntry struct {
@@ -54,10 +62,22 @@ func (e *mempoolEntry) addWaiters(waiters []resultWaiter) {
 	e.waiters = slices.Delete(e.waiters, 0, excessCount)
 }
 
-func newMempool() mempool { return mempool{entries: map[protocol.Hash]*mempoolEntry{}} }
+func newMempool() mempool {
+	return mempool{entries: map[protocol.Hash]*mempoolEntry{}, unverifiedByDigest: map[protocol.Hash]*mempoolEntry{}}
+}
+
+// findCopy returns the entry, verified or not, with the digest and the signature of request, or nil.
+func (m *mempool) findCopy(request *chain.Request) *mempoolEntry {
+	for _, entry := range [...]*mempoolEntry{m.entries[request.Digest], m.unverifiedByDigest[request.Digest]} {
+		if entry != nil && entry.Operation.Signature == request.Operation.Signature {
+			return entry
+		}
+	}
+	return nil
+}
 
 func (m *mempool) addUnverified(entry *mempoolEntry) {
-	m.unverified = append(m.unverified, entry)
+	m.unverified, m.unverifiedByDigest[entry.Digest] = append(m.unverified, entry), entry
 	m.count, m.bytes = m.count+1, m.bytes+entry.Operation.EncodedSize()
 }
 
@@ -90,7 +110,8 @@ func (m *mempool) finishAll(err error) {
 			m.finishEntry(entry, Result{Err: err})
 		}
 	}
-	m.queue, m.unverified, m.overdueCount = nil, nil, 0
+	m.queue, m.unverified, m.blockedCount = nil, nil, 0
+	clear(m.unverifiedByDigest)
 }
 
 // listEntries returns the verified entries, oldest first.

@@ -16,14 +16,18 @@ type proposer struct {
 	// candidates holds the batches that this node proposed or found valid.
 	candidates       map[protocol.Hash]*candidate
 	lastProposalTime time.Time
-	// typicalDuration averages the time from proposal to application under other leaders.
+	lastApplyTime    time.Time
+	sizer            batchSizer
+	// typicalDuration averages the time from proposal to application under other
+	// leaders, and typicalCost the cost of their batches.
 	typicalDuration time.Duration
+	typicalCost     int
 	// deadline is when the node's next proposal is due, or zero.
 	deadline time.Time
 
 	leader protocol.PublicKey
-	// leaderTime is when the leader last changed or certified a full batch. An
-	// operation's wait counts as censorship only from then.
+	// leaderTime is when the leader last changed, or certified a full batch or the oldest
+	// waiting operation. An operation's wait counts as censorship only from then.
 	leaderTime        time.Time
 	equivocationCount uint64
 }
@@ -80,11 +84,15 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 		}
 		return isBlocked || !isRunning
 	}
-	selection := r.delivery.Select(r.options.MaxBatchMessages, skipChain)
+	// Messages come first: they complete payments, and operations cause more of them.
+	costLimit := r.proposer.sizer.getLimit(round)
+	reservedCost := min(operationCost*len(r.mempool.entries), costLimit/operationShareDivisor)
+	selection := r.delivery.Select(min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
+	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / operationCost
 	input := worker.Input{
 		Timestamp:   max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
 		Epoch:       epoch,
-		Operations:  r.mempool.selectRequests(r.options.MaxBatchOperations, skipChain),
+		Operations:  r.mempool.selectRequests(min(operationLimit, r.options.MaxBatchOperations), skipChain),
 		Messages:    selection.Messages,
 		Acks:        selection.Acks,
 		Checkpoints: r.takeRequestedCheckpoints(),
@@ -111,15 +119,25 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	return err
 }
 
-// recordBatchDuration ends the term of a leader that is much slower than the
-// others were, such as one whose machine is short of CPU time.
-func (r *Replica) recordBatchDuration(isOwnProposal bool) {
+// recordBatchDuration adapts the batch size. It also ends the term of a leader that is
+// much slower than the others were, such as one whose machine is short of CPU time.
+func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnProposal bool) {
 	const smoothingFactor, slownessFactor = 32, 3
-	proposer := &r.proposer
-	duration := min(r.config.Loop.Now().Sub(proposer.lastProposalTime), r.options.CensorshipTimeout)
+	proposer, now, cost := &r.proposer, r.config.Loop.Now(), computeBatchCost(batch.Body)
+	duration := min(now.Sub(proposer.lastProposalTime), r.options.CensorshipTimeout)
+	// The header's timestamp adds the time to build and send the proposal. Local times bound its skew.
+	totalDuration := min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(proposer.lastApplyTime), r.options.CensorshipTimeout)
+	if proposer.lastApplyTime = now; proposer.sizer.recordBatch(cost, totalDuration, r.options) {
+		proposer.leaderTime = now
+	}
+	expectedDuration := max(proposer.typicalDuration, r.options.BatchInterval)
+	if cost > max(2*proposer.typicalCost, minBatchCost) {
+		expectedDuration = max(expectedDuration, proposer.sizer.getTargetDuration(r.options))
+	}
 	if !isOwnProposal {
 		proposer.typicalDuration += (duration - proposer.typicalDuration) / smoothingFactor
-	} else if duration > slownessFactor*max(proposer.typicalDuration, r.options.BatchInterval) {
+		proposer.typicalCost += (cost - proposer.typicalCost) / smoothingFactor
+	} else if duration > slownessFactor*expectedDuration {
 		r.machine.ResignLeadership()
 	}
 }

@@ -6,7 +6,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
+
+func TestFloodingPeersLeaveRoomForOtherPeers(t *testing.T) {
+	const size = 1 << 20
+	queue := messageQueue{peerBytes: map[protocol.PublicKey]int{}}
+	floodQueue := func(from protocol.PublicKey) {
+		for queue.reserveBytes(from, size, maxQueuedMessageBytes) {
+			continue
+		}
+	}
+	floodQueue(protocol.PublicKey{1})
+	require.Equal(t, maxQueuedPeerBytes, queue.countBytes())
+	for index := range byte(13) {
+		floodQueue(protocol.PublicKey{index})
+	}
+	require.Equal(t, maxQueuedMessageBytes, queue.countBytes())
+	require.True(t, queue.reserveBytes(protocol.PublicKey{100}, 1<<10, maxQueuedMessageBytes))
+}
 
 func TestDeliveryFloodLeavesRoomForVotes(t *testing.T) {
 	c := launchCluster(t, nil)
@@ -15,9 +33,9 @@ func TestDeliveryFloodLeavesRoomForVotes(t *testing.T) {
 	for range 2 * maxQueuedMessageBytes / len(payload) {
 		flooded.HandleMessage(flooded.self, peer.LaneDelivery, payload)
 	}
-	queuedBytes := flooded.queuedMessageBytes.Load()
-	require.LessOrEqual(t, queuedBytes, int64(maxQueuedDeliveryBytes))
+	queuedBytes := flooded.queue.countBytes()
+	require.LessOrEqual(t, queuedBytes, maxQueuedDeliveryBytes)
 	flooded.HandleMessage(flooded.self, peer.LaneConsensus, payload)
-	require.Greater(t, flooded.queuedMessageBytes.Load(), queuedBytes)
+	require.Greater(t, flooded.queue.countBytes(), queuedBytes)
 	require.NoError(t, flooded.submitOperation(c.newTransfer(0, 1, 0)).Err)
 }

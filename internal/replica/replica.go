@@ -14,16 +14,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/worker"
 )
 
-const (
-	// maxQueuedMessageBytes bounds the peer messages that wait for the loop.
-	maxQueuedMessageBytes = 256 << 20
-	// Deliveries are dropped much earlier, so that the retries of every other
-	// partition cannot delay the votes that would consume them. Notices are smaller
-	// than minDeliveryBytes.
-	maxQueuedDeliveryBytes = 8 << 20
-	minDeliveryBytes       = 256
-)
-
 // Replica is one partition on one node.
 type Replica struct {
 	config  Config
@@ -48,6 +38,8 @@ type Replica struct {
 	retention   retentionState
 	traffic     Traffic
 	subscribers []*subscriber
+	// destinations is indexed by partition.
+	destinations []destinationLoad
 	// savedEpoch is the latest epoch whose change is durable in the store.
 	savedEpoch     protocol.Epoch
 	isSavingEpochs bool
@@ -60,9 +52,9 @@ type Replica struct {
 	failure    error
 
 	// servingLedger is ledger while the replica serves reads, and otherwise nil.
-	servingLedger      atomic.Pointer[worker.Ledger]
-	status             atomic.Pointer[Status]
-	queuedMessageBytes atomic.Int64
+	servingLedger atomic.Pointer[worker.Ledger]
+	status        atomic.Pointer[Status]
+	queue         messageQueue
 }
 
 // New returns a Replica that continues from config.Log. It does nothing until Start.
@@ -74,6 +66,7 @@ func New(config Config) (*Replica, error) {
 	r.options = &r.config.Options
 	r.startup.storeLoop.Loop = config.Loop
 	r.proposer.candidates = map[protocol.Hash]*candidate{}
+	r.destinations, r.queue.peerBytes = make([]destinationLoad, r.network.PartitionCount), map[protocol.PublicKey]int{}
 	r.fetcher.requested = map[protocol.PublicKey]bool{}
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}
 	r.stateSync = statesync.New(statesync.Config{
@@ -93,28 +86,6 @@ func (r *Replica) Start() {
 	r.postTask(func() {
 		r.openLocalSavepoint()
 		r.runMaintenance()
-	})
-}
-
-// HandleMessage processes a payload from an authenticated peer and retains it.
-func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload []byte) {
-	const overheadBytes = 256
-	size := int64(len(payload) + overheadBytes)
-	limit := int64(maxQueuedMessageBytes)
-	if lane == peer.LaneDelivery && len(payload) >= minDeliveryBytes {
-		limit = maxQueuedDeliveryBytes
-	}
-	if r.queuedMessageBytes.Add(size) > limit {
-		r.queuedMessageBytes.Add(-size)
-		return
-	}
-	r.config.Loop.Post(func() {
-		r.queuedMessageBytes.Add(-size)
-		r.runTask(func() {
-			if err := r.dispatchMessage(from, lane, payload); err != nil {
-				r.reportInvalidMessage(from, err)
-			}
-		})
 	})
 }
 

@@ -88,6 +88,9 @@ func (r *Replica) pruneStorage() {
 	oldest := r.findOldestRetainedSavepoint()
 	garbageHeight := min(oldest.Height(), r.ledger.Status().SavepointHeight)
 	logHeight := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.findArchivedHeight()+1, r.follower.durableHeight)
+	if r.isParticipating() {
+		logHeight = min(logHeight, r.delivery.FindRetentionFloor())
+	}
 	if garbageHeight <= retention.collectedHeight && logHeight <= r.follower.firstHeight {
 		return
 	}

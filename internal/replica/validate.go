@@ -27,7 +27,7 @@ func (r *Replica) queueValidation(proposal consensus.Validation) {
 	switch {
 	case r.config.IsRejoining != nil && r.config.IsRejoining():
 		r.config.Loop.Schedule(r.options.Consensus.RoundTimeout/2, func() { r.runTask(answerUnlessCertified) })
-	case r.queuedMessageBytes.Load() > 0:
+	case r.queue.countBytes() > 0:
 		r.postTask(answerUnlessCertified)
 	default:
 		r.answerValidation(proposal)

@@ -1,0 +1,66 @@
+package delivery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// certifyPayments certifies batchCount source batches, in each of which every payer pays recipient.
+func (c *cluster) certifyPayments(batchCount int, payers []protocol.ChainID, recipient protocol.ChainID) {
+	for range batchCount {
+		for _, payer := range payers {
+			c.source.submitTransfer(payer, recipient)
+		}
+		c.RunFor(batchInterval)
+	}
+}
+
+func (p *partition) countRetries() (count int) {
+	for _, service := range p.services {
+		count += int(service.Status().BatchRetries + service.Status().CheckpointRetries)
+	}
+	return count
+}
+
+func TestCheckpointedBacklogIsSentAboutOncePerBatch(t *testing.T) {
+	const batchCount, payerCount = 500, 20
+	c := newClusterWithDistinctLeaders(t)
+	c.destination.isIsolated = true
+	firstHeight := c.source.tip.Header.Height + 1
+	c.certifyPayments(batchCount, c.source.addChains(payerCount), c.destination.addChains(1)[0])
+	c.source.isCheckpointDue, c.source.retainsLog = true, true
+	c.RunFor(time.Second)
+	require.Equal(t, firstHeight, c.source.services[0].FindRetentionFloor())
+
+	probeCount := c.source.countRetries()
+	c.destination.isIsolated = false
+	c.requireDelivered(batchCount*payerCount, withRetries)
+	require.Less(t, c.source.countRetries()-probeCount, batchCount*11/10)
+	require.Greater(t, c.source.services[0].FindRetentionFloor(), c.source.tip.Header.Height)
+}
+
+func TestSlowDestinationGetsNoRetries(t *testing.T) {
+	const batchCount = 100
+	c := newClusterWithDistinctLeaders(t)
+	c.destination.maxItems, c.destination.interval = 1, 5*batchInterval
+	c.certifyPayments(batchCount, c.source.addChains(1), c.destination.addChains(1)[0])
+	c.requireDelivered(batchCount, batchCount*c.destination.interval)
+	require.Zero(t, c.source.countRetries())
+}
+
+func TestLostPaymentDoesNotWaitForTheBacklogOfAStoppedChain(t *testing.T) {
+	c := newClusterWithDistinctLeaders(t)
+	stopped := c.destination.addChains(1)[0]
+	c.destination.stoppedChains[stopped] = true
+	c.certifyPayments(1000, c.source.addChains(1), stopped)
+	c.destination.isIsolated = true
+	c.submitPayment()
+	c.RunFor(withRetries)
+	c.destination.isIsolated = false
+	c.RunFor(withRetries)
+	require.Equal(t, 1, c.destination.countCredits())
+}

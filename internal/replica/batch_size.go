@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// The cost of a batch is measured in messages. An ack counts as one.
+const (
+	operationCost = 4
+	// minBatchCost is about the fixed cost of a batch. A smaller one would be little faster.
+	minBatchCost = 1024
+	// maxRoundHalvings bounds how often failed rounds halve the limit at one height.
+	maxRoundHalvings = 4
+	// operationShareDivisor gives the part of a full batch that messages leave to operations.
+	operationShareDivisor = 4
+)
+
+// batchSizer limits a proposal to what the committee can certify well within a round
+// timeout, so that a backlog drains in many short batches. Every node learns from
+// every batch, so a new leader starts with a current limit. See journal/overload.md.
+type batchSizer struct {
+	// extraCost is the limit above minBatchCost.
+	extraCost int
+	// baseDuration follows the fastest batches without a backlog.
+	baseDuration time.Duration
+}
+
+func computeBatchCost(body *protocol.Body) int {
+	cost := len(body.IncomingAcks)
+	for index := range body.Blocks {
+		cost += len(body.Blocks[index].Consumed) + operationCost*len(body.Blocks[index].Operations)
+	}
+	return cost
+}
+
+// getLimit returns the largest cost of a proposal in round.
+func (s *batchSizer) getLimit(round protocol.Round) int {
+	return (minBatchCost + s.extraCost) >> min(round, maxRoundHalvings)
+}
+
+// getTargetDuration returns how long a full batch should take. Where round trips are
+// long, it grows so that they remain a minor part of it.
+func (s *batchSizer) getTargetDuration(options *Options) time.Duration {
+	const baseFactor = 3
+	timeout := options.Consensus.RoundTimeout
+	return max(min(baseFactor*s.baseDuration, timeout*3/2), timeout*2/5, 2*options.BatchInterval)
+}
+
+// recordBatch adapts the limit to a batch that took duration from proposal to
+// application. It reports whether the batch was near the limit.
+func (s *batchSizer) recordBatch(cost int, duration time.Duration, options *Options) (isFull bool) {
+	const baseRiseDivisor, baseFallDivisor, limitDivisor = 32, 4, 4
+	switch isFull = 2*cost >= s.getLimit(0); {
+	case duration < s.baseDuration:
+		s.baseDuration += (duration - s.baseDuration) / baseFallDivisor
+	case !isFull || cost <= minBatchCost:
+		s.baseDuration += (duration - s.baseDuration) / baseRiseDivisor
+	}
+	estimate := int(time.Duration(cost) * s.getTargetDuration(options) / max(duration, options.BatchInterval, time.Millisecond))
+	s.extraCost += (estimate - s.extraCost) / limitDivisor
+	return isFull
+}

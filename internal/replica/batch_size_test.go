@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFullBatchesFitARoundAndAmortizeTheFixedCost(t *testing.T) {
+	for name, host := range map[string]struct{ fixed, perCost time.Duration }{
+		"fast":    {20 * time.Millisecond, 10 * time.Microsecond},
+		"slow":    {50 * time.Millisecond, 200 * time.Microsecond},
+		"distant": {240 * time.Millisecond, 10 * time.Microsecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sizer, options := batchSizer{}, DefaultOptions()
+			certifyBatches := func(backlogCost int) (duration time.Duration) {
+				for range 200 {
+					cost := min(backlogCost, sizer.getLimit(0))
+					duration = host.fixed + time.Duration(cost)*host.perCost
+					sizer.recordBatch(cost, duration, &options)
+					require.Less(t, duration, max(options.Consensus.RoundTimeout, 4*host.fixed))
+				}
+				return duration
+			}
+			certifyBatches(100)
+			require.Greater(t, certifyBatches(1<<20), 2*host.fixed)
+			require.Equal(t, sizer.getLimit(0)/4, sizer.getLimit(2))
+		})
+	}
+}

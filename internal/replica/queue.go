@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Limits on the peer messages that wait for the loop.
+const (
+	maxQueuedMessageBytes = 256 << 20
+	// A peer with maxQueuedPeerBytes waiting can add nothing. One with less than
+	// reservedPeerBytes can add that much to a full queue, so its votes always arrive.
+	maxQueuedPeerBytes = 32 << 20
+	reservedPeerBytes  = 256 << 10
+	// Deliveries are dropped much earlier, so that they cannot delay the votes that
+	// would consume them. Notices are smaller than minDeliveryBytes.
+	maxQueuedDeliveryBytes = 8 << 20
+	minDeliveryBytes       = 256
+	// messageOverheadBytes is what a message counts for beside its payload.
+	messageOverheadBytes = 256
+)
+
+// messageQueue counts the bytes that wait for the loop. It is safe for concurrent use.
+type messageQueue struct {
+	mutex      sync.Mutex
+	totalBytes int
+	peerBytes  map[protocol.PublicKey]int
+}
+
+// reserveBytes reports whether size more bytes from a peer fit within totalLimit, or within its reserve.
+func (q *messageQueue) reserveBytes(from protocol.PublicKey, size, totalLimit int) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	queued := q.peerBytes[from]
+	if queued >= maxQueuedPeerBytes || q.totalBytes+size > totalLimit && queued+size > reservedPeerBytes {
+		return false
+	}
+	q.peerBytes[from], q.totalBytes = queued+size, q.totalBytes+size
+	return true
+}
+
+func (q *messageQueue) releaseBytes(from protocol.PublicKey, size int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.totalBytes -= size
+	if q.peerBytes[from] -= size; q.peerBytes[from] == 0 {
+		delete(q.peerBytes, from)
+	}
+}
+
+func (q *messageQueue) countBytes() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.totalBytes
+}
+
+// HandleMessage processes a payload from an authenticated peer and retains it.
+func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload []byte) {
+	size, limit := len(payload)+messageOverheadBytes, maxQueuedMessageBytes
+	if lane == peer.LaneDelivery && len(payload) >= minDeliveryBytes {
+		limit = maxQueuedDeliveryBytes
+	}
+	if !r.queue.reserveBytes(from, size, limit) {
+		return
+	}
+	r.config.Loop.Post(func() {
+		r.queue.releaseBytes(from, size)
+		r.runTask(func() {
+			if err := r.dispatchMessage(from, lane, payload); err != nil {
+				r.reportInvalidMessage(from, err)
+			}
+		})
+	})
+}
