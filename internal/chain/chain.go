@@ -16,9 +16,7 @@ var (
 	ErrInvalidSnapshot = errors.New("snapshot does not match its checkpoint")
 )
 
-// Chain is one immutable version of a chain. A copy of the struct is the same
-// version, and for a small chain it refers only to byte slices. An owner of many
-// chains holds them by value, which keeps garbage collection short.
+// Chain is one immutable version of a chain. A copy of the struct is the same version.
 //
 // Its methods are safe from any goroutine, with one exception. The outbox is
 // hashed only at checkpoints, so calls that create or verify a checkpoint must
@@ -123,21 +121,4 @@ func (c *Chain) newBlock(stateHash protocol.Hash) protocol.Block {
 // advanceHeight makes a new copy of a chain follow one more block.
 func (c *Chain) advanceHeight(batchHeight protocol.BatchHeight, blockHash protocol.Hash) {
 	c.height, c.batchHeight, c.blockHash = c.height+1, batchHeight, blockHash
-}
-
-// PrefetchChains brings into the processor's cache what executing chains reads
-// first. It follows one level of pointers per loop, so that the cache misses of
-// different chains overlap. The result only keeps the compiler from removing the
-// reads. See journal/chain-execution.md.
-//
-//go:noinline
-func PrefetchChains(chains []*Chain) (sum uint64) {
-	for _, c := range chains {
-		sum += uint64(c.height) + uint64(c.state.Balance) + c.roots[MapChannels].Count() + c.roots[MapOutcomes].Count() +
-			c.roots[MapRecords].Count() + c.roots[MapOutbox].Count() + c.recentOutcomes.Count()
-	}
-	for _, c := range chains {
-		sum += uint64(c.roots[MapChannels].Prefetch() + c.roots[MapOutbox].Prefetch() + c.recentOutcomes.Prefetch())
-	}
-	return sum
 }

@@ -8,7 +8,8 @@ import (
 // drops the outcomes that are past their retention. Pending messages never
 // prevent a checkpoint (P4): the outbox becomes its unfinished record.
 func (c *Chain) Checkpoint(context *Context) (*Chain, *protocol.Block, error) {
-	next, block, err := c.buildCheckpoint(context)
+	next := new(*c)
+	block, err := next.prepareCheckpoint(context)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -16,37 +17,37 @@ func (c *Chain) Checkpoint(context *Context) (*Chain, *protocol.Block, error) {
 	return next, &block, nil
 }
 
-func (c *Chain) verifyCheckpoint(context *Context, block *protocol.Block, blockHash protocol.Hash) (*Chain, error) {
-	next, expected, err := c.buildCheckpoint(context)
+// verifyCheckpoint advances a new copy of a chain past a checkpoint block.
+func (c *Chain) verifyCheckpoint(context *Context, block *protocol.Block, blockHash protocol.Hash) error {
+	expected, err := c.prepareCheckpoint(context)
 	switch {
 	case err != nil:
-		return nil, err
+		return err
 	case len(block.Consumed)+len(block.Operations)+len(block.Outgoing) > 0:
-		return nil, newMismatchError(block, "a checkpoint block has messages or operations")
+		return newMismatchError(block, "a checkpoint block has messages or operations")
 	case block.StateHash != expected.StateHash:
-		return nil, newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected.StateHash)
+		return newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected.StateHash)
 	case *block.Checkpoint != *expected.Checkpoint:
-		return nil, newMismatchError(block, "checkpoint is %+v, expected %+v", *block.Checkpoint, *expected.Checkpoint)
+		return newMismatchError(block, "checkpoint is %+v, expected %+v", *block.Checkpoint, *expected.Checkpoint)
 	}
-	next.advanceHeight(context.BatchHeight, blockHash)
-	return next, nil
+	c.advanceHeight(context.BatchHeight, blockHash)
+	return nil
 }
 
-// buildCheckpoint returns the checkpoint block, and a copy of c with the state
-// after it but still at the height before it.
-func (c *Chain) buildCheckpoint(context *Context) (*Chain, protocol.Block, error) {
+// prepareCheckpoint gives a new copy of a chain the state after its next checkpoint
+// block, but not the height, and returns that block.
+func (c *Chain) prepareCheckpoint(context *Context) (protocol.Block, error) {
 	e := acquireExecutor(c, context)
 	defer e.release()
-	next := new(*c)
-	if err := next.flushOutcomes(&e.batch); err != nil {
-		return nil, protocol.Block{}, err
+	if err := c.flushOutcomes(&e.batch); err != nil {
+		return protocol.Block{}, err
 	}
-	if err := next.dropOutcomes(context.Timestamp.Add(-context.Network.OutcomeRetention)); err != nil {
-		return nil, protocol.Block{}, err
+	if err := c.dropOutcomes(context.Timestamp.Add(-context.Network.OutcomeRetention)); err != nil {
+		return protocol.Block{}, err
 	}
-	block := c.newBlock(next.ComputeStateHash())
-	block.Checkpoint = next.describeCheckpoint()
-	return next, block, nil
+	block := c.newBlock(c.ComputeStateHash())
+	block.Checkpoint = c.describeCheckpoint()
+	return block, nil
 }
 
 func (c *Chain) describeCheckpoint() *protocol.Checkpoint {

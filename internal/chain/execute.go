@@ -60,8 +60,8 @@ func (c *Chain) Execute(context *Context, messages []protocol.Message, requests 
 	if len(e.consumed)+len(e.executed) == 0 {
 		return execution, nil
 	}
-	next, err := e.buildNextState()
-	if err != nil {
+	next := new(*c)
+	if err := e.writeNextState(next); err != nil {
 		return Execution{}, err
 	}
 	block := c.newBlock(next.ComputeStateHash())
@@ -86,8 +86,18 @@ func (c *Chain) Execute(context *Context, messages []protocol.Message, requests 
 // effects, which may be nil. The error wraps ErrBlockMismatch if Execute or
 // Checkpoint would not build exactly this block.
 func (c *Chain) VerifyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash, effects *Effects) (*Chain, error) {
+	next := &Draft{chain: *c}
+	if err := next.VerifyBlock(context, block, blockHash, effects); err != nil {
+		return nil, err
+	}
+	return &next.chain, nil
+}
+
+// VerifyBlock is Chain.VerifyBlock in place.
+func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash, effects *Effects) error {
+	c := &d.chain
 	if block.Chain != c.id || block.Height != c.height+1 || block.Previous != c.blockHash || block.PreviousBatch != c.batchHeight {
-		return nil, newMismatchError(block, "it does not follow block %s of chain %d at height %d in batch %d",
+		return newMismatchError(block, "it does not follow block %s of chain %d at height %d in batch %d",
 			c.blockHash, c.id, c.height, c.batchHeight)
 	}
 	if block.Checkpoint != nil {
@@ -101,25 +111,24 @@ func (c *Chain) VerifyBlock(context *Context, block *protocol.Block, blockHash p
 	}
 	e.derivesKeys = true
 	if err := e.applyInputs(block.Consumed, e.requests); err != nil {
-		return nil, err
+		return err
 	}
 	if err := e.compareBlock(block); err != nil {
-		return nil, err
+		return err
 	}
-	next, err := e.buildNextState()
-	if err != nil {
-		return nil, err
+	if err := e.writeNextState(c); err != nil {
+		return err
 	}
-	if expected := next.ComputeStateHash(); block.StateHash != expected {
-		return nil, newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected)
+	if expected := c.ComputeStateHash(); block.StateHash != expected {
+		return newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected)
 	}
-	if err := e.finishBlock(next, blockHash); err != nil {
-		return nil, err
+	if err := e.finishBlock(c, blockHash); err != nil {
+		return err
 	}
 	if effects != nil {
 		e.appendEffects(effects)
 	}
-	return next, nil
+	return nil
 }
 
 // compareBlock checks that e has applied every input of block, with the same

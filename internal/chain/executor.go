@@ -149,10 +149,9 @@ func (e *executor) appendEffects(effects *Effects) {
 	effects.Authorizations = append(effects.Authorizations, e.executed...)
 }
 
-// buildNextState returns a copy of the chain with the execution state after the
+// writeNextState gives next, a new copy of the chain, the execution state after the
 // block. finishBlock completes it once the block's hash is known.
-func (e *executor) buildNextState() (next *Chain, err error) {
-	next = new(*e.previous)
+func (e *executor) writeNextState(next *Chain) error {
 	next.state = e.state
 	for i := range e.channels {
 		if channel := &e.channels[i]; channel.Channel != channel.original {
@@ -162,13 +161,13 @@ func (e *executor) buildNextState() (next *Chain, err error) {
 		}
 	}
 	if err := cmp.Or(next.applyBatch(MapChannels, &e.batch), next.applyBatch(MapRecords, &e.recordEdits)); err != nil {
-		return nil, err
+		return err
 	}
 	for i, result := range e.results {
 		e.buffer = NewOutcome(result, e.executed[i].Digest, next.height+1, e.context.BatchHeight).appendTo(e.buffer[:0])
 		e.batch.Set(e.executed[i].Operation.ID[:], e.buffer)
 	}
-	return next, next.insertOutcomes(&e.batch)
+	return next.insertOutcomes(&e.batch)
 }
 
 // finishBlock advances next past the block and queues its outgoing messages.

@@ -6,6 +6,8 @@ const (
 	messageShareDivisor = 4
 	// maxRecentOutcomes bounds Chain.recentOutcomes. It affects state hashes.
 	maxRecentOutcomes = 32
+	// maxPackedBytes bounds a chain that Packed holds as bytes, which each block copies.
+	maxPackedBytes = 6 << 10
 	// blockOverheadBytes bounds the encoded size of a block without its messages
 	// and operations.
 	blockOverheadBytes = 128

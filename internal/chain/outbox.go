@@ -15,6 +15,22 @@ func (c *Chain) ApplyAcks(acks []protocol.Ack) (*Chain, error) {
 	if len(acks) == 0 {
 		return c, nil
 	}
+	next := &Draft{chain: *c}
+	if err := next.ApplyAcks(acks); err != nil {
+		return nil, err
+	}
+	if next.chain.OutboxCount() == c.OutboxCount() {
+		return c, nil
+	}
+	return &next.chain, nil
+}
+
+// ApplyAcks is Chain.ApplyAcks in place.
+func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
+	if len(acks) == 0 {
+		return nil
+	}
+	c := &d.chain
 	e := acquireExecutor(c, &Context{})
 	defer e.release()
 	for _, ack := range acks {
@@ -27,17 +43,10 @@ func (c *Chain) ApplyAcks(acks []protocol.Ack) (*Chain, error) {
 			return true
 		})
 		if err != nil {
-			return nil, c.wrapMapError(MapOutbox, err)
+			return c.wrapMapError(MapOutbox, err)
 		}
 	}
-	if e.batch.Len() == 0 {
-		return c, nil
-	}
-	next := new(*c)
-	if err := next.applyBatch(MapOutbox, &e.batch); err != nil {
-		return nil, err
-	}
-	return next, nil
+	return c.applyBatch(MapOutbox, &e.batch)
 }
 
 // IterateOutbox calls visit, until it returns false, for each outbox entry in

@@ -71,22 +71,17 @@ func (c *Chain) Export(checkpoint *protocol.Block, previous *Chain) (Snapshot, e
 	return snapshot, nil
 }
 
-// FitsHead reports whether the snapshot of c is a head and record pages, and no
-// other pages. NewExportBase can then replace c as a saved version.
-func (c *Chain) FitsHead() bool {
-	for kind := range MapKind(MapKindCount) {
-		if kind.hasInlineRoot() && !kind.Layout().IsLeaf(merkle.Ref{Bytes: c.roots[kind].Bytes(), Count: c.roots[kind].Count()}) {
-			return false
-		}
-	}
-	return true
+// FindExportBase returns the root of the records of p, a version at a checkpoint. It
+// reports whether the snapshot has no other pages outside its head. NewExportBase
+// can then replace p as a saved version.
+func (p *Packed) FindExportBase() (recordsRoot merkle.Ref, fitsHead bool) {
+	var c Chain
+	p.unpackInto(&c, nil)
+	return c.roots[MapRecords].Page().Ref, p.large == nil
 }
 
-// RecordsRoot returns the root of the records map.
-func (c *Chain) RecordsRoot() merkle.Ref { return c.openMap(MapRecords).Root() }
-
 // NewExportBase returns what Export and Release need of a saved version of chain
-// id for which FitsHead is true. It has no other use.
+// id, given the result of FindExportBase. It has no other use.
 func NewExportBase(id protocol.ChainID, recordsRoot merkle.Ref, source PageSource) *Chain {
 	return &Chain{id: id, source: source, roots: [MapKindCount]merkle.EmbeddedRoot{MapRecords: embedStoredRecords(recordsRoot)}}
 }

@@ -32,6 +32,29 @@ func (s *State) hasOwner() bool {
 	return s.Kind == protocol.ChainAccount || s.Kind == protocol.ChainRelay
 }
 
+func (s *State) appendTo(buffer []byte) []byte {
+	buffer = append(buffer, s.Owner[:]...)
+	buffer = codec.AppendUvarint(buffer, s.Kind)
+	buffer = codec.AppendUvarint(buffer, s.Balance)
+	buffer = codec.AppendUvarints(buffer, s.Subscribers)
+	buffer = append(buffer, s.HighestExecutedID[:]...)
+	buffer = append(buffer, s.HighestDroppedID[:]...)
+	return codec.AppendUvarint(buffer, s.Epoch)
+}
+
+func (s *State) decode(reader *codec.Reader) {
+	reader.ReadFixed(s.Owner[:])
+	s.Kind = codec.ReadUnsigned[protocol.ChainKind](reader)
+	if s.Kind > protocol.ChainAdmin {
+		reader.Failf("unknown chain kind %d", s.Kind)
+	}
+	s.Balance = codec.ReadUnsigned[protocol.Amount](reader)
+	s.Subscribers = codec.ReadUvarints[protocol.ChainID](reader, protocol.MaxSubscribers)
+	reader.ReadFixed(s.HighestExecutedID[:])
+	reader.ReadFixed(s.HighestDroppedID[:])
+	s.Epoch = codec.ReadUnsigned[protocol.Epoch](reader)
+}
+
 // stateCommitment is everything that a state hash covers.
 type stateCommitment struct {
 	id                 protocol.ChainID
@@ -42,13 +65,7 @@ type stateCommitment struct {
 
 func (s *stateCommitment) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(append(buffer, tagState), s.id)
-	buffer = append(buffer, s.state.Owner[:]...)
-	buffer = codec.AppendUvarint(buffer, s.state.Kind)
-	buffer = codec.AppendUvarint(buffer, s.state.Balance)
-	buffer = codec.AppendUvarints(buffer, s.state.Subscribers)
-	buffer = append(buffer, s.state.HighestExecutedID[:]...)
-	buffer = append(buffer, s.state.HighestDroppedID[:]...)
-	buffer = codec.AppendUvarint(buffer, s.state.Epoch)
+	buffer = s.state.appendTo(buffer)
 	for kind := range s.roots {
 		buffer = s.roots[kind].AppendTo(buffer)
 	}
@@ -60,16 +77,7 @@ func (s *stateCommitment) Decode(reader *codec.Reader) {
 		reader.Failf("state has format %#x, expected %#x", tag, tagState)
 	}
 	s.id = codec.ReadUnsigned[protocol.ChainID](reader)
-	reader.ReadFixed(s.state.Owner[:])
-	s.state.Kind = codec.ReadUnsigned[protocol.ChainKind](reader)
-	if s.state.Kind > protocol.ChainAdmin {
-		reader.Failf("unknown chain kind %d", s.state.Kind)
-	}
-	s.state.Balance = codec.ReadUnsigned[protocol.Amount](reader)
-	s.state.Subscribers = codec.ReadUvarints[protocol.ChainID](reader, protocol.MaxSubscribers)
-	reader.ReadFixed(s.state.HighestExecutedID[:])
-	reader.ReadFixed(s.state.HighestDroppedID[:])
-	s.state.Epoch = codec.ReadUnsigned[protocol.Epoch](reader)
+	s.state.decode(reader)
 	for kind := range s.roots {
 		s.roots[kind].Decode(reader)
 	}

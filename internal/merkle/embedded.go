@@ -2,9 +2,8 @@ package merkle
 
 import "unsafe"
 
-// EmbeddedRoot is a version of a Map in the form that its owner holds by value. A
-// map of one page then adds no object with pointers to the heap. The zero
-// EmbeddedRoot is an empty map, and a copy is the same version.
+// EmbeddedRoot is a version of a Map in the form that its owner holds by value.
+// The zero EmbeddedRoot is an empty map, and a copy is the same version.
 type EmbeddedRoot struct{ node node }
 
 // Embed returns a copy of the root of m.
@@ -34,13 +33,14 @@ func (r *EmbeddedRoot) Bytes() uint64 { return r.node.ref.Bytes }
 // ResidentBytes estimates, in constant time, the memory that r refers to.
 func (r *EmbeddedRoot) ResidentBytes() int { return r.node.getResidentBytes() - int(unsafe.Sizeof(*r)) }
 
-// Prefetch reads one byte of each cache line at the start of a root leaf, and
-// returns their sum so that the compiler keeps the reads. In a loop over many
-// maps, the processor overlaps the cache misses.
-func (r *EmbeddedRoot) Prefetch() (sum byte) {
-	const cacheLineBytes, maxPrefetchBytes = 64, 512
-	for page, offset := r.node.page, 0; offset < min(len(page), maxPrefetchBytes); offset += cacheLineBytes {
-		sum += page[offset]
-	}
-	return sum
+// HasBranch reports whether r refers to other nodes in memory. If not, Page describes it completely.
+func (r *EmbeddedRoot) HasBranch() bool { return r.node.branch != nil }
+
+// Page returns the root leaf. Its hash is zero if it is not computed yet, and its
+// data is nil if the root page is not in memory.
+func (r *EmbeddedRoot) Page() Page { return Page{r.node.ref, r.node.page} }
+
+// EmbedTrustedPage is the inverse of EmbeddedRoot.Page. It verifies nothing.
+func EmbedTrustedPage(page Page) EmbeddedRoot {
+	return EmbeddedRoot{node{ref: page.Ref, page: page.Data}}
 }

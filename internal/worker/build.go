@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/chain"
@@ -19,6 +20,8 @@ type Input struct {
 	Acks       []protocol.Ack
 	// Checkpoints lists chains to checkpoint beside those that are due.
 	Checkpoints []protocol.ChainID
+	// MaxCheckpoints, unless it is 0, lowers Options.MaxBatchCheckpoints.
+	MaxCheckpoints int
 	// Skip, if set, reports the chains that cannot get a quorum. They get no block
 	// and emit no ack.
 	Skip        func(protocol.ChainID) bool
@@ -30,6 +33,8 @@ type chainInput struct {
 	messages []protocol.Message
 	requests []chain.Request
 	result   chain.Execution
+	// version is the chain after the steps so far, or nil if it is not running.
+	version *chain.Chain
 }
 
 // Build returns the batch at NextHeight with as much of input as can apply and
@@ -40,33 +45,41 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	}
 	context := &chain.Context{Network: l.config.Network, Epoch: input.Epoch, BatchHeight: l.NextHeight(), Timestamp: input.Timestamp}
 	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context}
-	due := l.selectCheckpoints(input.Timestamp, input.Checkpoints, input.Skip)
+	due := l.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
 	changes, inputs := splitInput(&input, due)
 	l.runChanges(changes, func(index int) {
 		c, offered := &changes[index], &inputs[index]
 		if !l.prepareChange(c, context.BatchHeight) {
 			return
 		}
-		if c.next, c.err = c.worker.current.ApplyAcks(c.incomingAcks); c.err != nil {
-			return
-		}
-		if c.next == c.worker.current {
+		current := c.worker.current.Unpack(l.pages)
+		acknowledged, err := current.ApplyAcks(c.incomingAcks)
+		if acknowledged == current {
 			c.incomingAcks = nil // They would only cause another checkpoint.
 		}
-		if len(offered.messages)+len(offered.requests) > 0 {
-			offered.result, c.err = c.next.Execute(context, offered.messages, offered.requests)
+		if err == nil && len(offered.messages)+len(offered.requests) > 0 {
+			offered.result, err = acknowledged.Execute(context, offered.messages, offered.requests)
+		}
+		if c.err = err; err == nil {
+			offered.version = acknowledged
 		}
 	})
 	execution.Authorizations = l.admitBlocks(changes, inputs)
 	l.runChanges(changes, func(index int) {
-		if c := &changes[index]; c.next != nil {
-			if _, isDue := slices.BinarySearch(due, c.id); isDue && (c.block != nil || c.worker.exists()) {
-				c.next, c.checkpoint, c.err = c.next.Checkpoint(context)
-			}
+		c, version := &changes[index], inputs[index].version
+		if version == nil {
+			return
 		}
+		if _, isDue := slices.BinarySearch(due, c.id); isDue && (c.block != nil || c.worker.exists()) {
+			if version, c.checkpoint, c.err = version.Checkpoint(context); c.err != nil {
+				return
+			}
+			c.checkpointHash = new(version.BlockHash())
+		}
+		c.next = version.Pack()
 	})
 	execution.changes = slices.DeleteFunc(changes, func(c change) bool {
-		return c.next == nil || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
+		return c.next.IsZero() || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
 	})
 	execution.assembleBody()
 	return execution, l.computeRoots(execution)
@@ -105,11 +118,11 @@ func (l *Ledger) admitBlocks(changes []change, inputs []chainInput) (authorizati
 		index := (uint64(uint32(l.height)*rotationMultiplier) + step) % uint64(len(changes))
 		c, result := &changes[index], &inputs[index].result
 		size := result.BlockBytes + len(result.Acks)*ackBytes
-		if c.next == nil || size == 0 || usedBytes > 0 && usedBytes+size > limitBytes {
+		if inputs[index].version == nil || size == 0 || usedBytes > 0 && usedBytes+size > limitBytes {
 			continue
 		}
 		usedBytes += size
-		c.next, c.block, c.emittedAcks = result.Chain, result.Block, result.Acks
+		inputs[index].version, c.block, c.emittedAcks = result.Chain, result.Block, result.Acks
 		authorizations = append(authorizations, result.Authorizations...)
 	}
 	return authorizations
@@ -127,7 +140,7 @@ func (e *Execution) assembleBody() {
 			body.Blocks = append(body.Blocks, *c.block)
 		}
 		if c.checkpoint != nil {
-			body.Checkpoints, c.checkpointHash = append(body.Checkpoints, *c.checkpoint), new(c.next.BlockHash())
+			body.Checkpoints = append(body.Checkpoints, *c.checkpoint)
 		}
 	}
 	e.Summary = body.Summarize(e.context.Network)

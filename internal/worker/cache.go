@@ -22,7 +22,7 @@ func (s *pageSource) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkl
 		cause := fmt.Errorf("read %s page %s: %w", kind, ref.Hash, err)
 		l.config.Loop.Post(func() {
 			if l.isActive() {
-				l.refuseChain(l.findWorker(id), cause)
+				l.refuseChain(l.registerWorker(l.findWorker(id)), cause)
 			}
 		})
 	}
@@ -51,14 +51,12 @@ func (l *Ledger) findWorker(id protocol.ChainID) *worker {
 // findWorker, it does not modify the ledger.
 func (l *Ledger) loadWorker(w *worker) error {
 	if !w.stored.exists() {
-		w.copyVersion(chain.NewPlaceholder(w.id, l.pages))
+		w.current = chain.NewPlaceholder(w.id, l.pages).Pack()
 		return nil
 	}
 	loaded, err := l.loadCheckpoint(w.id, w.stored.entry)
 	if err == nil {
-		w.copyVersion(loaded.version)
-		w.stored = loaded.trimVersion()
-		w.latest = w.stored
+		w.current, w.latest, w.stored = loaded.version, loaded, loaded
 	}
 	return err
 }
@@ -74,31 +72,42 @@ func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntr
 		return checkpoint{}, err
 	}
 	version, err := chain.Restore(head, l.pages)
-	return newCheckpoint(entry, head.Block, version), err
+	if err != nil {
+		return checkpoint{}, err
+	}
+	return newCheckpoint(entry, head.Block, version.Pack()), nil
 }
 
-// registerWorker makes w, a result of findWorker, the worker of its chain.
-func (l *Ledger) registerWorker(w *worker) {
-	if w.isReferenced = true; w.isRegistered {
-		return
+// registerWorker makes found, a result of findWorker, the worker of its chain. The
+// caller must use the returned worker instead.
+func (l *Ledger) registerWorker(found *worker) *worker {
+	if found.isReferenced = true; found.isRegistered {
+		return found
 	}
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
-	w.isRegistered = true
-	l.setCurrent(w, w.current)
+	w := l.slab.moveWorker(found)
+	w.isRegistered, w.current = true, chain.Packed{}
+	if l.setCurrent(w, found.current); !w.stored.version.IsZero() {
+		w.setStored(w.stored)
+	}
 	l.workers[w.id] = w
 	l.evictionQueue = append(l.evictionQueue, w)
+	return w
 }
 
-// ensureLoaded loads and registers w, and reports whether it is running.
-func (l *Ledger) ensureLoaded(w *worker) bool {
-	if !w.isRegistered {
-		if err := l.loadWorker(w); err != nil {
-			l.refuseChain(w, err)
-		}
+// ensureLoaded is registerWorker for a worker that may not be loaded. It refuses a
+// chain that it cannot load.
+func (l *Ledger) ensureLoaded(found *worker) *worker {
+	var err error
+	if !found.isRegistered {
+		err = l.loadWorker(found)
 	}
-	l.registerWorker(w)
-	return w.state == StateRunning
+	w := l.registerWorker(found)
+	if err != nil {
+		l.refuseChain(w, err)
+	}
+	return w
 }
 
 // trimCache examines at most scanLimit workers, by the CLOCK algorithm, while the
@@ -113,7 +122,7 @@ func (l *Ledger) trimCache(scanLimit int) {
 		switch {
 		case w.queuedSaves > 0 || l.unsaved[w.id] != nil || !w.stored.exists():
 			// The store cannot replace this worker's memory, or its failure state.
-		case w.isReferenced || w.uncoveredSince != 0 || w.size.outboxCount > 0:
+		case w.isReferenced || w.uncoveredSince != 0 || w.current.OutboxCount() > 0:
 			l.releasePages(w)
 		default:
 			l.evictWorker(w)
@@ -127,22 +136,22 @@ func (l *Ledger) trimCache(scanLimit int) {
 func (l *Ledger) evictWorker(w *worker) {
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
-	l.setCurrent(w, nil)
+	l.setCurrent(w, chain.Packed{})
 	delete(l.workers, w.id)
-	w.isRegistered = false
+	l.slab.freeWorker(w)
 }
 
 // releasePages drops the stored pages of a large chain that must stay loaded.
 func (l *Ledger) releasePages(w *worker) {
-	if w.size.residentBytes < l.config.CacheBytes/releaseThresholdDivisor {
+	if w.current.ResidentBytes() < l.config.CacheBytes/releaseThresholdDivisor {
 		return
 	}
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
 	saved := l.getExportBase(w.id, w.stored)
-	l.setCurrent(w, w.current.Release(saved))
-	if w.stored.version != nil {
-		w.stored.version = saved.Release(saved)
+	l.setCurrent(w, w.current.Unpack(l.pages).Release(saved).Pack())
+	if !w.stored.version.IsZero() {
+		w.stored.version = saved.Release(saved).Pack()
 		w.latest = w.stored
 	}
 }

@@ -21,8 +21,7 @@ type change struct {
 	worker *worker
 	// isCovered is set during replay if the chain's checkpoint includes the change.
 	isCovered bool
-	next      *chain.Chain // nil if the change was not executed
-	nextSize  versionSize  // of next, or zero; measured while next is in the processor's cache
+	next      chain.Packed // zero if the change was not executed
 	err       error
 }
 
@@ -106,32 +105,47 @@ func splitBody(body *protocol.Body, summary *protocol.Summary) []change {
 	return changes
 }
 
-// verifyEffects applies the change to version: incoming acks, then the block,
+// changeVerifier is the memory that consecutive calls to verifyChange share. Its
+// effects collect their authorizations.
+type changeVerifier struct {
+	draft   chain.Draft
+	effects chain.Effects
+}
+
+// verifyChange returns the version that c makes of version. It is safe from any goroutine.
+func (l *Ledger) verifyChange(context *chain.Context, c *change, version *chain.Packed, verifier *changeVerifier) (chain.Packed, error) {
+	verifier.draft.Load(version, l.pages)
+	if err := c.verifyEffects(context, &verifier.draft, &verifier.effects); err != nil {
+		return chain.Packed{}, err
+	}
+	return verifier.draft.Pack(), nil
+}
+
+// verifyEffects applies the change to draft: incoming acks, then the block,
 // then the checkpoint. It appends the block's authorizations to effects.
-func (c *change) verifyEffects(context *chain.Context, version *chain.Chain, effects *chain.Effects) (*chain.Chain, error) {
-	version, err := version.ApplyAcks(c.incomingAcks)
-	if err != nil {
-		return nil, err
+func (c *change) verifyEffects(context *chain.Context, draft *chain.Draft, effects *chain.Effects) error {
+	if err := draft.ApplyAcks(c.incomingAcks); err != nil {
+		return err
 	}
 	effects.Acks = effects.Acks[:0]
 	if c.block != nil {
-		if version, err = version.VerifyBlock(context, c.block, *c.blockHash, effects); err != nil {
-			return nil, err
+		if err := draft.VerifyBlock(context, c.block, *c.blockHash, effects); err != nil {
+			return err
 		}
 	}
 	required := effects.Acks
 	for _, ack := range c.emittedAcks {
 		if len(required) > 0 && required[0] == ack {
 			required = required[1:]
-		} else if err := version.CheckAck(ack); err != nil {
-			return nil, err
+		} else if err := draft.CheckAck(ack); err != nil {
+			return err
 		}
 	}
 	if len(required) > 0 {
-		return nil, fmt.Errorf("%w: the batch omits ack %+v", chain.ErrBlockMismatch, required[0])
+		return fmt.Errorf("%w: the batch omits ack %+v", chain.ErrBlockMismatch, required[0])
 	}
 	if c.checkpoint == nil {
-		return version, nil
+		return nil
 	}
-	return version.VerifyBlock(context, c.checkpoint, *c.checkpointHash, nil)
+	return draft.VerifyBlock(context, c.checkpoint, *c.checkpointHash, nil)
 }

@@ -9,12 +9,12 @@ import (
 // checkpoint is a chain at a checkpoint block. The zero checkpoint is none.
 type checkpoint struct {
 	*checkpointRecord
-	// version is nil if the chain is not running or not loaded. It is also nil once
+	// version is zero if the chain is not running or not loaded. It is also zero once
 	// the store has it, if the next save needs only recordsRoot.
-	version *chain.Chain
+	version chain.Packed
 }
 
-// checkpointRecord holds no pointers, so the garbage collector does not read it.
+// checkpointRecord is what a worker needs of a checkpoint beside its version.
 type checkpointRecord struct {
 	entry protocol.ManifestEntry
 	// nextEffect is the first batch with an effect after the checkpoint. It is 0
@@ -25,20 +25,18 @@ type checkpointRecord struct {
 	previous, stateHash protocol.Hash
 	previousBatch       protocol.BatchHeight
 	roots               protocol.Checkpoint
-	recordsRoot         merkle.Ref
+	// recordsRoot is set when the version is dropped.
+	recordsRoot merkle.Ref
 }
 
 func newUnloadedCheckpoint(entry protocol.ManifestEntry) checkpoint {
 	return checkpoint{checkpointRecord: &checkpointRecord{entry: entry}}
 }
 
-// newCheckpoint does not retain block. version is nil if the chain is not running.
-func newCheckpoint(entry protocol.ManifestEntry, block *protocol.Block, version *chain.Chain) checkpoint {
+// newCheckpoint does not retain block. version is zero if the chain is not running.
+func newCheckpoint(entry protocol.ManifestEntry, block *protocol.Block, version chain.Packed) checkpoint {
 	record := &checkpointRecord{
 		entry: entry, previous: block.Previous, stateHash: block.StateHash, previousBatch: block.PreviousBatch, roots: *block.Checkpoint,
-	}
-	if version != nil {
-		record.recordsRoot = version.RecordsRoot()
 	}
 	return checkpoint{record, version}
 }
@@ -60,11 +58,16 @@ func (r *checkpointRecord) buildBlock(id protocol.ChainID) *protocol.Block {
 	}
 }
 
-// trimVersion returns c, which the store holds, without its version, unless the next
-// save or the proof of an unfinished message needs that.
-func (c checkpoint) trimVersion() checkpoint {
-	if c.entry.UnfinishedMessages == 0 && c.version.FitsHead() {
-		c.version = nil
+// setStored records that the store holds saved, a loaded checkpoint of registered
+// worker w. It keeps the version only if the next save, or the proof of an
+// unfinished message, needs it.
+func (w *worker) setStored(saved checkpoint) {
+	w.storedRecord = *saved.checkpointRecord
+	w.stored = checkpoint{&w.storedRecord, saved.version}
+	if recordsRoot, fitsHead := saved.version.FindExportBase(); fitsHead && saved.entry.UnfinishedMessages == 0 {
+		w.stored.recordsRoot, w.stored.version = recordsRoot, chain.Packed{}
 	}
-	return c
+	if w.latest.checkpointRecord == saved.checkpointRecord {
+		w.latest = w.stored
+	}
 }

@@ -46,20 +46,17 @@ func (l *Ledger) findSavepointPeriod(timestamp protocol.Timestamp) int64 {
 
 func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	w := c.worker
-	if !w.isRegistered {
+	if !w.isRegistered || w.id != c.id {
 		w = l.findWorker(c.id) // The chain is new, or was evicted after execution.
 	}
-	if l.ensureLoaded(w) && c.next == nil {
+	if w = l.ensureLoaded(w); w.state == StateRunning && c.next.IsZero() {
 		// The chain was repaired after the batch had been executed without it.
-		if c.next, c.err = c.verifyEffects(context, w.current, &chain.Effects{}); c.err != nil {
+		if c.next, c.err = l.verifyChange(context, c, &w.current, &changeVerifier{}); c.err != nil {
 			l.refuseChain(w, c.err)
 		}
 	}
 	if w.state == StateRunning {
-		if c.nextSize == (versionSize{}) {
-			c.nextSize = measureVersion(c.next)
-		}
-		l.setMeasuredCurrent(w, c.next, c.nextSize)
+		l.setCurrent(w, c.next)
 	}
 	if c.hasEffects() || c.checkpoint != nil {
 		w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
@@ -71,11 +68,8 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 		}
 		l.markCovered(w)
 		delete(l.newChains, w.id)
-		if w.state == StateRunning {
-			w.latest = c.newCheckpoint(context.BatchHeight, c.next)
+		if w.latest = c.newCheckpoint(context.BatchHeight, w.current); w.state == StateRunning {
 			l.queueSave(w, w.latest)
-		} else {
-			w.latest = c.newCheckpoint(context.BatchHeight, nil)
 		}
 	case c.hasEffects() && w.uncoveredSince == 0:
 		l.markUncovered(w, context.BatchHeight, context.Timestamp)
@@ -86,6 +80,6 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 }
 
 // newCheckpoint retains version, but not the body.
-func (c *change) newCheckpoint(height protocol.BatchHeight, version *chain.Chain) checkpoint {
+func (c *change) newCheckpoint(height protocol.BatchHeight, version chain.Packed) checkpoint {
 	return newCheckpoint(protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height), c.checkpoint, version)
 }

@@ -34,12 +34,14 @@ const (
 	// changesPerTask is the number of chains that one parallel task executes.
 	changesPerTask = 128
 	// workerOverheadBytes estimates the memory of a worker beside its current version.
-	workerOverheadBytes = 512
+	workerOverheadBytes = 640
 	// releaseThresholdDivisor sets the share of the cache from which a chain that
 	// cannot be evicted releases its stored pages.
 	releaseThresholdDivisor = 64
 	// evictionScanFactor is the number of workers examined for each chain used.
 	evictionScanFactor = 4
+	// maxWorkersPerArray bounds the arrays of a workerSlab.
+	maxWorkersPerArray = 1024
 	// maxSavesPerWrite bounds the chains in one store write.
 	maxSavesPerWrite = 1024
 	// maxRepairStepBatches bounds the batches that one offloaded repair step reads.

@@ -38,17 +38,16 @@ func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *
 		return nil, err
 	}
 	execution := &Execution{Body: body, Summary: summary, context: context, changes: splitBody(body, summary)}
-	taskEffects := make([]chain.Effects, countTasks(len(execution.changes)))
-	execution.Authorizations = reserveAuthorizations(execution.changes, taskEffects)
+	verifiers := make([]changeVerifier, countTasks(len(execution.changes)))
+	execution.Authorizations = reserveAuthorizations(execution.changes, verifiers)
 	l.runChanges(execution.changes, func(index int) {
 		c := &execution.changes[index]
 		if l.prepareChange(c, header.Height) {
-			c.next, c.err = c.verifyEffects(context, c.worker.current, &taskEffects[index/changesPerTask])
-			c.nextSize = measureVersion(c.next)
+			c.next, c.err = l.verifyChange(context, c, &c.worker.current, &verifiers[index/changesPerTask])
 		}
 	})
-	for i := range taskEffects {
-		execution.Authorizations = append(execution.Authorizations, taskEffects[i].Authorizations...)
+	for i := range verifiers {
+		execution.Authorizations = append(execution.Authorizations, verifiers[i].effects.Authorizations...)
 	}
 	if err := l.checkExecution(execution, header); err != nil {
 		return nil, fmt.Errorf("%w %d of partition %d: %w", ErrInvalidBatch, header.Height, l.config.Partition, err)
@@ -57,8 +56,8 @@ func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *
 }
 
 // reserveAuthorizations gives each task its own part of one empty slice, which it returns.
-func reserveAuthorizations(changes []change, taskEffects []chain.Effects) []chain.Request {
-	ends, operationCount := make([]int, len(taskEffects)), 0
+func reserveAuthorizations(changes []change, verifiers []changeVerifier) []chain.Request {
+	ends, operationCount := make([]int, len(verifiers)), 0
 	for i := range changes {
 		if block := changes[i].block; block != nil {
 			operationCount += len(block.Operations)
@@ -67,7 +66,7 @@ func reserveAuthorizations(changes []change, taskEffects []chain.Effects) []chai
 	}
 	all, start := make([]chain.Request, 0, operationCount), 0
 	for task, end := range ends {
-		taskEffects[task].Authorizations, start = all[start:start:end], end
+		verifiers[task].effects.Authorizations, start = all[start:start:end], end
 	}
 	return all
 }
@@ -101,18 +100,16 @@ func (l *Ledger) runChanges(changes []change, work func(index int)) {
 		l.assignWorkers(changes[start:end])
 		for index := start; index < end; index++ {
 			work(index)
-			if c := &changes[index]; c.next == &c.worker.version {
-				c.next = new(*c.next) // An eviction before Commit would clear it.
-			}
 		}
 	})
 	for i := range changes {
 		c := &changes[i]
 		if c.err != nil && !errors.Is(c.err, chain.ErrBlockMismatch) {
+			c.worker = l.registerWorker(c.worker)
 			l.refuseChain(c.worker, c.err)
-			c.next, c.err = nil, nil
-		} else if c.worker.current != nil && c.worker.latest.exists() {
-			l.registerWorker(c.worker)
+			c.next, c.err = chain.Packed{}, nil
+		} else if !c.worker.current.IsZero() && c.worker.latest.exists() {
+			c.worker = l.registerWorker(c.worker)
 		}
 	}
 }
@@ -125,13 +122,9 @@ func (l *Ledger) assignWorkers(changes []change) {
 	for i := range changes {
 		changes[i].worker = l.findWorker(changes[i].id)
 	}
-	loaded := make([]*chain.Chain, 0, changesPerTask)
 	for i := range changes {
-		if current := changes[i].worker.current; current != nil {
-			loaded = append(loaded, current)
-		}
+		changes[i].worker.current.Prefetch()
 	}
-	chain.PrefetchChains(loaded)
 }
 
 // prepareChange loads the chain of c and reports whether it is running and must
@@ -143,7 +136,7 @@ func (l *Ledger) prepareChange(c *change, height protocol.BatchHeight) bool {
 	if !c.worker.isRegistered {
 		c.err = l.loadWorker(c.worker)
 	}
-	return c.worker.current != nil
+	return !c.worker.current.IsZero()
 }
 
 func (l *Ledger) checkExecution(execution *Execution, header *protocol.Header) error {
@@ -203,16 +196,17 @@ func (l *Ledger) computeRoots(execution *Execution) (err error) {
 func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func([]chain.Request) bool) {
 	for i := range execution.changes {
 		c := &execution.changes[i]
-		if c.next != nil || c.isCovered || !l.IsRunning(c.id) {
+		if !c.next.IsZero() || c.isCovered || !l.IsRunning(c.id) {
 			continue
 		}
-		var effects chain.Effects
 		version, err := l.ReadChainOrPlaceholder(c.id)
-		if err == nil {
-			version, err = c.verifyEffects(execution.context, version, &effects)
+		if err != nil {
+			continue
 		}
-		if err == nil && areAuthorized(effects.Authorizations) {
-			c.next, execution.Authorizations = version, append(execution.Authorizations, effects.Authorizations...)
+		var verifier changeVerifier
+		next, err := l.verifyChange(execution.context, c, new(version.Pack()), &verifier)
+		if requests := verifier.effects.Authorizations; err == nil && areAuthorized(requests) {
+			c.next, execution.Authorizations = next, append(execution.Authorizations, requests...)
 		}
 	}
 }
@@ -225,7 +219,7 @@ func (l *Ledger) ListExcluded(execution *Execution) []protocol.ChainID {
 	for i := range execution.changes {
 		c := &execution.changes[i]
 		isSigned := c.block != nil || c.checkpoint != nil || len(c.emittedAcks) > 0
-		if isSigned && (c.next == nil || !l.IsRunning(c.id)) {
+		if isSigned && (c.next.IsZero() || !l.IsRunning(c.id)) {
 			excluded = append(excluded, c.id)
 		}
 	}

@@ -171,7 +171,7 @@ func (node *testNode) fetchSnapshot(id protocol.ChainID, entry protocol.Manifest
 		}
 		source, err := n.reference.loadCheckpoint(id, entry)
 		require.NoError(n.t, err)
-		snapshot, err := source.version.Export(source.buildBlock(id), nil)
+		snapshot, err := source.version.Unpack(n.reference.pages).Export(source.buildBlock(id), nil)
 		require.NoError(n.t, err)
 		items := []storage.Item{{Key: node.store.LocateHead(id, entry.BatchHeight), Data: snapshot.Head}}
 		for _, page := range snapshot.Added {

@@ -27,6 +27,7 @@ type Ledger struct {
 	peekLock      peekLock
 
 	workers map[protocol.ChainID]*worker
+	slab    workerSlab
 	// uncovered is the sentinel of the ring of workers with uncovered effects.
 	uncovered      worker
 	uncoveredCount int
@@ -65,11 +66,11 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	l.saver = saver{durable: savepoint, durableManifest: l.manifest}
 	for _, previous := range config.PreviouslyUnavailable {
 		if previous.State == StateStopped {
-			l.disableChain(l.findWorker(previous.Chain), StateStopped, previous.Cause)
+			l.disableChain(l.registerWorker(l.findWorker(previous.Chain)), StateStopped, previous.Cause)
 		}
 	}
 	for _, unsaved := range savepoint.Unsaved {
-		w := l.findWorker(unsaved.Chain)
+		w := l.registerWorker(l.findWorker(unsaved.Chain))
 		w.stored, w.unsavedSince = checkpoint{}, unsaved.ReplayFrom
 		state := StateRefused
 		if unsaved.ReplayFrom != 0 {
@@ -82,9 +83,7 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 		l.queueRepair(w, false)
 	}
 	for _, id := range senders {
-		if w := l.findWorker(id); l.ensureLoaded(w) {
-			l.rebuiltOutboxMessages += w.current.OutboxCount()
-		}
+		l.rebuiltOutboxMessages += l.ensureLoaded(l.findWorker(id)).current.OutboxCount()
 	}
 	for _, previous := range config.PreviouslyUnavailable {
 		if config.OnChainStateChange != nil && l.IsRunning(previous.Chain) {

@@ -67,17 +67,17 @@ func (l *Ledger) PeekChain(id protocol.ChainID) (view ChainView, ok bool) {
 	if err != nil {
 		return view, false
 	}
-	view.Chain, view.Checkpoint = loaded.version, loaded.buildBlock(id)
+	view.Chain, view.Checkpoint = loaded.version.Unpack(l.pages), loaded.buildBlock(id)
 	return view, true
 }
 
 // newChainView leaves the chain out if w is nil or not running.
 func (l *Ledger) newChainView(w *worker) ChainView {
 	view := ChainView{Certificate: l.certificate, Manifest: l.manifest}
-	if w == nil || w.current == nil {
+	if w == nil || w.current.IsZero() {
 		return view
 	}
-	if view.Chain = new(*w.current); w.latest.exists() {
+	if view.Chain = w.current.Unpack(l.pages); w.latest.exists() {
 		view.Checkpoint = w.latest.buildBlock(w.id)
 	}
 	return view

@@ -18,7 +18,7 @@ func (l *Ledger) ReadChain(id protocol.ChainID) (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return new(*w.current), nil
+	return w.current.Unpack(l.pages), nil
 }
 
 // ReadChainOrPlaceholder is ReadChain, except that it returns the implicit
@@ -42,13 +42,13 @@ func (l *Ledger) ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Bl
 		return nil, nil, fmt.Errorf("%w: chain %d has no checkpoint yet", ErrUnknownChain, id)
 	}
 	latest := w.latest
-	if latest.version == nil {
+	if latest.version.IsZero() {
 		if latest, err = l.loadCheckpoint(id, latest.entry); err != nil {
 			l.refuseChain(w, err)
 			return nil, nil, w.checkRunning()
 		}
 	}
-	return latest.version, latest.buildBlock(id), nil
+	return latest.version.Unpack(l.pages), latest.buildBlock(id), nil
 }
 
 func (l *Ledger) loadRunningWorker(id protocol.ChainID) (*worker, error) {
@@ -62,7 +62,7 @@ func (l *Ledger) loadRunningWorker(id protocol.ChainID) (*worker, error) {
 		}
 		l.trimCache(evictionScanFactor)
 	}
-	l.ensureLoaded(w)
+	w = l.ensureLoaded(w)
 	return w, w.checkRunning()
 }
 
@@ -110,7 +110,7 @@ func (l *Ledger) ListChains(from protocol.ChainID, limit int) ([]protocol.ChainI
 // examines every loaded chain.
 func (l *Ledger) ListSenders() (ids []protocol.ChainID) {
 	for _, w := range l.evictionQueue {
-		if w.size.outboxCount > 0 {
+		if w.current.OutboxCount() > 0 {
 			ids = append(ids, w.id)
 		}
 	}

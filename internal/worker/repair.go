@@ -31,7 +31,7 @@ type repair struct {
 
 	base       checkpoint // none for a chain that starts as a placeholder
 	last       checkpoint // the last checkpoint that replay has passed
-	version    *chain.Chain
+	version    chain.Packed
 	nextHeight protocol.BatchHeight
 	// unqueued holds the checkpoints of the current step. Each is saved, so that
 	// the store sees the same sequence of differences as before the failure.
@@ -54,7 +54,7 @@ func (l *Ledger) startRepairStep() {
 		if r.base.exists() && r.base.entry.BatchHeight > l.height {
 			return false // The stored checkpoint is ahead of the replayed log.
 		}
-		if r.version == nil {
+		if r.version.IsZero() {
 			r.nextHeight, areLoaded = min(cmp.Or(r.worker.unsavedSince, l.NextHeight()), l.findReplayStart(r.worker)), false
 			if r.base.exists() {
 				r.nextHeight = max(r.nextHeight, r.base.entry.BatchHeight+1)
@@ -85,7 +85,7 @@ func (l *Ledger) findReplayStart(w *worker) protocol.BatchHeight {
 // runRepairStep replays the batches from first to last. It is safe from any goroutine.
 func (l *Ledger) runRepairStep(repairs []*repair, first, last protocol.BatchHeight) {
 	for _, r := range repairs {
-		if r.version == nil {
+		if r.version.IsZero() {
 			r.err = l.loadRepairBase(r)
 		}
 	}
@@ -101,7 +101,7 @@ func (l *Ledger) runRepairStep(repairs []*repair, first, last protocol.BatchHeig
 			}
 			r.nextHeight, r.err = height+1, err
 			if index, found := findChange(changes, r.id); found {
-				r.applyChange(context, &changes[index])
+				l.applyRepairChange(r, context, &changes[index])
 			}
 		}
 	}
@@ -109,7 +109,7 @@ func (l *Ledger) runRepairStep(repairs []*repair, first, last protocol.BatchHeig
 
 func (l *Ledger) loadRepairBase(r *repair) error {
 	if !r.base.exists() {
-		r.version = chain.NewPlaceholder(r.id, l.pages)
+		r.version = chain.NewPlaceholder(r.id, l.pages).Pack()
 		return nil
 	}
 	base, err := l.loadCheckpoint(r.id, r.base.entry)
@@ -117,7 +117,7 @@ func (l *Ledger) loadRepairBase(r *repair) error {
 		return err
 	}
 	r.base, r.last, r.version = base, base, base.version
-	return r.version.VerifyPages()
+	return r.version.Unpack(l.pages).VerifyPages()
 }
 
 func (l *Ledger) readChanges(height protocol.BatchHeight) (*chain.Context, []change, error) {
@@ -132,8 +132,8 @@ func (l *Ledger) readChanges(height protocol.BatchHeight) (*chain.Context, []cha
 	return context, splitBody(batch.Body, batch.Summary), nil
 }
 
-func (r *repair) applyChange(context *chain.Context, c *change) {
-	if r.version, r.err = c.verifyEffects(context, r.version, &chain.Effects{}); r.err == nil && c.checkpoint != nil {
+func (l *Ledger) applyRepairChange(r *repair, context *chain.Context, c *change) {
+	if r.version, r.err = l.verifyChange(context, c, &r.version, &changeVerifier{}); r.err == nil && c.checkpoint != nil {
 		r.last = c.newCheckpoint(context.BatchHeight, r.version)
 		r.unqueued = append(r.unqueued, r.last)
 	}

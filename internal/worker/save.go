@@ -106,7 +106,7 @@ func (l *Ledger) exportSaves(saves []queuedSave) []storage.ChainSave {
 		if save.previous.exists() {
 			previous, chainSave.Previous = l.getExportBase(id, save.previous), &save.previous.entry
 		}
-		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
+		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Unpack(l.pages).Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
 			exported = append(exported, chainSave)
 		}
 	}
@@ -115,8 +115,8 @@ func (l *Ledger) exportSaves(saves []queuedSave) []storage.ChainSave {
 
 // getExportBase returns the version of stored, a checkpoint of running chain id, or its substitute.
 func (l *Ledger) getExportBase(id protocol.ChainID, stored checkpoint) *chain.Chain {
-	if stored.version != nil {
-		return stored.version
+	if !stored.version.IsZero() {
+		return stored.version.Unpack(l.pages)
 	}
 	return chain.NewExportBase(id, stored.recordsRoot, l.pages)
 }
@@ -136,10 +136,8 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 			l.disableChain(w, StateRefused, save.exportErr)
 			l.scheduleRepair(w)
 		default:
-			w.stored, w.unsavedSince = save.checkpoint.trimVersion(), cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
-			if w.latest == save.checkpoint {
-				w.latest = w.stored
-			}
+			w.setStored(save.checkpoint)
+			w.unsavedSince = cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
 			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
 				w.unsavedSince = w.uncoveredSince
 			}

@@ -66,8 +66,8 @@ func (l *Ledger) computeCheckpointRate(timestamp protocol.Timestamp) (rate float
 // A change may be checkpointed after half the interval and must be after the
 // whole. The rate in between keeps a burst of changes from returning as a burst
 // of checkpoints one interval later.
-func (l *Ledger) selectCheckpoints(timestamp protocol.Timestamp, requested []protocol.ChainID, skip func(protocol.ChainID) bool) []protocol.ChainID {
-	interval, limit := l.config.Network.CheckpointInterval, min(l.config.MaxBatchCheckpoints, maxCheckpoints)
+func (l *Ledger) selectCheckpoints(timestamp protocol.Timestamp, requested []protocol.ChainID, maxCount int, skip func(protocol.ChainID) bool) []protocol.ChainID {
+	interval, limit := l.config.Network.CheckpointInterval, min(l.config.MaxBatchCheckpoints, maxCheckpoints, maxCount)
 	quota := math.Ceil(l.computeCheckpointRate(timestamp) * timestamp.Sub(l.timestamp).Seconds())
 	isEligible := func(id protocol.ChainID) bool { return l.IsRunning(id) && (skip == nil || !skip(id)) }
 	var selected []protocol.ChainID
@@ -94,7 +94,7 @@ func (l *Ledger) selectCheckpoints(timestamp protocol.Timestamp, requested []pro
 
 // HasDueCheckpoints reports whether a batch built at timestamp would have a checkpoint.
 func (l *Ledger) HasDueCheckpoints(timestamp protocol.Timestamp, skip func(protocol.ChainID) bool) bool {
-	return len(l.selectCheckpoints(timestamp, nil, skip)) > 0
+	return len(l.selectCheckpoints(timestamp, nil, 1, skip)) > 0
 }
 
 // FindOldestUncovered returns the timestamp of the oldest change that no

@@ -26,13 +26,9 @@ func (s ChainState) String() string {
 // worker is the only path to one chain. A chain in the manifest that has no
 // worker is running, saved, covered by its checkpoint, and has an empty outbox.
 //
-// It is the only object with pointers that a small chain has. See journal/garbage-collection.md.
+// The fields that every block reads come first.
 type worker struct {
-	// current is nil unless the chain is running and loaded, and otherwise points to
-	// version. Commit overwrites that, so only copies may leave the ledger.
-	current *chain.Chain
-	size    versionSize // of current
-	latest  checkpoint  // the one in the manifest
+	current chain.Packed // zero unless the chain is running and loaded
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
 	// unsavedSince is at most the first batch with an effect after stored, or 0.
@@ -45,27 +41,15 @@ type worker struct {
 	isReferenced bool // used since the last eviction scan
 	isSaving     bool
 
+	latest      checkpoint // the one in the manifest
 	stored      checkpoint // the last one known to be in the store
 	queuedSaves int
 	cause       error
 	bucket      *timestampBucket
 	// older and newer link the workers that have uncovered effects.
 	older, newer *worker
-	version      chain.Chain
-}
-
-// versionSize caches what the ledger's totals need of a version, so that Commit
-// does not read the maps of the version that it replaces.
-type versionSize struct {
-	outboxCount   uint64
-	residentBytes int
-}
-
-func measureVersion(version *chain.Chain) versionSize {
-	if version == nil {
-		return versionSize{}
-	}
-	return versionSize{version.OutboxCount(), version.ResidentBytes()}
+	// storedRecord is the memory of stored, except during a repair. Only setStored replaces it.
+	storedRecord checkpointRecord
 }
 
 // exists reports whether the chain has a committed block.
@@ -80,38 +64,23 @@ func (w *worker) checkRunning() error {
 	return fmt.Errorf("%w: chain %d: %w", sentinel, w.id, w.cause)
 }
 
-// copyVersion makes a copy of version, which may be nil, the current one.
-func (w *worker) copyVersion(version *chain.Chain) {
-	if version == nil {
-		w.current, w.version = nil, chain.Chain{}
-	} else {
-		w.current, w.version = &w.version, *version
-	}
+// setCurrent replaces the version of registered worker w and maintains the ledger's totals.
+func (l *Ledger) setCurrent(w *worker, next chain.Packed) {
+	l.outboxMessages += next.OutboxCount() - w.current.OutboxCount()
+	l.residentBytes += next.ResidentBytes() - w.current.ResidentBytes()
+	w.current = next
 }
 
-// setCurrent replaces the version of w and maintains the ledger's totals.
-func (l *Ledger) setCurrent(w *worker, next *chain.Chain) {
-	l.setMeasuredCurrent(w, next, measureVersion(next))
-}
-
-func (l *Ledger) setMeasuredCurrent(w *worker, next *chain.Chain, size versionSize) {
-	l.outboxMessages += size.outboxCount - w.size.outboxCount
-	l.residentBytes += size.residentBytes - w.size.residentBytes
-	w.size = size
-	w.copyVersion(next)
-}
-
-// disableChain discards the memory of w and makes it refuse requests. Nothing but
-// a restart changes a stopped worker.
+// disableChain discards the memory of registered worker w and makes it refuse
+// requests. Nothing but a restart changes a stopped worker.
 func (l *Ledger) disableChain(w *worker, state ChainState, cause error) {
 	if w.state == StateStopped {
 		return
 	}
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
-	l.registerWorker(w)
-	l.setCurrent(w, nil)
-	w.latest.version, w.stored.version = nil, nil
+	l.setCurrent(w, chain.Packed{})
+	w.latest.version, w.stored.version = chain.Packed{}, chain.Packed{}
 	w.generation++
 	w.queuedSaves = 0
 	l.unsaved[w.id] = w
@@ -134,7 +103,7 @@ func (l *Ledger) setState(w *worker, state ChainState, cause error) {
 		return
 	}
 	if state == StateRunning {
-		l.config.Logger.Info("chain is running again", "chain", w.id, "height", w.current.Height())
+		l.config.Logger.Info("chain is running again", "chain", w.id, "height", w.current.Unpack(l.pages).Height())
 	} else {
 		l.config.Logger.Warn("chain is unavailable", "chain", w.id, "state", state.String(), "cause", cause)
 	}

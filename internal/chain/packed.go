@@ -1,0 +1,160 @@
+package chain
+
+import (
+	"bytes"
+
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Packed is an immutable version of a chain in the form that a ledger keeps in
+// memory. The garbage collector pays for each pointer, and a small chain with an
+// empty outbox has only one. The encoding is never stored or sent. The zero Packed
+// is no version. See journal/garbage-collection.md.
+type Packed struct {
+	// The outbox is separate, so that an ack does not copy the state.
+	state, outbox []byte
+	// large replaces both if a map has a branch, or the pages exceed maxPackedBytes.
+	large *Chain
+
+	outboxCount   uint64
+	residentBytes int
+}
+
+// IsZero reports whether p is no version.
+func (p *Packed) IsZero() bool { return p.residentBytes == 0 }
+
+// OutboxCount is Chain.OutboxCount, without unpacking.
+func (p *Packed) OutboxCount() uint64 { return p.outboxCount }
+
+// ResidentBytes estimates the memory that p keeps reachable.
+func (p *Packed) ResidentBytes() int { return p.residentBytes }
+
+// Pack returns c in packed form. The result does not refer to c.
+func (c *Chain) Pack() Packed { return c.packWithState(nil) }
+
+// packWithState reuses state, the packed state of c, unless it is nil.
+func (c *Chain) packWithState(state []byte) Packed {
+	if !c.isPackable() {
+		return Packed{large: new(*c), outboxCount: c.OutboxCount(), residentBytes: c.ResidentBytes()}
+	}
+	p := Packed{state: state, outboxCount: c.OutboxCount()}
+	var buffer [typicalStateBytes]byte
+	if state == nil {
+		scalars := codec.AppendUvarint(codec.AppendUvarint(append(buffer[:0], c.blockHash[:]...), c.id), c.height)
+		scalars = c.state.appendTo(codec.AppendUvarint(scalars, c.batchHeight))
+		p.state = packRoots(scalars, c.listStateRoots())
+	}
+	if p.outboxCount > 0 {
+		p.outbox = packRoots(buffer[:0], []*merkle.EmbeddedRoot{&c.roots[MapOutbox]})
+	}
+	p.residentBytes = len(p.state) + len(p.outbox)
+	return p
+}
+
+func (c *Chain) isPackable() bool {
+	for kind := range c.roots {
+		if c.roots[kind].HasBranch() {
+			return false
+		}
+	}
+	return !c.recentOutcomes.HasBranch() && c.ResidentBytes() <= maxPackedBytes
+}
+
+// listStateRoots returns every root but that of the outbox. Those that each block reads come first.
+func (c *Chain) listStateRoots() []*merkle.EmbeddedRoot {
+	return []*merkle.EmbeddedRoot{&c.recentOutcomes, &c.roots[MapChannels], &c.roots[MapOutcomes], &c.roots[MapRecords]}
+}
+
+// packRoots returns a new slice: prefix, the Ref and page size of each root, and then the pages.
+func packRoots(prefix []byte, roots []*merkle.EmbeddedRoot) []byte {
+	var parts [1 + MapKindCount][]byte
+	for index, root := range roots {
+		page := root.Page()
+		prefix, parts[1+index] = codec.AppendCount(page.Ref.AppendTo(prefix), len(page.Data)), page.Data
+	}
+	parts[0] = prefix
+	return bytes.Join(parts[:], nil)
+}
+
+// unpackRoots reads what packRoots wrote after the prefix. The roots alias the input.
+func unpackRoots(reader *codec.Reader, roots []*merkle.EmbeddedRoot) {
+	var refs [MapKindCount]merkle.Ref
+	var sizes [MapKindCount]int
+	for index := range roots {
+		refs[index].Decode(reader)
+		sizes[index] = reader.ReadCount(maxPackedBytes)
+	}
+	for index, root := range roots {
+		*root = merkle.EmbedTrustedPage(merkle.Page{Ref: refs[index], Data: reader.ReadRaw(sizes[index])})
+	}
+	if err := reader.Finish(); err != nil {
+		panic(err) // Only Pack creates the input.
+	}
+}
+
+// Unpack returns the version p, which must not be zero. source is the chain's PageSource.
+func (p *Packed) Unpack(source PageSource) *Chain {
+	c := new(Chain)
+	p.unpackInto(c, source)
+	return c
+}
+
+func (p *Packed) unpackInto(c *Chain, source PageSource) {
+	if p.large != nil {
+		*c = *p.large
+		return
+	}
+	reader := codec.NewReader(p.state)
+	reader.ReadFixed(c.blockHash[:])
+	c.id = protocol.ChainID(reader.ReadUvarint())
+	c.height = protocol.BlockHeight(reader.ReadUvarint())
+	c.batchHeight = protocol.BatchHeight(reader.ReadUvarint())
+	c.state.decode(reader)
+	unpackRoots(reader, c.listStateRoots())
+	if c.source, c.roots[MapOutbox] = source, (merkle.EmbeddedRoot{}); p.outbox != nil {
+		unpackRoots(codec.NewReader(p.outbox), []*merkle.EmbeddedRoot{&c.roots[MapOutbox]})
+	}
+}
+
+// Prefetch reads one byte of each cache line that executing the chain reads first.
+// In a loop over many chains, the processor overlaps the cache misses. The result
+// only keeps the compiler from removing the reads. See journal/chain-execution.md.
+//
+//go:noinline
+func (p *Packed) Prefetch() (sum byte) {
+	const cacheLineBytes, maxPrefetchBytes = 64, 512
+	for _, data := range [...][]byte{p.state, p.outbox} {
+		for offset := 0; offset < min(len(data), maxPrefetchBytes); offset += cacheLineBytes {
+			sum += data[offset]
+		}
+	}
+	return sum
+}
+
+// Draft is a modifiable chain. A voter applies a batch to many chains through one
+// Draft, and so allocates no intermediate versions. After an error, only Load is valid.
+type Draft struct {
+	chain Chain
+	// loadedState is the packed state of chain while it is at loadedHeight.
+	loadedState  []byte
+	loadedHeight protocol.BlockHeight
+}
+
+// Load makes d the version p, which must not be zero.
+func (d *Draft) Load(p *Packed, source PageSource) {
+	p.unpackInto(&d.chain, source)
+	d.loadedState, d.loadedHeight = p.state, d.chain.height
+}
+
+// Pack returns the present version of d.
+func (d *Draft) Pack() Packed {
+	if d.chain.height != d.loadedHeight {
+		return d.chain.Pack()
+	}
+	return d.chain.packWithState(d.loadedState)
+}
+
+// CheckAck is Chain.CheckAck.
+func (d *Draft) CheckAck(ack protocol.Ack) error { return d.chain.CheckAck(ack) }
