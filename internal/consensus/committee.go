@@ -26,6 +26,7 @@ type memberState struct {
 	lastVoteHeight   protocol.BatchHeight
 	lastVoteTime     time.Time
 	unreachableUntil time.Time
+	promptness       float64
 	// lastPrepare and lastCommit are kept to detect double votes.
 	lastPrepare, lastCommit *voteMessage
 	// lastBodyTime is when a batch body was last sent at the member's request.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -11,7 +12,8 @@ import (
 // term began, and the members that the proposer saw voting.
 //
 // Time is divided into slots of Timing.Term. The first batch of a slot names the
-// member that the schedule gives for the slot and the partition. The schedule is
+// member that the schedule gives for the slot and the partition, or in a large
+// committee one of the next few (see chooseLeader). The schedule is
 // a function of time, not of the previous leader, so the leaders of different
 // partitions are spread over the committee again after every failover.
 
@@ -40,14 +42,18 @@ func (r rotation) getSuccessor(member protocol.MemberIndex, stepCount uint64) pr
 	return protocol.MemberIndex((uint64(member) + stepCount%r.size*r.stride) % r.size)
 }
 
-// findActive returns the first member, from start on, that header records as active.
-func (r rotation) findActive(header *protocol.Header, start protocol.MemberIndex) protocol.MemberIndex {
-	for step := range r.size {
+// listActive returns the first count members, from start on, that header records as
+// active, or start if there is none.
+func (r rotation) listActive(header *protocol.Header, start protocol.MemberIndex, count int) (active []protocol.MemberIndex) {
+	for step := uint64(0); step < r.size && len(active) < count; step++ {
 		if member := r.getSuccessor(start, step); isActive(header, member) {
-			return member
+			active = append(active, member)
 		}
 	}
-	return start
+	if len(active) == 0 {
+		return []protocol.MemberIndex{start}
+	}
+	return active
 }
 
 // findLeader returns the leader of round at the height above parent: the named
@@ -108,27 +114,31 @@ func (m *Machine) listActive(next *protocol.EpochRecord) protocol.MemberSet {
 	return active
 }
 
-// computeTerm returns the leader and the term start that header must carry if it
+// computeTerm returns the leaders that header may name, and its term start, if it
 // is first proposed in round. The header's Active set must be filled.
 func (m *Machine) computeTerm(
 	header *protocol.Header, next *protocol.EpochRecord, round protocol.Round, resign bool,
-) (protocol.MemberIndex, protocol.Timestamp) {
+) ([]protocol.MemberIndex, protocol.Timestamp) {
 	parent := &m.tip.Header
 	order := newRotation(len(next.Members))
 	slotLength := protocol.Timestamp(m.config.Timing.Term.Milliseconds())
 	slot := header.Timestamp / slotLength
 	proposer := m.committee.findLeader(parent, round)
+	choiceCount := 1
+	if !header.SwitchesEpoch {
+		choiceCount += len(next.Members) / membersPerLeaderChoice
+	}
 	switch {
 	case header.SwitchesEpoch || parent.Height == 0 || slot != parent.Timestamp/slotLength:
 		spacing := max(1, order.size/uint64(m.network.PartitionCount))
 		scheduled := order.getSuccessor(0, uint64(slot)+uint64(header.Partition)*spacing)
-		return order.findActive(header, scheduled), header.Timestamp
+		return order.listActive(header, scheduled, choiceCount), header.Timestamp
 	case resign:
-		return order.findActive(header, order.getSuccessor(proposer, 1)), header.Timestamp
+		return order.listActive(header, order.getSuccessor(proposer, 1), choiceCount), header.Timestamp
 	case round > 0:
-		return proposer, header.Timestamp
+		return []protocol.MemberIndex{proposer}, header.Timestamp
 	default:
-		return proposer, parent.Leadership.TermStart
+		return []protocol.MemberIndex{proposer}, parent.Leadership.TermStart
 	}
 }
 
@@ -143,8 +153,8 @@ func (m *Machine) checkLeadership(header *protocol.Header, round protocol.Round)
 		return fmt.Errorf("header has %d active members of %d, or unknown ones", activeCount, len(next.Members))
 	}
 	for _, resign := range [...]bool{false, true} {
-		leader, termStart := m.computeTerm(header, next, round, resign)
-		if leader == header.Leadership.Leader && termStart == header.Leadership.TermStart {
+		choices, termStart := m.computeTerm(header, next, round, resign)
+		if slices.Contains(choices, header.Leadership.Leader) && termStart == header.Leadership.TermStart {
 			return nil
 		}
 	}

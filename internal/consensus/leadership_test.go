@@ -93,6 +93,39 @@ func TestHandoversCostNoTimeoutAndSkipDeadMember(t *testing.T) {
 	require.False(t, c.nodes[0].machine.Status().MarginMissed)
 }
 
+func TestSlowMembersOfLargeCommitteeDoNotLead(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 40, 0)
+	m := c.findLeader().machine
+	isSlow := func(member protocol.MemberIndex) bool { return member%4 == 0 }
+	certificate := protocol.Certificate{Header: m.tip.Header}
+	for member := range protocol.MemberIndex(40) {
+		if certificate.Header.Leadership.Active.Add(member); !isSlow(member) {
+			certificate.Votes = append(certificate.Votes, protocol.Vote{Member: member})
+		}
+	}
+	for range 100 {
+		m.recordPromptness(&certificate)
+	}
+	header, leaders := certificate.Header, map[protocol.MemberIndex]bool{}
+	for range 40 {
+		header.Timestamp = header.Timestamp.Add(c.timing.Term)
+		choices, termStart := m.computeTerm(&header, m.committee.record, 0, false)
+		leader := m.chooseLeader(choices)
+		require.False(t, isSlow(leader) || leader == m.committee.self, "member %d", leader)
+		leaders[leader] = true
+
+		acceptedCount := 0
+		for header.Leadership.Leader = range protocol.MemberIndex(40) {
+			if header.Leadership.TermStart = termStart; m.checkLeadership(&header, 0) == nil {
+				acceptedCount++
+			}
+		}
+		require.Equal(t, 5, acceptedCount)
+	}
+	require.GreaterOrEqual(t, len(leaders), 29)
+}
+
 func TestResignationCostsNoTimeout(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
@@ -182,7 +215,8 @@ func TestScheduleSpreadsPartitionsEvenly(t *testing.T) {
 		header := &protocol.Header{Timestamp: protocol.Timestamp(rapid.Int64Range(0, 1<<42).Draw(t, "timestamp"))}
 		ledCounts := make([]int, memberCount)
 		for header.Partition = range protocol.PartitionID(partitionCount) {
-			leader, _ := m.computeTerm(header, next, 0, false)
+			choices, _ := m.computeTerm(header, next, 0, false)
+			leader := choices[0]
 			ledCounts[leader]++
 			require.LessOrEqual(t, ledCounts[leader], (partitionCount+memberCount-1)/memberCount)
 		}

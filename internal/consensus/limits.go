@@ -17,6 +17,13 @@ const (
 	splitBackoffWindows = 3
 	// relayWaitBytes is the proposal size that adds one ProposalOptions.RelayWait to a leaf's wait.
 	relayWaitBytes = 256 << 10
+	// membersPerLeaderChoice is the number of members that give a proposer one more choice of the next leader.
+	membersPerLeaderChoice = 10
+	// promptnessWeight is the weight of the latest certificate in a member's promptness.
+	promptnessWeight = 1.0 / 32
+	// sufficientPromptness is above the mean, which is two thirds. Members that reach
+	// it are equally good leaders, so the fastest one does not lead every partition.
+	sufficientPromptness = 0.85
 	// reportLifetimeIntervals is the lifetime of a report, in Timing.ReportInterval.
 	reportLifetimeIntervals = 3
 )

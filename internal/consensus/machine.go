@@ -275,6 +275,7 @@ func (m *Machine) enterHeight(tip *hashedCertificate) {
 	if !proposedHere {
 		m.inheritActivity()
 	}
+	m.recordPromptness(tip.Certificate)
 	m.timer.decayTimeout(m.now)
 	m.enterRound(nil)
 }

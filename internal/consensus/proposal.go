@@ -64,7 +64,8 @@ func (m *Machine) fillHeader(header *protocol.Header) error {
 	}
 	leadership := &header.Leadership
 	leadership.Active = m.listActive(next)
-	leadership.Leader, leadership.TermStart = m.computeTerm(header, next, m.position.Round, m.resigning)
+	choices, termStart := m.computeTerm(header, next, m.position.Round, m.resigning)
+	leadership.Leader, leadership.TermStart = m.chooseLeader(choices), termStart
 	return m.checkSuccessor(header)
 }
 
