@@ -11,6 +11,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// Estimates for the items whose size is not known in advance.
+const typicalHeadBytes, branchPageBytes = 2 << 10, 1 << 10
+
 var errItemMissing = errors.New("the source does not have the item")
 
 type itemKind uint8
@@ -44,7 +47,7 @@ func (i *item) AppendTo(buffer []byte) []byte {
 func (i *item) Decode(reader *codec.Reader) {
 	i.kind, i.chain = itemKind(reader.ReadUint8()), codec.ReadUnsigned[protocol.ChainID](reader)
 	if i.kind == itemHead {
-		i.entry = &protocol.ManifestEntry{BatchHeight: codec.ReadUnsigned[protocol.BatchHeight](reader)}
+		i.entry = &protocol.ManifestEntry{BatchHeight: codec.ReadUnsigned[protocol.BatchHeight](reader), SnapshotBytes: typicalHeadBytes}
 		return
 	}
 	i.mapKind = chain.MapKind(reader.ReadUint8())
@@ -85,7 +88,6 @@ func (i *item) getLayout() merkle.Layout {
 }
 
 func (i *item) estimateBytes() int {
-	const typicalHeadBytes, branchPageBytes = 2 << 10, 1 << 10
 	switch {
 	case i.kind == itemHead:
 		return int(min(i.entry.SnapshotBytes, typicalHeadBytes))

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -86,7 +87,7 @@ func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 	for index := range request.items {
 		capacity += min(max(request.items[index].estimateBytes(), 0), maxResponseBytes) + itemOverheadBytes
 	}
-	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, maxResponseBytes)), kindChunkResponse), request.id)
+	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, 2*s.config.Options.ChunkBytes, maxResponseBytes)), kindChunkResponse), request.id)
 	payload = codec.AppendBool(payload, holdsPivot)
 	err := s.config.Store.UseCursor(func(cursor storage.Cursor) { payload = s.appendAnswers(payload, cursor, request.items) })
 	if err != nil {
@@ -97,35 +98,36 @@ func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 
 func (s *Service) appendAnswers(payload []byte, cursor storage.Cursor, items []item) []byte {
 	unavailable := *s.unavailable.Load()
-	var answer []byte
 	for index := 0; index < len(items) && len(payload) < maxResponseBytes; index++ {
-		requested := &items[index]
-		answer = answer[:0]
+		requested, start := &items[index], len(payload)
 		_, isUnavailable := slices.BinarySearch(unavailable, requested.chain)
 		if (!isUnavailable || requested.kind == itemManifestPage) && (!requested.isSubtree || requested.ref.Bytes <= maxResponseBytes) {
-			answer = s.appendPages(answer, cursor, requested)
+			payload = s.appendPages(payload, cursor, requested)
 		}
-		payload = codec.AppendBytes(payload, answer)
+		var lengthPrefix [binary.MaxVarintLen64]byte
+		payload = slices.Insert(payload, start, codec.AppendCount(lengthPrefix[:0], len(payload)-start)...)
 	}
 	return payload
 }
 
-func (s *Service) appendPages(answer []byte, cursor storage.Cursor, requested *item) []byte {
+// appendPages appends nothing unless the store has every page of requested.
+func (s *Service) appendPages(payload []byte, cursor storage.Cursor, requested *item) []byte {
+	start := len(payload)
 	_, err := requested.walkPages(true, func(page *item) ([]byte, error) {
 		key := page.locateKey(s.config.Store)
 		data, err := cursor(key[:])
-		answer = codec.AppendBytes(answer, data)
+		payload = codec.AppendBytes(payload, data)
 		return data, err
 	})
 	if err != nil {
-		return answer[:0]
+		return payload[:start]
 	}
-	faults := s.config.Faults
+	faults, answer := s.config.Faults, payload[start:]
 	if requested.kind == itemManifestPage && faults.DrawManifestCorruption() ||
 		requested.kind != itemManifestPage && faults.DrawSnapshotCorruption(requested.chain) {
 		answer[faults.DrawIndex(len(answer))] ^= 1
 	}
-	return answer
+	return payload
 }
 
 // SetUnavailableChains names, in ascending order, the chains whose snapshots are not served (P3).
