@@ -21,7 +21,7 @@ const (
 // wait, so that a replay does not starve the loop.
 func (r *Replica) applyNextBatch() {
 	follower := &r.follower
-	if !r.hasUnappliedBatches() {
+	if !r.hasUnappliedBatches() || r.startup.replay.isPrefetching {
 		return
 	}
 	if r.ledger.Status().QueuedSaves > maxQueuedSaves {

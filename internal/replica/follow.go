@@ -174,24 +174,6 @@ func (r *Replica) readBatches(first protocol.BatchHeight, maxCount int, decode b
 	return batches, nil
 }
 
-// newReplayDecoder returns a decoder for the open ledger. Only the ledger sees a
-// batch below the pivot, so the decoder skips what the pivot's checkpoints cover.
-func (r *Replica) newReplayDecoder() batchDecoder {
-	pivotHeight, checkpoints := r.startup.pivot.Header.Height, r.startup.tailCheckpoints
-	return func(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {
-		height := certificate.Header.Height
-		if height >= pivotHeight {
-			return r.decodeBatch(certificate, encodedBody)
-		}
-		body, summary, err := protocol.DecodePartialBody(r.network, &certificate.Header, encodedBody,
-			func(id protocol.ChainID) bool { return checkpoints[id] >= height })
-		if err != nil {
-			return nil, fmt.Errorf("batch %d of partition %d: %w", height, r.config.Partition, err)
-		}
-		return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
-	}
-}
-
 func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {
 	body, summary, err := protocol.DecodeBody(r.network, r.config.Partition, encodedBody)
 	if err == nil {

@@ -32,7 +32,7 @@ func (r *Replica) openLedger() error {
 	if err != nil {
 		return err
 	}
-	if r.startup.tailCheckpoints, err = ledger.ListTailCheckpoints(); err != nil {
+	if err := r.prepareReplay(ledger, &pivot.Header); err != nil {
 		ledger.Close()
 		return err
 	}
@@ -61,6 +61,7 @@ func (r *Replica) closeLedger(cause error) {
 	}
 	r.ledger, r.delivery, r.follower.applied, r.proposer.leader = nil, nil, nil, protocol.PublicKey{}
 	r.publishLedger()
+	r.finishReplay()
 	clear(r.follower.decoded)
 	clear(r.proposer.candidates)
 	r.mempool.finishAll(newInterruption(cause))
@@ -76,7 +77,7 @@ func (r *Replica) startDelivery() {
 		return
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
-	r.startup.tailCheckpoints = nil
+	r.finishReplay()
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
 		Send: func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {

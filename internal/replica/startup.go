@@ -10,7 +10,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/statesync"
-	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 // startupState is the progress toward an open ledger. Every start takes one
@@ -18,9 +17,8 @@ import (
 // at first launch), open it, and apply the log from its ReplayFrom.
 type startupState struct {
 	// pivot is the certificate of the savepoint that is open or being downloaded.
-	pivot *protocol.Certificate
-	// tailCheckpoints is set from the opening of a ledger until it is current.
-	tailCheckpoints worker.TailCheckpoints
+	pivot  *protocol.Certificate
+	replay replayState
 	// isRestoring covers the search for a pivot and its download.
 	isRestoring     bool
 	isImporting     bool

@@ -18,7 +18,12 @@ func readFile(files vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := io.ReadAll(file)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	content := make([]byte, info.Size())
+	_, err = io.ReadFull(file, content)
 	return content, errors.Join(err, file.Close())
 }
 

@@ -24,6 +24,7 @@ type PartitionStore struct {
 	*Store
 	partition  protocol.PartitionID
 	savepoints atomic.Pointer[[]*Savepoint]
+	prefetch   atomic.Pointer[Prefetch]
 
 	// writeMutex orders writes, so that garbage agrees with the engine.
 	writeMutex sync.Mutex
@@ -49,7 +50,12 @@ func (s *Store) OpenPartition(partition protocol.PartitionID) (*PartitionStore, 
 }
 
 // Read returns the head or page at key, or ErrNotFound.
-func (p *PartitionStore) Read(key Key) ([]byte, error) { return p.engine.Get(key[:]) }
+func (p *PartitionStore) Read(key Key) ([]byte, error) {
+	if value := p.prefetch.Load().takeValue(key); value != nil {
+		return value, nil
+	}
+	return p.engine.Get(key[:])
+}
 
 // ReadHead returns the head of the checkpoint that entry names.
 func (p *PartitionStore) ReadHead(id protocol.ChainID, entry protocol.ManifestEntry) ([]byte, error) {
@@ -157,6 +163,7 @@ type Item struct {
 // Import stores items for a later CommitRestore, and reorders the slice. It is
 // fastest for several megabytes of keys that no other call interleaves with.
 func (p *PartitionStore) Import(items []Item) error {
+	defer p.DiscardPrefetch()
 	slices.SortFunc(items, func(a, b Item) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	items = slices.CompactFunc(items, func(a, b Item) bool { return a.Key == b.Key })
 	mutations, totalBytes := make([]Mutation, len(items)), 0
