@@ -219,6 +219,7 @@ func (l *Log) detachSegments(height protocol.BatchHeight) (obsolete []segmentID)
 // removeSegments stops at the first error, so that the remaining heights have no gap.
 func (l *Log) removeSegments(ids []segmentID) error {
 	for _, id := range ids {
+		l.indexes.Remove(id)
 		if err := l.files.Remove(l.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -43,6 +43,9 @@ func newPebbleOptions() *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	options.Experimental.SpanPolicyFunc = splitTablesByKeySpace
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A columnar table has its size in a string property, and Pebble 2.1.7 interns those
+	// strings in a map without a limit. See journal/soak-memory.md.
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
