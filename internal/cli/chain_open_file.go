@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/spf13/cobra"
@@ -14,10 +15,13 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/table"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 const (
 	maxConcurrentOpens = 1024
+	// maxChannelQueries is the limit of one GetChannels call.
+	maxChannelQueries = 1000
 	// openProgressRows is the number of rows between two progress lines.
 	openProgressRows = 20_000
 )
@@ -43,9 +47,15 @@ func readChainRows(command *cobra.Command, path string) (rows []chainRow, err er
 }
 
 // openChainsFromFile opens nothing unless the whole file is valid. It stops at the
-// first failure, and running it again completes the work.
-func openChainsFromFile(ctx context.Context, network *connection, path string, registrar client.Signer) error {
+// first failure, and running it again completes the work. The timeout applies to each
+// row, so that it does not limit the size of the file.
+func openChainsFromFile(network *connection, path string, registrar client.Signer) error {
 	rows, err := readChainRows(network.command, path)
+	if err != nil {
+		return err
+	}
+	ctx := network.command.Context()
+	isOpen, err := findOpenChains(ctx, network, rows)
 	if err != nil {
 		return err
 	}
@@ -57,7 +67,7 @@ func openChainsFromFile(ctx context.Context, network *connection, path string, r
 			printProgress(network.command, "Submitted %d of %d chains.", index, len(rows))
 		}
 		opens.Go(func() error {
-			switch isNew, err := openChainRow(ctx, network, rows[index], registrar); {
+			switch isNew, err := openChainRow(ctx, network, rows[index], isOpen[rows[index].id], registrar); {
 			case err != nil:
 				return fmt.Errorf("%s: line %d: %w", path, rows[index].line, err)
 			case isNew:
@@ -78,12 +88,41 @@ func openChainsFromFile(ctx context.Context, network *connection, path string, r
 	}))
 }
 
-func openChainRow(ctx context.Context, network *connection, row chainRow, registrar client.Signer) (isNew bool, err error) {
-	operation := client.NewOpenChain(row.id, row.owner, row.kind)
-	network.SignOperation(operation, registrar)
-	result, err := network.Submit(ctx, operation, client.SubmitOptions{})
-	if err != nil || result.Status == client.StatusSent {
-		return true, err
+// findOpenChains returns the chains of rows that a node reports as open, so that a
+// repeated command adds no declined operation to each of them.
+func findOpenChains(ctx context.Context, network *connection, rows []chainRow) (map[client.ChainID]bool, error) {
+	queries := map[client.PartitionID][]*cairnv1.ChannelQuery{}
+	for _, row := range rows {
+		partition := network.Network().PartitionOf(row.id)
+		queries[partition] = append(queries[partition], &cairnv1.ChannelQuery{Chain: uint64(row.id)})
+	}
+	isOpen := map[client.ChainID]bool{}
+	for partition := range queries {
+		for chunk := range slices.Chunk(queries[partition], maxChannelQueries) {
+			callCtx, cancel := network.applyTimeout(ctx)
+			response, err := network.GetChannels(callCtx, partition, chunk, client.ReadOptions{})
+			if cancel(); err != nil {
+				return nil, err
+			}
+			for index, state := range response.States[:min(len(response.States), len(chunk))] {
+				isOpen[client.ChainID(chunk[index].Chain)] = state.Error == nil && state.Kind != cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER
+			}
+		}
+	}
+	return isOpen, nil
+}
+
+// openChainRow opens a chain, or proves that it is open with the row's owner and kind.
+func openChainRow(ctx context.Context, network *connection, row chainRow, isOpen bool, registrar client.Signer) (isNew bool, err error) {
+	ctx, cancel := network.applyTimeout(ctx)
+	defer cancel()
+	if !isOpen {
+		operation := client.NewOpenChain(row.id, row.owner, row.kind)
+		network.SignOperation(operation, registrar)
+		result, err := network.Submit(ctx, operation, client.SubmitOptions{})
+		if err != nil || result.Status == client.StatusSent {
+			return true, err
+		}
 	}
 	existing, err := network.GetChain(ctx, row.id, client.ReadOptions{})
 	if err != nil {

@@ -73,7 +73,7 @@ func newChainOpenCommand() *cobra.Command {
 			return err
 		}
 		if *path != "" {
-			return openChainsFromFile(ctx, network, *path, registrar.NewSigner())
+			return openChainsFromFile(network, *path, registrar.NewSigner())
 		}
 		kind, err := parseChainKind(*kindName)
 		if err != nil {

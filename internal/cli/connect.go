@@ -28,6 +28,15 @@ type connection struct {
 	*client.Client
 	directory *netdir.Directory
 	command   *cobra.Command
+	timeout   time.Duration
+}
+
+// applyTimeout returns a context that ends after the value of --timeout.
+func (c *connection) applyTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.timeout == 0 {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, c.timeout)
 }
 
 // withConnection adds --network, --json and --timeout to command, and makes it call
@@ -38,23 +47,18 @@ func withConnection(command *cobra.Command, defaultTimeout time.Duration,
 	path := addNetworkFlag(command)
 	addJSONFlag(command)
 	timeout := command.Flags().Duration("timeout", defaultTimeout, "how long to wait; 0 means no limit")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ctx := command.Context()
-		if *timeout != 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, *timeout)
-			defer cancel()
-		}
-		directory, err := netdir.Open(*path)
-		if err != nil {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		network := &connection{command: command, timeout: *timeout}
+		ctx, cancel := network.applyTimeout(command.Context())
+		defer cancel()
+		if network.directory, err = netdir.Open(*path); err != nil {
 			return err
 		}
-		network, err := netclient.Connect(ctx, directory)
-		if err != nil {
+		if network.Client, err = netclient.Connect(ctx, network.directory); err != nil {
 			return err
 		}
 		defer network.Close()
-		return run(ctx, &connection{network, directory, command}, arguments)
+		return run(ctx, network, arguments)
 	}
 	return command
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,8 +14,11 @@ import (
 	"github.com/corvane-pay/cairn/internal/offline"
 )
 
+// snapshotGCPercent suits a small live heap and much garbage. See journal/command-timings.md.
+const snapshotGCPercent = 400
+
 func newSnapshotCommand() *cobra.Command {
-	return newCommandGroup("snapshot", "Move certified state between nodes as a file",
+	group := newCommandGroup("snapshot", "Move certified state between nodes as a file",
 		withNodeFiles(&cobra.Command{
 			Use: "export FILE", Short: "Write the latest savepoints of a stopped node to a file", Args: cobra.ExactArgs(1),
 		}, exportSnapshot),
@@ -26,6 +30,8 @@ func newSnapshotCommand() *cobra.Command {
 			func(command *cobra.Command, node *offline.Node, file *os.File) ([]offline.SnapshotPartition, error) {
 				return node.ImportSnapshot(command.Context(), file)
 			}))
+	group.PersistentPreRun = func(*cobra.Command, []string) { debug.SetGCPercent(snapshotGCPercent) }
+	return group
 }
 
 func exportSnapshot(command *cobra.Command, node *offline.Node, arguments []string) error {

@@ -66,6 +66,7 @@ func TestVerifyArchiveRefusesBatchWithValidChecksums(t *testing.T) {
 			target, err := openImportTarget(directory, header.Partition)
 			require.NoError(t, err)
 			require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
+			require.NoError(t, target.flushEntries())
 			require.NoError(t, directory.Close())
 
 			_, err = node.VerifyArchive(t.Context(), t.TempDir(), func(ReplayedPartition) {})

@@ -136,8 +136,11 @@ func readVerifiedBatch(
 		return nil, err
 	}
 	header := &certificate.Header
-	if header.Height != height || parent != nil && (header.Parent != parent.ComputeHash() || header.Epoch != parent.NextEpoch()) {
-		return nil, fmt.Errorf("the header does not extend batch %d", height-1)
+	if header.Height != height {
+		return nil, fmt.Errorf("the header has height %d, expected %d", header.Height, height)
+	}
+	if err := checkParent(header, parent); err != nil {
+		return nil, err
 	}
 	if !verifier.IsBeforeTrustRoot(header.Epoch) {
 		if err := verifier.VerifyCertificate(certificate); err != nil {
@@ -149,4 +152,12 @@ func readVerifiedBatch(
 		return nil, err
 	}
 	return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, summary.Check(header)
+}
+
+// checkParent checks that header extends parent, unless that is nil.
+func checkParent(header, parent *protocol.Header) error {
+	if parent != nil && (header.Parent != parent.ComputeHash() || header.Epoch != parent.NextEpoch()) {
+		return fmt.Errorf("header %d does not extend batch %d", header.Height, parent.Height)
+	}
+	return nil
 }

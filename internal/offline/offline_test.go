@@ -2,6 +2,7 @@ package offline
 
 import (
 	"bytes"
+	"io"
 	"log/slog"
 	"path/filepath"
 	"testing"
@@ -16,8 +17,13 @@ import (
 
 // createGenesisNode returns a node whose data directory, in memory, holds the genesis state.
 func createGenesisNode(t testing.TB, seed uint64) *Node {
-	spec, path := testnet.DefaultSpec(), t.TempDir()
+	spec := testnet.DefaultSpec()
 	spec.Seed, spec.Validators, spec.Chains, spec.StateBytes = seed, 1, 5, 500
+	return importGenesis(t, spec)
+}
+
+func importGenesis(t testing.TB, spec testnet.Spec) *Node {
+	path := t.TempDir()
 	nodes, err := testnet.Generate(path, spec, []testnet.Addresses{{Peer: "127.0.0.1:7001", API: "127.0.0.1:7002", Admin: "127.0.0.1:7003"}})
 	require.NoError(t, err)
 	node, err := LoadNode(filepath.Join(path, nodes[0].Directory, testnet.ConfigFile))
@@ -39,6 +45,19 @@ func exportBytes(t testing.TB, node *Node) []byte {
 	_, err := node.ExportSnapshot(t.Context(), &file)
 	require.NoError(t, err)
 	return file.Bytes()
+}
+
+func TestConcurrentExportWritesFramesInOrderAndReportsWriteError(t *testing.T) {
+	spec := testnet.DefaultSpec()
+	spec.Seed, spec.Validators, spec.Chains, spec.StateBytes = 1, 1, 12*chainsPerTask, 16*maxUnwrittenBytes
+	node := importGenesis(t, spec)
+	_, err := node.VerifySnapshot(t.Context(), bytes.NewReader(exportBytes(t, node)))
+	require.NoError(t, err)
+
+	reader, writer := io.Pipe()
+	require.NoError(t, reader.Close())
+	_, err = node.ExportSnapshot(t.Context(), writer)
+	require.ErrorIs(t, err, io.ErrClosedPipe)
 }
 
 func TestImportStoresOnlyHostedPartitions(t *testing.T) {

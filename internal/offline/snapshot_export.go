@@ -10,51 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
-
-// SnapshotPartition describes one verified partition of a snapshot file.
-type SnapshotPartition struct {
-	Partition protocol.PartitionID `json:"partition"`
-	Epoch     protocol.Epoch       `json:"epoch"`
-	SavepointInspection
-	UnfinishedMessages uint64 `json:"unfinished_messages"`
-}
-
-// verifyPartition reads everything that a node needs to continue from pivot,
-// and checks it as a restore from peers does.
-func (n *Node) verifyPartition(pivot *protocol.Certificate, walker stateWalker, readBatch batchReader) (result SnapshotPartition, err error) {
-	header := &pivot.Header
-	result = SnapshotPartition{Partition: header.Partition, Epoch: header.Epoch, SavepointInspection: describeSavepoint(header)}
-	if latest := n.Verifier.LatestEpoch().Epoch; header.Epoch+1 < latest {
-		err = fmt.Errorf("the committee of epoch %d is retired; the latest epoch is %d", header.Epoch, latest)
-	} else if err = n.Verifier.VerifyCertificate(pivot); err == nil {
-		result.UnfinishedMessages, err = walker.walkState(header.ManifestRoot)
-	}
-	if err == nil {
-		err = n.verifyTail(header, readBatch)
-	}
-	if err != nil {
-		return result, fmt.Errorf("partition %d at batch %d: %w", header.Partition, header.Height, err)
-	}
-	return result, nil
-}
-
-// verifyTail checks that the batches from pivot.ReplayFrom lead to pivot.
-func (n *Node) verifyTail(pivot *protocol.Header, readBatch batchReader) error {
-	var parent *protocol.Header
-	for height := pivot.ReplayFrom; height <= pivot.Height; height++ {
-		batch, err := readVerifiedBatch(n.Verifier, readBatch, height, parent)
-		if err != nil {
-			return fmt.Errorf("batch %d: %w", height, err)
-		}
-		parent = &batch.Certificate.Header
-	}
-	if parent != nil && *parent != *pivot {
-		return fmt.Errorf("the log tail ends in header %s, expected %s", parent.ComputeHash(), pivot.ComputeHash())
-	}
-	return nil
-}
 
 // ExportSnapshot verifies the latest complete savepoint of each partition of a
 // stopped node, and writes it to output with its log tail.
@@ -69,7 +25,9 @@ func (n *Node) ExportSnapshot(ctx context.Context, output io.Writer) (exported [
 		err = cmp.Or(err, writeFrame(writer, codec.Encode(header)))
 		exported = make([]SnapshotPartition, len(partitions))
 		for index := 0; err == nil && index < len(partitions); index++ {
-			exported[index], err = n.exportPartition(ctx, &partitions[index], &header.pivots[index], writer)
+			source := &exportSource{partition: &partitions[index], output: writer}
+			walker := partitionWalker{n.Verifier, &header.pivots[index], source.partition.store, source}
+			exported[index], err = walker.verifyPartition(ctx)
 		}
 		return cmp.Or(err, writer.Flush())
 	})
@@ -99,18 +57,4 @@ func (p *storedPartition) findCompleteSavepoint() (*protocol.Certificate, error)
 		}
 	}
 	return nil, fmt.Errorf("partition %d has no savepoint with every chain and its log tail; run the node until it is ready", p.id)
-}
-
-func (n *Node) exportPartition(
-	ctx context.Context, partition *storedPartition, pivot *protocol.Certificate, writer *bufio.Writer,
-) (SnapshotPartition, error) {
-	copyItem := func(_ itemClass, key storage.Key) ([]byte, error) {
-		data, err := partition.store.Read(key)
-		return data, cmp.Or(err, writeFrame(writer, data), ctx.Err())
-	}
-	copyBatch := func(height protocol.BatchHeight) (certificate, body []byte, err error) {
-		certificate, body, err = partition.log.ReadBatch(height)
-		return certificate, body, cmp.Or(err, writeFrame(writer, certificate), writeFrame(writer, body), ctx.Err())
-	}
-	return n.verifyPartition(pivot, stateWalker{partition.store, copyItem}, copyBatch)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// importGroupBytes is the amount of one itemClass that is imported at once.
+// importGroupBytes is the amount of one itemClass, or of the log, that is imported at once.
 const importGroupBytes = 8 << 20
 
 // importTarget receives one partition of a snapshot file.
@@ -23,6 +23,9 @@ type importTarget struct {
 	log        *storage.Log
 	groups     [classCount][]storage.Item
 	groupBytes [classCount]int
+	// entries holds the batches of the next log write.
+	entries    []storage.Entry
+	entryBytes int
 }
 
 // VerifySnapshot checks a snapshot file against the trust root. It needs no data directory.
@@ -86,11 +89,12 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 	if err != nil {
 		return nil, err
 	}
-	walker := stateWalker{&storage.PartitionStore{}, func(itemClass, storage.Key) ([]byte, error) {
+	var source fileSource
+	source.readItem = func(itemClass, storage.Key) ([]byte, error) {
 		data, err := readFrame(reader)
 		return data, cmp.Or(err, ctx.Err())
-	}}
-	readBatch := func(protocol.BatchHeight) (certificate, body []byte, err error) {
+	}
+	source.readBatch = func(protocol.BatchHeight) (certificate, body []byte, err error) {
 		certificate, certificateErr := readFrame(reader)
 		body, err = readFrame(reader)
 		return certificate, body, cmp.Or(certificateErr, err, ctx.Err())
@@ -99,9 +103,10 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 	for index := range header.pivots {
 		pivot := &header.pivots[index]
 		if target := targets[pivot.Header.Partition]; target != nil {
-			results[index], err = n.importPartition(target, pivot, walker, readBatch)
+			results[index], err = n.importPartition(ctx, target, pivot, source)
 		} else {
-			results[index], err = n.verifyPartition(pivot, walker, readBatch)
+			walker := partitionWalker{n.Verifier, pivot, &storage.PartitionStore{}, source}
+			results[index], err = walker.verifyPartition(ctx)
 		}
 		if err != nil {
 			return nil, err
@@ -139,9 +144,7 @@ func (n *Node) readSnapshotHeader(reader *bufio.Reader) (*snapshotHeader, error)
 }
 
 // importPartition is verifyPartition that also replaces the data of target.
-func (n *Node) importPartition(
-	target *importTarget, pivot *protocol.Certificate, source stateWalker, readBatch batchReader,
-) (result SnapshotPartition, err error) {
+func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot *protocol.Certificate, source fileSource) (result SnapshotPartition, err error) {
 	if err := errors.Join(target.store.DeleteAll(), target.log.Reset(pivot.Header.ReplayFrom)); err != nil {
 		return result, err
 	}
@@ -154,12 +157,15 @@ func (n *Node) importPartition(
 		return data, err
 	}
 	copyBatch := func(height protocol.BatchHeight) (certificate, body []byte, err error) {
-		if certificate, body, err = readBatch(height); err == nil {
+		if certificate, body, err = source.readBatch(height); err == nil {
 			err = target.appendBatch(certificate, body)
 		}
 		return certificate, body, err
 	}
-	result, err = n.verifyPartition(pivot, stateWalker{target.store, copyItem}, copyBatch)
+	walker := partitionWalker{n.Verifier, pivot, target.store, fileSource{copyItem, copyBatch}}
+	if result, err = walker.verifyPartition(ctx); err == nil {
+		err = target.flushEntries()
+	}
 	for class := itemClass(0); err == nil && class < classCount; class++ {
 		err = target.flushGroup(class)
 	}
@@ -181,8 +187,19 @@ func (t *importTarget) appendBatch(encodedCertificate, body []byte) error {
 		return err
 	}
 	height, hash := certificate.Header.Height, certificate.Header.ComputeHash()
-	return t.log.Append([]storage.Entry{
-		{Kind: storage.EntryBody, Height: height, HeaderHash: hash, Data: body},
-		{Kind: storage.EntryCertificate, Height: height, HeaderHash: hash, Data: encodedCertificate},
-	})
+	t.entries = append(t.entries,
+		storage.Entry{Kind: storage.EntryBody, Height: height, HeaderHash: hash, Data: body},
+		storage.Entry{Kind: storage.EntryCertificate, Height: height, HeaderHash: hash, Data: encodedCertificate})
+	if t.entryBytes += len(body) + len(encodedCertificate); t.entryBytes < importGroupBytes {
+		return nil
+	}
+	return t.flushEntries()
+}
+
+func (t *importTarget) flushEntries() error {
+	entries := t.entries
+	if t.entries, t.entryBytes = nil, 0; len(entries) == 0 {
+		return nil
+	}
+	return t.log.Append(entries)
 }

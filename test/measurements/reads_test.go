@@ -29,7 +29,12 @@ func BenchmarkReads(b *testing.B) {
 		}
 		return nil
 	}))
-	calls, samples := f.listReads(), map[string][]time.Duration{}
+	b.Run("API", func(b *testing.B) { measureReads(b, f.listAPIReads(), payments) })
+	b.Run("CLI", func(b *testing.B) { measureReads(b, f.listCommandReads(), payments) })
+}
+
+func measureReads(b *testing.B, calls map[string]readCall, payments []loadhistory.Payment) {
+	samples := map[string][]time.Duration{}
 	for b.Loop() {
 		for name, call := range calls {
 			drawn := payments[rand.N(len(payments))]
@@ -43,22 +48,27 @@ func BenchmarkReads(b *testing.B) {
 
 type readCall func(loadhistory.Payment) (any, error)
 
-func (f *fixture) listReads() map[string]readCall {
+func (f *fixture) listCommandReads() map[string]readCall {
 	runCommand := func(arguments ...string) (any, error) {
 		return exec.CommandContext(f.ctx, "cairn", arguments...).Output()
 	}
+	return map[string]readCall{
+		// This one makes no call, and shows the cost of starting the process.
+		"CLI-version": func(loadhistory.Payment) (any, error) { return runCommand("version") },
+		"CLI-balance": func(p loadhistory.Payment) (any, error) { return runCommand("chain", "show", fmt.Sprint(p.Sender)) },
+		"CLI-lookup": func(p loadhistory.Payment) (any, error) {
+			return runCommand("receipt", "--from", fmt.Sprint(p.Sender), "--id", p.ID.String())
+		},
+	}
+}
+
+func (f *fixture) listAPIReads() map[string]readCall {
 	calls := map[string]readCall{
 		"Go-balance": func(p loadhistory.Payment) (any, error) {
 			return f.client.GetChain(f.ctx, p.Sender, client.ReadOptions{})
 		},
 		"Go-lookup": func(p loadhistory.Payment) (any, error) {
 			return checkCredited(f.client.GetPayment(f.ctx, p.Sender, p.ID))
-		},
-		// This one makes no call, and shows the cost of starting the process.
-		"CLI-version": func(loadhistory.Payment) (any, error) { return runCommand("version") },
-		"CLI-balance": func(p loadhistory.Payment) (any, error) { return runCommand("chain", "show", fmt.Sprint(p.Sender)) },
-		"CLI-lookup": func(p loadhistory.Payment) (any, error) {
-			return runCommand("receipt", "--from", fmt.Sprint(p.Sender), "--id", p.ID.String())
 		},
 	}
 	for name, service := range f.services {
