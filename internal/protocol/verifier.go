@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"sync"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/corvane-pay/cairn/internal/codec"
 )
 
@@ -28,7 +26,7 @@ type Verifier struct {
 	network *Network
 	scheme  Scheme
 	// verified holds the hashes of verified certificates and of certified headers.
-	verified *lru.Cache[Hash, struct{}]
+	verified recentHashes
 
 	mutex sync.RWMutex
 	// records holds consecutive epochs from the trust root; changes[i] proves records[i+1].
@@ -45,13 +43,9 @@ func NewVerifier(genesis *Genesis, scheme Scheme, trusted *EpochRecord) (*Verifi
 	if err := trusted.Validate(); err != nil {
 		return nil, fmt.Errorf("trust root: %w", err)
 	}
-	verified, err := lru.New[Hash, struct{}](verifiedCacheEntries)
-	if err != nil {
-		return nil, fmt.Errorf("create certificate cache: %w", err)
-	}
 	cacheMemberKeys(scheme, trusted)
 	return &Verifier{
-		genesis: genesis, network: genesis.Network(), scheme: scheme, verified: verified, records: []*EpochRecord{trusted},
+		genesis: genesis, network: genesis.Network(), scheme: scheme, records: []*EpochRecord{trusted},
 	}, nil
 }
 
@@ -63,7 +57,7 @@ func (v *Verifier) Scheme() Scheme { return v.scheme }
 
 // VerifyCertificate checks a commit certificate, or the genesis certificate.
 func (v *Verifier) VerifyCertificate(certificate *Certificate) error {
-	if v.verified.Contains(computeCertificateHash(certificate)) {
+	if v.verified.containsHash(computeCertificateHash(certificate)) {
 		return nil
 	}
 	if err := v.verifyVotes(certificate, PhaseCommit); err != nil {
@@ -76,7 +70,7 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) error {
 // VerifyOldCertificate is VerifyCertificate, except that it does not cache the
 // result, so that reading history cannot evict the certificates of recent batches.
 func (v *Verifier) VerifyOldCertificate(certificate *Certificate) error {
-	if v.verified.Contains(computeCertificateHash(certificate)) {
+	if v.verified.containsHash(computeCertificateHash(certificate)) {
 		return nil
 	}
 	return v.verifyVotes(certificate, PhaseCommit)
@@ -91,15 +85,15 @@ func (v *Verifier) MarkVerified(certificate *Certificate) {
 	if certificate.Phase != PhaseCommit {
 		return
 	}
-	v.verified.Add(computeCertificateHash(certificate), struct{}{})
+	v.verified.addHash(computeCertificateHash(certificate))
 	v.MarkCertified(certificate.Header.ComputeHash())
 }
 
 // MarkCertified records that a header is certified, on the caller's authority.
-func (v *Verifier) MarkCertified(headerHash Hash) { v.verified.Add(headerHash, struct{}{}) }
+func (v *Verifier) MarkCertified(headerHash Hash) { v.verified.addHash(headerHash) }
 
 // IsCertified reports whether a header was recently found to be certified.
-func (v *Verifier) IsCertified(headerHash Hash) bool { return v.verified.Contains(headerHash) }
+func (v *Verifier) IsCertified(headerHash Hash) bool { return v.verified.containsHash(headerHash) }
 
 func computeCertificateHash(certificate *Certificate) Hash {
 	const headerBytes, voteBytes = 384, 68
