@@ -62,6 +62,14 @@ type Network struct {
 	Parameters
 }
 
+// IsSavepoint reports whether the batch of header is the first of a savepoint interval.
+// Partitions are offset from each other, so that a node does not write all its manifests at once.
+func (p *Parameters) IsSavepoint(header *Header, parentTimestamp Timestamp) bool {
+	interval := p.SavepointInterval.Milliseconds()
+	offset := interval * int64(header.Partition) / int64(p.PartitionCount)
+	return (int64(header.Timestamp)+offset)/interval > (int64(parentTimestamp)+offset)/interval
+}
+
 // PartitionOf returns the partition of chain. Multiplicative hashing spreads
 // consecutive and strided IDs evenly.
 func (p *Parameters) PartitionOf(chain ChainID) PartitionID {

@@ -141,9 +141,10 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 	}
 	delete(fetcher.requested, from)
 	fetcher.isVerifying, fetcher.deadline = true, time.Time{}
+	tip := r.follower.tip
 	var certificates []*protocol.Certificate
 	var err error
-	r.offloadTask(func() { certificates, err = r.verifyBatches(response) }, func() {
+	r.offloadTask(func() { certificates, err = r.verifyBatches(response, tip) }, func() {
 		fetcher.isVerifying = false
 		if err != nil {
 			r.reportInvalidMessage(from, err)
@@ -171,7 +172,8 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 
 // verifyBatches authenticates consecutive batches by the last one's votes and by
 // parent hashes. An archive serves every certificate as a proof, so it checks all votes.
-func (r *Replica) verifyBatches(response *batchResponse) ([]*protocol.Certificate, error) {
+// A validator checks those of savepoints, which it offers as pivots. tip ends the log, and may be nil.
+func (r *Replica) verifyBatches(response *batchResponse, tip *protocol.Certificate) ([]*protocol.Certificate, error) {
 	certificates := make([]*protocol.Certificate, len(response.batches))
 	for index, batch := range response.batches {
 		certificate, err := codec.Decode[protocol.Certificate](slices.Clone(batch.certificate)) // It outlives the payload.
@@ -195,8 +197,13 @@ func (r *Replica) verifyBatches(response *batchResponse) ([]*protocol.Certificat
 			if err := r.config.Verifier.VerifyCertificate(certificate); err != nil {
 				return nil, err
 			}
+		} else if tip != nil && r.config.Verifier.Network().IsSavepoint(header, tip.Header.Timestamp) {
+			// Only parent hashes can authenticate a batch that precedes the trust root.
+			if err := r.config.Verifier.VerifyCertificate(certificate); err != nil && !errors.Is(err, protocol.ErrUnknownEpoch) {
+				return nil, err
+			}
 		}
-		certificates[index] = certificate
+		certificates[index], tip = certificate, certificate
 	}
 	return certificates, nil
 }

@@ -26,11 +26,29 @@ func TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch(t *testing.T) {
 		child := signers.CertifyBatch(protocol.Header{Height: 11, ReplayFrom: 1, Parent: unsigned.Certificate.Header.ComputeHash()}, &protocol.Body{})
 		_, err := r.verifyBatches(&batchResponse{from: 10, batches: []encodedBatch{
 			{codec.Encode(unsigned.Certificate), unsigned.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
-		}})
+		}}, nil)
 		return err
 	}
 	require.NoError(t, verifyWithChild(current))
 	require.ErrorIs(t, verifyWithChild(retired), protocol.ErrInvalidCertificate)
+}
+
+func TestFetchedSavepointNeedsItsOwnVotes(t *testing.T) {
+	committee := protocoltest.NewCommittee(4, 1)
+	r := &Replica{config: Config{Verifier: committee.NewVerifier(t)}}
+	verifyWithoutVotes := func(age time.Duration) error {
+		tip := &protocol.Certificate{}
+		header := protocol.Header{Height: 10, ReplayFrom: 1, Timestamp: tip.Header.Timestamp.Add(age)}
+		unsigned := committee.CertifyBatch(header, &protocol.Body{})
+		unsigned.Certificate.Votes, header.Height, header.Parent = nil, 11, unsigned.Certificate.Header.ComputeHash()
+		child := committee.CertifyBatch(header, &protocol.Body{})
+		_, err := r.verifyBatches(&batchResponse{from: 10, batches: []encodedBatch{
+			{codec.Encode(unsigned.Certificate), unsigned.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
+		}}, tip)
+		return err
+	}
+	require.NoError(t, verifyWithoutVotes(time.Millisecond))
+	require.ErrorIs(t, verifyWithoutVotes(committee.Network.SavepointInterval), protocol.ErrInvalidCertificate)
 }
 
 func TestUnsolicitedResponsesDoNotPostponeFetchTimeout(t *testing.T) {

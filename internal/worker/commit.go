@@ -24,7 +24,7 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 			l.commitChange(execution.context, c)
 		}
 	}
-	isSavepoint := header.Height > l.pivot.Height && l.findSavepointPeriod(header.Timestamp) > l.findSavepointPeriod(l.timestamp)
+	isSavepoint := header.Height > l.pivot.Height && l.config.Network.IsSavepoint(header, l.timestamp)
 	l.height, l.timestamp, l.manifest, l.certificate = header.Height, header.Timestamp, execution.manifest, certificate
 	l.peekLock.endWrite()
 	if isSavepoint {
@@ -34,14 +34,6 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	l.startRepairStep()
 	l.trimCache(evictionScanFactor * (len(execution.changes) + 1))
 	return nil
-}
-
-// findSavepointPeriod numbers the savepoint intervals. Partitions are offset from
-// each other, so that a node does not write all its manifests at once.
-func (l *Ledger) findSavepointPeriod(timestamp protocol.Timestamp) int64 {
-	interval := l.config.Network.SavepointInterval.Milliseconds()
-	offset := interval * int64(l.config.Partition) / int64(l.config.Network.PartitionCount)
-	return (int64(timestamp) + offset) / interval
 }
 
 func (l *Ledger) commitChange(context *chain.Context, c *change) {
