@@ -136,11 +136,26 @@ func (n *Node) readSnapshotHeader(reader *bufio.Reader) (*snapshotHeader, error)
 		return nil, fmt.Errorf("the snapshot file belongs to network %s, expected %s", header.network, expected)
 	}
 	for index := range header.epochChanges {
-		if err := addEpochChange(n.Verifier, &header.epochChanges[index]); err != nil {
+		change := &header.epochChanges[index]
+		if err := cmp.Or(n.checkEpochIsProven(change.Certificate), addEpochChange(n.Verifier, change)); err != nil {
+			return nil, err
+		}
+	}
+	for index := range header.pivots {
+		if err := n.checkEpochIsProven(&header.pivots[index]); err != nil {
 			return nil, err
 		}
 	}
 	return header, nil
+}
+
+// checkEpochIsProven fails for a file whose source had a later trust root than n.
+func (n *Node) checkEpochIsProven(certificate *protocol.Certificate) error {
+	if epoch, known := certificate.Header.Epoch, n.Verifier.LatestEpoch().Epoch; epoch > known {
+		return fmt.Errorf("the snapshot file lacks the committee changes from epoch %d to %d: "+
+			"set trusted_epoch_file to a current record, or export from an archive", known, epoch)
+	}
+	return nil
 }
 
 // importPartition is verifyPartition that also replaces the data of target.

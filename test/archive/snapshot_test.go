@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/audit"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/offline"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/testnet"
 )
 
@@ -79,6 +80,18 @@ func TestFilesVerifyAcrossCommitteeChange(t *testing.T) {
 	for _, verified := range runOffline[offline.SnapshotPartition](n, archive[0], "snapshot", "verify", path) {
 		require.EqualValues(t, 1, verified.Epoch)
 	}
+
+	// A node whose trust root is epoch 1 cannot export the change that leads there.
+	source := n.loadFiles(archive[0])
+	committee, err := n.client.SyncEpochs(n.NewContext(), 1)
+	require.NoError(t, err)
+	source.Verifier, err = protocol.NewVerifier(source.Genesis, protocol.Ed25519, committee)
+	require.NoError(t, err)
+	var file bytes.Buffer
+	_, err = source.ExportSnapshot(t.Context(), &file)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, file.Bytes(), 0o600))
+	n.requireRefusal("lacks the committee changes from epoch 0 to 1", archive[0], "snapshot", "verify", path)
 }
 
 func TestValidatorCatchesUpFromASnapshotFileOlderThanEveryLog(t *testing.T) {
