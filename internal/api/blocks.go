@@ -1,9 +1,7 @@
 package api
 
 import (
-	"cmp"
 	"context"
-	"sort"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -17,24 +15,6 @@ func includesDecoded(encoding cairnv1.Encoding) bool {
 
 func includesCanonical(encoding cairnv1.Encoding) bool {
 	return encoding == cairnv1.Encoding_ENCODING_CANONICAL || encoding == cairnv1.Encoding_ENCODING_BOTH
-}
-
-// indexedBlock is a block and its index in the batch's block hashes.
-type indexedBlock struct {
-	*protocol.Block
-	index int
-}
-
-// findChainBlocks returns the blocks of chain id in batch, in height order.
-func findChainBlocks(batch *protocol.CertifiedBatch, id uint64) (found []indexedBlock) {
-	offset := 0
-	for _, blocks := range [][]protocol.Block{batch.Body.Blocks, batch.Body.Checkpoints} {
-		if index, ok := sort.Find(len(blocks), func(i int) int { return cmp.Compare(protocol.ChainID(id), blocks[i].Chain) }); ok {
-			found = append(found, indexedBlock{&blocks[index], offset + index})
-		}
-		offset += len(blocks)
-	}
-	return found
 }
 
 // GetBlock implements cairnv1.CairnServiceHandler.
@@ -51,45 +31,40 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 	if _, _, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{MinBatchHeight: request.BatchHeight}); err != nil {
 		return nil, err
 	}
-	batch, err := p.readBatch(protocol.BatchHeight(request.BatchHeight))
+	proof, err := p.readBlock(protocol.BatchHeight(request.BatchHeight), protocol.ChainID(request.Chain), protocol.BlockHeight(request.Height))
 	if err != nil {
 		return nil, err
 	}
-	return p.selectBlock(batch, request)
-}
-
-// selectBlock answers a request for a block of batch.
-func (p *partition) selectBlock(batch *protocol.CertifiedBatch, request *cairnv1.GetBlockRequest) (_ *cairnv1.GetBlockResponse, err error) {
-	for _, block := range findChainBlocks(batch, request.Chain) {
-		if uint64(block.Height) != request.Height {
-			continue
-		}
-		response := &cairnv1.GetBlockResponse{TimestampMs: int64(batch.Certificate.Header.Timestamp)}
-		if includesDecoded(request.Encoding) {
-			response.Block = apiconv.DescribeBlock(block.Block, batch.Summary.BlockHashes[block.index])
-		}
-		if includesCanonical(request.Encoding) {
-			response.Proof, err = p.encodeBlockProof(batch, block.index)
-		}
-		return response, err
+	response := &cairnv1.GetBlockResponse{TimestampMs: int64(proof.Certificate.Header.Timestamp)}
+	if includesDecoded(request.Encoding) {
+		response.Block = apiconv.DescribeBlock(proof.Block, proof.Block.ComputeHash())
 	}
-	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
-		"batch %d of partition %d has no block of chain %d at height %d", request.BatchHeight, p.id, request.Chain, request.Height)
+	if includesCanonical(request.Encoding) {
+		response.Proof, err = p.encodeBlockProof(proof)
+	}
+	return response, err
 }
 
-// proveBlock returns the encoded proof of a block of batch.
-func (p *partition) proveBlock(batch *protocol.CertifiedBatch, id protocol.ChainID, height protocol.BlockHeight) ([]byte, error) {
-	response, err := p.selectBlock(batch, &cairnv1.GetBlockRequest{
-		Chain: uint64(id), Height: uint64(height), BatchHeight: uint64(batch.Certificate.Header.Height), Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
-	})
-	return response.GetProof(), err
-}
-
-func (p *partition) encodeBlockProof(batch *protocol.CertifiedBatch, blockIndex int) ([]byte, error) {
-	if err := p.checkCertificate(batch.Certificate); err != nil {
+// readBlock returns a block of a batch that has been applied.
+func (p *partition) readBlock(batchHeight protocol.BatchHeight, id protocol.ChainID, height protocol.BlockHeight) (*protocol.BlockProof, error) {
+	proofs, err := p.readChainBlocks(batchHeight, id)
+	if err != nil {
 		return nil, err
 	}
-	return codec.Encode(batch.ProveBlock(blockIndex)), nil
+	for _, proof := range proofs {
+		if proof.Block.Height == height {
+			return proof, nil
+		}
+	}
+	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
+		"batch %d of partition %d has no block of chain %d at height %d", batchHeight, p.id, id, height)
+}
+
+func (p *partition) encodeBlockProof(proof *protocol.BlockProof) ([]byte, error) {
+	if err := p.checkCertificate(proof.Certificate); err != nil {
+		return nil, err
+	}
+	return codec.Encode(proof), nil
 }
 
 // attachProofs adds the available block proofs to results, up to maxProofBytes.

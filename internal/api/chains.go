@@ -53,11 +53,10 @@ func (p *partition) proveChainState(view worker.ChainView) (*cairnv1.ChainProof,
 		return proof, err
 	}
 	// No checkpoint covers an ordinary latest block, so the log still has its batch.
-	batch, err := p.readBatch(current.BatchHeight())
-	if err != nil {
-		return nil, err
+	block, err := p.readBlock(current.BatchHeight(), current.ID(), current.Height())
+	if err == nil {
+		proof.BlockProof, err = p.encodeBlockProof(block)
 	}
-	proof.BlockProof, err = p.proveBlock(batch, current.ID(), current.Height())
 	return proof, err
 }
 

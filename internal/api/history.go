@@ -151,32 +151,32 @@ func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainR
 func (p *partition) sendChainBlocks(request *cairnv1.WatchChainRequest, latest protocol.BatchHeight, send func(*cairnv1.WatchChainResponse) error) error {
 	var heights []protocol.BatchHeight
 	for height := latest; uint64(height) > request.AfterBatchHeight; {
-		batch, err := p.readBatch(height)
+		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))
 		if err != nil {
 			return err
 		}
-		blocks := findChainBlocks(batch, request.Chain)
 		if len(blocks) == 0 {
 			return fmt.Errorf("batch %d of partition %d lacks the linked block of chain %d", height, p.id, request.Chain)
 		}
-		heights, height = append(heights, height), blocks[0].PreviousBatch
+		heights, height = append(heights, height), blocks[0].Block.PreviousBatch
 		// The client sees that the node is alive while a long search runs.
 		if err := send(&cairnv1.WatchChainResponse{BatchHeight: request.AfterBatchHeight}); err != nil {
 			return err
 		}
 	}
 	for _, height := range slices.Backward(heights) {
-		batch, err := p.readBatch(height)
+		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))
 		if err != nil {
 			return err
 		}
-		response := &cairnv1.WatchChainResponse{BatchHeight: uint64(height), TimestampMs: int64(batch.Certificate.Header.Timestamp)}
-		for _, block := range findChainBlocks(batch, request.Chain) {
+		response := &cairnv1.WatchChainResponse{BatchHeight: uint64(height)}
+		for _, block := range blocks {
+			response.TimestampMs = int64(block.Certificate.Header.Timestamp)
 			if includesDecoded(request.Encoding) {
-				response.Blocks = append(response.Blocks, apiconv.DescribeBlock(block.Block, batch.Summary.BlockHashes[block.index]))
+				response.Blocks = append(response.Blocks, apiconv.DescribeBlock(block.Block, block.Block.ComputeHash()))
 			}
 			if includesCanonical(request.Encoding) {
-				proof, err := p.encodeBlockProof(batch, block.index)
+				proof, err := p.encodeBlockProof(block)
 				if err != nil {
 					return err
 				}

@@ -86,23 +86,43 @@ func (p *partition) measureIdleTime() time.Duration {
 	return time.Since(p.appliedAt)
 }
 
+// findRecentBatch returns nil unless the batch is in memory.
+func (p *partition) findRecentBatch(height protocol.BatchHeight) *protocol.CertifiedBatch {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if batch := p.recent[height%recentBatchCount]; batch != nil && batch.Certificate.Header.Height == height {
+		return batch
+	}
+	return nil
+}
+
 // readBatch returns a batch that has been applied.
 func (p *partition) readBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
-	p.mutex.Lock()
-	batch := p.recent[height%recentBatchCount]
-	p.mutex.Unlock()
-	if batch != nil && batch.Certificate.Header.Height == height {
+	if batch := p.findRecentBatch(height); batch != nil {
 		return batch, nil
 	}
 	batch, err := p.replica.ReadBatch(height)
-	if errors.Is(err, storage.ErrPruned) {
-		first := uint64(p.replica.Status().FirstLogHeight)
-		failure := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED,
-			"batch %d of partition %d is pruned: the log of %s starts at batch %d", height, p.id, p.validator, first)
-		failure.FirstAvailableBatchHeight = first
-		return nil, failure
+	return batch, p.convertLogError(height, err)
+}
+
+// readChainBlocks returns, in height order, the blocks of chain id in a batch that has been applied.
+func (p *partition) readChainBlocks(height protocol.BatchHeight, id protocol.ChainID) ([]*protocol.BlockProof, error) {
+	if batch := p.findRecentBatch(height); batch != nil {
+		return batch.ProveChainBlocks(id), nil
 	}
-	return batch, err
+	proofs, err := p.replica.ReadChainBlocks(height, id)
+	return proofs, p.convertLogError(height, err)
+}
+
+func (p *partition) convertLogError(height protocol.BatchHeight, err error) error {
+	if !errors.Is(err, storage.ErrPruned) {
+		return err
+	}
+	first := uint64(p.replica.Status().FirstLogHeight)
+	failure := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED,
+		"batch %d of partition %d is pruned: the log of %s starts at batch %d", height, p.id, p.validator, first)
+	failure.FirstAvailableBatchHeight = first
+	return failure
 }
 
 // readTimestamp returns the timestamp of an applied batch above genesis.

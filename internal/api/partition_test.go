@@ -15,7 +15,7 @@ func TestCertificateWithInvalidVotesIsLeftToAnotherNode(t *testing.T) {
 	p := newPartition(0, "v0", nil, committee.NewVerifier(t))
 	batch := committee.CertifyBatch(protocol.Header{Height: 1, ReplayFrom: 1}, &protocol.Body{Blocks: []protocol.Block{{Chain: 7, Height: 1}}})
 	for name, respond := range map[string]func() (any, error){
-		"block proof":     func() (any, error) { return p.proveBlock(batch, 7, 1) },
+		"block proof":     func() (any, error) { return p.encodeBlockProof(batch.ProveBlock(0)) },
 		"canonical batch": func() (any, error) { return p.describeBatch(batch, cairnv1.Encoding_ENCODING_CANONICAL) },
 		"decoded batch":   func() (any, error) { return p.describeBatch(batch, cairnv1.Encoding_ENCODING_UNSPECIFIED) },
 		"position": func() (any, error) {

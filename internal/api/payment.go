@@ -85,18 +85,23 @@ func (c *proofCollector) planSearches(pending []receipt.PendingHop) (searches []
 }
 
 func (c *proofCollector) runSearches(ctx context.Context, s *Server, searches []*cairnv1.FindBlockRequest) error {
+	if len(searches) == 1 {
+		return c.runSearch(ctx, s, searches[0]) // On a busy node, each new goroutine waits for a core.
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSearches)
 	for _, search := range searches {
-		group.Go(func() error {
-			response, err := s.FindBlock(ctx, search)
-			if err != nil || len(response.Proof) == 0 {
-				return err
-			}
-			return c.addProof(response.Proof)
-		})
+		group.Go(func() error { return c.runSearch(ctx, s, search) })
 	}
 	return group.Wait()
+}
+
+func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairnv1.FindBlockRequest) error {
+	response, err := s.FindBlock(ctx, search)
+	if err != nil || len(response.Proof) == 0 {
+		return err
+	}
+	return c.addProof(response.Proof)
 }
 
 func (c *proofCollector) addProof(encoded []byte) error {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -33,8 +34,7 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 	if err != nil {
 		return nil, err
 	}
-	search := blockSearch{reader: p.newHistoryReader(position, ctx.Err), current: current}
-	search.reader.ReadBatch = cacheLastBatch(p.readBatch)
+	search := blockSearch{reader: p.newHistoryReader(position, ctx.Err), partition: p, current: current}
 	if len(request.OperationId) > 0 {
 		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
 	} else {
@@ -44,52 +44,42 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 		}
 		err = search.findMessage(hop, p.consumed.iterateCandidates(hop, search.reader.LastHeight))
 	}
-	if err != nil || search.batchHeight == 0 {
-		return &cairnv1.FindBlockResponse{}, err
+	response := &cairnv1.FindBlockResponse{}
+	if err == nil && search.found != nil {
+		response.Proof, err = p.encodeBlockProof(search.found)
 	}
-	batch, err := search.reader.ReadBatch(search.batchHeight)
-	if err != nil {
-		return nil, err
-	}
-	proof, err := p.proveBlock(batch, current.ID(), search.blockHeight)
-	return &cairnv1.FindBlockResponse{Proof: proof}, err
+	return response, err
 }
 
-// cacheLastBatch saves decoding the batch in which a search ends a second time, for the proof.
-func cacheLastBatch(read func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)) func(protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
-	var last *protocol.CertifiedBatch
-	return func(height protocol.BatchHeight) (_ *protocol.CertifiedBatch, err error) {
-		if last == nil || last.Certificate.Header.Height != height {
-			last, err = read(height)
-		}
-		return last, err
-	}
-}
-
-// blockSearch locates one block of a chain. batchHeight stays 0 if there is none yet.
+// blockSearch locates one block of a chain. found stays nil if there is none yet.
 type blockSearch struct {
-	reader      *history.Reader
-	current     *chain.Chain
-	blockHeight protocol.BlockHeight
-	batchHeight protocol.BatchHeight
+	partition *partition
+	reader    *history.Reader
+	current   *chain.Chain
+	found     *protocol.BlockProof
 }
 
 // scanPeriod looks for an entry that matches, unless the block has been found.
 func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*history.Entry) bool) error {
-	if b.batchHeight != 0 {
+	if b.found != nil {
 		return nil
 	}
-	return b.reader.VisitEntries(b.current.ID(), from, to, func(entry *history.Entry) bool {
-		if matches(entry) {
-			b.blockHeight, b.batchHeight = entry.BlockHeight, entry.BatchHeight
+	var readErr error
+	err := b.reader.VisitEntries(b.current.ID(), from, to, func(entry *history.Entry) bool {
+		if !matches(entry) {
+			return true
 		}
-		return b.batchHeight == 0
+		b.found, readErr = b.partition.readBlock(entry.BatchHeight, b.current.ID(), entry.BlockHeight)
+		return false
 	})
+	return cmp.Or(err, readErr)
 }
 
 func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.Network, now protocol.Timestamp) error {
-	outcome, _, err := b.current.FindOutcome(id)
-	b.blockHeight, b.batchHeight = outcome.BlockHeight, outcome.BatchHeight
+	outcome, hasOutcome, err := b.current.FindOutcome(id)
+	if hasOutcome {
+		b.found, err = b.partition.readBlock(outcome.BatchHeight, b.current.ID(), outcome.BlockHeight)
+	}
 	expiry := id.Timestamp().Add(network.OperationTTL)
 	if err == nil && b.current.IsOutcomeDropped(id) {
 		matches := func(entry *history.Entry) bool {
@@ -100,7 +90,7 @@ func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.N
 			err = b.scanPeriod(id.Timestamp().Add(-network.OperationTTL), id.Timestamp(), matches)
 		}
 	}
-	if err == nil && b.batchHeight == 0 && now > expiry {
+	if err == nil && b.found == nil && now > expiry {
 		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "chain %d did not execute operation %v, which expired at %v", b.current.ID(), id, expiry.Time())
 	}
 	return err
@@ -114,12 +104,12 @@ func (b *blockSearch) findMessage(hop receipt.PendingHop, candidates iter.Seq[pr
 	}
 	matches := func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop }
 	for height := range candidates {
-		batch, err := b.reader.ReadBatch(height)
+		blocks, err := b.partition.readChainBlocks(height, hop.Recipient)
 		if err != nil {
 			return err
 		}
-		if blocks := findChainBlocks(batch, uint64(hop.Recipient)); len(blocks) > 0 && slices.ContainsFunc(blocks[0].Consumed, matches) {
-			b.blockHeight, b.batchHeight = blocks[0].Height, height
+		if len(blocks) > 0 && slices.ContainsFunc(blocks[0].Block.Consumed, matches) {
+			b.found = blocks[0]
 			return nil
 		}
 	}

@@ -1,9 +1,7 @@
 package history
 
 import (
-	"cmp"
 	"fmt"
-	"sort"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -109,7 +107,7 @@ func (r *Reader) findLogStart(id protocol.ChainID, start protocol.BatchHeight, f
 
 // findBlock returns the block of chain id among blocks in chain order, or nil.
 func findBlock(blocks []protocol.Block, id protocol.ChainID) *protocol.Block {
-	if index, found := sort.Find(len(blocks), func(i int) int { return cmp.Compare(id, blocks[i].Chain) }); found {
+	if index, found := protocol.FindChainBlock(blocks, id); found {
 		return &blocks[index]
 	}
 	return nil

@@ -50,6 +50,15 @@ func (r *Replica) PeekChain(id protocol.ChainID) (view worker.ChainView, ok bool
 	return view, false
 }
 
+// ReadChainBlocks is ReadBatch for only the blocks of chain id, in height order.
+func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
+	_, err = r.readBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (_ *protocol.CertifiedBatch, err error) {
+		proofs, err = protocol.ExtractChainBlocks(certificate, body, id)
+		return &protocol.CertifiedBatch{Certificate: certificate}, err
+	})
+	return proofs, err
+}
+
 // publishLedger makes PeekChain agree with checkServing (P3, P5).
 func (r *Replica) publishLedger() {
 	if r.failure == nil && r.isServing() {
