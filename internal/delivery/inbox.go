@@ -28,6 +28,9 @@ type inboxEntry struct {
 	// its duplicates. It is zero until then, and again after a retry.
 	usedAt  time.Time
 	removed bool
+	// isInOrder is set if the entry's messages are most likely the next of their channels:
+	// it is an unused first delivery, and follows all earlier ones from its source.
+	isInOrder bool
 }
 
 func (i *inbox) takeEntries() []*inboxEntry {
@@ -94,7 +97,7 @@ func (s *Service) admitEnvelope(received *envelope) error {
 	hash := merkle.ComputeHash(encoded)
 	if entry := s.inbox.known[hash]; entry != nil {
 		if len(received.overdue) > 0 {
-			entry.overdue, entry.usedAt, s.inbox.hasWork = received.overdue, time.Time{}, true
+			entry.overdue, entry.usedAt, entry.isInOrder, s.inbox.hasWork = received.overdue, time.Time{}, false, true
 		}
 		return nil
 	}
@@ -114,6 +117,7 @@ func (s *Service) admitEnvelope(received *envelope) error {
 	if !s.inbox.reserveBytes(entry) {
 		return nil
 	}
+	entry.isInOrder = s.recordArrival(received)
 	index, _ := slices.BinarySearchFunc(s.inbox.entries, entry, compareEntries)
 	s.inbox.entries, s.inbox.known[hash] = slices.Insert(s.inbox.entries, index, entry), entry
 	s.inbox.bytes += len(encoded)
@@ -121,154 +125,17 @@ func (s *Service) admitEnvelope(received *envelope) error {
 	return nil
 }
 
+// recordArrival reports whether received continues the sequence of first deliveries from
+// its source. At the start of a term, sources repeat what the previous leader may have used.
+func (s *Service) recordArrival(received *envelope) bool {
+	header, start := &received.delivery.Certificate.Header, int(received.delivery.Path.Start)
+	route := &s.routes[header.Partition]
+	if received.delivery.Checkpoint != nil || cmp.Or(cmp.Compare(header.Height, route.arrivedHeight), cmp.Compare(start, route.arrivedBundle)) <= 0 {
+		return false
+	}
+	route.arrivedHeight, route.arrivedBundle = header.Height, start
+	return len(received.overdue) == 0 && header.Timestamp > s.routes[s.config.Partition].updatedAt
+}
+
 // HasWork reports whether Select may return a message or an ack.
 func (s *Service) HasWork() bool { return s.inbox.hasWork }
-
-// Selection is the input from other chains for one proposal.
-type Selection struct {
-	// Messages is in channel order. It includes duplicates, whose acks are to be emitted again.
-	Messages []protocol.Message
-	Acks     []protocol.Ack
-	// MinimumTimestamp is the earliest timestamp that the batch may have.
-	MinimumTimestamp protocol.Timestamp
-
-	// proofs lists the entries that the evidence needs. It may omit their votes,
-	// which omitted then holds by header hash.
-	proofs        []*inboxEntry
-	omitted       map[protocol.Hash]*protocol.Certificate
-	answeredPeers []protocol.PublicKey
-
-	used []*inboxEntry
-	// complete lists the used entries that have no message left if all
-	// consumableCount selected messages are consumed.
-	complete        []*inboxEntry
-	consumableCount int
-}
-
-type channelID struct{ sender, recipient protocol.ChainID }
-
-// channelPosition is the last sequence that the ledger has consumed, and the last one selected.
-type channelPosition struct {
-	consumed, selected protocol.Sequence
-	isAvailable        bool
-}
-
-// computeMaxProofCount bounds the deliveries of one proposal. The leader sends the
-// certificate of each old delivery to every voter, which must fit into one round.
-// Four per source partition let a backlog drain faster than it grows.
-func computeMaxProofCount(partitionCount int) int {
-	return min(max(4*partitionCount, 128), protocol.MaxEvidenceDeliveries)
-}
-
-// Select returns about maxItems messages and acks, oldest first, without
-// messages for the chains that skip reports. They stay in the inbox until
-// ConfirmSelection.
-func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Selection {
-	expiry := s.config.Loop.Now().Add(-s.config.Options.Retention)
-	selection := &Selection{omitted: map[protocol.Hash]*protocol.Certificate{}}
-	s.latestSelection = selection
-	next := s.describeNextBatch()
-	positions := map[channelID]channelPosition{}
-	proofBytes, maxProofCount := 0, computeMaxProofCount(len(s.routes))
-	for _, entry := range s.inbox.entries {
-		source := &entry.delivery.Certificate.Header
-		if max(len(selection.Messages)+len(selection.Acks), proofBytes/proofBytesPerItem) >= maxItems || len(selection.proofs) == maxProofCount ||
-			proofBytes+len(entry.encodedDelivery) > maxDeliveryBytes {
-			break
-		}
-		isUsed := !entry.usedAt.IsZero()
-		if entry.removed = isUsed && entry.usedAt.Before(expiry) || !s.network.IsEpochAccepted(source.Epoch, next); entry.removed {
-			continue
-		}
-		provenCount := selection.consumableCount + len(selection.Acks)
-		s.selectEntry(selection, entry, positions, skip)
-		if selection.consumableCount+len(selection.Acks) > provenCount {
-			selection.proofs, proofBytes = append(selection.proofs, entry), proofBytes+len(entry.encodedDelivery)
-			selection.MinimumTimestamp = max(selection.MinimumTimestamp, source.Timestamp)
-		}
-	}
-	s.inbox.dropRemoved()
-	return selection
-}
-
-func (s *Service) selectEntry(
-	selection *Selection, entry *inboxEntry, positions map[channelID]channelPosition, skip func(protocol.ChainID) bool,
-) {
-	isComplete := true
-	for index := range entry.content.Messages {
-		message := &entry.content.Messages[index]
-		id := channelID{message.Sender, message.Recipient}
-		position, known := positions[id]
-		if !known && !skip(id.recipient) {
-			position = s.readChannelPosition(id)
-		}
-		switch {
-		case !position.isAvailable || message.Sequence > position.selected+1:
-			isComplete = false
-		case message.Sequence == position.selected+1:
-			position.selected++
-			selection.consumableCount++
-			selection.Messages = append(selection.Messages, *message)
-		case message.Sequence <= position.consumed && entry.usedAt.IsZero() && entry.isOverdue(message):
-			selection.Messages = append(selection.Messages, *message)
-		}
-		positions[id] = position
-	}
-	if entry.usedAt.IsZero() {
-		for _, ack := range entry.content.Acks {
-			if !s.isAckApplied(ack) {
-				selection.Acks = append(selection.Acks, ack)
-			}
-		}
-		selection.used = append(selection.used, entry)
-	}
-	if isComplete {
-		selection.complete = append(selection.complete, entry)
-	}
-}
-
-func (e *inboxEntry) isOverdue(message *protocol.Message) bool {
-	index, found := slices.BinarySearchFunc(e.overdue, identifyMessage(message), protocol.CompareEmittedAcks)
-	return found && e.overdue[index].Sequence == message.Sequence
-}
-
-// isAckApplied reports whether ack is known to remove nothing from its outbox.
-// Including it again would only make the sender due for another checkpoint.
-func (s *Service) isAckApplied(ack protocol.Ack) bool {
-	sender, err := s.config.Ledger.ReadChainOrPlaceholder(ack.Sender)
-	if err != nil {
-		return false
-	}
-	isPending := false
-	err = sender.IterateOutbox(ack.Recipient, 0, func(oldest *protocol.OutboxEntry) bool {
-		isPending = oldest.Message.Recipient == ack.Recipient && oldest.Message.Sequence <= ack.Sequence
-		return false
-	})
-	return err == nil && !isPending
-}
-
-func (s *Service) readChannelPosition(id channelID) channelPosition {
-	recipient, err := s.config.Ledger.ReadChainOrPlaceholder(id.recipient)
-	if err != nil {
-		return channelPosition{}
-	}
-	channel, err := recipient.ReadChannel(id.sender)
-	return channelPosition{consumed: channel.Received, selected: channel.Received, isAvailable: err == nil}
-}
-
-// ConfirmSelection reports that body, built from selection, was certified.
-func (s *Service) ConfirmSelection(selection *Selection, body *protocol.Body) {
-	consumedCount := 0
-	for index := range body.Blocks {
-		consumedCount += len(body.Blocks[index].Consumed)
-	}
-	isConsumed := consumedCount == selection.consumableCount
-	for _, entry := range selection.used {
-		entry.usedAt, s.inbox.mayHaveUsed = s.config.Loop.Now(), true
-	}
-	for _, entry := range selection.complete {
-		entry.removed = isConsumed
-	}
-	s.inbox.dropRemoved()
-	s.inbox.hasWork = !isConsumed || slices.ContainsFunc(s.inbox.entries, func(entry *inboxEntry) bool { return entry.usedAt.IsZero() })
-}

@@ -16,6 +16,9 @@ type route struct {
 	forwarder protocol.PublicKey
 	// receiver is the leader to which this node sends each new batch, or zero.
 	receiver protocol.PublicKey
+	// arrivedHeight and arrivedBundle locate the newest delivery from the partition.
+	arrivedHeight protocol.BatchHeight
+	arrivedBundle int
 	// See repairFirstSenders.
 	nextSubscription, directSendEnd time.Time
 }
@@ -44,7 +47,8 @@ func (q *misdirectedQueue) dropOldest(expiry time.Time) {
 // SetLeader records this partition's leader. afterTimeout tells that the
 // previous one failed, and may have lost its inbox and its latest sends.
 func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
-	s.routes[s.config.Partition].leader = leader
+	own := &s.routes[s.config.Partition]
+	own.leader, own.updatedAt = leader, protocol.NewTimestamp(s.config.Loop.Now())
 	notice := leaderNotice{partition: s.config.Partition, leader: leader}
 	if afterTimeout {
 		notice.lostSince = s.computeResendStart()

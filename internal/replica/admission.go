@@ -1,9 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -156,14 +157,33 @@ func (r *Replica) checkBacklog(sender *chain.Chain, recipient protocol.ChainID) 
 	return err
 }
 
+// takeUnverified returns the next entries to check and forward. Those beyond
+// verifiedWindowBatches wait, so that a backlog adds no work to a leader change, and an
+// operation that a client has also given to other nodes is rarely checked twice.
+func (r *Replica) takeUnverified() (entries []*mempoolEntry) {
+	pool, now := &r.mempool, r.config.Loop.Now()
+	batchLimit := min(r.proposer.sizer.getLimit(0)/operationCost, r.options.MaxBatchOperations)
+	limit := min(batchLimit, verifiedWindowBatches*batchLimit+pool.blockedCount-len(pool.entries))
+	for len(entries) < limit && len(pool.unverified) > 0 {
+		entry := pool.unverified[0]
+		pool.unverified[0], pool.unverified = nil, pool.unverified[1:]
+		if !entry.isFinished && (now.Sub(entry.arrivalTime) < r.options.MaintenanceInterval || !r.finishIfDecided(entry)) {
+			entry.checkTime, entries = now, append(entries, entry)
+		}
+	}
+	return entries
+}
+
 // verifyAdmitted checks, as one batch, the signatures that arrived during the previous check.
 func (r *Replica) verifyAdmitted() {
 	pool := &r.mempool
-	if pool.verifying != nil || len(pool.unverified) == 0 {
+	if pool.verifying != nil {
 		return
 	}
-	entries := slices.Clone(pool.unverified[:min(len(pool.unverified), maxVerifiedOperations)])
-	pool.unverified, pool.verifying = slices.Delete(pool.unverified, 0, len(entries)), entries
+	entries := r.takeUnverified()
+	if pool.verifying = entries; entries == nil {
+		return
+	}
 	requests := make([]chain.Request, len(entries))
 	for index, entry := range entries {
 		requests[index] = entry.Request
@@ -173,13 +193,14 @@ func (r *Replica) verifyAdmitted() {
 		pool.verifying = nil
 		added := entries[:0]
 		for index, entry := range entries {
-			delete(pool.unverifiedByDigest, entry.Digest)
 			switch {
 			case entry.isFinished:
 			case results[index] != nil:
 				pool.finishEntry(entry, Result{Err: results[index]})
 			case pool.addVerified(entry):
-				added = append(added, entry)
+				if added = append(added, entry); r.machine.IsChainBlocked(entry.Operation.Chain) {
+					pool.blockedCount++
+				}
 			}
 		}
 		r.forwardOperations(added, r.proposer.leader)
@@ -189,22 +210,28 @@ func (r *Replica) verifyAdmitted() {
 
 // resolveOperations answers the operations that an applied batch executed.
 func (r *Replica) resolveOperations(authorizations []chain.Request) {
-	pool, now, resolvedCount := &r.mempool, r.config.Loop.Now(), 0
-	if len(pool.entries) == 0 {
+	pool, now := &r.mempool, r.config.Loop.Now()
+	if pool.count == 0 {
 		return
 	}
-	oldest := pool.listEntries()[0]
+	verified, resolvedCount, totalDelay := pool.listEntries(), 0, time.Duration(0)
 	for _, request := range authorizations {
-		if entry := pool.entries[request.Digest]; entry != nil && r.finishIfDecided(entry) {
-			if resolvedCount++; entry.arrivalTime.After(pool.servedTime) {
-				pool.servedTime = entry.arrivalTime
+		if entry := cmp.Or(pool.entries[request.Digest], pool.unverifiedByDigest[request.Digest]); entry != nil && r.finishIfDecided(entry) {
+			resolvedCount, totalDelay = resolvedCount+1, totalDelay+now.Sub(entry.arrivalTime)
+			if entry.checkTime.After(pool.servedTime) {
+				pool.servedTime = entry.checkTime
 			}
 		}
 	}
-	if oldest.isFinished {
+	if resolvedCount == 0 {
+		return
+	}
+	if len(verified) > 0 && verified[0].isFinished {
 		r.proposer.leaderTime = now
 	}
-	pool.limiter.recordCompletions(now, resolvedCount, now.Sub(pool.servedTime), operationDelayBatches*r.proposer.sizer.getTargetDuration(r.options))
+	targetDelay := operationDelayBatches * r.proposer.sizer.getTargetDuration(r.options)
+	pool.limiter.recordCompletions(now, resolvedCount, totalDelay/time.Duration(resolvedCount), targetDelay)
+	r.verifyAdmitted()
 }
 
 // finishIfDecided ends an admitted operation that the certified state decides,

@@ -15,6 +15,8 @@ const (
 	maxRoundHalvings = 4
 	// operationShareDivisor gives the part of a full batch that messages leave to operations.
 	operationShareDivisor = 4
+	// checkpointShareDivisor bounds the checkpoints, which come on top of the cost limit.
+	checkpointShareDivisor = 2
 )
 
 // batchSizer limits a proposal to what the committee can certify well within a round

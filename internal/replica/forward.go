@@ -33,25 +33,23 @@ func (r *Replica) sweepMempool() {
 	var overdue []*mempoolEntry
 	r.mempool.blockedCount = 0
 	for _, entry := range r.mempool.listEntries() {
-		if now.Sub(entry.arrivalTime) < r.options.MaintenanceInterval {
-			break
-		}
-		switch {
-		case r.finishIfDecided(entry):
+		switch isOverdue := now.Sub(entry.checkTime) >= r.options.MaintenanceInterval; {
+		case isOverdue && r.finishIfDecided(entry):
 		case r.machine.IsChainBlocked(entry.Operation.Chain):
 			r.mempool.blockedCount++
-		default:
+		case isOverdue:
 			overdue = append(overdue, entry)
 		}
 	}
+	r.verifyAdmitted()
 	lostCount := min(len(overdue), r.options.MaxBatchOperations)
 	if now.Sub(r.proposer.leaderTime) < r.options.MaintenanceInterval {
 		// A busy leader takes operations in order, so it lacks only those that it has passed over.
-		lostCount = sort.Search(lostCount, func(index int) bool { return !overdue[index].arrivalTime.Before(r.mempool.servedTime) })
+		lostCount = sort.Search(lostCount, func(index int) bool { return !overdue[index].checkTime.Before(r.mempool.servedTime) })
 	}
 	r.forwardOperations(overdue[:lostCount], r.proposer.leader)
 	timeout := r.options.CensorshipTimeout
-	if len(overdue) == 0 || now.Sub(overdue[0].arrivalTime) < timeout || now.Sub(r.proposer.leaderTime) < timeout {
+	if len(overdue) == 0 || now.Sub(overdue[0].checkTime) < timeout || now.Sub(r.proposer.leaderTime) < timeout {
 		return
 	}
 	r.machine.SuspectLeader(now)

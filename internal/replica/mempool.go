@@ -16,16 +16,15 @@ const (
 	// blockedChainDivisor limits the operations of chains that cannot get a quorum
 	// to this fraction of the mempool, since they stay until they expire.
 	blockedChainDivisor = 8
-	// maxVerifiedOperations bounds one signature check, so that a new leader can
-	// propose the start of a backlog while it checks the rest.
-	maxVerifiedOperations = 2048
+	// verifiedWindowBatches is the number of full batches whose operations a node checks and forwards ahead.
+	verifiedWindowBatches = 2
 )
 
 // mempool holds admitted operations, in order of arrival, until a certified
 // batch decides them or they expire.
 type mempool struct {
 	entries map[protocol.Hash]*mempoolEntry
-	// queue may still hold finished entries.
+	// queue and unverified may still hold finished entries.
 	queue []*mempoolEntry
 	// unverified waits for the signature check that precedes entries, and verifying is in it.
 	unverified, verifying []*mempoolEntry
@@ -33,9 +32,9 @@ type mempool struct {
 	unverifiedByDigest map[protocol.Hash]*mempoolEntry
 	// count and bytes include the entries that are not verified yet.
 	count, bytes int
-	// blockedCount is the number of entries that waited, at the last sweep, for a chain without a quorum.
+	// blockedCount is the number of entries whose chain has no quorum. Each sweep corrects it.
 	blockedCount int
-	// servedTime is the latest arrival time of an entry that a batch has executed.
+	// servedTime is the latest checkTime of an entry that a batch has executed.
 	servedTime time.Time
 	limiter    delayLimiter
 }
@@ -44,7 +43,9 @@ type mempoolEntry struct {
 	chain.Request
 	waiters     []resultWaiter
 	arrivalTime time.Time
-	isFinished  bool
+	// checkTime is when the signature check began, after which the entry is forwarded.
+	checkTime  time.Time
+	isFinished bool
 }
 
 type resultWaiter struct {
@@ -89,6 +90,7 @@ func (m *mempool) addVerified(entry *mempoolEntry) bool {
 		m.finishEntry(entry, Result{})
 		return false
 	}
+	delete(m.unverifiedByDigest, entry.Digest)
 	m.entries[entry.Digest], m.queue = entry, append(m.queue, entry)
 	return true
 }
@@ -96,6 +98,9 @@ func (m *mempool) addVerified(entry *mempoolEntry) bool {
 func (m *mempool) finishEntry(entry *mempoolEntry, result Result) {
 	if m.entries[entry.Digest] == entry {
 		delete(m.entries, entry.Digest)
+	}
+	if m.unverifiedByDigest[entry.Digest] == entry {
+		delete(m.unverifiedByDigest, entry.Digest)
 	}
 	m.count, m.bytes, entry.isFinished = m.count-1, m.bytes-entry.Operation.EncodedSize(), true
 	for _, waiter := range entry.waiters {

@@ -27,7 +27,7 @@ const (
 // delayLimiter bounds the waiting time in a queue that is persistently too long. It
 // then limits the queue to what completes within the target delay. See journal/overload.md.
 type delayLimiter struct {
-	targetDelay time.Duration
+	delay, targetDelay time.Duration
 	// completionRate is a moving average over a second, per second, as of completionTime.
 	completionRate float64
 	completionTime time.Time
@@ -37,14 +37,17 @@ type delayLimiter struct {
 	overloadTime time.Time
 }
 
-// recordCompletions notes that count items have left the queue, the newest of them after delay.
+// recordCompletions notes that count items have left the queue after delay.
 func (l *delayLimiter) recordCompletions(now time.Time, count int, delay, targetDelay time.Duration) {
 	if count == 0 {
 		return
 	}
 	elapsed := max(now.Sub(l.completionTime), 0)
 	l.completionRate = l.completionRate*math.Exp(-elapsed.Seconds()) + float64(count)
-	l.completionTime, l.targetDelay = now, targetDelay
+	if delay > l.delay {
+		elapsed *= 2 // The delay falls after a pause, and grows in an overload.
+	}
+	l.completionTime, l.delay, l.targetDelay = now, delay, targetDelay
 	if l.lateDuration += min(elapsed, overloadOnset/4); delay <= targetDelay {
 		l.lateDuration = 0
 	} else if l.lateDuration >= overloadOnset {

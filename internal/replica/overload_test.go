@@ -48,6 +48,21 @@ func TestSustainedOverloadKeepsQueuesShortAndEndsPromptly(t *testing.T) {
 	require.Zero(t, n.offerLoad(capacity/2, time.Second))
 }
 
+func TestBacklogIsCheckedAndForwardedOnlyAsItDrains(t *testing.T) {
+	const batchLimit, backlogCount = 8, 200
+	c := launchCluster(t, func(config *Config) { config.Options.MaxBatchOperations = batchLimit })
+	n := c.nodes[0]
+	c.nodes[2].loop.Pause()
+	c.nodes[3].loop.Pause()
+	require.Zero(t, n.offerLoad(backlogCount, time.Second))
+	require.Len(t, n.mempool.entries, verifiedWindowBatches*batchLimit)
+	c.nodes[2].loop.Resume()
+	c.nodes[3].loop.Resume()
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	require.Zero(t, n.mempool.count)
+	require.Empty(t, n.mempool.unverifiedByDigest)
+}
+
 func TestShortOutageRefusesNothing(t *testing.T) {
 	const capacity = 400
 	c := launchCluster(t, limitCapacity(capacity))

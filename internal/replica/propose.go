@@ -90,13 +90,14 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	selection := r.delivery.Select(min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
 	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / operationCost
 	input := worker.Input{
-		Timestamp:   max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
-		Epoch:       epoch,
-		Operations:  r.mempool.selectRequests(min(operationLimit, r.options.MaxBatchOperations), skipChain),
-		Messages:    selection.Messages,
-		Acks:        selection.Acks,
-		Checkpoints: r.takeRequestedCheckpoints(),
-		Skip:        skipChain,
+		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
+		Epoch:          epoch,
+		Operations:     r.mempool.selectRequests(min(operationLimit, r.options.MaxBatchOperations), skipChain),
+		Messages:       selection.Messages,
+		Acks:           selection.Acks,
+		Checkpoints:    r.takeRequestedCheckpoints(),
+		MaxCheckpoints: costLimit / checkpointShareDivisor,
+		Skip:           skipChain,
 	}
 	if changes := r.config.Verifier.ListEpochChanges(epoch.Epoch); len(changes) > 0 {
 		input.EpochChange = changes[0]
