@@ -71,6 +71,9 @@ func (s *simulation) injectPowerLoss(*node) bool {
 }
 
 func (s *simulation) wipeNode(n *node) {
+	if s.proposedEpoch != nil {
+		s.recordEvent("wipe during a committee change", "node", n.Name)
+	}
 	s.replaceDisk(n, newDisk(n.faults))
 	n.isCorrupt = false
 }
