@@ -104,7 +104,7 @@ type ProposalOptions struct {
 
 // DefaultProposalOptions returns the production settings.
 func DefaultProposalOptions() ProposalOptions {
-	return ProposalOptions{SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 32 << 20, RelayWait: 30 * time.Millisecond}
+	return ProposalOptions{SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 6 << 20, RelayWait: 30 * time.Millisecond}
 }
 
 // ShouldSplitChecks reports whether a batch of operationCount operations is large

@@ -36,7 +36,7 @@ func testLoopContract(t *testing.T, loop Loop, advanceTime func(time.Duration), 
 
 func TestRunnerKeepsTheLoopContract(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runner := NewRunner()
+		runner := NewRunner(NewLimiter(2))
 		testLoopContract(t, runner, time.Sleep, runner.Stop)
 	})
 }
@@ -74,4 +74,26 @@ func TestOffloadOrderDependsOnlyOnSeed(t *testing.T) {
 	require.Equal(t, recordOrder(1), recordOrder(1))
 	require.NotEqual(t, recordOrder(1), recordOrder(2))
 	require.False(t, slices.IsSorted(recordOrder(1)))
+}
+
+func TestLimiterDelaysOnlyRunnersThatAreNotUrgent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slotCount = 2
+		limiter, release := NewLimiter(slotCount), make(chan struct{})
+		var startedCount atomic.Int64
+		startWork := func(isUrgent bool) int {
+			runner := NewRunner(limiter)
+			t.Cleanup(runner.Stop)
+			runner.SetUrgent(isUrgent)
+			go runner.RunParallel(1, func(int) { startedCount.Add(1); <-release })
+			synctest.Wait()
+			return int(startedCount.Load())
+		}
+		counts := []int{startWork(true), startWork(false), startWork(false), startWork(true)}
+		close(release)
+		synctest.Wait()
+		require.Equal(t, []int{1, 2, 2, 3}, counts)
+		require.EqualValues(t, 4, startedCount.Load())
+		require.Empty(t, limiter)
+	})
 }

@@ -17,11 +17,13 @@ type Runner struct {
 	active sync.WaitGroup
 
 	busyNanoseconds atomic.Int64
+	limiter         Limiter
+	isUrgent        atomic.Bool
 }
 
 // NewRunner starts a loop. The caller must call Stop.
-func NewRunner() *Runner {
-	r := &Runner{wakeup: make(chan struct{}, 1)}
+func NewRunner(limiter Limiter) *Runner {
+	r := &Runner{limiter: limiter, wakeup: make(chan struct{}, 1)}
 	r.active.Go(r.runTasks)
 	return r
 }
@@ -39,6 +41,9 @@ func (r *Runner) Stop() {
 
 // BusyTime returns the total time that the loop has spent in tasks.
 func (r *Runner) BusyTime() time.Duration { return time.Duration(r.busyNanoseconds.Load()) }
+
+// SetUrgent chooses whether RunParallel proceeds when the limiter has no free slot.
+func (r *Runner) SetUrgent(isUrgent bool) { r.isUrgent.Store(isUrgent) }
 
 // Now implements Loop.
 func (*Runner) Now() time.Time { return time.Now() }
@@ -86,20 +91,30 @@ func (r *Runner) Offload(work, done func()) {
 
 // RunParallel implements Loop. The caller takes part, and waits only for calls
 // that have started, so on a busy machine it costs no more than a sequential loop.
-func (*Runner) RunParallel(count int, work func(index int)) {
+func (r *Runner) RunParallel(count int, work func(index int)) {
+	if count == 0 {
+		return
+	}
 	var nextIndex atomic.Int64
 	var remaining sync.WaitGroup
 	remaining.Add(count)
-	claimWork := func() {
+	claimWork := func(hasSlot bool) {
 		for index := nextIndex.Add(1) - 1; index < int64(count); index = nextIndex.Add(1) - 1 {
 			work(int(index))
 			remaining.Done()
 		}
+		if hasSlot {
+			r.limiter.releaseSlot()
+		}
 	}
+	isUrgent := r.isUrgent.Load()
+	callerHasSlot := r.limiter.acquireSlot(!isUrgent)
 	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
-		go claimWork()
+		if hasSlot := r.limiter.acquireSlot(false); hasSlot || isUrgent {
+			go claimWork(hasSlot)
+		}
 	}
-	claimWork()
+	claimWork(callerHasSlot)
 	remaining.Wait()
 }
 

@@ -81,7 +81,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 			return err
 		}
 		if repairCount == 0 {
-			n.tuning.Runtime.configureGarbageCollector()
+			n.tuning.Runtime.configureGoRuntime()
 		}
 		n.warnings.setWarning(warningStorage, storageFailure)
 		if err := n.runServices(ctx); !errors.Is(err, errRepairNeeded) {

@@ -25,6 +25,7 @@ type replicaSet struct {
 	transport   *peer.Transport
 	budget      *statesync.Budget
 	partitions  map[protocol.PartitionID]hostedPartition
+	limiter     eventloop.Limiter
 	hasRejoined atomic.Bool
 }
 
@@ -71,7 +72,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	}
 	set := &replicaSet{
 		directory: directory, budget: statesync.NewBudget(n.tuning.Runtime.RestoreSlots, n.tuning.Runtime.DownloadSlots, n.tuning.Runtime.UploadSlots),
-		partitions: map[protocol.PartitionID]hostedPartition{},
+		limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{},
 	}
 	set.transport, err = peer.NewTransport(peer.Config{
 		PrivateKey: n.privateKey, Partitions: n.partitionIDs, Address: n.findOwnEntry().PeerAddress,
@@ -101,7 +102,7 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 	if err != nil {
 		return err
 	}
-	loop := eventloop.NewRunner()
+	loop := eventloop.NewRunner(set.limiter)
 	n.addStopper(loop.Stop)
 	opened, err := replica.New(replica.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Partition: partition, Signer: n.signer,
@@ -111,6 +112,7 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 		ImportGenesis: func() error {
 			return genesis.ImportPartition(n.genesis, partition, genesis.IterateFile(n.config.AccountsFile), store)
 		},
+		SetUrgent:      loop.SetUrgent,
 		IsRejoining:    set.isRejoining,
 		CheckResources: func() error { return n.warnings.getWarning(warningResources) },
 		Faults:         n.faults, Observer: n.newObserver(), Logger: n.logger.With("partition", partition),

@@ -26,6 +26,12 @@ const (
 // minFreeDiskDivisor caps MinFreeDiskBytes at a fraction of a small disk.
 const minFreeDiskDivisor = 20
 
+// maxSpareThreads bounds the default of Threads above the number of cores.
+const maxSpareThreads = 2
+
+// coreCount is read before a node sets GOMAXPROCS.
+var coreCount = runtime.GOMAXPROCS(0)
+
 // Tuning is what the [tuning] section can override.
 type Tuning struct {
 	Runtime RuntimeOptions
@@ -47,6 +53,11 @@ type RuntimeOptions struct {
 	// The node admits no operations above MaxLiveHeapBytes or below MinFreeDiskBytes.
 	MaxLiveHeapBytes uint64
 	MinFreeDiskBytes uint64
+	// Threads replaces GOMAXPROCS. With more threads than cores, the kernel runs a short
+	// task at once, where Go would queue it behind long ones. See journal/compute-slots.md.
+	Threads int
+	// ComputeSlots bounds the cores that execute and check the batches of other leaders at once.
+	ComputeSlots int
 	// RestoreSlots bounds the partitions that download a pivot or replay its tail at once.
 	RestoreSlots int
 	// DownloadSlots and UploadSlots bound the snapshot chunks that all partitions hold in memory.
@@ -61,12 +72,14 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	tuning := Tuning{
 		Runtime: RuntimeOptions{
 			SiblingTimeout:   500 * time.Millisecond,
-			GCPercent:        400,
+			GCPercent:        200,
 			GoMemoryBytes:    goMemoryPercent * percentBytes,
 			HugePageBytes:    goMemoryPercent * percentBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
 			MinFreeDiskBytes: 1 << 30,
-			RestoreSlots:     max(partitionCount/4, runtime.GOMAXPROCS(0)/2) + 1,
+			Threads:          coreCount + min(coreCount, maxSpareThreads),
+			ComputeSlots:     coreCount - coreCount/4,
+			RestoreSlots:     max(partitionCount/4, coreCount/2) + 1,
 			DownloadSlots:    24,
 			UploadSlots:      2,
 		},
@@ -81,8 +94,9 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	return tuning, tuning.validate()
 }
 
-func (o *RuntimeOptions) configureGarbageCollector() {
+func (o *RuntimeOptions) configureGoRuntime() {
 	_ = hugepage.AdviseHeap(o.HugePageBytes) // A kernel without huge pages is only slower.
+	runtime.GOMAXPROCS(o.Threads)
 	debug.SetGCPercent(o.GCPercent)
 	debug.SetMemoryLimit(o.GoMemoryBytes)
 }

@@ -106,6 +106,9 @@ type Config struct {
 	CheckResources func() error
 	// IsRejoining, if set, reports that a partition of the node has not caught up since it started.
 	IsRejoining func() bool
+	// SetUrgent, if set, learns whether the replica leads or replays. Its work then
+	// precedes that of replicas which only vote.
+	SetUrgent func(bool)
 
 	// Faults and Observer may be nil.
 	Faults   *fault.Injector

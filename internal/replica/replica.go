@@ -168,6 +168,9 @@ func (r *Replica) runTask(task func()) {
 	}
 	if r.failure == nil {
 		r.followLeader()
+		if r.config.SetUrgent != nil {
+			r.config.SetUrgent(r.proposer.leader == r.self || !r.isParticipating())
+		}
 		r.continueStartup()
 		r.fetchMissingBatches()
 		r.flushLog()

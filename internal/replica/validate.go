@@ -10,9 +10,17 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// signatureGroupSize is the size above which a batch verification gains little
-// per signature, so that larger sets are split over cores.
-const signatureGroupSize = 512
+// Signatures are verified in groups, on several cores. The cost per signature hardly
+// changes between half and three times the small size, or above the large one.
+const smallSignatureGroup, largeSignatureGroup = 64, 384
+
+func countSignatureGroups(signatureCount int) int {
+	size := largeSignatureGroup
+	if signatureCount <= 3*smallSignatureGroup {
+		size = smallSignatureGroup
+	}
+	return (signatureCount + size - 1) / size
+}
 
 // queueValidation first handles the messages that wait for the loop. If they
 // certify the height, a node that has fallen behind saves the checks and the votes.
@@ -119,7 +127,7 @@ func (r *Replica) validateProposal(proposal consensus.Validation) (missingSource
 // authorized. It is safe to call outside the loop.
 func (r *Replica) verifyAuthorizations(requests []chain.Request) []error {
 	results := make([]error, len(requests))
-	groupCount := (len(requests) + signatureGroupSize - 1) / signatureGroupSize
+	groupCount := countSignatureGroups(len(requests))
 	r.config.Loop.RunParallel(groupCount, func(group int) {
 		start, end := group*len(requests)/groupCount, (group+1)*len(requests)/groupCount
 		checks, indexes := make([]protocol.SignatureCheck, 0, end-start), make([]int, 0, end-start)
