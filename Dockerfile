@@ -4,13 +4,14 @@ COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
 ARG VERSION=devel
-RUN make build VERSION="$VERSION" && mkdir -p /state/cairn
+RUN make build VERSION="$VERSION" && mkdir -p /writable/var/lib/cairn /writable/tmp
 
 FROM scratch
 # A node needs the root certificates to forward requests to https addresses.
 COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /source/bin/cairn /source/LICENSE /source/NOTICE /
-COPY --from=build --chown=65532:65532 /state/ /var/lib/
+# "archive verify" and "demo" need /tmp.
+COPY --from=build --chown=65532:65532 /writable/ /
 USER 65532:65532
 VOLUME /var/lib/cairn
 EXPOSE 7400 7401

@@ -47,6 +47,9 @@ func newStatementCommand() *cobra.Command {
 		if err := errors.Join(idErr, fromErr, toErr); err != nil {
 			return err
 		}
+		if from.After(time.Now()) {
+			return fmt.Errorf("--from %s is in the future", *fromText)
+		}
 		if *outputPath == "" {
 			if command.Flags().Changed(jsonFlag) {
 				return errors.New("--json needs --output, because the CSV would use standard output")

@@ -97,6 +97,7 @@ func TestPayrollReceiptAndStatement(t *testing.T) {
 	n.requireReport("statement 3 --output "+writeFile(t, ""), 0, `{"rows": 2, "opening_balance": 100000, "closing_balance": 100000}`)
 	n.requireReport("statement 1 --to 31.1.2020 --output "+writeFile(t, ""), 0, `{"rows": 0, "closing_balance": 100000, "end": "2020-02-01T00:00:00.000Z"}`)
 	n.requireFailure("statement 1 --from 01/02/2027", "unambiguous")
+	n.requireFailure("statement 1 --from 2999-01-01", "in the future")
 
 	n.stopNodes(n.ListNodes()...)
 	require.Equal(t, online, n.requireReport("receipt verify "+receipt, 0, `{}`))
