@@ -35,6 +35,13 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 	return nil
 }
 
+// isCommitSkippable limits the signature checks of a node that is still restoring
+// its ledger. A later certificate authenticates a skipped batch by parent hashes,
+// and the protocol treats a skipped message like a lost one.
+func (m *Machine) isCommitSkippable(header *protocol.Header) bool {
+	return !m.ready && header.Height > m.highest.Header.Height && m.now.Sub(m.highestTime).Abs() < m.config.Timing.RoundTimeout/2
+}
+
 // isRetired reports whether this partition is known to have left epoch. The
 // signatures of a retired committee can neither advance nor halt it.
 func (m *Machine) isRetired(epoch protocol.Epoch) bool {
@@ -85,7 +92,7 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 		certified.Body = m.findDeferredBody(certificate)
 	}
 	m.output.Certified = append(m.output.Certified, certified)
-	m.highest = certificate
+	m.highest, m.highestTime = certificate, m.now
 	m.pruneDeferredMessages()
 	if certificate.Header.NextEpoch() > m.getLatestEpoch() {
 		m.requestEpochs(from)

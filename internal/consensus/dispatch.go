@@ -20,6 +20,9 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message) err
 	case *voteMessage:
 		return m.handleVote(from, message)
 	case *commitMessage:
+		if m.isCommitSkippable(&message.Header) {
+			return nil
+		}
 		return m.handleCertificate(from, &message.Certificate)
 	case *fenceAnswer:
 		return m.handleFenceAnswer(from, message)

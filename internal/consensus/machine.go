@@ -32,6 +32,9 @@ type Machine struct {
 	counters Counters
 	haltErr  error
 
+	// highestTime is when a received certificate last raised highest.
+	highestTime time.Time
+
 	ready  bool
 	intact bool
 	// stateChanged makes the next Output carry the voting state.

@@ -75,6 +75,23 @@ func TestProposalOfNonLeaderIsRejected(t *testing.T) {
 	require.Empty(t, followers[1].machine.TakeOutput().Validate)
 }
 
+func TestOnlyARestoringNodeSkipsCertificates(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	leader, receiver, header := c.findLeader(), c.listFollowers()[0], buildProposal(t, c).header
+	isNextAccepted := func() bool {
+		header.Height += 2
+		require.NoError(t, deliverMessage(leader, receiver, &commitMessage{*c.signCertificate(header, protocol.PhaseCommit)}))
+		return receiver.machine.HighestCertificate().Header.Height == header.Height
+	}
+	require.True(t, isNextAccepted())
+	require.True(t, isNextAccepted())
+	receiver.machine.SetReady(receiver.getTime(), false)
+	require.False(t, isNextAccepted())
+	receiver.clockOffset += receiver.machine.config.Timing.RoundTimeout / 2
+	require.True(t, isNextAccepted())
+}
+
 func TestForgedCertificatesAreRejected(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
