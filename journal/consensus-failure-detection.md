@@ -69,3 +69,20 @@ only on request, so the extra attempts are small messages.
 Timing out on suspicion does not work. A censoring leader keeps advancing the height, which voids each timeout, and
 a node that times out at every height stops voting and costs the margin. Suspicion is instead an announcement that
 lasts for the term and has no effect until f+1 members make it.
+
+## Where a failover's time goes
+
+**Measured** on real processes: 10 validators on seven cores, 2 partitions, 2,000 payments/s, six faults of each kind.
+
+| Leader | Gap between batches | Slowest payment |
+|---|---|---|
+| No fault | | 149 to 219 ms |
+| Killed | 50 to 69 ms | 176 to 229 ms |
+| Paused | 518 to 552 ms | 672 to 758 ms |
+
+After a pause, 500 ms are the timeout. The new leader's first batch is usually empty, because it proposes before the forwarded
+operations arrive, which costs about 50 ms. The rest is the payment's own two or three batches. We left the timeout as it is:
+a batch on 40 machines took 350 to 430 ms at p99 (from [another entry](latency-at-40-machines.md)), so a shorter one risks replacing working leaders.
+
+The timeout used to halve once per four timeouts, so it needed 42 s to return from 16 s (calculated), and the next outage started from a high
+value. Eight batches and 2 s now set it from their slowest step.

@@ -1,7 +1,7 @@
 # Delivery retries and leader changes
 
 All figures are measured by `go test -v ./internal/delivery`: four members and two partitions on a virtual clock, with
-20 ms batches. The first version is commit 35d9698.
+20 ms batches. The first version is commit 35d9698. [Ordered retries](delivery-backlog.md) later replaced the outbox scans.
 
 ## Retries grew with the backlog
 

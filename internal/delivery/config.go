@@ -22,6 +22,8 @@ const (
 	maxProvenEntries    = 1024
 	maxInboxBytes       = 32 << 20
 	maxMisdirectedBytes = 8 << 20
+	// maxForwardCount lets a delivery follow several quick leader changes.
+	maxForwardCount = 3
 	// For each destination, a retry tick examines about maxScannedMessages messages
 	// and reads at most maxRetriedBatches batches.
 	maxScannedMessages    = 1 << 14
@@ -41,8 +43,8 @@ const (
 
 // Options holds the intervals of a Service.
 type Options struct {
-	// RetryInterval is the age from which an unacknowledged message can count as
-	// lost, and the shortest period of further retries.
+	// RetryInterval is the age from which an unacknowledged message counts as lost, or
+	// twice that age if a later one has an ack. It is also the shortest period of further retries.
 	RetryInterval time.Duration
 	// Retention is how long a source keeps batches for a destination whose
 	// leader fails, and how long an inbox keeps messages that wait for earlier ones.

@@ -1,5 +1,5 @@
 // Package delivery moves certified messages and acks between the chains of a
-// network. It owns both kinds of message proof, the retries that outboxes drive,
+// network. It owns both kinds of message proof, the index of unacknowledged messages and their retries,
 // the leader's inbox, and the evidence that accompanies a proposal.
 //
 // Delivery affects only liveness. A recipient consumes just the next sequence of

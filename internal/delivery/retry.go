@@ -87,7 +87,7 @@ func (s *Service) detectLoss(stream *stream, now time.Time) {
 	lostCount := stream.countBatchesUntil(now.Add(-s.config.Options.RetryInterval))
 	if s.isAcknowledging(stream, now) {
 		skippedCount, _ := stream.findBatch(stream.highestAckedHeight)
-		lostCount = min(lostCount, skippedCount)
+		lostCount = min(skippedCount, stream.countBatchesUntil(now.Add(-s.config.Options.RetryInterval/2)))
 	}
 	if lostCount > 0 {
 		stream.lostHeight = max(stream.lostHeight, stream.batches[lostCount-1].height)
@@ -129,8 +129,9 @@ func (s *Service) updateInFlight(stream *stream, now time.Time) (weight int) {
 	for len(stream.inFlight) > 0 && min(now.Sub(stream.inFlight[0].sendTime), now.Sub(stream.progressTime)) >= interval {
 		stream.inFlight, pass.hasExpiredRetry = stream.inFlight[1:], true
 	}
-	if len(stream.inFlight) == 0 && pass.nextHeight >= pass.endHeight && now.Sub(pass.startTime) >= interval &&
-		len(stream.batches) > 0 && stream.batches[0].height <= stream.lostHeight {
+	if now.Sub(pass.startTime) < interval {
+		pass.endHeight = stream.lostHeight + 1
+	} else if len(stream.inFlight) == 0 && pass.nextHeight >= pass.endHeight && len(stream.batches) > 0 && stream.batches[0].height <= stream.lostHeight {
 		stream.startPass(now, false)
 	}
 	for _, retry := range stream.inFlight {
@@ -171,7 +172,8 @@ func (s *stream) advancePass() (*pendingBatch, protocol.Ack) {
 		return nil, protocol.Ack{}
 	}
 	batch := s.batches[index]
-	if !found {
+	// A rebuilt outbox can bring back, with fewer messages, a batch that acks had removed.
+	if !found || pass.nextIndex >= len(batch.identities) {
 		pass.nextHeight, pass.nextIndex = batch.height, 0
 	}
 	if pass.nextIndex == 0 {

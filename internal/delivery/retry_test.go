@@ -64,3 +64,16 @@ func TestLostPaymentDoesNotWaitForTheBacklogOfAStoppedChain(t *testing.T) {
 	c.RunFor(withRetries)
 	require.Equal(t, 1, c.destination.countCredits())
 }
+
+func TestConsecutiveLostBatchesCostLessThanOneRetryInterval(t *testing.T) {
+	const lostCount, laterCount = 15, 35
+	c := newClusterWithDistinctLeaders(t)
+	recipient := c.destination.addChains(1)[0]
+	c.destination.isIsolated = true
+	c.certifyPayments(lostCount, c.source.addChains(1), recipient)
+	c.destination.isIsolated = false
+	for range laterCount {
+		c.certifyPayments(1, c.source.addChains(1), recipient)
+	}
+	c.requireDelivered(lostCount+laterCount, withoutRetry)
+}

@@ -63,7 +63,7 @@ func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
 	s.misdirected = misdirectedQueue{}
 	if !s.isLeader() {
 		for _, entry := range s.inbox.takeEntries() {
-			s.config.Send(leader, s.config.Partition, entry.AppendTo([]byte{kindForwardedDelivery}))
+			s.config.Send(leader, s.config.Partition, entry.AppendTo([]byte{kindForwardedDelivery, 1}))
 		}
 	} else if afterTimeout {
 		for partition := range s.routes {
@@ -75,14 +75,16 @@ func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
 
 // HandleMessage processes a payload from another Service and retains it.
 func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
-	if len(payload) == 0 || len(payload) > maxDeliveryBytes {
-		return fmt.Errorf("%w: payload has %d bytes, expected 1 to %d", ErrInvalidDelivery, len(payload), maxDeliveryBytes)
+	if len(payload) < 2 || len(payload) > maxDeliveryBytes {
+		return fmt.Errorf("%w: payload has %d bytes, expected 2 to %d", ErrInvalidDelivery, len(payload), maxDeliveryBytes)
 	}
 	switch kind := payload[0]; kind {
 	case kindLeaderNotice:
 		return s.handleLeaderNotice(from, payload[1:])
-	case kindDelivery, kindForwardedDelivery:
-		return s.handleEnvelope(from, payload[1:], kind == kindForwardedDelivery)
+	case kindDelivery:
+		return s.handleEnvelope(from, payload[1:], 0)
+	case kindForwardedDelivery:
+		return s.handleEnvelope(from, payload[2:], min(payload[1], maxForwardCount))
 	case kindCertifiedNotice:
 		return s.handleCertifiedNotice(from, payload[1:])
 	case kindCertificateRequest:
@@ -94,7 +96,7 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 	}
 }
 
-func (s *Service) handleEnvelope(from protocol.PublicKey, encoded []byte, isForwarded bool) error {
+func (s *Service) handleEnvelope(from protocol.PublicKey, encoded []byte, forwardCount uint8) error {
 	received, err := codec.Decode[envelope](encoded)
 	switch {
 	case err != nil:
@@ -105,16 +107,16 @@ func (s *Service) handleEnvelope(from protocol.PublicKey, encoded []byte, isForw
 		s.repairFirstSenders(from, received)
 		return s.admitEnvelope(received)
 	}
-	payload, now := append([]byte{kindForwardedDelivery}, encoded...), s.config.Loop.Now()
+	payload, now := append([]byte{kindForwardedDelivery, forwardCount + 1}, encoded...), s.config.Loop.Now()
 	s.misdirected.payloads = append(s.misdirected.payloads, timedPayload{payload, now})
 	s.misdirected.bytes += len(payload)
 	s.misdirected.dropOldest(now.Add(-s.config.Options.Retention))
-	if isForwarded {
+	if forwardCount == maxForwardCount {
 		return nil
 	}
 	notice := leaderNotice{partition: s.config.Partition, leader: s.findLeader(s.config.Partition)}
 	s.config.Send(notice.leader, notice.partition, payload)
-	if source := received.delivery.Certificate.Header.Partition; int(source) < len(s.routes) {
+	if source := received.delivery.Certificate.Header.Partition; forwardCount == 0 && int(source) < len(s.routes) {
 		s.config.Send(from, source, notice.AppendTo([]byte{kindLeaderNotice}))
 	}
 	return nil

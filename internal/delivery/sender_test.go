@@ -59,3 +59,19 @@ func TestLostLeaderNoticeDelaysOnlyTheFirstPayment(t *testing.T) {
 	c.submitPayment()
 	c.requireDelivered(2, withoutRetry)
 }
+
+func TestInboxFollowsTwoQuickLeaderChanges(t *testing.T) {
+	c := newCluster(t)
+	recipient := c.destination.addChains(1)[0]
+	c.destination.stoppedChains[recipient] = true
+	c.source.submitTransfer(c.source.addChains(1)[0], recipient)
+	c.RunFor(withoutRetry)
+	clear(c.destination.stoppedChains)
+	c.source.isIsolated, c.destination.leader = true, 2
+	c.destination.services[0].SetLeader(c.keys[1], false)
+	for _, service := range c.destination.services[1:] {
+		service.SetLeader(c.keys[2], false)
+	}
+	c.RunFor(withoutRetry)
+	require.Equal(t, 1, c.destination.countCredits())
+}

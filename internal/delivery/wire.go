@@ -8,7 +8,8 @@ import (
 // The first byte of a payload.
 const (
 	kindDelivery = iota + 1
-	// kindForwardedDelivery is forwarded again only at a leader change, so routing cannot loop.
+	// kindForwardedDelivery precedes the number of times that the delivery was forwarded. From
+	// maxForwardCount on, it travels again only at a leader change, so routing cannot loop.
 	kindForwardedDelivery
 	kindLeaderNotice
 	// kindCertifiedNotice and kindCertificateRequest precede a list of header hashes.

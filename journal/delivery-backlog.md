@@ -1,0 +1,59 @@
+# Draining a delivery backlog
+
+## Problem
+
+On separate machines a backlog drained at 4,000 to 5,000 payments/s, and at 1,000/s on starved hosts. In a profile of
+40 validators, one slow second tipped two partitions into a backlog that never cleared, and outbox scans took 18% of all CPU time.
+
+Other figures are **measured** with four validators of `GOMAXPROCS` 1 on four cores, unless marked. The machine and its disk were
+shared. `cairn localnet fault hold-delivery` built the backlog under `cairn load --rate 6000 --wait sent`.
+
+With 100,000 chains, a hold of 15 s left 90,000 messages, and 80 s later there were 105,000. Without any load the validators were
+sending 40,000 checkpoint proofs and 158 MB per second, for 1,100 credits.
+
+| Cause | Effect |
+|---|---|
+| Every node decoded every overdue outbox entry each second, on its loop | The batch rate fell from 120/s to 41/s during the hold alone |
+| A message was overdue after 1 s, also in the destination's inbox | Retries grew when the destination was slow |
+| Retries left in the order of senders | The leader held thousands of deliveries that waited for earlier ones |
+| Below `replay_from`, 15 to 30 s back, each sender needed its own proof, and a proposal took 128 | At most 3,200 senders a second at 25 batches/s (estimated), which matches the machines |
+
+## Options
+
+**The destination pulls source batches.** Not built. Certified state does not say which source heights a partition has consumed, so a
+new leader must ask the source anyway. One stopped recipient would also hold the cursor back forever.
+
+**The source indexes what is unacknowledged, and acks pace its retries.** Chosen; see [the rules](../docs/internals/backlogs.md). It
+adds no message kind and no stored state. The index takes 0.8% to 1.1% of a node's CPU time under steady load.
+
+## Results
+
+Alternating runs of one commit, with and without this change and those in [overload.md](overload.md). 25,000 chains.
+
+| Case | Before | After |
+|---|---|---|
+| 8 partitions, hold of 25 s, load for 15 s more | 199,000, 184,000 and 210,000 left after 35 s | 153,000 drained in 17.2, 18.6 and 17.8 s |
+| 2 partitions, hold of 40 s, half to one merchant, no more load; one run | 99,000 of 240,000 left after 19 s: 7,400/s | 234,000 drained in 6.8 s: 34,000/s |
+
+The same validators settle at most about 13,000 new payments/s, so a held payment now costs less than half of a new one.
+
+## Wrong guesses
+
+- We expected ordered retries to be enough. Alone, they drained the first case above in 38 s instead of never, but batches
+  of 16,384 messages outlasted the round timeout, and each stall looked like a loss. With short batches, admission control and a window
+  that follows the ack rate, it took 24 s (one run each).
+- The first probe of a stopped recipient was its whole batch, so probes grew with the batch: 51 KB/s for 1,000 senders. A probe of an
+  old, large batch is now a checkpoint proof.
+- A pass first ended at the batches that were lost when it began. Those lost 100 ms later waited a second interval. We infer that this
+  was part of an incident of 2.3 s on 40 machines, in which a forwarded delivery also stopped at a leader that had just resigned. A young pass now grows, and
+  a delivery follows up to three leaders.
+
+## The leader's selection
+
+The leader read each message's channel before execution read it again. It now passes first deliveries that arrive in order
+straight on, and reads channels only after execution has skipped one. The index tells which acks are applied. `Select` fell from 1.5% to
+0.5% of a node's CPU time (one run each).
+
+## What is left
+
+Each destination's sender reads and decodes a lost batch separately. That took 10% of a node's CPU time during a drain with 8 partitions on 4 validators.
