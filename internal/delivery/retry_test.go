@@ -27,11 +27,14 @@ func (p *partition) countRetries() (count int) {
 }
 
 func TestCheckpointedBacklogIsSentAboutOncePerBatch(t *testing.T) {
-	const batchCount, payerCount = 500, 20
+	const batchCount, payerCount = 500, 10
 	c := newClusterWithDistinctLeaders(t)
 	c.destination.isIsolated = true
 	firstHeight := c.source.tip.Header.Height + 1
-	c.certifyPayments(batchCount, c.source.addChains(payerCount), c.destination.addChains(1)[0])
+	merchant := c.destination.addChains(1)[0]
+	for range batchCount {
+		c.certifyPayments(1, c.source.addChains(payerCount), merchant)
+	}
 	c.source.isCheckpointDue, c.source.retainsLog = true, true
 	c.RunFor(time.Second)
 	require.Equal(t, firstHeight, c.source.services[0].FindRetentionFloor())

@@ -120,7 +120,8 @@ func (p *process) openReplicas(d *disk) (err error) {
 	if p.verifier, err = protocol.NewVerifier(s.genesis, scheme{}, nil); err != nil {
 		return err
 	}
-	store, budget := storage.NewStore(d.engine, n.faults), statesync.NewBudget(1, 4, 2)
+	restoreSlots := 1 + n.index%2*s.genesis.PartitionCount // Every other node restores all its partitions at once.
+	store, budget := storage.NewStore(d.engine, n.faults), statesync.NewBudget(restoreSlots, 4, 2)
 	if err := store.LoadEpochChanges(p.verifier); err != nil {
 		return err
 	}
