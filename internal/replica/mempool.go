@@ -68,9 +68,11 @@ func newMempool() mempool {
 }
 
 // findCopy returns the entry, verified or not, with the digest and the signature of request, or nil.
+// Neither covers the approvals of a committee change, so only a verified one counts as its copy.
 func (m *mempool) findCopy(request *chain.Request) *mempoolEntry {
 	for _, entry := range [...]*mempoolEntry{m.entries[request.Digest], m.unverifiedByDigest[request.Digest]} {
-		if entry != nil && entry.Operation.Signature == request.Operation.Signature {
+		if entry != nil && entry.Operation.Signature == request.Operation.Signature &&
+			(request.Operation.Change == nil || entry == m.entries[request.Digest]) {
 			return entry
 		}
 	}
