@@ -25,7 +25,7 @@ chains become active. `TestReplacedHeadsReleaseDiskSpaceWhenEveryChainIsActive` 
 Peak resident memory rose by about 1 MiB a minute in the second run, and similarly in the first. In a further run of four
 minutes with checkpoints ten times as frequent, resident memory was 108, 181, 209 and 208 MiB at intervals of 47 s, while the
 live Go heap stayed at 22 to 25 MB. Its profile grew only in log write buffers and in a bounded LRU cache of hashes (2 MB).
-That suggests caches that are still filling, and does not exclude a slow leak. A run of several hours would tell.
+That suggested caches that were still filling. Finer profiles found [two such caches and a leak](soak-memory.md).
 
 ## Calls
 
