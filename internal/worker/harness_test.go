@@ -232,12 +232,17 @@ func (n *testNetwork) certifyBatch(leader *testNode, elapsed time.Duration, task
 	}
 	n.subject.loop.runTasks(taskCount)
 	excluded := n.subject.ListExcluded(built)
+	n.commitBatch(built, batch)
+	return excluded
+}
+
+// commitBatch commits batch on both nodes. execution is that of the subject.
+func (n *testNetwork) commitBatch(execution *Execution, batch *protocol.CertifiedBatch) {
 	n.batches = append(n.batches, batch)
-	require.NoError(n.t, n.subject.Commit(built, batch.Certificate))
+	require.NoError(n.t, n.subject.Commit(execution, batch.Certificate))
 	require.NoError(n.t, n.reference.Commit(n.reference.executeBatch(batch), batch.Certificate))
 	n.reference.loop.runUntilIdle()
 	n.deliverOutputs(batch.Body)
-	return excluded
 }
 
 func (n *testNetwork) deliverOutputs(body *protocol.Body) {
