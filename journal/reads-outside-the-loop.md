@@ -46,5 +46,13 @@ thread is idle, or every 10 ms, and a batch occupies all threads. These are p99 
 | | after | 34 | 31 | 94 |
 
 With 12 threads on 4 cores, the empty call's p99 was 6.1 and 6.7 ms, against 7.6 and 13.8 with 4 threads, on a busy machine.
+The node now has more threads than cores. With that (917dcfa), one validator of 4 cores at 20,000/s gave these p99s on three VMs:
 
-A command cannot meet the goal: `cairn version` alone takes 14 to 20 ms.
+| Version | Empty call | Balance | Lookup |
+|---|---|---|---|
+| 2553d8b | 11.4, 10.1, 12.9 | 29.5, 18.3, 38.5 | 60.4, 33.0, 59.9 |
+| 917dcfa | 8.2, 8.1, 6.9 | 8.6, 8.8, 9.4 | 19.9, 24.4, 16.2 |
+
+Lookups still miss the goal. The next suspect is their direct reads, which share the disk with the log's writes.
+
+A command cannot meet the goal: `cairn version` alone takes 13 to 23 ms.
