@@ -74,3 +74,9 @@ payment stalls. No local test had reached a backlog of that size.
 
 The other 31 partitions retried their deliveries. Each refused delivery scanned the whole inbox, and deliveries were
 handled ahead of waiting votes, so every round timed out. Commit b39972e removes the scan and keeps deliveries from delaying votes.
+
+## A restoring node crashed after a pause
+
+In `make test` on two cores, one of 29 joiners hit a nil pointer. `sendRequest` checked the request's timeout at once, and
+that check also created the timer. A process that was descheduled for the whole timeout in between cancelled a timer that
+did not exist. The timer is now created unconditionally. The simulator cannot find this, because its clock stands still within a task.

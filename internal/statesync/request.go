@@ -53,7 +53,8 @@ func (d *download) sendRequest() bool {
 		chosen.requestCount++
 		message := chunkRequest{id: request.id, lease: newLeaseRequest(d.pivot), items: queued.items}
 		s.sendPayload(chosen.key, message.AppendTo([]byte{kindChunkRequest}))
-		d.checkTimeout(request)
+		timeout := s.config.Budget.history.computeTimeout(s.config.Options.ChunkTimeout)
+		request.cancelTimer = s.config.Loop.Schedule(timeout, func() { d.checkTimeout(request) })
 		return true
 	}
 	return false
