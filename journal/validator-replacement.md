@@ -51,3 +51,8 @@ work on the machine.
 
 On a machine without other work, `test/measurements/replacement.sh` meets the goal with no change for that purpose. In three
 runs the steady p99 was 128 to 129 ms and the worst window's 130 to 131 ms, no payment failed, and the audits passed (measured).
+
+Six later runs had 6 cores of a busy machine, and the first three shared them with a soak. No payment failed, and the worst window was
+1.4, 1.4, 3.4, 4.0, 1.0 and 2.6 times the steady p99 (measured). The three slow moments of the last three runs came within about a second of
+a replacement, which suggested a round timeout at the switch. Then 91 replacements with debug logs did not reproduce that. Their only
+slow moment held both partitions for about 200 ms at once, with no round change, as a stall of the shared disk would. The cause remains open.
