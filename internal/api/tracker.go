@@ -24,6 +24,9 @@ const (
 	// minTraceInterval the time when a retry asks for an early pass.
 	traceInterval    = 250 * time.Millisecond
 	minTraceInterval = 10 * time.Millisecond
+	// A pass traces minTracesPerPass waiters, and two more for each that the previous
+	// pass answered. Tracing the credits of a backlog would only slow their execution.
+	minTracesPerPass = 128
 	maxTracesPerPass = 4096
 	maxQueuedBatches = 16
 )
@@ -166,7 +169,9 @@ func (t *creditTracker) addWaiters(waiters []*creditWaiter, now time.Time) {
 // traceWaiters traces overdue waiters and drops cancelled ones until ctx ends.
 func (t *creditTracker) traceWaiters(ctx context.Context, tracer creditTracer) {
 	var waiters []*creditWaiter
-	for ticks := time.Tick(traceInterval); ; time.Sleep(minTraceInterval) {
+	var pause time.Duration
+	limit := minTracesPerPass
+	for ticks := time.Tick(traceInterval); ; async.Sleep(ctx, pause) {
 		select {
 		case <-ctx.Done():
 			return
@@ -177,29 +182,41 @@ func (t *creditTracker) traceWaiters(ctx context.Context, tracer creditTracer) {
 		waiters, t.untraced = append(waiters, t.untraced...), nil
 		t.tracedCount = len(waiters)
 		t.mutex.Unlock()
-		waiters = slices.DeleteFunc(waiters, func(waiter *creditWaiter) bool { return waiter.resolved.Load() })
-		tracer.traceCredits(t.selectOverdue(waiters, time.Now()), t.resolveWaiter)
+		var overdue []*creditWaiter
+		waiters, overdue = t.selectOverdue(waiters, limit, time.Now())
+		resolvedCount := 0
+		tracer.traceCredits(overdue, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+			resolvedCount++
+			t.resolveWaiter(waiter, result)
+		})
+		limit, pause = min(minTracesPerPass+2*resolvedCount, maxTracesPerPass), minTraceInterval
+		switch {
+		case len(overdue) < minTracesPerPass:
+		case 2*resolvedCount < len(overdue):
+			pause = traceInterval
+		default:
+			async.SendSignal(t.traceEarly)
+		}
 	}
 }
 
-// selectOverdue returns the waiters to trace now, and schedules their next attempt.
-func (t *creditTracker) selectOverdue(waiters []*creditWaiter, now time.Time) (overdue []*creditWaiter) {
-	for _, waiter := range waiters {
-		if err := waiter.ctx.Err(); err != nil {
-			t.resolveWaiter(waiter, &cairnv1.CreditResult{Error: convertError(err)})
-		} else if !now.Before(waiter.traceAt) {
-			overdue = append(overdue, waiter)
+// selectOverdue returns the unresolved waiters, and up to limit of them to trace now.
+// It schedules the next attempt of those and moves them to the end, so that all get a turn.
+func (t *creditTracker) selectOverdue(waiters []*creditWaiter, limit int, now time.Time) (unresolved, overdue []*creditWaiter) {
+	waiters = slices.DeleteFunc(waiters, func(waiter *creditWaiter) bool {
+		switch {
+		case waiter.resolved.Load():
+		case waiter.ctx.Err() != nil:
+			t.resolveWaiter(waiter, &cairnv1.CreditResult{Error: convertError(waiter.ctx.Err())})
+		case len(overdue) < limit && !now.Before(waiter.traceAt):
+			waiter.traceDelay = min(max(2*waiter.traceDelay, traceInterval), maxTraceDelay)
+			waiter.traceAt, overdue = now.Add(waiter.traceDelay), append(overdue, waiter)
+		default:
+			return false
 		}
-	}
-	if len(overdue) > maxTracesPerPass {
-		slices.SortFunc(overdue, func(a, b *creditWaiter) int { return a.traceAt.Compare(b.traceAt) })
-		overdue = overdue[:maxTracesPerPass]
-	}
-	for _, waiter := range overdue {
-		waiter.traceDelay = min(max(2*waiter.traceDelay, traceInterval), maxTraceDelay)
-		waiter.traceAt = now.Add(waiter.traceDelay)
-	}
-	return overdue
+		return true
+	})
+	return append(waiters, overdue...), overdue
 }
 
 // resolveWaiter removes a waiter that the index has not answered, and resolves it.

@@ -16,7 +16,7 @@ const (
 	// maxDeliveryBundles keeps the largest delivery below protocol.MaxEvidenceBytes.
 	maxDeliveryBundles = 8
 	maxDeliveryBytes   = protocol.MaxEvidenceBytes / 2
-	// proofBytesPerItem is the evidence that costs a proposal about as much as one message.
+	// proofBytesPerItem is the size of a checkpoint proof that costs about as much as one message.
 	proofBytesPerItem = 256
 	// maxProvenEntries bounds the key range of one checkpoint proof.
 	maxProvenEntries    = 1024
@@ -43,8 +43,8 @@ const (
 
 // Options holds the intervals of a Service.
 type Options struct {
-	// RetryInterval is the age from which an unacknowledged message counts as lost, or
-	// twice that age if a later one has an ack. It is also the shortest period of further retries.
+	// RetryInterval is the age at which an unacknowledged message counts as lost, and the
+	// shortest period of further retries. Half of it suffices if a later message has an ack.
 	RetryInterval time.Duration
 	// Retention is how long a source keeps batches for a destination whose
 	// leader fails, and how long an inbox keeps messages that wait for earlier ones.

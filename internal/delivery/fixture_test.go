@@ -206,7 +206,7 @@ func (p *partition) runBatchTick() {
 // certifyBatch applies the leader's selection, which must pass a voter's check.
 func (p *partition) certifyBatch(change *protocol.EpochChange) {
 	c, leader, header := p.cluster, p.services[p.leader], p.tip.Header
-	selection := leader.Select(p.maxItems, func(id protocol.ChainID) bool { return p.stoppedChains[id] })
+	selection := leader.Select(0, p.maxItems, func(id protocol.ChainID) bool { return p.stoppedChains[id] })
 	header.Height, header.Timestamp = header.Height+1, max(protocol.NewTimestamp(c.Now()), selection.MinimumTimestamp)
 	body := p.executeSelection(selection, &chain.Context{
 		Network: c.committee.Network, Epoch: &c.committee.Record, BatchHeight: header.Height, Timestamp: header.Timestamp,

@@ -27,13 +27,21 @@ func (p *partition) countRetries() (count int) {
 }
 
 func TestCheckpointedBacklogIsSentAboutOncePerBatch(t *testing.T) {
-	const batchCount, payerCount = 500, 10
+	t.Run("long channels", func(t *testing.T) { requireOneRetryPerBatch(t, 20, true) })
+	t.Run("many senders", func(t *testing.T) { requireOneRetryPerBatch(t, 10, false) })
+}
+
+func requireOneRetryPerBatch(t *testing.T, payerCount int, reusesPayers bool) {
+	t.Helper()
+	const batchCount = 500
 	c := newClusterWithDistinctLeaders(t)
 	c.destination.isIsolated = true
 	firstHeight := c.source.tip.Header.Height + 1
-	merchant := c.destination.addChains(1)[0]
+	merchant, payers := c.destination.addChains(1)[0], c.source.addChains(payerCount)
 	for range batchCount {
-		c.certifyPayments(1, c.source.addChains(payerCount), merchant)
+		if c.certifyPayments(1, payers, merchant); !reusesPayers {
+			payers = c.source.addChains(payerCount)
+		}
 	}
 	c.source.isCheckpointDue, c.source.retainsLog = true, true
 	c.RunFor(time.Second)

@@ -35,17 +35,21 @@ type channelPosition struct {
 	isAvailable        bool
 }
 
-// computeMaxProofCount bounds the deliveries of one proposal. The leader sends the
-// certificate of each old delivery to every voter, which must fit into one round.
-// Four per source partition let a backlog drain faster than it grows.
-func computeMaxProofCount(partitionCount int) int {
-	return min(max(4*partitionCount, 128), protocol.MaxEvidenceDeliveries)
+// computeMaxProofCount bounds the deliveries of one proposal. Every source adds one per
+// batch however few messages it has, so the bound must let a slow destination take many
+// from each. Above round 0, each also carries its votes to every voter.
+func computeMaxProofCount(partitionCount int, round protocol.Round) int {
+	countPerSource := 32
+	if round > 0 {
+		countPerSource = 4
+	}
+	return min(max(countPerSource*partitionCount, 128), protocol.MaxEvidenceDeliveries)
 }
 
 // Select returns about maxItems messages and acks, oldest first, without
 // messages for the chains that skip reports. They stay in the inbox until
 // ConfirmSelection.
-func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Selection {
+func (s *Service) Select(round protocol.Round, maxItems int, skip func(protocol.ChainID) bool) *Selection {
 	expiry := s.config.Loop.Now().Add(-s.config.Options.Retention)
 	selection := &Selection{omitted: map[protocol.Hash]*protocol.Certificate{}}
 	s.latestSelection = selection
@@ -54,10 +58,10 @@ func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Select
 	// Execution reads each channel anyway and skips what does not apply. If it has
 	// to skip a message, the entries stay, and the next selection reads the channels.
 	isInOrder := !slices.ContainsFunc(s.inbox.entries, func(entry *inboxEntry) bool { return !entry.isInOrder })
-	proofBytes, maxProofCount := 0, computeMaxProofCount(len(s.routes))
+	proofBytes, checkpointBytes, maxProofCount := 0, 0, computeMaxProofCount(len(s.routes), round)
 	for _, entry := range s.inbox.entries {
 		source := &entry.delivery.Certificate.Header
-		if max(len(selection.Messages)+len(selection.Acks), proofBytes/proofBytesPerItem) >= maxItems || len(selection.proofs) == maxProofCount ||
+		if max(len(selection.Messages)+len(selection.Acks), checkpointBytes/proofBytesPerItem) >= maxItems || len(selection.proofs) == maxProofCount ||
 			proofBytes+len(entry.encodedDelivery) > maxDeliveryBytes {
 			break
 		}
@@ -76,6 +80,9 @@ func (s *Service) Select(maxItems int, skip func(protocol.ChainID) bool) *Select
 		}
 		if selection.consumableCount+len(selection.Acks) > provenCount {
 			selection.proofs, proofBytes = append(selection.proofs, entry), proofBytes+len(entry.encodedDelivery)
+			if entry.delivery.Checkpoint != nil {
+				checkpointBytes += len(entry.encodedDelivery)
+			}
 			selection.MinimumTimestamp = max(selection.MinimumTimestamp, source.Timestamp)
 		}
 	}

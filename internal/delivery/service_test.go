@@ -202,7 +202,7 @@ func TestRepeatedAckIsNotSelected(t *testing.T) {
 	c.requireDelivered(1, withoutRetry)
 	leader := c.source.services[0]
 	require.NoError(t, leader.HandleMessage(c.keys[1], c.source.payloads[len(c.source.payloads)-1]))
-	require.Empty(t, leader.Select(100, func(protocol.ChainID) bool { return false }).Acks)
+	require.Empty(t, leader.Select(0, 100, func(protocol.ChainID) bool { return false }).Acks)
 }
 
 func TestPaymentOutlivesTheCommitteeThatCertifiedIt(t *testing.T) {

@@ -87,7 +87,7 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	// Messages come first: they complete payments, and operations cause more of them.
 	costLimit := r.proposer.sizer.getLimit(round)
 	reservedCost := min(operationCost*len(r.mempool.entries), costLimit/operationShareDivisor)
-	selection := r.delivery.Select(min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
+	selection := r.delivery.Select(round, min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
 	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / operationCost
 	input := worker.Input{
 		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
