@@ -10,29 +10,32 @@ cairn bench capacity --state-bytes 0 --cores-per-node 2 --memory-limit 4GiB --pr
   --rate 12000 --probe-duration 6s --duration 20s --json
 ```
 
-## Against 695361a
+## Against b779e43
 
 All figures are measured, with 4 validators on a 32-core AMD EPYC virtual machine that ran nothing else. The two commits
-ran alternately, three times each, with a new seed each time. The rejoin had 19 cores. The capacity search started 15 s
-later on the other 13, and used the same disk. All twelve results were valid and their audits passed.
+were built without cgo and ran alternately, three times each, with a new seed each time. The rejoin had 19 cores. The capacity
+search started 15 s later on the other 13, and used the same disk. All twelve audits passed. The first rejoin of `baseline`
+is not valid, because of its p99.
 
-| | `baseline` | 695361a | Ratio of medians |
+| | `baseline` | b779e43 | Ratio of medians |
 |---|---|---|---|
-| Rejoin, s | 9.01, 10.26, 7.70 | 6.49, 5.82, 6.17 | 0.68 |
-| of which download, s | 6.94, 7.38, 5.60 | 4.50, 4.00, 3.88 | 0.58 |
-| Worst window's p99, ms | 426, 474, 293 | 315, 312, 458 | 0.74 |
-| Joiner's peak memory, MB | 1,454, 1,401, 1,351 | 1,705, 1,809, 1,756 | 1.25 |
-| Capacity for 20 s, payments/s | 14,580, 21,600, 21,600 | 21,600, 24,000, 27,000 | 1.11 |
-| Validator CPU per payment at 12,000/s, us | 88, 75, 78 | 70, 61, 68 | 0.87 |
-| The same at capacity, us | 69, 59, 62 | 53, 49, 45 | 0.79 |
+| Rejoin, s | 10.33, 7.11, 8.75 | 4.40, 5.77, 4.37 | 0.50 |
+| of which until the last download ends, s | 8.06, 5.42, 6.94 | 3.70, 4.66, 3.88 | 0.56 |
+| Worst window's p99, ms | 746, 312, 344 | 178, 183, 199 | 0.53 |
+| Joiner's peak memory, MB | 1,490, 1,497, 1,705 | 1,443, 1,625, 1,497 | 1.00 |
+| Capacity for 20 s, payments/s | 15,795, 21,600, 18,225 | 32,400, 32,400, 32,400 | 1.78 |
+| Validator CPU per payment at 12,000/s, us | 84, 74, 80 | 65, 74, 68 | 0.85 |
+| The same at capacity, us | 66, 56, 62 | 55, 54, 54 | 0.88 |
 
-Rejoin time and CPU per payment improved: their ranges do not overlap. The joiner uses a quarter more memory. The ranges of
-capacity touch, and those of p99 overlap.
+The ranges of rejoin time, p99 and capacity are far apart. Those of CPU per payment almost touch.
+
+An earlier comparison by the same method had 695361a at 6.49, 5.82 and 6.17 s and 21,600 to 27,000 payments/s, against 9.01, 10.26
+and 7.70 s and 14,580 to 21,600. Its CPU time per payment was 45 to 53 us at capacity, so that has not improved since.
 
 ## Limits of this comparison
 
-- The host withheld more CPU from the first two baseline runs (83 and 26 core-seconds) than from the other four (under 3).
-  That favours the newer commit. The third pair is the fairest: 7.70 against 6.17 s, and 21,600 against 27,000 payments/s.
+- **The capacity row favours the newer commit.** With `--cores-per-node 2`, `baseline` has two threads and b779e43 has four.
+  Neither is pinned. They used 1.0 to 1.2 and 1.8 cores on average, but only the newer one could exceed two in a burst.
 - The capacity was held for 20 s instead of 120 s, to fit six searches into the time available.
 - Four validators do not split signature checks, so that change has no part in these figures.
-- The plain write of 2.1 GB took 0.87 to 7.53 s on the shared disk, so it is no useful reference here.
+- The plain write of 2.1 GB took 1.0 to 6.9 s on the shared disk, so it is no useful reference here.
