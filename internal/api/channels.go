@@ -98,19 +98,40 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	return routeCall(ctx, s, to, request, (*partition).getChannels, cairnv1.CairnServiceClient.GetChannels)
 }
 
+// getChannels takes only the chain versions from the loop. The queries read stored
+// pages, and their number grows with the backlog that the loop has to drain.
 func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
-	states, position, err := readState(ctx, p, request.Options, func(view *replica.View) ([]*cairnv1.ChannelState, error) {
-		states := make([]*cairnv1.ChannelState, len(request.Queries))
-		for index, query := range request.Queries {
-			state, err := readChannelState(view, query)
-			if err != nil {
-				state = &cairnv1.ChannelState{Error: convertError(err)}
+	type chainRead struct {
+		version *chain.Chain
+		err     error
+	}
+	reads, position, err := readState(ctx, p, request.Options, func(view *replica.View) (map[uint64]chainRead, error) {
+		reads := map[uint64]chainRead{}
+		for _, query := range request.Queries {
+			if _, isRead := reads[query.Chain]; !isRead {
+				version, err := readChainOrPlaceholder(view, query.Chain)
+				reads[query.Chain] = chainRead{version, err}
 			}
-			states[index] = state
 		}
-		return states, nil
+		return reads, nil
 	})
-	return &cairnv1.GetChannelsResponse{Position: position, States: states}, err
+	if err != nil {
+		return nil, err
+	}
+	states := make([]*cairnv1.ChannelState, len(request.Queries))
+	for index, query := range request.Queries {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		read := reads[query.Chain]
+		if read.err == nil {
+			states[index], read.err = describeChannels(read.version, query)
+		}
+		if read.err != nil {
+			states[index] = &cairnv1.ChannelState{Error: convertError(read.err)}
+		}
+	}
+	return &cairnv1.GetChannelsResponse{Position: position, States: states}, nil
 }
 
 func readChainOrPlaceholder(view *replica.View, id uint64) (*chain.Chain, error) {
@@ -119,14 +140,6 @@ func readChainOrPlaceholder(view *replica.View, id uint64) (*chain.Chain, error)
 		return chain.NewPlaceholder(protocol.ChainID(id), nil), nil
 	}
 	return current, err
-}
-
-func readChannelState(view *replica.View, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {
-	current, err := readChainOrPlaceholder(view, query.Chain)
-	if err != nil {
-		return nil, err
-	}
-	return describeChannels(current, query)
 }
 
 func describeChannels(current *chain.Chain, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {

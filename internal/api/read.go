@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,8 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 	for deadline := time.Now().Add(minHeightTimeout); ; {
 		nextBatch := p.watchNextBatch()
 		p.replica.Read(func(view *replica.View, err error) {
-			if err != nil {
+			// A caller that has timed out asks again, so its abandoned reads would accumulate.
+			if err = cmp.Or(err, ctx.Err()); err != nil {
 				answers <- answer{err: err}
 			} else if height := view.Certificate().Header.Height; height < minimum {
 				answers <- answer{err: fmt.Errorf("partition %d is at batch %d, %w %d", p.id, height, errBelowMinimum, minimum)}
