@@ -56,4 +56,5 @@ straight on, and reads channels only after execution has skipped one. The index 
 
 ## What is left
 
-Each destination's sender reads and decodes a lost batch separately. That took 10% of a node's CPU time during a drain with 8 partitions on 4 validators.
+Each validator that sends to a destination reads and decodes the whole of a lost batch. With one read per destination, that took 10% of
+a node's CPU time during a drain with 8 partitions on 4 validators. A node's destinations now share recent reads; that gain was not measured alone.

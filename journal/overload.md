@@ -7,7 +7,7 @@ host and 10 s on another. A backlog also made batches as large as their limits a
 and each leader change made every node forward its whole mempool.
 
 Figures are **measured** with four validators of `GOMAXPROCS` 1, on a shared machine and disk. "Before" and "after" are alternating runs of
-one commit, without and with these changes and [ordered retries](delivery-backlog.md). Only the last section isolates one change.
+one commit, without and with these changes and [ordered retries](delivery-backlog.md). Only the last two tables isolate changes.
 
 ## Choices
 
@@ -50,6 +50,22 @@ all of its own and forwarded them to each new leader. A node now works only two 
 | Before | 15,688 |
 | Ordered retries, batch size and admission | 41,595 |
 | Also two batches ahead | 86,860 |
+
+## Credit queries at a hot partition
+
+With 32 one-core nodes per validator, the top merchant's partition never recovered from a burst. We reproduced that with 128 local
+nodes: its four shared one core and were stopped for 60 ms of every 95 ms. It received 90% of the payments, and the load began late, as a burst.
+The nodes then spent their time tracing credits that were only queued, verifying the inbox that each failed leader passed on, and
+taking every query again from clients that failed over. One run each:
+
+| Change | 2,500/s, burst of 37,500 | 3,500/s, burst of 122,500 |
+|---|---|---|
+| None | Almost no credits for 45 s | |
+| Only 1,024 deliveries per proposal instead of 128, our first guess | Unfinished after 55 s | |
+| Only traces in proportion to those that find an answer | Recovered in about 6 s | |
+| Both | Recovered in about 12 s | Almost no credits for 50 s |
+| Also a bounded inbox handover, shared log reads and rarer scans of the waiters | | Drained after 54 s, 14 s after the load ended |
+| Also a later failover of clients with many unanswered requests | | Recovered under load in 33 s |
 
 ## Wrong guesses
 

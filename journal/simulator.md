@@ -37,3 +37,8 @@ A signature is the key followed by the digest, and the store is a map. A seed th
 All **measured**, with no failure: 130,400 seeds from 5,000,000 upwards on 243 VMs, shortly before 654713a, and
 seeds 9,000,000 to 9,019,999 at that commit. Earlier commits passed 32,500 more. The simulator has no model of CPU time, so it
 missed both [faults under overload](scale-out.md#on-separate-machines).
+
+## An operator that waited for a retired node
+
+Seed 20011817 reported no recovery although every node was ready. The simulated operator submits a committee change only once the
+newest node has bootstrapped, and that node had been wiped and then retired. It no longer waits for a retired node.

@@ -24,6 +24,8 @@ const (
 	// minTraceInterval the time when a retry asks for an early pass.
 	traceInterval    = 250 * time.Millisecond
 	minTraceInterval = 10 * time.Millisecond
+	// tracePausePerWaiter keeps the scans of many waiters to a small share of the time.
+	tracePausePerWaiter = 10 * time.Microsecond
 	// A pass traces minTracesPerPass waiters, and two more for each that the previous
 	// pass answered. Tracing the credits of a backlog would only slow their execution.
 	minTracesPerPass = 128
@@ -193,7 +195,7 @@ func (t *creditTracker) traceWaiters(ctx context.Context, tracer creditTracer) {
 		switch {
 		case len(overdue) < minTracesPerPass:
 		case 2*resolvedCount < len(overdue):
-			pause = traceInterval
+			pause = max(traceInterval, time.Duration(len(waiters))*tracePausePerWaiter)
 		default:
 			async.SendSignal(t.traceEarly)
 		}

@@ -28,6 +28,7 @@ const (
 	// and reads at most maxRetriedBatches batches.
 	maxScannedMessages    = 1 << 14
 	maxRetriedBatches     = 64
+	maxCachedBatches      = maxRetriedBatches
 	ticksPerRetryInterval = 10
 	// maxInFlightMessages bounds the unacknowledged retries to one destination from all
 	// sources. probeWindow is the bound for each source while the destination sends no acks.

@@ -65,6 +65,9 @@ func (s *Service) runRetryTick() {
 	}
 	now := s.config.Loop.Now()
 	s.misdirected.dropOldest(now.Add(-s.config.Options.Retention))
+	if now.Sub(s.batchCache.useTime) > s.config.Options.Retention {
+		s.batchCache.readers = nil
+	}
 	s.readOutboxes()
 	for index := range s.backlog.streams {
 		stream, destination := &s.backlog.streams[index], protocol.PartitionID(index)

@@ -1,6 +1,9 @@
 package delivery
 
 import (
+	"sync"
+	"time"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -9,6 +12,33 @@ type batchRetry struct {
 	sentRetry
 	height protocol.BatchHeight
 	source sourceBatch
+}
+
+// batchCache lets the retries to all destinations share one read of a batch.
+type batchCache struct {
+	readers map[protocol.BatchHeight]func() sourceBatch
+	useTime time.Time
+}
+
+// getBatchReader returns a function, to call outside the loop, that returns the batch
+// at height. The result is zero if the log has no valid certificate for it.
+func (s *Service) getBatchReader(height protocol.BatchHeight) func() sourceBatch {
+	cache := &s.batchCache
+	if cache.useTime = s.config.Loop.Now(); cache.readers[height] != nil {
+		return cache.readers[height]
+	}
+	if cache.readers == nil || len(cache.readers) == maxCachedBatches {
+		cache.readers = map[protocol.BatchHeight]func() sourceBatch{}
+	}
+	cache.readers[height] = sync.OnceValue(func() sourceBatch {
+		// The log holds fetched certificates whose votes were never checked.
+		batch, err := s.config.ReadBatch(height)
+		if err != nil || s.config.Verifier.VerifyCertificate(batch.Certificate) != nil {
+			return sourceBatch{}
+		}
+		return newSourceBatch(batch)
+	})
+	return cache.readers[height]
 }
 
 // prefersCheckpointProof reports whether batch cannot prove its messages, or is too large for a probe.
@@ -33,13 +63,13 @@ func (s *Service) planBatchRetry(stream *stream, batch *pendingBatch, first prot
 func (s *Service) retryFromLog(destination protocol.PartitionID, retries []batchRetry) {
 	stream := &s.backlog.streams[destination]
 	stream.isReading = true
+	readers := make([]func() sourceBatch, len(retries))
+	for index, retry := range retries {
+		readers[index] = s.getBatchReader(retry.height)
+	}
 	s.config.Loop.Offload(func() {
-		for index := range retries {
-			// The log holds fetched certificates whose votes were never checked.
-			batch, err := s.config.ReadBatch(retries[index].height)
-			if err == nil && s.config.Verifier.VerifyCertificate(batch.Certificate) == nil {
-				retries[index].source = newSourceBatch(batch)
-			}
+		for index, readBatch := range readers {
+			retries[index].source = readBatch()
 		}
 	}, func() {
 		stream.isReading = false

@@ -57,12 +57,15 @@ func (s *Service) SetLeader(leader protocol.PublicKey, afterTimeout bool) {
 	for partition := range s.routes {
 		s.config.Send(s.config.Self, protocol.PartitionID(partition), payload)
 	}
-	for _, misdirected := range s.misdirected.payloads {
+	// The new leader verifies each of these before it can attend to votes. Retries pace the rest.
+	maxCount := 2 * computeMaxProofCount(len(s.routes), 1)
+	for _, misdirected := range s.misdirected.payloads[:min(len(s.misdirected.payloads), maxCount)] {
 		s.config.Send(leader, s.config.Partition, misdirected.payload)
 	}
 	s.misdirected = misdirectedQueue{}
 	if !s.isLeader() {
-		for _, entry := range s.inbox.takeEntries() {
+		entries := s.inbox.takeEntries()
+		for _, entry := range entries[:min(len(entries), maxCount)] {
 			s.config.Send(leader, s.config.Partition, entry.AppendTo([]byte{kindForwardedDelivery, 1}))
 		}
 	} else if afterTimeout {
@@ -139,7 +142,7 @@ func (s *Service) handleLeaderNotice(from protocol.PublicKey, encoded []byte) er
 	if from != s.config.Self {
 		return nil
 	}
-	if notice.lostSince != 0 && (s.isLeader() || notice.leader == s.config.Self) {
+	if notice.lostSince != 0 && (s.isLeader() && !s.isVoting(notice.leader) || notice.leader == s.config.Self) {
 		route.receiver = route.leader
 		s.resendRecent(notice.partition, notice.lostSince)
 	}

@@ -44,6 +44,7 @@ type Service struct {
 	inbox           inbox
 	misdirected     misdirectedQueue
 	backlog         backlog
+	batchCache      batchCache
 	counters        Status
 	fetches         []*certificateFetch
 	latestSelection *Selection

@@ -52,13 +52,13 @@ func (s *simulation) advanceCommitteeChange() {
 		return found
 	}
 	if s.getLatestEpoch() != proposed {
-		n := s.drawNode((*node).isHonestAndRunning)
+		n, newest := s.drawNode((*node).isHonestAndRunning), s.nodes[len(s.nodes)-1]
 		switch {
 		case n == nil:
 		case n.process.verifier.LatestEpoch().Epoch == proposed.Epoch:
 			s.recordEvent("epoch", "epoch", proposed.Epoch)
 			s.epochs = append(s.epochs, proposed)
-		case !s.nodes[len(s.nodes)-1].isRecovering && s.drawBool(3*retryProbability):
+		case (newest.isRetired || !newest.isRecovering) && s.drawBool(3*retryProbability):
 			s.submitCommitteeChange(n.process)
 		}
 		return
