@@ -36,6 +36,9 @@ const (
 	// resultTimeout detects a node that drops single operations.
 	resultTimeout       = 10 * time.Second
 	maxTimeoutDoublings = 3
+	// Each unanswered request beyond promptFailoverRequests delays a failover, by resultTimeout at most.
+	promptFailoverRequests  = 4096
+	failoverDelayPerRequest = 500 * time.Microsecond
 	// reconnectDelay separates attempts once every node has failed.
 	reconnectDelay    = 100 * time.Millisecond
 	minRetryDelay     = 50 * time.Millisecond

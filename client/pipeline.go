@@ -140,6 +140,8 @@ func (p *pipeline) checkTimers(now time.Time) {
 		}
 		return due
 	})
+	// Another node would get every unanswered request again, which a backlogged partition cannot afford often.
+	now = now.Add(-min(time.Duration(max(len(p.inFlight)-promptFailoverRequests, 0))*failoverDelayPerRequest, resultTimeout))
 	if p.session != nil && p.session.isRefusing {
 		p.leaveSlowNode(now)
 	}
