@@ -130,3 +130,75 @@ coincide, to 10 s, with the periods in which the only archive was down, restarti
 - Validators with several nodes ran only on one machine. The power loss tears no 4 KiB block. No figure for speed or size was checked.
 - The three local probes have no test in the repository.
 - Neither a test nor this check reaches the report "batch N is certified, but no reachable peer has it".
+
+## The check after the work on packed chains, backlogs and replay
+
+A model that wrote none of that work reviewed the commits from 2553d8b to c8e1e76, and repeated the check. It read the
+code, unlike the authors above. It wrote one fix, 7d271d4. All figures are measured, on 5 cores of a shared machine with a load average of 30 to 130.
+
+### Added promises
+
+| Promise | Source | Check |
+|---|---|---|
+| A backlog drains once and in order, from the log or from checkpoints, also after restores | backlogs.md | Delivery is held for 15 s while six of ten validators are wiped; 400 random schedules of the delivery fixture, with stopped senders and recipients |
+| A node's work does not grow with its backlog, and overload affects only liveness | backlogs.md | `test/promises` above the machine's capacity; a burst whose history is audited. **Failed**; see the findings. |
+| A short outage refuses nothing, and one peer cannot displace another's votes | backlogs.md | Only the author's tests in `replica` |
+| Reads outside the loop keep P3 and P5 | guarantees.md | `monotonic_reads` and `fail_stop`, once with the race detector in every node |
+| `cairn drop` refuses unless a quorum and the archives hold the partition | committee.md | Review; `TestMovedPartitionIsDroppedOnlyWhileOtherCopiesExist` |
+| Only a test network has a control port, and a request names no command, path or address | deployment.md | Review; the tests in `deploy` |
+| A node verifies each certificate that it returns | api.md | Review; `TestCertificateWithInvalidVotesIsLeftToAnotherNode` |
+| The log of a stopped chain is kept, and a restart on a full disk prunes it | disk.md | Only the author's test in `test/scenarios` |
+| A starting node waits for the archives of its current nodes file | archives.md | Only the author's test in `replica` |
+| An old disk catches up from a later trust root | committee.md | Only the author's test in `test/operations` |
+
+The three local probes above, and the report of a certified batch that no peer has, now have tests.
+
+### Runs on one machine
+
+| Commit | Seed and flags of `test/promises` | Result |
+|---|---|---|
+| 1d7c3cd | 8101 to 8104, 24 faults | Passed |
+| 7a7b563 | 8105, 12 faults, `-race` | **Failed**: two validators were still fenced after 2 minutes, at an unchanged height |
+| 7a7b563 | 8106, 24 faults, `-promises.rate 4000` | **Failed**: 43,889 sent payments had no final result after 2 minutes. The audit passed. |
+| 7a7b563 | 8106 again, for a profile | Ended early: a restarting node found its admin port in use. The cause was not found; other networks ran on the machine. |
+| 6afa037 with the change of 7d271d4 | 8105 and 8106, flags unchanged | Passed, with no race report |
+
+The workload and the fault schedule for separate machines also ran on loopback, with 10 validators and an archive at 800
+payments/s. That form has no partitions, and SIGKILL replaces the power loss.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Commit; seed | 917dcfa; 8201 | 6025a67; 8202 |
+| Operations; traced votes | 177,198; 153,145 | 177,470; 171,168 |
+| Audit checks passed; payments in flight | 9 of 9; 0 | 9 of 9; 0 |
+| Receipts that agree | 130 of 130 | 140 of 140 |
+| Statements, events, `archive verify`; epoch changes | Passed; 5 | Passed; 5 |
+
+In run 2 the archive needed 24 s to become ready after its full disk. The cause was not examined.
+
+### Findings
+
+| Finding | Result |
+|---|---|
+| A retry pass paused inside a batch, acks removed the batch, and a rebuilt outbox added it again with fewer messages. The node panicked. | Fixed in df3186d; `TestRepairedSenderJoinsAPartlyRetriedBatch` |
+| The mempool took an approved committee change for a copy of an unverified one without approvals, and answered "invalid signature". | Fixed in f651f31; `TestApprovedCommitteeChangeIsNoCopyOfAnUnapprovedOne` |
+| On slow nodes with a backlog, one partition stalled. Credit tracing read stored pages on the loop, gave up after 400 ms and asked again, while the abandoned reads still executed. They took 84% of the loops' CPU time. A first profile, with held delivery but no restore, showed nothing. | 6afa037 limits the traces, and 7d271d4 moves them off the loop. The failing seeds were repeated only with both. 7d271d4 has no test of its own. |
+
+### Mutations of the packed chains
+
+The review found no fault in them, but the new mechanisms had no tests of their own. The new tests in `merkle/embedded_test.go`,
+`chain/packed_test.go` and `worker/slab_test.go` detect all eight mutations.
+
+| Mutation | Detected by the earlier tests of its package or of `worker` |
+|---|---|
+| A root that becomes a child is not copied | Yes |
+| A draft reuses its packed state after a block, or keeps the previous chain's outbox | Yes, both |
+| A large version aliases the draft | Yes |
+| Packing ignores the size limit | Yes |
+| Packing ignores a branch in the outbox | No |
+| Commit uses a slot that another chain has taken | No |
+| A reused slot starts at generation 0 | No |
+
+### Separate machines
+
+Not yet repeated for these commits.

@@ -67,3 +67,26 @@ extended to corrupt the archive too.
 `TestJSONAndPlainGRPC` was once refused with "the live heap is 836 MiB" (measured). A starting node allocates 13 regions
 of 64 MiB, or 832 MiB, to request huge pages, and then frees them. In production it serves nothing until then, but here
 the nodes of other tests measured the same heap. These nodes no longer request huge pages. No assertion changed.
+
+## Changes from 2553d8b to c8e1e76, and 9e78314
+
+A model that wrote none of these changes, except one helper in `worker/harness_test.go`, read the diff of every existing test file and of the simulator, apart from the
+timing programs in `test/measurements`. No seed, timeout or limit of an assertion changed. Two workloads became weaker, and both were restored.
+
+| Change | Verdict |
+|---|---|
+| `sim`, 896caff: one restore slot on every node | **Weaker.** No simulated node restored two partitions at once any more, as production does. Since 28e780b every other node restores all at once. |
+| `delivery`, 28e780b: `TestCheckpointedBacklogIsSentAboutOncePerBatch` with 5,000 channels of one message instead of 20 of 500 | **Weaker.** The order of retries no longer mattered. Both workloads now run. |
+| `test/clientapi`, 9e78314: no huge pages | As strict. No assertion concerns them, and the tests with one process per node keep the default. |
+| `delivery`: `deliverPayments` deletes the log before a delivery through a checkpoint | As strict. Retries now prefer the log, so the evidence tests need this to get a checkpoint proof at all. |
+| `delivery` fixture: batch size, interval and log retention are fields | The same. The defaults are the former constants. |
+| `api`: `TestBlockWithInvalidVotesIsLeftToAnotherNode` became `TestCertificateWithInvalidVotesIsLeftToAnotherNode` | The same forgery and assertion, for four kinds of response instead of one. It calls the encoder, one level below the former entry point. |
+| `nodepool`: a `PRUNED` answer fails over to the archive | The documented behavior changed. The assertion is as exact. |
+| `consensus`: `TestScheduleSpreadsPartitionsEvenly` takes the first of the choices | The same for the schedule. From 10 members on, the actual leaders can be less even, and no test bounds that. |
+| `history`: generated chains have links and checkpoints | Stricter. Statement entries are compared too. |
+| `test/archive`: the discard message must name the store | Stricter. |
+| `sim`: reads also go through `PeekChain`; `statesync`: restore slots must be released | Stricter. Neither adds a random draw to the test. |
+| `test/archive/snapshot_test.go`, `test/clientapi/commands_test.go` | Added assertions. |
+| `test/operations/deploy_linux_test.go`, `test/scenarios/disk_linux_test.go`, `offline/offline_test.go`, `worker/harness_test.go` | Setup moved to helpers, with the same values. |
+| `consensus/node_test.go`, `delivery/service_test.go`, `eventloop`, `offline/archive_test.go`, `replica`, `statesync` fixtures, `sim/faults.go` | New signatures, one flush and one counter. |
+| `sim/committee.go`: the operator no longer waits for a retired node to recover, after seed 20011817 failed | The test was wrong: a retired node never becomes ready, so the change was never submitted. As strict: no check or timeout changed, and the seed is now a regression seed. |
