@@ -56,10 +56,11 @@ The recovery figure in the docs therefore describes the network, with clients th
 
 Its most efficient setting of those tried was one shard over UDP: 3,331 payments per CPU-second at committee size 4, against
 2,466 over TCP and 2,401 with four shards (one run each). Four shards at size 40 did not finish in seven minutes. The ratios
-in the docs use FastPay's best of seven runs. Against the alternating runs only, Cairn's worst over FastPay's best is 2.6x
-and 20.5x.
+in the docs are for 9fc58d1, and use FastPay's best of all runs. An earlier version of Cairn reached 7,244 to 9,006 with 4 validators and 16,438 to
+17,209 with 40, for worst-case ratios of 2.2x and 18.6x. The second has fallen to 15.6x although Cairn gained 4%, because one FastPay run reached
+1,112 where its earlier best was 886. Its binary and command were the same, so we attribute that to the shared host.
 
-Cairn's figure depends on the rate, because a batch has a fixed cost. With 40 validators:
+Cairn's figure depends on the rate, because a batch has a fixed cost. The earlier version, with 40 validators:
 
 | Machine | Payments/s | Validator CPU per payment | Worst window's p99 |
 |---|---|---|---|
@@ -69,4 +70,4 @@ Cairn's figure depends on the rate, because a batch has a fixed cost. With 40 va
 | Otherwise idle | 6,000 | 80 us | 480 ms |
 | Otherwise idle | 10,000 | 53 us | 736 ms |
 
-The third figure in the docs is a further run, started at 9,000/s, in place of the search that was ended.
+The third figure at 9,000/s is a further run, started at 9,000/s, in place of the search that was ended.
