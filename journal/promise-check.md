@@ -182,7 +182,7 @@ In run 2 the archive needed 24 s to become ready after its full disk. The cause 
 |---|---|
 | A retry pass paused inside a batch, acks removed the batch, and a rebuilt outbox added it again with fewer messages. The node panicked. | Fixed in df3186d; `TestRepairedSenderJoinsAPartlyRetriedBatch` |
 | The mempool took an approved committee change for a copy of an unverified one without approvals, and answered "invalid signature". | Fixed in f651f31; `TestApprovedCommitteeChangeIsNoCopyOfAnUnapprovedOne` |
-| On slow nodes with a backlog, one partition stalled. Credit tracing read stored pages on the loop, gave up after 400 ms and asked again, while the abandoned reads still executed. They took 84% of the loops' CPU time. A first profile, with held delivery but no restore, showed nothing. | 6afa037 limits the traces, and 7d271d4 moves them off the loop. The failing seeds were repeated only with both. 7d271d4 has no test of its own. |
+| On slow nodes with a backlog, one partition stalled. Credit tracing read stored pages on the loop, gave up after 400 ms and asked again, while the abandoned reads still executed. They took 84% of the loops' CPU time. A first profile, with held delivery but no restore, showed nothing. | 6afa037 limits the traces, and 7d271d4 moves them off the loop. The failing seeds were repeated only with both. Both tests in `api/read_test.go` fail without 7d271d4. |
 
 ### Mutations of the packed chains
 
@@ -201,4 +201,39 @@ The review found no fault in them, but the new mechanisms had no tests of their 
 
 ### Separate machines
 
-Not yet repeated for these commits.
+A model that wrote none of the product ran the check once at cb4e0f7, with new seeds, and it passed. All figures are measured.
+The machines, network, clients and audit were those of [the earlier runs](#separate-machines). The run had 80 s of random
+faults, and then the six fixed ones, with two more after the 6 to 4 partition:
+
+- Delivery is held for 15 s while six validators are wiped, three at a time.
+- A burst submits 40,000 payments/s for 5 s.
+
+| | Run 3 |
+|---|---|
+| Commit; seed | cb4e0f7; 8501 |
+| Random power losses: one validator, all, the archive | 0, 2, 5 |
+| Random pauses, partitions, wipes, rollbacks | 1, 4 (3 one-way), 3, 1 |
+| Epoch changes | 6 |
+| Operations; consumed messages | 759,399; 1,097,056 |
+| Client reads; traced votes | 76,375; 305,348 |
+| Audit checks passed; payments in flight | 9 of 9; 0 |
+| Receipts that agree | 137 of 137 |
+| Statements, events, 801 two-leg transfers, `archive verify` | Passed |
+| Payments of the burst that were credited | 200,000 of 200,000, in 8.0 s |
+| Most whole seconds without any credit | 14, with delivery held for 15 s |
+| Retries answered `outcome_unknown` | 75 |
+
+No node panicked, and only the two full disks caused errors in the logs. Validators rejected three proposals because the leader
+did not supply the votes of a source batch. Each was within about a second of the start of that validator's one-way partition.
+
+On one machine, seeds 8502 to 8504 passed at the same commit with 24 faults each, 8504 with `-promises.rate 4000`.
+
+### Review of 7d271d4
+
+The same model reviewed this commit and found no wrong answer: the chain versions are immutable, and are taken in one task with
+the position and the checks for P3 and P5. Two weaknesses remain.
+
+| Finding | Result |
+|---|---|
+| A read outside the loop does not keep its version's pages from garbage collection. In a probe that delayed a channel query for 10 savepoint intervals while the chain changed, the query got a retryable `UNAVAILABLE`. The node took the missing page for corruption, refused the healthy chain, and repaired it within 1 s of virtual time. | Not fixed. It costs only time, and needs a read that outlasts the two retained savepoints. From the code, the other reads outside the loop have the same property. |
+| The loop still reads the head of each evicted chain that a request names, up to 1,000, with no time slice. | Not fixed. The cost was not measured. |

@@ -89,4 +89,4 @@ timing programs in `test/measurements`. No seed, timeout or limit of an assertio
 | `test/archive/snapshot_test.go`, `test/clientapi/commands_test.go` | Added assertions. |
 | `test/operations/deploy_linux_test.go`, `test/scenarios/disk_linux_test.go`, `offline/offline_test.go`, `worker/harness_test.go` | Setup moved to helpers, with the same values. |
 | `consensus/node_test.go`, `delivery/service_test.go`, `eventloop`, `offline/archive_test.go`, `replica`, `statesync` fixtures, `sim/faults.go` | New signatures, one flush and one counter. |
-| `sim/committee.go`: the operator no longer waits for a retired node to recover, after seed 20011817 failed | The test was wrong: a retired node never becomes ready, so the change was never submitted. As strict: no check or timeout changed, and the seed is now a regression seed. |
+| `sim/committee.go`: the operator no longer waits for a retired node to recover, after seed 20011817 failed | The test was wrong: a retired node never becomes ready, so the change was never submitted. As strict: no check or timeout changed, and the seed is now a regression seed. Without the change, the seed ends with every node ready and the newest one retired. With it, the seed detects the mutation that drops this committee change. |
