@@ -1,7 +1,7 @@
 # Settlement latency and rejoin on 40 machines
 
-The targets at 30,000 payments/s are p50 150 ms, p99 500 ms and a rejoin in 20 s. We missed all three. This entry
-records what we tried. The setup is that of [docs/performance.md](../docs/performance.md). Figures are **measured**
+The targets at 30,000 payments/s are p50 150 ms, p99 500 ms and a rejoin in 20 s. We missed all three, widely in a first
+pass and by less in [a second](#second-pass). This entry records what we tried. The setup is that of [docs/performance.md](../docs/performance.md). Figures are **measured**
 unless marked. Tuning runs were made once each and were not audited, and VMs of the same size differ by a factor of 2,
 so only large differences mean anything.
 
@@ -74,10 +74,28 @@ voting while other partitions catch up (af6e1e5), and reads snapshot frames into
 Alternating on one network of 100 validators: 37.2, 36.2 and 28.8 s before, and 19.5, 32.8 and 32.2 s after. On 40
 validators the result is 21.0, 23.6 and 21.4 s.
 
-## What we would do next
+## Second pass
 
-1. Keep chain state in pointer-free memory, so that a collection does not mark 250,000 chains.
-2. Pipeline batches, so that one slow vote does not delay the next proposal. Today a partition has one batch in flight.
-3. Replay a partition's tail while its snapshot is still being written.
+The explanation above was incomplete. Timing every step of every batch showed that the slow batches had a slow *leader*, not ten slow voters. Four changes followed:
+[packed chains](garbage-collection.md), [leader choice](leader-choice.md), [compute slots](compute-slots.md) and
+[retries that cost less under a backlog](delivery-backlog.md). Before the last, one slow second could tip a partition into a backlog that never cleared.
 
-Adding nodes also removes the tail: 4 validators of 16 nodes held 200,000 payments/s with p99 382 ms.
+| Version, one run of 80 to 120 s | p50 / p99 | Worst window |
+|---|---|---|
+| 2553d8b, data on a loop device, 40 clients | 1,299 / 18,842; 18% not settled in 20 s | 19,763 |
+| 2553d8b, data on the VM's disk, 4 clients | 283 / 2,394 | 3,789 |
+| 8bd6f68, 2 clients | 210 / 733 | 883 |
+| 28e780b, 6 partitions, 1 client, with three rejoins (144 s) | 166 / 534 | 701 |
+| The same on 40 other VMs, without rejoins | 194 / 694 | 947 |
+| c8e1e76, other VMs again, with one rejoin of 31.1 s | 157 / 502 | 576 |
+
+The first pass kept its data on a loop device, which doubles the bytes written. The later runs do not, and the first two rows mix that with the client count.
+So compare with the second row, not with the first pass. The new code was not run with 40 clients. Six partitions are an interpolation between the measured four and eight.
+
+## What remains
+
+The gap is not a hardware limit: a payment still costs 66 us against 35. No single function is over 10% of it.
+
+1. A batch has a fixed cost of about 5 ms per validator, and a partition has one in flight. Chained votes would halve the certificates and fsyncs, but need a new argument for the signing fence.
+2. Signatures take 17 us. Field arithmetic with AVX-512 would be faster. The library has none, and we will not write our own.
+3. A restart or rejoin executes every block of about 40 s and checks each state hash. Five seconds need a shorter tail, and so cheaper checkpoints.

@@ -93,3 +93,20 @@ We repeated the whole run on new VMs with both fixes. The load was again not hel
 Every partition had certified new batches four minutes after the wipe, and the outboxes fell from 369,000 to 258,000 messages in 115 s, against 26,000 in
 66 s before the second fix. The VMs and backlogs differ, so that is no controlled comparison. The machines were returned before the
 outboxes were empty. What remains is that a batch's size does not adapt to a leader that keeps timing out.
+
+## After the work on backlogs
+
+All figures are **measured**, one run each.
+
+**160 one-core VMs again** (1d7c3cd). The load started about 8 s late, as a burst. It was still not held, but 56% were credited in time instead of 30%, the 30
+wiped validators were ready in 131 s, and the audit completed with no violation. The outboxes drained at only 700 to 900 a second.
+
+**4 x 32 on 96 one-core VMs at 30,000 payments/s**, in the same run, has the density of the full size. After the same burst, the busiest merchant's partition never recovered: p99 was 30 to 80 s, and 1% of
+the payments expired. The audit passed. We reproduced it locally; the [causes](delivery-backlog.md) were credit tracing, inbox handover and client failover. The fixes were not run on such VMs.
+
+**300,000 payments/s** were held for 45 s with 16 partitions (6025a67), where the hot partition had fallen behind before. Its p99 rose from 1.3 to 5.5 s, so it is still the next bottleneck.
+
+**1,000 VMs: the run was lost to our own mistake.** At c8e1e76, 1,280 nodes on 960 one-core hosts were all ready about 15 s after the last host got its files. We gave the 39 load generators an absolute
+`--start-at`, 50 s ahead, and issued the command two minutes later than planned. They refused it as 76 s in the past. We then waited for their histories instead of checking
+that they ran, and returned the machines. The rehearsal had shown the same lateness, and we had not acted on it. The faults ran on an idle network, the first four at once. A repeat would have exceeded the machine time
+allowed. Next time: derive the start from the hosts' clocks, and check the payment rate within ten seconds.
