@@ -42,3 +42,9 @@ missed both [faults under overload](scale-out.md#on-separate-machines).
 
 Seed 20011817 reported no recovery although every node was ready. The simulated operator submits a committee change only once the
 newest node has bootstrapped, and that node had been wiped and then retired. It no longer waits for a retired node.
+
+## Mass wipes during a committee change
+
+The mass wipe was skipped while a change was pending, although the manual said that changes overlap every fault. It now wipes one
+member less than the smaller of the two quorums. **Measured:** seeds 40,000,000 to 40,010,499 pass, with 172 such wipes. Documenting
+the gap instead would have left the case untested.

@@ -94,12 +94,18 @@ func (s *simulation) injectWipe(n *node) bool {
 
 // injectMassWipe wipes one member less than a quorum (F3), which is safe even
 // if the durability margin was missed, provided that no survivor is faulty.
+// During a committee change, it uses the smaller quorum of the two committees.
 func (s *simulation) injectMassWipe(*node) bool {
-	if len(s.listNodes((*node).isFaulty)) > 0 || s.proposedEpoch != nil {
+	if len(s.listNodes((*node).isFaulty)) > 0 {
 		return false
 	}
 	committee := s.getLatestEpoch()
-	for _, index := range s.random.Perm(len(committee.Members))[:committee.Quorum()-1] {
+	quorum := committee.Quorum()
+	if s.proposedEpoch != nil {
+		s.recordEvent("mass wipe during a committee change")
+		quorum = min(s.proposedEpoch.Quorum(), s.epochs[s.proposedEpoch.Epoch-1].Quorum())
+	}
+	for _, index := range s.random.Perm(len(committee.Members))[:quorum-1] {
 		s.wipeNode(s.nodesByKey[committee.Members[index].Key])
 	}
 	return true
