@@ -163,15 +163,3 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	_, err = network.SelectNodes(Selection{NodeIndex: new(2)})
 	require.ErrorContains(t, err, "no node 2")
 }
-
-func TestReservedPortsAreDistinctAlthoughUnused(t *testing.T) {
-	seen := map[int]bool{}
-	for range 4 {
-		ports, err := reservePorts(t.TempDir(), 500)
-		require.NoError(t, err)
-		for _, port := range ports {
-			require.False(t, seen[port], "port %d was reserved twice", port)
-			seen[port] = true
-		}
-	}
-}

@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/config"
 	"github.com/corvane-pay/cairn/internal/netdir"
 	"github.com/corvane-pay/cairn/internal/testnet"
 )
@@ -114,17 +113,13 @@ func writeNetwork(directory string, options Options) error {
 // ReserveAddresses returns free loopback addresses for nodeCount nodes. No local
 // network chooses them while directory, which must be absolute, exists.
 func ReserveAddresses(directory string, nodeCount int) ([]testnet.Addresses, error) {
-	ports, err := reservePorts(directory, nodeCount*portsPerNode)
+	reserved, err := reservePorts(directory, selectHost(ephemeralRangePath), nodeCount*portsPerNode)
 	if err != nil {
 		return nil, err
 	}
 	addresses := make([]testnet.Addresses, 0, nodeCount)
-	for nodePorts := range slices.Chunk(ports, portsPerNode) {
-		addresses = append(addresses, testnet.Addresses{
-			Peer:  config.FormatLoopbackAddress(nodePorts[0]),
-			API:   config.FormatLoopbackAddress(nodePorts[1]),
-			Admin: config.FormatLoopbackAddress(nodePorts[2]),
-		})
+	for node := range slices.Chunk(reserved, portsPerNode) {
+		addresses = append(addresses, testnet.Addresses{Peer: node[0], API: node[1], Admin: node[2]})
 	}
 	return addresses, nil
 }

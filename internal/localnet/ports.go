@@ -10,29 +10,42 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
-
-	"github.com/corvane-pay/cairn/internal/config"
 )
 
-// Ports come from below the ephemeral range, so that no outgoing connection can
-// take the port of a node while it is stopped.
+// Ports come from below the default ephemeral range, so that no outgoing connection
+// can take the port of a node before it starts or while it is stopped.
 const (
 	firstPort     = 10240
 	portLimit     = 32768
 	portBlockSize = 16
 )
 
+// ephemeralRangePath holds, on Linux, the first and last source port of outgoing connections.
+const ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
+
+// selectHost returns the loopback address for listeners. If the range in the file at
+// rangePath overlaps their ports, it is not 127.0.0.1, the source address of outgoing
+// loopback connections, so those cannot occupy a listener's address.
+func selectHost(rangePath string) string {
+	var firstEphemeralPort int
+	text, _ := os.ReadFile(rangePath) // Only Linux has the file.
+	if _, err := fmt.Sscan(string(text), &firstEphemeralPort); err == nil && firstEphemeralPort < portLimit {
+		return "127.0.0.2"
+	}
+	return "127.0.0.1"
+}
+
 // reservationPattern names the file in a network directory whose existence keeps
 // that network's ports reserved.
 const reservationPattern = "ports-*.reserved"
 
-// reservePorts returns count free loopback ports that no other local network of
-// this user will choose until releasePorts is called or directory is deleted.
+// reservePorts returns count free addresses of host, whose ports no other local network
+// of this user will choose until releasePorts is called or directory is deleted.
 //
 // A registry directory holds one symbolic link per reserved block of ports. Each
 // link points to a file in the network's directory, so a dangling link marks a
 // free block and a crashed test leaks nothing beyond its own directory.
-func reservePorts(directory string, count int) ([]int, error) {
+func reservePorts(directory, host string, count int) ([]string, error) {
 	registry, err := lockPortRegistry()
 	if err != nil {
 		return nil, fmt.Errorf("lock the port registry: %w", err)
@@ -44,7 +57,7 @@ func reservePorts(directory string, count int) ([]int, error) {
 	}
 	defer reservation.Close()
 
-	var ports []int
+	var addresses []string
 	for _, block := range rand.Perm((portLimit - firstPort) / portBlockSize) {
 		blockStart := firstPort + block*portBlockSize
 		link := filepath.Join(registry.Name(), strconv.Itoa(blockStart))
@@ -55,16 +68,16 @@ func reservePorts(directory string, count int) ([]int, error) {
 			return nil, fmt.Errorf("reserve ports from %d: %w", blockStart, err)
 		}
 		for port := blockStart; port < blockStart+portBlockSize; port++ {
-			if isPortFree(port) {
-				ports = append(ports, port)
+			if address := net.JoinHostPort(host, strconv.Itoa(port)); isAddressFree(address) {
+				addresses = append(addresses, address)
 			}
 		}
-		if len(ports) >= count {
-			return ports[:count], nil
+		if len(addresses) >= count {
+			return addresses[:count], nil
 		}
 	}
 	return nil, fmt.Errorf("found %d free ports from %d to %d, expected %d: stop other local networks",
-		len(ports), firstPort, portLimit-1, count)
+		len(addresses), firstPort, portLimit-1, count)
 }
 
 // releasePorts ends the reservations of the network in directory.
@@ -97,7 +110,7 @@ func lockDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-func isPortFree(port int) bool {
-	listener, err := net.Listen("tcp", config.FormatLoopbackAddress(port))
+func isAddressFree(address string) bool {
+	listener, err := net.Listen("tcp", address)
 	return err == nil && listener.Close() == nil
 }
