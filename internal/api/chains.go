@@ -1,8 +1,8 @@
 package api
 
 import (
+	"cmp"
 	"context"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -70,29 +70,29 @@ func (s *Server) ListChains(ctx context.Context, request *cairnv1.ListChainsRequ
 }
 
 func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
-	response, position, err := readState(ctx, p, request.Options, func(view *replica.View) (*cairnv1.ListChainsResponse, error) {
+	type page struct {
+		handles []worker.ChainHandle
+		next    *uint64
+	}
+	listed, position, err := readState(ctx, p, request.Options, func(view *replica.View) (listed page, err error) {
 		limit := resolvePageLimit(request.Limit)
 		ids, err := view.ListChains(protocol.ChainID(request.StartChain), limit+1)
-		if err != nil {
-			return nil, err
+		if len(ids) > limit {
+			ids, listed.next = ids[:limit], new(uint64(ids[limit]))
 		}
-		response, start := &cairnv1.ListChainsResponse{}, time.Now()
-		for index, id := range ids {
-			if index == limit || index > 0 && time.Since(start) > listTimeSlice {
-				response.NextChain = new(uint64(id))
-				break
-			}
-			chainView, err := view.ReadChainView(id)
-			if err != nil {
-				return nil, err
-			}
-			response.Chains = append(response.Chains, describeChain(chainView))
-		}
-		return response, nil
+		listed.handles = takeChainHandles(view, ids)
+		return listed, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	response.Position = position
+	response := &cairnv1.ListChainsResponse{Position: position, NextChain: listed.next}
+	for index := range listed.handles {
+		view, err := listed.handles[index].Load()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		response.Chains = append(response.Chains, describeChain(view))
+	}
 	return response, nil
 }

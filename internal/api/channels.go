@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -12,8 +11,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica"
-	"github.com/corvane-pay/cairn/internal/worker"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -37,7 +34,7 @@ func (s *Server) lookUpChannels(lookups []*channelLookup) {
 	var calls sync.WaitGroup
 	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
 		calls.Go(func() {
-			for chunk := range slices.Chunk(group, maxPageItems) {
+			for chunk := range slices.Chunk(group, cairnv1.MaxChannelQueries) {
 				response, err := s.fetchChannels(ctx, id, chunk)
 				if err != nil {
 					s.config.Logger.Debug("channel lookup failed", "partition", id, "error", err)
@@ -87,8 +84,8 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	if err != nil {
 		return nil, err
 	}
-	if len(request.Queries) > maxPageItems {
-		return nil, newRequestError("request has %d queries, more than the limit of %d", len(request.Queries), maxPageItems)
+	if len(request.Queries) > cairnv1.MaxChannelQueries {
+		return nil, newRequestError("request has %d queries, more than the limit of %d", len(request.Queries), cairnv1.MaxChannelQueries)
 	}
 	for _, query := range request.Queries {
 		if actual := s.network.PartitionOf(protocol.ChainID(query.Chain)); actual != to.partition {
@@ -98,48 +95,37 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	return routeCall(ctx, s, to, request, (*partition).getChannels, cairnv1.CairnServiceClient.GetChannels)
 }
 
-// getChannels takes only the chain versions from the loop. The queries read stored
+// getChannels takes only handles from the loop. The queries read stored heads and
 // pages, and their number grows with the backlog that the loop has to drain.
 func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
-	type chainRead struct {
-		version *chain.Chain
-		err     error
-	}
-	reads, position, err := readState(ctx, p, request.Options, func(view *replica.View) (map[uint64]chainRead, error) {
-		reads := map[uint64]chainRead{}
-		for _, query := range request.Queries {
-			if _, isRead := reads[query.Chain]; !isRead {
-				version, err := readChainOrPlaceholder(view, query.Chain)
-				reads[query.Chain] = chainRead{version, err}
-			}
+	var ids []protocol.ChainID
+	queryIndexes := map[protocol.ChainID][]int{}
+	for index, query := range request.Queries {
+		id := protocol.ChainID(query.Chain)
+		if queryIndexes[id] = append(queryIndexes[id], index); len(queryIndexes[id]) == 1 {
+			ids = append(ids, id)
 		}
-		return reads, nil
-	})
+	}
+	handles, position, err := p.readChainHandles(ctx, ids, request.Options)
 	if err != nil {
 		return nil, err
 	}
 	states := make([]*cairnv1.ChannelState, len(request.Queries))
-	for index, query := range request.Queries {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		read := reads[query.Chain]
-		if read.err == nil {
-			states[index], read.err = describeChannels(read.version, query)
-		}
-		if read.err != nil {
-			states[index] = &cairnv1.ChannelState{Error: convertError(read.err)}
+	for chainIndex, id := range ids {
+		current, loadErr := loadChainOrPlaceholder(id, &handles[chainIndex])
+		for _, index := range queryIndexes[id] {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+			if err = loadErr; err == nil {
+				states[index], err = describeChannels(current, request.Queries[index])
+			}
+			if err != nil {
+				states[index] = &cairnv1.ChannelState{Error: convertError(err)}
+			}
 		}
 	}
 	return &cairnv1.GetChannelsResponse{Position: position, States: states}, nil
-}
-
-func readChainOrPlaceholder(view *replica.View, id uint64) (*chain.Chain, error) {
-	current, err := view.ReadChain(protocol.ChainID(id))
-	if errors.Is(err, worker.ErrUnknownChain) {
-		return chain.NewPlaceholder(protocol.ChainID(id), nil), nil
-	}
-	return current, err
 }
 
 func describeChannels(current *chain.Chain, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {

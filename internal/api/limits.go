@@ -53,8 +53,6 @@ const (
 	proofTimeout = 5 * time.Second
 	// minHeightTimeout is how long a read waits for its minimum height.
 	minHeightTimeout = time.Second
-	// listTimeSlice ends a page of chains, so that loading them cannot delay a vote.
-	listTimeSlice = 5 * time.Millisecond
 	// lookupTimeout bounds one round of channel lookups on other nodes.
 	lookupTimeout    = 400 * time.Millisecond
 	lookupHedgeDelay = 100 * time.Millisecond

@@ -74,7 +74,8 @@ func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, opt
 		return peeked, position, err
 	}
 	return readState(ctx, p, options, func(view *replica.View) (worker.ChainView, error) {
-		read, err := view.ReadChainView(protocol.ChainID(id))
+		handle := view.TakeChainHandle(protocol.ChainID(id))
+		read, err := handle.Load()
 		if err == nil && uint64(read.Chain.Height()) < minHeight {
 			err = fmt.Errorf("chain %d is at height %d, %w %d", id, read.Chain.Height(), errBelowMinimum, minHeight)
 		}
@@ -82,10 +83,45 @@ func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, opt
 	})
 }
 
+// takeChainHandles returns the handles of ids, which the caller loads outside the loop.
+func takeChainHandles(view *replica.View, ids []protocol.ChainID) []worker.ChainHandle {
+	handles := make([]worker.ChainHandle, len(ids))
+	for index, id := range ids {
+		handles[index] = view.TakeChainHandle(id)
+	}
+	return handles
+}
+
+// readChainHandles returns the handles of ids at one position.
+func (p *partition) readChainHandles(ctx context.Context, ids []protocol.ChainID, options *cairnv1.ReadOptions) ([]worker.ChainHandle, *cairnv1.Position, error) {
+	return readState(ctx, p, options, func(view *replica.View) ([]worker.ChainHandle, error) { return takeChainHandles(view, ids), nil })
+}
+
 // readChain returns the current version of a chain, which is immutable.
 func (p *partition) readChain(ctx context.Context, id uint64, options *cairnv1.ReadOptions) (*chain.Chain, *cairnv1.Position, error) {
 	view, position, err := p.readChainView(ctx, id, 0, options)
 	return view.Chain, position, err
+}
+
+// readChainOrPlaceholder is readChain, except that an unknown chain is at height 0.
+func (p *partition) readChainOrPlaceholder(ctx context.Context, id protocol.ChainID) (*chain.Chain, *cairnv1.Position, error) {
+	current, position, err := p.readChain(ctx, uint64(id), nil)
+	if !errors.Is(err, worker.ErrUnknownChain) {
+		return current, position, err
+	}
+	handles, position, err := p.readChainHandles(ctx, []protocol.ChainID{id}, nil)
+	if err == nil {
+		current, err = loadChainOrPlaceholder(id, &handles[0])
+	}
+	return current, position, err
+}
+
+func loadChainOrPlaceholder(id protocol.ChainID, handle *worker.ChainHandle) (*chain.Chain, error) {
+	view, err := handle.Load()
+	if errors.Is(err, worker.ErrUnknownChain) {
+		return chain.NewPlaceholder(id, nil), nil
+	}
+	return view.Chain, err
 }
 
 // readPosition returns the latest position, which is at least at batch height minimum.

@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/worker"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -154,22 +155,69 @@ func TestAbandonedReadIsNotExecuted(t *testing.T) {
 	require.False(t, isExecuted, "the loop executed a read whose context was canceled")
 }
 
-func TestChannelQueriesReadNoPageOnTheLoop(t *testing.T) {
-	f := newReadFixture(t)
-	f.saveChannels(t, 500)
-	loopReadCount := 0
-	f.engine.readCount = 0
+// runLoopInline makes the loop run each posted task at once. It returns the number of
+// store reads that those tasks make.
+func (f *readFixture) runLoopInline() (loopReadCount *int) {
+	loopReadCount, f.engine.readCount = new(0), 0
 	f.loop.interceptTask = func(task func()) {
 		previousCount := f.engine.readCount
 		task()
-		loopReadCount += f.engine.readCount - previousCount
+		*loopReadCount += f.engine.readCount - previousCount
 	}
-	recipient := uint64(250)
-	response, err := f.partition.getChannels(t.Context(), &cairnv1.GetChannelsRequest{
-		Queries: []*cairnv1.ChannelQuery{{Chain: uint64(payerID), Recipient: &recipient}},
-	})
+	return loopReadCount
+}
+
+func TestChannelQueriesDoNotReadTheStoreOnTheLoop(t *testing.T) {
+	f := newReadFixture(t)
+	f.saveChannels(t, 500)
+	loopReadCount := f.runLoopInline()
+	response, err := f.partition.getChannels(t.Context(), &cairnv1.GetChannelsRequest{Queries: []*cairnv1.ChannelQuery{
+		{Chain: uint64(payerID), Recipient: new(uint64(250))},
+		{Chain: 250, Sender: new(uint64(payerID))},
+		{Chain: 501},
+		{Chain: uint64(payerID), Recipient: new(uint64(501))},
+	}})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, response.States[0].Sent)
-	require.Greater(t, f.engine.readCount, 1, "the query must read a page besides the head of the evicted chain")
-	require.LessOrEqual(t, loopReadCount, 1, "the loop may read only the head")
+	require.EqualValues(t, 1, response.States[1].Received)
+	require.Equal(t, cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER, response.States[2].Kind)
+	require.Equal(t, cairnv1.ChainKind_CHAIN_KIND_ACCOUNT, response.States[3].Kind)
+	require.Zero(t, response.States[3].Sent)
+	require.Greater(t, f.engine.readCount, 2, "the queries must read a page besides the heads of the evicted chains")
+	require.Zero(t, *loopReadCount)
+}
+
+func TestListChainsDoesNotReadTheStoreOnTheLoop(t *testing.T) {
+	f := newReadFixture(t)
+	f.saveChannels(t, 500)
+	loopReadCount := f.runLoopInline()
+	response, err := f.partition.listChains(t.Context(), &cairnv1.ListChainsRequest{StartChain: 100, Limit: 200})
+	require.NoError(t, err)
+	require.Len(t, response.Chains, 200)
+	require.EqualValues(t, 300, response.GetNextChain())
+	require.Positive(t, f.engine.readCount, "some chains must have been evicted")
+	require.Zero(t, *loopReadCount)
+}
+
+func TestReadOfGarbageCollectedVersionDoesNotRefuseTheChain(t *testing.T) {
+	f := newReadFixture(t)
+	f.saveChannels(t, 500)
+	f.runLoopInline()
+	version, _, err := f.partition.readChain(t.Context(), uint64(payerID), nil)
+	require.NoError(t, err)
+	handles, _, err := f.partition.readChainHandles(t.Context(), []protocol.ChainID{250}, nil)
+	require.NoError(t, err)
+
+	f.loop.interceptTask = nil
+	f.saveChannels(t, 500)
+	f.runLoopInline()
+	_, pageErr := version.ReadChannel(250)
+	_, headErr := handles[0].Load()
+	for _, id := range []protocol.ChainID{payerID, 250} {
+		_, _, err = f.partition.readChain(t.Context(), uint64(id), nil)
+		require.NoError(t, err)
+	}
+	require.ErrorIs(t, pageErr, worker.ErrVersionExpired)
+	require.ErrorIs(t, headErr, worker.ErrVersionExpired)
+	require.True(t, convertError(pageErr).Retryable)
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"iter"
 	"math"
 	"slices"
@@ -12,8 +11,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/history"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/receipt"
-	"github.com/corvane-pay/cairn/internal/replica"
-	"github.com/corvane-pay/cairn/internal/worker"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -27,10 +24,7 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 }
 
 func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
-	current, position, err := p.readChain(ctx, request.Chain, nil)
-	if errors.Is(err, worker.ErrUnknownChain) {
-		current, position, err = readState(ctx, p, nil, func(view *replica.View) (*chain.Chain, error) { return readChainOrPlaceholder(view, request.Chain) })
-	}
+	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain))
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,6 @@ const (
 	// maxComparedChains bounds the chain states read from all nodes together, beside one full listing.
 	maxComparedChains  = 12_000_000
 	maxConcurrentCalls = 128
-	maxChannelQueries  = 1000
 	historyChunkBytes  = 4 << 20
 	// prefetchBatchCount is the number of batches per partition that wait for the replay.
 	prefetchBatchCount = 64

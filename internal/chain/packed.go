@@ -94,7 +94,7 @@ func unpackRoots(reader *codec.Reader, roots []*merkle.EmbeddedRoot) {
 	}
 }
 
-// Unpack returns the version p, which must not be zero. source is the chain's PageSource.
+// Unpack returns the version p, which must not be zero. The result reads stored pages from source.
 func (p *Packed) Unpack(source PageSource) *Chain {
 	c := new(Chain)
 	p.unpackInto(c, source)
@@ -104,6 +104,7 @@ func (p *Packed) Unpack(source PageSource) *Chain {
 func (p *Packed) unpackInto(c *Chain, source PageSource) {
 	if p.large != nil {
 		*c = *p.large
+		c.source = source
 		return
 	}
 	reader := codec.NewReader(p.state)

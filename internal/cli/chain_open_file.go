@@ -20,8 +20,6 @@ import (
 
 const (
 	maxConcurrentOpens = 1024
-	// maxChannelQueries is the limit of one GetChannels call.
-	maxChannelQueries = 1000
 	// openProgressRows is the number of rows between two progress lines.
 	openProgressRows = 20_000
 )
@@ -98,7 +96,7 @@ func findOpenChains(ctx context.Context, network *connection, rows []chainRow) (
 	}
 	isOpen := map[client.ChainID]bool{}
 	for partition := range queries {
-		for chunk := range slices.Chunk(queries[partition], maxChannelQueries) {
+		for chunk := range slices.Chunk(queries[partition], cairnv1.MaxChannelQueries) {
 			callCtx, cancel := network.applyTimeout(ctx)
 			response, err := network.GetChannels(callCtx, partition, chunk, client.ReadOptions{})
 			if cancel(); err != nil {

@@ -13,7 +13,7 @@ import (
 // LedgerReader is the read-only part of a worker.Ledger.
 type LedgerReader interface {
 	ReadChain(id protocol.ChainID) (*chain.Chain, error)
-	ReadChainView(id protocol.ChainID) (worker.ChainView, error)
+	TakeChainHandle(id protocol.ChainID) worker.ChainHandle
 	ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error)
 	FindManifestEntry(id protocol.ChainID) (entry protocol.ManifestEntry, found bool, err error)
 	ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error)
@@ -21,7 +21,8 @@ type LedgerReader interface {
 }
 
 // View is the certified, durable state of a partition. It is valid only during
-// the callback that receives it; the chain versions that it returns stay valid.
+// the callback that receives it; the chain versions that it returns stay valid
+// until they give worker.ErrVersionExpired.
 type View struct {
 	LedgerReader
 	replica *Replica
@@ -41,22 +42,13 @@ func (r *Replica) Read(read func(view *View, err error)) {
 	})
 }
 
-// PeekChain returns, without waiting for the loop, what ReadChainView would return
+// PeekChain returns, without waiting for the loop, the view of a handle taken
 // within Read. If it reports false, only Read can give the answer or the refusal.
 func (r *Replica) PeekChain(id protocol.ChainID) (view worker.ChainView, ok bool) {
 	if ledger := r.servingLedger.Load(); ledger != nil {
 		return ledger.PeekChain(id)
 	}
 	return view, false
-}
-
-// ReadChainBlocks is ReadBatch for only the blocks of chain id, in height order.
-func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
-	_, err = r.readBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (_ *protocol.CertifiedBatch, err error) {
-		proofs, err = protocol.ExtractChainBlocks(certificate, body, id)
-		return &protocol.CertifiedBatch{Certificate: certificate}, err
-	})
-	return proofs, err
 }
 
 // publishLedger makes PeekChain agree with checkServing (P3, P5).

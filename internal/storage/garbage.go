@@ -186,6 +186,13 @@ func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 	return p.engine.Write(p.appendGarbageList(mutations, &deferred))
 }
 
+// HasCollectedAbove reports whether the store may have deleted a head or page that was
+// in use at height. It is true before the first such deletion becomes visible.
+func (p *PartitionStore) HasCollectedAbove(height protocol.BatchHeight) bool {
+	savepoints := p.ListSavepoints()
+	return len(savepoints) == 0 || savepoints[0].Height() > height
+}
+
 func (p *PartitionStore) readGarbageList(key []byte) (*garbageList, error) {
 	encoded, err := p.engine.Get(key)
 	if err != nil {

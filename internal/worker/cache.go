@@ -4,30 +4,8 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/chain"
-	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
-
-// pageSource reads chain pages through the store's bounded cache. It refuses a
-// chain with a bad page, whichever goroutine or package reads it.
-type pageSource struct{ ledger *Ledger }
-
-func (s *pageSource) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) ([]byte, error) {
-	l := s.ledger
-	data, err := l.config.Store.ReadPage(id, kind, ref)
-	if err == nil && merkle.ComputeHash(data) != ref.Hash {
-		err = merkle.ErrInvalidPage
-	}
-	if err != nil {
-		cause := fmt.Errorf("read %s page %s: %w", kind, ref.Hash, err)
-		l.config.Loop.Post(func() {
-			if l.isActive() {
-				l.refuseChain(l.registerWorker(l.findWorker(id)), cause)
-			}
-		})
-	}
-	return data, err
-}
 
 // findWorker returns the worker of a chain, or a new one that is not registered
 // or loaded. It does not modify the ledger, so parallel tasks may call it.

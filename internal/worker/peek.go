@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"fmt"
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/chain"
@@ -39,46 +40,75 @@ type ChainView struct {
 	Checkpoint *protocol.Block
 }
 
-// ReadChainView is ReadChain with the rest of the chain's view.
-func (l *Ledger) ReadChainView(id protocol.ChainID) (ChainView, error) {
-	w, err := l.loadRunningWorker(id)
-	if err != nil {
-		return ChainView{}, err
-	}
-	return l.newChainView(w), nil
+// ChainHandle identifies the version of a chain after one committed batch. Taking it
+// reads nothing from the store, and any goroutine may load it later.
+type ChainHandle struct {
+	id     protocol.ChainID
+	source *viewSource
+	// view lacks Chain. version is zero for a chain that has no worker.
+	view    ChainView
+	version chain.Packed
+	err     error
 }
 
-// PeekChain is ReadChainView for any goroutine. It reports false if the chain is
-// unknown, not running or unreadable; ReadChainView then gives the cause. It does
-// not notice Stop or Close, and leaves a chain that it has loaded out of the cache.
+// TakeChainHandle returns the handle of the committed version of a chain.
+func (l *Ledger) TakeChainHandle(id protocol.ChainID) ChainHandle {
+	w := l.workers[id]
+	handle := l.newChainHandle(id, w)
+	if handle.err = l.failure; handle.err == nil && w != nil {
+		handle.err = w.checkRunning()
+	}
+	return handle
+}
+
+// PeekChain is TakeChainHandle and Load for any goroutine. It reports false instead
+// of an error, which only those can give. It does not notice Stop or Close.
 func (l *Ledger) PeekChain(id protocol.ChainID) (view ChainView, ok bool) {
 	l.peekLock.mutex.RLock()
 	w := l.workers[id]
-	view = l.newChainView(w)
+	handle := l.newChainHandle(id, w)
 	l.peekLock.mutex.RUnlock()
-	if w != nil {
-		return view, view.Chain != nil
+	if w != nil && handle.version.IsZero() {
+		return handle.view, false
 	}
-	entry, found, err := findManifestEntry(view.Manifest, id)
-	if err != nil || !found {
-		return view, false
-	}
-	loaded, err := l.loadCheckpoint(id, entry)
-	if err != nil {
-		return view, false
-	}
-	view.Chain, view.Checkpoint = loaded.version.Unpack(l.pages), loaded.buildBlock(id)
-	return view, true
+	view, err := handle.Load()
+	return view, err == nil
 }
 
-// newChainView leaves the chain out if w is nil or not running.
-func (l *Ledger) newChainView(w *worker) ChainView {
-	view := ChainView{Certificate: l.certificate, Manifest: l.manifest}
+// newChainHandle leaves the version out if w is nil or not running.
+func (l *Ledger) newChainHandle(id protocol.ChainID, w *worker) ChainHandle {
+	handle := ChainHandle{id: id, source: l.newViewSource(), view: ChainView{Certificate: l.certificate, Manifest: l.manifest}}
 	if w == nil || w.current.IsZero() {
-		return view
+		return handle
 	}
-	if view.Chain = w.current.Unpack(l.pages); w.latest.exists() {
-		view.Checkpoint = w.latest.buildBlock(w.id)
+	if handle.version = w.current; w.latest.exists() {
+		handle.view.Checkpoint = w.latest.buildBlock(id)
 	}
-	return view
+	return handle
+}
+
+// Load returns the view, or an error that is like that of ReadChain or wraps
+// ErrVersionExpired. A chain that it reads from the store stays out of the cache.
+func (h *ChainHandle) Load() (ChainView, error) {
+	view := h.view
+	if h.err != nil {
+		return view, h.err
+	}
+	if !h.version.IsZero() {
+		view.Chain = h.version.Unpack(h.source)
+		return view, nil
+	}
+	entry, found, err := findManifestEntry(view.Manifest, h.id)
+	if err != nil {
+		return view, err
+	}
+	if !found {
+		return view, fmt.Errorf("%w %d", ErrUnknownChain, h.id)
+	}
+	loaded, err := h.source.ledger.loadCheckpoint(h.id, entry)
+	if err != nil {
+		return view, h.source.handleReadError(h.id, err)
+	}
+	view.Chain, view.Checkpoint = loaded.version.Unpack(h.source), loaded.buildBlock(h.id)
+	return view, nil
 }

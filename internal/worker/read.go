@@ -18,7 +18,7 @@ func (l *Ledger) ReadChain(id protocol.ChainID) (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w.current.Unpack(l.pages), nil
+	return w.current.Unpack(l.newViewSource()), nil
 }
 
 // ReadChainOrPlaceholder is ReadChain, except that it returns the implicit
@@ -48,7 +48,7 @@ func (l *Ledger) ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Bl
 			return nil, nil, w.checkRunning()
 		}
 	}
-	return latest.version.Unpack(l.pages), latest.buildBlock(id), nil
+	return latest.version.Unpack(l.newViewSource()), latest.buildBlock(id), nil
 }
 
 func (l *Ledger) loadRunningWorker(id protocol.ChainID) (*worker, error) {
