@@ -26,24 +26,23 @@ func (c Channel) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func decodeChannel(encoded []byte) (channel Channel, err error) {
+// decodeChannel takes the result of a lookup in the channels of c.
+func (c *Chain) decodeChannel(encoded []byte, found bool, err error) (Channel, error) {
+	if !found {
+		return Channel{}, c.wrapMapError(MapChannels, err)
+	}
 	reader := codec.NewReader(encoded)
-	channel.Sent = protocol.Sequence(reader.ReadUvarint())
-	channel.Received = protocol.Sequence(reader.ReadUvarint())
+	channel := Channel{Sent: protocol.Sequence(reader.ReadUvarint()), Received: protocol.Sequence(reader.ReadUvarint())}
 	if reader.Remaining() > 0 {
 		channel.RefundedAt = protocol.Timestamp(reader.ReadInt64())
 	}
-	return channel, reader.Finish()
+	return channel, c.wrapMapError(MapChannels, reader.Finish())
 }
 
 // ReadChannel returns the channel with peer, which is zero if it was never used.
-func (c *Chain) ReadChannel(peer protocol.ChainID) (channel Channel, err error) {
+func (c *Chain) ReadChannel(peer protocol.ChainID) (Channel, error) {
 	key := encodeChannelKey(peer)
-	encoded, found, err := c.openMap(MapChannels).Get(key[:])
-	if found {
-		channel, err = decodeChannel(encoded)
-	}
-	return channel, c.wrapMapError(MapChannels, err)
+	return c.decodeChannel(c.openMap(MapChannels).Get(key[:]))
 }
 
 // CheckAck verifies that c may emit ack: it must name the last sequence that c

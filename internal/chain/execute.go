@@ -82,38 +82,20 @@ func (c *Chain) Execute(context *Context, messages []protocol.Message, requests 
 }
 
 // VerifyBlock re-executes an ordinary or checkpoint block, whose hash the caller
-// has computed, and returns the version after it. On success it appends to
-// effects, which may be nil. The error wraps ErrBlockMismatch if Execute or
-// Checkpoint would not build exactly this block.
-func (c *Chain) VerifyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash, effects *Effects) (*Chain, error) {
-	next := &Draft{chain: *c}
-	if err := next.VerifyBlock(context, block, blockHash, effects); err != nil {
-		return nil, err
-	}
-	return &next.chain, nil
-}
-
-// VerifyBlock is Chain.VerifyBlock in place.
+// has computed, and advances d past it. On success it appends to effects, which may
+// be nil. The error wraps ErrBlockMismatch if Execute or Checkpoint would not build
+// exactly this block.
 func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash, effects *Effects) error {
 	c := &d.chain
-	if block.Chain != c.id || block.Height != c.height+1 || block.Previous != c.blockHash || block.PreviousBatch != c.batchHeight {
-		return newMismatchError(block, "it does not follow block %s of chain %d at height %d in batch %d",
-			c.blockHash, c.id, c.height, c.batchHeight)
+	if err := c.checkParent(block); err != nil {
+		return err
 	}
 	if block.Checkpoint != nil {
 		return c.verifyCheckpoint(context, block, blockHash)
 	}
 	e := acquireExecutor(c, context)
 	defer e.release()
-	for i := range block.Operations {
-		operation := &block.Operations[i].Operation
-		e.requests = append(e.requests, Request{Operation: operation, Digest: operation.ComputeDigest(context.Network.ID)})
-	}
-	e.derivesKeys = true
-	if err := e.applyInputs(block.Consumed, e.requests); err != nil {
-		return err
-	}
-	if err := e.compareBlock(block); err != nil {
+	if err := e.reexecuteBlock(block); err != nil {
 		return err
 	}
 	if err := e.writeNextState(c); err != nil {
@@ -129,6 +111,27 @@ func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash p
 		e.appendEffects(effects)
 	}
 	return nil
+}
+
+func (c *Chain) checkParent(block *protocol.Block) error {
+	if block.Chain != c.id || block.Height != c.height+1 || block.Previous != c.blockHash || block.PreviousBatch != c.batchHeight {
+		return newMismatchError(block, "it does not follow block %s of chain %d at height %d in batch %d",
+			c.blockHash, c.id, c.height, c.batchHeight)
+	}
+	return nil
+}
+
+// reexecuteBlock applies the inputs of block and compares its outputs, except the state hash.
+func (e *executor) reexecuteBlock(block *protocol.Block) error {
+	for i := range block.Operations {
+		operation := &block.Operations[i].Operation
+		e.requests = append(e.requests, Request{Operation: operation, Digest: operation.ComputeDigest(e.context.Network.ID)})
+	}
+	e.derivesKeys = true
+	if err := e.applyInputs(block.Consumed, e.requests); err != nil {
+		return err
+	}
+	return e.compareBlock(block)
 }
 
 // compareBlock checks that e has applied every input of block, with the same

@@ -22,18 +22,22 @@ type executor struct {
 	// sequencedCount is the number of outgoing messages that admitInput has accepted.
 	sequencedCount int
 
-	requests []Request // the input of VerifyBlock
-	consumed []*protocol.Message
-	executed []Request
-	results  []protocol.Result // parallel to executed
-	outgoing []protocol.Message
+	requests    []Request // the input of reexecuteBlock
+	consumed    []*protocol.Message
+	executed    []Request
+	executedIDs keyIndex[protocol.OperationID]
+	results     []protocol.Result // parallel to executed
+	outgoing    []protocol.Message
+	recordEdits merkle.Batch
 
-	executedIDs    map[protocol.OperationID]struct{}
-	channels       []pendingChannel
-	channelIndexes map[protocol.ChainID]int
-	recordEdits    merkle.Batch
-	batch          merkle.Batch // scratch
-	buffer         []byte       // scratch
+	// A Replayer keeps the channels from block to block.
+	channels []pendingChannel
+	peers    keyIndex[protocol.ChainID] // parallel to channels
+	// channelMap is that of previous, with the pages that were read from its source.
+	channelMap merkle.Map
+
+	batch  merkle.Batch // scratch
+	buffer []byte       // scratch
 }
 
 // pendingChannel is a channel that the block has read.
@@ -41,34 +45,45 @@ type pendingChannel struct {
 	Channel
 	original Channel
 	peer     protocol.ChainID
-	needsAck bool
+	// acknowledged is the last sequence that needs no outbox entry. Only a Replayer sets it.
+	acknowledged protocol.Sequence
+	needsAck     bool
 }
 
-var executorPool = sync.Pool{New: func() any {
-	return &executor{executedIDs: map[protocol.OperationID]struct{}{}, channelIndexes: map[protocol.ChainID]int{}}
-}}
+var executorPool = sync.Pool{New: func() any { return new(executor) }}
 
 func acquireExecutor(c *Chain, context *Context) *executor {
 	e := executorPool.Get().(*executor)
-	e.previous, e.context, e.state, e.derivesKeys = c, *context, c.state, false
-	e.usedBytes, e.limitBytes, e.sequencedCount = blockOverheadBytes, protocol.MaxBlockBytes, 0
+	e.attachChain(c)
+	e.startBlock(context)
 	return e
 }
 
-// release returns e to the pool. Its cost follows the size of the last block,
-// not of the largest, which is why it does not clear whole maps.
-func (e *executor) release() {
-	for i := range e.channels {
-		delete(e.channelIndexes, e.channels[i].peer)
-	}
-	for i := range e.executed {
-		delete(e.executedIDs, e.executed[i].Operation.ID)
-	}
-	e.previous, e.channels, e.results = nil, e.channels[:0], e.results[:0]
-	e.requests, e.executed = resetSlice(e.requests), resetSlice(e.executed)
+func (e *executor) attachChain(c *Chain) { e.previous, e.channelMap = c, c.openMap(MapChannels) }
+
+func (e *executor) startBlock(context *Context) {
+	e.context, e.state, e.derivesKeys = *context, e.previous.state, false
+	e.usedBytes, e.limitBytes, e.sequencedCount = blockOverheadBytes, protocol.MaxBlockBytes, 0
+}
+
+// resetBlock discards everything but the channels.
+func (e *executor) resetBlock() {
+	e.requests, e.executed, e.results = resetSlice(e.requests), resetSlice(e.executed), e.results[:0]
 	e.consumed, e.outgoing = resetSlice(e.consumed), resetSlice(e.outgoing)
+	e.executedIDs.reset()
 	e.recordEdits.Reset()
 	e.batch.Reset()
+}
+
+func (e *executor) reset() {
+	e.resetBlock()
+	e.peers.reset()
+	e.previous, e.channelMap, e.channels = nil, merkle.Map{}, e.channels[:0]
+}
+
+// release returns e to the pool.
+func (e *executor) release() {
+	e.reset()
 	executorPool.Put(e)
 }
 
@@ -125,14 +140,15 @@ func (e *executor) admitInput(inputBytes int) (bool, error) {
 // loadChannel returns the modifiable channel with peer. The pointer is valid
 // until the next call.
 func (e *executor) loadChannel(peer protocol.ChainID) (*pendingChannel, error) {
-	index, found := e.channelIndexes[peer]
+	index, found := e.peers.findKey(peer)
 	if !found {
-		channel, err := e.previous.ReadChannel(peer)
+		key := encodeChannelKey(peer)
+		channel, err := e.previous.decodeChannel(e.channelMap.GetAndRetain(key[:]))
 		if err != nil {
 			return nil, err
 		}
 		index = len(e.channels)
-		e.channelIndexes[peer] = index
+		e.peers.addKey(peer)
 		e.channels = append(e.channels, pendingChannel{Channel: channel, original: channel, peer: peer})
 	}
 	return &e.channels[index], nil
@@ -152,7 +168,11 @@ func (e *executor) appendEffects(effects *Effects) {
 // writeNextState gives next, a new copy of the chain, the execution state after the
 // block. finishBlock completes it once the block's hash is known.
 func (e *executor) writeNextState(next *Chain) error {
-	next.state = e.state
+	return cmp.Or(e.writeChannels(next), e.writeBlockState(next))
+}
+
+func (e *executor) writeChannels(next *Chain) error {
+	next.roots[MapChannels] = e.channelMap.Embed()
 	for i := range e.channels {
 		if channel := &e.channels[i]; channel.Channel != channel.original {
 			key := encodeChannelKey(channel.peer)
@@ -160,7 +180,13 @@ func (e *executor) writeNextState(next *Chain) error {
 			e.batch.Set(key[:], e.buffer)
 		}
 	}
-	if err := cmp.Or(next.applyBatch(MapChannels, &e.batch), next.applyBatch(MapRecords, &e.recordEdits)); err != nil {
+	return next.applyBatch(MapChannels, &e.batch)
+}
+
+// writeBlockState is writeNextState without the channels.
+func (e *executor) writeBlockState(next *Chain) error {
+	next.state = e.state
+	if err := next.applyBatch(MapRecords, &e.recordEdits); err != nil {
 		return err
 	}
 	for i, result := range e.results {
@@ -177,6 +203,9 @@ func (e *executor) finishBlock(next *Chain, blockHash protocol.Hash) error {
 		BlockHeight: next.height, BlockHash: blockHash, BatchHeight: next.batchHeight, Timestamp: e.context.Timestamp,
 	}
 	for _, entry.Message = range e.outgoing {
+		if index, _ := e.peers.findKey(entry.Message.Recipient); entry.Message.Sequence <= e.channels[index].acknowledged {
+			continue
+		}
 		key := protocol.EncodeOutboxKey(entry.Message.Recipient, entry.Message.Sequence)
 		e.buffer = entry.AppendTo(e.buffer[:0])
 		e.batch.Set(key[:], e.buffer)

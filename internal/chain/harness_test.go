@@ -46,6 +46,7 @@ type testChain struct {
 	store                pageStore
 	head                 []byte
 	entry                protocol.ManifestEntry
+	run                  testRun
 }
 
 type testLedger struct {
@@ -54,6 +55,7 @@ type testLedger struct {
 	chains         map[protocol.ChainID]*testChain
 	blocks         []*protocol.Block
 	operationCount uint64
+	replayer       Replayer
 }
 
 func newTestLedger(t require.TestingT) *testLedger {
@@ -74,7 +76,7 @@ func (l *testLedger) getChain(id protocol.ChainID) *testChain {
 			}
 			initial, _ = NewGenesis(account, merkle.Ref{}, store)
 		}
-		l.chains[id] = &testChain{leader: initial, voter: initial, store: store}
+		l.chains[id] = &testChain{leader: initial, voter: initial, store: store, run: testRun{base: initial.Pack()}}
 	}
 	return l.chains[id]
 }
@@ -121,14 +123,16 @@ func (l *testLedger) executeOperation(operation protocol.Operation) Execution {
 func (l *testLedger) verifyBlock(c *testChain, block *protocol.Block) (effects Effects) {
 	decoded, err := codec.Decode[protocol.Block](codec.Encode(block))
 	require.NoError(l.t, err)
-	c.voter, err = c.voter.VerifyBlock(&l.context, decoded, decoded.ComputeHash(), &effects)
-	require.NoError(l.t, err)
-	l.blocks = append(l.blocks, decoded)
+	draft := Draft{chain: *c.voter}
+	require.NoError(l.t, draft.VerifyBlock(&l.context, decoded, decoded.ComputeHash(), &effects))
+	c.voter, l.blocks = &draft.chain, append(l.blocks, decoded)
+	c.run.blocks, c.run.contexts = append(c.run.blocks, decoded), append(c.run.contexts, l.context)
 	return effects
 }
 
 func (l *testLedger) applyAck(ack protocol.Ack) {
 	c := l.getChain(ack.Sender)
+	c.run.acks = append(c.run.acks, ack)
 	for _, version := range []**Chain{&c.leader, &c.voter} {
 		var err error
 		*version, err = (*version).ApplyAcks([]protocol.Ack{ack})
@@ -137,6 +141,7 @@ func (l *testLedger) applyAck(ack protocol.Ack) {
 }
 
 func (l *testLedger) checkpointAndRestore(id protocol.ChainID) {
+	l.requireReplayMatchesLeader(id)
 	c := l.getChain(id)
 	l.context.BatchHeight++
 	next, block, err := c.leader.Checkpoint(&l.context)
@@ -158,8 +163,9 @@ func (l *testLedger) checkpointAndRestore(id protocol.ChainID) {
 	c.leader, c.head, c.entry = next, snapshot.Head, protocol.NewManifestEntry(block, next.BlockHash(), next.BatchHeight())
 	head, err := DecodeHead(id, c.entry, c.head)
 	require.NoError(l.t, err)
-	c.saved, err = Restore(head, c.store)
+	restored, err := head.Restore()
 	require.NoError(l.t, err)
+	c.saved, c.run = restored.Unpack(c.store), testRun{base: restored}
 	require.NoError(l.t, c.saved.VerifyPages())
 	c.voter = c.saved
 }

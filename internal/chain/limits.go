@@ -8,6 +8,8 @@ const (
 	maxRecentOutcomes = 32
 	// maxPackedBytes bounds a chain that Packed holds as bytes, which each block copies.
 	maxPackedBytes = 6 << 10
+	// maxLinearKeys is the most keys that a keyIndex searches without a map.
+	maxLinearKeys = 16
 	// blockOverheadBytes bounds the encoded size of a block without its messages
 	// and operations.
 	blockOverheadBytes = 128

@@ -48,7 +48,7 @@ func (e *executor) executeRequest(request Request) error {
 	if isIDAfter(operation.ID, e.state.HighestExecutedID) {
 		e.state.HighestExecutedID = operation.ID
 	}
-	e.executedIDs[operation.ID] = struct{}{}
+	e.executedIDs.addKey(operation.ID)
 	e.executed, e.results = append(e.executed, request), append(e.results, result)
 	return nil
 }
@@ -60,7 +60,7 @@ func (e *executor) isExecutable(operation *protocol.Operation) (bool, error) {
 	if !isValid || !e.isInTimeWindow(operation.ID) {
 		return false, nil
 	}
-	if _, isInBlock := e.executedIDs[operation.ID]; isInBlock || e.previous.IsOutcomeDropped(operation.ID) {
+	if _, isInBlock := e.executedIDs.findKey(operation.ID); isInBlock || e.previous.IsOutcomeDropped(operation.ID) {
 		return false, nil
 	}
 	_, found, err := e.previous.FindOutcome(operation.ID)

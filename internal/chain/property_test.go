@@ -72,6 +72,7 @@ func (m *ledgerModel) RestoreChain(t *rapid.T) {
 func (m *ledgerModel) Check(t *rapid.T) {
 	var total protocol.Amount
 	for id := range unopenedChain + 2 {
+		m.ledger.requireReplayMatchesLeader(id)
 		total += m.ledger.getState(id).Balance
 		for _, message := range m.ledger.listOutbox(id) {
 			channel, err := m.ledger.getChain(message.Recipient).voter.ReadChannel(id)

@@ -71,13 +71,16 @@ func (c *Chain) Export(checkpoint *protocol.Block, previous *Chain) (Snapshot, e
 	return snapshot, nil
 }
 
-// FindExportBase returns the root of the records of p, a version at a checkpoint. It
-// reports whether the snapshot has no other pages outside its head. NewExportBase
-// can then replace p as a saved version.
+// FindExportBase returns the root of the records of p, if p is a version at a checkpoint
+// whose snapshot has no other pages outside its head. NewExportBase can then replace p
+// as a saved version.
 func (p *Packed) FindExportBase() (recordsRoot merkle.Ref, fitsHead bool) {
+	if p.state == nil {
+		return merkle.Ref{}, false
+	}
 	var c Chain
 	p.unpackInto(&c, nil)
-	return c.roots[MapRecords].Page().Ref, p.large == nil
+	return c.roots[MapRecords].Page().Ref, true
 }
 
 // NewExportBase returns what Export and Release need of a saved version of chain
@@ -87,7 +90,7 @@ func NewExportBase(id protocol.ChainID, recordsRoot merkle.Ref, source PageSourc
 }
 
 func embedStoredRecords(root merkle.Ref) merkle.EmbeddedRoot {
-	return merkle.OpenMap(MapRecords.Layout(), root, nil).Embed()
+	return merkle.EmbedTrustedPage(merkle.Page{Ref: root})
 }
 
 // EncodeHead returns the head of c, whose latest block must be checkpoint.
@@ -125,7 +128,7 @@ type Head struct {
 
 	entry      protocol.ManifestEntry
 	commitment stateCommitment
-	rootPages  [MapKindCount][]byte
+	roots      [MapKindCount]merkle.EmbeddedRoot
 }
 
 func (h *Head) getRoot(kind MapKind) merkle.Ref {
@@ -154,9 +157,10 @@ func (h *Head) decodeAndVerify(id protocol.ChainID, data []byte) error {
 	stateOffset := reader.Offset()
 	h.commitment.Decode(reader)
 	stateHash := merkle.ComputeHash(reader.SliceFrom(stateOffset))
+	var rootPages [MapKindCount][]byte
 	for kind := range MapKind(MapKindCount) {
 		if kind.hasInlineRoot() {
-			h.rootPages[kind] = reader.ReadBytes(math.MaxInt)
+			rootPages[kind] = reader.ReadBytes(math.MaxInt)
 		}
 	}
 	if err := reader.Finish(); err != nil {
@@ -170,53 +174,50 @@ func (h *Head) decodeAndVerify(id protocol.ChainID, data []byte) error {
 	case stateHash != h.Block.StateHash:
 		return fmt.Errorf("state hash is %s, expected %s", stateHash, h.Block.StateHash)
 	}
-	return h.verifyRootPages()
+	return h.verifyRootPages(&rootPages)
 }
 
-// verifyRootPages checks the inline pages and sets h.Children.
-func (h *Head) verifyRootPages() error {
+// verifyRootPages checks the inline pages and sets h.roots and h.Children.
+func (h *Head) verifyRootPages(rootPages *[MapKindCount][]byte) error {
 	for kind := range MapKind(MapKindCount) {
-		root, page := h.getRoot(kind), h.rootPages[kind]
+		root, page := h.getRoot(kind), rootPages[kind]
 		if root.IsZero() && len(page) == 0 {
 			continue
 		}
 		if !kind.hasInlineRoot() {
-			h.Children = append(h.Children, PageRef{kind, root})
+			h.roots[kind], h.Children = embedStoredRecords(root), append(h.Children, PageRef{kind, root})
 			continue
 		}
-		children, err := merkle.VerifyPage(kind.Layout(), root, page)
+		opened, err := merkle.OpenMapFromRootPage(kind.Layout(), merkle.Page{Ref: root, Data: page}, nil)
 		if err != nil {
 			return fmt.Errorf("root page of %s: %w", kind, err)
 		}
-		for _, child := range children {
+		h.roots[kind] = opened.Embed()
+		for _, child := range h.roots[kind].ListChildren() {
 			h.Children = append(h.Children, PageRef{kind, child})
 		}
 	}
 	return nil
 }
 
-// Restore returns the chain at the checkpoint of head, with its outbox rebuilt
-// from the unfinished record. It reads no page and does not retain the head's data.
-func Restore(head *Head, source PageSource) (*Chain, error) {
-	c := &Chain{
-		id: head.Block.Chain, height: head.Block.Height, batchHeight: head.entry.BatchHeight,
-		blockHash: head.entry.BlockHash, state: head.commitment.state, source: source,
+// Restore returns the chain at the checkpoint, with its outbox rebuilt from the
+// unfinished record. It reads no page and does not retain the head's data.
+func (h *Head) Restore() (Packed, error) {
+	c := Chain{
+		id: h.Block.Chain, height: h.Block.Height, batchHeight: h.entry.BatchHeight,
+		blockHash: h.entry.BlockHash, state: h.commitment.state, roots: h.roots,
 	}
-	for kind := range MapKind(MapKindCount) {
-		if !kind.hasInlineRoot() {
-			c.roots[kind] = embedStoredRecords(head.getRoot(kind))
-			continue
+	if c.OutboxCount() != h.entry.UnfinishedMessages {
+		return Packed{}, fmt.Errorf("%w: rebuilt outbox of chain %d at height %d has %d messages, expected %d",
+			ErrInvalidSnapshot, c.id, c.height, c.OutboxCount(), h.entry.UnfinishedMessages)
+	}
+	if c.isPackable() {
+		return c.Pack(), nil // It copies the pages.
+	}
+	for kind := range c.roots {
+		if page := c.roots[kind].Page(); page.Data != nil {
+			c.roots[kind] = merkle.EmbedTrustedPage(merkle.Page{Ref: page.Ref, Data: bytes.Clone(page.Data)})
 		}
-		page := merkle.Page{Ref: head.getRoot(kind), Data: bytes.Clone(head.rootPages[kind])}
-		opened, err := merkle.OpenMapFromRootPage(kind.Layout(), page, nil)
-		if err != nil {
-			return nil, c.wrapMapError(kind, err)
-		}
-		c.roots[kind] = opened.Embed()
 	}
-	if c.OutboxCount() != head.entry.UnfinishedMessages {
-		return nil, fmt.Errorf("%w: rebuilt outbox of chain %d at height %d has %d messages, expected %d",
-			ErrInvalidSnapshot, c.id, c.height, c.OutboxCount(), head.entry.UnfinishedMessages)
-	}
-	return c, nil
+	return c.Pack(), nil
 }

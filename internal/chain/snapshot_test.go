@@ -76,7 +76,7 @@ func TestEveryByteOfAHeadIsVerified(t *testing.T) {
 	c.entry.UnfinishedMessages++
 	head, err := DecodeHead(payerChain, c.entry, c.head)
 	require.NoError(t, err)
-	_, err = Restore(head, c.store)
+	_, err = head.Restore()
 	require.ErrorIs(t, err, ErrInvalidSnapshot)
 }
 
@@ -147,7 +147,8 @@ func FuzzVerifyBlock(f *testing.F) {
 			return
 		}
 		var effects Effects
-		if _, err := previous.VerifyBlock(&l.context, block, block.ComputeHash(), &effects); err != nil {
+		draft := Draft{chain: *previous}
+		if err := draft.VerifyBlock(&l.context, block, block.ComputeHash(), &effects); err != nil {
 			require.ErrorIs(t, err, ErrBlockMismatch)
 			return
 		}

@@ -36,6 +36,9 @@ func (r *EmbeddedRoot) ResidentBytes() int { return r.node.getResidentBytes() - 
 // HasBranch reports whether r refers to other nodes in memory. If not, Page describes it completely.
 func (r *EmbeddedRoot) HasBranch() bool { return r.node.branch != nil }
 
+// ListChildren returns the children of a hashed root, in key order.
+func (r *EmbeddedRoot) ListChildren() []Ref { return r.node.listChildren() }
+
 // Page returns the root leaf. Its hash is zero if it is not computed yet, and its
 // data is nil if the root page is not in memory.
 func (r *EmbeddedRoot) Page() Page { return Page{r.node.ref, r.node.page} }

@@ -72,9 +72,7 @@ func (m Map) loadSubtree(stub *node) (*node, error) {
 			return nil, err
 		}
 	}
-	loaded := newBranchNode(n.branch).summarizeChildren()
-	loaded.ref.Hash = stub.ref.Hash
-	return loaded, nil
+	return n.replaceBranch(n.branch), nil
 }
 
 // Count returns the number of entries.
@@ -117,12 +115,11 @@ func (m Map) Get(key []byte) (value []byte, found bool, err error) {
 	}
 	n, err := m.loadNode(m.root)
 	for n != nil && n.branch != nil {
-		slot := n.branch.findSlot(key)
-		if slot < 0 || slot == slotCount {
+		index, found := n.branch.findChild(key)
+		if !found {
 			return nil, false, nil
 		}
-		start, _ := n.branch.findSpan(slot)
-		n, err = m.loadNode(n.branch.children[start])
+		n, err = m.loadNode(n.branch.children[index])
 	}
 	entries := n.getEntries()
 	offset, found := seekEntry(entries, key)
@@ -130,6 +127,39 @@ func (m Map) Get(key []byte) (value []byte, found bool, err error) {
 		_, value, _ = m.layout.cutEntry(entries[offset:])
 	}
 	return value, found, err
+}
+
+// GetAndRetain is Get, and keeps the pages that it reads in m, so that a later
+// lookup or update does not read them again.
+func (m *Map) GetAndRetain(key []byte) (value []byte, found bool, err error) {
+	if err := m.layout.checkKeySize(len(key)); err != nil {
+		return nil, false, err
+	}
+	root, err := m.loadPath(m.root, key)
+	if err != nil {
+		return nil, false, err
+	}
+	m.root = root
+	return m.Get(key)
+}
+
+// loadPath returns an equal subtree in which the path to key has no stub.
+func (m Map) loadPath(n *node, key []byte) (*node, error) {
+	n, err := m.loadNode(n)
+	if n == nil || n.branch == nil {
+		return n, err
+	}
+	index, found := n.branch.findChild(key)
+	if !found {
+		return n, nil
+	}
+	child, err := m.loadPath(n.branch.children[index], key)
+	if err != nil || child == n.branch.children[index] {
+		return n, err
+	}
+	template := *n.branch
+	template.children[index] = child
+	return n.replaceBranch(&template), nil
 }
 
 // Iterate calls visit, in key order and until it returns false, for each entry
@@ -251,7 +281,5 @@ func replaceWithStubs(n *node, savedNodes map[*node]bool) *node {
 	if template.children == n.branch.children {
 		return n
 	}
-	released := newBranchNode(&template).summarizeChildren()
-	released.ref.Hash = n.ref.Hash
-	return released
+	return n.replaceBranch(&template)
 }

@@ -100,6 +100,23 @@ func (n *node) summarizeChildren() *node {
 	return subtree
 }
 
+// replaceBranch returns a node equal to n, whose children differ only in which are stubs.
+func (n *node) replaceBranch(template *branch) *node {
+	replaced := newBranchNode(template).summarizeChildren()
+	replaced.ref.Hash = n.ref.Hash
+	return replaced
+}
+
+// findChild returns the index of the child that can hold key, unless key lacks the branch's prefix.
+func (b *branch) findChild(key []byte) (index int, found bool) {
+	slot := b.findSlot(key)
+	if slot < 0 || slot == slotCount {
+		return 0, false
+	}
+	index, _ = b.findSpan(slot)
+	return index, true
+}
+
 // findSpan returns the bounds [start, end) of the span that contains slot.
 func (b *branch) findSpan(slot int) (start, end int) {
 	boundaries := uint32(b.spanStarts) | 1<<slotCount

@@ -18,16 +18,23 @@ const maxBranchPageSize = 2 + MaxKeySize + binary.MaxVarintLen16 + slotCount*Max
 // children in key order. The error wraps ErrInvalidPage.
 func VerifyPage(layout Layout, ref Ref, data []byte) (children []Ref, err error) {
 	n, err := layout.decodePage(ref, data)
-	if err != nil || n.branch == nil {
+	if err != nil {
 		return nil, err
 	}
-	children = make([]Ref, 0, bits.OnesCount16(n.branch.spanStarts))
+	return n.listChildren(), nil
+}
+
+func (n *node) listChildren() []Ref {
+	if n.branch == nil {
+		return nil
+	}
+	children := make([]Ref, 0, bits.OnesCount16(n.branch.spanStarts))
 	for _, child := range &n.branch.children {
 		if child != nil {
 			children = append(children, child.ref)
 		}
 	}
-	return children, nil
+	return children
 }
 
 // ensureHashed computes the missing hashes of the subtree.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/merkle"
@@ -67,7 +66,7 @@ func (b *Body) Summarize(network *Network) *Summary {
 		for index := range blocks {
 			start := len(encoded)
 			encoded = blocks[index].AppendTo(encoded)
-			blockHashes = append(blockHashes, computeHash(domainBlock, encoded[start:]))
+			blockHashes = append(blockHashes, ComputeBlockHash(encoded[start:]))
 		}
 	}
 	encoded = codec.AppendOptional(codec.AppendList(encoded, b.EmittedAcks), b.EpochChange)
@@ -77,35 +76,6 @@ func (b *Body) Summarize(network *Network) *Summary {
 // DecodeBody decodes a body of partition, checks its structure and computes its
 // roots. The results alias encoded.
 func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body, *Summary, error) {
-	body, blockHashes, err := decodeBody(network, partition, encoded, nil)
-	if err != nil {
-		return nil, nil, err
-	}
-	return body, body.computeRoots(network, encoded, blockHashes), nil
-}
-
-// DecodePartialBody decodes the body that a certified header commits to, without
-// the blocks and acks of the chains that isOmitted reports. It is for a replay, so
-// the summary has no roots or bundles. A body with a block of the admin chain is
-// decoded whole, because the proof of a committee change needs every block hash.
-func DecodePartialBody(network *Network, header *Header, encoded []byte, isOmitted func(ChainID) bool) (*Body, *Summary, error) {
-	if ComputeBodyHash(encoded) != header.BodyHash {
-		return nil, nil, fmt.Errorf("%w: body hash differs from header %d of partition %d", ErrInvalidBody, header.Height, header.Partition)
-	}
-	body, blockHashes, err := decodeBody(network, header.Partition, encoded, func(id ChainID) bool { return id != AdminChain && isOmitted(id) })
-	if err != nil {
-		return nil, nil, err
-	}
-	if count := len(body.Blocks); count > 0 && body.Blocks[count-1].Chain == AdminChain {
-		return DecodeBody(network, header.Partition, encoded)
-	}
-	body.IncomingAcks = slices.DeleteFunc(body.IncomingAcks, func(ack Ack) bool { return isOmitted(ack.Sender) })
-	body.EmittedAcks = slices.DeleteFunc(body.EmittedAcks, func(ack Ack) bool { return isOmitted(ack.Recipient) })
-	return body, &Summary{Encoded: encoded, BodyHash: header.BodyHash, BlockHashes: blockHashes, SwitchesEpoch: body.EpochChange != nil}, nil
-}
-
-// decodeBody leaves out the blocks of the chains that isOmitted, which may be nil, reports.
-func decodeBody(network *Network, partition PartitionID, encoded []byte, isOmitted func(ChainID) bool) (*Body, []Hash, error) {
 	if err := checkLength("body", len(encoded), 1, MaxBodyBytes); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
@@ -113,10 +83,6 @@ func decodeBody(network *Network, partition PartitionID, encoded []byte, isOmitt
 	blockHashes := make([]Hash, 0, 2*len(encoded)/typicalBlockBytes)
 	readBlocks := func(areCheckpoints bool) (blocks []Block) {
 		for count := reader.ReadCount(MaxListItems); count > 0 && reader.Err() == nil; count-- {
-			if lookahead := *reader; isOmitted != nil && isOmitted(ChainID(lookahead.ReadUvarint())) {
-				skipBlock(reader)
-				continue
-			}
 			if blocks == nil {
 				blocks = make([]Block, 0, min(count, reader.Remaining()/minBlockBytes))
 			}
@@ -133,7 +99,7 @@ func decodeBody(network *Network, partition PartitionID, encoded []byte, isOmitt
 			case network.PartitionOf(block.Chain) != partition:
 				reader.Failf("chain %d is not in partition %d", block.Chain, partition)
 			}
-			blockHashes = append(blockHashes, computeHash(domainBlock, reader.SliceFrom(start)))
+			blockHashes = append(blockHashes, ComputeBlockHash(reader.SliceFrom(start)))
 		}
 		return blocks
 	}
@@ -147,7 +113,7 @@ func decodeBody(network *Network, partition PartitionID, encoded []byte, isOmitt
 	if err := cmp.Or(reader.Finish(), body.checkAcks(network, partition)); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
-	return body, blockHashes, nil
+	return body, body.computeRoots(network, encoded, blockHashes), nil
 }
 
 func (b *Body) checkAcks(network *Network, partition PartitionID) error {

@@ -115,37 +115,6 @@ func TestHeaderCommitsToBodyAndEveryBlock(t *testing.T) {
 	}
 }
 
-func TestPartialBodyOmitsExactlyTheSelectedChains(t *testing.T) {
-	committee := protocoltest.NewCommittee(4, 1)
-	body := newPaymentBody(&committee.Network.Parameters, 2)
-	for _, block := range body.Blocks {
-		body.Checkpoints = append(body.Checkpoints, protocol.Block{Chain: block.Chain, Checkpoint: &protocol.Checkpoint{}})
-	}
-	for _, operation := range newSampleOperations() {
-		body.Blocks[0].Operations = append(body.Blocks[0].Operations, protocol.ExecutedOperation{Operation: *operation, Result: protocol.ResultApplied})
-	}
-	decodePartial := func(batch *protocol.CertifiedBatch) (*protocol.Body, *protocol.Summary, error) {
-		return protocol.DecodePartialBody(committee.Network, &batch.Certificate.Header, batch.Summary.Encoded,
-			func(id protocol.ChainID) bool { return id < body.Blocks[2].Chain || id == protocol.AdminChain })
-	}
-	batch := committee.CertifyBatch(protocol.Header{Height: 1}, body)
-	partial, summary, err := decodePartial(batch)
-	require.NoError(t, err)
-	expected := &protocol.Body{IncomingAcks: body.IncomingAcks[1:], Blocks: body.Blocks[2:], Checkpoints: body.Checkpoints[2:], EmittedAcks: body.EmittedAcks[1:]}
-	require.Equal(t, expected.Summarize(committee.Network), partial.Summarize(committee.Network))
-	require.Equal(t, expected.Summarize(committee.Network).BlockHashes, summary.BlockHashes)
-
-	batch.Certificate.Header.BodyHash[0]++
-	_, _, err = decodePartial(batch)
-	require.ErrorIs(t, err, protocol.ErrInvalidBody)
-
-	body.Blocks = append(body.Blocks, protocol.Block{Chain: protocol.AdminChain})
-	batch = committee.CertifyBatch(protocol.Header{Height: 1}, body)
-	_, summary, err = decodePartial(batch)
-	require.NoError(t, err)
-	require.Equal(t, batch.Summary, summary, "a block of the admin chain must stay provable")
-}
-
 func FuzzDecodeBody(f *testing.F) {
 	committee := protocoltest.NewCommittee(1, 2)
 	body := newPaymentBody(&committee.Network.Parameters, 2)
@@ -156,7 +125,7 @@ func FuzzDecodeBody(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, summary, err := protocol.DecodeBody(committee.Network, 0, data); err == nil {
 			require.Equal(t, summary, decoded.Summarize(committee.Network))
-			_, _, err := protocol.DecodePartialBody(committee.Network, &protocol.Header{BodyHash: summary.BodyHash}, data, func(protocol.ChainID) bool { return true })
+			_, err := protocol.ScanEffects(&protocol.Header{BodyHash: summary.BodyHash}, data, func(protocol.Effect) {})
 			require.NoError(t, err)
 		}
 	})

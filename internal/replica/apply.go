@@ -21,7 +21,11 @@ const (
 // wait, so that a replay does not starve the loop.
 func (r *Replica) applyNextBatch() {
 	follower := &r.follower
-	if !r.hasUnappliedBatches() || r.startup.replay.isPrefetching {
+	if !r.hasUnappliedBatches() {
+		return
+	}
+	if r.ledger.IsReplaying() {
+		r.continueReplay()
 		return
 	}
 	if r.ledger.Status().QueuedSaves > maxQueuedSaves {
@@ -33,19 +37,12 @@ func (r *Replica) applyNextBatch() {
 	if r.readAhead(); batch == nil {
 		return
 	}
-	// A savepoint can make a restart skip this batch, so its committee change must be
-	// durable first. saveEpochs resumes the replay, also after a peer supplies an epoch.
-	if r.learnEpochs(batch); !r.saveEpochs() || batch.Certificate.Header.Epoch > r.savedEpoch {
+	if r.learnEpochs(batch); !r.isEpochDurable(batch.Certificate.Header.Epoch) {
 		return
 	}
 	delete(follower.decoded, height)
 	if err := r.applyBatch(batch); err != nil {
-		// Below the pivot, a batch is authenticated only once the log reaches the pivot.
-		if err = fmt.Errorf("apply batch %d: %w", height, err); follower.nextHeight <= r.startup.pivot.Header.Height {
-			r.discardLog(err)
-		} else {
-			r.stopPartition(err)
-		}
+		r.stopPartition(fmt.Errorf("apply batch %d: %w", height, err))
 	}
 	if r.hasUnappliedBatches() {
 		r.scheduleApply(0)
@@ -78,27 +75,41 @@ func (r *Replica) readAhead() {
 	if follower.isReading || first > last || first > ledger.NextHeight()+maxBufferedBatches/2 {
 		return
 	}
-	follower.isReading = true
-	decode := r.newReplayDecoder()
 	var batches []*protocol.CertifiedBatch
+	decodeBatch := func(certificate *protocol.Certificate, body []byte) error {
+		batch, err := r.decodeBatch(certificate, body)
+		batches = append(batches, batch)
+		return err
+	}
+	r.readForLedger(&follower.isReading, first, last, decodeBatch, func() {
+		for _, batch := range batches {
+			follower.decoded[batch.Certificate.Header.Height] = batch
+		}
+	})
+}
+
+// readForLedger calls visit, outside the loop, for the logged batches from first to at most
+// last. It then calls onSuccess, unless the ledger was closed. It sets isReading meanwhile.
+func (r *Replica) readForLedger(isReading *bool, first, last protocol.BatchHeight, visit batchVisitor, onSuccess func()) {
+	ledger := r.ledger
+	*isReading = true
 	var err error
-	r.offloadTask(func() { batches, err = r.readBatches(first, int(last-first+1), decode) }, func() {
-		follower.isReading = false
+	r.offloadTask(func() { err = r.visitBatches(first, int(last-first+1), visit) }, func() {
+		if r.ledger != ledger {
+			return
+		}
+		*isReading = false
 		switch errno, _ := errors.AsType[syscall.Errno](err); {
-		case r.ledger != ledger:
 		case errno.Temporary() || errno == syscall.ENOMEM:
 			// The log is intact, and may hold batches that no archive has.
 			r.config.Logger.Warn("cannot read the batch log; retrying", "error", err)
 			r.scheduleApply(readRetryDelay)
-			return
 		case err != nil:
 			r.discardLog(err)
 		default:
-			for _, batch := range batches {
-				follower.decoded[batch.Certificate.Header.Height] = batch
-			}
+			onSuccess()
+			r.applyNextBatch()
 		}
-		r.applyNextBatch()
 	})
 }
 
@@ -121,9 +132,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	if err := r.checkProtocolVersion(header.NextEpoch()); err != nil {
 		return err
 	}
-	if header.Height >= r.startup.pivot.Header.Height {
-		r.advanceMachine(batch.Certificate)
-	}
+	r.advanceMachine(batch.Certificate)
 	if !r.isParticipating() {
 		return nil
 	}

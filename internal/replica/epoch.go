@@ -59,6 +59,13 @@ func (r *Replica) pollEpochs() {
 	r.saveEpochs()
 }
 
+// isEpochDurable reports whether a batch of epoch may be applied. A savepoint can make a restart
+// skip that batch, so its committee change must be durable first. If it is not, saveEpochs
+// resumes the ledger later, also after a peer supplies an epoch.
+func (r *Replica) isEpochDurable(epoch protocol.Epoch) bool {
+	return r.saveEpochs() && epoch <= r.savedEpoch
+}
+
 // saveEpochs starts to store the committee changes that the store lacks, and
 // reports whether all of them are durable already.
 func (r *Replica) saveEpochs() bool {

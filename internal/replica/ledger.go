@@ -32,16 +32,12 @@ func (r *Replica) openLedger() error {
 	if err != nil {
 		return err
 	}
-	if err := r.prepareReplay(ledger, &pivot.Header); err != nil {
-		ledger.Close()
-		return err
-	}
 	r.ledger, r.startup.pivot = ledger, pivot
 	status := ledger.Status()
 	r.config.Logger.Info("opened a savepoint", "height", savepoint.Height(), "replay_from", pivot.Header.ReplayFrom,
 		"chains", status.ChainCount, "rebuilt_outbox_messages", status.RebuiltOutboxMessages)
 	r.announceUnavailableChains()
-	if ledger.NextHeight() > pivot.Header.Height {
+	if !ledger.IsReplaying() {
 		r.advanceMachine(pivot)
 	}
 	r.appendBufferedBatches()
@@ -61,7 +57,8 @@ func (r *Replica) closeLedger(cause error) {
 	}
 	r.ledger, r.delivery, r.follower.applied, r.proposer.leader = nil, nil, nil, protocol.PublicKey{}
 	r.publishLedger()
-	r.finishReplay()
+	r.startup.replay, r.follower.isReading = replayState{}, false
+	r.config.Store.DiscardPrefetch()
 	clear(r.follower.decoded)
 	clear(r.proposer.candidates)
 	r.mempool.finishAll(newInterruption(cause))
@@ -77,7 +74,7 @@ func (r *Replica) startDelivery() {
 		return
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
-	r.finishReplay()
+	r.config.Store.DiscardPrefetch()
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
 		Send: func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {

@@ -9,55 +9,42 @@ import (
 
 // ReadBatch reads a durable batch from the log. It blocks, and its error may
 // wrap storage.ErrPruned or storage.ErrNotFound.
-func (r *Replica) ReadBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
-	batches, err := r.readBatches(height, 1, r.decodeBatch)
-	if err != nil {
-		return nil, err
-	}
-	return batches[0], nil
+func (r *Replica) ReadBatch(height protocol.BatchHeight) (batch *protocol.CertifiedBatch, err error) {
+	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
+		batch, err = r.decodeBatch(certificate, body)
+		return err
+	})
+	return batch, err
 }
 
 // ReadChainBlocks is ReadBatch for only the blocks of chain id, in height order.
-func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) ([]*protocol.BlockProof, error) {
-	logged, err := r.config.Log.ReadBatches(height, 1, 0)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := r.decodeLoggedCertificate(height, logged[0].Certificate)
-	if err != nil {
-		return nil, err
-	}
-	return protocol.ExtractChainBlocks(certificate, logged[0].Body, id)
+func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
+	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
+		proofs, err = protocol.ExtractChainBlocks(certificate, body, id)
+		return err
+	})
+	return proofs, err
 }
 
-// batchDecoder checks a body against its certificate and decodes it. It runs outside the loop.
-type batchDecoder func(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error)
+// batchVisitor receives a logged batch, whose body it must check against the certificate.
+type batchVisitor func(certificate *protocol.Certificate, encodedBody []byte) error
 
-// readBatches returns from 1 to maxCount consecutive batches.
-func (r *Replica) readBatches(first protocol.BatchHeight, maxCount int, decode batchDecoder) ([]*protocol.CertifiedBatch, error) {
+// visitBatches calls visit for 1 to maxCount consecutive batches.
+func (r *Replica) visitBatches(first protocol.BatchHeight, maxCount int, visit batchVisitor) error {
 	logged, err := r.config.Log.ReadBatches(first, maxCount, maxLogReadBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	batches := make([]*protocol.CertifiedBatch, len(logged))
 	for index, batch := range logged {
-		certificate, err := r.decodeLoggedCertificate(first+protocol.BatchHeight(index), batch.Certificate)
+		certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
 		if err != nil {
-			return nil, err
+			return fmt.Errorf("certificate %d of partition %d: %w", first+protocol.BatchHeight(index), r.config.Partition, err)
 		}
-		if batches[index], err = decode(certificate, batch.Body); err != nil {
-			return nil, err
+		if err := visit(certificate, batch.Body); err != nil {
+			return err
 		}
 	}
-	return batches, nil
-}
-
-func (r *Replica) decodeLoggedCertificate(height protocol.BatchHeight, encoded []byte) (*protocol.Certificate, error) {
-	certificate, err := codec.Decode[protocol.Certificate](encoded)
-	if err != nil {
-		return nil, fmt.Errorf("certificate %d of partition %d: %w", height, r.config.Partition, err)
-	}
-	return certificate, nil
+	return nil
 }
 
 func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {

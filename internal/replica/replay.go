@@ -7,58 +7,73 @@ import (
 	"github.com/corvane-pay/cairn/internal/worker"
 )
 
-// replayState makes a replay cheaper. It lasts from the opening of a ledger until that is current.
+// replayState is the progress of an open ledger toward its pivot.
 type replayState struct {
-	tailCheckpoints worker.TailCheckpoints
-	// isPrefetching delays the first batch.
-	isPrefetching bool
+	tail *worker.Tail
+	// isBusy is set while offloaded work owns tail.
+	isBusy bool
+	// epoch is that of the last batch in tail.
+	epoch protocol.Epoch
 }
 
-// prepareReplay prefetches the heads that the tail is likely to need: those within
-// it, and those of an equally long period before it.
-func (r *Replica) prepareReplay(ledger *worker.Ledger, pivot *protocol.Header) error {
-	checkpoints, err := ledger.ListTailCheckpoints()
-	if err != nil || len(checkpoints) == 0 {
+// continueReplay reads the log into a tail, and has the ledger execute it. It waits until
+// the log reaches the pivot, whose certificate authenticates the batches before it.
+func (r *Replica) continueReplay() {
+	replay, ledger := &r.startup.replay, r.ledger
+	if replay.isBusy || r.follower.durableHeight < r.startup.pivot.Header.Height {
+		return
+	}
+	if replay.tail == nil {
+		replay.tail = ledger.NewTail()
+	}
+	if !replay.tail.IsComplete() {
+		r.readTail(replay.tail)
+		return
+	}
+	if !r.isEpochDurable(replay.epoch) {
+		return
+	}
+	if err := r.checkProtocolVersion(replay.epoch); err != nil {
+		r.stopPartition(err)
+		return
+	}
+	replay.isBusy = true
+	ledger.ReplayTail(replay.tail, func(err error) { r.runTask(func() { r.finishTail(err) }) })
+}
+
+func (r *Replica) readTail(tail *worker.Tail) {
+	first, last := tail.NextHeight(), r.startup.pivot.Header.Height
+	var epoch protocol.Epoch
+	var committeeBatches []*protocol.CertifiedBatch
+	addBatch := func(certificate *protocol.Certificate, body []byte) error {
+		epoch = certificate.Header.Epoch
+		if concernsCommittee, err := tail.AddBatch(&certificate.Header, body); err != nil || !concernsCommittee {
+			return err
+		}
+		batch, err := r.decodeBatch(certificate, body)
+		committeeBatches = append(committeeBatches, batch)
 		return err
 	}
-	r.startup.replay = replayState{tailCheckpoints: checkpoints, isPrefetching: true}
-	tailLength, prefetch := pivot.Height+1-pivot.ReplayFrom, r.config.Store.StartPrefetch()
-	isCurrent := func(id protocol.ChainID, height protocol.BatchHeight) bool {
-		return height >= checkpoints[id] && height <= pivot.Height
-	}
-	r.offloadTask(func() {
-		err = prefetch.LoadValues(pivot.ReplayFrom-min(tailLength, pivot.ReplayFrom), pivot.Height, isCurrent, r.options.Ledger.CacheBytes/2)
-	}, func() {
-		if err != nil {
-			r.config.Logger.Warn("replaying without a prefetch", "error", err)
-		}
-		if r.ledger == ledger {
-			r.startup.replay.isPrefetching = false
-			r.applyNextBatch()
+	r.readForLedger(&r.startup.replay.isBusy, first, last, addBatch, func() {
+		r.startup.replay.epoch = epoch
+		for _, batch := range committeeBatches {
+			r.learnEpochs(batch)
 		}
 	})
-	return nil
 }
 
-func (r *Replica) finishReplay() {
+func (r *Replica) finishTail(err error) {
 	r.startup.replay = replayState{}
-	r.config.Store.DiscardPrefetch()
-}
-
-// newReplayDecoder returns a decoder for the open ledger. Only the ledger sees a
-// batch below the pivot, so the decoder skips what the pivot's checkpoints cover.
-func (r *Replica) newReplayDecoder() batchDecoder {
-	pivotHeight, checkpoints := r.startup.pivot.Header.Height, r.startup.replay.tailCheckpoints
-	return func(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {
-		height := certificate.Header.Height
-		if height >= pivotHeight {
-			return r.decodeBatch(certificate, encodedBody)
-		}
-		body, summary, err := protocol.DecodePartialBody(r.network, &certificate.Header, encodedBody,
-			func(id protocol.ChainID) bool { return checkpoints[id] >= height })
-		if err != nil {
-			return nil, fmt.Errorf("batch %d of partition %d: %w", height, r.config.Partition, err)
-		}
-		return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
+	pivot := r.startup.pivot
+	if err == nil {
+		err = r.checkProtocolVersion(pivot.Header.NextEpoch())
 	}
+	if err != nil {
+		r.stopPartition(fmt.Errorf("replay to batch %d: %w", pivot.Header.Height, err))
+		return
+	}
+	if !r.ledger.IsReplaying() {
+		r.advanceMachine(pivot)
+	}
+	r.applyNextBatch()
 }

@@ -87,13 +87,13 @@ func (s *testState) readEntry(id protocol.ChainID) protocol.ManifestEntry {
 // loadChain returns the latest checkpoint of chain id as store holds it.
 func (s *testState) loadChain(store *storage.PartitionStore, id protocol.ChainID) (*chain.Chain, *chain.Head) {
 	entry := s.readEntry(id)
-	data, err := store.ReadHead(id, entry)
+	data, err := store.Read(store.LocateHead(id, entry.BatchHeight))
 	require.NoError(s.t, err)
 	head, err := chain.DecodeHead(id, entry, data)
 	require.NoError(s.t, err)
-	version, err := chain.Restore(head, store)
+	version, err := head.Restore()
 	require.NoError(s.t, err)
-	return version, head
+	return version.Unpack(store), head
 }
 
 // addSavepoint certifies a batch of partition 0, a minute after the previous

@@ -57,11 +57,6 @@ func (p *PartitionStore) Read(key Key) ([]byte, error) {
 	return p.engine.Get(key[:])
 }
 
-// ReadHead returns the head of the checkpoint that entry names.
-func (p *PartitionStore) ReadHead(id protocol.ChainID, entry protocol.ManifestEntry) ([]byte, error) {
-	return p.Read(p.LocateHead(id, entry.BatchHeight))
-}
-
 // ReadPage implements chain.PageSource.
 func (p *PartitionStore) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) ([]byte, error) {
 	return p.Read(p.LocatePage(id, kind, ref))

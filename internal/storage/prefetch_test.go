@@ -23,17 +23,13 @@ func (e *lookupCountingEngine) Get(key []byte) ([]byte, error) {
 func TestPrefetchReplacesOneLookupOfEachSelectedKey(t *testing.T) {
 	engine := &lookupCountingEngine{Engine: NewMemoryEngine(nil)}
 	store := openTestPartition(t, engine, nil)
-	old, early, replaced, late := store.LocateHead(1, 5), store.LocateHead(2, 300), store.LocateHead(3, 400), store.LocateHead(3, 900)
-	page, recordPage := store.LocatePage(2, chain.MapChannels, merkle.Ref{}), store.LocatePage(2, chain.MapRecords, merkle.Ref{})
-	keys := []Key{old, early, replaced, late, page, recordPage}
+	locatePage := func(id protocol.ChainID, kind chain.MapKind) Key { return store.LocatePage(id, kind, merkle.Ref{}) }
+	firstPage, secondPage := locatePage(1, chain.MapOutbox), locatePage(2, chain.MapChannels)
+	keys := []Key{store.LocateHead(1, 5), firstPage, secondPage, locatePage(2, chain.MapRecords)}
 	importKeys := func() {
 		for _, key := range keys {
 			require.NoError(t, store.Import([]Item{{key, key[:]}}))
 		}
-	}
-	loadValues := func(prefetch *Prefetch, maxBytes int) {
-		isCurrent := func(id protocol.ChainID, height protocol.BatchHeight) bool { return id != 3 || height != 400 }
-		require.NoError(t, prefetch.LoadValues(300, 900, isCurrent, maxBytes))
 	}
 	listPrefetched := func() (prefetched []Key) {
 		for _, key := range keys {
@@ -48,15 +44,15 @@ func TestPrefetchReplacesOneLookupOfEachSelectedKey(t *testing.T) {
 		return prefetched
 	}
 	importKeys()
-	loadValues(store.StartPrefetch(), 1<<20)
-	require.Equal(t, []Key{early, late, page}, listPrefetched())
+	require.NoError(t, store.StartPrefetch().LoadPages(1<<20))
+	require.Equal(t, []Key{firstPage, secondPage}, listPrefetched())
 	require.Empty(t, listPrefetched())
 
-	loadValues(store.StartPrefetch(), 100)
-	require.Equal(t, []Key{late}, listPrefetched())
+	require.NoError(t, store.StartPrefetch().LoadPages(100))
+	require.Equal(t, []Key{firstPage}, listPrefetched())
 
 	outdated := store.StartPrefetch()
 	importKeys()
-	loadValues(outdated, 1<<20)
+	require.NoError(t, outdated.LoadPages(1<<20))
 	require.Empty(t, listPrefetched(), "an import can repair the values that a scan has read")
 }

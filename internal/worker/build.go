@@ -49,7 +49,7 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	changes, inputs := splitInput(&input, due)
 	l.runChanges(changes, func(index int) {
 		c, offered := &changes[index], &inputs[index]
-		if !l.prepareChange(c, context.BatchHeight) {
+		if !l.prepareChange(c) {
 			return
 		}
 		current := c.worker.current.Unpack(l.pages)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // findWorker returns the worker of a chain, or a new one that is not registered
@@ -13,6 +14,11 @@ func (l *Ledger) findWorker(id protocol.ChainID) *worker {
 	if w := l.workers[id]; w != nil {
 		return w
 	}
+	return l.newWorker(id)
+}
+
+// newWorker returns a worker at the chain's latest checkpoint. It reads only the manifest.
+func (l *Ledger) newWorker(id protocol.ChainID) *worker {
 	entry, found, err := l.FindManifestEntry(id)
 	if err != nil {
 		panic(err) // The manifest is in memory, and Open has decoded every entry.
@@ -27,21 +33,29 @@ func (l *Ledger) findWorker(id protocol.ChainID) *worker {
 
 // loadWorker loads the chain of a worker that is not registered. Like
 // findWorker, it does not modify the ledger.
-func (l *Ledger) loadWorker(w *worker) error {
+func (l *Ledger) loadWorker(w *worker, readKey keyReader) error {
 	if !w.stored.exists() {
 		w.current = chain.NewPlaceholder(w.id, l.pages).Pack()
 		return nil
 	}
-	loaded, err := l.loadCheckpoint(w.id, w.stored.entry)
+	loaded, err := l.readCheckpoint(w.id, w.stored.entry, readKey)
 	if err == nil {
-		w.current, w.latest, w.stored = loaded.version, loaded, loaded
+		w.current, w.latest = loaded.version, loaded
+		w.setStored(loaded)
 	}
 	return err
 }
 
 // loadCheckpoint reads a head and verifies it against entry. It is safe from any goroutine.
 func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry) (checkpoint, error) {
-	data, err := l.config.Store.ReadHead(id, entry)
+	return l.readCheckpoint(id, entry, l.config.Store.Read)
+}
+
+// keyReader returns a stored value, which may be valid only until its next call.
+type keyReader func(storage.Key) ([]byte, error)
+
+func (l *Ledger) readCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry, readKey keyReader) (checkpoint, error) {
+	data, err := readKey(l.config.Store.LocateHead(id, entry.BatchHeight))
 	if err != nil {
 		return checkpoint{}, fmt.Errorf("read checkpoint %d of chain %d: %w", entry.Height, id, err)
 	}
@@ -49,11 +63,11 @@ func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntr
 	if err != nil {
 		return checkpoint{}, err
 	}
-	version, err := chain.Restore(head, l.pages)
+	version, err := head.Restore()
 	if err != nil {
 		return checkpoint{}, err
 	}
-	return newCheckpoint(entry, head.Block, version.Pack()), nil
+	return newCheckpoint(entry, head.Block, version), nil
 }
 
 // registerWorker makes found, a result of findWorker, the worker of its chain. The
@@ -66,7 +80,7 @@ func (l *Ledger) registerWorker(found *worker) *worker {
 	defer l.peekLock.endWrite()
 	w := l.slab.moveWorker(found)
 	w.isRegistered, w.current = true, chain.Packed{}
-	if l.setCurrent(w, found.current); !w.stored.version.IsZero() {
+	if l.setCurrent(w, found.current); w.stored.exists() {
 		w.setStored(w.stored)
 	}
 	l.workers[w.id] = w
@@ -79,7 +93,7 @@ func (l *Ledger) registerWorker(found *worker) *worker {
 func (l *Ledger) ensureLoaded(found *worker) *worker {
 	var err error
 	if !found.isRegistered {
-		err = l.loadWorker(found)
+		err = l.loadWorker(found, l.config.Store.Read)
 	}
 	w := l.registerWorker(found)
 	if err != nil {

@@ -19,10 +19,8 @@ type change struct {
 	blockHash, checkpointHash *protocol.Hash
 
 	worker *worker
-	// isCovered is set during replay if the chain's checkpoint includes the change.
-	isCovered bool
-	next      chain.Packed // zero if the change was not executed
-	err       error
+	next   chain.Packed // zero if the change was not executed
+	err    error
 }
 
 // hasEffects reports whether the change makes the chain due for a checkpoint.

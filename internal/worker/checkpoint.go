@@ -58,9 +58,8 @@ func (r *checkpointRecord) buildBlock(id protocol.ChainID) *protocol.Block {
 	}
 }
 
-// setStored records that the store holds saved, a loaded checkpoint of registered
-// worker w. It keeps the version only if the next save, or the proof of an
-// unfinished message, needs it.
+// setStored records that the store holds saved, a checkpoint of w. It keeps the
+// version only if the next save, or the proof of an unfinished message, needs it.
 func (w *worker) setStored(saved checkpoint) {
 	w.storedRecord = *saved.checkpointRecord
 	w.stored = checkpoint{&w.storedRecord, saved.version}

@@ -20,11 +20,9 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	}
 	l.peekLock.beginWrite()
 	for i := range execution.changes {
-		if c := &execution.changes[i]; !c.isCovered {
-			l.commitChange(execution.context, c)
-		}
+		l.commitChange(execution.context, &execution.changes[i])
 	}
-	isSavepoint := header.Height > l.pivot.Height && l.config.Network.IsSavepoint(header, l.timestamp)
+	isSavepoint := l.config.Network.IsSavepoint(header, l.timestamp)
 	l.height, l.timestamp, l.manifest, l.certificate = header.Height, header.Timestamp, execution.manifest, certificate
 	l.peekLock.endWrite()
 	if isSavepoint {
@@ -50,11 +48,9 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	if w.state == StateRunning {
 		l.setCurrent(w, c.next)
 	}
-	if c.hasEffects() || c.checkpoint != nil {
-		w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
-	}
 	switch {
 	case c.checkpoint != nil:
+		w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
 		if w.latest.exists() {
 			w.latest.nextEffect = cmp.Or(w.uncoveredSince, context.BatchHeight)
 		}
@@ -63,7 +59,15 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 		if w.latest = c.newCheckpoint(context.BatchHeight, w.current); w.state == StateRunning {
 			l.queueSave(w, w.latest)
 		}
-	case c.hasEffects() && w.uncoveredSince == 0:
+	case c.hasEffects():
+		l.recordEffect(w, context)
+	}
+}
+
+// recordEffect makes the chain of w due for a checkpoint, unless it already is.
+func (l *Ledger) recordEffect(w *worker, context *chain.Context) {
+	w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
+	if w.uncoveredSince == 0 {
 		l.markUncovered(w, context.BatchHeight, context.Timestamp)
 		if !w.latest.exists() {
 			l.newChains[w.id] = struct{}{}

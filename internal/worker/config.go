@@ -33,6 +33,14 @@ const (
 	ackBytes = 32
 	// changesPerTask is the number of chains that one parallel task executes.
 	changesPerTask = 128
+	// replayedChainsPerTask is the number of chains that one parallel task replays, with one cursor.
+	replayedChainsPerTask = 256
+	// maxTailBytes keeps the indexes of a Tail within 32 bits.
+	maxTailBytes = 1 << 30
+	// typicalChainBytes estimates the memory of a chain that is not loaded yet.
+	typicalChainBytes = 4 << 10
+	// prefetchBytesPerChain keeps the prefetch of a quiet partition small.
+	prefetchBytesPerChain = 8 << 10
 	// workerOverheadBytes estimates the memory of a worker beside its current version.
 	workerOverheadBytes = 640
 	// releaseThresholdDivisor sets the share of the cache from which a chain that

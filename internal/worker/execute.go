@@ -42,7 +42,7 @@ func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *
 	execution.Authorizations = reserveAuthorizations(execution.changes, verifiers)
 	l.runChanges(execution.changes, func(index int) {
 		c := &execution.changes[index]
-		if l.prepareChange(c, header.Height) {
+		if l.prepareChange(c) {
 			c.next, c.err = l.verifyChange(context, c, &c.worker.current, &verifiers[index/changesPerTask])
 		}
 	})
@@ -72,6 +72,9 @@ func reserveAuthorizations(changes []change, verifiers []changeVerifier) []chain
 }
 
 func (l *Ledger) checkHeight(height protocol.BatchHeight) error {
+	if l.IsReplaying() {
+		return fmt.Errorf("partition %d has not replayed its batches up to %d", l.config.Partition, l.pivot.Height)
+	}
 	if height != l.NextHeight() {
 		return fmt.Errorf("batch of partition %d has height %d, expected %d", l.config.Partition, height, l.NextHeight())
 	}
@@ -127,14 +130,10 @@ func (l *Ledger) assignWorkers(changes []change) {
 	}
 }
 
-// prepareChange loads the chain of c and reports whether it is running and must
-// execute at height. Parallel tasks call it.
-func (l *Ledger) prepareChange(c *change, height protocol.BatchHeight) bool {
-	if c.isCovered = height <= l.pivot.Height && c.worker.latest.getEntry().BatchHeight >= height; c.isCovered {
-		return false
-	}
+// prepareChange loads the chain of c and reports whether it is running. Parallel tasks call it.
+func (l *Ledger) prepareChange(c *change) bool {
 	if !c.worker.isRegistered {
-		c.err = l.loadWorker(c.worker)
+		c.err = l.loadWorker(c.worker, l.config.Store.Read)
 	}
 	return !c.worker.current.IsZero()
 }
@@ -153,8 +152,6 @@ func (l *Ledger) checkExecution(execution *Execution, header *protocol.Header) e
 		return err
 	}
 	switch {
-	case header.Height < l.pivot.Height:
-		// The ledger has only the pivot's manifest, which covers later checkpoints.
 	case execution.ManifestRoot != header.ManifestRoot:
 		return fmt.Errorf("manifest root is %v, expected %v", header.ManifestRoot, execution.ManifestRoot)
 	case execution.ReplayFrom != header.ReplayFrom:
@@ -170,7 +167,6 @@ func (l *Ledger) computeRoots(execution *Execution) (err error) {
 	var value []byte
 	for i := range execution.changes {
 		switch c := &execution.changes[i]; {
-		case c.isCovered:
 		case c.checkpoint != nil:
 			entry := protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height)
 			value = entry.AppendTo(value[:0])
@@ -196,7 +192,7 @@ func (l *Ledger) computeRoots(execution *Execution) (err error) {
 func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func([]chain.Request) bool) {
 	for i := range execution.changes {
 		c := &execution.changes[i]
-		if !c.next.IsZero() || c.isCovered || !l.IsRunning(c.id) {
+		if !c.next.IsZero() || !l.IsRunning(c.id) {
 			continue
 		}
 		version, err := l.ReadChainOrPlaceholder(c.id)

@@ -131,6 +131,18 @@ func (n *testNetwork) importGenesis(chainCount int, options Options) *testNode {
 // restartNode crashes the node, keeping a fraction of its unsynced writes, and replays the log.
 func (node *testNode) restartNode(keptFraction float64) {
 	n := node.network
+	node.reopenLedger(keptFraction)
+	require.NoError(n.t, node.replayToPivot())
+	for int(node.NextHeight()) <= len(n.batches) {
+		batch, err := node.readBatch(node.NextHeight())
+		require.NoError(n.t, err)
+		require.NoError(n.t, node.Commit(node.executeBatch(batch), batch.Certificate))
+		node.loop.runTasks(1)
+	}
+}
+
+func (node *testNode) reopenLedger(keptFraction float64) {
+	n := node.network
 	node.loop, node.engine = &manualLoop{}, node.engine.CloneAfterCrash(keptFraction)
 	var err error
 	node.store, err = storage.NewStore(node.engine, node.faults).OpenPartition(0)
@@ -141,12 +153,22 @@ func (node *testNode) restartNode(keptFraction float64) {
 		Logger: slog.New(slog.DiscardHandler), ReadBatch: node.readBatch, FetchSnapshot: node.fetchSnapshot,
 	}, savepoints[len(savepoints)-1])
 	require.NoError(n.t, err)
-	for int(node.NextHeight()) <= len(n.batches) {
-		batch, err := node.readBatch(node.NextHeight())
-		require.NoError(n.t, err)
-		require.NoError(n.t, node.Commit(node.executeBatch(batch), batch.Certificate))
-		node.loop.runTasks(1)
+}
+
+func (node *testNode) replayToPivot() (err error) {
+	for err == nil && node.IsReplaying() {
+		tail, isDone := node.NewTail(), false
+		for !tail.IsComplete() {
+			batch, err := node.readBatch(tail.NextHeight())
+			require.NoError(node.network.t, err)
+			_, err = tail.AddBatch(&batch.Certificate.Header, batch.Summary.Encoded)
+			require.NoError(node.network.t, err)
+		}
+		for node.ReplayTail(tail, func(result error) { err, isDone = result, true }); !isDone; {
+			node.loop.runTasks(1)
+		}
 	}
+	return err
 }
 
 func (node *testNode) readBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {

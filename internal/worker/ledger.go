@@ -48,9 +48,9 @@ type Ledger struct {
 	isClosed bool
 }
 
-// Open returns the ledger at savepoint, with every outbox rebuilt. The caller
-// must then Execute and Commit the batches from NextHeight. Open fails only if
-// the manifest is unreadable; a chain with unusable data is refused and repaired.
+// Open returns the ledger at savepoint, with every outbox rebuilt. The caller must then
+// pass the batches from NextHeight to ReplayTail while IsReplaying is true. Open fails only
+// if the manifest is unreadable; a chain with unusable data is refused and repaired.
 func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	header := &savepoint.Certificate.Header
 	l := &Ledger{

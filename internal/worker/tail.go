@@ -1,25 +1,113 @@
 package worker
 
 import (
-	"cmp"
+	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// TailCheckpoints holds the batch heights of the pivot's checkpoints that lie
-// within its log tail. It is immutable, so a decoder can use it outside the loop.
-type TailCheckpoints map[protocol.ChainID]protocol.BatchHeight
+// Tail groups, by chain, the effects that the pivot's checkpoints do not cover. It
+// holds the batches from the ledger's NextHeight up to the pivot, or as many as fit half
+// of the cache. One goroutine at a time may use it, outside the loop too.
+type Tail struct {
+	ledger     *Ledger
+	nextHeight protocol.BatchHeight
+	batches    []tailBatch
+	bodyBytes  int
+	chains     map[protocol.ChainID]*tailChain
+	// changed holds the chains that have effects, in the order of their first.
+	changed []*tailChain
+	// effects starts with an unused element, so that index 0 means none.
+	effects []tailEffect
+}
 
-// ListTailCheckpoints must be called before the first Commit.
-func (l *Ledger) ListTailCheckpoints() (TailCheckpoints, error) {
-	checkpoints := TailCheckpoints{}
-	var decodeErr error
-	err := l.manifest.Iterate(nil, func(key, value []byte) bool {
-		var entry protocol.ManifestEntry
-		if entry, decodeErr = decodeManifestEntry(value); entry.BatchHeight >= l.pivot.ReplayFrom {
-			checkpoints[protocol.DecodeManifestKey(key)] = entry.BatchHeight
-		}
-		return decodeErr == nil
+type tailBatch struct {
+	header  *protocol.Header
+	body    []byte
+	context *chain.Context
+}
+
+// tailEffect locates an ack or a block in a batch. It has no pointer, since a tail has millions.
+type tailEffect struct {
+	batchIndex, start, end uint32
+	// next is the index of the chain's next effect.
+	next  uint32
+	isAck bool
+}
+
+// tailChain is a chain that the tail mentions, and the result of its replay.
+type tailChain struct {
+	coveredHeight           protocol.BatchHeight
+	firstEffect, lastEffect uint32
+
+	// worker is never registered. It is a copy if the chain has a registered one.
+	worker *worker
+	err    error
+}
+
+// IsReplaying reports whether the ledger is below its pivot. Until then it accepts
+// batches only through ReplayTail.
+func (l *Ledger) IsReplaying() bool { return l.height < l.pivot.Height }
+
+// NewTail returns an empty Tail. IsReplaying must be true.
+func (l *Ledger) NewTail() *Tail {
+	return &Tail{ledger: l, nextHeight: l.NextHeight(), chains: map[protocol.ChainID]*tailChain{}, effects: make([]tailEffect, 1)}
+}
+
+// NextHeight returns the height of the batch that AddBatch expects.
+func (t *Tail) NextHeight() protocol.BatchHeight { return t.nextHeight }
+
+// IsComplete reports whether t is ready for ReplayTail.
+func (t *Tail) IsComplete() bool {
+	return t.endsAtPivot() || t.bodyBytes > min(t.ledger.config.CacheBytes/2, maxTailBytes)
+}
+
+func (t *Tail) endsAtPivot() bool { return t.nextHeight > t.ledger.pivot.Height }
+
+// AddBatch adds the encoded body of a certified header, and retains both. It
+// reports whether the body can concern the committee. After an error, t is unusable.
+func (t *Tail) AddBatch(header *protocol.Header, body []byte) (concernsCommittee bool, err error) {
+	if header.Height != t.nextHeight || t.endsAtPivot() {
+		return false, fmt.Errorf("batch of partition %d has height %d, expected %d and at most %d",
+			header.Partition, header.Height, t.nextHeight, t.ledger.pivot.Height)
+	}
+	concernsCommittee, err = protocol.ScanEffects(header, body, t.addEffect)
+	t.batches, t.bodyBytes, t.nextHeight = append(t.batches, tailBatch{header: header, body: body}), t.bodyBytes+len(body), t.nextHeight+1
+	return concernsCommittee, err
+}
+
+func (t *Tail) addEffect(effect protocol.Effect) {
+	c := t.chains[effect.Chain]
+	if c == nil {
+		w := t.ledger.newWorker(effect.Chain) // The manifest does not change during a replay.
+		c = &tailChain{coveredHeight: w.latest.getEntry().BatchHeight, worker: w}
+		t.chains[effect.Chain] = c
+	}
+	if t.nextHeight <= c.coveredHeight {
+		return
+	}
+	index := uint32(len(t.effects))
+	t.effects = append(t.effects, tailEffect{
+		batchIndex: uint32(len(t.batches)), start: uint32(effect.Start), end: uint32(effect.End), isAck: effect.IsAck,
 	})
-	return checkpoints, cmp.Or(err, decodeErr)
+	if c.firstEffect == 0 {
+		c.firstEffect, t.changed = index, append(t.changed, c)
+	} else {
+		t.effects[c.lastEffect].next = index
+	}
+	c.lastEffect = index
+}
+
+// visitEffects calls visit, until it fails, for the acks or for the blocks of c.
+func (t *Tail) visitEffects(c *tailChain, areAcks bool, visit func(context *chain.Context, encoded []byte) error) error {
+	for index := c.firstEffect; index != 0; index = t.effects[index].next {
+		if effect := &t.effects[index]; effect.isAck == areAcks {
+			batch := &t.batches[effect.batchIndex]
+			if err := visit(batch.context, batch.body[effect.start:effect.end]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -1,0 +1,75 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Replayer re-executes a run of certified blocks of one chain. Unlike a Draft, it
+// rewrites each page of channels once, and computes only the last state hash. That hash
+// covers the effects of the whole run. See journal/replay-by-chain.md.
+//
+// The zero Replayer is ready for Start, and can be reused. After an error, only Start is valid.
+type Replayer struct {
+	draft    Draft
+	executor executor
+	// stateHash is that of the last block, or zero if the run has none.
+	stateHash protocol.Hash
+}
+
+// Start begins a run at version, which must not be zero. acks are all the incoming
+// acks of the run. An ack follows the messages that it covers, so applying it first
+// and never queueing those messages gives the same outbox.
+func (r *Replayer) Start(version *Packed, source PageSource, acks []protocol.Ack) error {
+	r.draft.Load(version, source)
+	r.executor.reset()
+	r.stateHash = protocol.Hash{}
+	if r.draft.chain.OutboxCount() > 0 {
+		if err := r.draft.ApplyAcks(acks); err != nil {
+			return err
+		}
+	}
+	r.executor.attachChain(&r.draft.chain)
+	for _, ack := range acks {
+		channel, err := r.executor.loadChannel(ack.Recipient)
+		if err != nil {
+			return err
+		}
+		channel.acknowledged = max(channel.acknowledged, ack.Sequence)
+	}
+	return nil
+}
+
+// ApplyBlock re-executes the next block, which must not be a checkpoint. It
+// compares everything but the state hash. The error may wrap ErrBlockMismatch.
+func (r *Replayer) ApplyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash) error {
+	c, e := &r.draft.chain, &r.executor
+	if err := c.checkParent(block); err != nil {
+		return err
+	}
+	e.startBlock(context)
+	defer e.resetBlock()
+	if err := e.reexecuteBlock(block); err != nil {
+		return err
+	}
+	r.stateHash = block.StateHash
+	return cmp.Or(e.writeBlockState(c), e.finishBlock(c, blockHash))
+}
+
+// Finish returns the version after the run. The error wraps ErrBlockMismatch if its
+// state hash is not that of the last block.
+func (r *Replayer) Finish() (Packed, error) {
+	c := &r.draft.chain
+	if r.stateHash.IsZero() {
+		return r.draft.Pack(), nil
+	}
+	if err := r.executor.writeChannels(c); err != nil {
+		return Packed{}, err
+	}
+	if expected := c.ComputeStateHash(); r.stateHash != expected {
+		return Packed{}, fmt.Errorf("%w: chain %d, height %d: state hash is %s, expected %s", ErrBlockMismatch, c.id, c.height, r.stateHash, expected)
+	}
+	return r.draft.Pack(), nil
+}

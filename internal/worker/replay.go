@@ -1,0 +1,139 @@
+package worker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// ReplayTail executes a complete tail outside the loop, one chain at a time, and then
+// commits it and calls done. The Verifier must know the tail's epochs. The error wraps
+// ErrInvalidBatch if a batch is wrong. See journal/replay-by-chain.md.
+func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
+	for index := range tail.batches {
+		var err error
+		if tail.batches[index].context, err = l.newContext(tail.batches[index].header); err != nil {
+			l.config.Loop.Post(func() { done(err) })
+			return
+		}
+	}
+	chains, prefetch := l.selectReplayedChains(tail), l.config.Store.StartPrefetch()
+	l.config.Loop.Offload(func() {
+		if err := prefetch.LoadPages(min(len(chains)*prefetchBytesPerChain, l.config.CacheBytes/2)); err != nil {
+			l.config.Logger.Warn("replaying without a prefetch", "error", err)
+		}
+		// This is the order of their heads in the store.
+		slices.SortFunc(chains, func(a, b *tailChain) int {
+			if a.coveredHeight != b.coveredHeight {
+				return cmp.Compare(a.coveredHeight, b.coveredHeight)
+			}
+			return cmp.Compare(a.worker.id, b.worker.id)
+		})
+		tasks := slices.Collect(slices.Chunk(chains, replayedChainsPerTask))
+		l.config.Loop.RunParallel(len(tasks), func(task int) { l.replayChains(tail, tasks[task]) })
+	}, func() {
+		if l.isActive() {
+			done(l.commitTail(tail, chains))
+		}
+	})
+}
+
+// selectReplayedChains returns the running chains that have effects. If the cache has
+// room, it adds the covered ones: they are active, and loading them later costs more.
+func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
+	chains := slices.Clone(tail.changed)
+	if tail.endsAtPivot() && len(tail.chains)*typicalChainBytes <= l.config.CacheBytes {
+		chains = slices.AppendSeq(chains[:0], maps.Values(tail.chains))
+	}
+	return slices.DeleteFunc(chains, func(c *tailChain) bool {
+		if w := l.workers[c.worker.id]; w != nil {
+			c.worker.current = w.current
+			return w.state != StateRunning
+		}
+		return false
+	})
+}
+
+// replayChains loads chains and applies their effects. It is safe from any goroutine.
+func (l *Ledger) replayChains(tail *Tail, chains []*tailChain) {
+	cursorErr := l.config.Store.UseCursor(func(cursor storage.Cursor) {
+		readKey := func(key storage.Key) ([]byte, error) { return cursor(key[:]) }
+		for _, c := range chains {
+			if c.worker.current.IsZero() {
+				c.err = l.loadWorker(c.worker, readKey)
+			}
+		}
+	})
+	var replayer chainReplayer
+	for _, c := range chains {
+		if c.err = cmp.Or(c.err, cursorErr); c.err == nil && c.firstEffect != 0 {
+			c.worker.current, c.err = replayer.replayChain(tail, c)
+		}
+	}
+}
+
+// chainReplayer is the memory that the chains of one task share.
+type chainReplayer struct {
+	chain.Replayer
+	acks []protocol.Ack
+}
+
+func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, error) {
+	r.acks = r.acks[:0]
+	err := tail.visitEffects(c, true, func(_ *chain.Context, encoded []byte) error {
+		reader := codec.NewReader(encoded)
+		r.acks = append(r.acks, protocol.Ack{})
+		r.acks[len(r.acks)-1].Decode(reader)
+		return reader.Finish()
+	})
+	if err = cmp.Or(err, r.Start(&c.worker.current, tail.ledger.pages, r.acks)); err != nil {
+		return chain.Packed{}, err
+	}
+	err = tail.visitEffects(c, false, func(context *chain.Context, encoded []byte) error {
+		block, err := codec.Decode[protocol.Block](encoded)
+		if err != nil {
+			return err
+		}
+		return r.ApplyBlock(context, block, protocol.ComputeBlockHash(encoded))
+	})
+	if err != nil {
+		return chain.Packed{}, err
+	}
+	return r.Finish()
+}
+
+// commitTail installs the versions of replayed, and refuses the chains whose local data has failed.
+func (l *Ledger) commitTail(tail *Tail, replayed []*tailChain) error {
+	newError := func(cause error) error {
+		return fmt.Errorf("%w among %d to %d of partition %d: %w", ErrInvalidBatch, l.NextHeight(), tail.nextHeight-1, l.config.Partition, cause)
+	}
+	l.peekLock.beginWrite()
+	defer l.peekLock.endWrite()
+	for _, c := range replayed {
+		if errors.Is(c.err, chain.ErrBlockMismatch) {
+			return newError(c.err)
+		}
+		if w := l.registerWorker(cmp.Or(l.workers[c.worker.id], c.worker)); c.err != nil {
+			l.refuseChain(w, c.err)
+		} else if w.state == StateRunning {
+			l.setCurrent(w, c.worker.current)
+		}
+	}
+	for _, c := range tail.changed {
+		l.recordEffect(l.workers[c.worker.id], tail.batches[tail.effects[c.firstEffect].batchIndex].context)
+	}
+	if replayFrom := cmp.Or(l.uncovered.newer.uncoveredSince, tail.nextHeight); tail.endsAtPivot() && replayFrom != l.pivot.ReplayFrom {
+		return newError(fmt.Errorf("replay starts at batch %d, expected %d", l.pivot.ReplayFrom, replayFrom))
+	}
+	l.height = tail.nextHeight - 1
+	l.startRepairStep()
+	l.trimCache(evictionScanFactor * len(replayed))
+	return nil
+}

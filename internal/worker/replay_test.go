@@ -1,0 +1,61 @@
+package worker
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// newNetworkWithTail returns a network whose savepoint lacks a payment from chain 0 to chain 1.
+func newNetworkWithTail(t *testing.T) *testNetwork {
+	n := newTestNetwork(t, 2, DefaultOptions())
+	n.submitPayment(0, 1)
+	n.certifyBatches(3)
+	return n
+}
+
+func TestReplayRestoresTheCheckpointSchedule(t *testing.T) {
+	for _, cacheBytes := range []int{0, 1 << 30} {
+		n := newNetworkWithTail(t)
+		n.subject.options.CacheBytes = cacheBytes
+		n.subject.reopenLedger(1)
+		require.True(t, n.subject.IsReplaying())
+		_, err := n.subject.Execute(&n.batches[0].Certificate.Header, n.batches[0].Body, n.batches[0].Summary)
+		require.ErrorContains(t, err, "has not replayed")
+		require.NoError(t, n.subject.replayToPivot())
+		require.Equal(t, []protocol.ChainID{0, 1}, n.subject.ListUncovered())
+		require.Equal(t, n.reference.Status().OldestUncovered, n.subject.Status().OldestUncovered)
+		require.NoError(t, n.compareNodes(2*initialBalance))
+	}
+}
+
+func TestAlteredTailIsRejected(t *testing.T) {
+	for name, alterBodies := range map[string]func(payment, credit, ack *protocol.Body){
+		"state hash":    func(_, credit, _ *protocol.Body) { credit.Blocks[0].StateHash[0]++ },
+		"replay height": func(payment, _, ack *protocol.Body) { payment.Blocks, ack.IncomingAcks = nil, nil },
+	} {
+		n := newNetworkWithTail(t)
+		alterBodies(n.batches[0].Body, n.batches[1].Body, n.batches[2].Body)
+		for _, batch := range n.batches {
+			batch.Summary = batch.Body.Summarize(n.verifier.Network())
+			batch.Certificate.Header.BodyHash = batch.Summary.BodyHash
+		}
+		n.subject.reopenLedger(1)
+		require.ErrorIs(t, n.subject.replayToPivot(), ErrInvalidBatch, name)
+		require.True(t, n.subject.IsReplaying(), name)
+	}
+}
+
+func TestReplayRefusesOnlyTheChainWithACorruptHead(t *testing.T) {
+	n := newNetworkWithTail(t)
+	n.subject.corruptKey(n.subject.store.LocateHead(1, 0))
+	n.subject.reopenLedger(1)
+	require.NoError(t, n.subject.replayToPivot())
+	require.True(t, n.subject.IsRunning(0))
+	_, err := n.subject.ReadChain(1)
+	require.ErrorIs(t, err, ErrChainRefused)
+	n.subject.loop.runUntilIdle()
+	require.NoError(t, n.compareNodes(2*initialBalance))
+}
