@@ -9,7 +9,9 @@ import (
 // prevent a checkpoint (P4): the outbox becomes its unfinished record.
 func (c *Chain) Checkpoint(context *Context) (*Chain, *protocol.Block, error) {
 	next := new(*c)
-	block, err := next.prepareCheckpoint(context)
+	e := acquireExecutor(c, context)
+	defer e.release()
+	block, err := e.prepareCheckpoint(next)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -17,9 +19,9 @@ func (c *Chain) Checkpoint(context *Context) (*Chain, *protocol.Block, error) {
 	return next, &block, nil
 }
 
-// verifyCheckpoint advances a new copy of a chain past a checkpoint block.
-func (c *Chain) verifyCheckpoint(context *Context, block *protocol.Block, blockHash protocol.Hash) error {
-	expected, err := c.prepareCheckpoint(context)
+// verifyCheckpoint advances c, a new copy of a chain, past a checkpoint block.
+func (e *executor) verifyCheckpoint(c *Chain, block *protocol.Block, blockHash protocol.Hash) error {
+	expected, err := e.prepareCheckpoint(c)
 	switch {
 	case err != nil:
 		return err
@@ -30,19 +32,17 @@ func (c *Chain) verifyCheckpoint(context *Context, block *protocol.Block, blockH
 	case *block.Checkpoint != *expected.Checkpoint:
 		return newMismatchError(block, "checkpoint is %+v, expected %+v", *block.Checkpoint, *expected.Checkpoint)
 	}
-	c.advanceHeight(context.BatchHeight, blockHash)
+	c.advanceHeight(e.context.BatchHeight, blockHash)
 	return nil
 }
 
-// prepareCheckpoint gives a new copy of a chain the state after its next checkpoint
+// prepareCheckpoint gives c, a new copy of a chain, the state after its next checkpoint
 // block, but not the height, and returns that block.
-func (c *Chain) prepareCheckpoint(context *Context) (protocol.Block, error) {
-	e := acquireExecutor(c, context)
-	defer e.release()
-	if err := c.flushOutcomes(&e.batch); err != nil {
+func (e *executor) prepareCheckpoint(c *Chain) (protocol.Block, error) {
+	if err := e.flushOutcomes(c); err != nil {
 		return protocol.Block{}, err
 	}
-	if err := c.dropOutcomes(context.Timestamp.Add(-context.Network.OutcomeRetention)); err != nil {
+	if err := c.dropOutcomes(e.context.Timestamp.Add(-e.context.Network.OutcomeRetention)); err != nil {
 		return protocol.Block{}, err
 	}
 	block := c.newBlock(c.ComputeStateHash())

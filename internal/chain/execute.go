@@ -90,11 +90,11 @@ func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash p
 	if err := c.checkParent(block); err != nil {
 		return err
 	}
-	if block.Checkpoint != nil {
-		return c.verifyCheckpoint(context, block, blockHash)
-	}
-	e := acquireExecutor(c, context)
+	e := d.acquireExecutor(context)
 	defer e.release()
+	if block.Checkpoint != nil {
+		return e.verifyCheckpoint(c, block, blockHash)
+	}
 	if err := e.reexecuteBlock(block); err != nil {
 		return err
 	}

@@ -36,8 +36,10 @@ type executor struct {
 	// channelMap is that of previous, with the pages that were read from its source.
 	channelMap merkle.Map
 
-	batch  merkle.Batch // scratch
-	buffer []byte       // scratch
+	// pageBuffer is that of a Draft, or nil.
+	pageBuffer *[]byte
+	batch      merkle.Batch // scratch
+	buffer     []byte       // scratch
 }
 
 // pendingChannel is a channel that the block has read.
@@ -78,7 +80,7 @@ func (e *executor) resetBlock() {
 func (e *executor) reset() {
 	e.resetBlock()
 	e.peers.reset()
-	e.previous, e.channelMap, e.channels = nil, merkle.Map{}, e.channels[:0]
+	e.previous, e.pageBuffer, e.channelMap, e.channels = nil, nil, merkle.Map{}, e.channels[:0]
 }
 
 // release returns e to the pool.
@@ -180,20 +182,23 @@ func (e *executor) writeChannels(next *Chain) error {
 			e.batch.Set(key[:], e.buffer)
 		}
 	}
-	return next.applyBatch(MapChannels, &e.batch)
+	return e.applyBatch(next, MapChannels)
 }
 
 // writeBlockState is writeNextState without the channels.
 func (e *executor) writeBlockState(next *Chain) error {
 	next.state = e.state
-	if err := next.applyBatch(MapRecords, &e.recordEdits); err != nil {
-		return err
+	if e.recordEdits.Len() > 0 {
+		// Record pages are too large for pageBuffer.
+		if err := next.roots[MapRecords].Apply(mapLayouts[MapRecords], next.getSource(MapRecords), &e.recordEdits, nil); err != nil {
+			return next.wrapMapError(MapRecords, err)
+		}
 	}
 	for i, result := range e.results {
 		e.buffer = NewOutcome(result, e.executed[i].Digest, next.height+1, e.context.BatchHeight).appendTo(e.buffer[:0])
 		e.batch.Set(e.executed[i].Operation.ID[:], e.buffer)
 	}
-	return next.insertOutcomes(&e.batch)
+	return e.insertOutcomes(next)
 }
 
 // finishBlock advances next past the block and queues its outgoing messages.
@@ -210,5 +215,5 @@ func (e *executor) finishBlock(next *Chain, blockHash protocol.Hash) error {
 		e.buffer = entry.AppendTo(e.buffer[:0])
 		e.batch.Set(key[:], e.buffer)
 	}
-	return next.applyBatch(MapOutbox, &e.batch)
+	return e.applyBatch(next, MapOutbox)
 }

@@ -83,8 +83,11 @@ func (s *outboxSource) ReadPage(ref merkle.Ref) ([]byte, error) {
 
 // openMap returns one of the maps of c. It refers to c.
 func (c *Chain) openMap(kind MapKind) merkle.Map {
-	sources := [MapKindCount]merkle.PageSource{(*channelsSource)(c), (*outcomesSource)(c), (*recordsSource)(c), (*outboxSource)(c)}
-	return c.roots[kind].Open(mapLayouts[kind], sources[kind])
+	return c.roots[kind].Open(mapLayouts[kind], c.getSource(kind))
+}
+
+func (c *Chain) getSource(kind MapKind) merkle.PageSource {
+	return [MapKindCount]merkle.PageSource{(*channelsSource)(c), (*outcomesSource)(c), (*recordsSource)(c), (*outboxSource)(c)}[kind]
 }
 
 func encodeChannelKey(peer protocol.ChainID) (key [8]byte) {
@@ -110,14 +113,12 @@ func (c *Chain) iterateMap(kind MapKind, first, last []byte, visit func(key, val
 	return c.wrapMapError(kind, cmp.Or(err, visitErr))
 }
 
-// applyBatch updates one map of a new copy of a chain.
-func (c *Chain) applyBatch(kind MapKind, batch *merkle.Batch) error {
-	if batch.Len() == 0 {
+// applyBatch applies the edits in e.batch to one map of c, a new copy of a chain.
+func (e *executor) applyBatch(c *Chain, kind MapKind) error {
+	if e.batch.Len() == 0 {
 		return nil
 	}
-	updated, err := c.openMap(kind).Apply(batch)
-	c.roots[kind] = updated.Embed()
-	return c.wrapMapError(kind, err)
+	return c.wrapMapError(kind, c.roots[kind].Apply(mapLayouts[kind], c.getSource(kind), &e.batch, e.pageBuffer))
 }
 
 // VerifyPages reads and verifies every page of c that is not in memory.

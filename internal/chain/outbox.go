@@ -31,7 +31,7 @@ func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
 		return nil
 	}
 	c := &d.chain
-	e := acquireExecutor(c, &Context{})
+	e := d.acquireExecutor(&Context{})
 	defer e.release()
 	for _, ack := range acks {
 		if ack.Sender != c.id {
@@ -46,7 +46,7 @@ func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
 			return c.wrapMapError(MapOutbox, err)
 		}
 	}
-	return c.applyBatch(MapOutbox, &e.batch)
+	return e.applyBatch(c, MapOutbox)
 }
 
 // IterateOutbox calls visit, until it returns false, for each outbox entry in

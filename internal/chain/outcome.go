@@ -75,28 +75,29 @@ func (c *Chain) openRecentOutcomes() merkle.Map {
 	return c.recentOutcomes.Open(mapLayouts[MapOutcomes], nil)
 }
 
-// insertOutcomes adds the outcomes in batch to a new copy of a chain.
-func (c *Chain) insertOutcomes(batch *merkle.Batch) error {
-	if c.recentOutcomes.Count()+uint64(batch.Len()) > maxRecentOutcomes {
-		return c.flushOutcomes(batch)
+// insertOutcomes adds the outcomes in e.batch to c, a new copy of a chain.
+func (e *executor) insertOutcomes(c *Chain) error {
+	switch {
+	case e.batch.Len() == 0:
+		return nil
+	case c.recentOutcomes.Count()+uint64(e.batch.Len()) > maxRecentOutcomes:
+		return e.flushOutcomes(c)
 	}
-	updated, err := c.openRecentOutcomes().Apply(batch)
-	c.recentOutcomes = updated.Embed()
-	return c.wrapMapError(MapOutcomes, err)
+	return c.wrapMapError(MapOutcomes, c.recentOutcomes.Apply(mapLayouts[MapOutcomes], nil, &e.batch, e.pageBuffer))
 }
 
-// flushOutcomes moves the recent outcomes of a new copy of a chain, and those in
-// batch, to its outcomes map.
-func (c *Chain) flushOutcomes(batch *merkle.Batch) error {
+// flushOutcomes moves the recent outcomes of c, a new copy of a chain, and those in
+// e.batch, to its outcomes map.
+func (e *executor) flushOutcomes(c *Chain) error {
 	err := c.openRecentOutcomes().Iterate(nil, func(key, value []byte) bool {
-		batch.Set(key, value)
+		e.batch.Set(key, value)
 		return true
 	})
 	if err != nil {
 		return c.wrapMapError(MapOutcomes, err)
 	}
 	c.recentOutcomes = merkle.EmbeddedRoot{}
-	return c.applyBatch(MapOutcomes, batch)
+	return e.applyBatch(c, MapOutcomes)
 }
 
 // dropOutcomes removes, from a new and flushed copy of a chain, the outcomes of

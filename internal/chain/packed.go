@@ -53,6 +53,17 @@ func (c *Chain) packWithState(state []byte) Packed {
 	return p
 }
 
+// packDetached is packWithState for a chain whose root pages are in memory that will be reused.
+func (c *Chain) packDetached(state []byte) Packed {
+	if !c.isPackable() { // Otherwise packing copies the pages.
+		for _, root := range c.listStateRoots() {
+			root.ClonePage()
+		}
+		c.roots[MapOutbox].ClonePage()
+	}
+	return c.packWithState(state)
+}
+
 func (c *Chain) isPackable() bool {
 	for kind := range c.roots {
 		if c.roots[kind].HasBranch() {
@@ -141,20 +152,38 @@ type Draft struct {
 	// loadedState is the packed state of chain while it is at loadedHeight.
 	loadedState  []byte
 	loadedHeight protocol.BlockHeight
+	// pageBuffer holds the new root pages of a small chain, until Pack copies them.
+	pageBuffer []byte
 }
 
 // Load makes d the version p, which must not be zero.
 func (d *Draft) Load(p *Packed, source PageSource) {
 	p.unpackInto(&d.chain, source)
-	d.loadedState, d.loadedHeight = p.state, d.chain.height
+	d.loadedState, d.loadedHeight, d.pageBuffer = p.state, d.chain.height, d.pageBuffer[:0]
 }
 
 // Pack returns the present version of d.
 func (d *Draft) Pack() Packed {
-	if d.chain.height != d.loadedHeight {
+	switch {
+	case d.loadedState == nil:
 		return d.chain.Pack()
+	case d.chain.height != d.loadedHeight:
+		return d.chain.packDetached(nil)
 	}
-	return d.chain.packWithState(d.loadedState)
+	return d.chain.packDetached(d.loadedState)
+}
+
+// attachExecutor makes e modify d.
+func (d *Draft) attachExecutor(e *executor) {
+	if e.attachChain(&d.chain); d.loadedState != nil {
+		e.pageBuffer = &d.pageBuffer
+	}
+}
+
+func (d *Draft) acquireExecutor(context *Context) *executor {
+	e := acquireExecutor(&d.chain, context)
+	d.attachExecutor(e)
+	return e
 }
 
 // CheckAck is Chain.CheckAck.

@@ -31,7 +31,7 @@ func (r *Replayer) Start(version *Packed, source PageSource, acks []protocol.Ack
 			return err
 		}
 	}
-	r.executor.attachChain(&r.draft.chain)
+	r.draft.attachExecutor(&r.executor)
 	for _, ack := range acks {
 		channel, err := r.executor.loadChannel(ack.Recipient)
 		if err != nil {

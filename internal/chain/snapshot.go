@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 
@@ -121,7 +120,7 @@ func (c *Chain) EncodeHead(checkpoint *protocol.Block) ([]byte, error) {
 // Head is a verified head. It aliases the data that it was decoded from.
 type Head struct {
 	// Block is the checkpoint block.
-	Block *protocol.Block
+	Block protocol.Block
 	// Children lists the stored pages that the head refers to directly. With their
 	// descendants (see merkle.VerifyPage) they complete the snapshot.
 	Children []PageRef
@@ -140,10 +139,10 @@ func (h *Head) getRoot(kind MapKind) merkle.Ref {
 
 // DecodeHead verifies every byte of data against the manifest entry of chain id.
 // The error wraps ErrInvalidSnapshot.
-func DecodeHead(id protocol.ChainID, entry protocol.ManifestEntry, data []byte) (*Head, error) {
-	head := &Head{Block: new(protocol.Block), entry: entry}
+func DecodeHead(id protocol.ChainID, entry protocol.ManifestEntry, data []byte) (Head, error) {
+	head := Head{entry: entry}
 	if err := head.decodeAndVerify(id, data); err != nil {
-		return nil, fmt.Errorf("%w: head of chain %d at height %d: %w", ErrInvalidSnapshot, id, entry.Height, err)
+		return Head{}, fmt.Errorf("%w: head of chain %d at height %d: %w", ErrInvalidSnapshot, id, entry.Height, err)
 	}
 	return head, nil
 }
@@ -211,13 +210,5 @@ func (h *Head) Restore() (Packed, error) {
 		return Packed{}, fmt.Errorf("%w: rebuilt outbox of chain %d at height %d has %d messages, expected %d",
 			ErrInvalidSnapshot, c.id, c.height, c.OutboxCount(), h.entry.UnfinishedMessages)
 	}
-	if c.isPackable() {
-		return c.Pack(), nil // It copies the pages.
-	}
-	for kind := range c.roots {
-		if page := c.roots[kind].Page(); page.Data != nil {
-			c.roots[kind] = merkle.EmbedTrustedPage(merkle.Page{Ref: page.Ref, Data: bytes.Clone(page.Data)})
-		}
-	}
-	return c.Pack(), nil
+	return c.packDetached(nil), nil
 }

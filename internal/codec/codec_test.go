@@ -2,6 +2,7 @@ package codec_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,4 +101,38 @@ func FuzzEncodingIsCanonical(f *testing.F) {
 			require.Equal(t, data, codec.Encode(value))
 		}
 	})
+}
+
+func TestUvarintAcceptsExactlyTheMinimalEncodings(t *testing.T) {
+	edges := []byte{0, 1, 0x7f, 0x80, 0x81, 0xff}
+	for index := range 6 * 6 * 6 * 6 {
+		data := []byte{edges[index%6], edges[index/6%6], edges[index/36%6], edges[index/216]}
+		expected, size := binary.Uvarint(data)
+		reader := codec.NewReader(data)
+		value := reader.ReadUvarint()
+		if size != len(binary.AppendUvarint(nil, expected)) {
+			require.ErrorIs(t, reader.Err(), codec.ErrMalformed, "%x", data)
+			continue
+		}
+		require.NoError(t, reader.Err())
+		require.Equal(t, expected, value)
+		require.Equal(t, size, reader.Offset())
+	}
+}
+
+func TestListsOfOneArenaDoNotOverlap(t *testing.T) {
+	var arena codec.Arena[element]
+	readList := func(values ...uint16) []element {
+		reader := codec.NewReader(codec.AppendUvarints(nil, values))
+		return arena.ReadList(reader, len(values), func(e *element) {
+			require.Zero(t, *e)
+			e.Decode(reader)
+		})
+	}
+	for range 2 {
+		lists := [][]element{readList(1, 2, 3), readList(4), readList(5, 6)}
+		lists[1] = append(lists[1], element{7})
+		require.Equal(t, [][]element{{{1}, {2}, {3}}, {{4}, {7}}, {{5}, {6}}}, lists)
+		arena.Reset()
+	}
 }

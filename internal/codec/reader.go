@@ -9,10 +9,6 @@ import (
 // ErrMalformed is wrapped by every error that a Reader reports.
 var ErrMalformed = errors.New("malformed encoding")
 
-// maxPreallocatedElements bounds the allocation that an element count causes
-// before the elements themselves have been decoded.
-const maxPreallocatedElements = 4096
-
 // Reader decodes values from a byte slice. The first error is sticky: every
 // later read returns a zero value, so callers check once, with Finish.
 type Reader struct {
@@ -75,6 +71,20 @@ func (r *Reader) ReadBool() bool {
 
 // ReadUvarint reads a value written by AppendUvarint.
 func (r *Reader) ReadUvarint() uint64 {
+	// Nearly all values have at most three bytes, and decoding them is a tenth of a replay.
+	if rest := r.data[r.offset:]; len(rest) >= 3 {
+		switch first, second, third := uint64(rest[0]), uint64(rest[1]), uint64(rest[2]); {
+		case first < 0x80:
+			r.offset++
+			return first
+		case second < 0x80 && second != 0:
+			r.offset += 2
+			return first&0x7f | second<<7
+		case second >= 0x80 && third < 0x80 && third != 0:
+			r.offset += 3
+			return first&0x7f | second&0x7f<<7 | third<<14
+		}
+	}
 	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 || (size > 1 && r.data[r.offset+size-1] == 0) {
 		r.Failf("uvarint is truncated, too large or not minimal")
@@ -138,23 +148,9 @@ func ReadList[T any, P DecoderPointer[T]](reader *Reader, limit int) []T {
 	return ReadListFunc(reader, limit, func(value *T) { P(value).Decode(reader) })
 }
 
-// ReadListFunc reads a count of at most limit and calls decode for each
-// element. It returns nil for an empty list and after an error.
+// ReadListFunc is Arena.ReadList for a list with its own memory.
 func ReadListFunc[T any](reader *Reader, limit int, decode func(element *T)) []T {
-	count := reader.ReadCount(limit)
-	if count == 0 {
-		return nil
-	}
-	values := make([]T, min(count, maxPreallocatedElements))
-	for index := range count {
-		if index == len(values) {
-			values = append(values, make([]T, min(count-index, index))...)
-		}
-		if decode(&values[index]); reader.err != nil {
-			return nil
-		}
-	}
-	return values
+	return new(Arena[T]).ReadList(reader, limit, decode)
 }
 
 // ReadUvarints reads at most limit values written by AppendUvarints.

@@ -1,6 +1,9 @@
 package merkle
 
-import "unsafe"
+import (
+	"bytes"
+	"unsafe"
+)
 
 // EmbeddedRoot is a version of a Map in the form that its owner holds by value.
 // The zero EmbeddedRoot is an empty map, and a copy is the same version.
@@ -23,6 +26,32 @@ func (r *EmbeddedRoot) Open(layout Layout, source PageSource) Map {
 	}
 	return m
 }
+
+// Apply is Map.Apply in place. If pageBuffer is not nil and the map stays a single leaf, the
+// new page is appended to it and nothing is allocated. Call ClonePage before reusing that memory.
+func (r *EmbeddedRoot) Apply(layout Layout, source PageSource, batch *Batch, pageBuffer *[]byte) error {
+	m := r.Open(layout, source)
+	if pageBuffer == nil || !layout.fitsLeaf(r.Bytes()+uint64(len(batch.data)), r.Count()+uint64(batch.Len())) {
+		updated, err := m.Apply(batch)
+		*r = updated.Embed()
+		return err
+	}
+	defer batch.Reset()
+	if err := batch.sortEdits(layout); err != nil {
+		return err
+	}
+	u := updater{Map: m, batch: batch}
+	entries, entryCount, err := u.editLeaf(m.root, batch.edits)
+	if r.node = (node{}); entryCount > 0 {
+		start := len(*pageBuffer)
+		*pageBuffer = append(append(*pageBuffer, tagLeafPage), entries...)
+		r.node = describeLeaf((*pageBuffer)[start:], entryCount)
+	}
+	return err
+}
+
+// ClonePage gives r its own copy of a root leaf.
+func (r *EmbeddedRoot) ClonePage() { r.node.page = bytes.Clone(r.node.page) }
 
 // Count returns the number of entries.
 func (r *EmbeddedRoot) Count() uint64 { return r.node.ref.Count }

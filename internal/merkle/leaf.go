@@ -14,11 +14,13 @@ func newLeaf(entries []byte, entryCount uint64) *node {
 	if entryCount == 0 {
 		return nil
 	}
-	return &node{
-		ref: Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)},
-		// Unlike make, Join does not clear the memory before it copies.
-		page: bytes.Join([][]byte{{tagLeafPage}, entries}, nil),
-	}
+	// Unlike make, Join does not clear the memory before it copies.
+	return new(describeLeaf(bytes.Join([][]byte{{tagLeafPage}, entries}, nil), entryCount))
+}
+
+// describeLeaf returns the node of a leaf page, which it does not hash.
+func describeLeaf(page []byte, entryCount uint64) node {
+	return node{ref: Ref{Bytes: uint64(len(page) - 1), Count: entryCount, Locator: binary.BigEndian.Uint16(page[1:])}, page: page}
 }
 
 // cutEntry splits the first entry from entries.

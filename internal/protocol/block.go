@@ -31,9 +31,8 @@ func (e *ExecutedOperation) AppendTo(buffer []byte) []byte {
 	return append(e.Operation.AppendTo(buffer), byte(e.Result))
 }
 
-// Decode reads a value written by AppendTo.
-func (e *ExecutedOperation) Decode(reader *codec.Reader) {
-	e.Operation.Decode(reader)
+func (e *ExecutedOperation) decodeWithArena(reader *codec.Reader, legs *codec.Arena[Leg]) {
+	e.Operation.decodeWithArena(reader, legs)
 	e.Result = readEnum[Result](reader, resultNames)
 }
 
@@ -72,7 +71,7 @@ type Block struct {
 }
 
 // ComputeHash returns the block's leaf in a header's BlocksRoot.
-func (b *Block) ComputeHash() Hash { return computeHash(domainBlock, b.AppendTo(make([]byte, 0, 512))) }
+func (b *Block) ComputeHash() Hash { return ComputeBlockHash(b.AppendTo(make([]byte, 0, 512))) }
 
 // AppendTo implements codec.Encoder. It avoids the generic list helpers, which
 // would move the buffer of ComputeHash to the heap.
@@ -99,37 +98,41 @@ func appendMessages(buffer []byte, messages []Message) []byte {
 }
 
 // Decode reads a value written by AppendTo.
-func (b *Block) Decode(reader *codec.Reader) {
-	b.decodeHeader(reader)
-	if b.Checkpoint = codec.ReadOptional[Checkpoint](reader); b.Checkpoint != nil {
-		return
-	}
-	b.Consumed = codec.ReadList[Message](reader, MaxBlockConsumed)
-	b.Operations = codec.ReadList[ExecutedOperation](reader, MaxBlockOperations)
-	b.Outgoing = codec.ReadList[Message](reader, MaxBlockOutgoing)
+func (b *Block) Decode(reader *codec.Reader) { new(BlockDecoder).decodeInto(reader, b) }
+
+// BlockDecoder decodes many blocks with few allocations. The zero BlockDecoder is ready to use.
+type BlockDecoder struct {
+	messages    codec.Arena[Message]
+	operations  codec.Arena[ExecutedOperation]
+	legs        codec.Arena[Leg]
+	checkpoints codec.Arena[Checkpoint]
+	block       Block
 }
 
-// skipBlock consumes what Block.Decode would, without allocating its lists.
-func skipBlock(reader *codec.Reader) {
-	if new(Block).decodeHeader(reader); reader.ReadBool() {
-		new(Checkpoint).Decode(reader)
-		return
-	}
-	for range reader.ReadCount(MaxBlockConsumed) {
-		new(Message).Decode(reader)
-	}
-	for range reader.ReadCount(MaxBlockOperations) {
-		new(ExecutedOperation).Decode(reader)
-	}
-	for range reader.ReadCount(MaxBlockOutgoing) {
-		new(Message).Decode(reader)
-	}
+// DecodeTemporary returns the next block of reader. It is valid until the next call.
+func (d *BlockDecoder) DecodeTemporary(reader *codec.Reader) *Block {
+	d.messages.Reset()
+	d.operations.Reset()
+	d.legs.Reset()
+	d.checkpoints.Reset()
+	d.block = Block{}
+	d.decodeInto(reader, &d.block)
+	return &d.block
 }
 
-func (b *Block) decodeHeader(reader *codec.Reader) {
+func (d *BlockDecoder) decodeInto(reader *codec.Reader, b *Block) {
 	b.Chain = ChainID(reader.ReadUvarint())
 	b.Height = BlockHeight(reader.ReadUvarint())
 	reader.ReadFixed(b.Previous[:])
 	b.PreviousBatch = BatchHeight(reader.ReadUvarint())
 	reader.ReadFixed(b.StateHash[:])
+	// An optional value has the encoding of a list with at most one element.
+	if checkpoints := d.checkpoints.ReadList(reader, 1, func(checkpoint *Checkpoint) { checkpoint.Decode(reader) }); checkpoints != nil {
+		b.Checkpoint = &checkpoints[0]
+		return
+	}
+	decodeMessage := func(message *Message) { message.Decode(reader) }
+	b.Consumed = d.messages.ReadList(reader, MaxBlockConsumed, decodeMessage)
+	b.Operations = d.operations.ReadList(reader, MaxBlockOperations, func(operation *ExecutedOperation) { operation.decodeWithArena(reader, &d.legs) })
+	b.Outgoing = d.messages.ReadList(reader, MaxBlockOutgoing, decodeMessage)
 }

@@ -79,6 +79,7 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 	if err := checkLength("body", len(encoded), 1, MaxBodyBytes); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
+	var decoder BlockDecoder
 	reader := codec.NewReader(encoded)
 	blockHashes := make([]Hash, 0, 2*len(encoded)/typicalBlockBytes)
 	readBlocks := func(areCheckpoints bool) (blocks []Block) {
@@ -88,7 +89,7 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 			}
 			blocks = append(blocks, Block{})
 			start, block := reader.Offset(), &blocks[len(blocks)-1]
-			block.Decode(reader)
+			decoder.decodeInto(reader, block)
 			switch {
 			case reader.Err() != nil:
 				return nil

@@ -30,6 +30,7 @@ func FindChainBlock(blocks []Block, id ChainID) (index int, found bool) {
 // ExtractChainBlocks is ProveChainBlocks for an encoded body. It only hashes the blocks
 // of other chains, and checks only the blocks root. The results alias encoded.
 func ExtractChainBlocks(certificate *Certificate, encoded []byte, id ChainID) (proofs []*BlockProof, err error) {
+	var decoder BlockDecoder
 	reader := codec.NewReader(encoded)
 	for range reader.ReadCount(MaxListItems) {
 		new(Ack).Decode(reader)
@@ -38,7 +39,7 @@ func ExtractChainBlocks(certificate *Certificate, encoded []byte, id ChainID) (p
 	for range 2 { // Body.Blocks and Body.Checkpoints
 		for range reader.ReadCount(MaxListItems) {
 			start := reader.Offset()
-			skipBlock(reader)
+			decoder.DecodeTemporary(reader)
 			encodedBlock := reader.SliceFrom(start)
 			if chain, _ := binary.Uvarint(encodedBlock); ChainID(chain) == id && reader.Err() == nil {
 				block := &Block{}

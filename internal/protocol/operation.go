@@ -142,12 +142,14 @@ func (o *Operation) AppendTo(buffer []byte) []byte {
 }
 
 // Decode reads a value written by AppendTo.
-func (o *Operation) Decode(reader *codec.Reader) {
+func (o *Operation) Decode(reader *codec.Reader) { o.decodeWithArena(reader, new(codec.Arena[Leg])) }
+
+func (o *Operation) decodeWithArena(reader *codec.Reader, legs *codec.Arena[Leg]) {
 	o.Chain = ChainID(reader.ReadUvarint())
 	reader.ReadFixed(o.ID[:])
 	switch o.Kind = readEnum[OperationKind](reader, operationKindNames); o.Kind {
 	case OperationTransfer:
-		o.Legs = codec.ReadList[Leg](reader, MaxLegs)
+		o.Legs = legs.ReadList(reader, MaxLegs, func(leg *Leg) { leg.Decode(reader) })
 	case OperationSetRecord:
 		o.Key = reader.ReadBytes(MaxRecordKeyBytes)
 		o.Value = reader.ReadBytes(MaxRecordValueBytes)

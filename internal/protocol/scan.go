@@ -22,6 +22,7 @@ func ScanEffects(header *Header, encoded []byte, visit func(Effect)) (concernsCo
 	if ComputeBodyHash(encoded) != header.BodyHash {
 		return false, fmt.Errorf("%w: body hash differs from header %d of partition %d", ErrInvalidBody, header.Height, header.Partition)
 	}
+	var decoder BlockDecoder
 	reader := codec.NewReader(encoded)
 	for _, isAck := range [...]bool{true, false, false} { // Body.IncomingAcks, Body.Blocks and Body.Checkpoints
 		for range reader.ReadCount(MaxListItems) {
@@ -31,7 +32,7 @@ func ScanEffects(header *Header, encoded []byte, visit func(Effect)) (concernsCo
 			if isAck {
 				new(Ack).Decode(reader)
 			} else {
-				skipBlock(reader)
+				decoder.DecodeTemporary(reader)
 			}
 			if effect.End = reader.Offset(); reader.Err() == nil {
 				concernsCommittee = concernsCommittee || effect.Chain == AdminChain

@@ -93,7 +93,7 @@ func (s *testState) loadChain(store *storage.PartitionStore, id protocol.ChainID
 	require.NoError(s.t, err)
 	version, err := head.Restore()
 	require.NoError(s.t, err)
-	return version.Unpack(store), head
+	return version.Unpack(store), &head
 }
 
 // addSavepoint certifies a batch of partition 0, a minute after the previous

@@ -14,19 +14,19 @@ func (l *Ledger) findWorker(id protocol.ChainID) *worker {
 	if w := l.workers[id]; w != nil {
 		return w
 	}
-	return l.newWorker(id)
+	return l.initializeWorker(new(worker), id)
 }
 
-// newWorker returns a worker at the chain's latest checkpoint. It reads only the manifest.
-func (l *Ledger) newWorker(id protocol.ChainID) *worker {
+// initializeWorker sets w, which is unused, to the chain's latest checkpoint and returns
+// it. It reads only the manifest.
+func (l *Ledger) initializeWorker(w *worker, id protocol.ChainID) *worker {
 	entry, found, err := l.FindManifestEntry(id)
 	if err != nil {
 		panic(err) // The manifest is in memory, and Open has decoded every entry.
 	}
-	w := &worker{id: id}
-	if found {
-		w.latest = newUnloadedCheckpoint(entry)
-		w.stored = w.latest
+	if w.id = id; found {
+		w.storedRecord.entry = entry
+		w.stored.checkpointRecord, w.latest.checkpointRecord = &w.storedRecord, &w.storedRecord
 	}
 	return w
 }
@@ -67,7 +67,7 @@ func (l *Ledger) readCheckpoint(id protocol.ChainID, entry protocol.ManifestEntr
 	if err != nil {
 		return checkpoint{}, err
 	}
-	return newCheckpoint(entry, head.Block, version), nil
+	return newCheckpoint(entry, &head.Block, version), nil
 }
 
 // registerWorker makes found, a result of findWorker, the worker of its chain. The
@@ -79,13 +79,20 @@ func (l *Ledger) registerWorker(found *worker) *worker {
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
 	w := l.slab.moveWorker(found)
-	w.isRegistered, w.current = true, chain.Packed{}
-	if l.setCurrent(w, found.current); w.stored.exists() {
+	if w.stored.exists() {
 		w.setStored(w.stored)
 	}
+	l.insertWorker(w)
+	return w
+}
+
+// insertWorker registers w where it is, which should be in a slab. The caller holds peekLock.
+func (l *Ledger) insertWorker(w *worker) {
+	current := w.current
+	w.isRegistered, w.isReferenced, w.current = true, true, chain.Packed{}
+	l.setCurrent(w, current)
 	l.workers[w.id] = w
 	l.evictionQueue = append(l.evictionQueue, w)
-	return w
 }
 
 // ensureLoaded is registerWorker for a worker that may not be loaded. It refuses a

@@ -35,6 +35,8 @@ const (
 	changesPerTask = 128
 	// replayedChainsPerTask is the number of chains that one parallel task replays, with one cursor.
 	replayedChainsPerTask = 256
+	// tailEffectsPerArray is the unit in which a Tail grows.
+	tailEffectsPerArray = 1024
 	// maxTailBytes keeps the indexes of a Tail within 32 bits.
 	maxTailBytes = 1 << 30
 	// typicalChainBytes estimates the memory of a chain that is not loaded yet.

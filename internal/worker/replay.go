@@ -82,7 +82,8 @@ func (l *Ledger) replayChains(tail *Tail, chains []*tailChain) {
 // chainReplayer is the memory that the chains of one task share.
 type chainReplayer struct {
 	chain.Replayer
-	acks []protocol.Ack
+	decoder protocol.BlockDecoder
+	acks    []protocol.Ack
 }
 
 func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, error) {
@@ -97,8 +98,9 @@ func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, err
 		return chain.Packed{}, err
 	}
 	err = tail.visitEffects(c, false, func(context *chain.Context, encoded []byte) error {
-		block, err := codec.Decode[protocol.Block](encoded)
-		if err != nil {
+		reader := codec.NewReader(encoded)
+		block := r.decoder.DecodeTemporary(reader)
+		if err := reader.Finish(); err != nil {
 			return err
 		}
 		return r.ApplyBlock(context, block, protocol.ComputeBlockHash(encoded))
@@ -120,14 +122,19 @@ func (l *Ledger) commitTail(tail *Tail, replayed []*tailChain) error {
 		if errors.Is(c.err, chain.ErrBlockMismatch) {
 			return newError(c.err)
 		}
-		if w := l.registerWorker(cmp.Or(l.workers[c.worker.id], c.worker)); c.err != nil {
+		w := l.workers[c.worker.id]
+		if w == nil {
+			w = c.worker
+			l.insertWorker(w)
+		}
+		if c.err != nil {
 			l.refuseChain(w, c.err)
 		} else if w.state == StateRunning {
 			l.setCurrent(w, c.worker.current)
 		}
 	}
 	for _, c := range tail.changed {
-		l.recordEffect(l.workers[c.worker.id], tail.batches[tail.effects[c.firstEffect].batchIndex].context)
+		l.recordEffect(l.workers[c.worker.id], tail.batches[tail.getEffect(c.firstEffect).batchIndex].context)
 	}
 	if replayFrom := cmp.Or(l.uncovered.newer.uncoveredSince, tail.nextHeight); tail.endsAtPivot() && replayFrom != l.pivot.ReplayFrom {
 		return newError(fmt.Errorf("replay starts at batch %d, expected %d", l.pivot.ReplayFrom, replayFrom))

@@ -8,8 +8,7 @@ type workerSlab struct {
 	allocatedCount int
 }
 
-// moveWorker returns a copy of w inside the slab.
-func (s *workerSlab) moveWorker(w *worker) *worker {
+func (s *workerSlab) allocateWorker() *worker {
 	if len(s.unused) == 0 {
 		array := make([]worker, min(s.allocatedCount+1, maxWorkersPerArray))
 		for index := range array {
@@ -17,8 +16,14 @@ func (s *workerSlab) moveWorker(w *worker) *worker {
 		}
 		s.allocatedCount += len(array)
 	}
-	moved := s.unused[len(s.unused)-1]
+	w := s.unused[len(s.unused)-1]
 	s.unused = s.unused[:len(s.unused)-1]
+	return w
+}
+
+// moveWorker returns a copy of w inside the slab.
+func (s *workerSlab) moveWorker(w *worker) *worker {
+	moved := s.allocateWorker()
 	// The generation never repeats, so a void save of the previous chain stays void.
 	generation := moved.generation
 	*moved = *w

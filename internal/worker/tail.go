@@ -18,8 +18,10 @@ type Tail struct {
 	chains     map[protocol.ChainID]*tailChain
 	// changed holds the chains that have effects, in the order of their first.
 	changed []*tailChain
-	// effects starts with an unused element, so that index 0 means none.
-	effects []tailEffect
+	// effects is in arrays, so that it grows without copying. Index 0 is unused and means none.
+	effects     []*[tailEffectsPerArray]tailEffect
+	effectCount uint32
+	slab        workerSlab
 }
 
 type tailBatch struct {
@@ -41,7 +43,7 @@ type tailChain struct {
 	coveredHeight           protocol.BatchHeight
 	firstEffect, lastEffect uint32
 
-	// worker is never registered. It is a copy if the chain has a registered one.
+	// worker is registered only by commitTail, unless the chain has another by then.
 	worker *worker
 	err    error
 }
@@ -52,7 +54,7 @@ func (l *Ledger) IsReplaying() bool { return l.height < l.pivot.Height }
 
 // NewTail returns an empty Tail. IsReplaying must be true.
 func (l *Ledger) NewTail() *Tail {
-	return &Tail{ledger: l, nextHeight: l.NextHeight(), chains: map[protocol.ChainID]*tailChain{}, effects: make([]tailEffect, 1)}
+	return &Tail{ledger: l, nextHeight: l.NextHeight(), chains: map[protocol.ChainID]*tailChain{}}
 }
 
 // NextHeight returns the height of the batch that AddBatch expects.
@@ -80,29 +82,35 @@ func (t *Tail) AddBatch(header *protocol.Header, body []byte) (concernsCommittee
 func (t *Tail) addEffect(effect protocol.Effect) {
 	c := t.chains[effect.Chain]
 	if c == nil {
-		w := t.ledger.newWorker(effect.Chain) // The manifest does not change during a replay.
+		w := t.ledger.initializeWorker(t.slab.allocateWorker(), effect.Chain) // The manifest does not change during a replay.
 		c = &tailChain{coveredHeight: w.latest.getEntry().BatchHeight, worker: w}
 		t.chains[effect.Chain] = c
 	}
 	if t.nextHeight <= c.coveredHeight {
 		return
 	}
-	index := uint32(len(t.effects))
-	t.effects = append(t.effects, tailEffect{
-		batchIndex: uint32(len(t.batches)), start: uint32(effect.Start), end: uint32(effect.End), isAck: effect.IsAck,
-	})
+	t.effectCount++
+	index := t.effectCount
+	if int(index/tailEffectsPerArray) == len(t.effects) {
+		t.effects = append(t.effects, new([tailEffectsPerArray]tailEffect))
+	}
+	*t.getEffect(index) = tailEffect{batchIndex: uint32(len(t.batches)), start: uint32(effect.Start), end: uint32(effect.End), isAck: effect.IsAck}
 	if c.firstEffect == 0 {
 		c.firstEffect, t.changed = index, append(t.changed, c)
 	} else {
-		t.effects[c.lastEffect].next = index
+		t.getEffect(c.lastEffect).next = index
 	}
 	c.lastEffect = index
 }
 
+func (t *Tail) getEffect(index uint32) *tailEffect {
+	return &t.effects[index/tailEffectsPerArray][index%tailEffectsPerArray]
+}
+
 // visitEffects calls visit, until it fails, for the acks or for the blocks of c.
 func (t *Tail) visitEffects(c *tailChain, areAcks bool, visit func(context *chain.Context, encoded []byte) error) error {
-	for index := c.firstEffect; index != 0; index = t.effects[index].next {
-		if effect := &t.effects[index]; effect.isAck == areAcks {
+	for index := c.firstEffect; index != 0; index = t.getEffect(index).next {
+		if effect := t.getEffect(index); effect.isAck == areAcks {
 			batch := &t.batches[effect.batchIndex]
 			if err := visit(batch.context, batch.body[effect.start:effect.end]); err != nil {
 				return err

@@ -1,0 +1,32 @@
+package codec
+
+// maxPreallocatedElements bounds the allocation that an element count causes
+// before the elements themselves have been decoded.
+const maxPreallocatedElements = 4096
+
+// Arena supplies the memory of many short lists from a few arrays. The zero Arena is
+// empty, and gives its first list an array of exactly that list's size.
+type Arena[T any] struct{ values []T }
+
+// ReadList reads a count of at most limit and calls decode for each element, which
+// starts as zero. It returns nil for an empty list and after an error.
+func (a *Arena[T]) ReadList(reader *Reader, limit int, decode func(element *T)) []T {
+	count := reader.ReadCount(limit)
+	if count == 0 {
+		return nil
+	}
+	if cap(a.values)-len(a.values) < count {
+		a.values = make([]T, 0, min(max(count, 2*cap(a.values)), maxPreallocatedElements))
+	}
+	start := len(a.values)
+	for index := range count {
+		a.values = append(a.values, *new(T))
+		if decode(&a.values[start+index]); reader.err != nil {
+			return nil
+		}
+	}
+	return a.values[start : start+count : start+count]
+}
+
+// Reset lets later lists overwrite the earlier ones.
+func (a *Arena[T]) Reset() { a.values = a.values[:0] }
