@@ -15,7 +15,11 @@ import (
 
 // Run executes the command that arguments name and returns the exit code.
 func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	var name string
+	if len(arguments) > 0 {
+		name = arguments[0]
+	}
+	root := newRootCommand(name)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -26,7 +30,42 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	return 0
 }
 
-func newRootCommand() *cobra.Command {
+// listCommandConstructors returns the top-level commands by name.
+func listCommandConstructors() map[string]func() *cobra.Command {
+	return map[string]func() *cobra.Command{
+		"archive":   newArchiveCommand,
+		"audit":     newAuditCommand,
+		"bench":     newBenchCommand,
+		"chain":     newChainCommand,
+		"committee": newCommitteeCommand,
+		"delivery":  newDeliveryCommand,
+		"demo":      newDemoCommand,
+		"deploy":    newDeployCommand,
+		"doctor":    newDoctorCommand,
+		"drop":      newDropCommand,
+		"genesis":   newGenesisCommand,
+		"init":      newInitCommand,
+		"inspect":   newInspectCommand,
+		"keygen":    newKeygenCommand,
+		"load":      newLoadCommand,
+		"localnet":  newLocalnetCommand,
+		"lost-disk": newLostDiskCommand,
+		"node":      newNodeCommand,
+		"pay":       newPayCommand,
+		"payroll":   newPayrollCommand,
+		"prune":     newPruneCommand,
+		"receipt":   newReceiptCommand,
+		"snapshot":  newSnapshotCommand,
+		"statement": newStatementCommand,
+		"status":    newStatusCommand,
+		"version":   newVersionCommand,
+		"web":       newWebCommand,
+	}
+}
+
+// newRootCommand returns the root with only the command called name, which shortens the
+// start of the process. If there is no such command, the root has all of them.
+func newRootCommand(name string) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cairn",
 		Short:         "A Byzantine-fault-tolerant validator network for many small payment chains",
@@ -34,35 +73,14 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		newDemoCommand(),
-		newKeygenCommand(),
-		newInitCommand(),
-		newGenesisCommand(),
-		newDoctorCommand(),
-		newNodeCommand(),
-		newCommitteeCommand(),
-		newLostDiskCommand(),
-		newLocalnetCommand(),
-		newPayCommand(),
-		newPayrollCommand(),
-		newReceiptCommand(),
-		newStatementCommand(),
-		newChainCommand(),
-		newWebCommand(),
-		newStatusCommand(),
-		newSnapshotCommand(),
-		newArchiveCommand(),
-		newInspectCommand(),
-		newPruneCommand(),
-		newDropCommand(),
-		newDeliveryCommand(),
-		newDeployCommand(),
-		newLoadCommand(),
-		newAuditCommand(),
-		newBenchCommand(),
-		newVersionCommand(),
-	)
+	constructors := listCommandConstructors()
+	if constructor, isKnown := constructors[name]; isKnown {
+		root.AddCommand(constructor())
+		return root
+	}
+	for _, constructor := range constructors {
+		root.AddCommand(constructor())
+	}
 	return root
 }
 
