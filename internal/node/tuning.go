@@ -56,6 +56,9 @@ type RuntimeOptions struct {
 	// Threads replaces GOMAXPROCS. With more threads than cores, the kernel runs a short
 	// task at once, where Go would queue it behind long ones. See journal/compute-slots.md.
 	Threads int
+	// TimeSlice is how long the kernel runs one thread while another waits for its core.
+	// Zero selects the kernel's default, about 3 ms. See journal/reads-outside-the-loop.md.
+	TimeSlice time.Duration
 	// ComputeSlots bounds the cores that execute and check the batches of other leaders at once.
 	ComputeSlots int
 	// RestoreSlots bounds the partitions that download a pivot or replay its tail at once.
@@ -78,6 +81,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
 			MinFreeDiskBytes: 1 << 30,
 			Threads:          coreCount + min(coreCount, maxSpareThreads),
+			TimeSlice:        500 * time.Microsecond,
 			ComputeSlots:     coreCount - coreCount/4,
 			RestoreSlots:     max(partitionCount/4, coreCount/2) + 1,
 			DownloadSlots:    24,
@@ -96,6 +100,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 
 func (o *RuntimeOptions) configureGoRuntime() {
 	_ = hugepage.AdviseHeap(o.HugePageBytes) // A kernel without huge pages is only slower.
+	_ = requestTimeSlice(o.TimeSlice)        // So is one that refuses this.
 	runtime.GOMAXPROCS(o.Threads)
 	debug.SetGCPercent(o.GCPercent)
 	debug.SetMemoryLimit(o.GoMemoryBytes)

@@ -13,6 +13,7 @@ import (
 var tuningMinimums = map[string]int64{
 	"runtime.huge_page_bytes":                   0,
 	"runtime.min_free_disk_bytes":               0,
+	"runtime.time_slice":                        0,
 	"storage.reserve_bytes":                     0,
 	"peer.ack_timeout":                          0,
 	"replica.batch_interval":                    0,
