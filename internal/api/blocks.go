@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -64,7 +63,10 @@ func (p *partition) encodeBlockProof(proof *protocol.BlockProof) ([]byte, error)
 	if err := p.checkCertificate(proof.Certificate); err != nil {
 		return nil, err
 	}
-	return codec.Encode(proof), nil
+	// Growing the buffer would allocate five times the size of a merchant's block.
+	const typicalProofBytes, typicalMessageBytes = 2 << 10, 48
+	capacity := typicalProofBytes + typicalMessageBytes*(len(proof.Block.Consumed)+len(proof.Block.Outgoing))
+	return proof.AppendTo(make([]byte, 0, capacity)), nil
 }
 
 // attachProofs adds the available block proofs to results, up to maxProofBytes.

@@ -28,12 +28,13 @@ func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequ
 	if err := id.UnmarshalText([]byte(request.Id)); err != nil || !id.IsValid() {
 		return nil, newRequestError("id %.64q is not a UUIDv7", request.Id)
 	}
-	collector := &proofCollector{
-		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id),
-		receipt:  &cairnv1.Receipt{Version: receipt.Version, NetworkId: s.network.ID.String(), Sender: request.Sender, Id: id.String()},
-		searched: map[receipt.Hop]bool{},
-	}
 	response := &cairnv1.GetPaymentResponse{}
+	if request.IncludeReceipt {
+		response.Receipt = &cairnv1.Receipt{Version: receipt.Version, NetworkId: s.network.ID.String(), Sender: request.Sender, Id: id.String()}
+	}
+	collector := &proofCollector{
+		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id), receipt: response.Receipt, searched: map[receipt.Hop]bool{},
+	}
 	for searches := []*cairnv1.FindBlockRequest{{Chain: request.Sender, OperationId: id[:]}}; len(searches) > 0; {
 		if err := collector.runSearches(ctx, s, searches); err != nil {
 			return nil, err
@@ -45,7 +46,6 @@ func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequ
 		response.Payment, searches = payment, collector.planSearches(pending)
 	}
 	if request.IncludeReceipt {
-		response.Receipt = collector.receipt
 		for _, change := range s.config.Verifier.ListEpochChanges(0) {
 			if change.Certificate.Header.Epoch < collector.latestEpoch {
 				response.Receipt.EpochChanges = append(response.Receipt.EpochChanges, codec.Encode(change))
@@ -61,7 +61,7 @@ type proofCollector struct {
 
 	mutex       sync.Mutex
 	evidence    *receipt.Evidence
-	receipt     *cairnv1.Receipt
+	receipt     *cairnv1.Receipt // nil unless the client asked for one
 	byteCount   int
 	latestEpoch protocol.Epoch
 }
@@ -97,24 +97,18 @@ func (c *proofCollector) runSearches(ctx context.Context, s *Server, searches []
 }
 
 func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairnv1.FindBlockRequest) error {
-	response, err := s.FindBlock(ctx, search)
-	if err != nil || len(response.Proof) == 0 {
-		return err
-	}
-	return c.addProof(response.Proof)
-}
-
-func (c *proofCollector) addProof(encoded []byte) error {
-	proof, err := codec.Decode[protocol.BlockProof](encoded)
-	if err != nil {
+	proof, encoded, err := s.fetchBlock(ctx, search, c.receipt != nil)
+	if err != nil || proof == nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.evidence.AddBlock(proof); c.receipt == nil {
+		return nil
+	}
 	if c.byteCount += len(encoded); c.byteCount > receipt.MaxBytes {
 		return newRequestError("the payment's blocks exceed the limit of %d bytes; use FindBlock for single legs", receipt.MaxBytes)
 	}
-	c.evidence.AddBlock(proof)
 	c.receipt.Blocks, c.latestEpoch = append(c.receipt.Blocks, encoded), max(c.latestEpoch, proof.Certificate.Header.Epoch)
 	return nil
 }

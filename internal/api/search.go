@@ -8,7 +8,9 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/history"
+	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/receipt"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -24,6 +26,36 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 }
 
 func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
+	response := &cairnv1.FindBlockResponse{}
+	proof, err := p.searchBlock(ctx, request)
+	if err == nil && proof != nil {
+		response.Proof, err = p.encodeBlockProof(proof)
+	}
+	return response, err
+}
+
+// fetchBlock is FindBlock for a valid request from this server. proof is nil if there is
+// no such block yet. encoded may be nil too, unless needsEncoding is set.
+func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockRequest, needsEncoding bool) (proof *protocol.BlockProof, encoded []byte, err error) {
+	err = s.serveOrForward(s.locateChain(request.Chain, takeRouting(&request.Routing)),
+		func(p *partition) (err error) {
+			if proof, err = p.searchBlock(ctx, request); err == nil && proof != nil && needsEncoding {
+				encoded, err = p.encodeBlockProof(proof)
+			}
+			return err
+		},
+		func(candidates []*nodepool.Endpoint) error {
+			response, err := forwardCall(ctx, candidates, nodepool.ReadHedgeDelay, request, cairnv1.CairnServiceClient.FindBlock)
+			if proof, encoded = nil, response.GetProof(); err == nil && len(encoded) > 0 {
+				proof, err = codec.Decode[protocol.BlockProof](encoded)
+			}
+			return err
+		})
+	return proof, encoded, err
+}
+
+// searchBlock returns nil if there is no such block yet. It does not check the votes.
+func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*protocol.BlockProof, error) {
 	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain))
 	if err != nil {
 		return nil, err
@@ -38,11 +70,7 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 		}
 		err = search.findMessage(hop, p.consumed.iterateCandidates(hop, search.reader.LastHeight))
 	}
-	response := &cairnv1.FindBlockResponse{}
-	if err == nil && search.found != nil {
-		response.Proof, err = p.encodeBlockProof(search.found)
-	}
-	return response, err
+	return search.found, err
 }
 
 // blockSearch locates one block of a chain. found stays nil if there is none yet.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -28,7 +29,7 @@ func FindChainBlock(blocks []Block, id ChainID) (index int, found bool) {
 }
 
 // ExtractChainBlocks is ProveChainBlocks for an encoded body. It only hashes the blocks
-// of other chains, and checks only the blocks root. The results alias encoded.
+// of other chains, and checks only the blocks root. The results do not alias encoded.
 func ExtractChainBlocks(certificate *Certificate, encoded []byte, id ChainID) (proofs []*BlockProof, err error) {
 	var decoder BlockDecoder
 	reader := codec.NewReader(encoded)
@@ -43,7 +44,7 @@ func ExtractChainBlocks(certificate *Certificate, encoded []byte, id ChainID) (p
 			encodedBlock := reader.SliceFrom(start)
 			if chain, _ := binary.Uvarint(encodedBlock); ChainID(chain) == id && reader.Err() == nil {
 				block := &Block{}
-				block.Decode(codec.NewReader(encodedBlock))
+				block.Decode(codec.NewReader(bytes.Clone(encodedBlock)))
 				proofs = append(proofs, &BlockProof{certificate, block, merkle.RangeProof{Start: uint64(len(hashes))}})
 			}
 			hashes = append(hashes, computeHash(domainBlock, encodedBlock))

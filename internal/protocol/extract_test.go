@@ -1,6 +1,7 @@
 package protocol_test
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,11 +13,17 @@ import (
 func TestExtractedBlocksEqualThoseOfTheDecodedBatch(t *testing.T) {
 	committee := protocoltest.NewCommittee(4, 1)
 	body := newPaymentBody(&committee.Network.Parameters, 9)
+	body.Blocks[0].Operations = append(body.Blocks[0].Operations, protocol.ExecutedOperation{
+		Operation: protocol.Operation{Chain: body.Blocks[0].Chain, Kind: protocol.OperationSetRecord, Key: []byte("key"), Value: []byte("value")},
+		Result:    protocol.ResultApplied,
+	})
 	body.Checkpoints = []protocol.Block{{Chain: body.Blocks[3].Chain, Checkpoint: &protocol.Checkpoint{}}}
 	batch, verifier := committee.CertifyBatch(protocol.Header{Height: 1}, body), committee.NewVerifier(t)
 	encoded := batch.Summary.Encoded
 	for id, blockCount := range map[protocol.ChainID]int{0: 0, body.Blocks[0].Chain: 1, body.Blocks[3].Chain: 2} {
-		proofs, err := protocol.ExtractChainBlocks(batch.Certificate, encoded, id)
+		buffer := bytes.Clone(encoded)
+		proofs, err := protocol.ExtractChainBlocks(batch.Certificate, buffer, id)
+		clear(buffer) // The caller reuses it.
 		require.NoError(t, err)
 		require.Len(t, proofs, blockCount)
 		require.Equal(t, batch.ProveChainBlocks(id), proofs)

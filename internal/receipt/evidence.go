@@ -25,12 +25,11 @@ type PendingHop struct {
 	SentAt protocol.Timestamp
 }
 
-// consumption is what a block did with a credit or refund.
+// consumption is what a block did with a credit or refund. It does not retain the block.
 type consumption struct {
-	proof *protocol.BlockProof
-	kind  cairnv1.EntryKind
+	step *cairnv1.PaymentStep
 	// next is the message in which the money left the chain again, or nil.
-	next *protocol.Message
+	next *Hop
 }
 
 // Evidence collects the blocks that concern one operation. It checks no certificates.
@@ -73,7 +72,11 @@ func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
 		case next.Kind == protocol.MessageRefund:
 			kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
 		}
-		e.consumptions[GetHop(message)] = consumption{proof, kind, next}
+		header := &proof.Certificate.Header
+		e.consumptions[GetHop(message)] = consumption{next: getOptionalHop(next), step: &cairnv1.PaymentStep{
+			Chain: uint64(proof.Block.Chain), Kind: kind,
+			BlockHeight: uint64(proof.Block.Height), BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
+		}}
 	}
 }
 
@@ -92,6 +95,13 @@ func (e *Evidence) iteratePayments(messages []protocol.Message) iter.Seq[*protoc
 // GetHop returns the position of message on its channel.
 func GetHop(message *protocol.Message) Hop {
 	return Hop{message.Sender, message.Recipient, message.Sequence}
+}
+
+func getOptionalHop(message *protocol.Message) *Hop {
+	if message == nil {
+		return nil
+	}
+	return new(GetHop(message))
 }
 
 // DerivePayment returns what the blocks prove, and the messages whose fate they do not show.
@@ -114,7 +124,7 @@ func (e *Evidence) DerivePayment() (*cairnv1.Payment, []PendingHop, error) {
 		leg := &cairnv1.PaymentLeg{
 			Recipient: described.Recipient, Amount: described.Amount, Via: described.Via, Reference: described.Reference, Status: payment.Status,
 		}
-		pending = append(pending, e.followLeg(leg, e.credits[uint16(index)])...)
+		pending = append(pending, e.followLeg(leg, getOptionalHop(e.credits[uint16(index)]))...)
 		payment.Legs = append(payment.Legs, leg)
 		statusCounts[leg.Status]++
 	}
@@ -128,21 +138,18 @@ func (e *Evidence) DerivePayment() (*cairnv1.Payment, []PendingHop, error) {
 	return payment, pending, nil
 }
 
-// followLeg adds the steps that follow message to leg, and returns the pending hop, if any.
-func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, message *protocol.Message) []PendingHop {
-	for header := &e.origin.Certificate.Header; message != nil; {
-		step, ok := e.consumptions[GetHop(message)]
+// followLeg adds the steps from hop onward to leg, and returns the pending hop, if any.
+func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, hop *Hop) []PendingHop {
+	for sentAt := e.origin.Certificate.Header.Timestamp; hop != nil; {
+		consumed, ok := e.consumptions[*hop]
 		if !ok || len(leg.Steps) == maxSteps {
-			return []PendingHop{{GetHop(message), header.Timestamp}}
+			return []PendingHop{{*hop, sentAt}}
 		}
-		header, message = &step.proof.Certificate.Header, step.next
-		leg.Steps = append(leg.Steps, &cairnv1.PaymentStep{
-			Chain: uint64(step.proof.Block.Chain), Kind: step.kind,
-			BlockHeight: uint64(step.proof.Block.Height), BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
-		})
-		if step.kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
+		step := consumed.step
+		sentAt, hop, leg.Steps = protocol.Timestamp(step.TimestampMs), consumed.next, append(leg.Steps, step)
+		if step.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
 			leg.Status = cairnv1.Status_STATUS_CREDITED
-		} else if step.kind != cairnv1.EntryKind_ENTRY_KIND_FORWARDED {
+		} else if step.Kind != cairnv1.EntryKind_ENTRY_KIND_FORWARDED {
 			leg.Status = cairnv1.Status_STATUS_REFUNDED
 		}
 	}

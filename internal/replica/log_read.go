@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // ReadBatch reads a durable batch from the log. It blocks, and its error may
@@ -19,8 +21,11 @@ func (r *Replica) ReadBatch(height protocol.BatchHeight) (batch *protocol.Certif
 
 // ReadChainBlocks is ReadBatch for only the blocks of chain id, in height order.
 func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
-	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
-		proofs, err = protocol.ExtractChainBlocks(certificate, body, id)
+	err = r.config.Log.VisitBatch(height, func(batch storage.LoggedBatch) error {
+		certificate, err := r.decodeLoggedCertificate(height, bytes.Clone(batch.Certificate))
+		if err == nil {
+			proofs, err = protocol.ExtractChainBlocks(certificate, batch.Body, id)
+		}
 		return err
 	})
 	return proofs, err
@@ -36,15 +41,23 @@ func (r *Replica) visitBatches(first protocol.BatchHeight, maxCount int, visit b
 		return err
 	}
 	for index, batch := range logged {
-		certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
+		certificate, err := r.decodeLoggedCertificate(first+protocol.BatchHeight(index), batch.Certificate)
 		if err != nil {
-			return fmt.Errorf("certificate %d of partition %d: %w", first+protocol.BatchHeight(index), r.config.Partition, err)
+			return err
 		}
 		if err := visit(certificate, batch.Body); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Replica) decodeLoggedCertificate(height protocol.BatchHeight, encoded []byte) (*protocol.Certificate, error) {
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return nil, fmt.Errorf("certificate %d of partition %d: %w", height, r.config.Partition, err)
+	}
+	return certificate, nil
 }
 
 func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {

@@ -3,35 +3,22 @@ package storage
 import (
 	"errors"
 	"io"
-	"sync"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// Logs and restored record pages are written once and seldom read, so they
-// bypass the page cache. See journal/store-layout.md.
-const (
-	blockBytes        = 4 << 10
-	directBufferBytes = 1 << 20
-	// minPrewriteBytes is the least that SyncData extends a file by.
-	minPrewriteBytes = 64 << 10
-)
-
-var directBuffers = sync.Pool{New: func() any { return new(allocateAligned(directBufferBytes)) }}
+// minPrewriteBytes is the least that SyncData extends a file by.
+const minPrewriteBytes = 64 << 10
 
 func alignUp(size int) int { return (size + blockBytes - 1) &^ (blockBytes - 1) }
-
-func allocateAligned(size int) []byte {
-	buffer := make([]byte, size+blockBytes)
-	start := int(-uintptr(unsafe.Pointer(&buffer[0])) % blockBytes)
-	return buffer[start : start+size : start+size]
-}
 
 // bypassCache returns file with direct I/O, or file itself if its file system
 // has none. The result is either only read with ReadAt, or only appended to from
 // its start, and only synced data is in the file.
+//
+// Logs and restored record pages are written once and seldom read, so they
+// bypass the page cache. See journal/store-layout.md.
 func bypassCache(file vfs.File) vfs.File {
 	if intercepted, isIntercepted := file.(*interceptedFile); isIntercepted {
 		intercepted.File = bypassCache(intercepted.File)
@@ -49,7 +36,7 @@ func bypassCache(file vfs.File) vfs.File {
 type directFile struct {
 	vfs.File
 	// The first bufferedBytes of buffer belong at offset, which is aligned.
-	buffer        *[]byte
+	buffer        []byte
 	bufferedBytes int
 	offset        int
 	// fileBytes is the size of the file, which may end in zeros.
@@ -58,10 +45,10 @@ type directFile struct {
 
 func (f *directFile) Write(data []byte) (int, error) {
 	if f.buffer == nil {
-		f.buffer = directBuffers.Get().(*[]byte)
+		f.buffer = acquireBuffer()
 	}
 	for written := 0; written < len(data); {
-		count := copy((*f.buffer)[f.bufferedBytes:], data[written:])
+		count := copy(f.buffer[f.bufferedBytes:], data[written:])
 		written, f.bufferedBytes = written+count, f.bufferedBytes+count
 		if f.bufferedBytes == directBufferBytes {
 			if err := f.flushBuffer(directBufferBytes); err != nil {
@@ -77,7 +64,7 @@ func (f *directFile) flushBuffer(size int) error {
 	if f.bufferedBytes == 0 {
 		return nil
 	}
-	buffer := (*f.buffer)[:size]
+	buffer := f.buffer[:size]
 	clear(buffer[f.bufferedBytes:])
 	if _, err := f.WriteAt(buffer, int64(f.offset)); err != nil {
 		return err
@@ -114,13 +101,13 @@ func (f *directFile) Sync() error {
 }
 
 func (f *directFile) ReadAt(data []byte, offset int64) (count int, err error) {
-	buffer := directBuffers.Get().(*[]byte)
-	defer directBuffers.Put(buffer)
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
 	for count < len(data) {
 		position := int(offset) + count
 		skipped := position % blockBytes
 		size := min(alignUp(skipped+len(data)-count), directBufferBytes)
-		readBytes, err := unix.Pread(int(f.Fd()), (*buffer)[:size], int64(position-skipped))
+		readBytes, err := unix.Pread(int(f.Fd()), buffer[:size], int64(position-skipped))
 		switch {
 		case errors.Is(err, unix.EINTR):
 		case err != nil:
@@ -128,7 +115,7 @@ func (f *directFile) ReadAt(data []byte, offset int64) (count int, err error) {
 		case readBytes <= skipped:
 			return count, io.EOF
 		default:
-			count += copy(data[count:], (*buffer)[skipped:readBytes])
+			count += copy(data[count:], buffer[skipped:readBytes])
 		}
 	}
 	return count, nil
@@ -136,7 +123,7 @@ func (f *directFile) ReadAt(data []byte, offset int64) (count int, err error) {
 
 func (f *directFile) Close() error {
 	if f.buffer != nil {
-		directBuffers.Put(f.buffer)
+		releaseBuffer(f.buffer)
 		f.buffer = nil
 	}
 	return f.File.Close()

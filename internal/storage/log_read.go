@@ -38,7 +38,7 @@ type LoggedBatch struct{ Certificate, Body []byte }
 // ErrPruned, ErrNotFound or ErrCorrupt, unless the file system fails.
 func (l *Log) ReadBatch(height protocol.BatchHeight) (certificate, body []byte, err error) {
 	err = l.useSegment(height, func(file io.ReaderAt, batches []batchExtents) error {
-		batch, err := batches[0].parseBatch(height, func(record extent) ([]byte, error) { return record.readContent(file) })
+		batch, err := batches[0].parseBatch(height, func(record extent) ([]byte, error) { return record.readContent(file, nil) })
 		certificate, body = batch.Certificate, batch.Body
 		return err
 	})
@@ -48,9 +48,24 @@ func (l *Log) ReadBatch(height protocol.BatchHeight) (certificate, body []byte, 
 // ReadBatches returns the batch at height, or an error like that of ReadBatch. It
 // adds the valid batches that follow in the same segment, up to maxCount batches
 // and maxBytes of the file. It takes one read, and the results share one buffer.
-func (l *Log) ReadBatches(height protocol.BatchHeight, maxCount, maxBytes int) (logged []LoggedBatch, err error) {
+func (l *Log) ReadBatches(height protocol.BatchHeight, maxCount, maxBytes int) ([]LoggedBatch, error) {
+	return l.readBatchesInto(nil, height, maxCount, maxBytes)
+}
+
+// VisitBatch is ReadBatch into a reused buffer, which is valid only until visit returns.
+func (l *Log) VisitBatch(height protocol.BatchHeight, visit func(LoggedBatch) error) error {
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	logged, err := l.readBatchesInto(buffer, height, 1, 0)
+	if err != nil {
+		return err
+	}
+	return visit(logged[0])
+}
+
+func (l *Log) readBatchesInto(buffer []byte, height protocol.BatchHeight, maxCount, maxBytes int) (logged []LoggedBatch, err error) {
 	err = l.useSegment(height, func(file io.ReaderAt, batches []batchExtents) (err error) {
-		logged, err = readExtents(file, height, batches[:min(len(batches), maxCount)], maxBytes)
+		logged, err = readExtents(file, height, batches[:min(len(batches), maxCount)], maxBytes, buffer)
 		return err
 	})
 	return logged, err

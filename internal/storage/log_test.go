@@ -53,6 +53,10 @@ func requireBatch(t require.TestingT, log *Log, height protocol.BatchHeight) {
 	require.NoError(t, err)
 	require.Equal(t, formatData("certificate", height), certificate)
 	require.Equal(t, formatData("body", height), body)
+	require.NoError(t, log.VisitBatch(height, func(batch LoggedBatch) error {
+		require.Equal(t, LoggedBatch{certificate, body}, batch)
+		return nil
+	}))
 }
 
 // requireReadable checks every batch within the bounds of log, and both heights outside them.

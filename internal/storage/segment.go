@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -102,8 +103,9 @@ func (e extent) computeUnion(other extent) extent {
 	return extent{offset, max(e.offset+e.length, other.offset+other.length) - offset}
 }
 
-func (e extent) readContent(file io.ReaderAt) ([]byte, error) {
-	content := make([]byte, e.length)
+// readContent reads into buffer if its capacity suffices.
+func (e extent) readContent(file io.ReaderAt, buffer []byte) ([]byte, error) {
+	content := slices.Grow(buffer[:0], e.length)[:e.length]
 	if count, err := file.ReadAt(content, int64(e.offset)); count < e.length {
 		return nil, fmt.Errorf("%w: read %d bytes at offset %d: %w", ErrCorrupt, e.length, e.offset, err)
 	}
@@ -131,7 +133,7 @@ func (b batchExtents) parseBatch(height protocol.BatchHeight, getRecord func(ext
 }
 
 // readExtents reads the first of batches, which is at height, and the valid ones that follow within maxBytes.
-func readExtents(file io.ReaderAt, height protocol.BatchHeight, batches []batchExtents, maxBytes int) ([]LoggedBatch, error) {
+func readExtents(file io.ReaderAt, height protocol.BatchHeight, batches []batchExtents, maxBytes int, buffer []byte) ([]LoggedBatch, error) {
 	span := batches[0].body
 	for index, batch := range batches {
 		extended := span.computeUnion(batch.body).computeUnion(batch.certificate)
@@ -141,7 +143,7 @@ func readExtents(file io.ReaderAt, height protocol.BatchHeight, batches []batchE
 		}
 		span = extended
 	}
-	content, err := span.readContent(file)
+	content, err := span.readContent(file, buffer)
 	if err != nil {
 		return nil, err
 	}
