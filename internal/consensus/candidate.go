@@ -66,6 +66,9 @@ func (m *Machine) requestValidations() {
 			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.isPrepared(candidate.hash),
 			half: protocol.GetMemberHalf(m.committee.self),
 		}
+		if m.config.Proposals.SplitMinOperations > 0 {
+			validation.exemption = computeExemption(m.committee.record, candidate.header, m.committee.self)
+		}
 		if !validation.Prepared {
 			validation.Evidence = candidate.evidence
 		}

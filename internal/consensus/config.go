@@ -87,8 +87,8 @@ func DefaultTiming() Timing {
 // differ between members, and safety depends on none of them.
 type ProposalOptions struct {
 	// SplitMinOperations is the number of operations from which the voters of a
-	// batch each check half of its owner signatures. With 0 they always check all.
-	// See journal/split-signature-checks.md.
+	// batch each check half of its owner signatures. With 0 the node proposes no such
+	// batch, and uses no exemption. See journal/split-signature-checks.md.
 	SplitMinOperations int
 	// SplitSpareVoters is the number of voting members, beyond the f+1 that a lock
 	// needs, that each half must have for a split.

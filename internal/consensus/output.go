@@ -61,7 +61,8 @@ type Validation struct {
 	// Evidence and needs no check of proofs or owner signatures.
 	Prepared bool
 
-	half protocol.Half
+	half      protocol.Half
+	exemption exemption
 }
 
 // Certified is a verified commit certificate above the tip.

@@ -17,7 +17,10 @@ var errSplitAfterRoundZero = errors.New("fresh proposal splits signature checks 
 // MustCheckSignature reports whether this node must check the owner's or
 // registrar's signature over operationDigest, in a batch that is not Prepared.
 func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
-	return !v.Header.SplitsChecks || protocol.GetOperationHalf(operationDigest) == v.half
+	if v.Header.SplitsChecks {
+		return protocol.GetOperationHalf(operationDigest) == v.half
+	}
+	return !v.exemption.coversOperation(operationDigest)
 }
 
 // canSplitChecks reports whether a proposal with SplitsChecks can expect a lock.

@@ -98,7 +98,7 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 	case kind == wireProposal && a.forgesBatches && a.sides>>62 != 0:
 		message.payload = a.rewriteProposal(message, forgeBatch)
 	case kind == wireProposal && a.forgesSignatures:
-		message.payload = a.rewriteProposal(message, forgeSignature)
+		message.payload = a.rewriteProposal(message, a.forgeSignature)
 	case a.altersMessages && s.drawBool(0.2):
 		s.checker.observeMessage(message)
 		message.payload = s.flipRandomBit(message.payload)
@@ -210,11 +210,11 @@ func forgeEvidence(p *proposal, ack protocol.Ack) {
 	p.evidence = codec.AppendList(nil, append(deliveries, forged))
 }
 
-func forgeSignature(p *proposal, body *protocol.Body) {
+func (a *adversary) forgeSignature(p *proposal, body *protocol.Body) {
 	for index := range body.Blocks {
 		if operations := body.Blocks[index].Operations; len(operations) > 0 {
 			operations[0].Operation.Signature[0]++
-			p.header.SplitsChecks = true
+			p.header.SplitsChecks = !a.simulation.scenario.forgesWithoutSplit
 			return
 		}
 	}

@@ -15,6 +15,8 @@ type scenario struct {
 	options                                        replica.Options
 	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.
 	onlyForgesSignatures bool
+	// forgesWithoutSplit clears SplitsChecks in a batch with a forged owner signature, instead of setting it.
+	forgesWithoutSplit bool
 	// byzantineHalf, if not nil, contains every Byzantine member and checks every owner signature.
 	byzantineHalf *protocol.Half
 

@@ -10,12 +10,13 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// runForgeryScenario makes Byzantine leaders forge one owner signature in each batch, and set SplitsChecks.
-func runForgeryScenario(t *testing.T, seed uint64, validatorCount int, byzantineHalf *protocol.Half) Report {
+// runForgeryScenario makes Byzantine leaders forge one owner signature in each batch.
+func runForgeryScenario(t *testing.T, seed uint64, validatorCount int, configure func(*scenario)) Report {
 	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
 	chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount = validatorCount, 1, (validatorCount-1)/3
 	chosen.faults, chosen.onlyForgesSignatures, chosen.loadDuration = nil, true, 8*time.Second
-	chosen.options.Consensus.Term, chosen.byzantineHalf = 500*time.Millisecond, byzantineHalf
+	chosen.options.Consensus.Term = 500 * time.Millisecond
+	configure(&chosen)
 	report, err := newSimulation(seed, chosen, nil).runScenario()
 	require.NoError(t, err, "%d validators, seed %d", validatorCount, seed)
 	return report
@@ -29,7 +30,7 @@ func TestForgedOwnerSignatureIsNeverCertified(t *testing.T) {
 	for validatorCount, halves := range map[int][]protocol.Half{4: {0, 1}, 5: {1}, 7: {0, 1}} {
 		for seed := range uint64(2) {
 			half := halves[int(seed)%len(halves)]
-			report := runForgeryScenario(t, seed, validatorCount, &half)
+			report := runForgeryScenario(t, seed, validatorCount, func(chosen *scenario) { chosen.byzantineHalf = &half })
 			require.Positive(t, report.Counters[eventLockWithoutHalf], "%d validators, seed %d, half %d", validatorCount, seed, half)
 		}
 	}
@@ -39,7 +40,17 @@ func TestForgedOwnerSignatureInARandomHalfIsNeverCertified(t *testing.T) {
 	t.Parallel()
 	for _, validatorCount := range []int{4, 5, 7} {
 		for seed := range uint64(2) {
-			runForgeryScenario(t, seed, validatorCount, nil)
+			runForgeryScenario(t, seed, validatorCount, func(*scenario) {})
 		}
+	}
+}
+
+// The Byzantine members and those that are exempt from the check are one vote short of a quorum.
+func TestExemptMembersCannotCertifyForgedOwnerSignature(t *testing.T) {
+	t.Parallel()
+	for _, validatorCount := range []int{4, 5, 7} {
+		runForgeryScenario(t, 0, validatorCount, func(chosen *scenario) {
+			chosen.forgesWithoutSplit, chosen.options.Proposals.SplitMinOperations = true, 1
+		})
 	}
 }
