@@ -26,6 +26,11 @@ const (
 	// A pivot is abandoned if more than maxRefusedChains, and most of its chains, are refused.
 	maxRefusedChains = 64
 
+	// A source without spare CPU time pauses for maxServePause after each serveStepBytes.
+	// It still answers within Options.ChunkTimeout, but idle sources get most requests.
+	serveStepBytes = 128 << 10
+	maxServePause  = 16 * time.Millisecond
+
 	// The timeout of a request is medianMultiple times the median of the latest
 	// responseTimeSamples, from 1 to maxTimeoutMultiple times Options.ChunkTimeout.
 	responseTimeSamples = 15

@@ -89,11 +89,28 @@ func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 	}
 	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, 2*s.config.Options.ChunkBytes, maxResponseBytes)), kindChunkResponse), request.id)
 	payload = codec.AppendBool(payload, holdsPivot)
-	err := s.config.Store.UseCursor(func(cursor storage.Cursor) { payload = s.appendAnswers(payload, cursor, request.items) })
+	err := s.config.Store.UseCursor(func(cursor storage.Cursor) { payload = s.appendAnswers(payload, s.throttleCursor(cursor), request.items) })
 	if err != nil {
 		s.config.Logger.Debug("cannot serve a snapshot chunk", "error", err)
 	}
 	return payload
+}
+
+// throttleCursor returns a cursor whose reads yield to the execution of batches. See journal/mass-recovery.md.
+func (s *Service) throttleCursor(cursor storage.Cursor) storage.Cursor {
+	waitForCPU, readBytes := s.config.Budget.WaitForCPU, 0
+	if waitForCPU == nil {
+		return cursor
+	}
+	return func(key []byte) ([]byte, error) {
+		if readBytes >= serveStepBytes {
+			readBytes = 0
+			waitForCPU(maxServePause)
+		}
+		data, err := cursor(key)
+		readBytes += len(data)
+		return data, err
+	}
 }
 
 func (s *Service) appendAnswers(payload []byte, cursor storage.Cursor, items []item) []byte {
