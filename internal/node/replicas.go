@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,13 +49,6 @@ func (s *replicaSet) isRejoining() bool {
 	return false
 }
 
-// waitForCPU does not wait on a joiner, whose replay is no more urgent than another joiner's download.
-func (s *replicaSet) waitForCPU(timeout time.Duration) {
-	if !s.isRejoining() {
-		s.limiter.WaitForFreeSlot(timeout)
-	}
-}
-
 // HandleMessage implements peer.Receiver.
 func (s *replicaSet) HandleMessage(from protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
 	s.partitions[partition].replica.HandleMessage(from, lane, payload)
@@ -82,7 +74,6 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		directory: directory, budget: statesync.NewBudget(n.tuning.Runtime.RestoreSlots, n.tuning.Runtime.DownloadSlots, n.tuning.Runtime.UploadSlots),
 		limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{},
 	}
-	set.budget.WaitForCPU = set.waitForCPU
 	set.transport, err = peer.NewTransport(peer.Config{
 		PrivateKey: n.privateKey, Partitions: n.partitionIDs, Address: n.findOwnEntry().PeerAddress,
 		Verifier: n.verifier, Receiver: set, Faults: n.faults, Logger: n.logger, Options: n.tuning.Peer,

@@ -29,6 +29,9 @@ const minFreeDiskDivisor = 20
 // maxSpareThreads bounds the default of Threads above the number of cores.
 const maxSpareThreads = 2
 
+// busyServeBytesPerCore, per second in each of two upload slots, takes about a tenth of a core.
+const busyServeBytesPerCore = 8 << 20
+
 // coreCount is read before a node sets GOMAXPROCS.
 var coreCount = runtime.GOMAXPROCS(0)
 
@@ -92,6 +95,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 		Replica: replica.DefaultOptions(),
 	}
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
+	tuning.Replica.StateSync.BusyServeBytesPerSecond = coreCount * busyServeBytesPerCore
 	if err := configuration.Tuning.ApplyTo(&tuning); err != nil {
 		return Tuning{}, err
 	}

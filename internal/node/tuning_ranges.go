@@ -26,6 +26,8 @@ var tuningMinimums = map[string]int64{
 	"replica.ledger.cache_bytes":                0,
 	"replica.state_sync.chunk_bytes":            2 << 10, // The smallest size that the simulator covers.
 	"replica.state_sync.serve_bytes_per_second": 0,
+
+	"replica.state_sync.busy_serve_bytes_per_second": 0,
 }
 
 // validate reports every setting that is below its minimum or contradicts another.

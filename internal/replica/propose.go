@@ -131,6 +131,7 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 	if proposer.lastApplyTime = now; proposer.sizer.recordBatch(cost, totalDuration, r.options) {
 		proposer.leaderTime = now
 	}
+	r.throttleServingIfLate(totalDuration)
 	expectedDuration := max(proposer.typicalDuration, r.options.BatchInterval)
 	if cost > max(2*proposer.typicalCost, minBatchCost) {
 		expectedDuration = max(expectedDuration, proposer.sizer.getTargetDuration(r.options))

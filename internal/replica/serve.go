@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -63,4 +64,16 @@ func (r *Replica) encodeBatchResponse(from protocol.BatchHeight) []byte {
 		}
 	}
 	return response.AppendTo(append(make([]byte, 0, size), byte(kindBatchResponse)))
+}
+
+// throttleServingIfLate slows the serving of snapshots after a slow batch. A joiner
+// is slow because it restores, and other joiners need it as a source.
+func (r *Replica) throttleServingIfLate(batchDuration time.Duration) {
+	if batchDuration > r.proposer.sizer.getTargetDuration(r.options)/2 && !r.isNodeRejoining() {
+		r.stateSync.RecordLateBatch()
+	}
+}
+
+func (r *Replica) isNodeRejoining() bool {
+	return r.config.IsRejoining != nil && r.config.IsRejoining()
 }

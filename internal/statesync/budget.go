@@ -12,16 +12,14 @@ import (
 // Budget bounds the partitions that a node restores at once, and the chunks that
 // they hold in memory. It is safe for concurrent use.
 type Budget struct {
-	// WaitForCPU, if set before the first use, blocks for at most timeout while batches
-	// occupy the node's cores. Serving calls it outside the loop, between short reads.
-	WaitForCPU func(timeout time.Duration)
-
 	restores, downloads, uploads semaphore
 	// restoreCount counts the restore slots that were granted.
 	restoreCount atomic.Int64
 	// latestPivotBytes is the size of the pivot whose manifest was completed last.
 	latestPivotBytes atomic.Uint64
-	history          sourceHistory
+	// busyUntil is when Options.BusyServeBytesPerSecond ceases to apply, in Unix nanoseconds.
+	busyUntil atomic.Int64
+	history   sourceHistory
 }
 
 // NewBudget returns a Budget for the given numbers of concurrent restores and chunks.

@@ -26,10 +26,8 @@ const (
 	// A pivot is abandoned if more than maxRefusedChains, and most of its chains, are refused.
 	maxRefusedChains = 64
 
-	// A source without spare CPU time pauses for maxServePause after each serveStepBytes.
-	// It still answers within Options.ChunkTimeout, but idle sources get most requests.
-	serveStepBytes = 128 << 10
-	maxServePause  = 16 * time.Millisecond
+	// busyDuration is how long Options.BusyServeBytesPerSecond applies after a late batch.
+	busyDuration = time.Second
 
 	// The timeout of a request is medianMultiple times the median of the latest
 	// responseTimeSamples, from 1 to maxTimeoutMultiple times Options.ChunkTimeout.
@@ -59,6 +57,8 @@ type Options struct {
 	MaxLeaseAge   time.Duration
 	// ServeBytesPerSecond paces each serving slot of the Budget. 0 disables pacing.
 	ServeBytesPerSecond int
+	// BusyServeBytesPerSecond is a further limit while the node's batches are late. 0 disables it.
+	BusyServeBytesPerSecond int
 	// ShareRestoredPivots makes a joiner offer each pivot that it has finished.
 	// Turn it off only to measure its gain; see journal/snapshot-sources.md.
 	ShareRestoredPivots bool
@@ -67,13 +67,14 @@ type Options struct {
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{
-		ChunkBytes:          4 << 20,
-		ChunkTimeout:        time.Second,
-		OfferInterval:       100 * time.Millisecond,
-		LeaseDuration:       10 * time.Second,
-		MaxLeaseAge:         10 * time.Minute,
-		ServeBytesPerSecond: 128 << 20,
-		ShareRestoredPivots: true,
+		ChunkBytes:              4 << 20,
+		ChunkTimeout:            time.Second,
+		OfferInterval:           100 * time.Millisecond,
+		LeaseDuration:           10 * time.Second,
+		MaxLeaseAge:             10 * time.Minute,
+		ServeBytesPerSecond:     128 << 20,
+		BusyServeBytesPerSecond: 32 << 20,
+		ShareRestoredPivots:     true,
 	}
 }
 

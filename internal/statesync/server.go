@@ -70,11 +70,7 @@ func (s *Service) handleChunkRequest(from protocol.PublicKey, request *chunkRequ
 			loop.Offload(func() { payload = s.readChunk(request, holdsPivot) }, func() {
 				s.servedChunks[from]--
 				s.sendPayload(from, payload)
-				var duration time.Duration
-				if rate := s.config.Options.ServeBytesPerSecond; rate > 0 {
-					duration = time.Duration(len(payload)) * time.Second / time.Duration(rate)
-				}
-				loop.Schedule(start.Add(duration).Sub(loop.Now()), uploads.releaseSlot)
+				loop.Schedule(start.Add(s.computeServeInterval(len(payload))).Sub(loop.Now()), uploads.releaseSlot)
 			})
 		})
 	})
@@ -89,28 +85,13 @@ func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 	}
 	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, 2*s.config.Options.ChunkBytes, maxResponseBytes)), kindChunkResponse), request.id)
 	payload = codec.AppendBool(payload, holdsPivot)
-	err := s.config.Store.UseCursor(func(cursor storage.Cursor) { payload = s.appendAnswers(payload, s.throttleCursor(cursor), request.items) })
+	err := s.config.Store.UseCursor(func(cursor storage.Cursor) {
+		payload = s.appendAnswers(payload, cursor, request.items)
+	})
 	if err != nil {
 		s.config.Logger.Debug("cannot serve a snapshot chunk", "error", err)
 	}
 	return payload
-}
-
-// throttleCursor returns a cursor whose reads yield to the execution of batches. See journal/mass-recovery.md.
-func (s *Service) throttleCursor(cursor storage.Cursor) storage.Cursor {
-	waitForCPU, readBytes := s.config.Budget.WaitForCPU, 0
-	if waitForCPU == nil {
-		return cursor
-	}
-	return func(key []byte) ([]byte, error) {
-		if readBytes >= serveStepBytes {
-			readBytes = 0
-			waitForCPU(maxServePause)
-		}
-		data, err := cursor(key)
-		readBytes += len(data)
-		return data, err
-	}
 }
 
 func (s *Service) appendAnswers(payload []byte, cursor storage.Cursor, items []item) []byte {
