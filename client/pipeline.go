@@ -15,7 +15,7 @@ import (
 
 // pipeline carries one partition's submissions and credit queries over one stream
 // at a time, and moves the unanswered ones to another node when that stream fails.
-// A request is in exactly one of the two queues, inFlight and delayed, and whoever
+// A request is in exactly one of the three queues, inFlight and delayed, and whoever
 // removes it from all completes it.
 type pipeline struct {
 	pool          *nodepool.Pool
@@ -29,7 +29,8 @@ type pipeline struct {
 	mutex  sync.Mutex
 	closed bool
 	// Credit queries have their own queue, because window does not limit them.
-	submissions, queries []*request
+	// resubmissions have been sent before. They go first, so that they do not expire behind a backlog.
+	resubmissions, submissions, queries []*request
 	// window limits submissionCount, the submissions in inFlight. See takeAnswered.
 	window          float64
 	submissionCount int
@@ -62,17 +63,20 @@ func (p *pipeline) enqueue(request *request) {
 }
 
 func (p *pipeline) appendToQueue(request *request) {
-	if request.leg == wholeOperation {
-		p.submissions = append(p.submissions, request)
-	} else {
+	switch {
+	case request.leg != wholeOperation:
 		p.queries = append(p.queries, request)
+	case request.sentAt.IsZero():
+		p.submissions = append(p.submissions, request)
+	default:
+		p.resubmissions = append(p.resubmissions, request)
 	}
 }
 
 func (p *pipeline) removeInFlight(request *request) {
 	delete(p.inFlight, request.tag)
 	if request.leg == wholeOperation {
-		if p.submissionCount--; len(p.submissions) > 0 {
+		if p.submissionCount--; len(p.resubmissions)+len(p.submissions) > 0 {
 			async.SendSignal(p.notify)
 		}
 	}
@@ -114,15 +118,15 @@ func (p *pipeline) endSession(cause error) int {
 		unanswered = append(unanswered, request)
 	}
 	slices.SortFunc(unanswered, compareTags)
-	unanswered = slices.Concat(unanswered, p.submissions, p.queries)
-	p.submissions, p.queries, p.submissionCount = nil, nil, 0
+	unanswered = slices.Concat(unanswered, p.resubmissions, p.queries)
+	p.resubmissions, p.queries, p.submissionCount = nil, nil, 0
 	for _, request := range unanswered {
 		p.appendToQueue(request)
 	}
 	clear(p.inFlight)
 	p.session, p.sessionError = nil, cause
 	p.failedSessions++
-	if len(unanswered) > 0 {
+	if len(unanswered)+len(p.submissions) > 0 {
 		async.SendSignal(p.notify)
 	}
 	return p.failedSessions
@@ -197,6 +201,7 @@ func (p *pipeline) abandonRequests(findCause func(*request) error) {
 		return ended
 	}
 	p.mutex.Lock()
+	p.resubmissions = slices.DeleteFunc(p.resubmissions, remove)
 	p.submissions = slices.DeleteFunc(p.submissions, remove)
 	p.queries = slices.DeleteFunc(p.queries, remove)
 	p.delayed = slices.DeleteFunc(p.delayed, remove)

@@ -107,7 +107,7 @@ func (p *pipeline) sendRequests(ctx context.Context, stream *submitStream) error
 func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	sendableCount := min(len(p.submissions), max(int(p.window)-p.submissionCount, 0))
+	sendableCount := min(len(p.resubmissions)+len(p.submissions), max(int(p.window)-p.submissionCount, 0))
 	if sendableCount+len(p.queries) == 0 {
 		return nil, false
 	}
@@ -129,7 +129,10 @@ func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore 
 		hasMore = hasMore || count < limit
 		return queue[count:]
 	}
-	p.submissions, p.queries = takeRequests(p.submissions, sendableCount), takeRequests(p.queries, len(p.queries))
+	if p.resubmissions = takeRequests(p.resubmissions, min(sendableCount, len(p.resubmissions))); !hasMore {
+		p.submissions = takeRequests(p.submissions, sendableCount-len(message.Submissions))
+	}
+	p.queries = takeRequests(p.queries, len(p.queries))
 	p.submissionCount += len(message.Submissions)
 	return message, hasMore
 }
