@@ -59,6 +59,8 @@ func DefaultOptions() Options { return Options{RetryInterval: time.Second, Reten
 type Ledger interface {
 	// ReadChainOrPlaceholder fails only for a chain that is not running.
 	ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error)
+	// IsRunning does not load the chain.
+	IsRunning(id protocol.ChainID) bool
 	// ReadCheckpoint returns the version and block that the manifest names.
 	ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error)
 	Manifest() merkle.Map

@@ -153,6 +153,8 @@ func (p *partition) ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, e
 	return p.chains[id], nil
 }
 
+func (p *partition) IsRunning(id protocol.ChainID) bool { return !p.stoppedChains[id] }
+
 func (p *partition) ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error) {
 	return p.checkpoints[id].version, p.checkpoints[id].block, nil
 }

@@ -156,7 +156,7 @@ func (s *Service) continuePass(destination protocol.PartitionID, freeWindow int)
 		case !s.isRetryDue(stream, identity):
 		case s.prefersCheckpointProof(stream, batch, identity.Recipient):
 			freeWindow -= s.retryFromCheckpoint(destination, identity)
-		case s.isRunning(identity.Sender): // Any other sender takes no ack, and would use up the recipient's probe.
+		case s.config.Ledger.IsRunning(identity.Sender): // Any other sender takes no ack, and would use up the recipient's probe.
 			retry := s.planBatchRetry(stream, batch, identity)
 			reads, freeWindow = append(reads, retry), freeWindow-retry.weight
 		}
@@ -195,11 +195,6 @@ func (s *Service) isRetryDue(stream *stream, identity protocol.Ack) bool {
 	}
 	message, isPending := s.backlog.messages[identity]
 	return isPending && message.provenPass < stream.pass.number
-}
-
-func (s *Service) isRunning(id protocol.ChainID) bool {
-	_, err := s.config.Ledger.ReadChainOrPlaceholder(id)
-	return err == nil
 }
 
 // chooseRetryTarget sometimes returns a forwarder instead of the known leader, so that

@@ -81,8 +81,9 @@ func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 	for partition := range s.routes {
 		s.updateReceiver(protocol.PartitionID(partition))
 	}
-	s.recent = append(s.recent, newSourceBatch(batch))
-	s.sendBundles(newSourceBatch(batch), s.isFirstSender)
+	source := newSourceBatch(batch)
+	s.recent = append(s.recent, source)
+	s.sendBundles(source, s.isFirstSender)
 }
 
 // Status returns a snapshot of s.
