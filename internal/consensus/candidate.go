@@ -64,7 +64,8 @@ func (m *Machine) requestValidations() {
 		candidate.state = candidateValidating
 		validation := Validation{
 			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.isPrepared(candidate.hash),
-			half: protocol.GetMemberHalf(m.committee.self),
+			IsVoteExpected: m.committee.isMember && m.hasBeenVoting(m.committee.self, expectedVoterWindows),
+			half:           protocol.GetMemberHalf(m.committee.self),
 		}
 		if m.config.Proposals.SplitMinOperations > 0 {
 			validation.exemption = computeExemption(m.committee.record, candidate.header, m.committee.self)

@@ -27,6 +27,8 @@ type memberState struct {
 	lastVoteTime     time.Time
 	unreachableUntil time.Time
 	promptness       float64
+	// activeSince is when the member last resumed voting.
+	activeSince time.Time
 	// lastPrepare and lastCommit are kept to detect double votes.
 	lastPrepare, lastCommit *voteMessage
 	// lastBodyTime is when a batch body was last sent at the member's request.
@@ -87,6 +89,9 @@ func (m *Machine) isUnreachable(member protocol.MemberIndex) bool {
 
 func (m *Machine) recordActivity(member protocol.MemberIndex, height protocol.BatchHeight) {
 	state := &m.committee.members[member]
+	if !m.hasVotedRecently(member) {
+		state.activeSince = m.now
+	}
 	state.lastVoteHeight = max(state.lastVoteHeight, height)
 	state.lastVoteTime = m.now
 }
@@ -110,11 +115,19 @@ func isActive(header *protocol.Header, member protocol.MemberIndex) bool {
 // isVoting reports whether member can be expected to vote on the next batch.
 func (m *Machine) isVoting(member protocol.MemberIndex) bool {
 	state := &m.committee.members[member]
-	recent := state.lastVoteHeight+activityHeights >= m.position.Height ||
-		m.now.Sub(state.lastVoteTime) < m.config.Timing.ActivityWindow
 	isSilent := m.position.Round > 0 && !m.now.Before(m.height.silenceDeadline) &&
 		m.height.timeouts[member] == nil && state.lastVoteHeight < m.position.Height
-	return recent && !isSilent && !m.isUnreachable(member)
+	return m.hasVotedRecently(member) && !isSilent && !m.isUnreachable(member)
+}
+
+func (m *Machine) hasVotedRecently(member protocol.MemberIndex) bool {
+	state := &m.committee.members[member]
+	return state.lastVoteHeight+activityHeights >= m.position.Height || m.now.Sub(state.lastVoteTime) < m.config.Timing.ActivityWindow
+}
+
+// hasBeenVoting reports whether member has been voting without a gap for windowCount times Timing.ActivityWindow.
+func (m *Machine) hasBeenVoting(member protocol.MemberIndex, windowCount int) bool {
+	return m.isVoting(member) && m.now.Sub(m.committee.members[member].activeSince) >= time.Duration(windowCount)*m.config.Timing.ActivityWindow
 }
 
 // isMarginExpected reports whether enough members are voting to wait for the

@@ -13,8 +13,12 @@ const (
 	// voting after its last vote, if they last longer than Timing.ActivityWindow.
 	activityHeights = 2
 	// splitBackoffWindows is the time after a round change, in Timing.ActivityWindow,
-	// for which a leader does not split signature checks.
+	// for which a leader does not split signature checks. A member counts towards
+	// a split once it has been voting for as long.
 	splitBackoffWindows = 3
+	// expectedVoterWindows is the time, in Timing.ActivityWindow, after which a member that keeps
+	// voting must vote promptly. It is below splitBackoffWindows, after which split checks rely on it.
+	expectedVoterWindows = 2
 	// relayWaitBytes is the proposal size that adds one ProposalOptions.RelayWait to a leaf's wait.
 	relayWaitBytes = 256 << 10
 	// membersPerLeaderChoice is the number of members that give a proposer one more choice of the next leader.

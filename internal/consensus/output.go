@@ -60,6 +60,8 @@ type Validation struct {
 	// Prepared reports that a quorum has already validated the batch. It has no
 	// Evidence and needs no check of proofs or owner signatures.
 	Prepared bool
+	// IsVoteExpected reports that leaders rely on this node, which has been active for some time.
+	IsVoteExpected bool
 
 	half      protocol.Half
 	exemption exemption

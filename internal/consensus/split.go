@@ -24,11 +24,13 @@ func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
 }
 
 // canSplitChecks reports whether a proposal with SplitsChecks can expect a lock.
-// After a round change, the view of the voting members needs time to settle.
+// After a round change, the view of the voting members needs time to settle. So does
+// a member that has just resumed voting: a joiner may have voted only on one slow batch.
 func (m *Machine) canSplitChecks() bool {
+	isReliable := func(member protocol.MemberIndex) bool { return m.hasBeenVoting(member, splitBackoffWindows) }
 	return m.position.Round == 0 && m.tip.Round == 0 && !m.reports.anyUnavailable &&
 		m.now.Sub(m.roundChangeTime) >= splitBackoffWindows*m.config.Timing.ActivityWindow &&
-		m.countInSmallerHalf(m.isVoting) > m.committee.record.FaultLimit()+m.config.Proposals.SplitSpareVoters
+		m.countInSmallerHalf(isReliable) > m.committee.record.FaultLimit()+m.config.Proposals.SplitSpareVoters
 }
 
 // isSplitStalled reports whether this leader's proposal is unlikely to get enough

@@ -30,7 +30,7 @@ const (
 
 var ownerSigner = protocoltest.NewSigner("owner")
 
-// testCluster is one partition on four validators, in virtual time.
+// testCluster is one partition on every validator, in virtual time.
 type testCluster struct {
 	*eventloop.Scheduler
 	t              *testing.T
@@ -57,12 +57,16 @@ type testNode struct {
 	sendDelay time.Duration
 }
 
-// launchCluster returns a ready cluster. configure, if set, alters each Config.
+// launchCluster returns a ready cluster of four validators. configure, if set, alters each Config.
 func launchCluster(t *testing.T, configure func(*Config)) *testCluster {
+	return launchCommittee(t, 4, configure)
+}
+
+func launchCommittee(t *testing.T, memberCount int, configure func(*Config)) *testCluster {
 	t.Parallel()
 	c := &testCluster{
 		Scheduler: eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()), t: t,
-		committee: protocoltest.NewCommittee(4, 1), configure: configure,
+		committee: protocoltest.NewCommittee(memberCount, 1), configure: configure,
 	}
 	document := c.committee.Genesis
 	document.LaunchDeadline = document.Timestamp.Add(time.Minute)

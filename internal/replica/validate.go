@@ -25,7 +25,8 @@ func countSignatureGroups(signatureCount int) int {
 // queueValidation first handles the messages that wait for the loop. If they
 // certify the height, a node that has fallen behind saves the checks and the votes.
 // While the node's other partitions are still restoring, it waits longer, and so
-// spends its CPU time on a vote only if the quorum needs it.
+// spends its CPU time on a vote only if the quorum needs it. If that persists,
+// leaders come to rely on its votes, so it stops waiting. See journal/mass-recovery.md.
 func (r *Replica) queueValidation(proposal consensus.Validation) {
 	answerUnlessCertified := func() {
 		if proposal.Header.Height > r.machine.HighestCertificate().Header.Height {
@@ -33,7 +34,7 @@ func (r *Replica) queueValidation(proposal consensus.Validation) {
 		}
 	}
 	switch {
-	case r.config.IsRejoining != nil && r.config.IsRejoining():
+	case !proposal.IsVoteExpected && r.isNodeRejoining():
 		r.config.Loop.Schedule(r.options.Consensus.RoundTimeout/2, func() { r.runTask(answerUnlessCertified) })
 	case r.queue.countBytes() > 0:
 		r.postTask(answerUnlessCertified)

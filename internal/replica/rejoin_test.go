@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// measureTransfer returns the virtual time until a transfer submitted to n is certified.
+func (n *testNode) measureTransfer() time.Duration {
+	c, start := n.cluster, n.cluster.Now()
+	require.NoError(c.t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	return c.Now().Sub(start)
+}
+
+// findFollowersInHalf returns the nodes of half that do not lead.
+func (c *testCluster) findFollowersInHalf(half protocol.Half) []*testNode {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool {
+		member, _ := c.committee.Record.FindMember(n.self)
+		return protocol.GetMemberHalf(member) != half || n.self == n.machine.Leader()
+	})
+}
+
+// launchWithJoiner returns seven validators, one of which still restores another partition
+// and is inactive. Split checks need all three members of its half.
+func launchWithJoiner(t *testing.T) (c *testCluster, joiner *testNode) {
+	c = launchCommittee(t, 7, func(config *Config) {
+		config.Options.Proposals.SplitMinOperations, config.Options.Proposals.SplitSpareVoters = 1, 0
+		config.Options.Consensus.Term = time.Hour
+	})
+	joiner = c.findFollowersInHalf(1)[0]
+	joiner.loop.Stop()
+	c.RunFor(5 * time.Second)
+	joiner.restartProcess()
+	joiner.config.IsRejoining = func() bool { return true }
+	c.RunFor(5 * time.Second)
+	require.Equal(t, 6, joiner.follower.applied.Header.Leadership.Active.Count())
+	return c, joiner
+}
+
+func (n *testNode) submitTransfersFor(duration time.Duration) {
+	for duration > 0 {
+		duration -= n.measureTransfer()
+	}
+}
+
+func TestOneSlowBatchDoesNotMakeLeadersRelyOnJoiner(t *testing.T) {
+	c, joiner := launchWithJoiner(t)
+	slowNodes := c.findFollowersInHalf(0)
+	slowNodes[0].sendDelay, slowNodes[1].sendDelay = 300*time.Millisecond, 300*time.Millisecond
+	joiner.measureTransfer()
+	slowNodes[0].sendDelay, slowNodes[1].sendDelay = 0, 0
+	joiner.measureTransfer()
+	require.Equal(t, 7, joiner.follower.applied.Header.Leadership.Active.Count())
+
+	joiner.submitTransfersFor(4 * time.Second)
+
+	require.Equal(t, 6, joiner.follower.applied.Header.Leadership.Active.Count())
+	require.Less(t, joiner.measureTransfer(), 2*joiner.options.BatchInterval)
+}
+
+func TestJoinerVotesPromptlyWhileTheQuorumNeedsIt(t *testing.T) {
+	c, joiner := launchWithJoiner(t)
+	for _, failed := range c.findFollowersInHalf(0)[:2] {
+		failed.loop.Stop()
+	}
+	// A single joiner would become the leader, which never delays its vote.
+	for _, n := range c.nodes {
+		n.config.IsRejoining = joiner.config.IsRejoining
+	}
+
+	joiner.submitTransfersFor(4 * time.Second)
+
+	require.Less(t, joiner.measureTransfer(), 2*joiner.options.BatchInterval)
+}
