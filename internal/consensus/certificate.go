@@ -30,6 +30,10 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 	case conflicts:
 		m.haltOnConflict(received, from)
 	default:
+		// Observers, and members that receive few votes, expect the certificate from its proposer.
+		if m.round.proposalPayload != nil && received.hash == m.round.proposalHash {
+			m.broadcastImmediately(&commitMessage{*certificate})
+		}
 		m.raiseHighest(from, received)
 	}
 	return nil

@@ -28,6 +28,9 @@ type Config struct {
 	// vote, and only for a header at the current height that was passed to
 	// Propose or reported valid. It must not call the Machine.
 	ListExcluded func(headerHash protocol.Hash) []protocol.ChainID
+	// GetRoundTrip, if set, returns the network's round trip time to a member, or 0
+	// if it is unknown. It selects the routes of votes and proposals.
+	GetRoundTrip func(member protocol.PublicKey) time.Duration
 	// ObserveVotes makes the Machine fill Output.ObservedVotes.
 	ObserveVotes bool
 }
@@ -98,13 +101,20 @@ type ProposalOptions struct {
 	// copy. See journal/proposal-relays.md.
 	RelayMinTotalBytes int
 	// RelayWait is how long a voter waits for its relay before it asks the leader.
-	// It grows with the size of the proposal.
+	// It grows with the size of the proposal and the round trip time to the relay.
 	RelayWait time.Duration
+	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
+	// from which a voter sends its votes to every member. With 0 it always sends them
+	// to the leader only. See journal/three-regions.md.
+	BroadcastRoundTripPerMember time.Duration
 }
 
 // DefaultProposalOptions returns the production settings.
 func DefaultProposalOptions() ProposalOptions {
-	return ProposalOptions{SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 6 << 20, RelayWait: 30 * time.Millisecond}
+	return ProposalOptions{
+		SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 6 << 20, RelayWait: 30 * time.Millisecond,
+		BroadcastRoundTripPerMember: time.Millisecond,
+	}
 }
 
 // ShouldSplitChecks reports whether a batch of operationCount operations is large

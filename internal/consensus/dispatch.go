@@ -57,14 +57,24 @@ func (m *Machine) routeRoundMessage(from protocol.PublicKey, message roundMessag
 		return nil
 	case position.Height == m.position.Height:
 		err = m.handleRoundMessage(from, message, receiveTime)
-	case position.Height <= m.highest.Header.Height+maxDeferredHeights:
-		m.deferred = slices.DeleteFunc(m.deferred, func(d deferredMessage) bool {
-			return d.from == from && d.message.getKind() == message.getKind() && d.message.getPosition().Height == position.Height
-		})
-		m.deferred = append(m.deferred, deferredMessage{from: from, message: message, receiveTime: receiveTime})
+	default:
+		m.deferMessage(from, message, receiveTime)
 	}
 	m.requestPositionProof(from, position)
 	return err
+}
+
+// deferMessage buffers message, which is above the node's position, unless its
+// height is already certified or more than maxDeferredHeights ahead.
+func (m *Machine) deferMessage(from protocol.PublicKey, message roundMessage, receiveTime time.Time) {
+	height := message.getPosition().Height
+	if height <= m.highest.Header.Height || height > m.highest.Header.Height+maxDeferredHeights {
+		return
+	}
+	m.deferred = slices.DeleteFunc(m.deferred, func(d deferredMessage) bool {
+		return d.from == from && d.message.getKind() == message.getKind() && d.message.getPosition().Height == height
+	})
+	m.deferred = append(m.deferred, deferredMessage{from: from, message: message, receiveTime: receiveTime})
 }
 
 func (m *Machine) handleRoundMessage(from protocol.PublicKey, received roundMessage, receiveTime time.Time) error {
@@ -79,6 +89,8 @@ func (m *Machine) handleRoundMessage(from protocol.PublicKey, received roundMess
 	switch message := received.(type) {
 	case *proposalMessage:
 		return m.handleProposal(member, message, receiveTime)
+	case *voteMessage:
+		return m.recordVote(member, message)
 	case *relayNotice:
 		return m.handleRelayNotice(member, message, receiveTime)
 	case *lockMessage:

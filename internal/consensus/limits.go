@@ -21,6 +21,11 @@ const (
 	expectedVoterWindows = 2
 	// relayWaitBytes is the proposal size that adds one ProposalOptions.RelayWait to a leaf's wait.
 	relayWaitBytes = 256 << 10
+	// relayWaitRoundTrips is the number of round trips to its relay that a leaf adds
+	// to its wait. A connection needs them to enlarge its congestion window.
+	relayWaitRoundTrips = 2
+	// relayRoundTripDivisor bounds a leader's round trip time to its relays, as a part of ProposalOptions.RelayWait.
+	relayRoundTripDivisor = 2
 	// membersPerLeaderChoice is the number of members that give a proposer one more choice of the next leader.
 	membersPerLeaderChoice = 10
 	// promptnessWeight is the weight of the latest certificate in a member's promptness.

@@ -169,7 +169,7 @@ func (n *relayNotice) Decode(reader *codec.Reader) {
 	reader.ReadFixed(n.payloadHash[:])
 }
 
-// voteMessage carries a prepare or commit vote to the leader.
+// voteMessage carries a prepare or commit vote to the leader, or to every member.
 type voteMessage struct {
 	position   Position
 	phase      protocol.Phase
@@ -178,6 +178,8 @@ type voteMessage struct {
 }
 
 func (*voteMessage) getKind() messageKind { return kindVote }
+
+func (v *voteMessage) getPosition() Position { return v.position }
 
 func (v *voteMessage) AppendTo(buffer []byte) []byte {
 	buffer = append(appendPosition(buffer, v.position), byte(v.phase))

@@ -76,7 +76,7 @@ type Certified struct {
 	Body []byte
 	// Logged reports that Body was in Recovered.Bodies or in Output.Bodies.
 	Logged bool
-	// Source is the peer that sent the certificate, or the node's own key.
+	// Source is the peer that sent the certificate, or the leader if this node collected it.
 	Source protocol.PublicKey
 }
 

@@ -136,6 +136,7 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 		return err
 	}
 	m.round.proposalHash = headerHash
+	m.countEarlyVotes()
 	m.timer.recordProgress(m.now)
 	// A lock that is not above this node's own was not verified, and justifies nothing.
 	if message.lock == nil || m.isPrepared(headerHash) {

@@ -57,6 +57,10 @@ func (m *Machine) selectRelays(proposalBytes int) []protocol.MemberIndex {
 		if member == c.self || m.isUnreachable(member) || c.members[member].lastVoteHeight < m.tip.Header.Height {
 			continue
 		}
+		// Through a relay near the leader, a copy crosses a long distance at most once.
+		if m.getRoundTrip(member) > m.config.Proposals.RelayWait/relayRoundTripDivisor {
+			continue
+		}
 		if relays = append(relays, member); len(relays) == relayCount {
 			return relays
 		}
@@ -137,6 +141,7 @@ func (m *Machine) checkRelayTimeout() {
 	}
 	wait := m.config.Proposals.RelayWait
 	wait += wait * time.Duration(leaf.notice.payloadBytes) / relayWaitBytes
+	wait += relayWaitRoundTrips * m.getRoundTrip(leaf.notice.relay)
 	if m.isUnreachable(leaf.notice.relay) || m.isDue(leaf.noticeTime.Add(wait)) {
 		m.requestDirectProposal()
 	}

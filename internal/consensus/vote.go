@@ -37,7 +37,7 @@ func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash) {
 	}
 	message.vote.Signature = m.config.Signer.Sign(m.computeVoteDigest(phase, headerHash, excluded))
 	m.round.vote, m.stateChanged = message, true
-	m.sendDurably(message, m.committee.keys[m.round.leader])
+	m.sendDurably(message, m.listVoteRecipients()...)
 }
 
 // resendVote repeats the node's latest vote, unless a chain that the vote covers
@@ -52,7 +52,12 @@ func (m *Machine) resendVote() {
 			return
 		}
 	}
-	m.sendDurably(message, m.committee.keys[m.round.leader])
+	leader := m.committee.keys[m.round.leader]
+	// The leader may lack a prepare vote of this lock, and only commit votes are repeated now.
+	if message.phase == protocol.PhaseCommit && m.round.prepares.complete && !m.isLeader() {
+		m.sendImmediately(&lockMessage{*m.height.lock.Certificate}, leader)
+	}
+	m.sendDurably(message, leader)
 }
 
 func (m *Machine) computeVoteDigest(phase protocol.Phase, headerHash protocol.Hash, excluded []protocol.ChainID) protocol.Hash {
@@ -67,26 +72,51 @@ func (m *Machine) handleVote(from protocol.PublicKey, message *voteMessage) erro
 		})
 	}
 	member, ok := m.committee.record.FindMember(from)
-	if !ok || message.position.Height > m.position.Height {
+	if !ok {
 		return nil
 	}
+	if message.position.Height > m.position.Height {
+		m.deferMessage(from, message, m.now)
+		return nil
+	}
+	return m.recordVote(member, message)
+}
+
+func (m *Machine) recordVote(member protocol.MemberIndex, message *voteMessage) error {
 	// A vote that comes too late for its certificate still shows that its sender
 	// counts towards the margin.
 	m.markReachable(member)
 	m.recordActivity(member, message.position.Height)
 	m.detectDoubleVote(member, message)
-	if message.position != m.position || m.round.proposalPayload == nil || message.headerHash != m.round.proposalHash {
+	if message.position != m.position {
 		return nil
 	}
 	if message.vote.Member != member {
 		return fmt.Errorf("vote names member %d, but its sender is member %d", message.vote.Member, member)
 	}
-	if message.phase == protocol.PhasePrepare {
+	m.countVote(member, message)
+	return nil
+}
+
+// countVote adds message, which may be nil, to its collector if it is the vote of
+// member for the round's proposal.
+func (m *Machine) countVote(member protocol.MemberIndex, message *voteMessage) {
+	switch {
+	case message == nil || message.vote.Member != member:
+	case message.position != m.position || message.headerHash != m.round.proposalHash || message.headerHash == protocol.Hash{}:
+	case message.phase == protocol.PhasePrepare:
 		m.round.prepares.addVote(message.vote)
-	} else {
+	default:
 		m.round.commits.addVote(message.vote)
 	}
-	return nil
+}
+
+// countEarlyVotes counts the votes that arrived before the round's proposal.
+func (m *Machine) countEarlyVotes() {
+	for member := range protocol.MemberIndex(len(m.committee.keys)) {
+		m.countVote(member, m.committee.members[member].lastPrepare)
+		m.countVote(member, m.committee.members[member].lastCommit)
+	}
 }
 
 func (m *Machine) detectDoubleVote(member protocol.MemberIndex, message *voteMessage) {
@@ -107,27 +137,31 @@ func (m *Machine) detectDoubleVote(member protocol.MemberIndex, message *voteMes
 	}
 }
 
-// collectVotes turns the votes for this leader's proposal into certificates. Every
-// vote, the leader's own included, was durable before it arrived, so the
-// certificates wait for no write.
+// collectVotes turns the votes for the round's proposal into certificates. Every
+// vote, this node's own included, was durable before it arrived, so the
+// certificates wait for no write. Only the leader sends them on.
 func (m *Machine) collectVotes() {
 	proposal := m.findCandidate(m.round.proposalHash)
-	if m.round.proposalPayload == nil || proposal == nil {
+	if proposal == nil || m.isRetired(m.committee.epoch) {
 		return
 	}
 	// A lock moves no member's position, so it needs no durability margin.
 	if lock := m.buildCertificate(&m.round.prepares, protocol.PhasePrepare, proposal); lock != nil {
 		m.height.offeredLocks[m.committee.self] = lock
 		m.timer.recordProgress(m.now)
-		m.sendImmediately(&lockMessage{*lock.Certificate}, m.committee.otherKeys...)
+		if m.isLeader() {
+			m.sendImmediately(&lockMessage{*lock.Certificate}, m.committee.otherKeys...)
+		}
 	}
 	if certificate := m.buildCertificate(&m.round.commits, protocol.PhaseCommit, proposal); certificate != nil {
 		if len(m.round.commits.votes) < m.committee.record.Margin() {
 			m.marginMissHeight = m.position.Height
 		}
 		m.config.Verifier.MarkVerified(certificate.Certificate)
-		m.broadcastImmediately(&commitMessage{*certificate.Certificate})
-		m.raiseHighest(m.key, certificate)
+		if m.isLeader() {
+			m.broadcastImmediately(&commitMessage{*certificate.Certificate})
+		}
+		m.raiseHighest(m.committee.keys[m.round.leader], certificate)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -112,6 +113,7 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 		ImportGenesis: func() error {
 			return genesis.ImportPartition(n.genesis, partition, genesis.IterateFile(n.config.AccountsFile), store)
 		},
+		GetRoundTrip:   func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) },
 		SetUrgent:      loop.SetUrgent,
 		IsRejoining:    set.isRejoining,
 		CheckResources: func() error { return n.warnings.getWarning(warningResources) },

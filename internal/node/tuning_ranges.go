@@ -11,21 +11,22 @@ import (
 // tuningMinimums holds the keys whose lowest value is not 1 or, for a duration, 1 ms.
 // Elsewhere a zero would make a loop spin or a queue admit nothing.
 var tuningMinimums = map[string]int64{
-	"runtime.huge_page_bytes":                   0,
-	"runtime.min_free_disk_bytes":               0,
-	"runtime.time_slice":                        0,
-	"storage.reserve_bytes":                     0,
-	"peer.ack_timeout":                          0,
-	"replica.batch_interval":                    0,
-	"replica.max_batch_operations":              2, // Signatures are checked half a batch at a time.
-	"replica.max_pending_operations":            2, // Clients may fill half of the mempool.
-	"replica.consensus.margin_wait":             0,
-	"replica.proposals.split_min_operations":    0,
-	"replica.proposals.split_spare_voters":      0,
-	"replica.proposals.relay_min_total_bytes":   0,
-	"replica.ledger.cache_bytes":                0,
-	"replica.state_sync.chunk_bytes":            2 << 10, // The smallest size that the simulator covers.
-	"replica.state_sync.serve_bytes_per_second": 0,
+	"runtime.huge_page_bytes":                           0,
+	"runtime.min_free_disk_bytes":                       0,
+	"runtime.time_slice":                                0,
+	"storage.reserve_bytes":                             0,
+	"peer.ack_timeout":                                  0,
+	"replica.batch_interval":                            0,
+	"replica.max_batch_operations":                      2, // Signatures are checked half a batch at a time.
+	"replica.max_pending_operations":                    2, // Clients may fill half of the mempool.
+	"replica.consensus.margin_wait":                     0,
+	"replica.proposals.split_min_operations":            0,
+	"replica.proposals.split_spare_voters":              0,
+	"replica.proposals.relay_min_total_bytes":           0,
+	"replica.proposals.broadcast_round_trip_per_member": 0,
+	"replica.ledger.cache_bytes":                        0,
+	"replica.state_sync.chunk_bytes":                    2 << 10, // The smallest size that the simulator covers.
+	"replica.state_sync.serve_bytes_per_second":         0,
 
 	"replica.state_sync.busy_serve_bytes_per_second": 0,
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,6 +44,8 @@ type link struct {
 	remote       *remote
 	bulk         bool
 	carriesVotes bool
+	// roundTrip is a time.Duration. It outlasts the connection that measured it.
+	roundTrip atomic.Int64
 
 	mutex      sync.Mutex
 	lanes      [LaneCount]laneQueue
@@ -114,6 +117,12 @@ func (l *link) attachConnection(attached *connection) {
 	defer l.mutex.Unlock()
 	l.connection, l.remainingProbes = attached, 0
 	attached.wakeWriter()
+}
+
+func (l *link) updateRoundTrip(c *connection) {
+	if roundTrip, err := readRoundTrip(c.socket.Conn); err == nil {
+		l.roundTrip.Store(int64(roundTrip))
+	}
 }
 
 func (l *link) detachConnection(detached *connection) {

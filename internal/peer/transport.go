@@ -114,6 +114,15 @@ func (t *Transport) Send(to protocol.PublicKey, partition protocol.PartitionID, 
 	destination.selectLink(lane.IsBulk()).enqueueFrame(frame{frameKind(lane), partition, payload})
 }
 
+// GetRoundTrip returns the network's round trip time to the node of peer that hosts
+// partition. It is 0 before the first connection, and on systems other than Linux.
+func (t *Transport) GetRoundTrip(peer protocol.PublicKey, partition protocol.PartitionID) time.Duration {
+	if destination := t.findRemote(route{peer, partition}); destination != nil {
+		return time.Duration(destination.control.roundTrip.Load())
+	}
+	return 0
+}
+
 // startTask runs task in a goroutine that Close waits for. It returns false if Close has begun.
 func (t *Transport) startTask(task func()) bool {
 	t.taskMutex.Lock()
@@ -175,6 +184,7 @@ func (t *Transport) addConnection(c *connection, owner *link) error {
 		t.connections[key] = map[*connection]*link{}
 	}
 	t.connections[key][c] = owner
+	owner.updateRoundTrip(c)
 	owner.attachConnection(c)
 	for other := range t.connections[key] {
 		t.pingIfConflicting(other)
@@ -239,7 +249,11 @@ func (t *Transport) maintainConnections(now time.Time) {
 	defer t.mutex.Unlock()
 	for key, connections := range t.connections {
 		for c, owner := range connections {
-			if c.isActive.Swap(false) || owner.isPersistent(c) {
+			isActive := c.isActive.Swap(false)
+			if isActive {
+				owner.updateRoundTrip(c)
+			}
+			if isActive || owner.isPersistent(c) {
 				c.lastActiveAt = now
 			}
 			if now.Sub(c.lastActiveAt) > t.options.IdleTimeout || !t.isAuthorized(key) {

@@ -106,6 +106,8 @@ type Config struct {
 	CheckResources func() error
 	// IsRejoining, if set, reports that a partition of the node has not caught up since it started.
 	IsRejoining func() bool
+	// GetRoundTrip, if set, returns the network's round trip time to a peer, or 0 if it is unknown.
+	GetRoundTrip func(protocol.PublicKey) time.Duration
 	// SetUrgent, if set, learns whether the replica leads or replays. Its work then
 	// precedes that of replicas which only vote.
 	SetUrgent func(bool)

@@ -68,7 +68,7 @@ func (r *Replica) recoverLog() error {
 	r.machine, err = consensus.New(consensus.Config{
 		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, ListArchives: config.ListArchives,
 		LaunchDeadline: config.Genesis.LaunchDeadline, Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
-		ListExcluded: r.listExcluded, ObserveVotes: config.Observer != nil,
+		ListExcluded: r.listExcluded, GetRoundTrip: config.GetRoundTrip, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{
 		Tip: follower.machineTip, VotingState: r.writer.state.machineState, Bodies: config.Recovered.Bodies,
 		Empty: config.Recovered.Empty, Damaged: config.Recovered.Damaged,
