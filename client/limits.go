@@ -24,6 +24,10 @@ const (
 
 // Failover and retries.
 const (
+	// openHedgeDelay is the first wait before a session also tries the next node. It lets
+	// a session try ten nodes before one at a round trip time of 80 ms has answered.
+	openHedgeDelay  = 3 * time.Millisecond
+	maxOpenAttempts = 12
 	// silenceTimeout detects a paused node. A node with outstanding requests sends
 	// a response every 100 ms.
 	silenceTimeout = 500 * time.Millisecond

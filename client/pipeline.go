@@ -97,8 +97,7 @@ func (p *pipeline) runSessions(ctx context.Context) {
 		var err error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "no known node hosts partition %d", p.partition)
 		candidates := slices.DeleteFunc(p.pool.ListCandidates(p.partition), func(e *nodepool.Endpoint) bool { return e.Archive })
 		if len(candidates) > 0 {
-			err = candidates[0].WrapError(p.runSession(ctx, candidates[0]))
-			candidates[0].MarkFailed()
+			err = p.runSession(ctx, candidates)
 		}
 		p.reportFailure()
 		if p.endSession(err) >= len(candidates) {

@@ -45,40 +45,26 @@ func (s *session) detectStall(now time.Time, failedSessions int) error {
 	return nil
 }
 
-// runSession exchanges requests and results with endpoint and returns why it ended.
-func (p *pipeline) runSession(ctx context.Context, endpoint *nodepool.Endpoint) error {
+// runSession exchanges requests and results with one of candidates and returns why it ended.
+func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoint) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	now := time.Now()
 	p.mutex.Lock()
 	p.session = &session{cancel: cancel, responseAt: now, resultAt: now}
 	p.mutex.Unlock()
 
-	stream, err := endpoint.Service.SubmitStream(ctx)
+	stream, err := p.openNearestStream(ctx, &tasks, candidates)
 	if err != nil {
 		cancel(err)
-		return context.Cause(ctx)
+		return err
 	}
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() {
-		// The transport notices the cancellation only once the request body ends.
-		<-ctx.Done()
-		_, _ = stream.CloseRequest(), stream.CloseResponse()
-	})
-	// Operations are sent only to a node that has answered, so a dead or paused
-	// node does not make their effect unknown.
-	err = stream.Send(&cairnv1.SubmitStreamRequest{MonitoredPartition: new(uint32(p.partition))})
-	if err == nil {
-		err = p.receiveResponse(stream, endpoint)
-	}
-	if err == nil {
-		tasks.Go(func() { cancel(p.sendRequests(ctx, stream)) })
-	}
-	for err == nil {
-		err = p.receiveResponse(stream, endpoint)
-	}
-	cancel(err)
-	return context.Cause(ctx)
+	p.handleResponse(stream.endpoint, stream.firstResponse)
+	tasks.Go(func() { cancel(p.sendRequests(ctx, stream.submitStream)) })
+	cancel(p.receiveResponses(stream))
+	stream.endpoint.MarkFailed()
+	return stream.endpoint.WrapError(context.Cause(ctx))
 }
 
 // sendRequests sends a lone request immediately, and under load one message per
@@ -137,12 +123,22 @@ func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore 
 	return message, hasMore
 }
 
-// receiveResponse reads one response and completes or retries its requests.
-func (p *pipeline) receiveResponse(stream *submitStream, endpoint *nodepool.Endpoint) error {
-	response, err := stream.Receive()
-	if err != nil {
-		return err
+// receiveResponses handles responses until the stream fails or its node stops serving.
+func (p *pipeline) receiveResponses(stream *nodeStream) error {
+	for {
+		response, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		p.handleResponse(stream.endpoint, response)
+		if err := p.checkServing(stream.endpoint, response); err != nil {
+			return err
+		}
 	}
+}
+
+// handleResponse completes or retries the requests that response answers.
+func (p *pipeline) handleResponse(endpoint *nodepool.Endpoint, response *cairnv1.SubmitStreamResponse) {
 	now := time.Now()
 	p.mutex.Lock()
 	p.session.established, p.session.responseAt = true, now
@@ -167,10 +163,6 @@ func (p *pipeline) receiveResponse(stream *submitStream, endpoint *nodepool.Endp
 			request.submission.handleCredit(request.leg, response.Credits[index-len(response.Results)])
 		}
 	}
-	if response.NotServing && endpoint.SelectRouting() == cairnv1.Routing_ROUTING_LOCAL {
-		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "partition %d is restoring or stopped", p.partition)
-	}
-	return nil
 }
 
 // takeAnswered removes the request with tag from inFlight and returns it. It returns

@@ -72,6 +72,11 @@ type Endpoint struct {
 // MarkFailed ranks the endpoint after the others for failurePenalty.
 func (e *Endpoint) MarkFailed() { e.failedAt.Store(time.Now().UnixNano()) }
 
+// HasRecentFailure reports whether the endpoint was marked as failed within failurePenalty.
+func (e *Endpoint) HasRecentFailure() bool {
+	return time.Since(time.Unix(0, e.failedAt.Load())) < failurePenalty
+}
+
 // Pool holds the known nodes and one HTTP/2 transport to them. It is safe for
 // concurrent use.
 type Pool struct {
@@ -157,10 +162,9 @@ func (p *Pool) ListCandidates(partition protocol.PartitionID) []*Endpoint {
 // candidates. Validators prune at about the same height, so once one has pruned a
 // batch, asking the others first would cost a round trip each.
 func PreferArchives(candidates []*Endpoint) {
-	penaltyStart := time.Now().Add(-failurePenalty).UnixNano()
 	var archives, others []*Endpoint
 	for _, endpoint := range candidates {
-		if endpoint.Archive && endpoint.failedAt.Load() <= penaltyStart {
+		if endpoint.Archive && !endpoint.HasRecentFailure() {
 			archives = append(archives, endpoint)
 		} else {
 			others = append(others, endpoint)
