@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -20,19 +21,27 @@ func (m *Machine) getRoundTrip(member protocol.MemberIndex) time.Duration {
 	return m.config.GetRoundTrip(m.committee.keys[member])
 }
 
-// listVoteRecipients returns every member if the durability margin needs a distant
-// one, and otherwise the leader.
+// updateMarginRoundTrip reads the round trip times once per height.
+func (m *Machine) updateMarginRoundTrip() {
+	roundTrips := make([]time.Duration, len(m.committee.keys))
+	for member := range roundTrips {
+		roundTrips[member] = m.getRoundTrip(protocol.MemberIndex(member))
+	}
+	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+		m.marginRoundTrip = roundTrips[m.committee.record.Margin()-1]
+	}
+}
+
+// MarginRoundTrip returns the round trip time within which the node reaches enough
+// members for the durability margin.
+func (m *Machine) MarginRoundTrip() time.Duration { return m.marginRoundTrip }
+
+// listVoteRecipients returns every member if the committee is distant, and otherwise the leader.
 func (m *Machine) listVoteRecipients() []protocol.PublicKey {
-	c := m.committee
-	threshold := m.config.Proposals.BroadcastRoundTripPerMember * time.Duration(len(c.keys))
-	nearCount := 0
-	for member := range protocol.MemberIndex(len(c.keys)) {
-		if m.getRoundTrip(member) < threshold {
-			nearCount++
-		}
+	keys := m.committee.keys
+	threshold := m.config.Proposals.BroadcastRoundTripPerMember * time.Duration(len(keys))
+	if threshold > 0 && m.marginRoundTrip >= threshold {
+		return keys
 	}
-	if threshold > 0 && nearCount < c.record.Margin() {
-		return c.keys
-	}
-	return c.keys[m.round.leader:][:1]
+	return []protocol.PublicKey{keys[m.round.leader]}
 }

@@ -62,6 +62,7 @@ type Machine struct {
 	forwardedHeight protocol.BatchHeight
 	// marginMissHeight is the last height certified here without the margin.
 	marginMissHeight protocol.BatchHeight
+	marginRoundTrip  time.Duration
 }
 
 // heightState is the state that is discarded when the tip advances.
@@ -278,6 +279,7 @@ func (m *Machine) enterHeight(tip *hashedCertificate) {
 	if !proposedHere {
 		m.inheritActivity()
 	}
+	m.updateMarginRoundTrip()
 	m.recordPromptness(tip.Certificate)
 	m.timer.decayTimeout(m.now)
 	m.enterRound(nil)

@@ -11,6 +11,11 @@ import (
 	"github.com/corvane-pay/cairn/internal/worker"
 )
 
+const (
+	// expectedRoundTrips covers a batch's votes, and one step of a congestion window's growth.
+	expectedRoundTrips = 3
+)
+
 // proposer is the state of the height that is being decided.
 type proposer struct {
 	// candidates holds the batches that this node proposed or found valid.
@@ -132,7 +137,7 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 		proposer.leaderTime = now
 	}
 	r.throttleServingIfLate(totalDuration)
-	expectedDuration := max(proposer.typicalDuration, r.options.BatchInterval)
+	expectedDuration := max(proposer.typicalDuration, r.options.BatchInterval, expectedRoundTrips*r.machine.MarginRoundTrip())
 	if cost > max(2*proposer.typicalCost, minBatchCost) {
 		expectedDuration = max(expectedDuration, proposer.sizer.getTargetDuration(r.options))
 	}
