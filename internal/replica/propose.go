@@ -29,6 +29,8 @@ type proposer struct {
 	typicalCost     int
 	// deadline is when the node's next proposal is due, or zero.
 	deadline time.Time
+	// drainingHeight and drainedHeight are the last heights for which drainQueue has started and finished.
+	drainingHeight, drainedHeight protocol.BatchHeight
 
 	leader protocol.PublicKey
 	// leaderTime is when the leader last changed, or certified a full batch or the oldest
@@ -62,11 +64,24 @@ func (r *Replica) proposeIfDue() bool {
 		r.proposer.deadline = due
 		return false
 	}
+	// The queued messages include the credits that the parent batch sent within this partition.
+	if height := r.follower.applied.Header.Height + 1; r.proposer.drainedHeight < height && r.queue.countBytes() > 0 {
+		r.drainQueue(height)
+		return false
+	}
 	r.proposer.lastProposalTime = now
 	if err := r.proposeBatch(now, round); err != nil {
 		r.stopPartition(fmt.Errorf("propose batch %d: %w", r.follower.applied.Header.Height+1, err))
 	}
 	return true
+}
+
+// drainQueue lets the proposal at height follow the messages that are queued now.
+func (r *Replica) drainQueue(height protocol.BatchHeight) {
+	if r.proposer.drainingHeight < height {
+		r.proposer.drainingHeight = height
+		r.postTask(func() { r.proposer.drainedHeight = height })
+	}
 }
 
 func (r *Replica) hasWork(now time.Time) bool {
