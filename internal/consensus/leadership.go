@@ -91,6 +91,16 @@ func (m *Machine) Leader() protocol.PublicKey {
 	return record.Members[leader].Key
 }
 
+// FindSuccessor returns the leader that the round's valid proposal names for the next
+// height, and the hash of its header. It reports false if there is no such proposal.
+func (m *Machine) FindSuccessor() (successor protocol.PublicKey, headerHash protocol.Hash, found bool) {
+	proposal := m.findValidCandidate(m.round.proposalHash)
+	if proposal == nil || proposal.header.SwitchesEpoch || !m.isCurrent() {
+		return successor, headerHash, false
+	}
+	return m.committee.keys[m.committee.findLeader(proposal.header, 0)], proposal.hash, true
+}
+
 // ResignLeadership makes this node's next proposal name another leader. It has
 // no effect on a node that does not lead.
 func (m *Machine) ResignLeadership() { m.resigning = m.isLeader() }

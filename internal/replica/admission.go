@@ -203,7 +203,7 @@ func (r *Replica) verifyAdmitted() {
 				}
 			}
 		}
-		r.forwardOperations(added, r.proposer.leader)
+		r.forwardOperations(added, r.proposer.nextProposer)
 		r.verifyAdmitted()
 	})
 }

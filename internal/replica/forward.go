@@ -47,7 +47,7 @@ func (r *Replica) sweepMempool() {
 		// A busy leader takes operations in order, so it lacks only those that it has passed over.
 		lostCount = sort.Search(lostCount, func(index int) bool { return !overdue[index].checkTime.Before(r.mempool.servedTime) })
 	}
-	r.forwardOperations(overdue[:lostCount], r.proposer.leader)
+	r.forwardOperations(overdue[:lostCount], r.proposer.nextProposer)
 	timeout := r.options.CensorshipTimeout
 	if len(overdue) == 0 || now.Sub(overdue[0].checkTime) < timeout || now.Sub(r.proposer.leaderTime) < timeout {
 		return

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/chain"
@@ -14,6 +15,9 @@ import (
 const (
 	// expectedRoundTrips covers a batch's votes, and one step of a congestion window's growth.
 	expectedRoundTrips = 3
+	// handoverDivisor gives the part of a batch interval for which a new leader waits
+	// for the deliveries of its validator's other partitions.
+	handoverDivisor = 4
 )
 
 // proposer is the state of the height that is being decided.
@@ -33,6 +37,10 @@ type proposer struct {
 	drainingHeight, drainedHeight protocol.BatchHeight
 
 	leader protocol.PublicKey
+	// nextProposer receives the operations. It is leader until a proposal names another.
+	nextProposer protocol.PublicKey
+	// handoverEnd is the earliest time of the leader's first proposal in round 0.
+	handoverEnd time.Time
 	// leaderTime is when the leader last changed, or certified a full batch or the oldest
 	// waiting operation. An operation's wait counts as censorship only from then.
 	leaderTime        time.Time
@@ -57,6 +65,9 @@ func (r *Replica) proposeIfDue() bool {
 	r.followLeader()
 	now := r.config.Loop.Now()
 	due := r.proposer.lastProposalTime.Add(r.options.BatchInterval)
+	if due.Before(r.proposer.handoverEnd) {
+		due = r.proposer.handoverEnd
+	}
 	if !now.Before(due) && !r.hasWork(now) {
 		due = r.proposer.lastProposalTime.Add(r.options.IdleInterval)
 	}
@@ -178,11 +189,39 @@ func (r *Replica) listExcluded(headerHash protocol.Hash) []protocol.ChainID {
 // followLeader hands the waiting work to a new leader.
 func (r *Replica) followLeader() {
 	leader := r.machine.Leader()
-	if !r.isParticipating() || leader == r.proposer.leader || leader.IsZero() {
+	if !r.isParticipating() || leader.IsZero() {
 		return
 	}
-	r.proposer.leader, r.proposer.leaderTime = leader, r.config.Loop.Now()
-	r.delivery.SetLeader(leader, r.machine.Status().Position.Round > 0 || r.machine.HighestCertificate().Round > 0)
-	r.forwardOperations(r.mempool.listEntries(), leader)
-	r.forwardCheckpointRequests()
+	if leader != r.proposer.leader {
+		afterTimeout := r.machine.Status().Position.Round > 0 || r.machine.HighestCertificate().Round > 0
+		r.proposer.leader, r.proposer.leaderTime = leader, r.config.Loop.Now()
+		r.proposer.handoverEnd = r.proposer.leaderTime.Add(r.options.BatchInterval / handoverDivisor)
+		r.delivery.SetLeader(leader, afterTimeout)
+		r.forwardCheckpointRequests()
+		if afterTimeout {
+			r.proposer.nextProposer = protocol.PublicKey{}
+		}
+	}
+	r.followNextProposer()
+}
+
+// followNextProposer forwards the waiting operations as soon as a proposal names
+// another leader, so that they arrive in time for its first batch.
+func (r *Replica) followNextProposer() {
+	next, headerHash, isProposed := r.machine.FindSuccessor()
+	if !isProposed {
+		next = r.proposer.leader
+	}
+	if next == r.proposer.nextProposer {
+		return
+	}
+	r.proposer.nextProposer = next
+	proposed := map[protocol.Hash]bool{}
+	if isProposed {
+		for _, request := range r.proposer.candidates[headerHash].execution.Authorizations {
+			proposed[request.Digest] = true
+		}
+	}
+	isInProposal := func(entry *mempoolEntry) bool { return proposed[entry.Digest] }
+	r.forwardOperations(slices.DeleteFunc(slices.Clone(r.mempool.listEntries()), isInProposal), next)
 }
