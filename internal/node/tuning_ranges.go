@@ -16,6 +16,7 @@ var tuningMinimums = map[string]int64{
 	"runtime.time_slice":                                0,
 	"storage.reserve_bytes":                             0,
 	"peer.ack_timeout":                                  0,
+	"peer.warm_up_bytes":                                0,
 	"replica.batch_interval":                            0,
 	"replica.max_batch_operations":                      2, // Signatures are checked half a batch at a time.
 	"replica.max_pending_operations":                    2, // Clients may fill half of the mempool.

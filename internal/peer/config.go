@@ -48,6 +48,9 @@ type Options struct {
 	// IdleTimeout closes unused connections, except those that carry votes and
 	// those between the nodes of one validator.
 	IdleTimeout time.Duration
+	// WarmUpBytes is the window that a new connection to a distant voter opens, by
+	// sending twice as much padding. 0 disables that.
+	WarmUpBytes int
 }
 
 // DefaultOptions returns the production settings.
@@ -59,6 +62,7 @@ func DefaultOptions() Options {
 		MaxRedialDelay:   250 * time.Millisecond,
 		AckTimeout:       4 * time.Second,
 		IdleTimeout:      time.Minute,
+		WarmUpBytes:      1 << 20,
 	}
 }
 

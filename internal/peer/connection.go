@@ -36,6 +36,8 @@ type connection struct {
 	establishedAt time.Time
 	aliveAfter    time.Time
 	lastActiveAt  time.Time
+	// paddingBytes is the size of the latest padding.
+	paddingBytes int
 }
 
 func newConnection(socket net.Conn) *connection {
@@ -59,10 +61,14 @@ func (c *connection) wakeWriter() {
 	}
 }
 
-// sendControlFrame queues a frame on this connection, unless too many are pending.
 func (c *connection) sendControlFrame(kind frameKind, payload []byte) {
+	c.sendFrame(frame{kind: kind, payload: payload})
+}
+
+// sendFrame queues a frame on this connection, unless too many are pending.
+func (c *connection) sendFrame(queued frame) {
 	select {
-	case c.controlFrames <- frame{kind: kind, payload: payload}:
+	case c.controlFrames <- queued:
 	default:
 	}
 }
