@@ -37,6 +37,10 @@ const (
 	// slowResultLatency detects a node that lags behind the other validators.
 	slowResultLatency   = 500 * time.Millisecond
 	minSlowNodeInterval = time.Second
+	// A slow result also takes slowLatencyFactor times the average of the last
+	// latencySmoothingFactor responses, each counted as slowResultLatency at most.
+	slowLatencyFactor      = 3
+	latencySmoothingFactor = 32
 	// resultTimeout detects a node that drops single operations.
 	resultTimeout       = 10 * time.Second
 	maxTimeoutDoublings = 3

@@ -45,6 +45,8 @@ type pipeline struct {
 	// slowNodeCount counts the consecutive sessions that leaveSlowNode ended, the latest at lastSlowNodeAt.
 	slowNodeCount  int
 	lastSlowNodeAt time.Time
+	// typicalLatency is a moving average over the sessions. It is high if the validators are far apart.
+	typicalLatency time.Duration
 }
 
 // enqueue takes ownership of request.
@@ -156,12 +158,17 @@ func (p *pipeline) checkTimers(now time.Time) {
 	}
 }
 
+func (p *pipeline) recordLatency(latency time.Duration) {
+	p.typicalLatency += (min(latency, slowResultLatency) - p.typicalLatency) / latencySmoothingFactor
+}
+
 // leaveSlowNode ends the session with a node that answers late or refuses work, as
 // one does that lags or is short of disk or memory. If other nodes are no better, it does
 // so less and less often, since each change repeats the unanswered requests.
 func (p *pipeline) leaveSlowNode(now time.Time) {
 	elapsed, interval := now.Sub(p.lastSlowNodeAt), minSlowNodeInterval<<p.slowNodeCount
-	if p.session.latency < slowResultLatency && !p.session.isRefusing || elapsed < interval {
+	slowLatency := max(slowResultLatency, slowLatencyFactor*p.typicalLatency)
+	if p.session.latency < slowLatency && !p.session.isRefusing || elapsed < interval {
 		return
 	}
 	if p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings); elapsed > 2*interval {

@@ -147,6 +147,9 @@ func (p *pipeline) handleResponse(endpoint *nodepool.Endpoint, response *cairnv1
 	for _, result := range response.Results {
 		completed = append(completed, p.takeAnswered(now, result.Tag, result.Error))
 	}
+	if len(response.Results) > 0 {
+		p.recordLatency(p.session.latency)
+	}
 	for _, credit := range response.Credits {
 		completed = append(completed, p.takeAnswered(now, credit.Tag, credit.Error))
 	}
