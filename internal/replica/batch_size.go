@@ -11,6 +11,8 @@ const (
 	operationCost = 4
 	// minBatchCost is about the fixed cost of a batch. A smaller one would be little faster.
 	minBatchCost = 1024
+	// roundTripPerMinBatch is the round trip time that adds as much to that fixed cost.
+	roundTripPerMinBatch = 10 * time.Millisecond
 	// maxRoundHalvings bounds how often failed rounds halve the limit at one height.
 	maxRoundHalvings = 4
 	// operationShareDivisor gives the part of a full batch that messages leave to operations.
@@ -27,6 +29,8 @@ type batchSizer struct {
 	extraCost int
 	// baseDuration follows the fastest batches without a backlog.
 	baseDuration time.Duration
+	// roundTrip is the round trip time to the committee.
+	roundTrip time.Duration
 }
 
 func computeBatchCost(body *protocol.Body) int {
@@ -39,7 +43,7 @@ func computeBatchCost(body *protocol.Body) int {
 
 // getLimit returns the largest cost of a proposal in round.
 func (s *batchSizer) getLimit(round protocol.Round) int {
-	return (minBatchCost + s.extraCost) >> min(round, maxRoundHalvings)
+	return (minBatchCost + max(s.extraCost, minBatchCost*int(s.roundTrip/roundTripPerMinBatch))) >> min(round, maxRoundHalvings)
 }
 
 // getTargetDuration returns how long a full batch should take. Where round trips are

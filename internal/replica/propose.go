@@ -156,6 +156,7 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnProposal bool) {
 	const smoothingFactor, slownessFactor = 32, 3
 	proposer, now, cost := &r.proposer, r.config.Loop.Now(), computeBatchCost(batch.Body)
+	proposer.sizer.roundTrip = r.machine.MarginRoundTrip()
 	duration := min(now.Sub(proposer.lastProposalTime), r.options.CensorshipTimeout)
 	// The header's timestamp adds the time to build and send the proposal. Local times bound its skew.
 	totalDuration := min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(proposer.lastApplyTime), r.options.CensorshipTimeout)
