@@ -62,7 +62,7 @@ func DefaultOptions() Options {
 		MaxRedialDelay:   250 * time.Millisecond,
 		AckTimeout:       4 * time.Second,
 		IdleTimeout:      time.Minute,
-		WarmUpBytes:      1 << 20,
+		WarmUpBytes:      512 << 10,
 	}
 }
 

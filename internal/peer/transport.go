@@ -253,8 +253,8 @@ func (t *Transport) maintainConnections(now time.Time) {
 			if isActive {
 				owner.updateRoundTrip(c)
 			}
-			if owner.carriesVotes && time.Duration(owner.roundTrip.Load()) >= warmUpRoundTrip {
-				c.sendPadding(t.options.WarmUpBytes)
+			if owner.carriesVotes {
+				c.continueWarmUp(time.Duration(owner.roundTrip.Load()), t.options.WarmUpBytes)
 			}
 			if isActive || owner.isPersistent(c) {
 				c.lastActiveAt = now

@@ -6,8 +6,8 @@ import (
 )
 
 // A new TCP connection sends 14 KB in its first round trip and doubles that in each
-// further one, so a leader's first proposal of 400 KB would take five. A long
-// connection that carries votes therefore opens its congestion and receive windows
+// further one, so a leader's first proposal of 400 KB would take five. A connection
+// to a distant voter therefore opens its congestion and receive windows
 // beforehand, with padding. See journal/three-regions.md.
 
 const (
@@ -15,14 +15,18 @@ const (
 	warmUpRoundTrip = 20 * time.Millisecond
 	// firstPaddingBytes is about the initial congestion window.
 	firstPaddingBytes = 16 << 10
+	// callsPerPadding spreads the padding of different connections over time. If they
+	// competed for a link, BBR would pace later proposals at the share that each had.
+	callsPerPadding = 3
 	// paddingPartition is hosted by no node, so the receiver discards the frame.
 	paddingPartition = math.MaxUint16
 )
 
-// sendPadding doubles the padding with each call, until it exceeds maxBytes. Each frame
-// then fits the window that the previous one opened, and delays other messages little.
-func (c *connection) sendPadding(maxBytes int) {
-	if size := max(firstPaddingBytes, 2*c.paddingBytes); size <= min(maxBytes, MaxMessageBytes) {
+// continueWarmUp may send twice the previous padding, up to maxBytes. Each frame then
+// fits the window that the previous one opened, and delays other messages little.
+func (c *connection) continueWarmUp(roundTrip time.Duration, maxBytes int) {
+	size := max(firstPaddingBytes, 2*c.paddingBytes)
+	if roundTrip >= warmUpRoundTrip && size <= min(maxBytes, MaxMessageBytes) && rand.IntN(callsPerPadding) == 0 {
 		c.paddingBytes = size
 		c.sendFrame(frame{frameKind(LaneReplica), paddingPartition, make([]byte, size)})
 	}
