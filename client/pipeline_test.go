@@ -32,3 +32,18 @@ func TestSlowNodesAreLeftWithExponentialBackoff(t *testing.T) {
 	require.Equal(t, expected, listSessionEnds(p, start, time.Minute, slowResultLatency))
 	require.Equal(t, expected, listSessionEnds(p, start.Add(2*time.Minute), time.Minute, slowResultLatency), "a minute without a slow node resets the backoff")
 }
+
+func TestLatencyCountsAsSlowRelativeToTheTypicalOne(t *testing.T) {
+	for typical, slow := range map[time.Duration]time.Duration{
+		100 * time.Millisecond: slowResultLatency,
+		300 * time.Millisecond: 900 * time.Millisecond,
+		time.Minute:            1500 * time.Millisecond,
+	} {
+		p := &pipeline{}
+		for range 10 * latencySmoothingFactor {
+			p.recordLatency(typical)
+		}
+		require.Empty(t, listSessionEnds(p, time.Now(), time.Minute, slow-time.Millisecond))
+		require.NotEmpty(t, listSessionEnds(p, time.Now(), time.Minute, slow))
+	}
+}

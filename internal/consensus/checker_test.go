@@ -21,21 +21,28 @@ type voteKey struct {
 	phase    protocol.Phase
 }
 
-// checker checks safety from the messages that nodes send. It reads no Machine.
+type lockKey struct {
+	headerHash protocol.Hash
+	round      protocol.Round
+}
+
+// checker checks safety from the messages and certificates that nodes output. It reads no Machine.
 type checker struct {
 	violation       error
 	votes           map[voteKey]string
 	certified       map[protocol.BatchHeight]*protocol.Certificate
 	certifiedHeight protocol.BatchHeight
 	// preparedRounds has 1 + the highest round of any lock on a header hash.
-	preparedRounds map[protocol.Hash]protocol.Round
+	preparedRounds  map[protocol.Hash]protocol.Round
+	broadcastVoters map[lockKey]protocol.MemberSet
 }
 
 func newChecker() checker {
 	return checker{
-		votes:          map[voteKey]string{},
-		certified:      map[protocol.BatchHeight]*protocol.Certificate{},
-		preparedRounds: map[protocol.Hash]protocol.Round{},
+		votes:           map[voteKey]string{},
+		certified:       map[protocol.BatchHeight]*protocol.Certificate{},
+		preparedRounds:  map[protocol.Hash]protocol.Round{},
+		broadcastVoters: map[lockKey]protocol.MemberSet{},
 	}
 }
 
@@ -59,12 +66,32 @@ func (c *checker) checkMessage(from *node, payload []byte) {
 		hash := sent.Header.ComputeHash()
 		c.preparedRounds[hash] = max(c.preparedRounds[hash], sent.Round+1)
 	case *commitMessage:
-		height := sent.Header.Height
-		if known := c.certified[height]; known == nil {
-			c.certified[height], c.certifiedHeight = &sent.Certificate, max(c.certifiedHeight, height)
-		} else if known.Header.ComputeHash() != sent.Header.ComputeHash() {
-			c.recordViolation(errFork, "height %d", height)
-		}
+		c.checkCertificate(&sent.Certificate)
+	}
+}
+
+func (c *checker) checkCertificate(certificate *protocol.Certificate) {
+	height := certificate.Header.Height
+	if known := c.certified[height]; known == nil {
+		c.certified[height], c.certifiedHeight = certificate, max(c.certifiedHeight, height)
+	} else if known.Header.ComputeHash() != certificate.Header.ComputeHash() {
+		c.recordViolation(errFork, "height %d", height)
+	}
+}
+
+// recordBroadcastVote counts a quorum of prepare votes that went to every member as a
+// lock, since a member may hold it without sending it.
+func (c *checker) recordBroadcastVote(payload []byte, quorum int) {
+	decoded, _ := decodeMessage(payload)
+	vote, isVote := decoded.(*voteMessage)
+	if !isVote || vote.phase != protocol.PhasePrepare {
+		return
+	}
+	key := lockKey{vote.headerHash, vote.position.Round}
+	voters := c.broadcastVoters[key]
+	voters.Add(vote.vote.Member)
+	if c.broadcastVoters[key] = voters; voters.Count() >= quorum {
+		c.preparedRounds[key.headerHash] = max(c.preparedRounds[key.headerHash], key.round+1)
 	}
 }
 

@@ -26,6 +26,8 @@ type cluster struct {
 	maxDelay             time.Duration
 	lossProbability      float64
 	duplicateProbability float64
+	// getDelay, if set, adds to the duration of a message. getRoundTrip, if set, is what nodes measure.
+	getDelay, getRoundTrip func(from, to *node) time.Duration
 	// filter, if set, may modify a message and returns false to drop it.
 	filter func(from, to *node, sent message) bool
 	// afterInput, if set, may modify a node's Machine.
@@ -158,6 +160,9 @@ func (c *cluster) findLeader() *node {
 func (c *cluster) sendMessages(from *node, messages []Message) {
 	for _, sent := range messages {
 		c.checkMessage(from, sent.Payload)
+		if len(sent.To) > 1 {
+			c.recordBroadcastVote(sent.Payload, c.records[0].Quorum())
+		}
 		for _, to := range c.nodes {
 			addressed := sent.Broadcast && to.signer.PublicKey() != from.signer.PublicKey()
 			for _, key := range sent.To {
@@ -186,7 +191,11 @@ func (c *cluster) transmitPayload(from, to *node, payload []byte) {
 			to.messageErr = err
 		}
 	}
-	to.scheduleInput(c.drawDuration(c.maxDelay), deliver)
+	delay := c.drawDuration(c.maxDelay)
+	if c.getDelay != nil {
+		delay += c.getDelay(from, to)
+	}
+	to.scheduleInput(delay, deliver)
 	if c.random.Float64() < c.duplicateProbability {
 		// The duplicate may reach a later incarnation of the node.
 		c.scheduleEvent(c.now.Add(c.drawDuration(3*time.Second)), func() { to.scheduleInput(0, deliver) })

@@ -94,7 +94,7 @@ func (m *Machine) handleRoundMessage(from protocol.PublicKey, received roundMess
 	case *relayNotice:
 		return m.handleRelayNotice(member, message, receiveTime)
 	case *lockMessage:
-		return m.offerLock(member, &message.Certificate)
+		return m.handleLock(member, message)
 	case *timeoutMessage:
 		return m.handleTimeout(member, message)
 	}

@@ -22,6 +22,19 @@ type bodyFetch struct {
 	pending map[protocol.MemberIndex]bool
 }
 
+// handleLock makes a leader pass on a lock that a voter has collected before it.
+func (m *Machine) handleLock(member protocol.MemberIndex, message *lockMessage) error {
+	if err := m.offerLock(member, &message.Certificate); err != nil {
+		return err
+	}
+	lock, prepares := m.height.offeredLocks[member], &m.round.prepares
+	if m.round.proposalPayload != nil && !prepares.complete && lock != nil && lock.Round == m.position.Round {
+		prepares.complete = true
+		m.sendImmediately(&lockMessage{*lock.Certificate}, m.committee.otherKeys...)
+	}
+	return nil
+}
+
 // offerLock records lock, which may be nil, as the lock of member. It verifies
 // lock only if this node needs it.
 func (m *Machine) offerLock(member protocol.MemberIndex, lock *protocol.Certificate) error {

@@ -58,12 +58,21 @@ func (n *node) getTime() time.Time { return n.cluster.now.Add(n.clockOffset) }
 
 func (n *node) canReach(other *node) bool { return other.machine != nil && n.side == other.side }
 
+func (n *node) getRoundTrip(key protocol.PublicKey) time.Duration {
+	for _, peer := range n.cluster.nodes {
+		if n.cluster.getRoundTrip != nil && peer.signer.PublicKey() == key {
+			return n.cluster.getRoundTrip(n, peer)
+		}
+	}
+	return 0
+}
+
 func (n *node) startProcess() {
 	c := n.cluster
 	config := Config{
 		Signer: n.signer, Verifier: c.newVerifier(n.trustRoot, n.disk.epoch), ListArchives: func() []protocol.PublicKey { return c.archives },
 		LaunchDeadline: c.genesis.LaunchDeadline, Timing: c.timing, Proposals: c.proposalOptions,
-		ListExcluded: func(protocol.Hash) []protocol.ChainID { return n.excluded },
+		ListExcluded: func(protocol.Hash) []protocol.ChainID { return n.excluded }, GetRoundTrip: n.getRoundTrip,
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], c.random.Uint64())
 	recovered := Recovered{
@@ -145,6 +154,7 @@ func (n *node) processOutput() {
 		})
 	}
 	for _, certified := range output.Certified {
+		c.checkCertificate(certified.Certificate)
 		n.applyBatch(certified)
 	}
 	for _, peer := range c.nodes {

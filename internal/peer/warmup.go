@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math"
+	"math/rand/v2"
 	"time"
 )
 

@@ -39,6 +39,8 @@ type testCluster struct {
 	nodes          []*testNode
 	configure      func(*Config)
 	operationCount uint64
+	// oneWayDelay, if set, is added between nodes, and makes a node's messages to itself immediate.
+	oneWayDelay time.Duration
 }
 
 type testNode struct {
@@ -123,9 +125,13 @@ func (n *testNode) restartProcess() {
 }
 
 func (n *testNode) Send(to protocol.PublicKey, _ protocol.PartitionID, lane peer.Lane, payload []byte) {
+	if to == n.self && n.cluster.oneWayDelay > 0 {
+		n.HandleMessage(to, lane, payload)
+		return
+	}
 	for _, other := range n.cluster.nodes {
 		if other.signer.PublicKey() == to && (lane != peer.LaneBatches || !n.dropsBatches) {
-			n.cluster.Schedule(time.Millisecond+n.sendDelay, func() { other.HandleMessage(n.self, lane, payload) })
+			n.cluster.Schedule(time.Millisecond+n.sendDelay+n.cluster.oneWayDelay, func() { other.HandleMessage(n.self, lane, payload) })
 		}
 	}
 }

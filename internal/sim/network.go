@@ -35,6 +35,16 @@ func (p *process) ListPeers() []peer.Info {
 	return peers
 }
 
+// distantRoundTrip makes up to 12 members broadcast their votes, and still lets them relay proposals.
+const distantRoundTrip = 12 * time.Millisecond
+
+func (p *process) getRoundTrip(protocol.PublicKey) time.Duration {
+	if p.node.index < p.simulation.scenario.distantCount {
+		return distantRoundTrip
+	}
+	return 0
+}
+
 // Send implements peer.Sender.
 func (p *process) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
 	s := p.simulation

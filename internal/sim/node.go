@@ -130,7 +130,7 @@ func (p *process) openReplicas(d *disk) (err error) {
 			Genesis: s.genesis, Verifier: p.verifier, Partition: partition, Loop: p.loop, Sender: p, RestoreBudget: budget,
 			Signer:       observedSigner{signer(n.Key), func(digest protocol.Hash) { s.checker.observeSignature(p, digest) }},
 			ListArchives: func() []protocol.PublicKey { return s.archives },
-			GetRoundTrip: func(protocol.PublicKey) time.Duration { return s.scenario.maxNetworkDelay },
+			GetRoundTrip: p.getRoundTrip,
 			Archive:      n.Archive, ArchiveQuorum: len(s.archives), PruneWithoutArchive: len(s.archives) == 0,
 			Faults: n.faults, Observer: p, Logger: s.logger.With("node", n.Name, "partition", partition),
 			Rand: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Options: n.adversary.alterOptions(s.scenario.options),

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -24,6 +25,9 @@ type scenario struct {
 	// refusalProbability is the chance that a message to a node that is down is
 	// reported to its sender.
 	refusalProbability float64
+
+	// The nodes below distantCount measure a long round trip, and so send their votes to every member.
+	distantCount int
 
 	// loadDuration is how long operations and faults are drawn.
 	loadDuration time.Duration
@@ -58,6 +62,7 @@ func drawScenario(random *rand.Rand) scenario {
 			drawn.faults = append(drawn.faults, kind)
 		}
 	}
+	drawn.distantCount = drawElement(random, 0, 0, drawn.validatorCount-1, math.MaxInt)
 	return drawn
 }
 

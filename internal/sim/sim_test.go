@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
@@ -62,7 +63,7 @@ func TestRunDependsOnlyOnSeed(t *testing.T) {
 	}
 }
 
-// TestSeedsThatFailed runs the seeds in testdata/failed-seeds.txt.
+// TestSeedsThatFailed runs the seeds in testdata/failed-seeds.txt, also without their distant nodes.
 func TestSeedsThatFailed(t *testing.T) {
 	content, err := os.ReadFile("testdata/failed-seeds.txt")
 	require.NoError(t, err)
@@ -71,8 +72,11 @@ func TestSeedsThatFailed(t *testing.T) {
 			t.Parallel()
 			seed, err := strconv.ParseUint(field, 10, 64)
 			require.NoError(t, err)
-			_, err = Run(seed, nil)
-			require.NoError(t, err)
+			drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+			for _, drawn.distantCount = range slices.Compact([]int{0, drawn.distantCount}) {
+				_, err = newSimulation(seed, drawn, nil).runScenario()
+				require.NoError(t, err)
+			}
 		})
 	}
 }

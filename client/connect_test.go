@@ -1,0 +1,58 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/nodepool"
+)
+
+// newTestCandidates returns an endpoint that never answers, one that closes its connections, and two healthy ones.
+func newTestCandidates(t *testing.T) []*nodepool.Endpoint {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	pool := nodepool.New(nil, nil)
+	t.Cleanup(pool.Close)
+	pool.SetNodes(append([]Node{{Name: "silent", Address: server.URL}}, newScriptedConfig(t, &scriptedNode{}).Nodes...))
+	return pool.ListEndpoints()
+}
+
+// findNearestEndpoint also requires that every stream closes with its context.
+func findNearestEndpoint(t *testing.T, candidates []*nodepool.Endpoint) (*nodepool.Endpoint, error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), metadataTimeout)
+	defer cancel()
+	stream, err := new(pipeline).openNearestStream(ctx, &tasks, candidates)
+	if err != nil {
+		return nil, err
+	}
+	return stream.endpoint, nil
+}
+
+func TestSessionOpensOnTheFirstNodeThatAnswers(t *testing.T) {
+	candidates := newTestCandidates(t)
+	endpoint, err := findNearestEndpoint(t, candidates[:3])
+	require.NoError(t, err)
+	require.Same(t, candidates[2], endpoint)
+	require.True(t, candidates[0].HasRecentFailure())
+	require.False(t, endpoint.HasRecentFailure())
+}
+
+func TestNodeThatWasLeftIsTriedOnlyOnceAllOthersHaveFailed(t *testing.T) {
+	candidates := newTestCandidates(t)
+	candidates[2].MarkFailed()
+	_, err := findNearestEndpoint(t, candidates[1:3])
+	require.ErrorContains(t, err, candidates[1].Name)
+	endpoint, err := findNearestEndpoint(t, []*nodepool.Endpoint{candidates[2], candidates[1]})
+	require.NoError(t, err)
+	require.Same(t, candidates[2], endpoint)
+}
