@@ -33,7 +33,7 @@ type networkClient interface {
 
 // TargetOptions configure the connections of a Target.
 type TargetOptions struct {
-	// ClientCount is the number of clients, each of which submits to one random node
+	// ClientCount is the number of clients, each of which submits to one nearby node
 	// per partition. The default is 1.
 	ClientCount int
 	// Verify checks the certificates of every result. It is off because it doubles the
