@@ -21,6 +21,8 @@ func (n *node) GetStatus() admin.Status {
 		status.Reasons = append(status.Reasons, err.Error())
 	} else if len(partitions) == 0 {
 		status.Reasons = append(status.Reasons, "opening data_directory")
+	} else if !n.hasStarted() {
+		status.Reasons = append(status.Reasons, "starting the client API")
 	}
 	for _, hosted := range partitions {
 		current := hosted.replica.Status()
@@ -33,6 +35,15 @@ func (n *node) GetStatus() admin.Status {
 	}
 	status.Ready = len(status.Reasons) == 0
 	return status
+}
+
+func (n *node) hasStarted() bool {
+	select {
+	case <-n.started:
+		return true
+	default:
+		return false
+	}
 }
 
 // explainUnready returns why a partition is not ready, or "" if it is.
