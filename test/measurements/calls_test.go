@@ -142,6 +142,15 @@ func (f *fixture) measureClient(b *testing.B) {
 		p := f.drawPayment()
 		return c.GetBlock(ctx, p.Chain, p.BlockHeight, p.BatchHeight)
 	})
+	measureCall(b, "GetChains", func() (any, error) {
+		var ids []client.ChainID
+		for len(ids) < 100 {
+			if id := f.drawChain(); c.Network().PartitionOf(id) == 0 {
+				ids = append(ids, id)
+			}
+		}
+		return c.GetChains(ctx, 0, ids, latest)
+	})
 	measureCall(b, "GetRecord", func() (any, error) { return c.GetRecord(ctx, recordChain, []byte(recordKey), latest) })
 	measureCall(b, "ListRecords", func() (any, error) { return c.ListRecords(ctx, f.drawChain(), nil, latest) })
 	measureCall(b, "ListOutbox", func() (any, error) { return c.ListOutbox(ctx, f.drawChain(), nil, latest) })
@@ -159,6 +168,11 @@ func (f *fixture) measureClient(b *testing.B) {
 
 func (f *fixture) measureService(b *testing.B, s cairnv1.CairnServiceClient) {
 	ctx, drawID := f.ctx, func() uint64 { return uint64(f.drawChain()) }
+	measureCall(b, "GetChain", func() (any, error) { return s.GetChain(ctx, &cairnv1.GetChainRequest{Chain: drawID()}) })
+	measureCall(b, "GetPayment", func() (any, error) {
+		p := f.drawPayment()
+		return checkCredited(s.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: uint64(p.Chain), Id: p.ID.String(), IncludeReceipt: true}))
+	})
 	measureCall(b, "GetBlock", func() (any, error) {
 		p := f.drawPayment()
 		return s.GetBlock(ctx, &cairnv1.GetBlockRequest{Chain: uint64(p.Chain), Height: uint64(p.BlockHeight), BatchHeight: uint64(p.BatchHeight)})
