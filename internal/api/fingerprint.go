@@ -48,13 +48,19 @@ func (r *fingerprintRing) findBatch(height protocol.BatchHeight) batchFingerprin
 }
 
 // iterateCandidates yields, in order, the batches up to last that may have consumed hop.
+// It yields none for a hop that was sent before the ring begins: the whole ring would
+// give many false positives, and each costs a read from the log.
 func (r *fingerprintRing) iterateCandidates(hop receipt.PendingHop, last protocol.BatchHeight) iter.Seq[protocol.BatchHeight] {
 	return func(yield func(protocol.BatchHeight) bool) {
 		laterCount := sort.Search(int(min(last, fingerprintBatchCount)), func(age int) bool {
 			return r.findBatch(last-protocol.BatchHeight(age)).timestamp < hop.SentAt
 		})
+		first := last + 1 - protocol.BatchHeight(laterCount)
+		if hop.SentAt != 0 && r.findBatch(first-1).height != first-1 {
+			return
+		}
 		fingerprint := computeFingerprint(hop.Hop)
-		for height := last + 1 - protocol.BatchHeight(laterCount); height <= last; height++ {
+		for height := first; height <= last; height++ {
 			if slices.Contains(r.findBatch(height).fingerprints, fingerprint) && !yield(height) {
 				return
 			}

@@ -25,7 +25,9 @@ func TestFingerprintRingListsRetainedBatchesFromSendTime(t *testing.T) {
 	listCandidates := func(sentAt protocol.Timestamp, last protocol.BatchHeight) []protocol.BatchHeight {
 		return slices.Collect(ring.iterateCandidates(receipt.PendingHop{Hop: receipt.GetHop(&message), SentAt: sentAt}, last))
 	}
-	require.Equal(t, []protocol.BatchHeight{11, 500, last}, listCandidates(1, last))
+	require.Equal(t, []protocol.BatchHeight{11, 500, last}, listCandidates(0, last))
+	require.Empty(t, listCandidates(11, last), "the ring cannot tell whether an earlier batch has the same timestamp")
+	require.Equal(t, []protocol.BatchHeight{500, last}, listCandidates(12, last))
 	require.Equal(t, []protocol.BatchHeight{500}, listCandidates(500, last-1))
 	require.Empty(t, listCandidates(501, last-1))
 }
