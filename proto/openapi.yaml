@@ -184,6 +184,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.GetChainResponse'
+  /cairn.v1.CairnService/GetChains:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetChains
+      description: GetChains is GetChain for several chains of one partition, at one position.
+      operationId: cairn.v1.CairnService.GetChains
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetChainsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetChainsResponse'
   /cairn.v1.CairnService/GetChannels:
     post:
       tags:
@@ -1454,6 +1490,42 @@ components:
           $ref: '#/components/schemas/cairn.v1.ChainProof'
       title: GetChainResponse
       additionalProperties: false
+    cairn.v1.GetChainsRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        chains:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: chains
+          description: At most 1,000 chains of that partition.
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: GetChainsRequest
+      additionalProperties: false
+    cairn.v1.GetChainsResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        chains:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.ProvenChain'
+          title: chains
+          description: |-
+            In the order of the request. With proofs, the list ends early after 2 MiB or
+             50 ms, but not before the first chain.
+      title: GetChainsResponse
+      additionalProperties: false
     cairn.v1.GetChannelsRequest:
       type: object
       properties:
@@ -2365,6 +2437,18 @@ components:
       title: Position
       additionalProperties: false
       description: Position names the certified batch whose state a read shows.
+    cairn.v1.ProvenChain:
+      type: object
+      properties:
+        chain:
+          title: chain
+          $ref: '#/components/schemas/cairn.v1.Chain'
+        proof:
+          title: proof
+          $ref: '#/components/schemas/cairn.v1.ChainProof'
+      title: ProvenChain
+      additionalProperties: false
+      description: ProvenChain is a chain and, if the request asked for it, its proof.
     cairn.v1.ReadOptions:
       type: object
       properties:

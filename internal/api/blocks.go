@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -44,7 +45,10 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 	return response, err
 }
 
-// readBlock returns a block of a batch that has been applied.
+// blockReader returns a block of a batch that has been applied.
+type blockReader func(batchHeight protocol.BatchHeight, id protocol.ChainID, height protocol.BlockHeight) (*protocol.BlockProof, error)
+
+// readBlock is a blockReader.
 func (p *partition) readBlock(batchHeight protocol.BatchHeight, id protocol.ChainID, height protocol.BlockHeight) (*protocol.BlockProof, error) {
 	proofs, err := p.readChainBlocks(batchHeight, id)
 	if err != nil {
@@ -55,8 +59,39 @@ func (p *partition) readBlock(batchHeight protocol.BatchHeight, id protocol.Chai
 			return proof, nil
 		}
 	}
-	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
+	return nil, p.newMissingBlockError(batchHeight, id, height)
+}
+
+func (p *partition) newMissingBlockError(batchHeight protocol.BatchHeight, id protocol.ChainID, height protocol.BlockHeight) error {
+	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
 		"batch %d of partition %d has no block of chain %d at height %d", batchHeight, p.id, id, height)
+}
+
+// blockProver proves the blocks of many chains for one request. Chains that changed
+// together share a batch, which it then reads and hashes only once.
+type blockProver struct {
+	partition *partition
+	batches   [proverBatchCount]struct {
+		*protocol.CertifiedBatch
+		tree merkle.ListTree
+	}
+}
+
+// readBlock is a blockReader for blocks other than checkpoints.
+func (b *blockProver) readBlock(batchHeight protocol.BatchHeight, id protocol.ChainID, height protocol.BlockHeight) (*protocol.BlockProof, error) {
+	cached := &b.batches[batchHeight%proverBatchCount]
+	if cached.CertifiedBatch == nil || cached.Certificate.Header.Height != batchHeight {
+		batch, err := b.partition.readBatch(batchHeight)
+		if err != nil {
+			return nil, err
+		}
+		cached.CertifiedBatch, cached.tree = batch, merkle.NewListTree(batch.Summary.BlockHashes)
+	}
+	index, found := protocol.FindChainBlock(cached.Body.Blocks, id)
+	if !found || cached.Body.Blocks[index].Height != height {
+		return nil, b.partition.newMissingBlockError(batchHeight, id, height)
+	}
+	return &protocol.BlockProof{Certificate: cached.Certificate, Block: &cached.Body.Blocks[index], Path: cached.tree.ProveRange(index, index+1)}, nil
 }
 
 func (p *partition) encodeBlockProof(proof *protocol.BlockProof) ([]byte, error) {

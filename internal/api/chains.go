@@ -3,6 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -25,9 +28,51 @@ func (p *partition) getChain(ctx context.Context, request *cairnv1.GetChainReque
 	}
 	response := &cairnv1.GetChainResponse{Position: position, Chain: describeChain(view)}
 	if request.Options.IncludeProof {
-		response.Proof, err = p.proveChainState(view)
+		response.Proof, err = p.proveChainState(view, p.readBlock)
 	}
 	return response, err
+}
+
+// GetChains implements cairnv1.CairnServiceHandler.
+func (s *Server) GetChains(ctx context.Context, request *cairnv1.GetChainsRequest) (*cairnv1.GetChainsResponse, error) {
+	to, err := s.locatePartition(request.Partition, takeReadRouting(&request.Options))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReadItems(s.network, to.partition, request.Chains, func(id uint64) uint64 { return id }); err != nil {
+		return nil, err
+	}
+	return routeCall(ctx, s, to, request, (*partition).getChains, cairnv1.CairnServiceClient.GetChains)
+}
+
+func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsRequest) (*cairnv1.GetChainsResponse, error) {
+	ids := make([]protocol.ChainID, len(request.Chains))
+	for index, id := range request.Chains {
+		ids[index] = protocol.ChainID(id)
+	}
+	handles, position, err := p.readChainHandles(ctx, ids, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	response, prover := &cairnv1.GetChainsResponse{Position: position}, &blockProver{partition: p}
+	proofBytes, start := 0, time.Now()
+	for index := range handles {
+		view, err := handles[index].Load()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		proven := &cairnv1.ProvenChain{Chain: describeChain(view)}
+		if request.Options.GetIncludeProof() {
+			if proven.Proof, err = p.proveChainState(view, prover.readBlock); err != nil {
+				return nil, err
+			}
+		}
+		response.Chains = append(response.Chains, proven)
+		if proofBytes += proto.Size(proven.Proof); proofBytes >= maxPageBytes || proofBytes > 0 && time.Since(start) > pageTimeout {
+			break
+		}
+	}
+	return response, nil
 }
 
 func describeChain(view worker.ChainView) *cairnv1.Chain {
@@ -43,7 +88,7 @@ func describeChain(view worker.ChainView) *cairnv1.Chain {
 	return described
 }
 
-func (p *partition) proveChainState(view worker.ChainView) (*cairnv1.ChainProof, error) {
+func (p *partition) proveChainState(view worker.ChainView, readBlock blockReader) (*cairnv1.ChainProof, error) {
 	current := view.Chain
 	proof := &cairnv1.ChainProof{State: current.EncodeState()}
 	if view.Checkpoint != nil && view.Checkpoint.Height == current.Height() {
@@ -53,7 +98,7 @@ func (p *partition) proveChainState(view worker.ChainView) (*cairnv1.ChainProof,
 		return proof, err
 	}
 	// No checkpoint covers an ordinary latest block, so the log still has its batch.
-	block, err := p.readBlock(current.BatchHeight(), current.ID(), current.Height())
+	block, err := readBlock(current.BatchHeight(), current.ID(), current.Height())
 	if err == nil {
 		proof.BlockProof, err = p.encodeBlockProof(block)
 	}

@@ -34,7 +34,7 @@ func (s *Server) lookUpChannels(lookups []*channelLookup) {
 	var calls sync.WaitGroup
 	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
 		calls.Go(func() {
-			for chunk := range slices.Chunk(group, cairnv1.MaxChannelQueries) {
+			for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
 				response, err := s.fetchChannels(ctx, id, chunk)
 				if err != nil {
 					s.config.Logger.Debug("channel lookup failed", "partition", id, "error", err)
@@ -84,13 +84,8 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	if err != nil {
 		return nil, err
 	}
-	if len(request.Queries) > cairnv1.MaxChannelQueries {
-		return nil, newRequestError("request has %d queries, more than the limit of %d", len(request.Queries), cairnv1.MaxChannelQueries)
-	}
-	for _, query := range request.Queries {
-		if actual := s.network.PartitionOf(protocol.ChainID(query.Chain)); actual != to.partition {
-			return nil, newRequestError("chain %d is in partition %d, not %d", query.Chain, actual, to.partition)
-		}
+	if err := checkReadItems(s.network, to.partition, request.Queries, (*cairnv1.ChannelQuery).GetChain); err != nil {
+		return nil, err
 	}
 	return routeCall(ctx, s, to, request, (*partition).getChannels, cairnv1.CairnServiceClient.GetChannels)
 }

@@ -16,7 +16,7 @@ const (
 	// maxStreamItems bounds a stream's unanswered items. The node stops reading above it.
 	maxStreamItems = 1 << 18
 	maxPageItems   = 1000
-	// maxPageBytes ends a page of records.
+	// maxPageBytes ends a page of records, or of chains with proofs.
 	maxPageBytes = 2 << 20
 	// maxProofBytes bounds the proofs in one SubmitResponse.
 	maxProofBytes         = 16 << 20
@@ -35,6 +35,8 @@ const (
 	// recentBatchCount is the number of decoded batches kept per partition, so that
 	// proofs and watches of new blocks do not read the log.
 	recentBatchCount = 4
+	// proverBatchCount is the number of decoded batches that a blockProver keeps.
+	proverBatchCount = 8
 	// recentTimestampCount is the number of batch timestamps kept per partition, so
 	// that a search by time does not decode a batch for each probe.
 	recentTimestampCount = 1 << 16
@@ -53,6 +55,8 @@ const (
 	proofTimeout = 5 * time.Second
 	// minHeightTimeout is how long a read waits for its minimum height.
 	minHeightTimeout = time.Second
+	// pageTimeout ends a page of chains with proofs, before the client also asks another node.
+	pageTimeout = 50 * time.Millisecond
 	// lookupTimeout bounds one round of channel lookups on other nodes.
 	lookupTimeout    = 400 * time.Millisecond
 	lookupHedgeDelay = 100 * time.Millisecond

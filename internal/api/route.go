@@ -48,6 +48,19 @@ func (s *Server) locatePartition(id uint32, routing cairnv1.Routing) (destinatio
 	return destination{partition: protocol.PartitionID(id), routing: routing}, nil
 }
 
+// checkReadItems refuses too many items, and an item whose chain is outside partition.
+func checkReadItems[T any](network *protocol.Network, partition protocol.PartitionID, items []T, getChain func(T) uint64) error {
+	if len(items) > cairnv1.MaxReadItems {
+		return newRequestError("request has %d items, more than the limit of %d", len(items), cairnv1.MaxReadItems)
+	}
+	for _, item := range items {
+		if actual := network.PartitionOf(protocol.ChainID(getChain(item))); actual != partition {
+			return newRequestError("chain %d is in partition %d, not %d", getChain(item), actual, partition)
+		}
+	}
+	return nil
+}
+
 // listCandidates returns the other nodes to which a request may be forwarded.
 func (s *Server) listCandidates(to destination) []*nodepool.Endpoint {
 	if to.routing == cairnv1.Routing_ROUTING_LOCAL {

@@ -90,7 +90,7 @@ func (p *partition) listKnownChannels() (channels []*channelAudit) {
 }
 
 func (p *partition) queryChannels(ctx context.Context, channels []*channelAudit, atSender bool) error {
-	chunks := slices.Collect(slices.Chunk(channels, cairnv1.MaxChannelQueries))
+	chunks := slices.Collect(slices.Chunk(channels, cairnv1.MaxReadItems))
 	return p.runCalls(len(chunks), func(chunkIndex int) error {
 		request := &cairnv1.GetChannelsRequest{Partition: uint32(p.id), Options: p.buildReadOptions()}
 		for _, audited := range chunks[chunkIndex] {

@@ -56,6 +56,7 @@ func newChainOpenCommand() *cobra.Command {
 	}
 	kindName := command.Flags().String("kind", "account", "account or relay")
 	path := command.Flags().String("file", "", "CSV `file` with the columns id, owner and, optionally, kind")
+	concurrency := command.Flags().Uint16("concurrency", defaultOpenConcurrency, "`number` of rows of --file in progress at once; more delay payments")
 	ownerText := addOwnerFlags(command)
 	for _, name := range []string{"kind", "owner", operationIDFlag} {
 		command.MarkFlagsMutuallyExclusive("file", name)
@@ -63,6 +64,9 @@ func newChainOpenCommand() *cobra.Command {
 	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
 		if (*path != "") == (len(arguments) == 1) {
 			return errors.New("give either a chain ID or --file")
+		}
+		if *concurrency == 0 {
+			return errors.New("--concurrency is 0, expected at least 1")
 		}
 		keyring, err := netdir.OpenKeyring(network.directory.Path)
 		if err != nil {
@@ -73,7 +77,7 @@ func newChainOpenCommand() *cobra.Command {
 			return err
 		}
 		if *path != "" {
-			return openChainsFromFile(network, *path, registrar.NewSigner())
+			return openChainsFromFile(network, *path, registrar.NewSigner(), int(*concurrency))
 		}
 		kind, err := parseChainKind(*kindName)
 		if err != nil {

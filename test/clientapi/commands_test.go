@@ -134,7 +134,9 @@ func TestChainCommands(t *testing.T) {
 	n.requireFailure("chain open --file "+writeFile(t, "id,owner\n600,"+owner+"\n600,"+owner+"\n"), "line 3: chain 600 is also on line 2")
 	n.requireReport(open, 0, `{"opened": 2}`)
 	n.requireReport(open, 0, `{"already_open": 2}`)
-	n.requireFailure("chain open --file "+writeFile(t, "id,owner\n7,"+owner+"\n"), "chain 7 is already open")
+	n.requireFailure(open+" --concurrency 0", "expected at least 1")
+	n.requireFailure("chain open --file "+writeFile(t, "id,owner\n602,"+owner+"\n7,"+owner+"\n"), "line 3: chain 7 is already open")
+	n.requireFailure("chain show 602", "unknown chain")
 }
 
 func TestSubscriptionBeyondTheLimitIsReported(t *testing.T) {

@@ -1,4 +1,4 @@
 package cairnv1
 
-// MaxChannelQueries is the most queries that a node accepts in one GetChannelsRequest.
-const MaxChannelQueries = 1000
+// MaxReadItems is the most queries in a GetChannelsRequest, and the most chains in a GetChainsRequest.
+const MaxReadItems = 1000

@@ -216,6 +216,174 @@ func (x *ChainProof) GetManifestProof() []byte {
 	return nil
 }
 
+type GetChainsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// At most 1,000 chains of that partition.
+	Chains        []uint64     `protobuf:"varint,2,rep,packed,name=chains,proto3" json:"chains,omitempty"`
+	Options       *ReadOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChainsRequest) Reset() {
+	*x = GetChainsRequest{}
+	mi := &file_cairn_v1_read_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChainsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChainsRequest) ProtoMessage() {}
+
+func (x *GetChainsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChainsRequest.ProtoReflect.Descriptor instead.
+func (*GetChainsRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GetChainsRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *GetChainsRequest) GetChains() []uint64 {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+func (x *GetChainsRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type GetChainsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// In the order of the request. With proofs, the list ends early after 2 MiB or
+	// 50 ms, but not before the first chain.
+	Chains        []*ProvenChain `protobuf:"bytes,2,rep,name=chains,proto3" json:"chains,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetChainsResponse) Reset() {
+	*x = GetChainsResponse{}
+	mi := &file_cairn_v1_read_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetChainsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetChainsResponse) ProtoMessage() {}
+
+func (x *GetChainsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetChainsResponse.ProtoReflect.Descriptor instead.
+func (*GetChainsResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetChainsResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *GetChainsResponse) GetChains() []*ProvenChain {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+// ProvenChain is a chain and, if the request asked for it, its proof.
+type ProvenChain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Chain         *Chain                 `protobuf:"bytes,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Proof         *ChainProof            `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProvenChain) Reset() {
+	*x = ProvenChain{}
+	mi := &file_cairn_v1_read_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProvenChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProvenChain) ProtoMessage() {}
+
+func (x *ProvenChain) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProvenChain.ProtoReflect.Descriptor instead.
+func (*ProvenChain) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProvenChain) GetChain() *Chain {
+	if x != nil {
+		return x.Chain
+	}
+	return nil
+}
+
+func (x *ProvenChain) GetProof() *ChainProof {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type ListChainsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -230,7 +398,7 @@ type ListChainsRequest struct {
 
 func (x *ListChainsRequest) Reset() {
 	*x = ListChainsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[3]
+	mi := &file_cairn_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +410,7 @@ func (x *ListChainsRequest) String() string {
 func (*ListChainsRequest) ProtoMessage() {}
 
 func (x *ListChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[3]
+	mi := &file_cairn_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +423,7 @@ func (x *ListChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChainsRequest.ProtoReflect.Descriptor instead.
 func (*ListChainsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListChainsRequest) GetPartition() uint32 {
@@ -299,7 +467,7 @@ type ListChainsResponse struct {
 
 func (x *ListChainsResponse) Reset() {
 	*x = ListChainsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[4]
+	mi := &file_cairn_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +479,7 @@ func (x *ListChainsResponse) String() string {
 func (*ListChainsResponse) ProtoMessage() {}
 
 func (x *ListChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[4]
+	mi := &file_cairn_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +492,7 @@ func (x *ListChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChainsResponse.ProtoReflect.Descriptor instead.
 func (*ListChainsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListChainsResponse) GetPosition() *Position {
@@ -359,7 +527,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_cairn_v1_read_proto_msgTypes[5]
+	mi := &file_cairn_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +539,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[5]
+	mi := &file_cairn_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +552,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Record) GetKey() []byte {
@@ -412,7 +580,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[6]
+	mi := &file_cairn_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +592,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[6]
+	mi := &file_cairn_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +605,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRecordRequest) GetChain() uint64 {
@@ -471,7 +639,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[7]
+	mi := &file_cairn_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +651,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[7]
+	mi := &file_cairn_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +664,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRecordResponse) GetPosition() *Position {
@@ -526,7 +694,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[8]
+	mi := &file_cairn_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +706,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[8]
+	mi := &file_cairn_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +719,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRecordsRequest) GetChain() uint64 {
@@ -595,7 +763,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[9]
+	mi := &file_cairn_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +775,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[9]
+	mi := &file_cairn_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +788,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListRecordsResponse) GetPosition() *Position {
@@ -660,7 +828,7 @@ type ListOutboxRequest struct {
 
 func (x *ListOutboxRequest) Reset() {
 	*x = ListOutboxRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	mi := &file_cairn_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +840,7 @@ func (x *ListOutboxRequest) String() string {
 func (*ListOutboxRequest) ProtoMessage() {}
 
 func (x *ListOutboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	mi := &file_cairn_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +853,7 @@ func (x *ListOutboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutboxRequest.ProtoReflect.Descriptor instead.
 func (*ListOutboxRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListOutboxRequest) GetChain() uint64 {
@@ -735,7 +903,7 @@ type ListOutboxResponse struct {
 
 func (x *ListOutboxResponse) Reset() {
 	*x = ListOutboxResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[11]
+	mi := &file_cairn_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +915,7 @@ func (x *ListOutboxResponse) String() string {
 func (*ListOutboxResponse) ProtoMessage() {}
 
 func (x *ListOutboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[11]
+	mi := &file_cairn_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +928,7 @@ func (x *ListOutboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutboxResponse.ProtoReflect.Descriptor instead.
 func (*ListOutboxResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListOutboxResponse) GetPosition() *Position {
@@ -801,7 +969,7 @@ type ChannelQuery struct {
 
 func (x *ChannelQuery) Reset() {
 	*x = ChannelQuery{}
-	mi := &file_cairn_v1_read_proto_msgTypes[12]
+	mi := &file_cairn_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +981,7 @@ func (x *ChannelQuery) String() string {
 func (*ChannelQuery) ProtoMessage() {}
 
 func (x *ChannelQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[12]
+	mi := &file_cairn_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +994,7 @@ func (x *ChannelQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelQuery.ProtoReflect.Descriptor instead.
 func (*ChannelQuery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChannelQuery) GetChain() uint64 {
@@ -895,7 +1063,7 @@ type ChannelState struct {
 
 func (x *ChannelState) Reset() {
 	*x = ChannelState{}
-	mi := &file_cairn_v1_read_proto_msgTypes[13]
+	mi := &file_cairn_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1075,7 @@ func (x *ChannelState) String() string {
 func (*ChannelState) ProtoMessage() {}
 
 func (x *ChannelState) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[13]
+	mi := &file_cairn_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1088,7 @@ func (x *ChannelState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelState.ProtoReflect.Descriptor instead.
 func (*ChannelState) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChannelState) GetError() *Error {
@@ -991,7 +1159,7 @@ type GetChannelsRequest struct {
 
 func (x *GetChannelsRequest) Reset() {
 	*x = GetChannelsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[14]
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1171,7 @@ func (x *GetChannelsRequest) String() string {
 func (*GetChannelsRequest) ProtoMessage() {}
 
 func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[14]
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1184,7 @@ func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetChannelsRequest) GetPartition() uint32 {
@@ -1051,7 +1219,7 @@ type GetChannelsResponse struct {
 
 func (x *GetChannelsResponse) Reset() {
 	*x = GetChannelsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[15]
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1231,7 @@ func (x *GetChannelsResponse) String() string {
 func (*GetChannelsResponse) ProtoMessage() {}
 
 func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[15]
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1244,7 @@ func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetChannelsResponse) GetPosition() *Position {
@@ -1103,7 +1271,7 @@ type CheckpointChainRequest struct {
 
 func (x *CheckpointChainRequest) Reset() {
 	*x = CheckpointChainRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[16]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1283,7 @@ func (x *CheckpointChainRequest) String() string {
 func (*CheckpointChainRequest) ProtoMessage() {}
 
 func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[16]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1296,7 @@ func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointChainRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckpointChainRequest) GetChain() uint64 {
@@ -1159,7 +1327,7 @@ type CheckpointChainResponse struct {
 
 func (x *CheckpointChainResponse) Reset() {
 	*x = CheckpointChainResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1339,7 @@ func (x *CheckpointChainResponse) String() string {
 func (*CheckpointChainResponse) ProtoMessage() {}
 
 func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1352,7 @@ func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointChainResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckpointChainResponse) GetHeight() uint64 {
@@ -1239,7 +1407,7 @@ type CheckpointPartitionRequest struct {
 
 func (x *CheckpointPartitionRequest) Reset() {
 	*x = CheckpointPartitionRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1419,7 @@ func (x *CheckpointPartitionRequest) String() string {
 func (*CheckpointPartitionRequest) ProtoMessage() {}
 
 func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1432,7 @@ func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckpointPartitionRequest) GetPartition() uint32 {
@@ -1291,7 +1459,7 @@ type CheckpointPartitionResponse struct {
 
 func (x *CheckpointPartitionResponse) Reset() {
 	*x = CheckpointPartitionResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1471,7 @@ func (x *CheckpointPartitionResponse) String() string {
 func (*CheckpointPartitionResponse) ProtoMessage() {}
 
 func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1484,7 @@ func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckpointPartitionResponse) GetBatchHeight() uint64 {
@@ -1346,7 +1514,17 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\vblock_proof\x18\x02 \x01(\fR\n" +
 	"blockProof\x12)\n" +
 	"\x10checkpoint_block\x18\x03 \x01(\fR\x0fcheckpointBlock\x12%\n" +
-	"\x0emanifest_proof\x18\x04 \x01(\fR\rmanifestProof\"\x99\x01\n" +
+	"\x0emanifest_proof\x18\x04 \x01(\fR\rmanifestProof\"y\n" +
+	"\x10GetChainsRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06chains\x18\x02 \x03(\x04R\x06chains\x12/\n" +
+	"\aoptions\x18\x03 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"r\n" +
+	"\x11GetChainsResponse\x12.\n" +
+	"\bposition\x18\x01 \x01(\v2\x12.cairn.v1.PositionR\bposition\x12-\n" +
+	"\x06chains\x18\x02 \x03(\v2\x15.cairn.v1.ProvenChainR\x06chains\"`\n" +
+	"\vProvenChain\x12%\n" +
+	"\x05chain\x18\x01 \x01(\v2\x0f.cairn.v1.ChainR\x05chain\x12*\n" +
+	"\x05proof\x18\x02 \x01(\v2\x14.cairn.v1.ChainProofR\x05proof\"\x99\x01\n" +
 	"\x11ListChainsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1f\n" +
 	"\vstart_chain\x18\x02 \x01(\x04R\n" +
@@ -1444,65 +1622,73 @@ func file_cairn_v1_read_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_read_proto_rawDescData
 }
 
-var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_cairn_v1_read_proto_goTypes = []any{
 	(*GetChainRequest)(nil),             // 0: cairn.v1.GetChainRequest
 	(*GetChainResponse)(nil),            // 1: cairn.v1.GetChainResponse
 	(*ChainProof)(nil),                  // 2: cairn.v1.ChainProof
-	(*ListChainsRequest)(nil),           // 3: cairn.v1.ListChainsRequest
-	(*ListChainsResponse)(nil),          // 4: cairn.v1.ListChainsResponse
-	(*Record)(nil),                      // 5: cairn.v1.Record
-	(*GetRecordRequest)(nil),            // 6: cairn.v1.GetRecordRequest
-	(*GetRecordResponse)(nil),           // 7: cairn.v1.GetRecordResponse
-	(*ListRecordsRequest)(nil),          // 8: cairn.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),         // 9: cairn.v1.ListRecordsResponse
-	(*ListOutboxRequest)(nil),           // 10: cairn.v1.ListOutboxRequest
-	(*ListOutboxResponse)(nil),          // 11: cairn.v1.ListOutboxResponse
-	(*ChannelQuery)(nil),                // 12: cairn.v1.ChannelQuery
-	(*ChannelState)(nil),                // 13: cairn.v1.ChannelState
-	(*GetChannelsRequest)(nil),          // 14: cairn.v1.GetChannelsRequest
-	(*GetChannelsResponse)(nil),         // 15: cairn.v1.GetChannelsResponse
-	(*CheckpointChainRequest)(nil),      // 16: cairn.v1.CheckpointChainRequest
-	(*CheckpointChainResponse)(nil),     // 17: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionRequest)(nil),  // 18: cairn.v1.CheckpointPartitionRequest
-	(*CheckpointPartitionResponse)(nil), // 19: cairn.v1.CheckpointPartitionResponse
-	(*ReadOptions)(nil),                 // 20: cairn.v1.ReadOptions
-	(*Position)(nil),                    // 21: cairn.v1.Position
-	(*Chain)(nil),                       // 22: cairn.v1.Chain
-	(*OutboxEntry)(nil),                 // 23: cairn.v1.OutboxEntry
-	(*Error)(nil),                       // 24: cairn.v1.Error
-	(ChainKind)(0),                      // 25: cairn.v1.ChainKind
-	(Routing)(0),                        // 26: cairn.v1.Routing
+	(*GetChainsRequest)(nil),            // 3: cairn.v1.GetChainsRequest
+	(*GetChainsResponse)(nil),           // 4: cairn.v1.GetChainsResponse
+	(*ProvenChain)(nil),                 // 5: cairn.v1.ProvenChain
+	(*ListChainsRequest)(nil),           // 6: cairn.v1.ListChainsRequest
+	(*ListChainsResponse)(nil),          // 7: cairn.v1.ListChainsResponse
+	(*Record)(nil),                      // 8: cairn.v1.Record
+	(*GetRecordRequest)(nil),            // 9: cairn.v1.GetRecordRequest
+	(*GetRecordResponse)(nil),           // 10: cairn.v1.GetRecordResponse
+	(*ListRecordsRequest)(nil),          // 11: cairn.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),         // 12: cairn.v1.ListRecordsResponse
+	(*ListOutboxRequest)(nil),           // 13: cairn.v1.ListOutboxRequest
+	(*ListOutboxResponse)(nil),          // 14: cairn.v1.ListOutboxResponse
+	(*ChannelQuery)(nil),                // 15: cairn.v1.ChannelQuery
+	(*ChannelState)(nil),                // 16: cairn.v1.ChannelState
+	(*GetChannelsRequest)(nil),          // 17: cairn.v1.GetChannelsRequest
+	(*GetChannelsResponse)(nil),         // 18: cairn.v1.GetChannelsResponse
+	(*CheckpointChainRequest)(nil),      // 19: cairn.v1.CheckpointChainRequest
+	(*CheckpointChainResponse)(nil),     // 20: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionRequest)(nil),  // 21: cairn.v1.CheckpointPartitionRequest
+	(*CheckpointPartitionResponse)(nil), // 22: cairn.v1.CheckpointPartitionResponse
+	(*ReadOptions)(nil),                 // 23: cairn.v1.ReadOptions
+	(*Position)(nil),                    // 24: cairn.v1.Position
+	(*Chain)(nil),                       // 25: cairn.v1.Chain
+	(*OutboxEntry)(nil),                 // 26: cairn.v1.OutboxEntry
+	(*Error)(nil),                       // 27: cairn.v1.Error
+	(ChainKind)(0),                      // 28: cairn.v1.ChainKind
+	(Routing)(0),                        // 29: cairn.v1.Routing
 }
 var file_cairn_v1_read_proto_depIdxs = []int32{
-	20, // 0: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
-	21, // 1: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
-	22, // 2: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
+	23, // 0: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
+	24, // 1: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
+	25, // 2: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
 	2,  // 3: cairn.v1.GetChainResponse.proof:type_name -> cairn.v1.ChainProof
-	20, // 4: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	21, // 5: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
-	22, // 6: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
-	20, // 7: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
-	21, // 8: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
-	20, // 9: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
-	21, // 10: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
-	5,  // 11: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
-	20, // 12: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
-	21, // 13: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
-	23, // 14: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
-	24, // 15: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
-	25, // 16: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
-	12, // 17: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
-	20, // 18: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
-	21, // 19: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
-	13, // 20: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
-	26, // 21: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
-	26, // 22: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 4: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	24, // 5: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
+	5,  // 6: cairn.v1.GetChainsResponse.chains:type_name -> cairn.v1.ProvenChain
+	25, // 7: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
+	2,  // 8: cairn.v1.ProvenChain.proof:type_name -> cairn.v1.ChainProof
+	23, // 9: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	24, // 10: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
+	25, // 11: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
+	23, // 12: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
+	24, // 13: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
+	23, // 14: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
+	24, // 15: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
+	8,  // 16: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
+	23, // 17: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
+	24, // 18: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
+	26, // 19: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
+	27, // 20: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
+	28, // 21: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
+	15, // 22: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
+	23, // 23: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
+	24, // 24: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
+	16, // 25: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
+	29, // 26: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
+	29, // 27: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_read_proto_init() }
@@ -1512,15 +1698,15 @@ func file_cairn_v1_read_proto_init() {
 	}
 	file_cairn_v1_common_proto_init()
 	file_cairn_v1_ledger_proto_init()
-	file_cairn_v1_read_proto_msgTypes[4].OneofWrappers = []any{}
-	file_cairn_v1_read_proto_msgTypes[12].OneofWrappers = []any{}
+	file_cairn_v1_read_proto_msgTypes[7].OneofWrappers = []any{}
+	file_cairn_v1_read_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_read_proto_rawDesc), len(file_cairn_v1_read_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

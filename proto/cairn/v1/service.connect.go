@@ -42,6 +42,8 @@ const (
 	CairnServiceSubmitStreamProcedure = "/cairn.v1.CairnService/SubmitStream"
 	// CairnServiceGetChainProcedure is the fully-qualified name of the CairnService's GetChain RPC.
 	CairnServiceGetChainProcedure = "/cairn.v1.CairnService/GetChain"
+	// CairnServiceGetChainsProcedure is the fully-qualified name of the CairnService's GetChains RPC.
+	CairnServiceGetChainsProcedure = "/cairn.v1.CairnService/GetChains"
 	// CairnServiceListChainsProcedure is the fully-qualified name of the CairnService's ListChains RPC.
 	CairnServiceListChainsProcedure = "/cairn.v1.CairnService/ListChains"
 	// CairnServiceGetRecordProcedure is the fully-qualified name of the CairnService's GetRecord RPC.
@@ -94,6 +96,8 @@ type CairnServiceClient interface {
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error)
 	// GetChain returns a chain's current state.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
+	// GetChains is GetChain for several chains of one partition, at one position.
+	GetChains(context.Context, *GetChainsRequest) (*GetChainsResponse, error)
 	// ListChains returns one page of a partition's chains.
 	ListChains(context.Context, *ListChainsRequest) (*ListChainsResponse, error)
 	// GetRecord returns one record of a chain.
@@ -164,6 +168,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+CairnServiceGetChainProcedure,
 			connect.WithSchema(cairnServiceMethods.ByName("GetChain")),
+			connect.WithClientOptions(opts...),
+		),
+		getChains: connect.NewClient[GetChainsRequest, GetChainsResponse](
+			httpClient,
+			baseURL+CairnServiceGetChainsProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("GetChains")),
 			connect.WithClientOptions(opts...),
 		),
 		listChains: connect.NewClient[ListChainsRequest, ListChainsResponse](
@@ -271,6 +281,7 @@ type cairnServiceClient struct {
 	waitCredits         *connect.Client[WaitCreditsRequest, WaitCreditsResponse]
 	submitStream        *connect.Client[SubmitStreamRequest, SubmitStreamResponse]
 	getChain            *connect.Client[GetChainRequest, GetChainResponse]
+	getChains           *connect.Client[GetChainsRequest, GetChainsResponse]
 	listChains          *connect.Client[ListChainsRequest, ListChainsResponse]
 	getRecord           *connect.Client[GetRecordRequest, GetRecordResponse]
 	listRecords         *connect.Client[ListRecordsRequest, ListRecordsResponse]
@@ -315,6 +326,15 @@ func (c *cairnServiceClient) SubmitStream(ctx context.Context) (*connect.BidiStr
 // GetChain calls cairn.v1.CairnService.GetChain.
 func (c *cairnServiceClient) GetChain(ctx context.Context, req *GetChainRequest) (*GetChainResponse, error) {
 	response, err := c.getChain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetChains calls cairn.v1.CairnService.GetChains.
+func (c *cairnServiceClient) GetChains(ctx context.Context, req *GetChainsRequest) (*GetChainsResponse, error) {
+	response, err := c.getChains.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -464,6 +484,8 @@ type CairnServiceHandler interface {
 	SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error
 	// GetChain returns a chain's current state.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
+	// GetChains is GetChain for several chains of one partition, at one position.
+	GetChains(context.Context, *GetChainsRequest) (*GetChainsResponse, error)
 	// ListChains returns one page of a partition's chains.
 	ListChains(context.Context, *ListChainsRequest) (*ListChainsResponse, error)
 	// GetRecord returns one record of a chain.
@@ -530,6 +552,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		CairnServiceGetChainProcedure,
 		svc.GetChain,
 		connect.WithSchema(cairnServiceMethods.ByName("GetChain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cairnServiceGetChainsHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceGetChainsProcedure,
+		svc.GetChains,
+		connect.WithSchema(cairnServiceMethods.ByName("GetChains")),
 		connect.WithHandlerOptions(opts...),
 	)
 	cairnServiceListChainsHandler := connect.NewUnaryHandlerSimple(
@@ -638,6 +666,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceSubmitStreamHandler.ServeHTTP(w, r)
 		case CairnServiceGetChainProcedure:
 			cairnServiceGetChainHandler.ServeHTTP(w, r)
+		case CairnServiceGetChainsProcedure:
+			cairnServiceGetChainsHandler.ServeHTTP(w, r)
 		case CairnServiceListChainsProcedure:
 			cairnServiceListChainsHandler.ServeHTTP(w, r)
 		case CairnServiceGetRecordProcedure:
@@ -693,6 +723,10 @@ func (UnimplementedCairnServiceHandler) SubmitStream(context.Context, *connect.B
 
 func (UnimplementedCairnServiceHandler) GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetChain is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) GetChains(context.Context, *GetChainsRequest) (*GetChainsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetChains is not implemented"))
 }
 
 func (UnimplementedCairnServiceHandler) ListChains(context.Context, *ListChainsRequest) (*ListChainsResponse, error) {

@@ -24,12 +24,13 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\x8e\f\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xd4\f\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
 	"\fSubmitStream\x12\x1d.cairn.v1.SubmitStreamRequest\x1a\x1e.cairn.v1.SubmitStreamResponse(\x010\x01\x12A\n" +
-	"\bGetChain\x12\x19.cairn.v1.GetChainRequest\x1a\x1a.cairn.v1.GetChainResponse\x12G\n" +
+	"\bGetChain\x12\x19.cairn.v1.GetChainRequest\x1a\x1a.cairn.v1.GetChainResponse\x12D\n" +
+	"\tGetChains\x12\x1a.cairn.v1.GetChainsRequest\x1a\x1b.cairn.v1.GetChainsResponse\x12G\n" +
 	"\n" +
 	"ListChains\x12\x1b.cairn.v1.ListChainsRequest\x1a\x1c.cairn.v1.ListChainsResponse\x12D\n" +
 	"\tGetRecord\x12\x1a.cairn.v1.GetRecordRequest\x1a\x1b.cairn.v1.GetRecordResponse\x12J\n" +
@@ -57,86 +58,90 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*WaitCreditsRequest)(nil),          // 1: cairn.v1.WaitCreditsRequest
 	(*SubmitStreamRequest)(nil),         // 2: cairn.v1.SubmitStreamRequest
 	(*GetChainRequest)(nil),             // 3: cairn.v1.GetChainRequest
-	(*ListChainsRequest)(nil),           // 4: cairn.v1.ListChainsRequest
-	(*GetRecordRequest)(nil),            // 5: cairn.v1.GetRecordRequest
-	(*ListRecordsRequest)(nil),          // 6: cairn.v1.ListRecordsRequest
-	(*ListOutboxRequest)(nil),           // 7: cairn.v1.ListOutboxRequest
-	(*GetChannelsRequest)(nil),          // 8: cairn.v1.GetChannelsRequest
-	(*GetBlockRequest)(nil),             // 9: cairn.v1.GetBlockRequest
-	(*StreamBatchesRequest)(nil),        // 10: cairn.v1.StreamBatchesRequest
-	(*WatchChainRequest)(nil),           // 11: cairn.v1.WatchChainRequest
-	(*GetPaymentRequest)(nil),           // 12: cairn.v1.GetPaymentRequest
-	(*FindBlockRequest)(nil),            // 13: cairn.v1.FindBlockRequest
-	(*StreamStatementRequest)(nil),      // 14: cairn.v1.StreamStatementRequest
-	(*CheckpointChainRequest)(nil),      // 15: cairn.v1.CheckpointChainRequest
-	(*CheckpointPartitionRequest)(nil),  // 16: cairn.v1.CheckpointPartitionRequest
-	(*GetNetworkRequest)(nil),           // 17: cairn.v1.GetNetworkRequest
-	(*ListEpochChangesRequest)(nil),     // 18: cairn.v1.ListEpochChangesRequest
-	(*GetStatusRequest)(nil),            // 19: cairn.v1.GetStatusRequest
-	(*SubmitResponse)(nil),              // 20: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 21: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 22: cairn.v1.SubmitStreamResponse
-	(*GetChainResponse)(nil),            // 23: cairn.v1.GetChainResponse
-	(*ListChainsResponse)(nil),          // 24: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 25: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 26: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 27: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 28: cairn.v1.GetChannelsResponse
-	(*GetBlockResponse)(nil),            // 29: cairn.v1.GetBlockResponse
-	(*StreamBatchesResponse)(nil),       // 30: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 31: cairn.v1.WatchChainResponse
-	(*GetPaymentResponse)(nil),          // 32: cairn.v1.GetPaymentResponse
-	(*FindBlockResponse)(nil),           // 33: cairn.v1.FindBlockResponse
-	(*StreamStatementResponse)(nil),     // 34: cairn.v1.StreamStatementResponse
-	(*CheckpointChainResponse)(nil),     // 35: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 36: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 37: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 38: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 39: cairn.v1.GetStatusResponse
+	(*GetChainsRequest)(nil),            // 4: cairn.v1.GetChainsRequest
+	(*ListChainsRequest)(nil),           // 5: cairn.v1.ListChainsRequest
+	(*GetRecordRequest)(nil),            // 6: cairn.v1.GetRecordRequest
+	(*ListRecordsRequest)(nil),          // 7: cairn.v1.ListRecordsRequest
+	(*ListOutboxRequest)(nil),           // 8: cairn.v1.ListOutboxRequest
+	(*GetChannelsRequest)(nil),          // 9: cairn.v1.GetChannelsRequest
+	(*GetBlockRequest)(nil),             // 10: cairn.v1.GetBlockRequest
+	(*StreamBatchesRequest)(nil),        // 11: cairn.v1.StreamBatchesRequest
+	(*WatchChainRequest)(nil),           // 12: cairn.v1.WatchChainRequest
+	(*GetPaymentRequest)(nil),           // 13: cairn.v1.GetPaymentRequest
+	(*FindBlockRequest)(nil),            // 14: cairn.v1.FindBlockRequest
+	(*StreamStatementRequest)(nil),      // 15: cairn.v1.StreamStatementRequest
+	(*CheckpointChainRequest)(nil),      // 16: cairn.v1.CheckpointChainRequest
+	(*CheckpointPartitionRequest)(nil),  // 17: cairn.v1.CheckpointPartitionRequest
+	(*GetNetworkRequest)(nil),           // 18: cairn.v1.GetNetworkRequest
+	(*ListEpochChangesRequest)(nil),     // 19: cairn.v1.ListEpochChangesRequest
+	(*GetStatusRequest)(nil),            // 20: cairn.v1.GetStatusRequest
+	(*SubmitResponse)(nil),              // 21: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 22: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 23: cairn.v1.SubmitStreamResponse
+	(*GetChainResponse)(nil),            // 24: cairn.v1.GetChainResponse
+	(*GetChainsResponse)(nil),           // 25: cairn.v1.GetChainsResponse
+	(*ListChainsResponse)(nil),          // 26: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 27: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 28: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 29: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 30: cairn.v1.GetChannelsResponse
+	(*GetBlockResponse)(nil),            // 31: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 32: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 33: cairn.v1.WatchChainResponse
+	(*GetPaymentResponse)(nil),          // 34: cairn.v1.GetPaymentResponse
+	(*FindBlockResponse)(nil),           // 35: cairn.v1.FindBlockResponse
+	(*StreamStatementResponse)(nil),     // 36: cairn.v1.StreamStatementResponse
+	(*CheckpointChainResponse)(nil),     // 37: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 38: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 39: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 40: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 41: cairn.v1.GetStatusResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
 	1,  // 1: cairn.v1.CairnService.WaitCredits:input_type -> cairn.v1.WaitCreditsRequest
 	2,  // 2: cairn.v1.CairnService.SubmitStream:input_type -> cairn.v1.SubmitStreamRequest
 	3,  // 3: cairn.v1.CairnService.GetChain:input_type -> cairn.v1.GetChainRequest
-	4,  // 4: cairn.v1.CairnService.ListChains:input_type -> cairn.v1.ListChainsRequest
-	5,  // 5: cairn.v1.CairnService.GetRecord:input_type -> cairn.v1.GetRecordRequest
-	6,  // 6: cairn.v1.CairnService.ListRecords:input_type -> cairn.v1.ListRecordsRequest
-	7,  // 7: cairn.v1.CairnService.ListOutbox:input_type -> cairn.v1.ListOutboxRequest
-	8,  // 8: cairn.v1.CairnService.GetChannels:input_type -> cairn.v1.GetChannelsRequest
-	9,  // 9: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
-	10, // 10: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
-	11, // 11: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
-	12, // 12: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
-	13, // 13: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
-	14, // 14: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
-	15, // 15: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
-	16, // 16: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
-	17, // 17: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
-	18, // 18: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
-	19, // 19: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
-	20, // 20: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	21, // 21: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	22, // 22: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	23, // 23: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	24, // 24: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	25, // 25: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	26, // 26: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	27, // 27: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	28, // 28: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	29, // 29: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
-	30, // 30: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	31, // 31: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	32, // 32: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
-	33, // 33: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
-	34, // 34: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
-	35, // 35: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	36, // 36: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	37, // 37: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	38, // 38: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	39, // 39: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	20, // [20:40] is the sub-list for method output_type
-	0,  // [0:20] is the sub-list for method input_type
+	4,  // 4: cairn.v1.CairnService.GetChains:input_type -> cairn.v1.GetChainsRequest
+	5,  // 5: cairn.v1.CairnService.ListChains:input_type -> cairn.v1.ListChainsRequest
+	6,  // 6: cairn.v1.CairnService.GetRecord:input_type -> cairn.v1.GetRecordRequest
+	7,  // 7: cairn.v1.CairnService.ListRecords:input_type -> cairn.v1.ListRecordsRequest
+	8,  // 8: cairn.v1.CairnService.ListOutbox:input_type -> cairn.v1.ListOutboxRequest
+	9,  // 9: cairn.v1.CairnService.GetChannels:input_type -> cairn.v1.GetChannelsRequest
+	10, // 10: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
+	11, // 11: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
+	12, // 12: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
+	13, // 13: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
+	14, // 14: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
+	15, // 15: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
+	16, // 16: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
+	17, // 17: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
+	18, // 18: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
+	19, // 19: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
+	20, // 20: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
+	21, // 21: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	22, // 22: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	23, // 23: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	24, // 24: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	25, // 25: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
+	26, // 26: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	27, // 27: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	28, // 28: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	29, // 29: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	30, // 30: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	31, // 31: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	32, // 32: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	33, // 33: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	34, // 34: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
+	35, // 35: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
+	36, // 36: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
+	37, // 37: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	38, // 38: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	39, // 39: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	40, // 40: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	41, // 41: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	21, // [21:42] is the sub-list for method output_type
+	0,  // [0:21] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
