@@ -89,4 +89,5 @@ saves under 5% of the profile, and would let a node vote on a state that it has 
 
 Execution is half of a wipe's profile and two thirds of a restart's. A restart executes about 20 s of load: half of a 30 s tail,
 the savepoint's age and the downtime (estimated). Reaching 5 s needs a replay that does not copy and hash each
-intermediate state, or a shorter checkpoint interval.
+intermediate state, or a shorter checkpoint interval. [replay-by-chain.md](replay-by-chain.md) builds the first. It replaces the partial decoder
+and the prefetch of heads.

@@ -83,28 +83,27 @@ func (l *Ledger) replayChains(tail *Tail, chains []*tailChain) {
 type chainReplayer struct {
 	chain.Replayer
 	decoder protocol.BlockDecoder
+	reader  codec.Reader
+	effects []tailEffect
 	acks    []protocol.Ack
 }
 
+// replayChain ignores decoding errors, because AddBatch has decoded the same bytes.
 func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, error) {
-	r.acks = r.acks[:0]
-	err := tail.visitEffects(c, true, func(_ *chain.Context, encoded []byte) error {
-		reader := codec.NewReader(encoded)
-		r.acks = append(r.acks, protocol.Ack{})
-		r.acks[len(r.acks)-1].Decode(reader)
-		return reader.Finish()
-	})
-	if err = cmp.Or(err, r.Start(&c.worker.current, tail.ledger.pages, r.acks)); err != nil {
-		return chain.Packed{}, err
-	}
-	err = tail.visitEffects(c, false, func(context *chain.Context, encoded []byte) error {
-		reader := codec.NewReader(encoded)
-		block := r.decoder.DecodeTemporary(reader)
-		if err := reader.Finish(); err != nil {
-			return err
+	r.effects, r.acks = tail.listEffects(r.effects, c), r.acks[:0]
+	for _, effect := range r.effects {
+		if effect.isAck {
+			r.acks = append(r.acks, protocol.Ack{})
+			r.acks[len(r.acks)-1].Decode(codec.NewReader(tail.getEncoding(effect)))
 		}
-		return r.ApplyBlock(context, block, protocol.ComputeBlockHash(encoded))
-	})
+	}
+	err := r.Start(&c.worker.current, tail.ledger.pages, r.acks)
+	for _, effect := range r.effects {
+		if encoded := tail.getEncoding(effect); err == nil && !effect.isAck {
+			r.reader = *codec.NewReader(encoded)
+			err = r.ApplyBlock(tail.batches[effect.batchIndex].context, r.decoder.DecodeTemporary(&r.reader), protocol.ComputeBlockHash(encoded))
+		}
+	}
 	if err != nil {
 		return chain.Packed{}, err
 	}

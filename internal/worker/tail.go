@@ -2,6 +2,7 @@ package worker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -33,9 +34,9 @@ type tailBatch struct {
 // tailEffect locates an ack or a block in a batch. It has no pointer, since a tail has millions.
 type tailEffect struct {
 	batchIndex, start, end uint32
-	// next is the index of the chain's next effect.
-	next  uint32
-	isAck bool
+	// previous is the index of the chain's previous effect.
+	previous uint32
+	isAck    bool
 }
 
 // tailChain is a chain that the tail mentions, and the result of its replay.
@@ -94,28 +95,28 @@ func (t *Tail) addEffect(effect protocol.Effect) {
 	if int(index/tailEffectsPerArray) == len(t.effects) {
 		t.effects = append(t.effects, new([tailEffectsPerArray]tailEffect))
 	}
-	*t.getEffect(index) = tailEffect{batchIndex: uint32(len(t.batches)), start: uint32(effect.Start), end: uint32(effect.End), isAck: effect.IsAck}
-	if c.firstEffect == 0 {
-		c.firstEffect, t.changed = index, append(t.changed, c)
-	} else {
-		t.getEffect(c.lastEffect).next = index
+	*t.getEffect(index) = tailEffect{
+		batchIndex: uint32(len(t.batches)), start: uint32(effect.Start), end: uint32(effect.End), previous: c.lastEffect, isAck: effect.IsAck,
 	}
-	c.lastEffect = index
+	if c.lastEffect = index; c.firstEffect == 0 {
+		c.firstEffect, t.changed = index, append(t.changed, c)
+	}
 }
 
 func (t *Tail) getEffect(index uint32) *tailEffect {
 	return &t.effects[index/tailEffectsPerArray][index%tailEffectsPerArray]
 }
 
-// visitEffects calls visit, until it fails, for the acks or for the blocks of c.
-func (t *Tail) visitEffects(c *tailChain, areAcks bool, visit func(context *chain.Context, encoded []byte) error) error {
-	for index := c.firstEffect; index != 0; index = t.getEffect(index).next {
-		if effect := t.getEffect(index); effect.isAck == areAcks {
-			batch := &t.batches[effect.batchIndex]
-			if err := visit(batch.context, batch.body[effect.start:effect.end]); err != nil {
-				return err
-			}
-		}
+// listEffects returns the effects of c in order, in the memory of buffer.
+func (t *Tail) listEffects(buffer []tailEffect, c *tailChain) []tailEffect {
+	effects := buffer[:0]
+	for index := c.lastEffect; index != 0; index = t.getEffect(index).previous {
+		effects = append(effects, *t.getEffect(index))
 	}
-	return nil
+	slices.Reverse(effects)
+	return effects
+}
+
+func (t *Tail) getEncoding(effect tailEffect) []byte {
+	return t.batches[effect.batchIndex].body[effect.start:effect.end]
 }
