@@ -94,10 +94,11 @@ func (m *mapModel) listEntries(first, last []byte) (entries []Entry) {
 	return entries
 }
 
-func (m *mapModel) ApplyBatch(t *rapid.T) {
+// drawBatch applies its edits to m.expected.
+func (m *mapModel) drawBatch(t *rapid.T, maxEditCount int) *Batch {
 	var batch Batch
 	existing := m.listEntries(nil, nil)
-	for range rapid.IntRange(0, 40).Draw(t, "edit count") {
+	for range rapid.IntRange(0, maxEditCount).Draw(t, "edit count") {
 		key := keyGenerator.Draw(t, "key")
 		if len(existing) > 0 && rapid.Bool().Draw(t, "existing key") {
 			key = rapid.SampledFrom(existing).Draw(t, "entry").Key
@@ -110,9 +111,34 @@ func (m *mapModel) ApplyBatch(t *rapid.T) {
 			batch.Set(key, m.expected[string(key)])
 		}
 	}
+	return &batch
+}
+
+func (m *mapModel) ApplyBatch(t *rapid.T) {
 	var err error
-	m.current, err = m.current.Apply(&batch)
+	m.current, err = m.current.Apply(m.drawBatch(t, 40))
 	require.NoError(t, err)
+}
+
+func (m *mapModel) ApplyWithPageBuffer(t *rapid.T) {
+	var pageBuffer []byte
+	root := m.current.Embed()
+	for range 2 {
+		require.NoError(t, root.Apply(smallLayout, m.store, m.drawBatch(t, 2), &pageBuffer))
+	}
+	root.ClonePage()
+	clear(pageBuffer)
+	m.current = root.Open(smallLayout, m.store)
+}
+
+func (m *mapModel) RetainPath(t *rapid.T) {
+	key := keyGenerator.Draw(t, "retained key")
+	value, _, err := m.current.GetAndRetain(key)
+	require.NoError(t, err)
+	require.Equal(t, string(m.expected[string(key)]), string(value))
+	root := m.current.Embed()
+	_, _, err = root.Open(smallLayout, nil).Get(key)
+	require.NoError(t, err, "the path must need no source")
 }
 
 func (m *mapModel) DeleteRange(t *rapid.T) {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,34 @@ func TestReplayRestoresTheCheckpointSchedule(t *testing.T) {
 		require.Equal(t, n.reference.Status().OldestUncovered, n.subject.Status().OldestUncovered)
 		require.NoError(t, n.compareNodes(2*initialBalance))
 	}
+}
+
+func TestReplayRebuildsOutboxesFromUnfinishedAndLaterMessages(t *testing.T) {
+	n := newTestNetwork(t, 4, DefaultOptions())
+	n.submitPayment(0, 1)
+	n.submitPayment(0, 2)
+	n.next.Checkpoints = []protocol.ChainID{0}
+	n.certifyBatch(n.reference, 0, 0)
+	n.next.Messages = n.next.Messages[:1]
+	n.submitPayment(0, 1)
+	n.submitPayment(0, 3)
+	n.certifyBatch(n.reference, 0, 0)
+	n.next.Messages = n.next.Messages[:1]
+	n.certifyBatch(n.reference, 0, 0)
+	n.certifyBatch(n.reference, 5*time.Second, 0)
+	n.subject.loop.runUntilIdle()
+
+	n.subject.reopenLedger(1)
+	require.NoError(t, n.subject.replayToPivot())
+	require.Equal(t, n.reference.NextHeight(), n.subject.NextHeight())
+	sender, err := n.subject.ReadChain(0)
+	require.NoError(t, err)
+	var recipients []protocol.ChainID
+	require.NoError(t, sender.IterateOutbox(0, 0, func(entry *protocol.OutboxEntry) bool {
+		recipients = append(recipients, entry.Message.Recipient)
+		return true
+	}))
+	require.Equal(t, []protocol.ChainID{2, 3}, recipients)
 }
 
 func TestAlteredTailIsRejected(t *testing.T) {
