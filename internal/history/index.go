@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,13 +17,11 @@ import (
 
 const (
 	// formatVersion starts every key, so an index of another version reads as empty.
-	formatVersion = 1
+	formatVersion = 2
 	// A window ends at either limit. They bound the memory of Index.AddBatch and the
 	// batches that a Reader takes from the log.
 	maxWindowBytes   = 8 << 20
 	maxWindowBatches = 1024
-	// balanceChangeBytes is the size of the sum that precedes a chain's entries.
-	balanceChangeBytes = 8
 )
 
 // window describes the last of a run of batches that are indexed together.
@@ -50,14 +47,14 @@ type Index struct {
 
 	// The window that is being built.
 	open       window
-	chains     map[protocol.ChainID][]byte
+	chains     map[protocol.ChainID]*chainBuilder
 	batchCount int
 	byteCount  int
 }
 
 // OpenIndex opens the index of partition in engine, which partitions may share.
 func OpenIndex(engine storage.Engine, partition protocol.PartitionID) (*Index, error) {
-	index := &Index{engine: engine, partition: partition, chains: map[protocol.ChainID][]byte{}}
+	index := &Index{engine: engine, partition: partition, chains: map[protocol.ChainID]*chainBuilder{}}
 	count, err := searchFirst(0, math.MaxInt32, func(number int) (bool, error) {
 		_, err := index.readWindow(number)
 		if errors.Is(err, storage.ErrNotFound) {
@@ -88,14 +85,12 @@ func (x *Index) AddBatch(batch *protocol.CertifiedBatch) error {
 	for index := range batch.Body.Blocks {
 		block := &batch.Body.Blocks[index]
 		visitBlockEntries(header, block, &entry, func(entry *Entry) bool {
-			value := x.chains[block.Chain]
-			x.byteCount -= len(value)
-			if value == nil {
-				value = make([]byte, balanceChangeBytes, balanceChangeBytes+entry.Message.EncodedSize())
+			builder := x.chains[block.Chain]
+			if builder == nil {
+				builder = &chainBuilder{}
+				x.chains[block.Chain] = builder
 			}
-			binary.BigEndian.PutUint64(value, binary.BigEndian.Uint64(value)+uint64(entry.ComputeBalanceChange()))
-			value = entry.AppendTo(value)
-			x.chains[block.Chain], x.byteCount = value, x.byteCount+len(value)
+			x.byteCount += builder.addEntry(entry)
 			return true
 		})
 	}
@@ -110,7 +105,11 @@ func (x *Index) saveWindow() error {
 	number := int(x.windowCount.Load())
 	mutations := []storage.Mutation{{Key: x.encodeWindowKey(number), Value: codec.Encode(&x.open)}}
 	for _, id := range slices.Sorted(maps.Keys(x.chains)) {
-		mutations = append(mutations, storage.Mutation{Key: x.encodeChainKey(number, id), Value: x.chains[id]})
+		builder := x.chains[id]
+		mutations = append(mutations, storage.Mutation{Key: x.encodeChainKey(number, id), Value: codec.Encode(&builder.chainSummary)})
+		for part, entries := range builder.parts {
+			mutations = append(mutations, storage.Mutation{Key: x.encodePartKey(number, id, part), Value: entries})
+		}
 	}
 	if err := x.engine.Ingest(mutations); err != nil {
 		return fmt.Errorf("save the history index of partition %d up to batch %d: %w", x.partition, x.open.lastHeight, err)
@@ -129,6 +128,10 @@ func (x *Index) encodeChainKey(number int, id protocol.ChainID) []byte {
 	return binary.BigEndian.AppendUint64(x.encodeWindowKey(number), uint64(id))
 }
 
+func (x *Index) encodePartKey(number int, id protocol.ChainID, part int) []byte {
+	return binary.BigEndian.AppendUint32(x.encodeChainKey(number, id), uint32(part))
+}
+
 // readWindow returns a saved window. Window -1 ends at genesis.
 func (x *Index) readWindow(number int) (window, error) {
 	if number < 0 {
@@ -145,20 +148,40 @@ func (x *Index) readWindow(number int) (window, error) {
 	return *decoded, nil
 }
 
-// readEntries returns the sum of the balance changes of chain id in a saved window,
-// and a reader of its entries.
-func (x *Index) readEntries(number int, id protocol.ChainID) (protocol.Amount, *codec.Reader, error) {
+// readSummary returns the summary of chain id in a saved window. It is zero if the chain has no entry there.
+func (x *Index) readSummary(number int, id protocol.ChainID) (summary *chainSummary, err error) {
 	value, err := x.engine.Get(x.encodeChainKey(number, id))
-	reader := codec.NewReader(value)
 	if errors.Is(err, storage.ErrNotFound) {
-		return 0, reader, nil
+		return &chainSummary{}, nil
 	}
-	var change [balanceChangeBytes]byte
-	reader.ReadFixed(change[:])
-	if err = cmp.Or(err, reader.Err()); err != nil {
-		return 0, nil, fmt.Errorf("chain %d in window %d of the history index: %w", id, number, err)
+	if err == nil {
+		summary, err = codec.Decode[chainSummary](value)
 	}
-	return protocol.Amount(binary.BigEndian.Uint64(change[:])), reader, nil
+	if err != nil {
+		return nil, fmt.Errorf("chain %d in window %d of the history index: %w", id, number, err)
+	}
+	return summary, nil
+}
+
+// visitEntries calls visit for the entries of summary, which is that of chain id in a saved
+// window, until it returns false. It skips the parts that end before from.
+func (x *Index) visitEntries(number int, id protocol.ChainID, summary *chainSummary, from protocol.Timestamp, visit func(*Entry) bool,
+) (isStopped bool, err error) {
+	var entry Entry
+	for part, _ := slices.BinarySearch(summary.partEnds, from); part <= len(summary.partEnds); part++ {
+		encoded := summary.lastEntries
+		if part < len(summary.partEnds) {
+			if encoded, err = x.engine.Get(x.encodePartKey(number, id, part)); err != nil {
+				return true, fmt.Errorf("part %d of chain %d in window %d of the history index: %w", part, id, number, err)
+			}
+		}
+		for entries := codec.NewReader(encoded); entries.Remaining() > 0; {
+			if entry.Decode(entries); entries.Err() != nil || !visit(&entry) {
+				return true, entries.Err()
+			}
+		}
+	}
+	return false, nil
 }
 
 // searchFirst returns the lowest value in [start, end) for which the monotonic

@@ -68,25 +68,22 @@ func (r *Reader) scanIndex(id protocol.ChainID, from, to protocol.Timestamp, add
 		return last, false, err
 	}
 	last, err = r.Index.readWindow(first - 1)
-	var entry Entry
 	for number := first; err == nil && number < count && last.lastTimestamp < to; number, err = number+1, r.ReportProgress() {
 		next, err := r.Index.readWindow(number)
 		if err != nil || next.lastHeight > r.LastHeight {
 			return last, false, err
 		}
 		last = next
-		change, entries, err := r.Index.readEntries(number, id)
+		summary, err := r.Index.readSummary(number, id)
 		if err != nil {
 			return last, false, err
 		}
 		if addWindow != nil && number > first {
-			addWindow(change)
+			addWindow(summary.balanceChange)
 			continue
 		}
-		for entries.Remaining() > 0 {
-			if entry.Decode(entries); entries.Err() != nil || !visit(&entry) {
-				return last, true, entries.Err()
-			}
+		if isStopped, err := r.Index.visitEntries(number, id, summary, from, visit); isStopped {
+			return last, true, err
 		}
 	}
 	return last, last.lastTimestamp >= to, err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,6 +113,51 @@ func TestReaderAgreesWithAFullScan(t *testing.T) {
 		require.NoError(t, statement.VisitEntries(to, func(entry *Entry) bool { actual = append(actual, *entry); return true }))
 		require.Equal(t, expected, actual)
 	})
+}
+
+func TestIndexOfFormatVersion1IsRebuilt(t *testing.T) {
+	engine, windowKey := storage.NewMemoryEngine(nil), []byte{1, 0, 0, 0, 0, 0, 0}
+	require.NoError(t, engine.Ingest([]storage.Mutation{
+		{Key: windowKey, Value: codec.Encode(&window{maxWindowBatches, 1 + maxWindowBatches/3})},
+		{Key: binary.BigEndian.AppendUint64(windowKey, 0), Value: (&Entry{Timestamp: 1, Direction: Executed}).AppendTo(make([]byte, 8))},
+	}))
+	require.EqualValues(t, 1, extendIndex(t, engine, 0, 1).NextHeight())
+	listEntries := func(index *Index) (entries []Entry) {
+		addEntry := func(entry *Entry) bool { entries = append(entries, *entry); return true }
+		require.NoError(t, newTestReader(index, maxWindowBatches, 1).VisitEntries(0, 0, maxWindowBatches, addEntry))
+		return entries
+	}
+	require.Equal(t, listEntries(nil), listEntries(extendIndex(t, engine, maxWindowBatches, 1)))
+}
+
+type countingEngine struct {
+	storage.Engine
+	readBytes int
+}
+
+func (e *countingEngine) Get(key []byte) ([]byte, error) {
+	value, err := e.Engine.Get(key)
+	e.readBytes += len(value)
+	return value, err
+}
+
+func TestShortPeriodOfABusyChainReadsOnlyItsParts(t *testing.T) {
+	const creditsPerBatch = 50
+	engine := &countingEngine{Engine: storage.NewMemoryEngine(nil)}
+	index := extendIndex(t, engine, 0, 0)
+	body := &protocol.Body{Blocks: []protocol.Block{{Consumed: slices.Repeat([]protocol.Message{{Kind: protocol.MessageCredit}}, creditsPerBatch)}}}
+	for height := protocol.BatchHeight(1); height <= maxWindowBatches; height++ {
+		header := protocol.Header{Height: height, Timestamp: protocol.Timestamp(height)}
+		require.NoError(t, index.AddBatch(&protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body}))
+	}
+	reader := newTestReader(index, maxWindowBatches, 0)
+	for from := protocol.Timestamp(1); from <= maxWindowBatches; from++ {
+		entryCount := 0
+		engine.readBytes = 0
+		require.NoError(t, reader.VisitEntries(0, from, from+1, func(*Entry) bool { entryCount++; return true }))
+		require.Equal(t, creditsPerBatch, entryCount)
+		require.Less(t, engine.readBytes, 4*partBytes)
+	}
 }
 
 func TestPrunedRangeIsReported(t *testing.T) {
