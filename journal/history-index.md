@@ -12,6 +12,8 @@ Measured with `go test ./internal/history -bench Index`. Keys ascend with the wi
 The price is a second copy of each payment's fields, about 100 bytes (estimated). A quiet chain's statement also reads
 every window from its start until now, which is unmeasured over months of history.
 
+A busy chain's value is now split into parts of 32 KiB; see [old payments](reads-outside-the-loop.md#old-payments).
+
 There is no index by operation ID: the ID holds its time, and the operation executes within the time to live of it.
 Blocks hold no balance, so a statement counts back from the current one, using a sum stored per window.
 

@@ -231,9 +231,9 @@ On one machine, seeds 8502 to 8504 passed at the same commit with 24 faults each
 ### Review of 7d271d4
 
 The same model reviewed this commit and found no wrong answer: the chain versions are immutable, and are taken in one task with
-the position and the checks for P3 and P5. Two weaknesses remain.
+the position and the checks for P3 and P5. It found two weaknesses.
 
 | Finding | Result |
 |---|---|
-| A read outside the loop does not keep its version's pages from garbage collection. In a probe that delayed a channel query for 10 savepoint intervals while the chain changed, the query got a retryable `UNAVAILABLE`. The node took the missing page for corruption, refused the healthy chain, and repaired it within 1 s of virtual time. | Not fixed. It costs only time, and needs a read that outlasts the two retained savepoints. From the code, the other reads outside the loop have the same property. |
-| The loop still reads the head of each evicted chain that a request names, up to 1,000, with no time slice. | Not fixed. The cost was not measured. |
+| A read outside the loop does not keep its version's pages from garbage collection. In a probe that delayed a channel query for 10 savepoint intervals while the chain changed, the query got a retryable `UNAVAILABLE`. The node took the missing page for corruption, refused the healthy chain, and repaired it within 1 s of virtual time. | [Fixed](reads-outside-the-loop.md#reads-that-outlast-their-pages) for all reads: the read fails, and the chain keeps running. |
+| The loop still reads the head of each evicted chain that a request names, up to 1,000, with no time slice. | Fixed, for `ListChains` too: the loop only takes handles. The cost was not measured. |

@@ -17,6 +17,17 @@ go through the loop as before, so refusals have one implementation. A chain is d
 withdraws the ledger before it reports a failure (P3). A commit precedes every acknowledgement, and the ledger is published
 only past the signing fence (P5). The simulator checks peeked reads against both promises.
 
+### Reads that outlast their pages
+
+A version reads its stored pages on demand, and garbage collection deletes those that the two retained savepoints do not need. The node
+took every missing page for corruption.
+
+| Option | Verdict |
+|---|---|
+| Each read holds a lease that delays the collection | Not built. Every caller must release it, and a slow client would hold disk space. |
+| Verify the current version before refusing | Not built. It reads up to 2 GB, and delays a refusal that is due. |
+| A version knows its batch height | Chosen. A page that is missing while the oldest savepoint is above that height gives `ErrVersionExpired`. Every other bad page refuses the chain. |
+
 ## Lookups
 
 | Change | Gain by itself |
@@ -30,7 +41,7 @@ only past the signing fence (P5). The simulator checks peeked reads against both
 **Wrong guess.** I blamed decoding. It was 0.17 of 0.43 CPU-seconds in a profile of lookups, whose wall time was
 several times their CPU time. Only an execution trace showed the forwarding.
 
-## What remains
+## Threads
 
 A call that reads nothing now has nearly the p99 of a balance read, so the rest is scheduling. Go polls the network only when a
 thread is idle, or every 10 ms, and a batch occupies all threads. These are p99 ranges in ms, over JSON. "Before" is 2553d8b and
@@ -53,6 +64,43 @@ The node now has more threads than cores. With that (917dcfa), one validator of 
 | 2553d8b | 11.4, 10.1, 12.9 | 29.5, 18.3, 38.5 | 60.4, 33.0, 59.9 |
 | 917dcfa | 8.2, 8.1, 6.9 | 8.6, 8.8, 9.4 | 19.9, 24.4, 16.2 |
 
-Lookups still miss the goal. The next suspect is their direct reads, which share the disk with the log's writes.
+## The tail of a lookup
 
-A command cannot meet the goal: `cairn version` alone takes 13 to 23 ms.
+In a 10 s trace at 20,000 payments/s, the slowest 3% of lookups spent 5.4 ms in direct reads, including the wait for a core after them,
+2.5 ms running and 1.7 ms runnable. Garbage collection marked for 8% of the time, and 15 of those 24 lookups ended during it.
+
+Separate runs on the busy machine differed by more than any change. So a temporary patch switched between variants every 2 s within one
+run, with 800 to 1,100 calls per cell. A p99 then still varies by about 30%. Cells are p50 / p99 of a lookup in ms.
+
+| Variant | JSON | gRPC | Go client | Verdict |
+|---|---|---|---|---|
+| The kernel's time slice, 2.8 ms | 2.8 / 17.4 | 2.8 / 25.5 | 3.3 / 22.5 | |
+| 0.1 ms | 2.8 / 14.5 | 2.9 / 18.4 | 3.3 / 17.3 | No better than 0.5 |
+| **0.5 ms** | 2.7 / 12.4 | 2.8 / 20.4 | 3.2 / 17.8 | Kept. An empty call's p99 fell from 6.5 and 9.2 to 4.6 and 6.0. |
+| On disk: a new buffer per read; local blocks encoded and decoded again | 2.6 / 17.8 | 2.7 / 15.6 | 3.1 / 16.6 | |
+| **Reused buffers; blocks encoded only for a receipt** | 2.3 / 19.8 | 2.4 / 15.8 | 2.9 / 17.9 | Kept for its p50 |
+| The same two on tmpfs: before | 1.8 / 7.5 | 1.9 / 10.4 | 2.2 / 9.1 | |
+| after | 1.7 / 6.7 | 1.7 / 7.9 | 2.2 / 10.5 | |
+| after, with 12 threads instead of 6 | 1.8 / 9.7 | 1.7 / 14.5 | 2.3 / 12.0 | Not kept |
+| Direct reads, on a busier machine | 4.1 / 17.6 | 4.2 / 20.3 | 4.9 / 22.4 | |
+| The whole log in the page cache | 2.5 / 10.9 | 2.6 / 16.8 | 3.1 / 13.8 | Not kept. Every validator would read back all that it writes, to help only while that fits in memory. |
+
+The short slice cost nothing measurable at 35,000 payments/s: 3.13 against 3.25 cores, and a median second's p99 of 213 against 220 ms.
+
+**Wrong guess.** I planned an index that would read one block instead of its batch. Beside the load, a direct read of 8 KB took
+0.36 / 2.4 ms and one of 160 KB 0.46 / 2.8 ms, so it was not built. What remains is two dependent reads from a disk that also takes the
+log's fsyncs. Starting both at once needs fingerprints by operation ID, and helps only where one node hosts both partitions. It was not tried.
+
+## Old payments
+
+The benchmark's payments were at most 80 s old, which hid the largest gap. These are three to four minutes old, with `--outcome-retention 130s`, at
+8,000 payments/s. The validator has pruned them and asks an archive. One run each, with about 400 calls per cell. The last two ran at the same time, on the same 8 cores.
+
+| Version | JSON | gRPC | Go client |
+|---|---|---|---|
+| Before | 20.0 / 93 | 17.4 / 90 | 19.9 / 97 |
+| No fingerprint search for a payment that is older than the ring | 8.5 / 41 | 8.9 / 53 | 9.4 / 40 |
+| Also index values of 32 KiB | 6.9 / 25 | 6.7 / 23 | 7.1 / 26 |
+
+All 4,096 batches of the ring were later than such a payment, so validator and archive both read every false positive. The index held a
+merchant's window as one value of up to 8 MiB. Shorter windows would need no new format, but a statement reads every window of its period.
