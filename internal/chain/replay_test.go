@@ -98,3 +98,15 @@ func TestReplayRejectsAnAlteredRun(t *testing.T) {
 		l.requireReplayMatchesLeader(payerChain)
 	}
 }
+
+func TestReplayIgnoresAnOlderAck(t *testing.T) {
+	l := newTestLedger(t)
+	for range 3 {
+		l.executeBlock(payerChain, nil, l.newTransfer(payerChain, protocol.Leg{Recipient: merchantChain, Amount: 1}))
+	}
+	for _, sequence := range []protocol.Sequence{2, 1} {
+		l.applyAck(protocol.Ack{Sender: payerChain, Recipient: merchantChain, Sequence: sequence})
+	}
+	require.Len(t, l.listOutbox(payerChain), 1)
+	l.requireReplayMatchesLeader(payerChain)
+}

@@ -88,3 +88,12 @@ func TestReplayRefusesOnlyTheChainWithACorruptHead(t *testing.T) {
 	n.subject.loop.runUntilIdle()
 	require.NoError(t, n.compareNodes(2*initialBalance))
 }
+
+func TestChainThatStopsDuringReplayGetsNoVersion(t *testing.T) {
+	n := newNetworkWithTail(t)
+	n.subject.reopenLedger(1)
+	n.subject.loop.Post(func() { n.subject.disableChain(n.subject.registerWorker(n.subject.findWorker(1)), StateStopped, errWriteFailed) })
+	require.NoError(t, n.subject.replayToPivot())
+	require.True(t, n.subject.workers[1].current.IsZero())
+	require.Equal(t, []protocol.ChainID{0, 1}, n.subject.ListUncovered())
+}
