@@ -64,7 +64,7 @@ func (m *Machine) requestValidations() {
 		candidate.state = candidateValidating
 		validation := Validation{
 			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.isPrepared(candidate.hash),
-			IsVoteExpected: m.committee.isMember && m.hasBeenVoting(m.committee.self, expectedVoterWindows),
+			IsVoteExpected: m.isOwnVoteExpected(),
 			half:           protocol.GetMemberHalf(m.committee.self),
 		}
 		if m.config.Proposals.SplitMinOperations > 0 {

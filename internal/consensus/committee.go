@@ -133,13 +133,24 @@ func (m *Machine) hasBeenVoting(member protocol.MemberIndex, windowCount int) bo
 // isMarginExpected reports whether enough members are voting to wait for the
 // durability margin.
 func (m *Machine) isMarginExpected() bool {
-	votingCount := 0
+	return m.countMembers(m.isVoting) >= m.committee.record.Margin()
+}
+
+// isOwnVoteExpected reports whether a leader may wait for this node's vote: for split
+// checks, or because the members that have been voting for longer miss the margin.
+func (m *Machine) isOwnVoteExpected() bool {
+	isEstablished := func(member protocol.MemberIndex) bool { return m.hasBeenVoting(member, expectedVoterWindows) }
+	return m.committee.isMember && m.isVoting(m.committee.self) &&
+		(isEstablished(m.committee.self) || m.countMembers(isEstablished) < m.committee.record.Margin())
+}
+
+func (m *Machine) countMembers(condition func(protocol.MemberIndex) bool) (count int) {
 	for member := range protocol.MemberIndex(len(m.committee.keys)) {
-		if m.isVoting(member) {
-			votingCount++
+		if condition(member) {
+			count++
 		}
 	}
-	return votingCount >= m.committee.record.Margin()
+	return count
 }
 
 // IsChainBlocked reports whether too few voting members run chain for a quorum,

@@ -60,7 +60,7 @@ type Validation struct {
 	// Prepared reports that a quorum has already validated the batch. It has no
 	// Evidence and needs no check of proofs or owner signatures.
 	Prepared bool
-	// IsVoteExpected reports that leaders rely on this node, which has been active for some time.
+	// IsVoteExpected reports that the leader may wait for this node's vote even if it has a quorum.
 	IsVoteExpected bool
 
 	half      protocol.Half

@@ -48,19 +48,35 @@ func (n *testNode) submitTransfersFor(duration time.Duration) {
 	}
 }
 
-func TestOneSlowBatchDoesNotMakeLeadersRelyOnJoiner(t *testing.T) {
-	c, joiner := launchWithJoiner(t)
+// activateJoiner makes one batch so slow that joiner votes on it.
+func (c *testCluster) activateJoiner(joiner *testNode) {
 	slowNodes := c.findFollowersInHalf(0)
 	slowNodes[0].sendDelay, slowNodes[1].sendDelay = 300*time.Millisecond, 300*time.Millisecond
 	joiner.measureTransfer()
 	slowNodes[0].sendDelay, slowNodes[1].sendDelay = 0, 0
 	joiner.measureTransfer()
+}
+
+func TestOneSlowBatchDoesNotMakeLeadersRelyOnJoiner(t *testing.T) {
+	c, joiner := launchWithJoiner(t)
+	c.activateJoiner(joiner)
 	require.Equal(t, 7, joiner.follower.applied.Header.Leadership.Active.Count())
 
 	joiner.submitTransfersFor(4 * time.Second)
 
 	require.Equal(t, 6, joiner.follower.applied.Header.Leadership.Active.Count())
 	require.Less(t, joiner.measureTransfer(), 2*joiner.options.BatchInterval)
+}
+
+func TestActiveJoinerVotesPromptlyIfTheMarginNeedsIt(t *testing.T) {
+	c, joiner := launchWithJoiner(t)
+	c.findFollowersInHalf(0)[0].loop.Stop()
+	c.RunFor(5 * time.Second)
+
+	c.activateJoiner(joiner)
+
+	require.Equal(t, c.committee.Record.Margin(), joiner.follower.applied.Header.Leadership.Active.Count())
+	require.Less(t, joiner.measureTransfer(), joiner.options.Consensus.MarginWait)
 }
 
 func TestJoinerVotesPromptlyWhileTheQuorumNeedsIt(t *testing.T) {

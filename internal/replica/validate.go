@@ -25,8 +25,8 @@ func countSignatureGroups(signatureCount int) int {
 // queueValidation first handles the messages that wait for the loop. If they
 // certify the height, a node that has fallen behind saves the checks and the votes.
 // While the node's other partitions are still restoring, it waits longer, and so
-// spends its CPU time on a vote only if the quorum needs it. If that persists,
-// leaders come to rely on its votes, so it stops waiting. See journal/mass-recovery.md.
+// spends its CPU time on a vote only if the quorum needs it. It does not wait
+// once leaders rely on its votes. See journal/mass-recovery.md.
 func (r *Replica) queueValidation(proposal consensus.Validation) {
 	answerUnlessCertified := func() {
 		if proposal.Header.Height > r.machine.HighestCertificate().Header.Height {
