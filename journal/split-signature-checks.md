@@ -10,7 +10,7 @@ below). Safety needs only one correct member to check each.
 | Option | Share per voter | Result |
 |---|---|---|
 | Every voter checks all | 100% | Built: `replica.proposals.split_min_operations = 0` |
-| Assign each signature to 2f+1 members, so that any quorum has f+1 of them | 27/40 | Not built. It needs no new rule, but saves only a third. |
+| Assign each signature to 2f+1 members, so that any quorum has f+1 of them | 27/40 | It needs no new rule, but saves only a third. [Built later](mass-recovery.md) for the batches that cannot use halves. |
 | Two halves; the lock needs f+1 votes from each | 20/40 | Built, and the default |
 | Three groups | 13/40 | Impossible: a group of 13 cannot give 14 votes |
 
