@@ -7,4 +7,6 @@
 //	go test ./test/promises -v -timeout 0 -promises.seed $RANDOM -promises.faults 100
 //
 // The seed determines the network, the payments and the faults, but not their interleaving.
+// -promises.broadcast runs the vote routing of distant committees, and -promises.previous
+// checks an upgrade from the data directories of an older executable.
 package promises

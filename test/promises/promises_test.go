@@ -1,9 +1,12 @@
 package promises
 
 import (
+	"bytes"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"testing"
 	"time"
 
@@ -19,6 +22,8 @@ var (
 	faultCountFlag    = flag.Int("promises.faults", len(faultKinds), "number of faults; each kind occurs once before any repeats")
 	faultDurationFlag = flag.Duration("promises.duration", 2500*time.Millisecond, "longest duration of one fault")
 	rateFlag          = flag.Float64("promises.rate", 300, "payments per second")
+	broadcastFlag     = flag.Bool("promises.broadcast", false, "make validators send their votes to every member, as distant ones do")
+	previousFlag      = flag.String("promises.previous", "", "absolute path of an older cairn executable, which runs the faults first and leaves its data to this build")
 )
 
 const (
@@ -52,11 +57,22 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			spec.Archives, spec.Config.History.PruneWithoutArchive = 0, true
 		}
 	}
+	if *broadcastFlag {
+		spec.Config.Tuning.Set("replica.proposals.broadcast_round_trip_per_member", "1ns")
+	}
 	name := fmt.Sprintf("seed=%d,validators=%dx%d,partitions=%d,archives=%d", spec.Seed, spec.Validators, spec.NodesPerValidator, spec.CountPartitions(), spec.Archives)
 	t.Run(name, func(t *testing.T) {
 		network := harness.Launch(t, spec)
-		clients := startWorkload(t, network)
-		newFaultScheduler(t, network).injectFaults(*faultCountFlag)
+		var previous *faultScheduler
+		if *previousFlag != "" {
+			previous = relaunchWithExecutable(t, network, *previousFlag)
+		}
+		clients, faults := startWorkload(t, network), newFaultScheduler(t, network)
+		if previous != nil {
+			previous.injectFaults(*faultCountFlag)
+			faults.upgradeNodes()
+		}
+		faults.injectFaults(*faultCountFlag)
 		network.RequireCleanAudit(audit.Options{StateOnly: true})
 		clients.stopSubmissions()
 
@@ -69,10 +85,31 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		require.Positive(t, report.Counts.Votes)
 		if spec.Archives > 0 {
 			require.True(t, report.FromGenesis, "the archive must hold every batch")
+			clients.checkReceipts()
+			clients.checkStatements(&report.Ledger)
+		}
+		if *broadcastFlag {
+			requireBroadcastVotes(t, network)
 		}
 		clients.checkEvents()
 		checkBareQuorum(t, network)
 	})
+}
+
+// requireBroadcastVotes checks that the average vote reached more than two nodes.
+func requireBroadcastVotes(t *testing.T, network *harness.Network) {
+	distinct, receivedCount := map[string]bool{}, 0
+	for _, node := range network.ListValidatorNodes() {
+		content, err := os.ReadFile(node.GetPath(network.Spec.Config.Testing.TraceFile))
+		require.NoError(t, err)
+		for line := range bytes.Lines(content) {
+			var record struct{ Vote json.RawMessage }
+			if json.Unmarshal(line, &record) == nil && record.Vote != nil {
+				distinct[string(record.Vote)], receivedCount = true, receivedCount+1
+			}
+		}
+	}
+	require.Greater(t, receivedCount, 2*len(distinct), "votes must have been broadcast")
 }
 
 // checkBareQuorum stops f validators, so that a payment needs the vote of each other one.

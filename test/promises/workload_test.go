@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,8 @@ type workload struct {
 	endSchedule context.CancelFunc
 	submitters  sync.WaitGroup
 	events      eventRecord
+
+	provenReadCount atomic.Int64
 }
 
 func startWorkload(t *testing.T, network *harness.Network) *workload {
@@ -64,6 +67,7 @@ func startWorkload(t *testing.T, network *harness.Network) *workload {
 	w.load = loadgen.Start(t.Context(), target, payments, loadgen.Options{Wait: client.WaitCredited, History: w.history, ReadInterval: readInterval})
 	w.submitters.Go(w.publishEvents)
 	w.submitters.Go(w.scheduleRetriedPayments)
+	w.startChainReaders()
 	return w
 }
 
@@ -74,6 +78,7 @@ func (w *workload) stopSubmissions() {
 	require.Positive(w.t, w.load.Wait().Credited)
 	w.submitters.Wait()
 	require.NoError(w.t, w.history.Close())
+	require.Positive(w.t, w.provenReadCount.Load())
 
 	counts := map[string]int{}
 	w.forEachPayment(func(payment *loadhistory.Payment) {
@@ -86,7 +91,7 @@ func (w *workload) stopSubmissions() {
 			assert.GreaterOrEqual(w.t, age, w.Spec.OutcomeRetention, "the outcome of %+v was dropped early", *payment)
 		}
 	})
-	w.t.Logf("results %v", counts)
+	w.t.Logf("results %v, %d proven GetChains calls", counts, w.provenReadCount.Load())
 }
 
 func (w *workload) forEachPayment(visit func(*loadhistory.Payment)) {
