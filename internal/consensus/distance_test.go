@@ -108,6 +108,7 @@ func TestVotesForAnotherProposalCertifyNothing(t *testing.T) {
 	other.header.BodyHash = sha256.Sum256(nil)
 	deliverVotes(t, c.nodes, voter, protocol.PhaseCommit, other)
 	require.NoError(t, deliverMessage(c.findLeader(), voter, proposal))
+	require.Zero(t, voter.machine.round.commits.senders.Count())
 	require.Empty(t, voter.machine.TakeOutput().Certified)
 }
 

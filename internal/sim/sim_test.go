@@ -24,6 +24,17 @@ var (
 	shouldTrace = flag.Bool("sim.trace", false, "print the nodes' logs; use with -sim.count=1")
 )
 
+// runSeedVariants is Run, preceded by a run without distant nodes if seed draws any.
+func runSeedVariants(seed uint64, trace io.Writer) (Report, error) {
+	if drawn := drawScenario(rand.New(rand.NewPCG(seed, 1))); drawn.distantCount > 0 {
+		drawn.distantCount = 0
+		if report, err := newSimulation(seed, drawn, trace).runScenario(); err != nil {
+			return report, fmt.Errorf("without distant nodes: %w", err)
+		}
+	}
+	return Run(seed, trace)
+}
+
 func TestSeedRange(t *testing.T) {
 	var trace io.Writer
 	if *shouldTrace {
@@ -35,7 +46,7 @@ func TestSeedRange(t *testing.T) {
 	totals := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
-			report, err := Run(seed, trace)
+			report, err := runSeedVariants(seed, trace)
 			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -63,7 +74,7 @@ func TestRunDependsOnlyOnSeed(t *testing.T) {
 	}
 }
 
-// TestSeedsThatFailed runs the seeds in testdata/failed-seeds.txt, also without their distant nodes.
+// TestSeedsThatFailed runs the seeds in testdata/failed-seeds.txt.
 func TestSeedsThatFailed(t *testing.T) {
 	content, err := os.ReadFile("testdata/failed-seeds.txt")
 	require.NoError(t, err)
@@ -72,11 +83,8 @@ func TestSeedsThatFailed(t *testing.T) {
 			t.Parallel()
 			seed, err := strconv.ParseUint(field, 10, 64)
 			require.NoError(t, err)
-			drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
-			for _, drawn.distantCount = range slices.Compact([]int{0, drawn.distantCount}) {
-				_, err = newSimulation(seed, drawn, nil).runScenario()
-				require.NoError(t, err)
-			}
+			_, err = runSeedVariants(seed, nil)
+			require.NoError(t, err)
 		})
 	}
 }
