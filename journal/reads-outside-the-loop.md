@@ -104,3 +104,16 @@ The benchmark's payments were at most 80 s old, which hid the largest gap. These
 
 All 4,096 batches of the ring were later than such a payment, so validator and archive both read every false positive. The index held a
 merchant's window as one value of up to 8 MiB. Shorter windows would need no new format, but a statement reads every window of its period.
+
+## Result
+
+p99 in ms at 20,000 payments/s, in alternating runs on a busy machine. The new version also has changes that do not concern reads.
+
+| | JSON | gRPC | Go client | Settlement |
+|---|---|---|---|---|
+| Lookup, 4073b54 | 16.3, 12.4, 11.2 | 22.1, 15.1, 17.3 | 17.3, 15.6, 12.8 | 267, 211, 224 |
+| Lookup, now | 12.3, 12.6, 12.1 | 10.7, 15.3, 14.9 | 12.3, 16.5, 15.1 | 192, 218, 195 |
+| Balance, 4073b54 | 7.7, 6.1, 6.0 | 12.5, 8.7, 8.6 | 14.0, 11.8, 9.8 | |
+| Balance, now | 5.1, 6.1, 5.6 | 8.8, 10.1, 10.3 | 8.8, 13.8, 11.6 | |
+
+For recent payments, the gain is within the spread of these runs, and the goal is met only at 10,000 payments/s. The reused buffers hold at most 8 MiB.
