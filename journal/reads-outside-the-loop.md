@@ -67,10 +67,10 @@ The node now has more threads than cores. With that (917dcfa), one validator of 
 ## The tail of a lookup
 
 In a 10 s trace at 20,000 payments/s, the slowest 3% of lookups spent 5.4 ms in direct reads, including the wait for a core after them,
-2.5 ms running and 1.7 ms runnable. Garbage collection marked for 8% of the time, and 15 of those 24 lookups ended during it.
+2.5 ms running and 1.7 ms runnable. Garbage collection marked for 8% of the time, and 12 of those 24 lookups ended during it.
 
 Separate runs on the busy machine differed by more than any change. So a temporary patch switched between variants every 2 s within one
-run, with 800 to 1,100 calls per cell. A p99 then still varies by about 30%. Cells are p50 / p99 of a lookup in ms.
+run, with about 30 s of calls per variant. A p99 then still varies by about 30%. Cells are p50 / p99 of a lookup in ms.
 
 | Variant | JSON | gRPC | Go client | Verdict |
 |---|---|---|---|---|
@@ -94,7 +94,7 @@ log's fsyncs. Starting both at once needs fingerprints by operation ID, and help
 ## Old payments
 
 The benchmark's payments were at most 80 s old, which hid the largest gap. These are three to four minutes old, with `--outcome-retention 130s`, at
-8,000 payments/s. The validator has pruned them and asks an archive. One run each, with about 400 calls per cell. The last two ran at the same time, on the same 8 cores.
+8,000 payments/s. The validator has pruned them and asks an archive. One run each, with 18 to 22 s of calls. The last two ran at the same time, on the same 8 cores.
 
 | Version | JSON | gRPC | Go client |
 |---|---|---|---|
@@ -112,7 +112,7 @@ p99 in ms at 20,000 payments/s, in alternating runs on a busy machine. The new v
 | | JSON | gRPC | Go client | Settlement |
 |---|---|---|---|---|
 | Lookup, 4073b54 | 16.3, 12.4, 11.2 | 22.1, 15.1, 17.3 | 17.3, 15.6, 12.8 | 267, 211, 224 |
-| Lookup, now | 12.3, 12.6, 12.1 | 10.7, 15.3, 14.9 | 12.3, 16.5, 15.1 | 192, 218, 195 |
+| Lookup, now | 12.3, 12.6, 12.1 | 10.7, 15.3, 14.9 | 12.3, 16.4, 15.1 | 192, 218, 195 |
 | Balance, 4073b54 | 7.7, 6.1, 6.0 | 12.5, 8.7, 8.6 | 14.0, 11.8, 9.8 | |
 | Balance, now | 5.1, 6.1, 5.6 | 8.8, 10.1, 10.3 | 8.8, 13.8, 11.6 | |
 
