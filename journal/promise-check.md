@@ -237,3 +237,56 @@ the position and the checks for P3 and P5. It found two weaknesses.
 |---|---|
 | A read outside the loop does not keep its version's pages from garbage collection. In a probe that delayed a channel query for 10 savepoint intervals while the chain changed, the query got a retryable `UNAVAILABLE`. The node took the missing page for corruption, refused the healthy chain, and repaired it within 1 s of virtual time. | [Fixed](reads-outside-the-loop.md#reads-that-outlast-their-pages) for all reads: the read fails, and the chain keeps running. |
 | The loop still reads the head of each evicted chain that a request names, up to 1,000, with no time slice. | Fixed, for `ListChains` too: the loop only takes handles. The cost was not measured. |
+
+## The check after replay by chain, exemptions and broadcast votes
+
+A model that wrote none of the product read the changes after 4073b54 to the replay, the reused buffers, consensus, the transport, the client,
+the read API and the history index. It found no wrong answer, panic or stall. All figures are measured, on 8 cores that several runs shared.
+
+### Added promises
+
+P1 to P5, F1 to F3 and the fault model are unchanged.
+
+| Promise | Source | Check |
+|---|---|---|
+| `GetChains` answers in the request's order, with valid proofs, and keeps P2, P3 and P5 | api.md | Every node is read every 200 ms, with and without proofs. The answers without proofs enter the audited history. |
+| An expired version gives a retryable error | architecture.md | No node calls a chain unknown. Only the author's test in `api` forces an expiry. |
+| A replay by chain gives the state of a replay by batch | bootstrap.md | `equal_hashes` and `outboxes` after the restarts and wipes |
+| Broadcast votes change only latency | consensus.md | `-promises.broadcast`, which also requires that the average vote reached more than two nodes |
+| Receipts and statements are complete with the new index; consecutive periods leave no gap | payments.md, statements.md | Now in `test/promises`: up to 144 receipts, and three chains' statements in 16 periods |
+| Data directories of 4073b54 open without a restore | Requirement | `-promises.previous`: the older build runs the faults, all its nodes are killed under load, and this build continues. The audit starts at genesis. |
+| Exemptions let no forged signature through | consensus.md | Review; only the author's tests in `consensus` and `sim` |
+| A client picks a near node and resubmits in order; connections warm up | api.md, backlogs.md, transport.md | Every payment has a final result. The choice, the order and the padding have only their authors' tests. |
+
+Each new check detected a mutation.
+
+| Mutation | Detected by |
+|---|---|
+| `GetChains` adds 1 to a balance | `equal_hashes` |
+| `GetChains` proves the wrong block | The proof check |
+| The index reads the wrong part | The receipts, with 40 faults. A run with 18 passed, probably because it ended before the first window of 1,024 batches. The default run is that short too. |
+| A statement ignores the sums of whole windows | The opening balances, with 60 faults |
+| Votes are never broadcast | The count of recipients |
+| The key of a head changes between the builds | No node becomes ready after the upgrade |
+
+### Runs on one machine
+
+| Commit | Seed and flags of `test/promises` | Result |
+|---|---|---|
+| 50835d2 | 9101, 24 faults; 9102, 24 faults, broadcast | Passed |
+| 50835d2 | 9103 (no archive, 1,000 payments/s) and 9104, 12 faults before and after an upgrade | Passed |
+| 48e56c6 | 9105, 28 faults before and after an upgrade, 1,000 payments/s | Passed |
+| 48e56c6 | 9106, 36 faults, broadcast, 2,000 payments/s | Passed |
+| 48e56c6 | 9107, 24 faults, broadcast, `-race` | Passed, with no race report |
+| 48e56c6 | 200 simulator seeds from 91000000 | Passed |
+
+Payments expired in the broadcast runs, which suggested a stall. That guess was wrong: side by side, seed 9106 expired 9,211 payments
+with broadcast and 7,344 without, mostly at the same faults.
+
+The scripts for separate machines were written again, and ran on loopback at 800 payments/s.
+
+| Seed | Result |
+|---|---|
+| 9201 | The audit passed. The event check **failed** by an error in the script: the burst used a relay, and all 966 extra events were its payments. The burst now uses none, as in run 3. |
+| 9202, beside the run with `-race` and a third network | Passed, but with only 1,123 batches, and 111,147 payments expired. |
+| 9202, alone | Passed, with 17,556 batches and no expiry. It used about 80% of the 8 cores, so the previous run was short of CPU time. |

@@ -90,3 +90,26 @@ timing programs in `test/measurements`. No seed, timeout or limit of an assertio
 | `test/operations/deploy_linux_test.go`, `test/scenarios/disk_linux_test.go`, `offline/offline_test.go`, `worker/harness_test.go` | Setup moved to helpers, with the same values. |
 | `consensus/node_test.go`, `delivery/service_test.go`, `eventloop`, `offline/archive_test.go`, `replica`, `statesync` fixtures, `sim/faults.go` | New signatures, one flush and one counter. |
 | `sim/committee.go`: the operator no longer waits for a retired node to recover, after seed 20011817 failed | The test was wrong: a retired node never becomes ready, so the change was never submitted. As strict: no check or timeout changed, and the seed is now a regression seed. Without the change, the seed ends with every node ready and the newest one retired. With it, the seed detects the mutation that drops this committee change. |
+
+## Changes after 4073b54
+
+A model that wrote none of these changes, except the last row, read the diff of every existing test file and of the simulator, apart from the
+timing programs in `test/measurements`. No seed, timeout or limit of an assertion changed. One workload became weaker, and was restored.
+
+| Change | Verdict |
+|---|---|
+| `sim`, 1d74426: half of the seeds broadcast their votes | **Weaker.** Those seeds of `TestSeedRange` no longer ran with votes through the leader. Since 3a9e9d0 they run both ways, as the regression seeds do. The new draw is the scenario's last, so it shifts no other. Seeds 0 and 1, which the forgery and checker tests use, draw no distant node (measured). |
+| `sim`: `forgesWithoutSplit` | The same by default. It adds a test of the exemptions. |
+| `consensus/checker_test.go`: a quorum of broadcast prepare votes counts as a lock | As strict. A member may now hold a lock that it never sends, and the rule applies only to votes with several recipients, which no earlier test sends. |
+| `consensus/node_test.go`: every certificate that a node outputs is checked for a fork | Stricter. |
+| `consensus/cluster_test.go`, `replica/harness_test.go`: delays, round trip times and committee size | The same. The defaults are the former values, and no random draw was added. |
+| `worker/harness_test.go`: a restart replays through `ReplayTail` | As strict. It follows the product, and the crashes and assertions are unchanged. |
+| `chain`: each checkpoint and each step of the model also replays the chain's run | Stricter. |
+| `api/read_test.go`: the loop may make no store read, instead of one | Stricter. |
+| `api/fingerprint_test.go`: a send time before the ring gives no candidates | The behavior changed. The assertions are as exact, and cover both sides of the boundary. |
+| `protocol`: `TestPartialBodyOmitsExactlyTheSelectedChains` was deleted; `storage/prefetch_test.go` expects no heads | Those features were removed. `scan_test.go` and the fuzz target cover the scan that replaces the first. |
+| `localnet`: the test of reserved ports | Moved to `ports_test.go`. |
+| `merkle/map_test.go`: two more actions in the model | The former actions and their ranges remain. |
+| `client`, `codec`, `history`, `protocol/extract_test.go`, `storage/log_test.go`, `test/clientapi` | Added assertions or tests. |
+| `delivery` and `statesync` fixtures, `chain/snapshot_test.go` | New signatures. |
+| `test/promises`, 48e56c6: `GetChains` readers, receipts, statements and two flags | Additions with their own random streams. The payments, faults and earlier assertions are unchanged. |
