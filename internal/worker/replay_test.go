@@ -92,7 +92,9 @@ func TestReplayRefusesOnlyTheChainWithACorruptHead(t *testing.T) {
 func TestChainThatStopsDuringReplayGetsNoVersion(t *testing.T) {
 	n := newNetworkWithTail(t)
 	n.subject.reopenLedger(1)
-	n.subject.loop.Post(func() { n.subject.disableChain(n.subject.registerWorker(n.subject.findWorker(1)), StateStopped, errWriteFailed) })
+	n.subject.loop.Post(func() {
+		n.subject.disableChain(n.subject.registerWorker(n.subject.findWorker(1)), StateStopped, errWriteFailed)
+	})
 	require.NoError(t, n.subject.replayToPivot())
 	require.True(t, n.subject.workers[1].current.IsZero())
 	require.Equal(t, []protocol.ChainID{0, 1}, n.subject.ListUncovered())
