@@ -290,3 +290,33 @@ The scripts for separate machines were written again, and ran on loopback at 800
 | 9201 | The audit passed. The event check **failed** by an error in the script: the burst used a relay, and all 966 extra events were its payments. The burst now uses none, as in run 3. |
 | 9202, beside the run with `-race` and a third network | Passed, but with only 1,123 batches, and 111,147 payments expired. |
 | 9202, alone | Passed, with 17,556 batches and no expiry. It used about 80% of the 8 cores, so the previous run was short of CPU time. |
+
+### Separate machines
+
+The same model ran the check once at e638020, with new seeds, and it passed. The machines, network and schedule were those of run 3,
+and the clients also called `GetChains`. The script now asks `/readyz` whether a node is still stopped 2 s after its disk was freed;
+`fail_stop` checks its reads.
+
+| | Run 4 |
+|---|---|
+| Commit; seed | e638020; 8601 |
+| Random power losses: one validator, all, the archive | 2, 0, 0 |
+| Random pauses, partitions, wipes, rollbacks | 3, 4 (1 one-way), 2, 3 |
+| Epoch changes | 6 |
+| Operations; consumed messages | 735,716; 1,059,788 |
+| Client reads; proven `GetChains` calls; traced votes | 146,459; 8,555; 303,626 |
+| Audit checks passed; payments in flight | 9 of 9; 0 |
+| Receipts that agree | 142 of 142 |
+| Statements, events, 909 two-leg transfers, `archive verify` | Passed |
+| Payments of the burst that were credited | 200,000 of 200,000, in 6.9 s |
+| Most whole seconds without any credit | 14, with delivery held for 15 s |
+| Retries answered `outcome_unknown`; expired payments | 4; 0 |
+
+No node panicked, and only the two full disks caused errors in the logs. `cairn committee submit` refused two attempts
+because no validator was ready.
+
+Before that, the same commit passed on one machine: the scripts with seed 9203, and `test/promises` with seeds 8602 (24 faults, broadcast),
+8603 (upgrade, no archive) and 8604 (24 faults, 4,000 payments/s, no archive).
+
+The machines were in one site, with the default threshold for broadcasts. Broadcast votes were therefore checked under faults only on
+loopback and in the simulator, and the TCP warm-up in no run.
