@@ -118,7 +118,10 @@ func (r *Replica) abandonFetchSource(source protocol.PublicKey) {
 	fetcher.source, fetcher.deadline = protocol.PublicKey{}, time.Time{}
 	if fetcher.untried != nil && len(fetcher.untried) == 0 {
 		fetcher.untried, fetcher.deadline = nil, r.config.Loop.Now().Add(r.options.FetchTimeout/10)
-		fetcher.failedPasses++
+		// A restore that has yet to search may make the batch unnecessary, so this is no halt.
+		if !r.stateSync.IsAwaitingSlot() {
+			fetcher.failedPasses++
+		}
 	}
 }
 

@@ -3,11 +3,13 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -66,4 +68,23 @@ func TestPartitionHaltsWhileNoPeerHasACertifiedBatch(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, certified, batch.Certificate.Header)
 	}
+}
+
+func TestWaitingForARestoreSlotIsNoHalt(t *testing.T) {
+	restoreSlots := 1
+	c := launchCluster(t, func(config *Config) {
+		config.PruneWithoutArchive, config.RestoreBudget = true, statesync.NewBudget(restoreSlots, 4, 2)
+	})
+	lagging := c.nodes[3]
+	lagging.loop.Stop()
+	c.RunFor(2 * time.Minute)
+	require.Greater(t, c.nodes[0].Status().FirstLogHeight, lagging.follower.nextHeight)
+
+	restoreSlots = 0
+	lagging.restartProcess()
+	c.RunFor(virtualTimeout)
+
+	require.True(t, lagging.stateSync.IsAwaitingSlot())
+	require.NoError(t, lagging.Status().Err)
+	require.False(t, lagging.Status().Serving)
 }

@@ -54,6 +54,9 @@ func (s *Service) Restore(callbacks RestoreCallbacks) {
 	s.waitForRestoreSlot(s.restore)
 }
 
+// IsAwaitingSlot reports whether a restore waits for those of the node's other partitions.
+func (s *Service) IsAwaitingSlot() bool { return s.restore != nil && s.restore.isAwaitingSlot }
+
 // CancelRestore ends the current restore, if any, without a callback.
 func (s *Service) CancelRestore() {
 	if s.restore != nil && s.restore.download != nil {
