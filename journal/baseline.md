@@ -39,3 +39,15 @@ and 7.70 s and 14,580 to 21,600. Its CPU time per payment was 45 to 53 us at cap
 - The capacity was held for 20 s instead of 120 s, to fit six searches into the time available.
 - Four validators do not split signature checks, so that change has no part in these figures.
 - The plain write of 2.1 GB took 1.0 to 6.9 s on the shared disk, so it is no useful reference here.
+
+## Against e638020
+
+The full workload at 30,000 payments/s, with each of 4 validators pinned to 4 cores; the command is in
+[the docs](../docs/performance-single-machine.md#rejoin-and-capacity). Figures are measured, alternately, on an otherwise idle VM. All six audits passed. No run of `baseline` is valid, and
+all of e638020 are.
+
+| | `baseline` | e638020 |
+|---|---|---|
+| Rejoin, s | 26.5, 16.3, 18.4 | 7.7, 6.9, 6.6 |
+| Worst window's p99, ms | 11,418; 4,250; 1,830 | 302; 242; 278 |
+| Joiner's peak memory, GB | 3.5, 3.4, 3.2 | 1.9, 1.9, 1.8 |

@@ -80,3 +80,9 @@ handled ahead of waiting votes, so every round timed out. Commit b39972e removes
 In `make test` on two cores, one of 29 joiners hit a nil pointer. `sendRequest` checked the request's timeout at once, and
 that check also created the timer. A process that was descheduled for the whole timeout in between cancelled a timer that
 did not exist. The timer is now created unconditionally. The simulator cannot find this, because its clock stands still within a task.
+
+## A false halt while waiting to restore
+
+Two of three rejoin benchmarks with a checkpoint interval of 1 s ended with "partition is halted: no reachable peer has it", on the validator that the benchmark had briefly stopped. We reproduced
+that with one restore slot, also at 4073b54. The peers had pruned the node's next batches, and a partition that waited 2 s for a slot counted its failed fetches as a halt. It recovered by
+itself, but the message sends an operator after lost data. Such fetches no longer count; see `TestWaitingForARestoreSlotIsNoHalt`. The simulator had not reported it.

@@ -43,6 +43,20 @@ alternating runs on a machine with a load average of 15 to 35. Each series has i
 another process has just freed it. That confused series 1 and 2, so series 3 pauses between runs. A lower `gc_percent` touches 1.3 GB instead of 2.2 GB and spends the
 saving on marking.
 
+## Under load
+
+All **measured** at 30,000 payments/s with 2 GB. The later commits also have signature exemptions and paced serving.
+
+| Set-up | Before | After |
+|---|---|---|
+| Restart, 4 pinned validators on one idle VM, alternating (4073b54, 6c2f7a2) | 5.5, 5.5; 5.1, 4.2; 4.2, 5.4 s | 3.2, 3.2; 2.9, 2.8; 3.1, 3.8 s |
+| Its CPU time | 14.8 to 19.8 s | 9.5 to 11.4 s |
+| Wipe, 7 VMs of 4 cores; other VMs each time | 17.8, 17.3, 21.3 s | 15.7, 14.6, 15.4 s |
+
+An alternating comparison of wipes with 7 pinned validators is not usable. The VM's host withheld up to half of its CPU time, and three of the six runs, of both versions, never drained their backlog.
+
+Of 13 mutations of the new code, the tests detect 11. The other two remove the learning of committee changes from the tail, and the wait until they are stored.
+
 ## Execution in batch order
 
 The same work tried to make a voter cheaper. Four versions of `BenchmarkVoter` shared each of four cores, so that they had the same noise. Figures are **measured** CPU seconds for

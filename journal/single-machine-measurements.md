@@ -56,7 +56,8 @@ The recovery figure in the docs therefore describes the network, with clients th
 
 Its most efficient setting of those tried was one shard over UDP: 3,331 payments per CPU-second at committee size 4, against
 2,466 over TCP and 2,401 with four shards (one run each). Four shards at size 40 did not finish in seven minutes. The ratios
-in the docs are for 9fc58d1, and use FastPay's best of all runs. An earlier version of Cairn reached 7,244 to 9,006 with 4 validators and 16,438 to
+in the docs are for e638020, and use FastPay's best of all runs. They fell from 2.3x and 15.6x at 9fc58d1: FastPay was faster in the later runs, and Cairn was 2% slower with 4 validators and equal with 40,
+although its voters now check fewer signatures. We did not find why. The rest of this paragraph is about 9fc58d1. An earlier version of Cairn reached 7,244 to 9,006 with 4 validators and 16,438 to
 17,209 with 40, for worst-case ratios of 2.2x and 18.6x. The second has fallen to 15.6x although Cairn gained 4%, because one FastPay run reached
 1,112 where its earlier best was 886. Its binary and command were the same, so we attribute that to the shared host.
 
