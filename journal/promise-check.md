@@ -320,3 +320,32 @@ Before that, the same commit passed on one machine: the scripts with seed 9203, 
 
 The machines were in one site, with the default threshold for broadcasts. Broadcast votes were therefore checked under faults only on
 loopback and in the simulator, and the TCP warm-up in no run.
+
+### After the last fix
+
+One fix followed run 4: with 2cb04a6, a partition that waits for a restore slot reports no halt. The same model reviewed it.
+A real halt is still reported: failed passes count again once the slot is granted, and a stalled restore releases its slot,
+so the report is only delayed by the wait. Tests cover a halt and a wait separately. A halt after a wait was checked only by reading the code.
+
+`test/promises` passed with seed 8702 (24 faults). The check then ran once on 12 separate machines, and passed.
+The workload and the fault plans were those of run 4, with a new seed, but the machines were smaller: 1 core for each validator
+instead of 3, 2 for the archive instead of 4, and 4 for the client instead of 6. All figures are measured.
+
+| | Run 5 |
+|---|---|
+| Commit; seed | 9c2fbc6, which differs from 2cb04a6 only in documents; 8701 |
+| Random power losses: one validator, all, the archive | 4, 3, 0 |
+| Random pauses, partitions, wipes, rollbacks | 2, 2 (both one-way), 2, 2 |
+| Epoch changes | 6 |
+| Operations; consumed messages | 533,392; 822,980 |
+| Client reads; proven `GetChains` calls; traced votes | 114,406; 6,690; 101,155 |
+| Audit checks passed | 9 of 9 |
+| Receipts that agree | 143 |
+| Statements, events, 201 two-leg transfers, `archive verify` | Passed |
+| Payments of the burst: credited; expired | 49,415; 150,585 |
+| Most whole seconds without any credit | 14, with delivery held for 15 s |
+| Answers of `outcome_unknown`; expired payments outside the burst | 193; 63,170 |
+
+The median machine used 82% and 87% of its CPU in two samples, which probably explains the expired payments. An expiry violates no promise.
+No node panicked, and only the two full disks caused errors in the logs. `cairn committee submit` refused two attempts
+because too few validators were ready.
