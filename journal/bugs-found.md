@@ -86,3 +86,6 @@ did not exist. The timer is now created unconditionally. The simulator cannot fi
 Two of three rejoin benchmarks with a checkpoint interval of 1 s ended with "partition is halted: no reachable peer has it", on the validator that the benchmark had briefly stopped. We reproduced
 that with one restore slot, also at 4073b54. The peers had pruned the node's next batches, and a partition that waited 2 s for a slot counted its failed fetches as a halt. It recovered by
 itself, but the message sends an operator after lost data. Such fetches no longer count; see `TestWaitingForARestoreSlotIsNoHalt`. The simulator had not reported it.
+
+Three repeats of that benchmark with the fix, on a slower machine, were all ended by our own limit of 185 s: two while the stopped validator restored, and one in its audit. None is audited.
+The last of those had rejoins of 7.2, 5.4 and 6.2 s. `cairn bench` reported that interrupted audit as "failed", which is misleading and not yet changed.
