@@ -61,12 +61,17 @@ func (r *checkpointRecord) buildBlock(id protocol.ChainID) *protocol.Block {
 // setStored records that the store holds saved, a checkpoint of w. It keeps the
 // version only if the next save, or the proof of an unfinished message, needs it.
 func (w *worker) setStored(saved checkpoint) {
+	isLatest := w.latest.checkpointRecord == saved.checkpointRecord
+	if !isLatest && w.latest.checkpointRecord == &w.storedRecord {
+		// A repair saves checkpoints that are older than the one the worker started with.
+		w.latest.checkpointRecord = new(w.storedRecord)
+	}
 	w.storedRecord = *saved.checkpointRecord
 	w.stored = checkpoint{&w.storedRecord, saved.version}
 	if recordsRoot, fitsHead := saved.version.FindExportBase(); fitsHead && saved.entry.UnfinishedMessages == 0 {
 		w.stored.recordsRoot, w.stored.version = recordsRoot, chain.Packed{}
 	}
-	if w.latest.checkpointRecord == saved.checkpointRecord {
+	if isLatest {
 		w.latest = w.stored
 	}
 }

@@ -151,8 +151,8 @@ func (l *Ledger) finishRepairStep(repairs []*repair) {
 
 func (l *Ledger) advanceRepair(r *repair) {
 	w, isCurrent := r.worker, r.nextHeight > l.height
-	if r.err == nil && isCurrent && r.last.getEntry() != w.latest.getEntry() {
-		r.err = errCheckpointNotReached
+	if r.err == nil && isCurrent {
+		r.err = l.checkLastCheckpoint(r)
 	}
 	if r.err != nil {
 		l.disableChain(w, StateRefused, r.err)
@@ -182,6 +182,16 @@ func (l *Ledger) advanceRepair(r *repair) {
 		l.repairer.pending = append(l.repairer.pending, r)
 	}
 	l.startSave()
+}
+
+// checkLastCheckpoint compares a complete repair with the certified manifest, so that
+// no error in a worker's own fields can make a stale version run.
+func (l *Ledger) checkLastCheckpoint(r *repair) error {
+	entry, _, err := l.FindManifestEntry(r.id)
+	if err == nil && entry != r.last.getEntry() {
+		return errCheckpointNotReached
+	}
+	return err
 }
 
 func (l *Ledger) scheduleRepair(w *worker) {

@@ -48,7 +48,7 @@ type worker struct {
 	bucket      *timestampBucket
 	// older and newer link the workers that have uncovered effects.
 	older, newer *worker
-	// storedRecord is the memory of stored, except during a repair. Only setStored replaces it.
+	// storedRecord is memory that stored, latest or both may point to. Only setStored replaces it.
 	storedRecord checkpointRecord
 }
 
