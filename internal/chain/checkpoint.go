@@ -28,7 +28,7 @@ func (e *executor) verifyCheckpoint(c *Chain, block *protocol.Block, blockHash p
 	case len(block.Consumed)+len(block.Operations)+len(block.Outgoing) > 0:
 		return newMismatchError(block, "a checkpoint block has messages or operations")
 	case block.StateHash != expected.StateHash:
-		return newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected.StateHash)
+		return newStateHashError(block, expected.StateHash)
 	case *block.Checkpoint != *expected.Checkpoint:
 		return newMismatchError(block, "checkpoint is %+v, expected %+v", *block.Checkpoint, *expected.Checkpoint)
 	}

@@ -102,7 +102,7 @@ func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash p
 		return err
 	}
 	if expected := c.ComputeStateHash(); block.StateHash != expected {
-		return newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected)
+		return newStateHashError(block, expected)
 	}
 	if err := e.finishBlock(c, blockHash); err != nil {
 		return err
@@ -158,6 +158,10 @@ func (e *executor) compareBlock(block *protocol.Block) error {
 		}
 	}
 	return nil
+}
+
+func newStateHashError(block *protocol.Block, expected protocol.Hash) error {
+	return newMismatchError(block, "state hash is %s, expected %s", block.StateHash, expected)
 }
 
 func newMismatchError(block *protocol.Block, format string, arguments ...any) error {

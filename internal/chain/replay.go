@@ -2,7 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -15,7 +14,7 @@ import (
 type Replayer struct {
 	draft    Draft
 	executor executor
-	// stateHash is that of the last block, or zero if the run has none.
+	// stateHash is that of the last applied block.
 	stateHash protocol.Hash
 }
 
@@ -25,7 +24,6 @@ type Replayer struct {
 func (r *Replayer) Start(version *Packed, source PageSource, acks []protocol.Ack) error {
 	r.draft.Load(version, source)
 	r.executor.reset()
-	r.stateHash = protocol.Hash{}
 	if r.draft.chain.OutboxCount() > 0 {
 		if err := r.draft.ApplyAcks(acks); err != nil {
 			return err
@@ -62,14 +60,14 @@ func (r *Replayer) ApplyBlock(context *Context, block *protocol.Block, blockHash
 // state hash is not that of the last block.
 func (r *Replayer) Finish() (Packed, error) {
 	c := &r.draft.chain
-	if r.stateHash.IsZero() {
+	if c.height == r.draft.loadedHeight {
 		return r.draft.Pack(), nil
 	}
 	if err := r.executor.writeChannels(c); err != nil {
 		return Packed{}, err
 	}
 	if expected := c.ComputeStateHash(); r.stateHash != expected {
-		return Packed{}, fmt.Errorf("%w: chain %d, height %d: state hash is %s, expected %s", ErrBlockMismatch, c.id, c.height, r.stateHash, expected)
+		return Packed{}, newStateHashError(&protocol.Block{Chain: c.id, Height: c.height, StateHash: r.stateHash}, expected)
 	}
 	return r.draft.Pack(), nil
 }

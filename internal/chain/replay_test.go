@@ -81,6 +81,7 @@ func TestReplayReadsEachStoredPageOnce(t *testing.T) {
 func TestReplayRejectsAnAlteredRun(t *testing.T) {
 	for name, alterRun := range map[string]func(*testRun){
 		"last state hash": func(r *testRun) { r.blocks[1].StateHash[0]++ },
+		"zero state hash": func(r *testRun) { r.blocks[1].StateHash = protocol.Hash{} },
 		"omitted block":   func(r *testRun) { r.blocks, r.contexts = r.blocks[1:], r.contexts[1:] },
 		"checkpoint":      func(r *testRun) { r.blocks[1].Checkpoint, r.blocks[1].Consumed = &protocol.Checkpoint{}, nil },
 		"earlier amount": func(r *testRun) {

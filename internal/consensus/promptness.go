@@ -28,7 +28,7 @@ func (m *Machine) recordPromptness(certificate *protocol.Certificate) {
 func (m *Machine) chooseLeader(choices []protocol.MemberIndex) protocol.MemberIndex {
 	chosen, highest := choices[0], -1.0
 	for _, member := range choices {
-		if len(choices) == 1 || member == m.committee.self {
+		if member == m.committee.self {
 			continue
 		}
 		if promptness := min(m.committee.members[member].promptness, sufficientPromptness); promptness > highest {

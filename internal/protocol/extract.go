@@ -3,7 +3,6 @@ package protocol
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"sort"
 
@@ -31,25 +30,20 @@ func FindChainBlock(blocks []Block, id ChainID) (index int, found bool) {
 // ExtractChainBlocks is ProveChainBlocks for an encoded body. It only hashes the blocks
 // of other chains, and checks only the blocks root. The results do not alias encoded.
 func ExtractChainBlocks(certificate *Certificate, encoded []byte, id ChainID) (proofs []*BlockProof, err error) {
-	var decoder BlockDecoder
 	reader := codec.NewReader(encoded)
-	for range reader.ReadCount(MaxListItems) {
-		new(Ack).Decode(reader)
-	}
 	hashes := make([]Hash, 0, 2*len(encoded)/typicalBlockBytes)
-	for range 2 { // Body.Blocks and Body.Checkpoints
-		for range reader.ReadCount(MaxListItems) {
-			start := reader.Offset()
-			decoder.DecodeTemporary(reader)
-			encodedBlock := reader.SliceFrom(start)
-			if chain, _ := binary.Uvarint(encodedBlock); ChainID(chain) == id && reader.Err() == nil {
-				block := &Block{}
-				block.Decode(codec.NewReader(bytes.Clone(encodedBlock)))
-				proofs = append(proofs, &BlockProof{certificate, block, merkle.RangeProof{Start: uint64(len(hashes))}})
-			}
-			hashes = append(hashes, computeHash(domainBlock, encodedBlock))
+	readEffects(reader, func(effect Effect) {
+		if effect.IsAck {
+			return
 		}
-	}
+		encodedBlock := encoded[effect.Start:effect.End]
+		if effect.Chain == id {
+			block := &Block{}
+			block.Decode(codec.NewReader(bytes.Clone(encodedBlock)))
+			proofs = append(proofs, &BlockProof{certificate, block, merkle.RangeProof{Start: uint64(len(hashes))}})
+		}
+		hashes = append(hashes, ComputeBlockHash(encodedBlock))
+	})
 	err = reader.Err()
 	if err == nil && merkle.ComputeListRoot(hashes) != certificate.Header.BlocksRoot {
 		err = merkle.ErrInvalidProof

@@ -22,8 +22,23 @@ func ScanEffects(header *Header, encoded []byte, visit func(Effect)) (concernsCo
 	if ComputeBodyHash(encoded) != header.BodyHash {
 		return false, fmt.Errorf("%w: body hash differs from header %d of partition %d", ErrInvalidBody, header.Height, header.Partition)
 	}
-	var decoder BlockDecoder
 	reader := codec.NewReader(encoded)
+	readEffects(reader, func(effect Effect) {
+		concernsCommittee = concernsCommittee || effect.Chain == AdminChain
+		visit(effect)
+	})
+	for range reader.ReadCount(MaxListItems) {
+		new(Ack).Decode(reader)
+	}
+	if hasEpochChange := reader.ReadBool(); reader.Err() == nil {
+		return concernsCommittee || hasEpochChange, nil
+	}
+	return false, fmt.Errorf("%w: batch %d of partition %d: %w", ErrInvalidBody, header.Height, header.Partition, reader.Err())
+}
+
+// readEffects reads the first three lists of a body, and calls visit for each item until reader fails.
+func readEffects(reader *codec.Reader, visit func(Effect)) {
+	var decoder BlockDecoder
 	for _, isAck := range [...]bool{true, false, false} { // Body.IncomingAcks, Body.Blocks and Body.Checkpoints
 		for range reader.ReadCount(MaxListItems) {
 			// Both kinds of item start with the ID of their chain.
@@ -35,18 +50,10 @@ func ScanEffects(header *Header, encoded []byte, visit func(Effect)) (concernsCo
 				decoder.DecodeTemporary(reader)
 			}
 			if effect.End = reader.Offset(); reader.Err() == nil {
-				concernsCommittee = concernsCommittee || effect.Chain == AdminChain
 				visit(effect)
 			}
 		}
 	}
-	for range reader.ReadCount(MaxListItems) {
-		new(Ack).Decode(reader)
-	}
-	if hasEpochChange := reader.ReadBool(); reader.Err() == nil {
-		return concernsCommittee || hasEpochChange, nil
-	}
-	return false, fmt.Errorf("%w: batch %d of partition %d: %w", ErrInvalidBody, header.Height, header.Partition, reader.Err())
 }
 
 // ComputeBlockHash is Block.ComputeHash for an encoded block.

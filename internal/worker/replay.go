@@ -48,9 +48,11 @@ func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
 // selectReplayedChains returns the running chains that have effects. If the cache has
 // room, it adds the covered ones: they are active, and loading them later costs more.
 func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
-	chains := slices.Clone(tail.changed)
+	var chains []*tailChain
 	if tail.endsAtPivot() && len(tail.chains)*typicalChainBytes <= l.config.CacheBytes {
-		chains = slices.AppendSeq(chains[:0], maps.Values(tail.chains))
+		chains = slices.Collect(maps.Values(tail.chains))
+	} else {
+		chains = slices.Clone(tail.changed)
 	}
 	return slices.DeleteFunc(chains, func(c *tailChain) bool {
 		if w := l.workers[c.worker.id]; w != nil {
