@@ -23,7 +23,15 @@ const initialBalance = 1_000_000
 var ownerKey, registrarKey = protocol.PublicKey{1}, protocol.PublicKey{2}
 
 // manualLoop is an eventloop.Loop whose tasks run only when a test says so.
-type manualLoop struct{ tasks, timers []func() }
+type manualLoop struct {
+	tasks, timers []func()
+	// delayed holds tasks by the number of the call to runTasks that posts them.
+	delayed   map[int][]func()
+	callCount int
+	// drawDelay, if set, returns the delay of an offloaded task, in calls to runTasks.
+	drawDelay func() int
+	afterTask func() // may be nil
+}
 
 func (m *manualLoop) Now() time.Time   { return time.Time{} }
 func (m *manualLoop) Post(task func()) { m.tasks = append(m.tasks, task) }
@@ -34,10 +42,22 @@ func (m *manualLoop) Schedule(_ time.Duration, task func()) func() {
 }
 
 func (m *manualLoop) Offload(work, done func()) {
-	m.Post(func() {
+	m.postDelayed(func() {
 		work()
-		m.Post(done)
+		m.postDelayed(done)
 	})
+}
+
+func (m *manualLoop) postDelayed(task func()) {
+	dueCall := m.callCount
+	if m.drawDelay != nil {
+		dueCall += m.drawDelay()
+	}
+	if dueCall == m.callCount {
+		m.Post(task)
+	} else {
+		m.delayed[dueCall] = append(m.delayed[dueCall], task)
+	}
 }
 
 func (m *manualLoop) RunParallel(count int, work func(int)) {
@@ -48,11 +68,15 @@ func (m *manualLoop) RunParallel(count int, work func(int)) {
 
 // runTasks fires the timers and runs at most limit tasks.
 func (m *manualLoop) runTasks(limit int) {
-	m.tasks, m.timers = append(m.tasks, m.timers...), nil
+	m.callCount++
+	m.tasks, m.timers = slices.Concat(m.tasks, m.timers, m.delayed[m.callCount]), nil
+	delete(m.delayed, m.callCount)
 	for ; limit > 0 && len(m.tasks) > 0; limit-- {
 		task := m.tasks[0]
 		m.tasks = m.tasks[1:]
-		task()
+		if task(); m.afterTask != nil {
+			m.afterTask()
+		}
 	}
 }
 
@@ -80,6 +104,7 @@ type testNode struct {
 	engine      *storage.MemoryEngine
 	store       *storage.PartitionStore
 	prunedBelow protocol.BatchHeight
+	afterOpen   func() // may be nil
 }
 
 func newTestNetwork(t require.TestingT, chainCount int, options Options) *testNetwork {
@@ -143,16 +168,25 @@ func (node *testNode) restartNode(keptFraction float64) {
 
 func (node *testNode) reopenLedger(keptFraction float64) {
 	n := node.network
-	node.loop, node.engine = &manualLoop{}, node.engine.CloneAfterCrash(keptFraction)
+	node.loop, node.engine = &manualLoop{delayed: map[int][]func(){}}, node.engine.CloneAfterCrash(keptFraction)
 	var err error
 	node.store, err = storage.NewStore(node.engine, node.faults).OpenPartition(0)
 	require.NoError(n.t, err)
-	savepoints := node.store.ListSavepoints()
+	node.openLedger(nil)
+}
+
+func (node *testNode) openLedger(previouslyUnavailable []UnavailableChain) {
+	n, savepoints := node.network, node.store.ListSavepoints()
+	var err error
 	node.Ledger, err = Open(Config{
 		Options: node.options, Network: n.verifier.Network(), Verifier: n.verifier, Loop: node.loop, Store: node.store,
 		Logger: slog.New(slog.DiscardHandler), ReadBatch: node.readBatch, FetchSnapshot: node.fetchSnapshot,
+		PreviouslyUnavailable: previouslyUnavailable,
 	}, savepoints[len(savepoints)-1])
 	require.NoError(n.t, err)
+	if node.afterOpen != nil {
+		node.afterOpen()
+	}
 }
 
 func (node *testNode) replayToPivot() (err error) {
@@ -186,7 +220,7 @@ func (node *testNode) pruneHistory() {
 // fetchSnapshot copies a snapshot from the reference node's store.
 func (node *testNode) fetchSnapshot(id protocol.ChainID, entry protocol.ManifestEntry, done func(error)) {
 	n := node.network
-	node.loop.Post(func() {
+	node.loop.postDelayed(func() {
 		if n.isFetchFailing {
 			done(errors.New("no source has the snapshot"))
 			return

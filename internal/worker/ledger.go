@@ -57,6 +57,7 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 		config: config, pivot: *header, height: header.ReplayFrom - 1, timestamp: header.Timestamp,
 		workers: map[protocol.ChainID]*worker{}, unsaved: map[protocol.ChainID]*worker{},
 		newChains: map[protocol.ChainID]struct{}{}, certificate: savepoint.Certificate,
+		repairer: repairer{maxStepBatches: maxRepairStepBatches},
 	}
 	l.pages, l.uncovered.older, l.uncovered.newer = &pageSource{l}, &l.uncovered, &l.uncovered
 	senders, err := l.loadManifest(header.ManifestRoot)
@@ -79,8 +80,10 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 		if unsaved.Stored != nil {
 			w.stored = newUnloadedCheckpoint(*unsaved.Stored)
 		}
-		l.disableChain(w, state, errNotInSavepoint)
-		l.queueRepair(w, false)
+		if w.state != StateStopped {
+			l.disableChain(w, state, errNotInSavepoint)
+			l.queueRepair(w, false)
+		}
 	}
 	for _, id := range senders {
 		l.rebuiltOutboxMessages += l.ensureLoaded(l.findWorker(id)).current.OutboxCount()

@@ -10,8 +10,8 @@ import (
 )
 
 // peekLock lets PeekChain run outside the loop. It guards the ledger's workers,
-// manifest and certificate, and current and latest of each registered worker. The
-// loop is the only writer, so it reads them without the lock. It does not hold the
+// manifest and certificate, and current, latest and uncoveredSince of each registered worker.
+// The loop is the only writer, so it reads them without the lock. It does not hold the
 // lock while it executes a batch. See journal/reads-outside-the-loop.md.
 type peekLock struct {
 	mutex sync.RWMutex
@@ -75,10 +75,10 @@ func (l *Ledger) PeekChain(id protocol.ChainID) (view ChainView, ok bool) {
 	return view, err == nil
 }
 
-// newChainHandle leaves the version out if w is nil or not running.
+// newChainHandle leaves the version out if w is nil, is not running or has no block yet.
 func (l *Ledger) newChainHandle(id protocol.ChainID, w *worker) ChainHandle {
 	handle := ChainHandle{id: id, source: l.newViewSource(), view: ChainView{Certificate: l.certificate, Manifest: l.manifest}}
-	if w == nil || w.current.IsZero() {
+	if w == nil || w.current.IsZero() || !w.exists() {
 		return handle
 	}
 	if handle.version = w.current; w.latest.exists() {

@@ -56,10 +56,10 @@ func (l *Ledger) loadRunningWorker(id protocol.ChainID) (*worker, error) {
 		return nil, l.failure
 	}
 	w := l.findWorker(id)
-	if !w.isRegistered {
-		if !w.exists() {
-			return nil, fmt.Errorf("%w %d", ErrUnknownChain, id)
-		}
+	if !w.exists() {
+		return nil, fmt.Errorf("%w %d", ErrUnknownChain, id)
+	}
+	if !w.isRegistered && !l.IsReplaying() { // ReplayTail needs the workers that it has started from.
 		l.trimCache(evictionScanFactor)
 	}
 	w = l.ensureLoaded(w)

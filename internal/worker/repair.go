@@ -20,6 +20,8 @@ type repairer struct {
 	isStepping bool
 	fetchQueue []*worker
 	fetchCount int
+	// maxStepBatches is maxRepairStepBatches, unless a test lowers it.
+	maxStepBatches protocol.BatchHeight
 }
 
 // repair is one attempt for one chain. An offloaded step owns every field except worker.
@@ -54,16 +56,13 @@ func (l *Ledger) startRepairStep() {
 		if r.base.exists() && r.base.entry.BatchHeight > l.height {
 			return false // The stored checkpoint is ahead of the replayed log.
 		}
-		if r.version.IsZero() {
-			r.nextHeight, areLoaded = min(cmp.Or(r.worker.unsavedSince, l.NextHeight()), l.findReplayStart(r.worker)), false
-			if r.base.exists() {
-				r.nextHeight = max(r.nextHeight, r.base.entry.BatchHeight+1)
-			}
-		}
-		repairs, first = append(repairs, r), min(first, r.nextHeight)
+		// Each step skips the batches before the first effect, because the log does not keep them.
+		firstEffect := min(cmp.Or(r.worker.unsavedSince, l.NextHeight()), l.findReplayStart(r.worker))
+		r.nextHeight = max(r.nextHeight, firstEffect, r.base.getEntry().BatchHeight+1)
+		repairs, first, areLoaded = append(repairs, r), min(first, r.nextHeight), areLoaded && !r.version.IsZero()
 		return true
 	})
-	last := min(l.height, first+maxRepairStepBatches-1)
+	last := min(l.height, first+l.repairer.maxStepBatches-1)
 	if len(repairs) == 0 {
 		return
 	}
@@ -156,7 +155,8 @@ func (l *Ledger) advanceRepair(r *repair) {
 	}
 	if r.err != nil {
 		l.disableChain(w, StateRefused, r.err)
-		if r.wasFetched || !w.latest.exists() {
+		// A save that ends after the fetch could make a fetched page obsolete.
+		if r.wasFetched || !w.latest.exists() || w.isSaving {
 			l.scheduleRepair(w)
 		} else {
 			l.repairer.fetchQueue = append(l.repairer.fetchQueue, w)
@@ -216,7 +216,9 @@ func (l *Ledger) startFetches() {
 				w.cause = fmt.Errorf("fetch checkpoint %d: %w", entry.Height, err)
 				l.scheduleRepair(w)
 			default:
-				w.stored, w.unsavedSince = newUnloadedCheckpoint(entry), replayStart
+				if w.stored = newUnloadedCheckpoint(entry); w.unsavedSince != 0 {
+					w.unsavedSince = max(w.unsavedSince, replayStart)
+				}
 				l.queueRepair(w, true)
 			}
 			l.config.Loop.Post(l.startFetches)

@@ -147,7 +147,7 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 
 // startSavepoint writes a savepoint after every earlier checkpoint's write has ended.
 func (l *Ledger) startSavepoint(queued *queuedSavepoint) {
-	savepoint := &storage.Savepoint{Certificate: queued.certificate, Unsaved: l.collectUnsaved(queued.manifest)}
+	savepoint := &storage.Savepoint{Certificate: queued.certificate, Unsaved: l.collectUnsaved(queued)}
 	previousManifest := l.saver.durableManifest
 	l.offloadWrite(func() error {
 		added, removed, err := merkle.Diff(previousManifest, queued.manifest)
@@ -163,12 +163,12 @@ func (l *Ledger) startSavepoint(queued *queuedSavepoint) {
 	})
 }
 
-// collectUnsaved returns the chains whose checkpoint in manifest the store lacks
-// or has not verified, and stops tracking those that are running and saved again.
-func (l *Ledger) collectUnsaved(manifest merkle.Map) (unsaved []storage.UnsavedChain) {
+// collectUnsaved returns the chains whose checkpoint in the manifest of queued the store
+// lacks or has not verified, and stops tracking those that are running and saved again.
+func (l *Ledger) collectUnsaved(queued *queuedSavepoint) (unsaved []storage.UnsavedChain) {
 	for _, id := range slices.Sorted(maps.Keys(l.unsaved)) {
 		w := l.unsaved[id]
-		entry, _, err := findManifestEntry(manifest, id)
+		entry, _, err := findManifestEntry(queued.manifest, id)
 		switch {
 		case err != nil || entry != w.stored.getEntry() || w.state == StateRefused || w.state == StateRestoring:
 			missing := storage.UnsavedChain{Chain: id, ReplayFrom: w.unsavedSince}
@@ -176,8 +176,10 @@ func (l *Ledger) collectUnsaved(manifest merkle.Map) (unsaved []storage.UnsavedC
 				missing.Stored = new(w.stored.entry)
 			}
 			unsaved = append(unsaved, missing)
-		case w.state == StateRunning:
+		case w.state == StateRunning && w.queuedSaves == 0: // A repair queues its saves behind later savepoints.
 			delete(l.unsaved, id)
+		case w.unsavedSince != 0: // The savepoint lets the log drop the earlier batches.
+			w.unsavedSince = max(w.unsavedSince, queued.certificate.Header.ReplayFrom)
 		}
 	}
 	return unsaved
