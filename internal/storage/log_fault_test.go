@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -239,11 +240,30 @@ func FuzzOpenLog(f *testing.F) {
 			_, _, err := log.ReadBatch(height + 1)
 			require.NoError(t, err)
 		}
-		located, err := locateBatches(1, bytes.NewReader(segment))
+		located, err := locateBatches(1, bytes.NewReader(segment), len(segment))
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, len(located), int(last))
 		_, recoveredAgain := openTestLog(t, files)
 		recovered.Damaged = false
 		require.Equal(t, recovered, recoveredAgain)
 	})
+}
+
+func TestCorruptRecordLengthCausesNoLargeAllocation(t *testing.T) {
+	files := vfs.NewMem()
+	log, _ := openTestLog(t, files)
+	appendBatches(t, log, 12)
+	segment, err := readFile(files, firstSegmentPath)
+	require.NoError(t, err)
+	segment[bytes.Index(segment, formatData("certificate", 2))-recordHeaderBytes+checksumBytes] ^= 0x10 // adds 256 MiB
+	writeTestFile(t, files, firstSegmentPath, segment)
+	log, _ = openTestLog(t, files)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, _, err = log.ReadBatch(2)
+	runtime.ReadMemStats(&after)
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(128<<20))
+	requireBatch(t, log, 1)
 }

@@ -122,7 +122,11 @@ func (l *Log) loadIndex(id segmentID, file vfs.File) ([]batchExtents, error) {
 	if batches, found := l.indexes.Get(id); found {
 		return batches, nil
 	}
-	batches, err := locateBatches(id.first, file)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	batches, err := locateBatches(id.first, file, int(info.Size()))
 	if err == nil {
 		l.indexes.Add(id, batches)
 	}

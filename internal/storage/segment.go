@@ -234,7 +234,7 @@ func indexSegment(first protocol.BatchHeight, segment []byte) segmentIndex {
 
 // locateBatches indexes a closed segment from its record headers. It verifies no
 // checksum, so corrupt data makes only its own batch unreadable.
-func locateBatches(first protocol.BatchHeight, file io.ReaderAt) ([]batchExtents, error) {
+func locateBatches(first protocol.BatchHeight, file io.ReaderAt, fileBytes int) ([]batchExtents, error) {
 	index, buffer := segmentIndex{first: first}, make([]byte, headerReadBytes)
 	var unread []byte
 	for {
@@ -245,9 +245,9 @@ func locateBatches(first protocol.BatchHeight, file io.ReaderAt) ([]batchExtents
 			}
 			unread = buffer[:count]
 		}
-		start := index.size
-		if isValid := len(unread) >= recordHeaderBytes && index.addRecord(parseRecordHeader(unread)) == nil; !isValid {
-			return index.batches, nil
+		start, validBatches := index.size, index.batches
+		if isValid := len(unread) >= recordHeaderBytes && index.addRecord(parseRecordHeader(unread)) == nil; !isValid || index.size > fileBytes {
+			return validBatches, nil
 		}
 		unread = unread[min(index.size-start, len(unread)):]
 	}
