@@ -43,7 +43,7 @@ type benchFlags struct {
 type benchSummary struct {
 	// Valid reports that the load was held within the latency limit and the audit passed.
 	Valid bool `json:"valid"`
-	// Audit is "passed", "failed" or "skipped".
+	// Audit is "passed", "failed", "interrupted" or "skipped".
 	Audit string `json:"audit"`
 	Seed  uint64 `json:"seed,string"`
 	bench.NetworkSize
@@ -161,7 +161,11 @@ func (b *benchFlags) auditNetwork() (outcome string, err error) {
 	}
 	printProgress(b.command, "Auditing")
 	arguments := []string{"audit", "--network", b.config.Path, "--history", b.config.HistoryPath}
-	if Run(b.command.Context(), arguments, b.command.ErrOrStderr(), b.command.ErrOrStderr()) != 0 {
+	exitCode := Run(b.command.Context(), arguments, b.command.ErrOrStderr(), b.command.ErrOrStderr())
+	if cause := context.Cause(b.command.Context()); cause != nil {
+		return "interrupted", fmt.Errorf("the audit was interrupted: %w", cause)
+	}
+	if exitCode != 0 {
 		return "failed", errors.New("the audit failed")
 	}
 	return "passed", nil
