@@ -54,8 +54,6 @@ const (
 	maxWorkersPerArray = 1024
 	// maxSavesPerWrite bounds the chains in one store write.
 	maxSavesPerWrite = 1024
-	// maxRepairStepBatches bounds the batches that one offloaded repair step reads.
-	maxRepairStepBatches = 256
 	// maxInlineRepairBatches is the lag at which a repair finishes on the loop.
 	maxInlineRepairBatches = 4
 	// maxConcurrentFetches bounds the outstanding Config.FetchSnapshot calls.
@@ -74,11 +72,16 @@ type Options struct {
 	MaxBatchCheckpoints int
 	// RepairRetryInterval is the delay after a failed attempt to repair a chain.
 	RepairRetryInterval time.Duration
+	// RepairStepBatches bounds the batches that one offloaded repair step reads.
+	RepairStepBatches protocol.BatchHeight
 }
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{CacheBytes: 256 << 20, MaxBatchBytes: maxBlocksBytes, MaxBatchCheckpoints: 2048, RepairRetryInterval: time.Second}
+	return Options{
+		CacheBytes: 256 << 20, MaxBatchBytes: maxBlocksBytes, MaxBatchCheckpoints: 2048,
+		RepairRetryInterval: time.Second, RepairStepBatches: 256,
+	}
 }
 
 // Config connects a Ledger to its node. Callbacks run on the loop and must not

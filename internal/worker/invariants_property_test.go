@@ -131,9 +131,9 @@ func TestInvariantsHoldAfterEveryTask(t *testing.T) {
 		}
 		s.testNetwork, s.changeHeights = newTestNetwork(t, propertyChainCount, options), map[protocol.ChainID][]protocol.BatchHeight{}
 		s.recordReference()
-		stepBatches := rapid.SampledFrom([]protocol.BatchHeight{6, 16, maxRepairStepBatches}).Draw(t, "repair step batches")
+		s.subject.options.RepairStepBatches = rapid.SampledFrom([]protocol.BatchHeight{6, 16, options.RepairStepBatches}).Draw(t, "repair step batches")
 		s.subject.afterOpen = func() {
-			s.isStopped, s.subject.repairer.maxStepBatches, s.subject.loop.drawDelay = map[protocol.ChainID]bool{}, stepBatches, s.drawDelay
+			s.isStopped, s.subject.loop.drawDelay = map[protocol.ChainID]bool{}, s.drawDelay
 			s.subject.loop.afterTask = func() {
 				if s.requireInvariants(); s.random.IntN(4) == 0 {
 					s.readRandomChain()

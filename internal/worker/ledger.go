@@ -57,7 +57,6 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 		config: config, pivot: *header, height: header.ReplayFrom - 1, timestamp: header.Timestamp,
 		workers: map[protocol.ChainID]*worker{}, unsaved: map[protocol.ChainID]*worker{},
 		newChains: map[protocol.ChainID]struct{}{}, certificate: savepoint.Certificate,
-		repairer: repairer{maxStepBatches: maxRepairStepBatches},
 	}
 	l.pages, l.uncovered.older, l.uncovered.newer = &pageSource{l}, &l.uncovered, &l.uncovered
 	senders, err := l.loadManifest(header.ManifestRoot)

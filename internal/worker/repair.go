@@ -20,8 +20,6 @@ type repairer struct {
 	isStepping bool
 	fetchQueue []*worker
 	fetchCount int
-	// maxStepBatches is maxRepairStepBatches, unless a test lowers it.
-	maxStepBatches protocol.BatchHeight
 }
 
 // repair is one attempt for one chain. An offloaded step owns every field except worker.
@@ -62,7 +60,7 @@ func (l *Ledger) startRepairStep() {
 		repairs, first, areLoaded = append(repairs, r), min(first, r.nextHeight), areLoaded && !r.version.IsZero()
 		return true
 	})
-	last := min(l.height, first+l.repairer.maxStepBatches-1)
+	last := min(l.height, first+l.config.RepairStepBatches-1)
 	if len(repairs) == 0 {
 		return
 	}

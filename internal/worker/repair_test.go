@@ -18,7 +18,7 @@ func TestRepairInSeveralStepsReachesTheLatestCheckpointWithoutPeers(t *testing.T
 	n.subject.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: &stopped}})
 	for range 3 {
 		n.submitPayment(stopped, 0)
-		for range maxRepairStepBatches {
+		for range DefaultOptions().RepairStepBatches {
 			n.certifyBatch(n.reference, time.Second, 10)
 		}
 	}
