@@ -220,5 +220,5 @@ func (l *link) handleDialFailure(cause error) {
 			t.receiver.HandleUnreachable(l.remote.key, partition)
 		}
 	}
-	t.forgetLearnedRemote(l.remote)
+	t.replaceFailedRoutes(l.remote)
 }

@@ -156,13 +156,23 @@ func (t *Transport) resolveInboundRemote(address endpoint) *remote {
 	return announced
 }
 
-func (t *Transport) forgetLearnedRemote(failed *remote) {
+// replaceFailedRoutes forgets the learned routes to failed. A route without another address
+// returns to an open connection: its peer announces itself only on a new one.
+func (t *Transport) replaceFailedRoutes(failed *remote) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, table := range []routeTable{t.addresses.announced, t.addresses.hinted} {
 		for _, partition := range failed.partitions {
 			if destination := (route{failed.key, partition}); table[destination] == failed {
 				delete(table, destination)
+			}
+		}
+	}
+	for _, connected := range t.connections[failed.key] {
+		for _, partition := range connected.remote.partitions {
+			destination := route{failed.key, partition}
+			if current := t.addresses.lookUpRemote(destination); current == nil || current == failed && connected.remote != failed {
+				t.addresses.announced[destination] = connected.remote
 			}
 		}
 	}

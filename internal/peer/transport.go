@@ -111,7 +111,8 @@ func (t *Transport) Send(to protocol.PublicKey, partition protocol.PartitionID, 
 		t.counters[lane].dropped.Add(1)
 		return
 	}
-	destination.selectLink(lane.IsBulk()).enqueueFrame(frame{frameKind(lane), partition, payload})
+	// A node without an address cannot be dialed, and opens no bulk connection to receive batches.
+	destination.selectLink(lane.IsBulk() && destination.address != "").enqueueFrame(frame{frameKind(lane), partition, payload})
 }
 
 // GetRoundTrip returns the network's round trip time to the node of peer that hosts

@@ -43,7 +43,7 @@ func (n *testNode) HandleUnreachable(protocol.PublicKey, protocol.PartitionID) {
 }
 
 // startNode starts a node of network, whose members are named 'a', 'b' and 'c'.
-func startNode(t testing.TB, network string, name byte, partition protocol.PartitionID) *testNode {
+func startNode(t testing.TB, network string, name byte, partition protocol.PartitionID, configurers ...func(*Config)) *testNode {
 	t.Helper()
 	genesis := &protocol.Genesis{Name: network, Currency: "XTS", Parameters: protocol.DefaultParameters(), Committee: protocol.EpochRecord{
 		GovernanceKeys: []protocol.PublicKey{{1}}, GovernanceThreshold: 1, RegistrarKey: protocol.PublicKey{1}, ProtocolVersion: 1,
@@ -60,10 +60,14 @@ func startNode(t testing.TB, network string, name byte, partition protocol.Parti
 	node := &testNode{messages: make(chan receivedMessage, 100), entry: Node{
 		Info{Key: protocol.NewSigner([32]byte{name}).PublicKey(), Name: string(name)}, []protocol.PartitionID{partition}, listener.Addr().String(),
 	}}
-	node.Transport, err = NewTransport(Config{
+	config := Config{
 		PrivateKey: [32]byte{name}, Partitions: node.entry.Partitions, Address: node.entry.Address, Verifier: verifier,
 		Receiver: node, Faults: fault.NewInjector(0), Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
-	})
+	}
+	for _, configure := range configurers {
+		configure(&config)
+	}
+	node.Transport, err = NewTransport(config)
 	require.NoError(t, err)
 	node.Start(listener)
 	t.Cleanup(node.Close)
