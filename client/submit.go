@@ -165,6 +165,9 @@ func (s *submission) handleResult(validator string, answer *cairnv1.SubmitResult
 
 // handleCredit may run concurrently for different legs.
 func (s *submission) handleCredit(leg int, credit *cairnv1.CreditResult) {
+	if credit.Error.GetEffect() == EffectFinal { // That effect would allow a second payment.
+		credit.Error = newProofError("a node reported a final error for leg %d of a sent transfer: %v", leg, credit.Error)
+	}
 	credits := s.answer.Credits
 	credits[leg] = credit
 	if s.creditCount.Add(1) == int64(len(credits)) {

@@ -37,6 +37,7 @@ type scriptedNode struct {
 	endVerification func()
 	lookupCount     atomic.Int64
 	creditStatus    cairnv1.Status
+	creditError     *Error
 	attemptCount    atomic.Int64
 }
 
@@ -65,8 +66,8 @@ func (n *scriptedNode) SubmitStream(ctx context.Context, stream *connect.BidiStr
 			response.Results = append(response.Results, result)
 		}
 		for _, query := range request.CreditQueries {
-			if n.creditStatus != cairnv1.Status_STATUS_UNSPECIFIED {
-				response.Credits = append(response.Credits, &cairnv1.CreditResult{Tag: query.Tag, Status: n.creditStatus})
+			if n.creditStatus != cairnv1.Status_STATUS_UNSPECIFIED || n.creditError != nil {
+				response.Credits = append(response.Credits, &cairnv1.CreditResult{Tag: query.Tag, Status: n.creditStatus, Error: n.creditError})
 			}
 		}
 		if err := stream.Send(response); err != nil {
@@ -169,7 +170,13 @@ func TestSubmitReportsWhatIsKnown(t *testing.T) {
 		"refund": {
 			node: &scriptedNode{answer: answerSent, creditStatus: cairnv1.Status_STATUS_REFUNDED}, options: SubmitOptions{Wait: WaitCredited}, expectedStatus: StatusRefunded,
 		},
-		"unproven success":   {node: &scriptedNode{answer: answerSent}, verifies: true, expectedStatus: StatusUnknown, expectedError: ErrInvalidProof},
+		"unproven success": {node: &scriptedNode{answer: answerSent}, verifies: true, expectedStatus: StatusUnknown, expectedError: ErrInvalidProof},
+		"unknown outcome that claims to be final": {
+			node: &scriptedNode{answer: func(int64) *cairnv1.SubmitResult {
+				return &cairnv1.SubmitResult{Error: &Error{Reason: cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, Effect: EffectFinal}}
+			}},
+			verifies: true, expectedStatus: StatusUnknown, expectedError: ErrInvalidProof,
+		},
 		"unconfirmed expiry": {node: &scriptedNode{answer: expired}, verifies: true, expectedStatus: StatusUnknown, expectedError: ErrInvalidProof},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -197,6 +204,14 @@ func TestCancellationKeepsTheSentStatus(t *testing.T) {
 	result, err = c.Submit(ctx, newTestTransfer(), SubmitOptions{})
 	require.Equal(t, StatusRejected, result.Status)
 	require.Equal(t, EffectNotApplied, cairnv1.ConvertError(err).Effect)
+}
+
+func TestCreditErrorNeverMakesASentTransferFinal(t *testing.T) {
+	node := &scriptedNode{answer: answerSent, creditError: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "scripted")}
+	result, err := newTestClient(t, newScriptedConfig(t, node)).Submit(t.Context(), newTestTransfer(), SubmitOptions{Wait: WaitCredited})
+	require.Equal(t, StatusSent, result.Status)
+	require.Equal(t, EffectUnknown, cairnv1.ConvertError(err).Effect)
+	require.NotErrorIs(t, err, ErrExpired)
 }
 
 func TestCloseCompletesPendingOperations(t *testing.T) {

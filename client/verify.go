@@ -52,7 +52,7 @@ func (s *submission) attemptVerification() (*cairnv1.SubmitResult, error) {
 		s.answer.Credits = nil
 	}
 	isUnknown := s.answer.Error.Is(ErrOutcomeUnknown)
-	isAcceptable := isUnknown
+	isAcceptable := isUnknown && s.answer.Error.Effect != EffectFinal
 	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
 		isAcceptable = s.client.config.TrustNodes || s.checkProofs(ctx) == nil
 	}
