@@ -31,7 +31,7 @@ hash to the validator's nodes for the destinations. That adds no trust, since th
 
 - If the notice is missing, the voter asks the leader for those votes, which costs one round trip. So f failed nodes in
   every partition, in different validators, still stop nothing.
-- A voter rejects the proposal if the votes have not arrived after one second. Proposals after round 0 carry all votes.
+- A voter rejects the proposal if the votes have not arrived after one second, unless it has a lock by then. Proposals after round 0 carry all votes.
 - A leader must not serve votes that a Byzantine source forged under a true header. Its own source node therefore sends it
   the whole certificate, and it skips verification only for those exact bytes.
 

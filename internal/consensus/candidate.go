@@ -63,7 +63,7 @@ func (m *Machine) requestValidations() {
 		}
 		candidate.state = candidateValidating
 		validation := Validation{
-			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.isPrepared(candidate.hash),
+			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.IsPrepared(candidate.hash),
 			IsVoteExpected: m.isOwnVoteExpected(),
 			half:           protocol.GetMemberHalf(m.committee.self),
 		}
@@ -88,7 +88,7 @@ func (m *Machine) HandleValidation(now time.Time, headerHash protocol.Hash, vali
 	var err error
 	if !valid {
 		err = errValidationFailed
-	} else if !m.isPrepared(headerHash) {
+	} else if !m.IsPrepared(headerHash) {
 		// This check needs the next epoch's record, which may come with the body.
 		err = m.checkLeadership(validated.header, validated.round)
 	}
@@ -118,6 +118,6 @@ func (m *Machine) acceptCandidate(accepted *candidate) {
 // progress, whose result must not be attributed to another body.
 func (m *Machine) pruneCandidates() {
 	m.height.candidates = slices.DeleteFunc(m.height.candidates, func(c *candidate) bool {
-		return c.state != candidateValidating && c.hash != m.round.proposalHash && !m.isPrepared(c.hash)
+		return c.state != candidateValidating && c.hash != m.round.proposalHash && !m.IsPrepared(c.hash)
 	})
 }

@@ -77,8 +77,8 @@ func (m *Machine) hasPendingLock() bool {
 	return slices.ContainsFunc(m.height.offeredLocks, m.needsLock)
 }
 
-// isPrepared reports whether a verified lock names headerHash.
-func (m *Machine) isPrepared(headerHash protocol.Hash) bool {
+// IsPrepared reports whether a verified lock names headerHash.
+func (m *Machine) IsPrepared(headerHash protocol.Hash) bool {
 	matches := func(lock *hashedCertificate) bool { return lock != nil && lock.hash == headerHash }
 	return matches(m.height.lock) || slices.ContainsFunc(m.height.offeredLocks, matches)
 }

@@ -139,7 +139,7 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 	m.countEarlyVotes()
 	m.timer.recordProgress(m.now)
 	// A lock that is not above this node's own was not verified, and justifies nothing.
-	if message.lock == nil || m.isPrepared(headerHash) {
+	if message.lock == nil || m.IsPrepared(headerHash) {
 		m.addCandidate(&message.header, headerHash, message.body, message.evidence)
 	}
 	return nil

@@ -25,7 +25,7 @@ type Result struct {
 func (r *Replica) Submit(operations []*protocol.Operation, done func(index int, result Result)) {
 	r.config.Loop.Post(func() {
 		for index, operation := range operations {
-			if result, isDecided := r.admitOperation(operation, []resultWaiter{{done, index}}); isDecided {
+			if result, isDecided := r.admitOperation(operation, nil, []resultWaiter{{done, index}}); isDecided {
 				done(index, result)
 			}
 		}
@@ -33,15 +33,21 @@ func (r *Replica) Submit(operations []*protocol.Operation, done func(index int, 
 	})
 }
 
-func (r *Replica) handleForwardedOperations(message *forwardedOperations) {
+// handleForwardedOperations only restricts a peer that has forwarded an invalid signature.
+// A correct one does that too, if the chain's owner changes meanwhile.
+func (r *Replica) handleForwardedOperations(from protocol.PublicKey, message *forwardedOperations) {
+	isRestricted := r.config.Loop.Now().Before(r.mempool.restrictedUntil[from])
 	for index := range message.operations {
-		r.admitOperation(&message.operations[index], nil)
+		if isRestricted && r.isRestrictedShareUsed() {
+			break
+		}
+		r.admitOperation(&message.operations[index], &from, nil)
 	}
 	r.verifyAdmitted()
 }
 
 // admitOperation queues operation for its signature check, unless its result is already known.
-func (r *Replica) admitOperation(operation *protocol.Operation, waiters []resultWaiter) (result Result, isDecided bool) {
+func (r *Replica) admitOperation(operation *protocol.Operation, forwarder *protocol.PublicKey, waiters []resultWaiter) (result Result, isDecided bool) {
 	if err := r.checkServing(); err != nil {
 		return Result{Err: err}, true
 	}
@@ -68,7 +74,7 @@ func (r *Replica) admitOperation(operation *protocol.Operation, waiters []result
 	if err := r.checkAdmission(sender, operation); err != nil {
 		return Result{Err: err}, true
 	}
-	r.mempool.addUnverified(&mempoolEntry{Request: request, waiters: waiters, arrivalTime: r.config.Loop.Now()})
+	r.mempool.addUnverified(&mempoolEntry{Request: request, forwarder: forwarder, waiters: waiters, arrivalTime: r.config.Loop.Now()})
 	return Result{}, false
 }
 
@@ -119,12 +125,15 @@ func (r *Replica) checkCapacity(isFromClient bool) error {
 	return nil
 }
 
+func (r *Replica) isRestrictedShareUsed() bool {
+	return r.mempool.count >= r.options.MaxPendingOperations/restrictedShareDivisor || r.mempool.bytes >= r.options.MaxPendingBytes/restrictedShareDivisor
+}
+
 func (r *Replica) checkAdmission(sender *chain.Chain, operation *protocol.Operation) error {
 	if lead := operation.ID.Timestamp().Sub(protocol.NewTimestamp(r.config.Loop.Now())); lead > r.network.OperationTTL/2 {
 		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the node's clock", ErrInvalidOperation, operation.ID, lead)
 	}
-	isShareUsed := r.mempool.count >= r.options.MaxPendingOperations/blockedChainDivisor || r.mempool.bytes >= r.options.MaxPendingBytes/blockedChainDivisor
-	if isShareUsed && r.machine.IsChainBlocked(operation.Chain) {
+	if r.isRestrictedShareUsed() && r.machine.IsChainBlocked(operation.Chain) {
 		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)
 	}
 	if sender.OutboxCount() < r.options.MaxChannelBacklog {
@@ -196,6 +205,9 @@ func (r *Replica) verifyAdmitted() {
 			switch {
 			case entry.isFinished:
 			case results[index] != nil:
+				if entry.forwarder != nil {
+					pool.restrictedUntil[*entry.forwarder] = r.config.Loop.Now().Add(forwarderRestriction)
+				}
 				pool.finishEntry(entry, Result{Err: results[index]})
 			case pool.addVerified(entry):
 				if added = append(added, entry); r.machine.IsChainBlocked(entry.Operation.Chain) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/peer"
@@ -110,6 +111,30 @@ func (r *Replica) resolveCheckpointRequests() {
 			waiter.done(entry, err)
 		}
 		return isDone
+	})
+}
+
+// refuseBlockedCheckpointRequests ends the requests that wait for a chain without a quorum. They
+// would keep their slots, and one for all chains would make every batch checkpoint every changed chain.
+func (r *Replica) refuseBlockedCheckpointRequests() {
+	requests := &r.checkpoints
+	if len(requests.waiters) == 0 && !r.hasRequestedCheckpoints() {
+		return
+	}
+	hasBlockedUncovered := slices.ContainsFunc(r.ledger.ListUncovered(), r.machine.IsChainBlocked)
+	if hasBlockedUncovered {
+		requests.requested.coverHeight = 0
+	}
+	requests.waiters = slices.DeleteFunc(requests.waiters, func(waiter checkpointWaiter) bool {
+		isBlocked := hasBlockedUncovered
+		if waiter.chain != nil {
+			isBlocked = r.machine.IsChainBlocked(*waiter.chain)
+		}
+		if isBlocked {
+			waiter.done(protocol.ManifestEntry{},
+				fmt.Errorf("%w: too few validators run a requested chain of partition %d for a quorum", ErrOverloaded, r.config.Partition))
+		}
+		return isBlocked
 	})
 }
 

@@ -53,8 +53,8 @@ type testNode struct {
 	faults  *fault.Injector
 	// interceptFileCall, if set, runs before each call on the log's files.
 	interceptFileCall func(errorfs.Op) error
-	// dropsBatches makes the node send no batch responses.
-	dropsBatches bool
+	// dropsBatches and dropsDeliveries make the node send nothing on those lanes.
+	dropsBatches, dropsDeliveries bool
 	// sendDelay is added to the latency of each message that the node sends.
 	sendDelay time.Duration
 }
@@ -130,7 +130,7 @@ func (n *testNode) Send(to protocol.PublicKey, _ protocol.PartitionID, lane peer
 		return
 	}
 	for _, other := range n.cluster.nodes {
-		if other.signer.PublicKey() == to && (lane != peer.LaneBatches || !n.dropsBatches) {
+		if other.signer.PublicKey() == to && (lane != peer.LaneBatches || !n.dropsBatches) && (lane != peer.LaneDelivery || !n.dropsDeliveries) {
 			n.cluster.Schedule(time.Millisecond+n.sendDelay+n.cluster.oneWayDelay, func() { other.HandleMessage(n.self, lane, payload) })
 		}
 	}

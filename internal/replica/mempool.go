@@ -13,9 +13,11 @@ const (
 	// maxResultWaiters bounds the submissions that wait for one operation. Without
 	// a quorum nothing expires, and every retry of a client adds one.
 	maxResultWaiters = 64
-	// blockedChainDivisor limits the operations of chains that cannot get a quorum
-	// to this fraction of the mempool, since they stay until they expire.
-	blockedChainDivisor = 8
+	// restrictedShareDivisor limits two kinds of operations to this fraction of the mempool: those of
+	// chains that cannot get a quorum, which stay until they expire, and those of restricted peers.
+	restrictedShareDivisor = 8
+	// forwarderRestriction is how long a peer is restricted after it has forwarded an invalid signature.
+	forwarderRestriction = time.Minute
 	// verifiedWindowBatches is the number of full batches whose operations a node checks and forwards ahead.
 	verifiedWindowBatches = 2
 )
@@ -36,11 +38,15 @@ type mempool struct {
 	blockedCount int
 	// servedTime is the latest checkTime of an entry that a batch has executed.
 	servedTime time.Time
-	limiter    delayLimiter
+	// restrictedUntil holds the end of each peer's latest forwarderRestriction.
+	restrictedUntil map[protocol.PublicKey]time.Time
+	limiter         delayLimiter
 }
 
 type mempoolEntry struct {
 	chain.Request
+	// forwarder is nil for the operation of a client.
+	forwarder   *protocol.PublicKey
 	waiters     []resultWaiter
 	arrivalTime time.Time
 	// checkTime is when the signature check began, after which the entry is forwarded.
@@ -64,7 +70,10 @@ func (e *mempoolEntry) addWaiters(waiters []resultWaiter) {
 }
 
 func newMempool() mempool {
-	return mempool{entries: map[protocol.Hash]*mempoolEntry{}, unverifiedByDigest: map[protocol.Hash]*mempoolEntry{}}
+	return mempool{
+		entries: map[protocol.Hash]*mempoolEntry{}, unverifiedByDigest: map[protocol.Hash]*mempoolEntry{},
+		restrictedUntil: map[protocol.PublicKey]time.Time{},
+	}
 }
 
 // findCopy returns the entry, verified or not, with the digest and the signature of request, or nil.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -38,4 +39,25 @@ func TestDeliveryFloodLeavesRoomForVotes(t *testing.T) {
 	flooded.HandleMessage(flooded.self, peer.LaneConsensus, payload)
 	require.Greater(t, flooded.queue.countBytes(), queuedBytes)
 	require.NoError(t, flooded.submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+func TestPeerThatForwardsForgedOperationsLeavesMempoolCapacityForClients(t *testing.T) {
+	const limit = 64
+	c := launchCluster(t, func(config *Config) { config.Options.MaxPendingOperations = limit })
+	flooded, faulty := c.nodes[0], c.nodes[1]
+	forwardForgeries := func() {
+		var message forwardedOperations
+		for range limit {
+			forged := c.newTransfer(0, 1, 0)
+			forged.Signature[0]++
+			message.operations = append(message.operations, *forged)
+		}
+		flooded.HandleMessage(faulty.self, peer.LaneReplica, encodeMessage(kindOperations, &message))
+	}
+	forwardForgeries()
+	c.RunFor(time.Second)
+	for range 3 {
+		forwardForgeries()
+		require.NoError(t, flooded.submitOperation(c.newTransfer(2, 3, 0)).Err)
+	}
 }

@@ -114,7 +114,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	}
 	switch content := content.(type) {
 	case *forwardedOperations:
-		r.handleForwardedOperations(content)
+		r.handleForwardedOperations(from, content)
 	case *checkpointRequest:
 		r.handleCheckpointRequest(content)
 	case *batchRequest:
@@ -208,6 +208,7 @@ func (r *Replica) runMaintenance() {
 	r.expireArchiveReports()
 	if r.isParticipating() {
 		r.sweepMempool()
+		r.refuseBlockedCheckpointRequests()
 		r.forwardCheckpointRequests()
 		r.checkCheckpointAge()
 	}

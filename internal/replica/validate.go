@@ -65,11 +65,11 @@ func (r *Replica) answerValidation(proposal consensus.Validation) {
 			switch executed := r.proposer.candidates[proposal.HeaderHash]; {
 			case executed == nil: // The height has ended, or the ledger was closed.
 				r.machine.HandleValidation(r.config.Loop.Now(), proposal.HeaderHash, false)
-			case areCertified:
+			case areCertified || r.machine.IsPrepared(proposal.HeaderHash): // A lock shows that a quorum has checked the sources.
 				executed.awaitsSources = false
 				sendVerdict(nil)
 			default:
-				sendVerdict(fmt.Errorf("%w: the leader did not supply the votes of a source batch", delivery.ErrInvalidDelivery))
+				sendVerdict(fmt.Errorf("the votes of a source batch did not arrive within %s; the leader may be unreachable", r.options.Delivery.RetryInterval))
 			}
 		})
 	})
