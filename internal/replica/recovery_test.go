@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -70,21 +71,67 @@ func TestPartitionHaltsWhileNoPeerHasACertifiedBatch(t *testing.T) {
 	}
 }
 
-func TestWaitingForARestoreSlotIsNoHalt(t *testing.T) {
-	restoreSlots := 1
-	c := launchCluster(t, func(config *Config) {
-		config.PruneWithoutArchive, config.RestoreBudget = true, statesync.NewBudget(restoreSlots, 4, 2)
-	})
-	lagging := c.nodes[3]
+// launchWithPrunedBatches returns a cluster that has pruned the next batch of lagging, which is down.
+func launchWithPrunedBatches(t *testing.T) (c *testCluster, lagging *testNode) {
+	c = launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
+	lagging = c.nodes[3]
 	lagging.loop.Stop()
 	c.RunFor(2 * time.Minute)
 	require.Greater(t, c.nodes[0].Status().FirstLogHeight, lagging.follower.nextHeight)
+	return c, lagging
+}
 
-	restoreSlots = 0
+func TestWaitingForARestoreSlotIsNoHalt(t *testing.T) {
+	c, lagging := launchWithPrunedBatches(t)
+
+	c.configure = func(config *Config) {
+		config.PruneWithoutArchive, config.RestoreBudget = true, statesync.NewBudget(0, 4, 2)
+	}
 	lagging.restartProcess()
 	c.RunFor(virtualTimeout)
 
 	require.True(t, lagging.stateSync.IsAwaitingSlot())
 	require.NoError(t, lagging.Status().Err)
 	require.False(t, lagging.Status().Serving)
+}
+
+// snapshotFilter drops the messages of peer.LaneSnapshots while isDropping is set.
+type snapshotFilter struct {
+	*testNode
+	isDropping bool
+}
+
+func (f *snapshotFilter) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
+	if lane != peer.LaneSnapshots || !f.isDropping {
+		f.testNode.Send(to, partition, lane, payload)
+	}
+}
+
+// The peers have pruned the next batch, and offer no pivot.
+func TestHaltIsReportedAfterWaitingForARestoreSlot(t *testing.T) {
+	c, lagging := launchWithPrunedBatches(t)
+	budget, sender := statesync.NewBudget(1, 4, 2), &snapshotFilter{lagging, true}
+	otherLoop := c.NewLoop()
+	otherPartition := statesync.New(statesync.Config{
+		Partition: 1, Loop: otherLoop, Sender: sender, Budget: budget, Rand: lagging.config.Rand, Options: statesync.DefaultOptions(),
+	})
+	otherPartition.Restore(statesync.RestoreCallbacks{CountUnreplayed: func() uint64 { return 0 }})
+	c.waitUntil("slot for the other partition", func() bool { return !otherPartition.IsAwaitingSlot() })
+	otherLoop.Pause()
+	c.configure = func(config *Config) { config.RestoreBudget, config.Sender = budget, sender }
+	lagging.restartProcess()
+	c.RunFor(virtualTimeout)
+	require.True(t, lagging.stateSync.IsAwaitingSlot())
+	require.NoError(t, lagging.Status().Err)
+
+	otherPartition.CancelRestore()
+	otherLoop.Resume()
+
+	c.waitUntil("halt", func() bool { return lagging.Status().Err != nil })
+	require.ErrorContains(t, lagging.Status().Err, "is certified, but no reachable peer has it")
+
+	sender.isDropping = false
+
+	c.waitUntilReady()
+	require.NoError(t, lagging.Status().Err)
 }
