@@ -55,6 +55,7 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 			n.process.ObserveChainState(0, 101, worker.StateStopped, nil)
 			c.observeRead(n.process, header, chainRead{id: 101})
 		},
+		"although its store is intact": func() { n.process.ObserveChainState(0, 103, worker.StateRefused, worker.ErrChainRefused) },
 		"without a restart": func() {
 			n.process.ObserveChainState(0, 102, worker.StateStopped, nil)
 			n.process.ObserveChainState(0, 102, worker.StateRunning, nil)

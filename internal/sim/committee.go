@@ -41,7 +41,7 @@ func (s *simulation) startCommitteeChange(n *node) bool {
 
 // advanceCommitteeChange follows the operator's procedure: it submits the change
 // once the new members have bootstrapped, and stops a removed member once the
-// others have switched.
+// others have switched. It waits for no retired or Byzantine node.
 func (s *simulation) advanceCommitteeChange() {
 	proposed := s.proposedEpoch
 	if proposed == nil {
@@ -58,7 +58,7 @@ func (s *simulation) advanceCommitteeChange() {
 		case n.process.verifier.LatestEpoch().Epoch == proposed.Epoch:
 			s.recordEvent("epoch", "epoch", proposed.Epoch)
 			s.epochs = append(s.epochs, proposed)
-		case (newest.isRetired || !newest.isRecovering) && s.drawBool(3*retryProbability):
+		case (newest.isRetired || !newest.isHonest() || !newest.isRecovering) && s.drawBool(3*retryProbability):
 			s.submitCommitteeChange(n.process)
 		}
 		return

@@ -166,14 +166,26 @@ func isReady(status *replica.Status) bool {
 // ObserveVote does nothing: the checker sees votes when they are sent.
 func (p *process) ObserveVote(protocol.PartitionID, consensus.ObservedVote) {}
 
-func (p *process) ObserveChainState(_ protocol.PartitionID, id protocol.ChainID, state worker.ChainState, _ error) {
+func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state worker.ChainState, cause error) {
 	if p.unavailableChains[id] == worker.StateStopped && state != worker.StateStopped {
 		p.simulation.checker.reportViolation("P3: stopped chain %d became %s on %s without a restart", id, state, p.node.Name)
+	}
+	if state == worker.StateRefused && !p.mayRefuseChain(partition, id) {
+		p.simulation.checker.reportViolation("%s refused chain %d although its store is intact: %w", p.node.Name, id, cause)
 	}
 	p.simulation.counters["chain "+state.String()]++
 	if p.unavailableChains[id] = state; state == worker.StateRunning {
 		delete(p.unavailableChains, id)
 	}
+}
+
+// mayRefuseChain reports whether the store has failed, was corrupted, or was restored without chain id.
+// Any other refusal means that the node has lost its own data, which a fetch from peers would hide.
+func (p *process) mayRefuseChain(partition protocol.PartitionID, id protocol.ChainID) bool {
+	savepoints := p.stores[partition].ListSavepoints()
+	return p.hadStorageFault || p.node.isCorrupt || slices.ContainsFunc(savepoints[len(savepoints)-1].Unsaved, func(unsaved storage.UnsavedChain) bool {
+		return unsaved.Chain == id && (unsaved.Stored == nil || unsaved.ReplayFrom == 0)
+	})
 }
 
 func (p *process) ObserveFailure(partition protocol.PartitionID, cause error) {
