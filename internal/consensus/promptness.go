@@ -26,6 +26,9 @@ func (m *Machine) recordPromptness(certificate *protocol.Certificate) {
 // chooseLeader returns the first of choices that is prompt enough, or else the most
 // prompt one. It prefers any other member to this node, whose own votes are always first.
 func (m *Machine) chooseLeader(choices []protocol.MemberIndex) protocol.MemberIndex {
+	if len(choices) == 1 {
+		return choices[0] // At an epoch switch, this index is one of the next committee.
+	}
 	chosen, highest := choices[0], -1.0
 	for _, member := range choices {
 		if member == m.committee.self {
