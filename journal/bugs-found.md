@@ -89,3 +89,56 @@ itself, but the message sends an operator after lost data. Such fetches no longe
 
 Three repeats of that benchmark with the fix, on a slower machine, were all ended by our own limit of 185 s: two while the stopped validator restored, and one in its audit. None is audited.
 The last of those had rejoins of 7.2, 5.4 and 6.2 s. `cairn bench` reported that interrupted audit as "failed", which is misleading and not yet changed.
+
+## By a review of the ledger and its storage
+
+A model that had not written them read `worker`, `chain`, `merkle`, `codec`, `storage` and `history`. Each test below
+fails without its fix. The tests are in `internal/worker` unless another package is named.
+
+| Bug | Fix | Test |
+|---|---|---|
+| A repair queues its saves behind savepoints that are already waiting. The first of those stopped tracking the chain, so the second became durable without the chain's checkpoint and without listing it as unsaved. After a crash only a peer could supply the chain. | A chain is tracked until it has no queued save. | `TestSavepointListsRepairedChainWhoseSaveIsStillQueued` |
+| An idle chain under repair does not hold back pruning, yet the repair read every batch since its start. A slow fetch or page verification ended at a pruned batch, and the whole snapshot was fetched. | Each step skips to the first unsaved effect. | `TestRepairOfIdleChainNeedsNoBatchThatWasPrunedMeanwhile` |
+| After a repair in several steps, `unsavedSince` could lie below the pruned log. If the next save failed, the restart needed a peer. | A savepoint that has the chain raises it to its `ReplayFrom`. | `TestSaveThatFailsAfterRepairNeedsNoPrunedBatch` |
+| A save that ended after a fetch made a fetched page obsolete, and garbage collection deleted it while it was in use. | No fetch starts during a save of the chain. | `TestSlowSaveDoesNotMakeFetchedPageObsolete` |
+| One flipped bit in a record length of a closed segment made a read allocate up to 4 GiB. | A record must end within its file. | `storage`: `TestCorruptRecordLengthCausesNoLargeAllocation` |
+| A read during a replay could evict a replayed chain. Its new worker had an incomplete checkpoint record, and returned a wrong checkpoint block. | Reads evict nothing during a replay. | `TestReadDuringReplayEvictsNoReplayedChain` |
+| A savepoint can list a chain whose first block is in a later batch. Until that batch, reads returned a placeholder. | They report an unknown chain. | `TestRepairedChainIsUnknownUntilItsFirstBlock` |
+| `Open` repaired an inherited stopped chain that the savepoint listed as unsaved, so it ran again without a restart (P3). | It gets no repair. | `TestInheritedStoppedChainIsNotRepaired` |
+
+By our reading, the replica cannot reach the last three: it serves no reads before it has caught up, and it reopens a
+ledger only from a restored savepoint.
+
+### The invariant property
+
+`TestFaultyNodeConvergesWithReference` runs tasks in order and compares only at the end, so a fetch from a peer can hide
+a lost page. `TestInvariantsHoldAfterEveryTask` delays writes, repair steps and fetches by up to 25 batches. After each
+task it compares every worker with the manifest and the reference, and checks that the store has all that a new
+savepoint needs. No injected fault deletes data, so a missing key or a pruned batch fails the test at once.
+
+| Code | Property | Cases that passed before a failure, in three runs (measured) |
+|---|---|---|
+| Before commit ffad111 | convergence | 135, 867 and 1,989; a default run has 100 |
+| With the fix of ffad111 reverted | invariants | 1, 2 and 9 |
+| Without the first fix above | invariants | 3, 3 and 4 |
+| With every fix | invariants | no failure in 3 x 6,000 |
+
+A long run is `go test ./internal/worker -run InvariantsHold -rapid.checks 6000`, which takes about six minutes.
+
+### Wrong guesses
+
+We expected more bugs from reused memory. All but one of those above are in the order of events instead.
+
+- Offloaded saves and repairs share checkpoint records and lazily hashed nodes with the loop. A temporary variant of the
+  property, with real goroutines and concurrent `PeekChain`, passed 300 cases under the race detector.
+- A `Draft` and a cursor reuse their buffers. Packing copies every root page, and a split copies its entries.
+- An `Execution` can point to a worker that the slab has reused. `Commit` compares the chain ID.
+- Replay after a crash repeats garbage lists, which could leak keys. In the cases without corruption among 900, the
+  store ended with as many keys as the reference.
+- `Build` can list the authorizations of a chain that it then drops. The replica checks each against the certified state.
+
+### Left as they are
+
+- A fetch does not delete the head and pages that only the replaced snapshot had. They stay until the next restore.
+- A `Tail` counts only the bytes of bodies, but also retains their certificates. If a blocked chain holds `ReplayFrom`
+  for a day on an idle partition, the replay needs a few hundred MB more than its budget (estimated).

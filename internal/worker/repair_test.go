@@ -117,3 +117,42 @@ func TestInheritedStoppedChainIsNotRepaired(t *testing.T) {
 	n.subject.loop.runUntilIdle()
 	require.ErrorIs(t, n.compareNodes(initialBalance), ErrChainStopped)
 }
+
+// The queue holds a save of the repair, a savepoint, and a save that fails.
+func TestSaveThatFailsAfterRepairNeedsNoPrunedBatch(t *testing.T) {
+	n := newTestNetwork(t, 1, DefaultOptions())
+	n.isFetchFailing = true
+	n.certifyRecordCheckpoint(1, 0)
+	releaseSave := n.subject.loop.holdTasks()
+	n.subject.postRefusal(0, storage.ErrInjected)
+	n.certifyBatch(n.reference, 0, 2) // The first repair step starts below this batch.
+	for range maxInlineRepairBatches { // The second is then offloaded too.
+		n.certifyBatch(n.reference, 0, 0)
+	}
+	n.certifyBatch(n.reference, 5*time.Second, 2)
+	n.certifyRecordCheckpoint(2, 5*time.Second)
+	for releaseSave(); n.subject.Status().SavepointHeight == 0; {
+		n.subject.loop.runTasks(1)
+	}
+	n.subject.pruneHistory()
+	n.subject.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(0))}})
+	n.subject.loop.runUntilIdle()
+
+	n.subject.faults.Set(fault.Settings{})
+	n.subject.restartNode(1)
+	n.subject.loop.runUntilIdle()
+	require.NoError(t, n.compareNodes(initialBalance))
+}
+
+func TestRepairedChainIsUnknownUntilItsFirstBlock(t *testing.T) {
+	const laterChain = 1
+	n := newTestNetwork(t, 1, DefaultOptions())
+	savepoint := &storage.Savepoint{Certificate: n.genesis.Certificate(0), Unsaved: []storage.UnsavedChain{{Chain: laterChain, ReplayFrom: 1}}}
+	require.NoError(t, n.subject.store.CommitRestore(savepoint, nil))
+	n.subject.restartNode(1)
+	n.subject.loop.runUntilIdle()
+	_, err := n.subject.ReadChain(laterChain)
+	require.ErrorIs(t, err, ErrUnknownChain)
+	_, ok := n.subject.PeekChain(laterChain)
+	require.False(t, ok)
+}

@@ -99,3 +99,21 @@ func TestChainThatStopsDuringReplayGetsNoVersion(t *testing.T) {
 	require.True(t, n.subject.workers[1].current.IsZero())
 	require.Equal(t, []protocol.ChainID{0, 1}, n.subject.ListUncovered())
 }
+
+func TestReadDuringReplayEvictsNoReplayedChain(t *testing.T) {
+	n := newTestNetwork(t, 4, DefaultOptions())
+	n.submitPayment(0, 1)
+	n.certifyBatches(3)
+	n.subject.options.CacheBytes = 0
+	n.subject.reopenLedger(1)
+	readChain := func(id protocol.ChainID) {
+		_, err := n.subject.ReadChain(id)
+		require.NoError(t, err)
+	}
+	readChain(0)
+	n.subject.loop.Post(func() { readChain(2); readChain(3) })
+	require.NoError(t, n.subject.replayToPivot())
+	expected, _ := n.reference.PeekChain(0)
+	actual, _ := n.subject.PeekChain(0)
+	require.Equal(t, expected.Checkpoint, actual.Checkpoint)
+}
