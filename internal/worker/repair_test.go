@@ -125,7 +125,7 @@ func TestSaveThatFailsAfterRepairNeedsNoPrunedBatch(t *testing.T) {
 	n.certifyRecordCheckpoint(1, 0)
 	releaseSave := n.subject.loop.holdTasks()
 	n.subject.postRefusal(0, storage.ErrInjected)
-	n.certifyBatch(n.reference, 0, 2) // The first repair step starts below this batch.
+	n.certifyBatch(n.reference, 0, 2)  // The first repair step starts below this batch.
 	for range maxInlineRepairBatches { // The second is then offloaded too.
 		n.certifyBatch(n.reference, 0, 0)
 	}
