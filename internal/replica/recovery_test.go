@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/statesync"
@@ -134,4 +135,31 @@ func TestHaltIsReportedAfterWaitingForARestoreSlot(t *testing.T) {
 
 	c.waitUntilReady()
 	require.NoError(t, lagging.Status().Err)
+}
+
+func TestSavepointWithACorruptManifestIsRestoredFromPeers(t *testing.T) {
+	c := launchCluster(t, nil)
+	n := c.nodes[0]
+	c.RunFor(5 * time.Second)
+	key := n.config.Store.LocateManifestPage(n.ledger.Manifest().Root())
+	require.NoError(t, n.engine.Write([]storage.Mutation{{Key: key[:], Value: []byte("corrupt")}}))
+
+	n.restartProcess()
+
+	c.waitUntilReady()
+	require.Positive(t, n.Status().Restore.DownloadedBytes)
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+func TestStoppedPartitionFailsItsPendingCheckpointRequests(t *testing.T) {
+	c := launchCluster(t, nil)
+	var results []error
+	c.nodes[0].RequestCheckpoint(0, func(_ protocol.ManifestEntry, err error) { results = append(results, err) })
+	c.waitUntil("pending request", func() bool { return len(c.nodes[0].checkpoints.waiters) > 0 })
+
+	c.nodes[0].faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1}})
+	c.RunFor(virtualTimeout)
+
+	require.Len(t, results, 1)
+	require.ErrorIs(t, results[0], ErrStopped)
 }

@@ -11,15 +11,11 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// launchPastCommitteeChange starts epoch 1 with the same members, and stops every node once
-// node 0 has a savepoint of that epoch. isChangeInTail selects whether the savepoint's tail
-// has the change or starts after it. Node 0 then restarts as if it had not stored the change.
-func launchPastCommitteeChange(t *testing.T, isChangeInTail bool) (c *testCluster, pivot *protocol.Header) {
-	c = launchCluster(t, nil)
-	n, record := c.nodes[0], c.committee.Record
-	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+// startSecondEpoch returns once n has applied a batch of epoch 1, which has the same members.
+func (n *testNode) startSecondEpoch() {
+	c, record := n.cluster, n.cluster.committee.Record
 	record.Epoch++
-	require.NoError(t, n.submitOperation(&protocol.Operation{
+	require.NoError(c.t, n.submitOperation(&protocol.Operation{
 		Chain: protocol.AdminChain, ID: c.newTransfer(0, 1, 0).ID, Kind: protocol.OperationChangeCommittee,
 		Change: &protocol.CommitteeChange{
 			Record: record, Readiness: []protocol.Certificate{*n.follower.applied},
@@ -27,6 +23,16 @@ func launchPastCommitteeChange(t *testing.T, isChangeInTail bool) (c *testCluste
 		},
 	}).Err)
 	c.waitUntil("batch of epoch 1", func() bool { return n.follower.applied.Header.Epoch == 1 })
+}
+
+// launchPastCommitteeChange starts epoch 1, and stops every node once
+// node 0 has a savepoint of that epoch. isChangeInTail selects whether the savepoint's tail
+// has the change or starts after it. Node 0 then restarts as if it had not stored the change.
+func launchPastCommitteeChange(t *testing.T, isChangeInTail bool) (c *testCluster, pivot *protocol.Header) {
+	c = launchCluster(t, nil)
+	n := c.nodes[0]
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	n.startSecondEpoch()
 	epochStart := n.follower.applied.Header.Height
 	c.waitUntil("savepoint", func() bool {
 		require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)

@@ -1,11 +1,15 @@
 package scenarios
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -14,7 +18,10 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/node"
 	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/internal/trace"
+	"github.com/corvane-pay/cairn/internal/worker"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -147,6 +154,53 @@ func TestFailedSaveStopsOneChainWhichGetsEveryPaymentAfterRestart(t *testing.T) 
 	}
 	s.finishWithAudit()
 	s.requireBalanceChange(stoppedChain, paymentCount)
+}
+
+// P3. The repair reaches the last checkpoint in its second step, while it saves those of the first.
+func TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog(t *testing.T) {
+	const checkpointCount = 4
+	batchesPerCheckpoint := uint64(worker.DefaultOptions().RepairStepBatches) / checkpointCount
+	spec := newSpec()
+	spec.SavepointInterval = 500 * time.Millisecond
+	spec.Config.Tuning.Set(node.BatchIntervalKey, "5ms")
+	s := startScenario(t, spec)
+	chains, nodes := s.listQuietChains(0), s.ListValidatorNodes(3)
+	stoppedChain, sender := chains[0], chains[1]
+
+	s.stopChain(nodes, stoppedChain)
+	height := s.getStatus(t, nodes[0]).Partitions[0].BatchHeight
+	for range checkpointCount {
+		height += batchesPerCheckpoint
+		s.waitUntil(fmt.Sprintf("batch %d is applied", height), func(c *assert.CollectT) {
+			require.GreaterOrEqual(c, s.getStatus(c, nodes[0]).Partitions[0].BatchHeight, height)
+		})
+		s.submitOperation(client.NewTransfer(sender, client.Leg{Recipient: stoppedChain, Amount: 1}), client.WaitCredited)
+		_, err := s.client.CheckpointChain(s.NewContext(), stoppedChain)
+		require.NoError(t, err)
+	}
+	lastHeight := s.getStatus(t, nodes[0]).Partitions[0].BatchHeight
+	s.waitUntil("a savepoint has the last checkpoint", func(c *assert.CollectT) {
+		require.GreaterOrEqual(c, s.getStatus(c, nodes[0]).Partitions[0].Ledger.GetSavepointBatchHeight(), lastHeight)
+	})
+	s.restartNodes(nodes)
+	s.WaitUntilReady(nodes)
+
+	s.finishWithAudit()
+	s.requireBalanceChange(stoppedChain, checkpointCount)
+	require.Equal(t, []string{"stopped", "restoring", "running"}, s.listChainStateChanges(nodes[0]))
+}
+
+// listChainStateChanges returns the new state of each change in the trace file of node.
+func (s *scenario) listChainStateChanges(node localnet.Node) (states []string) {
+	content, err := os.ReadFile(node.GetPath(testnet.TraceFile))
+	require.NoError(s.t, err)
+	for line := range bytes.Lines(content) {
+		// A killed process can leave an incomplete line.
+		if record := new(trace.Record); json.Unmarshal(line, record) == nil && record.ChainState != nil {
+			states = append(states, record.ChainState.State)
+		}
+	}
+	return states
 }
 
 // P3, for each kind of failed write.
