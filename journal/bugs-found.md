@@ -48,17 +48,15 @@ A model that had not written the code read it. The tests are in `internal/replic
 | The store protected only unsaved chains that had a stored checkpoint. We first assumed that this sufficed. Without the halt, the ledger's property test lost a chain: a repair from the placeholder made a checkpoint obsolete, crashed, and next time stopped at that checkpoint. | Every unsaved chain is protected. 8,000 schedules then passed. | `storage`: `TestRepairFromPlaceholderKeepsIntermediateCheckpoints` |
 | The report of a stopped or removed archive counted until restart, and an added archive did not count. | Reports expire after 10 s, and follow the reloaded nodes file. | `TestArchiveReportCountsOnlyWhileCurrentAndConfigured` |
 | At a restart, a savepoint that activates an unsupported protocol version caused only a warning, and its ledger stayed open. | The partition stops. | `TestSavepointThatActivatesUnsupportedVersionStopsPartition` |
-| Block proofs and receipts could carry the unchecked votes of a fetched batch. | The API verifies them, or leaves the request to another node. | `api`: `TestBlockWithInvalidVotesIsLeftToAnotherNode` |
+| Block proofs and receipts could carry the unchecked votes of a fetched batch. | The API verifies them, or leaves the request to another node. | `api`: `TestCertificateWithInvalidVotesIsLeftToAnotherNode` |
 
 Chain repair does not lose pages that are pending deletion: it imports every page, and an import revives each.
 
 Found by reading and left as they are:
 
 - A stopped or blocked chain pins the log until enough nodes restart. Its repair needs those batches if no peer has the chain.
-- `StreamBatches`, and a read during catching up, can return a fetched certificate with altered votes. A verifying client refuses it.
-- The limits on queued peer messages and on the mempool are per partition, not per peer. A member that floods can displace the others.
+- The mempool has no limit per peer for validly signed operations. A member that owns a chain can displace the operations of clients.
 - Below a restore's pivot, a quorum of retired keys can make a node discard its log and fetch it again.
-- A checkpoint request for a blocked chain occupies one of 4,096 slots until the chain runs.
 
 ## A client stayed with a node that was short of disk or memory
 
@@ -90,6 +88,7 @@ itself, but the message sends an operator after lost data. Such fetches no longe
 Three repeats of that benchmark with the fix, on a slower machine, were all ended by our own limit of 185 s: two while the stopped validator restored, and one in its audit. None is audited.
 The last of those had rejoins of 7.2, 5.4 and 6.2 s. `cairn bench` reported that interrupted audit as "failed", which is misleading and not yet changed.
 
+<<<<<<< Updated upstream
 ## By a review of the ledger and its storage
 
 A model that had not written them read `worker`, `chain`, `merkle`, `codec`, `storage` and `history`. Each test below
@@ -142,3 +141,38 @@ We expected more bugs from reused memory. All but one of those above are in the 
 - A fetch does not delete the head and pages that only the replaced snapshot had. They stay until the next restore.
 - A `Tail` counts only the bytes of bodies, but also retains their certificates. If a blocked chain holds `ReplayFrom`
   for a day on an idle partition, the replay needs a few hundred MB more than its budget (estimated).
+=======
+## By a review of the network code after its optimization
+
+A model that had not written them read `replica`, `delivery`, `statesync`, `peer`, `api`, `node`, `eventloop`, `nodepool`, `client` and
+`consensus`, apart from metrics, tuning and the encoding of consensus messages. Each test below failed before its fix.
+
+| Bug | Fix | Test |
+|---|---|---|
+| One failed bulk dial forgot the address that a peer had announced. The peer's control connection stayed open, so it never announced again. If the nodes file had no current entry for it, it received nothing more. | A route without a working address returns to an open connection. | `peer`: `TestFailedDialKeepsTheRouteOfAnOpenConnection` |
+| A node without an address could not receive batches, which need a bulk connection that it never opened. | It gets every lane on its control connection. | `peer`: `TestNodeWithoutAddressReceivesEveryLaneOnItsOwnConnection` |
+| A Byzantine node could attach the final effect to `OUTCOME_UNKNOWN`, or to the error of a credit. The client passed it on unconfirmed, and a caller may then pay again. | The first needs f+1 validators, and the second becomes an unknown effect. | `client`: `TestSubmitReportsWhatIsKnown`, `TestCreditErrorNeverMakesASentTransferFinal` |
+| While the archive was down, a lookup of pruned history gave `PRUNED`, which is not retryable. | The archive's retryable error is returned. | `nodepool`: `TestCallReportsPrunedOnlyIfTheArchiveHasAnswered` |
+| Checkpoint requests for a blocked chain kept their slots. One for a whole partition never ended, and 20 payments then caused 19 checkpoints (measured). | Maintenance ends them with `OVERLOADED`. | `replica`: `checkpoint_test.go` |
+| A member that forwarded forged operations filled the mempool, so clients were refused. | For a minute it can fill only an eighth. We rejected a ban: an owner change makes a correct member forward an invalid signature. | `replica`: `TestPeerThatForwardsForgedOperationsLeavesMempoolCapacityForClients` |
+| A voter rejected a batch when its request for source votes timed out, even if a quorum had prepared it meanwhile. That ended the next round, which proposed the same batch. | A lock replaces the source votes. | `replica`: `TestPreparedBatchIsValidAlthoughItsSourceVotesNeverArrive` |
+
+The last row is the only fault behind the warning "the leader did not supply the votes of a source batch". A voter asks once, and the warning
+meant only that no answer came within a second while the height stayed open. A one-way partition of the voter causes exactly that. In 1,000
+simulator seeds, 10 of 2,344 requests ended in the warning, and one of those had a lock (measured). The message now says that the votes did not arrive.
+
+Suspected wrongly:
+
+- Altered votes in `StreamBatches` or a read, and one member displacing queued peer messages. Both were listed above as open, but had been
+  fixed: see `TestCertificateWithInvalidVotesIsLeftToAnotherNode` and `TestFloodingPeersLeaveRoomForOtherPeers`.
+- Use of a pooled payload after its release. The log drops a body at its certificate, and the store copies what it imports. We also overwrote each released payload and
+  ran the promise check, the client API and archive suites, and the scenarios below 40 validators, on processes with the race detector. It reported nothing.
+- A log reset that loses a body which consensus counts as logged. `Reset` carries uncertified bodies over.
+- A sender evicted before delivery starts, which would stall its outbox. A chain with an outbox is never evicted.
+- A deadlock on compute slots. No `RunParallel` call is nested.
+
+Found by reading, not reproduced, and left as they are:
+
+- `GetPayment` has no minimum height, so a lagging node can answer `NOT_FOUND` for a payment that the client has seen sent.
+- A node that cannot read a credit's partitions itself believes another validator's answer. Its confirmation of that credit is then not independent.
+>>>>>>> Stashed changes

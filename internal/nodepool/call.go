@@ -41,11 +41,12 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 	defer cancel()
 
 	var (
-		answers        = make(chan answer, len(candidates))
-		answered       = make([]bool, len(candidates))
-		delay          = hedgeDelay
-		failure  error = errNoCandidates
-		zero     T
+		answers              = make(chan answer, len(candidates))
+		answered             = make([]bool, len(candidates))
+		delay                = hedgeDelay
+		failure        error = errNoCandidates
+		archiveFailure error
+		zero           T
 	)
 	for started, finished := 0, 0; finished < len(candidates); {
 		if index := started; index < len(candidates) {
@@ -81,8 +82,13 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 			if !cause.Retryable || ctx.Err() != nil {
 				return zero, failure
 			}
-			endpoint.MarkFailed()
+			if endpoint.MarkFailed(); endpoint.Archive {
+				archiveFailure = endpoint.WrapError(cause)
+			}
 		}
+	}
+	if archiveFailure != nil && cairnv1.ConvertError(failure).Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
+		return zero, archiveFailure // That archive may have the data, so a retry can succeed.
 	}
 	return zero, failure
 }

@@ -86,3 +86,18 @@ func TestCallWithoutCandidates(t *testing.T) {
 	_, err := Call[int](t.Context(), nil, ReadHedgeDelay, nil)
 	require.ErrorIs(t, err, errNoCandidates)
 }
+
+func TestCallReportsPrunedOnlyIfTheArchiveHasAnswered(t *testing.T) {
+	pruned := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED, "scripted")
+	for deadName, expected := range map[string]cairnv1.ErrorReason{
+		"archive": cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "other": pruned.Reason,
+	} {
+		_, err := Call(t.Context(), newTestPool(nil).ListCandidates(0), ReadHedgeDelay, func(_ context.Context, endpoint *Endpoint) (int, error) {
+			if endpoint.Name == deadName {
+				return 0, io.ErrUnexpectedEOF
+			}
+			return 0, pruned
+		})
+		require.Equal(t, expected, cairnv1.ConvertError(err).Reason, "%s is dead", deadName)
+	}
+}
