@@ -88,7 +88,6 @@ itself, but the message sends an operator after lost data. Such fetches no longe
 Three repeats of that benchmark with the fix, on a slower machine, were all ended by our own limit of 185 s: two while the stopped validator restored, and one in its audit. None is audited.
 The last of those had rejoins of 7.2, 5.4 and 6.2 s. `cairn bench` reported that interrupted audit as "failed", which is misleading and not yet changed.
 
-<<<<<<< Updated upstream
 ## By a review of the ledger and its storage
 
 A model that had not written them read `worker`, `chain`, `merkle`, `codec`, `storage` and `history`. Each test below
@@ -141,7 +140,7 @@ We expected more bugs from reused memory. All but one of those above are in the 
 - A fetch does not delete the head and pages that only the replaced snapshot had. They stay until the next restore.
 - A `Tail` counts only the bytes of bodies, but also retains their certificates. If a blocked chain holds `ReplayFrom`
   for a day on an idle partition, the replay needs a few hundred MB more than its budget (estimated).
-=======
+
 ## By a review of the network code after its optimization
 
 A model that had not written them read `replica`, `delivery`, `statesync`, `peer`, `api`, `node`, `eventloop`, `nodepool`, `client` and
@@ -175,4 +174,3 @@ Found by reading, not reproduced, and left as they are:
 
 - `GetPayment` has no minimum height, so a lagging node can answer `NOT_FOUND` for a payment that the client has seen sent.
 - A node that cannot read a credit's partitions itself believes another validator's answer. Its confirmation of that credit is then not independent.
->>>>>>> Stashed changes
