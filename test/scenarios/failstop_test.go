@@ -9,7 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -156,37 +155,32 @@ func TestFailedSaveStopsOneChainWhichGetsEveryPaymentAfterRestart(t *testing.T) 
 	s.requireBalanceChange(stoppedChain, paymentCount)
 }
 
-// P3. The repair reaches the last checkpoint in its second step, while it saves those of the first.
+// P3. The repair takes several steps, and saves of older checkpoints end between them.
 func TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog(t *testing.T) {
-	const checkpointCount = 4
-	batchesPerCheckpoint := uint64(worker.DefaultOptions().RepairStepBatches) / checkpointCount
 	spec := newSpec()
-	spec.SavepointInterval = 500 * time.Millisecond
 	spec.Config.Tuning.Set(node.BatchIntervalKey, "5ms")
 	s := startScenario(t, spec)
 	chains, nodes := s.listQuietChains(0), s.ListValidatorNodes(3)
 	stoppedChain, sender := chains[0], chains[1]
+	getHeight := func() uint64 { return s.getStatus(t, nodes[0]).Partitions[0].BatchHeight }
 
 	s.stopChain(nodes, stoppedChain)
-	height := s.getStatus(t, nodes[0]).Partitions[0].BatchHeight
-	for range checkpointCount {
-		height += batchesPerCheckpoint
-		s.waitUntil(fmt.Sprintf("batch %d is applied", height), func(c *assert.CollectT) {
-			require.GreaterOrEqual(c, s.getStatus(c, nodes[0]).Partitions[0].BatchHeight, height)
-		})
+	s.stopLoad() // Without other batches, the last step of the repair has the last checkpoint.
+	var paymentCount int64
+	for endHeight := getHeight() + uint64(worker.DefaultOptions().RepairStepBatches); getHeight() < endHeight; paymentCount++ {
 		s.submitOperation(client.NewTransfer(sender, client.Leg{Recipient: stoppedChain, Amount: 1}), client.WaitCredited)
 		_, err := s.client.CheckpointChain(s.NewContext(), stoppedChain)
 		require.NoError(t, err)
 	}
-	lastHeight := s.getStatus(t, nodes[0]).Partitions[0].BatchHeight
+	lastHeight := getHeight()
 	s.waitUntil("a savepoint has the last checkpoint", func(c *assert.CollectT) {
-		require.GreaterOrEqual(c, s.getStatus(c, nodes[0]).Partitions[0].Ledger.GetSavepointBatchHeight(), lastHeight)
+		require.Greater(c, s.getStatus(c, nodes[0]).Partitions[0].Ledger.GetSavepointBatchHeight(), lastHeight)
 	})
 	s.restartNodes(nodes)
 	s.WaitUntilReady(nodes)
 
 	s.finishWithAudit()
-	s.requireBalanceChange(stoppedChain, checkpointCount)
+	s.requireBalanceChange(stoppedChain, paymentCount)
 	require.Equal(t, []string{"stopped", "restoring", "running"}, s.listChainStateChanges(nodes[0]))
 }
 
