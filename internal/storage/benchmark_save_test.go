@@ -48,7 +48,7 @@ func BenchmarkSaves(b *testing.B) {
 	}{
 		{"default", keepOptions},
 		{"depth_4", setLevel0Depth(4)},
-		{"depth_20", setLevel0Depth(20)},
+		{"depth_16", setLevel0Depth(16)},
 		{"small_cache", func(options *pebble.Options) { options.CacheSize = memTableBytes }},
 		{"unsplit_tables", func(options *pebble.Options) { options.Experimental.SpanPolicyFunc = nil }},
 		{"value_separation", separateValues},

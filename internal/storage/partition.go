@@ -34,6 +34,9 @@ type PartitionStore struct {
 // OpenPartition loads the savepoints and pending deletions of partition.
 func (s *Store) OpenPartition(partition protocol.PartitionID) (*PartitionStore, error) {
 	p := &PartitionStore{Store: s, partition: partition}
+	if _, isPebble := s.engine.(*pebbleEngine); isPebble {
+		p.Store = NewStore(newBufferedEngine(s.engine, maxBufferedBytes), s.faults)
+	}
 	var savepoints []*Savepoint
 	err := scanValues(s.engine, p.appendPrefix(nil, spaceSavepoint), func(_ []byte, savepoint *Savepoint) error {
 		savepoints = append(savepoints, savepoint)

@@ -22,6 +22,8 @@ const (
 	stagingName = "staging"
 	// corruptionMarkerName is a file whose presence makes the next open discard the store.
 	corruptionMarkerName = "CORRUPT"
+	// batchEntryOverheadBytes bounds the header of a Pebble batch, and the framing of one entry.
+	batchEntryOverheadBytes = 12
 )
 
 // pebbleEngine is the production Engine. It has no write-ahead log, because the
@@ -186,7 +188,11 @@ func (e *pebbleEngine) Scan(prefix []byte, visit func(key, value []byte) error) 
 
 func (e *pebbleEngine) Write(mutations []Mutation) error {
 	return e.runUntilFailure(func() (err error) {
-		batch := e.database.NewBatch()
+		batchBytes := batchEntryOverheadBytes
+		for _, mutation := range mutations {
+			batchBytes += len(mutation.Key) + len(mutation.Value) + batchEntryOverheadBytes
+		}
+		batch := e.database.NewBatchWithSize(batchBytes)
 		for _, mutation := range mutations {
 			if mutation.Value == nil {
 				err = batch.Delete(mutation.Key, nil)

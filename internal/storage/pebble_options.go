@@ -8,20 +8,24 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// journal/store-write-volume.md has the measurements behind these sizes.
+// journal/store-write-volume.md and journal/many-channels.md have the measurements behind these sizes.
 const (
-	memTableBytes = 32 << 20
-	// Pebble subtracts its memtables, normally two, from the cache.
-	blockCacheBytes = 2*memTableBytes + 48<<20
-	tableBlockBytes = 8 << 10
+	// A larger write than half of this becomes a memtable of its own.
+	memTableBytes = 8 << 20
+	// Pebble subtracts its memtables from the cache.
+	blockCacheBytes = 144 << 20
+	tableBlockBytes = 4 << 10
 	tableFileBytes  = 8 << 20
 	maxOpenTables   = 2048
 	bloomBitsPerKey = 10
 
-	// Level 0 is compacted at this depth or file count. Most heads and pages are
-	// deleted within a minute, so many are dropped before they are ever copied.
-	maxLevel0Sublevels = 40
+	// Level 0 is compacted at this depth, in savepoints, or file count. Most heads and pages
+	// are deleted within a minute, so many are dropped before they are ever copied.
+	maxLevel0Sublevels = 8
 	maxLevel0Files     = 1000
+	// Up to this size, the store has only one level below level 0.
+	maxSingleLevelBytes      = 8 << 30
+	maxConcurrentCompactions = 2
 )
 
 // newPebbleOptions returns the options that affect only performance.
@@ -35,7 +39,8 @@ func newPebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       2 * maxLevel0Sublevels,
 		L0CompactionFileThreshold:   maxLevel0Files,
 		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               1 << 30,
+		LBaseMaxBytes:               maxSingleLevelBytes,
+		CompactionConcurrencyRange:  func() (lower, upper int) { return 1, maxConcurrentCompactions },
 		MemTableStopWritesThreshold: 4,
 	}
 	options.TargetFileSizes[0] = tableFileBytes
@@ -46,6 +51,7 @@ func newPebbleOptions() *pebble.Options {
 	// A columnar table has its size in a string property, and Pebble 2.1.7 interns those
 	// strings in a map without a limit. See journal/soak-memory.md.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
