@@ -47,7 +47,7 @@ type Account struct {
 // is zero, or the root of a records map whose pages the caller stores.
 func NewGenesis(account Account, recordsRoot merkle.Ref, source PageSource) (*Chain, *protocol.Block) {
 	c := &Chain{source: source, id: account.ID, state: State{Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}}
-	c.roots[MapRecords] = embedStoredRecords(recordsRoot)
+	c.roots[MapRecords] = merkle.EmbedStoredRoot(recordsRoot)
 	block := &protocol.Block{Chain: c.id, StateHash: c.ComputeStateHash(), Checkpoint: c.describeCheckpoint()}
 	c.blockHash = block.ComputeHash()
 	return c, block

@@ -7,7 +7,11 @@ const (
 	// maxRecentOutcomes bounds Chain.recentOutcomes. It affects state hashes.
 	maxRecentOutcomes = 32
 	// maxPackedBytes bounds a chain that Packed holds as bytes, which each block copies.
-	maxPackedBytes = 6 << 10
+	maxPackedBytes = 16 << 10
+	// shapeSizeBytes is the size of the length that starts a result of packRoots.
+	shapeSizeBytes = 4
+	// typicalShapeBytes and typicalPackedPages are buffer sizes that usually suffice for packRoots.
+	typicalShapeBytes, typicalPackedPages = 1024, 16
 	// maxLinearKeys is the most keys that a keyIndex searches without a map.
 	maxLinearKeys = 16
 	// blockOverheadBytes bounds the encoded size of a block without its messages

@@ -1,7 +1,8 @@
 package chain
 
 import (
-	"bytes"
+	"cmp"
+	"encoding/binary"
 
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/merkle"
@@ -15,7 +16,7 @@ import (
 type Packed struct {
 	// The outbox is separate, so that an ack does not copy the state.
 	state, outbox []byte
-	// large replaces both if a map has a branch, or the pages exceed maxPackedBytes.
+	// large replaces both if the chain has more than maxPackedBytes in memory.
 	large *Chain
 
 	outboxCount   uint64
@@ -24,6 +25,9 @@ type Packed struct {
 
 // IsZero reports whether p is no version.
 func (p *Packed) IsZero() bool { return p.residentBytes == 0 }
+
+// IsLarge reports whether p is a tree of objects, and not bytes.
+func (p *Packed) IsLarge() bool { return p.large != nil }
 
 // OutboxCount is Chain.OutboxCount, without unpacking.
 func (p *Packed) OutboxCount() uint64 { return p.outboxCount }
@@ -40,14 +44,14 @@ func (c *Chain) packWithState(state []byte) Packed {
 		return Packed{large: new(*c), outboxCount: c.OutboxCount(), residentBytes: c.ResidentBytes()}
 	}
 	p := Packed{state: state, outboxCount: c.OutboxCount()}
-	var buffer [typicalStateBytes]byte
+	var buffer [typicalShapeBytes]byte
 	if state == nil {
-		scalars := codec.AppendUvarint(codec.AppendUvarint(append(buffer[:0], c.blockHash[:]...), c.id), c.height)
+		scalars := codec.AppendUvarint(codec.AppendUvarint(append(buffer[:shapeSizeBytes], c.blockHash[:]...), c.id), c.height)
 		scalars = c.state.appendTo(codec.AppendUvarint(scalars, c.batchHeight))
 		p.state = packRoots(scalars, c.listStateRoots())
 	}
 	if p.outboxCount > 0 {
-		p.outbox = packRoots(buffer[:0], []*merkle.EmbeddedRoot{&c.roots[MapOutbox]})
+		p.outbox = packRoots(buffer[:shapeSizeBytes], []*merkle.EmbeddedRoot{&c.roots[MapOutbox]})
 	}
 	p.residentBytes = len(p.state) + len(p.outbox)
 	return p
@@ -64,44 +68,47 @@ func (c *Chain) packDetached(state []byte) Packed {
 	return c.packWithState(state)
 }
 
-func (c *Chain) isPackable() bool {
-	for kind := range c.roots {
-		if c.roots[kind].HasBranch() {
-			return false
-		}
-	}
-	return !c.recentOutcomes.HasBranch() && c.ResidentBytes() <= maxPackedBytes
-}
+func (c *Chain) isPackable() bool { return c.ResidentBytes() <= maxPackedBytes }
 
 // listStateRoots returns every root but that of the outbox. Those that each block reads come first.
 func (c *Chain) listStateRoots() []*merkle.EmbeddedRoot {
 	return []*merkle.EmbeddedRoot{&c.recentOutcomes, &c.roots[MapChannels], &c.roots[MapOutcomes], &c.roots[MapRecords]}
 }
 
-// packRoots returns a new slice: prefix, the Ref and page size of each root, and then the pages.
-func packRoots(prefix []byte, roots []*merkle.EmbeddedRoot) []byte {
-	var parts [1 + MapKindCount][]byte
-	for index, root := range roots {
-		page := root.Page()
-		prefix, parts[1+index] = codec.AppendCount(page.Ref.AppendTo(prefix), len(page.Data)), page.Data
+// packRoots appends roots to shape, whose first shapeSizeBytes it overwrites with the
+// resulting size. It returns a new slice with that shape and then the leaf pages.
+func packRoots(shape []byte, roots []*merkle.EmbeddedRoot) []byte {
+	leaves := make([][]byte, 0, typicalPackedPages)
+	for _, root := range roots {
+		shape, leaves = root.Flatten(shape, leaves)
 	}
-	parts[0] = prefix
-	return bytes.Join(parts[:], nil)
+	binary.LittleEndian.PutUint32(shape, uint32(len(shape)))
+	// With slices.Concat, shape would escape to the heap.
+	size := len(shape)
+	for _, leaf := range leaves {
+		size += len(leaf)
+	}
+	packed := append(make([]byte, 0, size), shape...)
+	for _, leaf := range leaves {
+		packed = append(packed, leaf...)
+	}
+	return packed
 }
 
-// unpackRoots reads what packRoots wrote after the prefix. The roots alias the input.
-func unpackRoots(reader *codec.Reader, roots []*merkle.EmbeddedRoot) {
-	var refs [MapKindCount]merkle.Ref
-	var sizes [MapKindCount]int
-	for index := range roots {
-		refs[index].Decode(reader)
-		sizes[index] = reader.ReadCount(maxPackedBytes)
+// splitPacked returns the parts of a result of packRoots.
+func splitPacked(packed []byte) (shape, leaves []byte) {
+	shapeEnd := binary.LittleEndian.Uint32(packed)
+	return packed[shapeSizeBytes:shapeEnd], packed[shapeEnd:]
+}
+
+// unpackRoots reads what packRoots appended to the shape. The roots alias leaves.
+func unpackRoots(shape *codec.Reader, leaves []byte, roots []*merkle.EmbeddedRoot) {
+	leafReader := codec.NewReader(leaves)
+	for _, root := range roots {
+		root.Unflatten(shape, leafReader)
 	}
-	for index, root := range roots {
-		*root = merkle.EmbedTrustedPage(merkle.Page{Ref: refs[index], Data: reader.ReadRaw(sizes[index])})
-	}
-	if err := reader.Finish(); err != nil {
-		panic(err) // Only Pack creates the input.
+	if err := cmp.Or(shape.Finish(), leafReader.Finish()); err != nil {
+		panic(err) // Only packRoots creates the input.
 	}
 }
 
@@ -118,15 +125,17 @@ func (p *Packed) unpackInto(c *Chain, source PageSource) {
 		c.source = source
 		return
 	}
-	reader := codec.NewReader(p.state)
+	shape, leaves := splitPacked(p.state)
+	reader := codec.NewReader(shape)
 	reader.ReadFixed(c.blockHash[:])
 	c.id = protocol.ChainID(reader.ReadUvarint())
 	c.height = protocol.BlockHeight(reader.ReadUvarint())
 	c.batchHeight = protocol.BatchHeight(reader.ReadUvarint())
 	c.state.decode(reader)
-	unpackRoots(reader, c.listStateRoots())
+	unpackRoots(reader, leaves, c.listStateRoots())
 	if c.source, c.roots[MapOutbox] = source, (merkle.EmbeddedRoot{}); p.outbox != nil {
-		unpackRoots(codec.NewReader(p.outbox), []*merkle.EmbeddedRoot{&c.roots[MapOutbox]})
+		shape, leaves = splitPacked(p.outbox)
+		unpackRoots(codec.NewReader(shape), leaves, []*merkle.EmbeddedRoot{&c.roots[MapOutbox]})
 	}
 }
 

@@ -70,28 +70,6 @@ func (c *Chain) Export(checkpoint *protocol.Block, previous *Chain) (Snapshot, e
 	return snapshot, nil
 }
 
-// FindExportBase returns the root of the records of p, if p is a version at a checkpoint
-// whose snapshot has no other pages outside its head. NewExportBase can then replace p
-// as a saved version.
-func (p *Packed) FindExportBase() (recordsRoot merkle.Ref, fitsHead bool) {
-	if p.state == nil {
-		return merkle.Ref{}, false
-	}
-	var c Chain
-	p.unpackInto(&c, nil)
-	return c.roots[MapRecords].Page().Ref, true
-}
-
-// NewExportBase returns what Export and Release need of a saved version of chain
-// id, given the result of FindExportBase. It has no other use.
-func NewExportBase(id protocol.ChainID, recordsRoot merkle.Ref, source PageSource) *Chain {
-	return &Chain{id: id, source: source, roots: [MapKindCount]merkle.EmbeddedRoot{MapRecords: embedStoredRecords(recordsRoot)}}
-}
-
-func embedStoredRecords(root merkle.Ref) merkle.EmbeddedRoot {
-	return merkle.EmbedTrustedPage(merkle.Page{Ref: root})
-}
-
 // EncodeHead returns the head of c, whose latest block must be checkpoint.
 func (c *Chain) EncodeHead(checkpoint *protocol.Block) ([]byte, error) {
 	if checkpoint.Checkpoint == nil || checkpoint.Chain != c.id || checkpoint.Height != c.height ||
@@ -184,7 +162,7 @@ func (h *Head) verifyRootPages(rootPages *[MapKindCount][]byte) error {
 			continue
 		}
 		if !kind.hasInlineRoot() {
-			h.roots[kind], h.Children = embedStoredRecords(root), append(h.Children, PageRef{kind, root})
+			h.roots[kind], h.Children = merkle.EmbedStoredRoot(root), append(h.Children, PageRef{kind, root})
 			continue
 		}
 		opened, err := merkle.OpenMapFromRootPage(kind.Layout(), merkle.Page{Ref: root, Data: page}, nil)

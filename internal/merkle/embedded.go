@@ -62,17 +62,14 @@ func (r *EmbeddedRoot) Bytes() uint64 { return r.node.ref.Bytes }
 // ResidentBytes estimates, in constant time, the memory that r refers to.
 func (r *EmbeddedRoot) ResidentBytes() int { return r.node.getResidentBytes() - int(unsafe.Sizeof(*r)) }
 
-// HasBranch reports whether r refers to other nodes in memory. If not, Page describes it completely.
+// HasBranch reports whether r refers to other nodes in memory.
 func (r *EmbeddedRoot) HasBranch() bool { return r.node.branch != nil }
 
 // ListChildren returns the children of a hashed root, in key order.
 func (r *EmbeddedRoot) ListChildren() []Ref { return r.node.listChildren() }
 
-// Page returns the root leaf. Its hash is zero if it is not computed yet, and its
-// data is nil if the root page is not in memory.
-func (r *EmbeddedRoot) Page() Page { return Page{r.node.ref, r.node.page} }
+// Ref returns the reference of r. Its hash is zero if it is not computed yet.
+func (r *EmbeddedRoot) Ref() Ref { return r.node.ref }
 
-// EmbedTrustedPage is the inverse of EmbeddedRoot.Page. It verifies nothing.
-func EmbedTrustedPage(page Page) EmbeddedRoot {
-	return EmbeddedRoot{node{ref: page.Ref, page: page.Data}}
-}
+// EmbedStoredRoot returns the root of a map that has no page in memory.
+func EmbedStoredRoot(ref Ref) EmbeddedRoot { return EmbeddedRoot{node{ref: ref}} }

@@ -1,10 +1,13 @@
 package merkle
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/corvane-pay/cairn/internal/codec"
 )
 
 // An owner overwrites one EmbeddedRoot with each new version. A key outside the
@@ -29,8 +32,12 @@ func TestOverwritingAnEmbeddedRootChangesNoVersion(t *testing.T) {
 				for _, child := range &root.node.branch.children {
 					require.NotSame(t, &root.node, child)
 				}
-			} else {
-				root = EmbedTrustedPage(root.Page())
+			}
+			if rapid.Bool().Draw(t, "is flattened") {
+				shape, leaves := root.Flatten(nil, nil)
+				residentBytes := root.ResidentBytes()
+				root.Unflatten(codec.NewReader(shape), codec.NewReader(slices.Concat(leaves...)))
+				require.Equal(t, residentBytes, root.ResidentBytes())
 			}
 			versions = append(versions, version{root, model.listEntries(nil, nil)})
 		}

@@ -237,7 +237,7 @@ func (m Map) Release(saved Map) Map {
 		return m
 	}
 	saved.root.ensureHashed()
-	savedNodes := make(map[*node]bool)
+	savedNodes := make(map[Hash]bool)
 	collectDescendants(saved.root, savedNodes)
 	m.root = replaceWithStubs(m.root, savedNodes)
 	return m
@@ -252,13 +252,13 @@ func (m Map) ReleaseWithRoot(saved Map) Map {
 	return m.Release(saved)
 }
 
-func collectDescendants(n *node, descendants map[*node]bool) {
+func collectDescendants(n *node, descendants map[Hash]bool) {
 	if n.branch == nil {
 		return
 	}
 	for _, child := range &n.branch.children {
-		if child != nil && !child.isStub() {
-			descendants[child] = true
+		if child != nil {
+			descendants[child.ref.Hash] = true
 			collectDescendants(child, descendants)
 		}
 	}
@@ -266,13 +266,13 @@ func collectDescendants(n *node, descendants map[*node]bool) {
 
 // replaceWithStubs returns n with a stub for each descendant in savedNodes. A
 // subtree with no such descendant keeps its identity.
-func replaceWithStubs(n *node, savedNodes map[*node]bool) *node {
+func replaceWithStubs(n *node, savedNodes map[Hash]bool) *node {
 	if n == nil || n.branch == nil {
 		return n
 	}
 	template := *n.branch
 	for slot, child := range &n.branch.children {
-		if savedNodes[child] {
+		if child != nil && !child.isStub() && savedNodes[child.ref.Hash] {
 			template.children[slot] = &node{ref: child.ref}
 		} else {
 			template.children[slot] = replaceWithStubs(child, savedNodes)

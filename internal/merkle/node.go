@@ -8,6 +8,8 @@ import (
 // slotCount is the number of values of a key nibble.
 const slotCount = 16
 
+const branchNodeBytes = int(unsafe.Sizeof(node{}) + unsafe.Sizeof(branch{}))
+
 // node is a subtree: a leaf (page is set), a branch (branch is set), or a stub
 // for a page that only the PageSource holds. A nil *node is an empty subtree.
 // Once a node is part of a Map, the only write to it sets ref.Hash.
@@ -83,7 +85,7 @@ func (n *node) getResidentBytes() int {
 // canonical subtree: n, or its only child, or nil if it has none.
 func (n *node) summarizeChildren() *node {
 	var subtree *node
-	n.branch.residentBytes = int(unsafe.Sizeof(*n) + unsafe.Sizeof(*n.branch))
+	n.branch.residentBytes = branchNodeBytes
 	for _, child := range &n.branch.children {
 		if child == nil {
 			continue

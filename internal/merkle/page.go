@@ -69,9 +69,22 @@ func (b *branch) computeHash() Hash {
 	return ComputeHash(b.appendPage(buffer[:0]))
 }
 
+// appendSpans appends the depth, the prefix and spanStarts.
+func (b *branch) appendSpans(buffer []byte) []byte {
+	return codec.AppendUvarint(append(append(buffer, b.depth), b.prefix[:(b.depth+1)/2]...), b.spanStarts)
+}
+
+func (b *branch) decodeSpans(reader *codec.Reader, keySize uint16) {
+	if b.depth = reader.ReadUint8(); uint16(b.depth) >= 2*keySize {
+		reader.Failf("branch depth %d exceeds keys of %d bytes", b.depth, keySize)
+		return
+	}
+	reader.ReadFixed(b.prefix[:(b.depth+1)/2])
+	b.spanStarts = codec.ReadUnsigned[uint16](reader)
+}
+
 func (b *branch) appendPage(buffer []byte) []byte {
-	buffer = append(append(buffer, tagBranchPage, b.depth), b.prefix[:(b.depth+1)/2]...)
-	buffer = codec.AppendUvarint(buffer, b.spanStarts)
+	buffer = b.appendSpans(append(buffer, tagBranchPage))
 	for starts := b.spanStarts; starts != 0; starts &= starts - 1 {
 		if child := b.children[bits.TrailingZeros16(starts)]; child != nil {
 			buffer = child.ref.AppendTo(buffer)
@@ -128,14 +141,11 @@ func (l Layout) decodeLeafTotals(reader *codec.Reader) Ref {
 }
 
 func (l Layout) decodeBranch(reader *codec.Reader) *node {
-	n := newBranchNode(&branch{depth: reader.ReadUint8()})
+	n := newBranchNode(&branch{})
 	b := n.branch
-	if uint16(b.depth) >= 2*l.KeySize {
-		reader.Failf("branch depth %d exceeds keys of %d bytes", b.depth, l.KeySize)
+	if b.decodeSpans(reader, l.KeySize); reader.Err() != nil {
 		return nil
 	}
-	reader.ReadFixed(b.prefix[:(b.depth+1)/2])
-	b.spanStarts = codec.ReadUnsigned[uint16](reader)
 	stubs := make([]node, bits.OnesCount16(b.spanStarts|1))
 	for slot, i := 0, 0; slot < slotCount; i++ {
 		start, end := b.findSpan(slot)

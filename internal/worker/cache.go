@@ -140,11 +140,20 @@ func (l *Ledger) evictWorker(w *worker) {
 	l.slab.freeWorker(w)
 }
 
-// releasePages drops the stored pages of a large chain that must stay loaded.
+// releaseIdlePages releases a large chain whose last save wrote few of its resident bytes. The garbage
+// collector would pay more for such pages than reading them again costs. See journal/many-channels.md.
+func (l *Ledger) releaseIdlePages(w *worker, savedBytes int) {
+	if w.current.IsLarge() && w.current.ResidentBytes() > maxResidentPerSavedByte*savedBytes {
+		l.releasePages(w)
+	}
+}
+
+// releasePages drops the stored pages of a chain that must stay loaded.
 func (l *Ledger) releasePages(w *worker) {
-	if w.current.ResidentBytes() < l.config.CacheBytes/releaseThresholdDivisor {
+	if w.isReleased {
 		return
 	}
+	w.isReleased = true
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
 	saved := l.getExportBase(w.id, w.stored)

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"github.com/corvane-pay/cairn/internal/chain"
-	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -10,7 +9,7 @@ import (
 type checkpoint struct {
 	*checkpointRecord
 	// version is zero if the chain is not running or not loaded. It is also zero once
-	// the store has it, if the next save needs only recordsRoot.
+	// the store has it, if the next save needs only exportBase.
 	version chain.Packed
 }
 
@@ -25,8 +24,8 @@ type checkpointRecord struct {
 	previous, stateHash protocol.Hash
 	previousBatch       protocol.BatchHeight
 	roots               protocol.Checkpoint
-	// recordsRoot is set when the version is dropped.
-	recordsRoot merkle.Ref
+	// exportBase is set when the version is dropped.
+	exportBase chain.ExportBase
 }
 
 func newUnloadedCheckpoint(entry protocol.ManifestEntry) checkpoint {
@@ -66,10 +65,10 @@ func (w *worker) setStored(saved checkpoint) {
 		// A repair saves checkpoints that are older than the one the worker started with.
 		w.latest.checkpointRecord = new(w.storedRecord)
 	}
-	w.storedRecord = *saved.checkpointRecord
+	w.storedRecord, w.isReleased = *saved.checkpointRecord, false
 	w.stored = checkpoint{&w.storedRecord, saved.version}
-	if recordsRoot, fitsHead := saved.version.FindExportBase(); fitsHead && saved.entry.UnfinishedMessages == 0 {
-		w.stored.recordsRoot, w.stored.version = recordsRoot, chain.Packed{}
+	if exportBase, found := saved.version.FindExportBase(); found && saved.entry.UnfinishedMessages == 0 {
+		w.stored.exportBase, w.stored.version = exportBase, chain.Packed{}
 	}
 	if isLatest {
 		w.latest = w.stored

@@ -45,9 +45,8 @@ const (
 	prefetchBytesPerChain = 8 << 10
 	// workerOverheadBytes estimates the memory of a worker beside its current version.
 	workerOverheadBytes = 640
-	// releaseThresholdDivisor sets the share of the cache from which a chain that
-	// cannot be evicted releases its stored pages.
-	releaseThresholdDivisor = 64
+	// maxResidentPerSavedByte is the ratio above which releaseIdlePages releases a chain.
+	maxResidentPerSavedByte = 2
 	// evictionScanFactor is the number of workers examined for each chain used.
 	evictionScanFactor = 4
 	// maxWorkersPerArray bounds the arrays of a workerSlab.

@@ -35,6 +35,7 @@ type queuedSave struct {
 	generation           uint32
 	checkpoint, previous checkpoint
 	exportErr            error
+	addedBytes           int // of the exported pages
 }
 
 type queuedSavepoint struct {
@@ -109,6 +110,9 @@ func (l *Ledger) exportSaves(saves []queuedSave) []storage.ChainSave {
 		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Unpack(l.pages).Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
 			exported = append(exported, chainSave)
 		}
+		for _, page := range chainSave.Snapshot.Added {
+			save.addedBytes += len(page.Data)
+		}
 	}
 	return exported
 }
@@ -118,7 +122,7 @@ func (l *Ledger) getExportBase(id protocol.ChainID, stored checkpoint) *chain.Ch
 	if !stored.version.IsZero() {
 		return stored.version.Unpack(l.pages)
 	}
-	return chain.NewExportBase(id, stored.recordsRoot, l.pages)
+	return stored.exportBase.Unpack(id, l.pages)
 }
 
 func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
@@ -140,6 +144,7 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 			w.unsavedSince = cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
 			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
 				w.unsavedSince = w.uncoveredSince
+				l.releaseIdlePages(w, save.addedBytes)
 			}
 		}
 	}
