@@ -56,7 +56,7 @@ func BenchmarkCalls(b *testing.B) {
 	}
 }
 
-func newFixture(b *testing.B) *fixture {
+func newFixture(b *testing.B, overrides ...func(*client.Config)) *fixture {
 	directory, err := netdir.Open(os.Getenv("CAIRN_NETWORK"))
 	if err != nil {
 		b.Skipf("CAIRN_NETWORK names no network: %v", err)
@@ -64,7 +64,11 @@ func newFixture(b *testing.B) *fixture {
 	f := &fixture{ctx: b.Context(), chainCount: directory.Genesis.ChainCount}
 	f.keyring, err = netdir.OpenKeyring(directory.Path)
 	require.NoError(b, err)
-	f.client, err = client.New(f.ctx, netclient.BuildConfig(directory))
+	config := netclient.BuildConfig(directory)
+	for _, override := range overrides {
+		override(&config)
+	}
+	f.client, err = client.New(f.ctx, config)
 	require.NoError(b, err)
 	b.Cleanup(f.client.Close)
 	address := directory.Nodes[0].APIAddress
