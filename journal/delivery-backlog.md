@@ -58,3 +58,29 @@ straight on, and reads channels only after execution has skipped one. The index 
 
 Each validator that sends to a destination reads and decodes the whole of a lost batch. With one read per destination, that took 10% of
 a node's CPU time during a drain with 8 partitions on 4 validators. A node's destinations now share recent reads; that gain was not measured alone.
+
+## Retries that were lost during a drain
+
+`TestEveryPaymentArrivesOnceUnderRandomFaults` runs 12 seeds. Of 2,400, ten missed its limit of 5 s, and the worst took 9.9 s. None lost or repeated a payment.
+The traces showed two causes. Both left the backlog to the other members, at one delivery per second each.
+
+- A retry expired only after a whole interval without an acknowledged one. The other members deliver one of the sender's lost retries in each
+  interval, so the rest never expired, and filled its window.
+- A pass started again only if one of its own retries was acknowledged, and only once. In a single channel, none can be after a gap.
+
+All figures are **measured** in virtual time. The first two columns are the worst drain of 150 batches after a second outage of 0.1 to 0.9 s.
+The others give the time and the retries for 150 batches to a slow destination, which needs at least 15 s, 45 s and 105 s.
+
+| Rule | One channel | 150 channels | 10 deliveries/s | 3.3/s | 1.4/s |
+|---|---|---|---|---|---|
+| Before | 75.9 s | 24.4 s | 58 s; 444 | 46 s; 220 | 133 s; 678 |
+| A retry expires after two intervals in any case | 11.4 s | 2.4 s | 17 s; 185 | 46 s; 393 | 129 s; 997 |
+| The ack of a pass's first expired retry restarts the pass | 74.4 s | 24.4 s | 16 s; 175 | 79 s; 488 | 105 s; 309 |
+| **Both** | 3.7 s | 2.4 s | 16 s; 175 | 46 s; 560 | 105 s; 786 |
+
+The cost is up to 2.5 times as many retries to a destination that takes only a few deliveries per second. The change has not run on separate machines.
+
+Our first attempt expired a retry once a later one was acknowledged. It fixed eight of the ten seeds, but not the directed test: a full window sends no later one.
+
+Two of the 2,400 seeds still take 5.4 and 5.8 s. In the traces of the first attempt, such seeds had passes that skipped the messages of a probed recipient, and each
+further pass takes a second. One channel also needs 7.4 s, as before, if an outage of 3 s ends during the first pass: no member returns to the oldest message until its pass ends.

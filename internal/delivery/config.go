@@ -34,6 +34,9 @@ const (
 	// sources. probeWindow is the bound for each source while the destination sends no acks.
 	maxInFlightMessages = 1 << 15
 	probeWindow         = 8 * minRetryWeight
+	// maxQueuedIntervals is the age, in retry intervals, at which a retry expires although others are
+	// acknowledged. The window holds about one interval of acks, and other members' retries cause acks too.
+	maxQueuedIntervals = 2
 	// minRetryWeight is the number of messages that cost about as much as a delivery's proof.
 	minRetryWeight = 32
 	// The log keeps a backlog of at least minRetainedMessages for up to

@@ -31,8 +31,9 @@ type retryPass struct {
 	// The pass continues at identity nextIndex of batch nextHeight, and ends before endHeight.
 	nextHeight, endHeight protocol.BatchHeight
 	nextIndex             int
-	hasExpiredRetry       bool
-	isRestart             bool
+	// firstExpired identifies the first retry that has expired during the pass, if any.
+	firstExpired *protocol.Ack
+	isRestart    bool
 }
 
 type passRange struct{ first, last int }
@@ -125,12 +126,23 @@ func (s *Service) updateInFlight(stream *stream, now time.Time) (weight int) {
 	if len(stream.inFlight) < sentCount {
 		stream.recentAckedCount += (sentCount - len(stream.inFlight)) * minRetryWeight
 		// After an outage, later messages depend on the retries that were lost in it.
-		if stream.progressTime = now; pass.hasExpiredRetry && !pass.isRestart {
+		if stream.progressTime = now; pass.firstExpired != nil && !pass.isRestart {
 			stream.startPass(now, true)
 		}
 	}
-	for len(stream.inFlight) > 0 && min(now.Sub(stream.inFlight[0].sendTime), now.Sub(stream.progressTime)) >= interval {
-		stream.inFlight, pass.hasExpiredRetry = stream.inFlight[1:], true
+	// Another member has delivered that retry. This node's later ones may all wait for the other lost ones.
+	if pass.firstExpired != nil && !s.isPending(*pass.firstExpired) {
+		stream.startPass(now, true)
+	}
+	maxAge := interval
+	if now.Sub(stream.progressTime) < interval {
+		maxAge *= maxQueuedIntervals
+	}
+	for len(stream.inFlight) > 0 && now.Sub(stream.inFlight[0].sendTime) >= maxAge {
+		if pass.firstExpired == nil {
+			pass.firstExpired = new(stream.inFlight[0].identity)
+		}
+		stream.inFlight = stream.inFlight[1:]
 	}
 	if now.Sub(pass.startTime) < interval {
 		pass.endHeight = stream.lostHeight + 1

@@ -88,3 +88,31 @@ func TestConsecutiveLostBatchesCostLessThanOneRetryInterval(t *testing.T) {
 	}
 	c.requireDelivered(lostCount+laterCount, withoutRetry)
 }
+
+// Each retry of the other members gets one of the sender's lost retries acknowledged.
+func TestRetriesLostDuringADrainExpireAlthoughOtherMembersCauseAcks(t *testing.T) {
+	t.Run("one channel", func(t *testing.T) { requireDrainDespiteOutage(t, 1) })
+	t.Run("many channels", func(t *testing.T) { requireDrainDespiteOutage(t, 150) })
+}
+
+func requireDrainDespiteOutage(t *testing.T, channelCount int) {
+	t.Helper()
+	const batchCount = 150
+	for outage := 100 * time.Millisecond; outage < time.Second; outage += 200 * time.Millisecond {
+		c := newClusterWithDistinctLeaders(t)
+		c.destination.isIsolated = true
+		payers, recipients := c.source.addChains(channelCount), c.destination.addChains(channelCount)
+		for index := range batchCount {
+			c.certifyPayments(1, []protocol.ChainID{payers[index%channelCount]}, recipients[index%channelCount])
+		}
+		c.RunFor(2 * withRetries) // The first pass ends, so that a probe starts the drain.
+		c.destination.isIsolated = false
+		require.True(t, c.RunUntil(withRetries, func() bool { return c.destination.countCredits() >= batchCount/5 }))
+
+		c.destination.isIsolated = true
+		c.RunFor(outage)
+		c.destination.isIsolated = false
+
+		c.requireDelivered(batchCount, withRetries)
+	}
+}
