@@ -84,9 +84,10 @@ did not exist. The timer is now created unconditionally. The simulator cannot fi
 Two of three rejoin benchmarks with a checkpoint interval of 1 s ended with "partition is halted: no reachable peer has it", on the validator that the benchmark had briefly stopped. We reproduced
 that with one restore slot, also at 4073b54. The peers had pruned the node's next batches, and a partition that waited 2 s for a slot counted its failed fetches as a halt. It recovered by
 itself, but the message sends an operator after lost data. Such fetches no longer count; see `TestWaitingForARestoreSlotIsNoHalt`. The simulator had not reported it.
+`TestHaltIsReportedAfterWaitingForARestoreSlot` shows that a real halt is still reported.
 
 Three repeats of that benchmark with the fix, on a slower machine, were all ended by our own limit of 185 s: two while the stopped validator restored, and one in its audit. None is audited.
-The last of those had rejoins of 7.2, 5.4 and 6.2 s. `cairn bench` reported that interrupted audit as "failed", which is misleading and not yet changed.
+The last of those had rejoins of 7.2, 5.4 and 6.2 s. `cairn bench` reported that interrupted audit as "failed", and now reports it as interrupted.
 
 ## By a review of the ledger and its storage
 
@@ -174,3 +175,35 @@ Found by reading, not reproduced, and left as they are:
 
 - `GetPayment` has no minimum height, so a lagging node can answer `NOT_FOUND` for a payment that the client has seen sent.
 - A node that cannot read a credit's partitions itself believes another validator's answer. Its confirmation of that credit is then not independent.
+
+## By running the random tests longer
+
+All **measured**. A test run has 100 cases of each property and 12 seeds of each schedule.
+
+| Test | Cases | Failures |
+|---|---|---|
+| `worker`: `TestFaultyNodeConvergesWithReference` at ffad111 | 83,183 | 1: the savepoint that omitted a repaired chain, which the review above found at the same time |
+| The same, after that fix | 100,000 | 0 |
+| `worker`: `TestInvariantsHoldAfterEveryTask`; slot reuse | 22,000; 40,000 | 0 |
+| The five properties of `storage`, `merkle` and `statesync` | 60,000 each | 0 |
+| The five of `chain` and `consensus` | 40,000 each | 0 |
+| The seven others | 20,000 each | 0 |
+| `consensus`: random schedules, in 18 configurations | 2,400 each | 0 |
+| `delivery`: random faults | 2,400 | 10 exceeded 5 s; 2 still do after a [fix](delivery-backlog.md#retries-that-were-lost-during-a-drain) |
+| Simulator, from seed 50,000,000 | 1,000 | A panic in `chooseLeader` that 5da3f0b had just introduced, and one [wrong test](test-changes.md#the-simulated-operator-and-byzantine-nodes) |
+| Simulator, after those fixes | 14,500 | 0 |
+
+### Recovery branches that no package test executed
+
+The package tests and 2,000 simulator seeds left 191 of 4,716 statements unexecuted: 25 in `worker`, 63 in `replica`, 7 in `statesync`, 15 in `delivery`
+and 81 in `storage`. Most only return an error, and process tests were not measured. These now have a test, and each test detects a mutation:
+
+| Package | Branch |
+|---|---|
+| `worker` | A save that finds a corrupt page; a repair whose log is unreadable; the handle of a chain that is not running |
+| `replica` | A certified batch with another parent or manifest, or from a retired committee; a corrupt local manifest; checkpoint requests when the partition stops |
+| `statesync` | A pivot most of whose chains have no source |
+| `delivery` | Eviction from a full inbox |
+
+Still without a package test: a log that conflicts with its pivot, the replica's halt on conflicting certificates from consensus, the wait for a backlog of saves,
+a repaired chain that fails in `Commit`, a failed genesis import, the limits on a peer's offers and chunk requests, and most I/O errors of Pebble and of direct writes.

@@ -55,7 +55,8 @@ All **measured** at 30,000 payments/s with 2 GB. The later commits also have sig
 
 An alternating comparison of wipes with 7 pinned validators is not usable. The VM's host withheld up to half of its CPU time, and three of the six runs, of both versions, never drained their backlog.
 
-Of 13 mutations of the new code, the tests detect 11. The other two remove the learning of committee changes from the tail, and the wait until they are stored.
+Of 13 mutations of the new code, the tests first detected 11. The other two remove the learning of committee changes from the tail, and the wait until they are stored.
+Neither is dead code, and `replica/replay_test.go` now detects both. Without the first, the replay needs a peer. Without the second, a tail of an unknown epoch stops the partition.
 
 ## Execution in batch order
 

@@ -48,3 +48,22 @@ newest node has bootstrapped, and that node had been wiped and then retired. It 
 The mass wipe was skipped while a change was pending, although the manual said that changes overlap every fault. It now wipes one
 member less than the smaller of the two quorums. **Measured:** seeds 40,000,000 to 40,010,499 pass, with 172 such wipes. Documenting
 the gap instead would have left the case untested.
+
+## A repair bug that no seed found
+
+A save between two steps of a repair replaced the worker's latest checkpoint (fixed in ffad111). The simulator missed it for two reasons.
+A run has about 120 batches and a step had 256, so the first step passed every old checkpoint. And a chain that is wrongly refused is fetched from a peer,
+after which every check passes. Seeds now draw a step of 2, 8 or 256 batches, and a refusal without a storage fault is a violation.
+
+| With the fix reverted, seeds 1 to 500 (**measured**) | Failing seeds |
+|---|---|
+| Only the check of refusals | 0 |
+| Only short steps | 1 |
+| Both | 14 |
+
+The process tests had the same two gaps. `TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog` now exists in the simulator and in `test/scenarios`.
+Five versions of the process test ran under load, and detected the bug in only 5 of 34 runs: if the save of the newest checkpoint ends before
+the last step, it restores the record that was overwritten. Without load that step has the checkpoint itself, and 8 of 8 runs detected the bug.
+
+We looked for other recoveries that could hide a bug, by counting the warnings of honest nodes with intact stores in 2,000 seeds. None discarded its log or failed to prove a message.
+Six seeds had an unusable savepoint; in the three that we read, the node had crashed during a restore, after resetting its log.

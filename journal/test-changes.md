@@ -113,3 +113,9 @@ timing programs in `test/measurements`. No seed, timeout or limit of an assertio
 | `client`, `codec`, `history`, `protocol/extract_test.go`, `storage/log_test.go`, `test/clientapi` | Added assertions or tests. |
 | `delivery` and `statesync` fixtures, `chain/snapshot_test.go` | New signatures. |
 | `test/promises`, 48e56c6: `GetChains` readers, receipts, statements and two flags | Additions with their own random streams. The payments, faults and earlier assertions are unchanged. |
+
+## The simulated operator and Byzantine nodes
+
+Seed 50000040 reported no recovery, although every honest node was ready. Before it submitted a committee change, the operator waited for the newest
+node, which was Byzantine, wiped, and dropped the messages that name the current epoch. The test was wrong, and the operator now waits for no Byzantine node.
+A model that did not write the change read it and found it as strict: the change is submitted in more cases, and no check or timeout changed.
