@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,23 +18,66 @@ import (
 // GetPayment returns the status of operation id of chain sender through relays and
 // refunds, with a receipt that proves it. It returns ErrNotFound if the operation has
 // not executed but still can, ErrExpired if it never will, and ErrPruned if no node
-// has the blocks. These errors, and a leg's StatusSent, have no proof.
+// has the blocks. These errors, and a leg's StatusSent, have no proof, so a verifying client
+// needs ErrExpired from f+1 nodes. The answer reflects every batch that the client has seen.
 func (c *Client) GetPayment(ctx context.Context, sender ChainID, id OperationID) (*cairnv1.GetPaymentResponse, error) {
 	request := &cairnv1.GetPaymentRequest{Sender: uint64(sender), Id: id.String(), IncludeReceipt: true}
-	return nodepool.Call(ctx, c.pool.ListCandidates(c.network.PartitionOf(sender)), nodepool.WaitHedgeDelay,
-		func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetPaymentResponse, error) {
-			response, err := endpoint.Service.GetPayment(ctx, request)
-			if err != nil || c.config.TrustNodes {
-				return response, err
-			}
-			if response.Payment, err = receipt.Verify(c.verifier, response.Receipt); err != nil {
-				return nil, newProofError("receipt of operation %v: %v", id, err)
-			}
-			if response.Payment.Sender != request.Sender || response.Payment.Id != request.Id {
-				return nil, newProofError("receipt is for operation %s of chain %d", response.Payment.Id, response.Payment.Sender)
-			}
-			return response, nil
+	for partition := range c.heights {
+		request.MinBatchHeights = append(request.MinBatchHeights, c.heights[partition].Load())
+	}
+	candidates := c.pool.ListCandidates(c.network.PartitionOf(sender))
+	for expiryCount := 0; ; {
+		answer, err := nodepool.Call(ctx, candidates, nodepool.WaitHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
+			return c.lookUpPayment(ctx, endpoint, request)
 		})
+		if err != nil || answer.expiry == nil {
+			c.observePayment(answer.response.GetPayment())
+			return answer.response, err
+		}
+		if !answer.nodeKey.IsZero() { // A load balancer can lead to a node that is also counted by its key.
+			expiryCount++
+		}
+		if c.config.TrustNodes || expiryCount > c.LatestEpoch().FaultLimit() {
+			return nil, answer.expiry
+		}
+		if candidates = slices.DeleteFunc(candidates, func(e *nodepool.Endpoint) bool { return e.Key == answer.nodeKey }); len(candidates) == 0 {
+			return nil, newProofError("the expiry of operation %v is confirmed by %d known nodes, expected f+1", id, expiryCount)
+		}
+	}
+}
+
+// lookupAnswer is one node's response to a lookup, or its report that the operation has expired.
+type lookupAnswer struct {
+	response *cairnv1.GetPaymentResponse
+	expiry   error
+	nodeKey  PublicKey
+}
+
+func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.GetPaymentRequest) (lookupAnswer, error) {
+	response, err := endpoint.Service.GetPayment(ctx, request)
+	if cairnv1.ConvertError(err).Is(ErrExpired) {
+		return lookupAnswer{expiry: endpoint.WrapError(err), nodeKey: endpoint.Key}, nil
+	}
+	if err != nil || c.config.TrustNodes {
+		return lookupAnswer{response: response}, err
+	}
+	if response.Payment, err = receipt.Verify(c.verifier, response.Receipt); err != nil {
+		return lookupAnswer{}, newProofError("receipt of operation %s: %v", request.Id, err)
+	}
+	if response.Payment.Sender != request.Sender || response.Payment.Id != request.Id {
+		return lookupAnswer{}, newProofError("receipt is for operation %s of chain %d", response.Payment.Id, response.Payment.Sender)
+	}
+	return lookupAnswer{response: response}, nil
+}
+
+// observePayment is observeHeight for the blocks of payment, which may be nil.
+func (c *Client) observePayment(payment *cairnv1.Payment) {
+	c.observeHeight(c.network.PartitionOf(ChainID(payment.GetSender())), payment.GetBatchHeight())
+	for _, leg := range payment.GetLegs() {
+		for _, step := range leg.Steps {
+			c.observeHeight(c.network.PartitionOf(ChainID(step.Chain)), step.BatchHeight)
+		}
+	}
 }
 
 // VerifyReceipt returns the payment that a receipt proves, without using the network.

@@ -101,7 +101,7 @@ func answerInTurn(answers ...func(int64) *cairnv1.SubmitResult) func(int64) *cai
 }
 
 // newScriptedConfig serves node at two addresses, and adds a third that closes every connection.
-func newScriptedConfig(t *testing.T, node *scriptedNode) Config {
+func newScriptedConfig(t *testing.T, node cairnv1.CairnServiceHandler) Config {
 	t.Helper()
 	genesis := &Genesis{
 		Name: "test", Currency: "EUR", Parameters: protocol.DefaultParameters(), Timestamp: 1, LaunchDeadline: 2,

@@ -129,7 +129,7 @@ type answerSummary struct {
 }
 
 // collectConfirmations repeats the submission on one committee member after another
-// until f+1 of them, and so at least one honest one, give the same answer.
+// until f+1 of them, and so at least one honest one, give the same answer from their own state.
 func (s *submission) collectConfirmations(ctx context.Context, waitForCredits bool) (*cairnv1.SubmitResult, error) {
 	committee, err := s.client.SyncEpochs(ctx, 0)
 	if err != nil {
@@ -165,9 +165,10 @@ func (s *submission) collectConfirmations(ctx context.Context, waitForCredits bo
 		if err != nil {
 			return nil, err
 		}
-		key := summarizeAnswer(next.answer)
-		if counts[key]++; counts[key] > committee.FaultLimit() {
-			return key.buildAnswer(next.answer.Error.GetMessage()), nil
+		if key := summarizeAnswer(next.answer); !slices.ContainsFunc(next.answer.Credits, (*cairnv1.CreditResult).GetIndirect) {
+			if counts[key]++; counts[key] > committee.FaultLimit() {
+				return key.buildAnswer(next.answer.Error.GetMessage()), nil
+			}
 		}
 		candidates = slices.DeleteFunc(candidates, func(e *nodepool.Endpoint) bool { return e.Key == next.member })
 	}

@@ -1243,6 +1243,12 @@ components:
           title: proof
           format: byte
           description: The proof of the block at block_height in canonical encoding.
+        indirect:
+          type: boolean
+          title: indirect
+          description: |-
+            The answer depends on what another validator or an archive reported without a
+             proof, so it is no independent confirmation.
       title: CreditResult
       additionalProperties: false
       description: CreditResult answers one CreditQuery.
@@ -1394,6 +1400,13 @@ components:
         routing:
           title: routing
           $ref: '#/components/schemas/cairn.v1.Routing'
+        minBatchHeight:
+          type:
+            - integer
+            - string
+          title: min_batch_height
+          format: int64
+          description: As in ReadOptions.
       title: FindBlockRequest
       additionalProperties: false
     cairn.v1.FindBlockResponse:
@@ -1627,6 +1640,15 @@ components:
         includeReceipt:
           type: boolean
           title: include_receipt
+        minBatchHeights:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: min_batch_heights
+          description: The min_batch_height of ReadOptions for each partition, from partition 0. It may end early.
       title: GetPaymentRequest
       additionalProperties: false
     cairn.v1.GetPaymentResponse:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
@@ -22,6 +23,8 @@ type channelLookup struct {
 	query       *cairnv1.ChannelQuery
 	state       *cairnv1.ChannelState
 	batchHeight uint64
+	// isIndirect reports that the state may be from another validator or an archive.
+	isIndirect bool
 }
 
 func (l *channelLookup) hasState() bool { return l.state != nil && l.state.Error == nil }
@@ -35,13 +38,13 @@ func (s *Server) lookUpChannels(lookups []*channelLookup) {
 	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
 		calls.Go(func() {
 			for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
-				response, err := s.fetchChannels(ctx, id, chunk)
+				response, isIndirect, err := s.fetchChannels(ctx, id, chunk)
 				if err != nil {
 					s.config.Logger.Debug("channel lookup failed", "partition", id, "error", err)
 					return
 				}
 				for index, lookup := range chunk {
-					lookup.state, lookup.batchHeight = response.States[index], response.Position.GetBatchHeight()
+					lookup.state, lookup.batchHeight, lookup.isIndirect = response.States[index], response.Position.GetBatchHeight(), isIndirect
 				}
 			}
 		})
@@ -49,15 +52,20 @@ func (s *Server) lookUpChannels(lookups []*channelLookup) {
 	calls.Wait()
 }
 
-func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, lookups []*channelLookup) (response *cairnv1.GetChannelsResponse, err error) {
+func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, lookups []*channelLookup,
+) (response *cairnv1.GetChannelsResponse, isIndirect bool, err error) {
 	request := &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}}
 	for _, lookup := range lookups {
 		request.Queries = append(request.Queries, lookup.query)
 	}
+	var hasIndirectAnswer atomic.Bool
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
 		response, err := endpoint.Service.GetChannels(ctx, request)
 		if err != nil {
 			return nil, err
+		}
+		if endpoint.Key != s.config.Self.Key {
+			hasIndirectAnswer.Store(true)
 		}
 		if time.Since(time.UnixMilli(response.Position.GetTimestampMs())) > staleStateAge {
 			endpoint.MarkFailed()
@@ -75,7 +83,7 @@ func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, loo
 			response, err = nodepool.Call(ctx, candidates[:min(len(candidates), maxLookupNodes)], lookupHedgeDelay, invoke)
 			return err
 		})
-	return response, err
+	return response, hasIndirectAnswer.Load(), err
 }
 
 // GetChannels implements cairnv1.CairnServiceHandler.

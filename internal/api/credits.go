@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -54,8 +55,11 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 		request.Queries = append(request.Queries, waiter.query)
 	}
 	results, failure := forwardItems(ctx, s, to, len(waiters), localFailure,
-		func(ctx context.Context, service cairnv1.CairnServiceClient) ([]*cairnv1.CreditResult, error) {
-			response, err := service.WaitCredits(ctx, request)
+		func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.CreditResult, error) {
+			response, err := endpoint.Service.WaitCredits(ctx, request)
+			for _, result := range response.GetResults() {
+				result.Indirect = result.Indirect || endpoint.Key != s.config.Self.Key
+			}
 			return response.GetResults(), err
 		})
 	for index, waiter := range waiters {

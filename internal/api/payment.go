@@ -34,6 +34,7 @@ func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequ
 	}
 	collector := &proofCollector{
 		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id), receipt: response.Receipt, searched: map[receipt.Hop]bool{},
+		minBatchHeights: request.MinBatchHeights,
 	}
 	for searches := []*cairnv1.FindBlockRequest{{Chain: request.Sender, OperationId: id[:]}}; len(searches) > 0; {
 		if err := collector.runSearches(ctx, s, searches); err != nil {
@@ -57,7 +58,8 @@ func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequ
 
 // proofCollector gathers the blocks of one payment.
 type proofCollector struct {
-	searched map[receipt.Hop]bool
+	searched        map[receipt.Hop]bool
+	minBatchHeights []uint64 // by partition
 
 	mutex       sync.Mutex
 	evidence    *receipt.Evidence
@@ -97,6 +99,9 @@ func (c *proofCollector) runSearches(ctx context.Context, s *Server, searches []
 }
 
 func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairnv1.FindBlockRequest) error {
+	if partition := int(s.network.PartitionOf(protocol.ChainID(search.Chain))); partition < len(c.minBatchHeights) {
+		search.MinBatchHeight = c.minBatchHeights[partition]
+	}
 	proof, encoded, err := s.fetchBlock(ctx, search, c.receipt != nil)
 	if err != nil || proof == nil {
 		return err

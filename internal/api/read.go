@@ -104,12 +104,12 @@ func (p *partition) readChain(ctx context.Context, id uint64, options *cairnv1.R
 }
 
 // readChainOrPlaceholder is readChain, except that an unknown chain is at height 0.
-func (p *partition) readChainOrPlaceholder(ctx context.Context, id protocol.ChainID) (*chain.Chain, *cairnv1.Position, error) {
-	current, position, err := p.readChain(ctx, uint64(id), nil)
+func (p *partition) readChainOrPlaceholder(ctx context.Context, id protocol.ChainID, options *cairnv1.ReadOptions) (*chain.Chain, *cairnv1.Position, error) {
+	current, position, err := p.readChain(ctx, uint64(id), options)
 	if !errors.Is(err, worker.ErrUnknownChain) {
 		return current, position, err
 	}
-	handles, position, err := p.readChainHandles(ctx, []protocol.ChainID{id}, nil)
+	handles, position, err := p.readChainHandles(ctx, []protocol.ChainID{id}, options)
 	if err == nil {
 		current, err = loadChainOrPlaceholder(id, &handles[0])
 	}

@@ -163,7 +163,7 @@ type itemResult interface{ GetError() *cairnv1.Error }
 // forwardItems returns the count results that invoke gets from the first candidate
 // that can serve any item. Without candidates it returns localFailure.
 func forwardItems[T itemResult](ctx context.Context, s *Server, to destination, count int, localFailure *cairnv1.Error,
-	invoke func(context.Context, cairnv1.CairnServiceClient) ([]T, error),
+	invoke func(context.Context, *nodepool.Endpoint) ([]T, error),
 ) ([]T, *cairnv1.Error) {
 	candidates := s.listCandidates(to)
 	if len(candidates) == 0 {
@@ -175,7 +175,7 @@ func forwardItems[T itemResult](ctx context.Context, s *Server, to destination, 
 			"node is already forwarding %d calls; use a node that serves partition %d", maxForwardedCalls, to.partition)
 	}
 	results, err := nodepool.Call(ctx, candidates, nodepool.WaitHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) ([]T, error) {
-		results, err := invoke(ctx, endpoint.Service)
+		results, err := invoke(ctx, endpoint)
 		if err != nil {
 			return nil, err
 		}

@@ -56,7 +56,7 @@ func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockReque
 
 // searchBlock returns nil if there is no such block yet. It does not check the votes.
 func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*protocol.BlockProof, error) {
-	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain))
+	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain), &cairnv1.ReadOptions{MinBatchHeight: request.MinBatchHeight})
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
 	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -178,9 +179,9 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 		}
 		var attemptCount atomic.Int32
 		results, failure := forwardItems(ctx, s, to, len(submissions), localFailure,
-			func(ctx context.Context, service cairnv1.CairnServiceClient) ([]*cairnv1.SubmitResult, error) {
+			func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
 				attemptCount.Add(1)
-				response, err := service.Submit(ctx, request)
+				response, err := endpoint.Service.Submit(ctx, request)
 				return response.GetResults(), err
 			})
 		for index, entry := range submissions {

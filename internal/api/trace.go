@@ -22,6 +22,8 @@ type traceProgress struct {
 	hop traceHop
 	// sequence is an upper bound on the credit's number on the channel into hop.
 	sequence uint64
+	// isIndirect reports that one of the lookups so far was.
+	isIndirect bool
 }
 
 // creditTracer finds the fate of credits from current state alone. A chain that
@@ -49,7 +51,9 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 				progress.hop == hopPayer && lookup.batchHeight < waiter.query.SentBatchHeight {
 				continue
 			}
+			progress.isIndirect = progress.isIndirect || lookup.isIndirect
 			if result := t.findResult(waiter.query, progress.hop, lookup); result != nil {
+				result.Indirect = progress.isIndirect
 				resolve(waiter, result)
 				continue
 			}

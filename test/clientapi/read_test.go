@@ -57,6 +57,25 @@ func TestReadIsNeverBelowMinimumHeight(t *testing.T) {
 	}
 }
 
+func TestLookupOnALaggingNodeShowsWhatTheClientHasSeen(t *testing.T) {
+	n := startNetwork(t, useOnePartition)
+	isolated := n.ListNodes()[:1]
+	n.setFaults(isolated, fault.Settings{CutPeers: listKeys(n.client.ListNodes()[1:])})
+	transfer := client.NewTransfer(1, client.Leg{Recipient: 2, Amount: 1})
+	n.requireStatus(client.StatusCredited, transfer)
+	height, err := n.client.GetBatchHeight(n.ctx, 0, client.ReadOptions{})
+	require.NoError(t, err)
+
+	lagging := n.connect(client.Config{Genesis: n.directory.Genesis, Addresses: []string{isolated[0].Addresses.API}, DisableDiscovery: true})
+	_, err = lagging.GetPayment(n.ctx, 1, transfer.ID)
+	require.ErrorIs(t, err, client.ErrNotFound)
+	_, err = lagging.GetBatchHeight(n.ctx, 0, client.ReadOptions{MinBatchHeight: height})
+	require.NoError(t, err)
+	found, err := lagging.GetPayment(n.ctx, 1, transfer.ID)
+	require.NoError(t, err)
+	require.Equal(t, cairnv1.Status_STATUS_CREDITED, found.Payment.Status)
+}
+
 func listKeys(nodes []client.Node) (keys []client.PublicKey) {
 	for _, node := range nodes {
 		keys = append(keys, node.Key)

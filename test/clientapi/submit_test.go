@@ -91,6 +91,34 @@ func TestAnyNodeRoutesAnyRequest(t *testing.T) {
 	}
 }
 
+func TestCreditIsIndirectIfItDependsOnAnotherValidator(t *testing.T) {
+	n := startNetwork(t, nil)
+	entry, sibling := n.ListValidatorNodes(0)[0], n.ListValidatorNodes(0)[1]
+	local, remote := n.findChain(entry.Partitions[0]), n.findChain(sibling.Partitions[0])
+	// An account refunds a payment via itself, which the recipient's node learns only by tracing the route.
+	request := &cairnv1.WaitCreditsRequest{}
+	for expected, leg := range map[client.Status]client.Leg{
+		client.StatusCredited: {Recipient: remote, Amount: 1},
+		client.StatusRefunded: {Recipient: local, Amount: 1, HasVia: true, Via: remote},
+	} {
+		transfer := client.NewTransfer(chainCount-1, leg)
+		request.Queries = append(request.Queries, apiconv.BuildCreditQuery(transfer, 0, n.requireStatus(expected, transfer).BatchHeight))
+	}
+	countIndirect := func() (count int) {
+		response, err := n.connectNode(entry).WaitCredits(n.ctx, request)
+		require.NoError(t, err)
+		for _, result := range response.Results {
+			if require.Nil(t, result.Error); result.Indirect {
+				count++
+			}
+		}
+		return count
+	}
+	n.waitUntil(func() bool { return countIndirect() == 0 }) // A slow sibling also makes the node ask another validator.
+	n.stopNodes(sibling)
+	require.Equal(t, len(request.Queries), countIndirect())
+}
+
 func TestStoppedChainIsServedByOtherValidators(t *testing.T) {
 	n := startNetwork(t, nil)
 	faulty := n.ListValidatorNodes(0)[0]

@@ -449,8 +449,10 @@ type GetPaymentRequest struct {
 	Sender         uint64                 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	Id             string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	IncludeReceipt bool                   `protobuf:"varint,3,opt,name=include_receipt,json=includeReceipt,proto3" json:"include_receipt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The min_batch_height of ReadOptions for each partition, from partition 0. It may end early.
+	MinBatchHeights []uint64 `protobuf:"varint,4,rep,packed,name=min_batch_heights,json=minBatchHeights,proto3" json:"min_batch_heights,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetPaymentRequest) Reset() {
@@ -502,6 +504,13 @@ func (x *GetPaymentRequest) GetIncludeReceipt() bool {
 		return x.IncludeReceipt
 	}
 	return false
+}
+
+func (x *GetPaymentRequest) GetMinBatchHeights() []uint64 {
+	if x != nil {
+		return x.MinBatchHeights
+	}
+	return nil
 }
 
 type GetPaymentResponse struct {
@@ -563,12 +572,14 @@ type FindBlockRequest struct {
 	OperationId []byte `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// Otherwise, the sender and sequence number of a credit or refund that the block
 	// consumed, and the timestamp of the batch that sent it.
-	Sender        uint64  `protobuf:"varint,3,opt,name=sender,proto3" json:"sender,omitempty"`
-	Sequence      uint64  `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	SentMs        int64   `protobuf:"varint,5,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
-	Routing       Routing `protobuf:"varint,6,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sender   uint64  `protobuf:"varint,3,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sequence uint64  `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	SentMs   int64   `protobuf:"varint,5,opt,name=sent_ms,json=sentMs,proto3" json:"sent_ms,omitempty"`
+	Routing  Routing `protobuf:"varint,6,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	// As in ReadOptions.
+	MinBatchHeight uint64 `protobuf:"varint,7,opt,name=min_batch_height,json=minBatchHeight,proto3" json:"min_batch_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindBlockRequest) Reset() {
@@ -641,6 +652,13 @@ func (x *FindBlockRequest) GetRouting() Routing {
 		return x.Routing
 	}
 	return Routing_ROUTING_UNSPECIFIED
+}
+
+func (x *FindBlockRequest) GetMinBatchHeight() uint64 {
+	if x != nil {
+		return x.MinBatchHeight
+	}
+	return 0
 }
 
 type FindBlockResponse struct {
@@ -1030,21 +1048,23 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x06sender\x18\x03 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\fR\x06blocks\x12#\n" +
-	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\"d\n" +
+	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\"\x90\x01\n" +
 	"\x11GetPaymentRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
-	"\x0finclude_receipt\x18\x03 \x01(\bR\x0eincludeReceipt\"n\n" +
+	"\x0finclude_receipt\x18\x03 \x01(\bR\x0eincludeReceipt\x12*\n" +
+	"\x11min_batch_heights\x18\x04 \x03(\x04R\x0fminBatchHeights\"n\n" +
 	"\x12GetPaymentResponse\x12+\n" +
 	"\apayment\x18\x01 \x01(\v2\x11.cairn.v1.PaymentR\apayment\x12+\n" +
-	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\xc5\x01\n" +
+	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\xef\x01\n" +
 	"\x10FindBlockRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12\x16\n" +
 	"\x06sender\x18\x03 \x01(\x04R\x06sender\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x17\n" +
 	"\asent_ms\x18\x05 \x01(\x03R\x06sentMs\x12+\n" +
-	"\arouting\x18\x06 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\")\n" +
+	"\arouting\x18\x06 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12(\n" +
+	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\")\n" +
 	"\x11FindBlockResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xa6\x01\n" +
 	"\x16StreamStatementRequest\x12\x14\n" +

@@ -557,7 +557,10 @@ type CreditResult struct {
 	// A batch height of the recipient's partition whose state includes the credit.
 	BatchHeight uint64 `protobuf:"varint,5,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
 	// The proof of the block at block_height in canonical encoding.
-	Proof         []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
+	// The answer depends on what another validator or an archive reported without a
+	// proof, so it is no independent confirmation.
+	Indirect      bool `protobuf:"varint,7,opt,name=indirect,proto3" json:"indirect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +635,13 @@ func (x *CreditResult) GetProof() []byte {
 		return x.Proof
 	}
 	return nil
+}
+
+func (x *CreditResult) GetIndirect() bool {
+	if x != nil {
+		return x.Indirect
+	}
+	return false
 }
 
 type WaitCreditsRequest struct {
@@ -911,14 +921,15 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\x03via\x18\x06 \x01(\x04H\x00R\x03via\x88\x01\x01\x12*\n" +
 	"\x11sent_batch_height\x18\a \x01(\x04R\x0fsentBatchHeight\x12\x14\n" +
 	"\x05retry\x18\b \x01(\bR\x05retryB\x06\n" +
-	"\x04_via\"\xcd\x01\n" +
+	"\x04_via\"\xe9\x01\n" +
 	"\fCreditResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.cairn.v1.StatusR\x06status\x12%\n" +
 	"\x05error\x18\x03 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12!\n" +
 	"\fblock_height\x18\x04 \x01(\x04R\vblockHeight\x12!\n" +
 	"\fbatch_height\x18\x05 \x01(\x04R\vbatchHeight\x12\x14\n" +
-	"\x05proof\x18\x06 \x01(\fR\x05proof\"r\n" +
+	"\x05proof\x18\x06 \x01(\fR\x05proof\x12\x1a\n" +
+	"\bindirect\x18\a \x01(\bR\bindirect\"r\n" +
 	"\x12WaitCreditsRequest\x12/\n" +
 	"\aqueries\x18\x01 \x03(\v2\x15.cairn.v1.CreditQueryR\aqueries\x12+\n" +
 	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"G\n" +
