@@ -192,6 +192,7 @@ All **measured**. A test run has 100 cases of each property and 12 seeds of each
 | `delivery`: random faults | 2,400 | 10 exceeded 5 s; 2 still do after a [fix](delivery-backlog.md#retries-that-were-lost-during-a-drain) |
 | Simulator, from seed 50,000,000 | 1,000 | A panic in `chooseLeader` that 5da3f0b had just introduced, and one [wrong test](test-changes.md#the-simulated-operator-and-byzantine-nodes) |
 | Simulator, after those fixes | 14,500 | 0 |
+| All package tests under the race detector, and all process tests | 3 runs each | 0 |
 
 ### Recovery branches that no package test executed
 

@@ -63,7 +63,7 @@ after which every check passes. Seeds now draw a step of 2, 8 or 256 batches, an
 
 The process tests had the same two gaps. `TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog` now exists in the simulator and in `test/scenarios`.
 Five versions of the process test ran under load, and detected the bug in only 5 of 34 runs: if the save of the newest checkpoint ends before
-the last step, it restores the record that was overwritten. Without load that step has the checkpoint itself, and 8 of 8 runs detected the bug.
+the last step, it restores the record that was overwritten. Without load that step has the checkpoint itself, and 8 of 8 runs failed with the bug.
 
 We looked for other recoveries that could hide a bug, by counting the warnings of honest nodes with intact stores in 2,000 seeds. None discarded its log or failed to prove a message.
 Six seeds had an unusable savepoint; in the three that we read, the node had crashed during a restore, after resetting its log.
