@@ -39,6 +39,7 @@ var faultKinds = []struct {
 	}},
 	{"held delivery", (*faultScheduler).holdDelivery},
 	{"corrupt snapshots", (*faultScheduler).corruptSnapshots},
+	{"failed saves of a merchant", (*faultScheduler).stopMerchant},
 }
 
 type action func(context.Context, []localnet.Node) error
@@ -50,10 +51,17 @@ type faultScheduler struct {
 	random    *rand.Rand
 	client    *client.Client
 	committee *protocol.EpochRecord
+	// isPreviousBuild skips the checks of answers that an older build may lack.
+	isPreviousBuild bool
+	// upgradeTime is when this build replaced an older one, or zero.
+	upgradeTime time.Time
 }
 
 func newFaultScheduler(t *testing.T, network *harness.Network) *faultScheduler {
-	return &faultScheduler{network, t, rand.New(rand.NewPCG(network.Spec.Seed, 1)), network.NewClient(), &network.Directory.Genesis.Committee}
+	return &faultScheduler{
+		Network: network, t: t, random: rand.New(rand.NewPCG(network.Spec.Seed, 1)),
+		client: network.NewClient(), committee: &network.Directory.Genesis.Committee,
+	}
 }
 
 func (s *faultScheduler) injectFaults(count int) {
@@ -139,15 +147,15 @@ func (s *faultScheduler) rollBackValidators() {
 	s.applyTemporarily(s.BackUp, s.RollBack, s.drawValidators(s.committee.FaultLimit()))
 }
 
-func (s *faultScheduler) readRelay(node localnet.Node) error {
-	_, err := s.client.GetChain(s.NewContext(), relayChain, client.ReadOptions{Validator: &node.Key})
+func (s *faultScheduler) readChain(node localnet.Node, id client.ChainID) error {
+	_, err := s.client.GetChain(s.NewContext(), id, client.ReadOptions{Validator: &node.Key})
 	return err
 }
 
-func (s *faultScheduler) waitForRelayError(nodes []localnet.Node, expected error) {
+func (s *faultScheduler) waitForChainError(nodes []localnet.Node, id client.ChainID, expected error) {
 	for _, node := range nodes {
-		require.Eventually(s.t, func() bool { return errors.Is(s.readRelay(node), expected) }, harness.Timeout, pollInterval,
-			"%s must answer a read of chain %d with %v", node, relayChain, expected)
+		require.Eventually(s.t, func() bool { return errors.Is(s.readChain(node, id), expected) }, harness.Timeout, pollInterval,
+			"%s must answer a read of chain %d with %v", node, id, expected)
 	}
 }
 
@@ -160,14 +168,18 @@ func (s *faultScheduler) failWrites(settings fault.Settings) {
 	attempt := 0
 	require.Eventually(s.t, func() bool {
 		stopped, attempt = nodes[attempt%len(nodes)], attempt+1
-		return errors.Is(s.readRelay(stopped), client.ErrStopped)
+		return errors.Is(s.readChain(stopped, relayChain), client.ErrStopped)
 	}, harness.Timeout, pollInterval, "a failed write must stop chain %d", relayChain)
 	s.setFaults(nodes, fault.Settings{})
 	time.Sleep(s.drawDuration())
-	require.ErrorIs(s.t, s.readRelay(stopped), client.ErrStopped)
+	require.ErrorIs(s.t, s.readChain(stopped, relayChain), client.ErrStopped)
 	for _, node := range nodes {
 		require.True(s.t, node.IsRunning(), "%s must stay up after a failed write", node)
 	}
+	s.restartNodes(nodes)
+}
+
+func (s *faultScheduler) restartNodes(nodes []localnet.Node) {
 	s.applyAction(s.Kill, nodes)
 	s.applyAction(s.Start, nodes)
 }
@@ -192,7 +204,7 @@ func (s *faultScheduler) corruptSnapshots() {
 	s.setFaults(s.ListNodes(), fault.Settings{CorruptSnapshots: fault.Rule{Probability: 1, Chain: new(relayChain)}})
 	joiner := s.selectValidators(1)
 	s.applyAction(s.Wipe, joiner)
-	s.waitForRelayError(joiner, client.ErrChainRefused)
+	s.waitForChainError(joiner, relayChain, client.ErrChainRefused)
 	time.Sleep(s.drawDuration())
 	s.setFaults(s.ListNodes(), fault.Settings{})
 }

@@ -48,7 +48,8 @@ func (w *workload) checkReceipts() {
 	w.t.Logf("%d receipts agree", receiptCount)
 }
 
-// checkStatements compares the statements of the least busy, a middle and the busiest recipient with the history and ledger.
+// checkStatements compares the statements of the least busy, a middle and the busiest recipient, and of
+// the merchant with the most channels, with the history and ledger.
 func (w *workload) checkStatements(ledger *audit.Ledger) {
 	credits, unknown := map[client.ChainID][]string{}, map[string]bool{}
 	w.forEachPayment(func(payment *loadhistory.Payment) {
@@ -60,7 +61,8 @@ func (w *workload) checkStatements(ledger *audit.Ledger) {
 		}
 	})
 	recipients := slices.SortedFunc(maps.Keys(credits), func(a, b client.ChainID) int { return len(credits[a]) - len(credits[b]) })
-	for _, id := range []client.ChainID{recipients[0], recipients[len(recipients)/2], recipients[len(recipients)-1]} {
+	recipients = slices.DeleteFunc(recipients, func(id client.ChainID) bool { return id >= firstCustomerChain })
+	for _, id := range []client.ChainID{recipients[0], recipients[len(recipients)/2], recipients[len(recipients)-1], merchants[len(merchants)-1].id} {
 		received, closingBalance := w.readStatements(id, ledger.Time)
 		slices.Sort(received)
 		slices.Sort(credits[id])

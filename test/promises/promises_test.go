@@ -36,7 +36,10 @@ const (
 	relayChain      client.ChainID = 3
 	otherRelayChain client.ChainID = 17
 	publisherChain  client.ChainID = 20
+	refundedChain   client.ChainID = 35
 	unopenedChain   client.ChainID = 1 << 40
+	// idleChain executes no operation, so its lookups need no history.
+	idleChain = unopenedChain - 1
 )
 
 var subscriberChains = []client.ChainID{21, 22}
@@ -63,14 +66,19 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	name := fmt.Sprintf("seed=%d,validators=%dx%d,partitions=%d,archives=%d", spec.Seed, spec.Validators, spec.NodesPerValidator, spec.CountPartitions(), spec.Archives)
 	t.Run(name, func(t *testing.T) {
 		network := harness.Launch(t, spec)
+		faults := newFaultScheduler(t, network)
 		var previous *faultScheduler
 		if *previousFlag != "" {
 			previous = relaunchWithExecutable(t, network, *previousFlag)
+		} else {
+			faults.restartNodes(faults.limitCaches())
+			network.WaitUntilReady(network.ListNodes())
 		}
-		clients, faults := startWorkload(t, network), newFaultScheduler(t, network)
+		clients := startWorkload(t, network)
 		if previous != nil {
 			previous.injectFaults(*faultCountFlag)
 			faults.upgradeNodes()
+			clients.isUpgraded.Store(true)
 		}
 		faults.injectFaults(*faultCountFlag)
 		network.RequireCleanAudit(audit.Options{StateOnly: true})
@@ -92,6 +100,9 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			requireBroadcastVotes(t, network)
 		}
 		clients.checkEvents()
+		clients.checkChannels()
+		clients.checkExpiry()
+		faults.checkLocalRecovery()
 		checkBareQuorum(t, network)
 	})
 }

@@ -3,6 +3,7 @@ package promises
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,13 +24,17 @@ func relaunchWithExecutable(t *testing.T, network *harness.Network, executable s
 	}
 	require.NoError(t, previous.Start(network.NewContext(), network.ListNodes()))
 	network.WaitUntilReady(network.ListNodes())
-	return newFaultScheduler(t, &previous)
+	scheduler := newFaultScheduler(t, &previous)
+	scheduler.isPreviousBuild = true
+	return scheduler
 }
 
 // upgradeNodes kills all nodes at once, so that the current build has only the data of the previous one.
 func (s *faultScheduler) upgradeNodes() {
 	s.t.Log("upgrade")
 	s.applyAction(s.Kill, s.ListNodes())
+	s.upgradeTime = time.Now()
+	s.limitCaches()
 	logSizes := map[string]int{}
 	for _, node := range s.ListNodes() {
 		logSizes[node.Directory] = len(s.readLog(node))

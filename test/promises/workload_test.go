@@ -26,7 +26,7 @@ const (
 )
 
 // workload is the clients of one run: skewed payments with reads from each validator,
-// payments that are repeated under one ID, and a publisher with subscribers.
+// payments that are repeated under one ID, merchants with many channels, and a publisher with subscribers.
 type workload struct {
 	*harness.Network
 	t *testing.T
@@ -40,14 +40,19 @@ type workload struct {
 	endSchedule context.CancelFunc
 	submitters  sync.WaitGroup
 	events      eventRecord
+	channels    channelRecord
 
-	provenReadCount atomic.Int64
+	unsubmittedID client.OperationID
+	// isUpgraded is set once no node runs an older build, whose lookups may go backward.
+	isUpgraded atomic.Bool
+
+	provenReadCount, lookupCount atomic.Int64
 }
 
 func startWorkload(t *testing.T, network *harness.Network) *workload {
 	w := &workload{
 		Network: network, t: t, clients: [2]*client.Client{network.NewClient(), network.NewClient()},
-		historyPath: filepath.Join(network.Path, "history.jsonl"),
+		historyPath: filepath.Join(network.Path, "history.jsonl"), unsubmittedID: client.NewOperationID(),
 	}
 	w.schedule, w.endSchedule = context.WithCancel(t.Context())
 	t.Cleanup(w.submitters.Wait)
@@ -64,10 +69,13 @@ func startWorkload(t *testing.T, network *harness.Network) *workload {
 	require.NoError(t, err)
 	w.history, err = loadhistory.OpenWriter(w.historyPath)
 	require.NoError(t, err)
+	w.openCustomers()
 	w.load = loadgen.Start(t.Context(), target, payments, loadgen.Options{Wait: client.WaitCredited, History: w.history, ReadInterval: readInterval})
 	w.submitters.Go(w.publishEvents)
 	w.submitters.Go(w.scheduleRetriedPayments)
+	w.submitters.Go(w.scheduleMerchantPayments)
 	w.startChainReaders()
+	w.startChannelReaders()
 	return w
 }
 
@@ -79,6 +87,7 @@ func (w *workload) stopSubmissions() {
 	w.submitters.Wait()
 	require.NoError(w.t, w.history.Close())
 	require.Positive(w.t, w.provenReadCount.Load())
+	require.Positive(w.t, w.lookupCount.Load())
 
 	counts := map[string]int{}
 	w.forEachPayment(func(payment *loadhistory.Payment) {
@@ -91,7 +100,7 @@ func (w *workload) stopSubmissions() {
 			assert.GreaterOrEqual(w.t, age, w.Spec.OutcomeRetention, "the outcome of %+v was dropped early", *payment)
 		}
 	})
-	w.t.Logf("results %v, %d proven GetChains calls", counts, w.provenReadCount.Load())
+	w.t.Logf("results %v, %d proven GetChains calls, %d lookups", counts, w.provenReadCount.Load(), w.lookupCount.Load())
 }
 
 func (w *workload) forEachPayment(visit func(*loadhistory.Payment)) {
