@@ -96,12 +96,12 @@ func (c *Chain) ResidentBytes() int {
 	return total
 }
 
-// Release returns a chain equal to c that reads from its PageSource the pages
-// that c shares with saved. saved is c or an earlier version whose Export the
+// Release returns a chain equal to c that reads from its PageSource the pages of
+// kinds that c shares with saved. saved is c or an earlier version whose Export the
 // source holds.
-func (c *Chain) Release(saved *Chain) *Chain {
+func (c *Chain) Release(saved *Chain, kinds ...MapKind) *Chain {
 	released := *c
-	for kind := range MapKind(MapKindCount) {
+	for _, kind := range kinds {
 		if kind.hasInlineRoot() {
 			released.roots[kind] = c.openMap(kind).Release(saved.openMap(kind)).Embed()
 		} else {

@@ -122,7 +122,10 @@ func (l *Ledger) trimCache(scanLimit int) {
 		case w.queuedSaves > 0 || l.unsaved[w.id] != nil || !w.stored.exists():
 			// The store cannot replace this worker's memory, or its failure state.
 		case w.isReferenced || w.uncoveredSince != 0 || w.current.OutboxCount() > 0:
-			l.releasePages(w)
+			if !w.isReleased {
+				w.isReleased = true
+				l.releasePages(w, chain.MapChannels, chain.MapOutcomes, chain.MapRecords, chain.MapOutbox)
+			}
 		default:
 			l.evictWorker(w)
 			continue
@@ -140,26 +143,23 @@ func (l *Ledger) evictWorker(w *worker) {
 	l.slab.freeWorker(w)
 }
 
-// releaseIdlePages releases a large chain whose last save wrote few of its resident bytes. The garbage
-// collector would pay more for such pages than reading them again costs. See journal/many-channels.md.
-func (l *Ledger) releaseIdlePages(w *worker, savedBytes int) {
+// releaseIdleChannels releases the channels of a large chain whose last save wrote few of its
+// resident bytes. The garbage collector would pay more for those pages than reading them again
+// costs. That is not so for an outbox, which each ack reads. See journal/many-channels.md.
+func (l *Ledger) releaseIdleChannels(w *worker, savedBytes int) {
 	if w.current.IsLarge() && w.current.ResidentBytes() > maxResidentPerSavedByte*savedBytes {
-		l.releasePages(w)
+		l.releasePages(w, chain.MapChannels)
 	}
 }
 
 // releasePages drops the stored pages of a chain that must stay loaded.
-func (l *Ledger) releasePages(w *worker) {
-	if w.isReleased {
-		return
-	}
-	w.isReleased = true
+func (l *Ledger) releasePages(w *worker, kinds ...chain.MapKind) {
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
 	saved := l.getExportBase(w.id, w.stored)
-	l.setCurrent(w, w.current.Unpack(l.pages).Release(saved).Pack())
+	l.setCurrent(w, w.current.Unpack(l.pages).Release(saved, kinds...).Pack())
 	if !w.stored.version.IsZero() {
-		w.stored.version = saved.Release(saved).Pack()
+		w.stored.version = saved.Release(saved, kinds...).Pack()
 		w.latest = w.stored
 	}
 }

@@ -116,3 +116,18 @@ func TestLargeChainKeepsItsPagesOnlyWhileMostOfThemChange(t *testing.T) {
 	require.Less(t, saveCredits(1), channelCount)
 	require.NoError(t, n.compareNodes(n.supply))
 }
+
+func TestBacklogStaysInMemoryWhileTheCacheHasRoom(t *testing.T) {
+	n := newChannelNetwork(t, 2, 1<<30)
+	savePayments := func(paymentCount int) (residentBytes int) {
+		for range paymentCount {
+			n.submitPayment(0, 1)
+		}
+		n.next.Messages, n.next.Checkpoints = nil, []protocol.ChainID{0}
+		n.certifyBatch(n.reference, time.Second, 0)
+		n.subject.loop.runUntilIdle()
+		return n.subject.Status().ResidentBytes
+	}
+	backlogBytes := savePayments(1000)
+	require.GreaterOrEqual(t, savePayments(1), backlogBytes)
+}

@@ -144,7 +144,7 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 			w.unsavedSince = cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
 			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
 				w.unsavedSince = w.uncoveredSince
-				l.releaseIdlePages(w, save.addedBytes)
+				l.releaseIdleChannels(w, save.addedBytes)
 			}
 		}
 	}

@@ -40,7 +40,7 @@ type worker struct {
 	isRegistered bool // in Ledger.workers
 	isReferenced bool // used since the last eviction scan
 	isSaving     bool
-	isReleased   bool // releasePages has run since stored changed
+	isReleased   bool // trimCache has released its pages since stored changed
 
 	latest      checkpoint // the one in the manifest
 	stored      checkpoint // the last one known to be in the store
