@@ -51,6 +51,8 @@ type faultScheduler struct {
 	random    *rand.Rand
 	client    *client.Client
 	committee *protocol.EpochRecord
+	// refundedIDs holds, for each merchant, the payments of checkIndirectRefund, which the history lacks.
+	refundedIDs map[client.ChainID][]string
 	// isPreviousBuild skips the checks of answers that an older build may lack.
 	isPreviousBuild bool
 	// upgradeTime is when this build replaced an older one, or zero.
@@ -60,7 +62,7 @@ type faultScheduler struct {
 func newFaultScheduler(t *testing.T, network *harness.Network) *faultScheduler {
 	return &faultScheduler{
 		Network: network, t: t, random: rand.New(rand.NewPCG(network.Spec.Seed, 1)),
-		client: network.NewClient(), committee: &network.Directory.Genesis.Committee,
+		client: network.NewClient(), committee: &network.Directory.Genesis.Committee, refundedIDs: map[client.ChainID][]string{},
 	}
 }
 

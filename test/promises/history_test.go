@@ -49,9 +49,9 @@ func (w *workload) checkReceipts() {
 }
 
 // checkStatements compares the statements of the least busy, a middle and the busiest recipient, and of
-// the merchant with the most channels, with the history and ledger.
-func (w *workload) checkStatements(ledger *audit.Ledger) {
-	credits, unknown := map[client.ChainID][]string{}, map[string]bool{}
+// the merchant with the most channels, with the history and ledger. A chain receives what it refunds.
+func (w *workload) checkStatements(ledger *audit.Ledger, refundedIDs map[client.ChainID][]string) {
+	credits, unknown := maps.Clone(refundedIDs), map[string]bool{}
 	w.forEachPayment(func(payment *loadhistory.Payment) {
 		switch client.Status(payment.Status) {
 		case client.StatusCredited:

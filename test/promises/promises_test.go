@@ -94,7 +94,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		if spec.Archives > 0 {
 			require.True(t, report.FromGenesis, "the archive must hold every batch")
 			clients.checkReceipts()
-			clients.checkStatements(&report.Ledger)
+			clients.checkStatements(&report.Ledger, faults.refundedIDs)
 		}
 		if *broadcastFlag {
 			requireBroadcastVotes(t, network)

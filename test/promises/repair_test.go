@@ -89,6 +89,7 @@ func (s *faultScheduler) checkIndirectRefund(id client.ChainID, stopped, running
 		if result, err := s.client.Submit(ctx, transfer, client.SubmitOptions{SkipRecipientCheck: true}); result.Status != client.StatusExpired {
 			require.NoError(s.t, err)
 			query = apiconv.BuildCreditQuery(transfer, 0, result.BatchHeight)
+			s.refundedIDs[id] = append(s.refundedIDs[id], transfer.ID.String())
 		}
 	}
 	query.Retry = true
