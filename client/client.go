@@ -58,6 +58,8 @@ type Client struct {
 	facts   []factCache
 	// pending has one element for each operation without a result.
 	pending chan struct{}
+	// proofSlots and lookupSlots have one element for each result that is being verified in that way.
+	proofSlots, lookupSlots chan struct{}
 	// fetches merges concurrent requests for one block proof or for new epochs.
 	fetches singleflight.Group
 
@@ -83,6 +85,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.heights = make([]atomic.Uint64, c.network.PartitionCount)
 	c.facts = make([]factCache, c.network.PartitionCount)
 	c.pending = make(chan struct{}, cmp.Or(config.MaxPending, defaultMaxPending))
+	c.proofSlots, c.lookupSlots = make(chan struct{}, maxProvedResults), make(chan struct{}, maxLookedUpResults)
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	sessionFailed := make(chan struct{}, 1)
 	for partition := range c.heights {

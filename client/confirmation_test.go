@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +60,34 @@ func TestLookupReportsAnExpiryOnlyFromEnoughNodes(t *testing.T) {
 		_, err := newConfirmingClient(t, node).GetPayment(t.Context(), 1, NewOperationID())
 		require.ErrorIs(t, err, expected)
 	}
+}
+
+// slowHistoryNode records whether more than maxLookedUpResults lookups were ever in progress.
+type slowHistoryNode struct {
+	scriptedNode
+	activeCount      atomic.Int64
+	hasExceededLimit atomic.Bool
+}
+
+func (n *slowHistoryNode) GetPayment(context.Context, *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
+	defer n.activeCount.Add(-1)
+	if n.activeCount.Add(1) > maxLookedUpResults {
+		n.hasExceededLimit.Store(true)
+	}
+	time.Sleep(50 * time.Millisecond)
+	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED, "scripted").BuildStatus()
+}
+
+func TestLookupsForABacklogOfResultsAreLimited(t *testing.T) {
+	node := &slowHistoryNode{scriptedNode: scriptedNode{answer: answerWithError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN)}}
+	config := newScriptedConfig(t, node)
+	config.Nodes = config.Nodes[2:] // A hedged lookup would count twice.
+	c, failures := newTestClient(t, config), make(chan error, 8*maxLookedUpResults)
+	for range cap(failures) {
+		c.SubmitAsync(t.Context(), newTestTransfer(), SubmitOptions{}, func(_ Result, err error) { failures <- err })
+	}
+	for range cap(failures) {
+		require.ErrorIs(t, <-failures, ErrOutcomeUnknown)
+	}
+	require.False(t, node.hasExceededLimit.Load())
 }

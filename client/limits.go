@@ -22,6 +22,12 @@ const (
 	windowIncrement = 1.0 / 4
 )
 
+// The results that are verified at a time: by their blocks, and by a receipt or f+1 validators.
+const (
+	maxProvedResults   = 2048
+	maxLookedUpResults = 64
+)
+
 // Failover and retries.
 const (
 	// openHedgeDelay is the first wait before a session also tries the next node. It lets

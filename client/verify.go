@@ -45,25 +45,53 @@ func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 // attemptVerification returns the answer if the blocks that it names support it. Otherwise it
 // returns what a receipt proves or, failing that, what f+1 validators agree on.
 func (s *submission) attemptVerification() (*cairnv1.SubmitResult, error) {
-	// The caller's context may have ended the wait for credits; "sent" still needs its proof.
-	ctx, cancel := context.WithTimeout(s.client.ctx, metadataTimeout)
-	defer cancel()
 	if s.answer.Error != nil {
 		s.answer.Credits = nil
 	}
 	isUnknown := s.answer.Error.Is(ErrOutcomeUnknown)
 	isAcceptable := isUnknown && s.answer.Error.Effect != EffectFinal
 	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
-		isAcceptable = s.client.config.TrustNodes || s.checkProofs(ctx) == nil
+		isAcceptable = s.client.config.TrustNodes || s.runInSlot(s.client.proofSlots, s.checkProofs) == nil
 	}
-	if isUnknown || !isAcceptable {
-		if answer := s.lookUpAnswer(ctx); answer != nil {
-			return answer, nil
+	answer := s.answer
+	if isAcceptable && !isUnknown {
+		return answer, nil
+	}
+	err := s.runInSlot(s.client.lookupSlots, func(ctx context.Context) (err error) {
+		if found := s.lookUpAnswer(ctx); found != nil {
+			answer = found
+		} else if !isAcceptable {
+			answer, err = s.confirmAnswer(ctx)
+		}
+		return err
+	})
+	if err != nil && !isAcceptable {
+		return nil, err
+	}
+	return answer, nil
+}
+
+// runInSlot calls run with a timeout that starts once one of slots is free. Without that limit,
+// the results of a backlog would time out together, in every attempt. See journal/client-api.md.
+func (s *submission) runInSlot(slots chan struct{}, run func(context.Context) error) error {
+	select {
+	case slots <- struct{}{}:
+	case <-s.ctx.Done():
+		// That may have ended only the wait for credits; "sent" still needs its proof.
+		select {
+		case slots <- struct{}{}:
+		case <-time.After(metadataTimeout):
+			return s.ctx.Err()
 		}
 	}
-	if isAcceptable {
-		return s.answer, nil
-	}
+	defer func() { <-slots }()
+	ctx, cancel := context.WithTimeout(s.client.ctx, metadataTimeout)
+	defer cancel()
+	return run(ctx)
+}
+
+// confirmAnswer returns what f+1 validators agree on.
+func (s *submission) confirmAnswer(ctx context.Context) (*cairnv1.SubmitResult, error) {
 	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil
 	confirmed, err := s.collectConfirmations(ctx, s.waitsForCredits() && !creditsFailed)
 	if err != nil {
