@@ -89,6 +89,15 @@ itself, but the message sends an operator after lost data. Such fetches no longe
 Three repeats of that benchmark with the fix, on a slower machine, were all ended by our own limit of 185 s: two while the stopped validator restored, and one in its audit. None is audited.
 The last of those had rejoins of 7.2, 5.4 and 6.2 s. `cairn bench` reported that interrupted audit as "failed", and now reports it as interrupted.
 
+## A repair that ran a chain from a stale state
+
+One run of the tests drew a case of `TestFaultyNodeConvergesWithReference` that no earlier run had. Since 6377507, a worker's latest and stored checkpoints could share memory.
+If a repair needed several steps, the save of an old checkpoint between them overwrote the latest. The chain then stayed refused. If a peer still had that old
+checkpoint, the chain ran from it, answered reads from it, and rejected the next certified batch. Commit ffad111 separates the records, and compares a finished repair with the manifest.
+
+Two more came from our own rereading. A replay skipped its comparison if the last block had a zero state hash. And while fixing that we removed a condition from `chooseLeader` that looked
+redundant, ran only the consensus tests, and made leaders crash when the committee grew. The simulator found it, and 78e25c7 restored it.
+
 ## By a review of the ledger and its storage
 
 A model that had not written them read `worker`, `chain`, `merkle`, `codec`, `storage` and `history`. Each test below

@@ -61,3 +61,11 @@ Signing is 40% of the generator's CPU (measured). Reusing nonces would remove it
 A client used to stay on a restoring node, because forwarding kept results coming. In a profile of a joiner, the forwarded
 calls were about a quarter of its CPU. The stream now reports `not_serving`, the client leaves before it sends anything,
 and a node forwards at most 2,048 calls at a time. The gain was not measured.
+
+## Verifying the results of a backlog
+
+The client verified every result at once, each attempt with a timeout of 10 s. The promise check held 10,000 payments while each validator was wiped, without an archive, so that
+every result needed a lookup and f+1 confirmations. The network drained in 4 s, but only 35 results were reported after 69 s (measured, 7 validators on 4 cores): all attempts timed out together, again and again.
+
+Lookups now take one of 64 slots, and block proofs one of 2,048. The timeout starts with the slot. A prototype with only the first limit reported 8,875 results in 64 s. That is still slow, because
+each payment asks every node for its pruned block.

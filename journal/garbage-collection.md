@@ -41,6 +41,6 @@ chain. Pointers between workers stay, because they lead into a few hundred array
   map, a chain stays a tree. Process user time in quiet seconds rose from 1.5 to 1.7 cores, with a fifth more batches.
 - `BenchmarkVoter` on a busy machine gave 21.2 against 16.3 us per payment for the first step and 21.3 against 19.9 for the second (one concurrent pair each).
 - A saved checkpoint of a small chain leaves memory, unless it has unfinished messages. Reading it costs a store lookup.
-- A user with more than about 180 peers has a tree of channels. If most do, marking is slow again. Packing branch roots would fix that, and is not built.
+- A user with more than about 180 peers has a tree of channels. If most do, marking is slow again. We [packed small trees later](many-channels.md), up to 16 KiB.
 
 Not built: an arena outside the Go heap. It would remove the last 250,000 pointers, but readers and saves could no longer share a version without copying it.

@@ -45,3 +45,5 @@ come in bursts. Their effect on log fsyncs on a 200 MB/s disk is not measured.
 
 On a real node (250,000 chains, 1 GB of records, 8 partitions, one run) the process wrote 1.72 GB, 0.24 GB of it batches,
 for 788,000 operations. The machine could not hold the offered 16,000/s, so this is not a figure for peak load.
+
+The depth is now 8, counted in the savepoints of one partition. See [many-channels.md](many-channels.md).
