@@ -21,7 +21,7 @@ Each row is one unaudited run on a busy machine, and includes the cold start. On
 
 | Cause | Evidence |
 |---|---|
-| Each partition's savepoint flushed the shared memtable, which added a table to every partition's key range once a second. | Page reads took 36% of the CPU time, and level 0 had up to 125 sublevels. |
+| Each partition's savepoint flushed the shared memtable, which added a table to every partition's key range once a second. | Page reads took 36% of the CPU time, and level 0 had 19 to 29 sublevels. |
 | Pages were compacted through two lower levels. | 300 MB/s written, 5.7 times what was saved |
 | A chain with more than 180 channels was a dozen objects. | Marking took 16 to 40% of the CPU time. |
 | A busy chain released no page unless it filled 1/64 of the cache. Merchants kept all of theirs, and users were evicted instead. | `TestChainsThatAreNeverIdleStayWithinTheCacheBudget` exceeded the budget by 30%. |
@@ -34,9 +34,9 @@ Each kept row includes the kept rows above it.
 |---|---|---|
 | None | 17,100; 15,500 | |
 | Load every page at start, with a limit of 30 GB | 29,400, at 21 GB resident | no |
-| The same with 10 GB, and a block cache of 400 MB | 22,500 | no |
-| Index blocks of 256 KiB, and memtables of 256 MiB | 19,900 | no |
-| Pack trees of up to 16 KiB, release any chain's pages when over budget, and a block cache of 256 MiB | 19,200 | yes, with 144 MiB |
+| The same with 10 GB, a block cache of 400 MiB and index blocks of 256 KiB | 22,500 | no |
+| Index blocks of 256 KiB, and depth 7 | 19,900 | no |
+| Pack trees of up to 16 KiB, release any chain's pages when over budget; no compactions for tombstones, and a block cache of 256 MiB | 19,200 | yes, with 144 MiB |
 | Also memtables of 256 MiB | 19,900 | no |
 | Hold a partition's writes until its savepoint; depth 8, one lower level, blocks of 4 KiB | 26,500 | yes |
 | Release a large chain's channels if its save wrote under half of them; two compactions at once | 29,500; 26,500 with the smaller cache on a busier machine | yes |
