@@ -349,3 +349,116 @@ instead of 3, 2 for the archive instead of 4, and 4 for the client instead of 6.
 The median machine used 82% and 87% of its CPU in two samples, which probably explains the expired payments. An expiry violates no promise.
 No node panicked, and only the two full disks caused errors in the logs. `cairn committee submit` refused two attempts
 because too few validators were ready.
+
+## The check after buffered writes, released pages and monotonic lookups
+
+A model that wrote none of the product read the changes after 93657d3 and extended `test/promises`. **This check ran on one
+machine.** It had no separate machines, no network delay and no loss of unsynced writes, so the buffered store writes met SIGKILL but no
+power loss. All figures are measured, on a shared 32-core machine with a load average of 15 to 205.
+
+### Added promises
+
+P1 to P5, F1 to F3 and the fault model are unchanged. The earlier workload had 500 chains, never evicted one, and looked up payments only after the faults.
+It now also has three merchants with 250, 800 and 2,400 customers, and a 13th kind of fault, so a seed gives another schedule than before.
+Every second validator has a chain cache of 64 KiB and repairs in steps of 8 batches. The default test took 52 s on 8 cores,
+as before, and 57 to 75 s on 2.
+
+| Promise | Source | Check | Mutation that it detected |
+|---|---|---|---|
+| Packing, releasing and evicting change no channel | P1, P2 | Every node's channels are read during the faults, and all of them afterward. `sent` must equal the history at the answer's batch. | `sent` omits the backlog |
+| A node with an intact store recovers from its own data | P3, simulator.md | No trace has a refusal without an injected cause, and no log has a panic, a race or a corrupt store | Unsaved pages are released. The audit passed, because the nodes fetched the chain from their peers. |
+| A read sees buffered writes | P2 | Every check, with the small caches | Reads ignore the buffer: a restored node never became ready |
+| A lookup agrees with the result and never goes backward | api.md, package `client` | Two lookups by the submitter, then one on a single node with `min_batch_heights`, during the faults | The node ignores `min_batch_heights` |
+| An expiry needs f+1 nodes | api.md | An unsubmitted ID expires, but not for a client that knows one node | One node suffices |
+| A credit that rests on another validator is `indirect` | api.md | A refund by a stopped merchant is indirect on that validator, and direct on another | The flag is never set |
+| A checkpoint request for a chain without a quorum ends in `OVERLOADED` | api.md | A merchant's saves fail on f validators, and then on one more | The request is never ended |
+
+Two mutations passed the default run, and are left to their authors' tests: a client that sends no `min_batch_heights`, and the
+reversal of ffad111. The first form of the lookup check missed its mutation too, probably because its two preparatory reads outlasted the partitions.
+Lost retries and peer routes are checked only through the drain and the restarts, and the restriction of a peer that forwards invalid signatures not at all.
+
+### Test changes since 93657d3
+
+No existing fault test became weaker. The simulated operator no longer waits for a Byzantine node, so it submits more committee changes.
+The simulator has one more invariant and draws one more option. `TestWaitingForARestoreSlotIsNoHalt` keeps its assertions, and the test of embedded
+roots now round-trips branches too. The other changes add tests or options of fixtures.
+
+### Findings
+
+| Finding | Result |
+|---|---|
+| Seed 8803 with `-race`, 9 nodes on 5 cores, **failed** at c958e26: sent payments had no credit after 2 minutes, and the audit timed out. In a profile of a repeat, the cores were saturated before the backlog. Afterward, 51% of the validators' time went to reading released outbox pages. Most of that is a stack trace that Pebble takes for each table read in a race build. | 8e491d5 keeps outboxes in memory unless the cache is full. **The seed failed again**, so this was not the whole cause. Without `-race`, 48,000 held payments drained in 1.5 to 1.9 s at 93657d3, 1.4 to 1.5 s before the fix and 1.3 to 2.4 s after it. While delivery was held, the nodes used 12% more CPU time than at 93657d3, with or without the fix. |
+| Seed 8805 with `-race`, 14 nodes without an archive on 11 cores, **failed** at 8e491d5: 303 payments were "neither proven nor confirmed" after 2 minutes. The audit passed. The second failure of 8803 had such payments too. The client verified all results at once, each attempt with a timeout of 10 s, so after a backlog they all timed out and began again. | a8840d6 limits the concurrent verifications. Seed 8805 then passed, with unchanged flags and cores. **Seed 8803 still fails**; see below. |
+
+A probe reproduced the second finding without `-race`: 7 validators on 4 cores, each wiped while delivery was held. The network drained within 6 s in every case.
+
+| Client | Payments | Results after the release |
+|---|---|---|
+| 8e491d5 | 1,000 | All in 9 s |
+| 8e491d5, with an archive | 10,002 | All in 21 s |
+| 8e491d5 | 10,000 | 35 in 69 s |
+| 93657d3 | 10,001 | 12 in 71 s |
+| 8e491d5 with at most 64 lookups and confirmations at a time | 10,000 | 8,875 in 64 s |
+| a8840d6, which also limits the proofs | 10,000 | 5,773 in 63 s, at a steady 115 per second |
+
+Four failures were errors in the new checks. Each was corrected, and its seed then passed with unchanged flags.
+
+| Seed | Error in the check |
+|---|---|
+| 1 | It forbade refusals after an injected full disk. The store fails reads too, and the partition stopped 170 ms later. |
+| 8801, twice | It required `indirect` and `min_batch_heights` of the older build. |
+| 8808 | A statement had one more ID than the history: the refunded payment of the new fault, which the check did not record. |
+
+### Runs of `test/promises`
+
+a8840d6 is the final code. An upgrade starts from the data of 4073b54, with 13 faults before it and 13 after.
+
+| Product commit | Seed and flags | Result |
+|---|---|---|
+| c958e26 | 8801 (upgrade); 8802 (26 faults, no archive) | Passed |
+| c958e26, 8e491d5 | 8803 (`-race`, 5 cores) | **Failed** at both |
+| 8e491d5 | 8805 (`-race`, 11 cores, no archive) | **Failed** |
+| 8e491d5 | 8808 (6,000 payments/s), 8809 (2,000, broadcast, no archive) and 8810 (3,000, no archive), with 26 faults; 8811 (upgrade, 1,000, no archive) | Passed |
+| a8840d6 | 1, on 2 cores | Passed in 65 s |
+| a8840d6 | 8805 (`-race`, 11 cores, no archive) | Passed, with no race report |
+| a8840d6 | 8813 (upgrade, 15 nodes, 2,000 payments/s) | Passed; 229,100 operations |
+| a8840d6 | 8814 (26 faults, broadcast, 15 nodes on 11 cores, 10,000 payments/s) | Passed; 1,224,984 operations, and 183,877 expired |
+| a8840d6 | 8803 (`-race`, 5 cores) | **Failed** |
+| a8840d6 | 8803 (`-race`) on 19 cores, as a diagnosis | Passed, with no race report. The cores were 44% idle in one sample. |
+
+Runs of 8803 and 8805 with the probe's limit of 64 were stopped unfinished when a8840d6 arrived.
+
+### The remaining failure
+
+At a8840d6, seed 8803 got through all its faults on 5 cores, but the audit under load did not finish in 2 minutes. About 800 verifications
+had also outlasted their 2 minutes. The probable cause is that this load exceeds what 9 race-built nodes can do on 5 cores. The run on 19
+cores supports that, but does not replace the failed one.
+
+The failed run's nodes were then restarted from their data, without `-race` or load. They drained, no payment was in flight, and the audit
+from genesis passed 9 of 9 checks. With `--complete-history`, 125 balances differed, because the aborted test had not closed its history
+file. They agreed once the 246 executed payments that it lacked were added from the statements. No log had a race report.
+
+### Ten validators in network namespaces
+
+The network, the clients and the fault schedule of run 4 ran on 14 cores, with the new merchants, lookups and channel reads. Each node had its own
+network namespace, with packet filters for partitions, and its own 2 GiB file system in memory, which was really filled. SIGKILL replaced the power loss.
+Every second validator had a chain cache of 256 KiB. Each seed ran once, and seed 8804 had passed at 4494d55 with 1,500 payments/s.
+
+| | Before the last fix | Final code |
+|---|---|---|
+| Commit; seed | 8e491d5; 8806 | a8840d6; 8812 |
+| Payments/s | 3,000 | 5,000 |
+| Random kills: one validator, all, the archive | 2, 2, 0 | 0, 2, 3 |
+| Random pauses, partitions, wipes, rollbacks | 1, 3 (1 one-way), 6, 3 | 3, 6 (1 one-way), 1, 1 |
+| Epoch changes | 6 | 6 |
+| Operations; consumed messages | 661,683; 989,328 | 1,104,237; 1,667,504 |
+| Client reads; traced votes | 149,050; 312,885 | 138,512; 295,260 |
+| Lookups; channel reads | 6,430; 73,810 | 6,341; 73,282 |
+| Audit; payments in flight | Passed; 0 | 9 of 9 checks passed; 0 |
+| Receipts that agree | 144 | 143 |
+| Statements, events, two-leg transfers, `archive verify` | Passed | Passed |
+| Payments of the 5 s burst that were credited | All 100,000, in 5.5 s | All 150,000, in 11.7 s |
+| Most whole seconds without any credit, with delivery held for 15 s | 14 | 14 |
+| Answers of `outcome_unknown`; expired payments | 18; 0 | 58; 0 |
+
+No node panicked. In the final run, only the two full disks caused errors in the logs.
