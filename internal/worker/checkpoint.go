@@ -67,8 +67,10 @@ func (w *worker) setStored(saved checkpoint) {
 	}
 	w.storedRecord, w.isReleased = *saved.checkpointRecord, false
 	w.stored = checkpoint{&w.storedRecord, saved.version}
-	if exportBase, found := saved.version.FindExportBase(); found && saved.entry.UnfinishedMessages == 0 {
-		w.stored.exportBase, w.stored.version = exportBase, chain.Packed{}
+	if saved.entry.UnfinishedMessages == 0 {
+		if exportBase, found := saved.version.FindExportBase(); found {
+			w.stored.exportBase, w.stored.version = exportBase, chain.Packed{}
+		}
 	}
 	if isLatest {
 		w.latest = w.stored
