@@ -15,7 +15,7 @@
 // A Client is safe for concurrent use. It batches concurrent submissions on one
 // stream per partition, retries them until their context ends, and moves to
 // another node when one is dead, paused, slow or cut off. Its reads never show an older
-// state than an earlier read or result, except that GetPayment can miss recent steps.
+// state than an earlier read or result.
 //
 // By default it trusts no single node: results, chain states and blocks are checked
 // against certificates of the committee, which it follows from its trust root. A

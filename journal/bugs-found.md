@@ -180,7 +180,7 @@ Suspected wrongly:
 - A sender evicted before delivery starts, which would stall its outbox. A chain with an outbox is never evicted.
 - A deadlock on compute slots. No `RunParallel` call is nested.
 
-Found by reading, not reproduced, and left as they are:
+Found by reading, and fixed later in c958e26:
 
 - `GetPayment` has no minimum height, so a lagging node can answer `NOT_FOUND` for a payment that the client has seen sent.
 - A node that cannot read a credit's partitions itself believes another validator's answer. Its confirmation of that credit is then not independent.
