@@ -198,7 +198,7 @@ All **measured**. A test run has 100 cases of each property and 12 seeds of each
 | The five of `chain` and `consensus` | 40,000 each | 0 |
 | The seven others | 20,000 each | 0 |
 | `consensus`: random schedules, in 18 configurations | 2,400 each | 0 |
-| `delivery`: random faults | 2,400 | 10 exceeded 5 s; 2 still do after a [fix](delivery-backlog.md#retries-that-were-lost-during-a-drain) |
+| `delivery`: random faults | 2,400 | 10 exceeded 5 s, and 2 after a [first fix](delivery-backlog.md#retries-that-were-lost-during-a-drain). None of 12,000 does after [five more](delivery-backlog.md#passes-that-continued-after-a-gap). |
 | Simulator, from seed 50,000,000 | 1,000 | A panic in `chooseLeader` that 5da3f0b had just introduced, and one [wrong test](test-changes.md#the-simulated-operator-and-byzantine-nodes) |
 | Simulator, after those fixes | 14,500 | 0 |
 | All package tests under the race detector, and all process tests | 3 runs each | 0 |

@@ -82,5 +82,35 @@ The cost is up to 2.5 times as many retries to a destination that takes only a f
 
 Our first attempt expired a retry once a later one was acknowledged. It fixed eight of the ten seeds, but not the directed test: a full window sends no later one.
 
-Two of the 2,400 seeds still take 5.4 and 5.8 s. In the traces of the first attempt, such seeds had passes that skipped the messages of a probed recipient, and each
-further pass takes a second. One channel also needs 7.4 s, as before, if an outage of 3 s ends during the first pass: no member returns to the oldest message until its pass ends.
+Two of the 2,400 seeds still took 5.4 and 5.8 s. The next section replaced the second rule.
+
+## Passes that continued after a gap
+
+Over 12,000 seeds, six missed the limit. We had blamed only skipped recipients. Traces of two seeds and of the single channel showed four causes, and a test of uneven traffic a fifth.
+
+| Cause | Change |
+|---|---|
+| The leader dropped a retry as a copy of a delivery in its inbox, and that delivery then expired before its predecessor was consumed | A copy renews the delivery |
+| After a probe's ack, the recipient's other messages waited for the interval and for every other probe to expire | That ack starts a pass |
+| A batch that the log no longer had used up the recipient's probe, so the pass sent it nothing | A retry that was not sent is no probe |
+| After a lost retry, the pass sent the rest of the channel at eight deliveries per second, none of them consumable | The pass skips that channel, and so ends early |
+| A retry left the window only with the ack of its first message, which could be for a stopped chain | The ack of its last message counts too |
+
+All **measured** in virtual time; the runs are deterministic. Each drain is the worst over a grid of outage times.
+
+| Case | Before | After |
+|---|---|---|
+| Random faults, 12,000 seeds: median, p99, worst | 1.24, 3.74, 5.80 s | 0.90, 2.98, 3.96 s |
+| One channel of 150 batches, one outage | 7.4 s | 2.2 s |
+| The same with a second outage of up to 3 s | 12.3 s | 3.8 s |
+| The same while other payers keep paying the recipient | 8.7 s | 2.3 s |
+| 150 channels, one or two outages | 1.9, 3.4 s | 1.9, 3.4 s |
+| Retries to a destination that takes 1.4 deliveries/s: one channel, 150 channels | 830, 839 | 599, **913** |
+| 20,000 payments in 500 batches, Zipf over 1,000 recipients: retries during an outage of 40 s | 330 | **348** |
+| Their drain from the log, after 11 or 40 s | 1.1 to 1.5 s, up to 517 retries | 1.1 to 1.6 s, up to 509 |
+| Their drain from checkpoints, with the largest recipient stopped | 1.3 to 3.3 s, up to 905 retries | 1.1 to 1.2 s, up to 778 |
+
+The first four changes were measured only together. They raised the retries of the Zipf drain from 517 to 895: after the outage every recipient still counted as stopped, so the restarted pass
+left gaps and a second one followed. The first restart now forgets that. A stopped merchant then slowed the drain from 1.1 to 2.4 s, which the fifth change undid.
+
+What remains of the worst seeds is up to 2 s until a retry expires among acknowledged ones, and 1 s until the newest batches count as lost.

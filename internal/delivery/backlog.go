@@ -116,7 +116,7 @@ func (s *Service) isOldestPending(identity protocol.Ack) bool {
 func (s *Service) removeAckedMessages(ack protocol.Ack, now time.Time) {
 	stream := &s.backlog.streams[s.network.PartitionOf(ack.Recipient)]
 	stream.lastAckTime = now
-	delete(stream.retriedRecipients, ack.Recipient)
+	stream.recordAck(ack)
 	for ; ; ack.Sequence-- {
 		message, isPending := s.backlog.messages[ack]
 		if !isPending {

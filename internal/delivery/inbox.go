@@ -25,7 +25,8 @@ type inboxEntry struct {
 	hash    protocol.Hash
 	content protocol.Bundle
 	// usedAt is when a certified batch last took the entry's acks and answered
-	// its duplicates. It is zero until then, and again after a retry.
+	// its duplicates, or when a copy arrived after that. It is zero until then, and
+	// again after a retry of overdue messages.
 	usedAt  time.Time
 	removed bool
 	// isInOrder is set if the entry's messages are most likely the next of their channels:
@@ -98,6 +99,8 @@ func (s *Service) admitEnvelope(received *envelope) error {
 	if entry := s.inbox.known[hash]; entry != nil {
 		if len(received.overdue) > 0 {
 			entry.overdue, entry.usedAt, entry.isInOrder, s.inbox.hasWork = received.overdue, time.Time{}, false, true
+		} else if !entry.usedAt.IsZero() {
+			entry.usedAt = s.config.Loop.Now() // The source now waits for its acks, so it must not expire.
 		}
 		return nil
 	}

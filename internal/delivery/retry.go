@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -20,9 +19,9 @@ type retryState struct {
 	inFlight   []sentRetry
 	// progressTime is when a retry was last acknowledged.
 	progressTime time.Time
-	// retriedRecipients holds the recipients that have sent no ack since a retry.
-	retriedRecipients map[protocol.ChainID]passRange
-	isReading         bool
+	// silentSince holds, for each recipient, the time of the first retry after its latest ack.
+	silentSince map[protocol.ChainID]time.Time
+	isReading   bool
 }
 
 type retryPass struct {
@@ -31,33 +30,64 @@ type retryPass struct {
 	// The pass continues at identity nextIndex of batch nextHeight, and ends before endHeight.
 	nextHeight, endHeight protocol.BatchHeight
 	nextIndex             int
-	// firstExpired identifies the first retry that has expired during the pass, if any.
-	firstExpired *protocol.Ack
-	isRestart    bool
+	// The rest of the pass skips the recipients that have had their probe, and the channels in
+	// which a retry has expired: the destination cannot consume a message that follows a gap.
+	probedRecipients map[protocol.ChainID]bool
+	blockedChannels  map[channelID]bool
+	// hasResumed reports an ack from one of those recipients or channels.
+	hasResumed bool
+	isRestart  bool
 }
 
-type passRange struct{ first, last int }
-
-// sentRetry occupies weight messages of the window until the ack of identity.
+// sentRetry occupies weight messages of the window until it is acknowledged or expires.
 type sentRetry struct {
-	identity protocol.Ack
+	// messages lists those that were due, in the order of their recipients. It is not empty.
+	messages []protocol.Ack
 	weight   int
 	sendTime time.Time
 }
 
-// isProbed reports whether recipient has not answered an earlier pass. It then gets one
-// message per pass, so that the retries to a stopped chain do not grow with its backlog.
-func (r *retryState) isProbed(recipient protocol.ChainID) bool {
-	passes, isRetried := r.retriedRecipients[recipient]
-	return isRetried && passes.first < r.pass.number
+// isAcknowledged examines both ends of retry, so that one stopped recipient cannot hold the window.
+func (s *Service) isAcknowledged(retry sentRetry) bool {
+	return !s.isPending(retry.messages[0]) || !s.isPending(retry.messages[len(retry.messages)-1])
 }
 
-func (r *retryState) recordRetry(recipient protocol.ChainID) {
-	r.retriedRecipients[recipient] = passRange{cmp.Or(r.retriedRecipients[recipient].first, r.pass.number), r.pass.number}
+func identifyChannel(identity protocol.Ack) channelID {
+	return channelID{identity.Sender, identity.Recipient}
+}
+
+func (p *retryPass) isSkipped(identity protocol.Ack) bool {
+	return p.probedRecipients[identity.Recipient] || p.blockedChannels[identifyChannel(identity)]
+}
+
+// isSilent reports whether recipient has left a retry unanswered for an interval. It then gets one
+// probe per pass, so that the retries to a stopped chain do not grow with its backlog.
+func (s *Service) isSilent(stream *stream, recipient protocol.ChainID, now time.Time) bool {
+	since, isRetried := stream.silentSince[recipient]
+	return isRetried && now.Sub(since) >= s.config.Options.RetryInterval
+}
+
+func (s *Service) recordRetry(stream *stream, recipient protocol.ChainID, now time.Time) {
+	if _, isRetried := stream.silentSince[recipient]; !isRetried {
+		stream.silentSince[recipient] = now
+	} else if s.isSilent(stream, recipient, now) {
+		stream.pass.probedRecipients[recipient] = true
+	}
+}
+
+func (r *retryState) recordAck(ack protocol.Ack) {
+	delete(r.silentSince, ack.Recipient)
+	r.pass.hasResumed = r.pass.hasResumed || r.pass.isSkipped(ack)
 }
 
 func (r *retryState) startPass(now time.Time, isRestart bool) {
-	r.pass = retryPass{number: r.pass.number + 1, startTime: now, endHeight: r.lostHeight + 1, isRestart: isRestart}
+	if isRestart && !r.pass.isRestart {
+		clear(r.silentSince) // The outage may explain their silence.
+	}
+	r.pass = retryPass{
+		number: r.pass.number + 1, startTime: now, endHeight: r.lostHeight + 1, isRestart: isRestart,
+		probedRecipients: map[protocol.ChainID]bool{}, blockedChannels: map[channelID]bool{},
+	}
 }
 
 func (s *Service) runRetryTick() {
@@ -121,38 +151,47 @@ func (s *Service) computeWindow(destination protocol.PartitionID, now time.Time)
 // updateInFlight removes the retries that are acknowledged or have expired, starts
 // a pass if one is due, and returns the weight of the remaining retries.
 func (s *Service) updateInFlight(stream *stream, now time.Time) (weight int) {
-	pass, interval, sentCount := &stream.pass, s.config.Options.RetryInterval, len(stream.inFlight)
-	stream.inFlight = slices.DeleteFunc(stream.inFlight, func(retry sentRetry) bool { return !s.isPending(retry.identity) })
+	pass, sentCount := &stream.pass, len(stream.inFlight)
+	stream.inFlight = slices.DeleteFunc(stream.inFlight, s.isAcknowledged)
+	// After an outage, later messages depend on those that were lost or skipped in it.
+	hasOutageEnded := pass.hasResumed
 	if len(stream.inFlight) < sentCount {
 		stream.recentAckedCount += (sentCount - len(stream.inFlight)) * minRetryWeight
-		// After an outage, later messages depend on the retries that were lost in it.
-		if stream.progressTime = now; pass.firstExpired != nil && !pass.isRestart {
-			stream.startPass(now, true)
-		}
+		stream.progressTime, hasOutageEnded = now, hasOutageEnded || len(pass.blockedChannels) > 0
 	}
-	// Another member has delivered that retry. This node's later ones may all wait for the other lost ones.
-	if pass.firstExpired != nil && !s.isPending(*pass.firstExpired) {
+	s.expireRetries(stream, now)
+	// A restarted pass runs to its end, so that repeated outages cannot starve the newest batches.
+	switch isFinished := pass.nextHeight >= pass.endHeight; {
+	case hasOutageEnded && (isFinished || !pass.isRestart):
 		stream.startPass(now, true)
-	}
-	maxAge := interval
-	if now.Sub(stream.progressTime) < interval {
-		maxAge *= maxQueuedIntervals
-	}
-	for len(stream.inFlight) > 0 && now.Sub(stream.inFlight[0].sendTime) >= maxAge {
-		if pass.firstExpired == nil {
-			pass.firstExpired = new(stream.inFlight[0].identity)
-		}
-		stream.inFlight = stream.inFlight[1:]
-	}
-	if now.Sub(pass.startTime) < interval {
+	case now.Sub(pass.startTime) < s.config.Options.RetryInterval:
 		pass.endHeight = stream.lostHeight + 1
-	} else if len(stream.inFlight) == 0 && pass.nextHeight >= pass.endHeight && len(stream.batches) > 0 && stream.batches[0].height <= stream.lostHeight {
+	case isFinished && len(stream.inFlight) == 0 && len(stream.batches) > 0 && stream.batches[0].height <= stream.lostHeight:
 		stream.startPass(now, false)
 	}
 	for _, retry := range stream.inFlight {
 		weight += retry.weight
 	}
 	return weight
+}
+
+// expireRetries removes the retries that count as lost, and blocks their channels unless a later pass has started.
+func (s *Service) expireRetries(stream *stream, now time.Time) {
+	maxAge := s.config.Options.RetryInterval
+	if now.Sub(stream.progressTime) < maxAge {
+		maxAge *= maxQueuedIntervals
+	}
+	for len(stream.inFlight) > 0 && now.Sub(stream.inFlight[0].sendTime) >= maxAge {
+		retry := stream.inFlight[0]
+		if stream.inFlight = stream.inFlight[1:]; retry.sendTime.Before(stream.pass.startTime) {
+			continue
+		}
+		for _, identity := range retry.messages {
+			if s.isPending(identity) {
+				stream.pass.blockedChannels[identifyChannel(identity)] = true
+			}
+		}
+	}
 }
 
 // continuePass retries about freeWindow messages to destination.
@@ -169,7 +208,7 @@ func (s *Service) continuePass(destination protocol.PartitionID, freeWindow int)
 		case s.prefersCheckpointProof(stream, batch, identity.Recipient):
 			freeWindow -= s.retryFromCheckpoint(destination, identity)
 		case s.config.Ledger.IsRunning(identity.Sender): // Any other sender takes no ack, and would use up the recipient's probe.
-			retry := s.planBatchRetry(stream, batch, identity)
+			retry := s.planBatchRetry(stream, batch)
 			reads, freeWindow = append(reads, retry), freeWindow-retry.weight
 		}
 	}
@@ -202,7 +241,7 @@ func (s *stream) advancePass() (*pendingBatch, protocol.Ack) {
 }
 
 func (s *Service) isRetryDue(stream *stream, identity protocol.Ack) bool {
-	if stream.isProbed(identity.Recipient) && stream.retriedRecipients[identity.Recipient].last == stream.pass.number {
+	if stream.pass.isSkipped(identity) {
 		return false
 	}
 	message, isPending := s.backlog.messages[identity]

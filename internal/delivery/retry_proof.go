@@ -44,18 +44,20 @@ func (s *Service) getBatchReader(height protocol.BatchHeight) func() sourceBatch
 // prefersCheckpointProof reports whether batch cannot prove its messages, or is too large for a probe.
 func (s *Service) prefersCheckpointProof(stream *stream, batch *pendingBatch, recipient protocol.ChainID) bool {
 	return batch.height <= s.unprovableHeight ||
-		stream.isProbed(recipient) && batch.height < s.tip.Header.ReplayFrom && len(batch.identities) > minRetryWeight
+		s.isSilent(stream, recipient, s.config.Loop.Now()) && batch.height < s.tip.Header.ReplayFrom && len(batch.identities) > minRetryWeight
 }
 
-// planBatchRetry moves the pass beyond batch, of which the message first is due.
-func (s *Service) planBatchRetry(stream *stream, batch *pendingBatch, first protocol.Ack) batchRetry {
+// planBatchRetry moves the pass beyond batch, of which a message must be due.
+func (s *Service) planBatchRetry(stream *stream, batch *pendingBatch) batchRetry {
+	retry, now := sentRetry{messages: make([]protocol.Ack, 0, batch.pendingCount), weight: max(batch.pendingCount, minRetryWeight)}, s.config.Loop.Now()
 	for _, identity := range batch.identities {
-		if s.isPending(identity) {
-			stream.recordRetry(identity.Recipient)
+		if s.isRetryDue(stream, identity) {
+			retry.messages = append(retry.messages, identity)
+			s.recordRetry(stream, identity.Recipient, now)
 		}
 	}
 	stream.pass.nextHeight, stream.pass.nextIndex = batch.height+1, 0
-	return batchRetry{sentRetry: sentRetry{identity: first, weight: max(batch.pendingCount, minRetryWeight)}, height: batch.height}
+	return batchRetry{sentRetry: retry, height: batch.height}
 }
 
 // retryFromLog reads and sends the batches of retries. If one is unusable as a proof,
@@ -79,7 +81,7 @@ func (s *Service) retryFromLog(destination protocol.PartitionID, retries []batch
 			}
 		}
 		if s.closed || retries[0].height <= s.unprovableHeight {
-			stream.pass.nextHeight, stream.pass.nextIndex = retries[0].height, 0
+			stream.pass.cancelRetries(retries)
 			return
 		}
 		for _, retry := range retries {
@@ -95,6 +97,16 @@ func (s *Service) retryFromLog(destination protocol.PartitionID, retries []batch
 			s.counters.BatchRetries++
 		}
 	})
+}
+
+// cancelRetries returns the pass to the first of retries, which were not sent and so were no probes.
+func (p *retryPass) cancelRetries(retries []batchRetry) {
+	p.nextHeight, p.nextIndex = retries[0].height, 0
+	for _, retry := range retries {
+		for _, identity := range retry.messages {
+			delete(p.probedRecipients, identity.Recipient)
+		}
+	}
 }
 
 func (s *Service) listOverdue(bundles []protocol.Bundle) (identities []protocol.Ack) {
@@ -118,6 +130,7 @@ func (s *Service) retryFromCheckpoint(destination protocol.PartitionID, first pr
 	}
 	proof := &CheckpointProof{Block: *block, First: protocol.EncodeOutboxKey(first.Recipient, first.Sequence)}
 	outgoing, entryCount := envelope{delivery: Delivery{Certificate: *s.tip, Checkpoint: proof}}, 0
+	retry := sentRetry{sendTime: s.config.Loop.Now()}
 	err = version.IterateOutbox(first.Recipient, first.Sequence, func(entry *protocol.OutboxEntry) bool {
 		identity := identifyMessage(&entry.Message)
 		if entryCount == 0 && identity != first {
@@ -126,7 +139,8 @@ func (s *Service) retryFromCheckpoint(destination protocol.PartitionID, first pr
 		if entryCount++; s.network.PartitionOf(identity.Recipient) == destination && s.isRetryDue(stream, identity) {
 			proof.Last, weight = protocol.EncodeOutboxKey(identity.Recipient, identity.Sequence), max(entryCount, minRetryWeight)
 			s.backlog.messages[identity] = pendingMessage{height: entry.BatchHeight, provenPass: stream.pass.number}
-			if stream.recordRetry(identity.Recipient); s.isOldestPending(identity) {
+			retry.messages = append(retry.messages, identity)
+			if s.recordRetry(stream, identity.Recipient, retry.sendTime); s.isOldestPending(identity) {
 				outgoing.overdue = append(outgoing.overdue, identity)
 			}
 		}
@@ -146,7 +160,8 @@ func (s *Service) retryFromCheckpoint(destination protocol.PartitionID, first pr
 		return minRetryWeight
 	}
 	s.sendEnvelope(s.chooseRetryTarget(destination), destination, &outgoing)
-	stream.inFlight = append(stream.inFlight, sentRetry{first, weight, s.config.Loop.Now()})
+	retry.weight = weight
+	stream.inFlight = append(stream.inFlight, retry)
 	s.counters.CheckpointRetries++
 	return weight
 }

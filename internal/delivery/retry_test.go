@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/delivery"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -115,4 +116,61 @@ func requireDrainDespiteOutage(t *testing.T, channelCount int) {
 
 		c.requireDelivered(batchCount, withRetries)
 	}
+}
+
+func TestOutageThatEndsDuringAPassDoesNotDelayItsChannel(t *testing.T) {
+	t.Run("silent recipient", func(t *testing.T) { requireChannelDrainAfterOutage(t, false) })
+	t.Run("recipient with other payers", func(t *testing.T) { requireChannelDrainAfterOutage(t, true) })
+}
+
+func requireChannelDrainAfterOutage(t *testing.T, hasOtherPayers bool) {
+	t.Helper()
+	for batchCount := 100; batchCount <= 250; batchCount += 25 {
+		c := newClusterWithDistinctLeaders(t)
+		payers, recipient := c.source.addChains(1), c.destination.addChains(1)[0]
+		c.destination.isIsolated = true
+		c.certifyPayments(batchCount, payers, recipient)
+		c.destination.isIsolated = false
+		for range withRetries / withoutRetry {
+			if hasOtherPayers {
+				c.source.submitTransfer(c.source.addChains(1)[0], recipient)
+			}
+			c.RunFor(withoutRetry)
+		}
+		require.Zero(t, c.source.chains[payers[0]].OutboxCount(), "after an outage of %d batches", batchCount)
+	}
+}
+
+func TestRetryKeepsAWaitingDeliveryInTheInbox(t *testing.T) {
+	c := newCluster(t)
+	c.destination.isIsolated, c.destination.payloads = true, nil
+	c.certifyPayments(2, c.source.addChains(1), c.destination.addChains(1)[0])
+	c.RunFor(batchInterval)
+	first, second, leader := c.destination.payloads[0], c.destination.payloads[1], c.destination.services[0]
+	require.NoError(t, leader.HandleMessage(c.keys[0], second))
+	c.RunFor(delivery.DefaultOptions().Retention - withoutRetry)
+
+	require.NoError(t, leader.HandleMessage(c.keys[0], second))
+	c.RunFor(2 * withoutRetry)
+	require.NoError(t, leader.HandleMessage(c.keys[0], first))
+	c.RunFor(withoutRetry)
+	require.Equal(t, 2, c.destination.countCredits())
+}
+
+func TestStoppedRecipientDoesNotSlowTheDrainOfItsBatches(t *testing.T) {
+	const batchCount = 300
+	measureDrain := func(isStopped bool) time.Duration {
+		c := newClusterWithDistinctLeaders(t)
+		payer, recipients := c.source.addChains(1)[0], c.destination.addChains(2)
+		c.destination.isIsolated, c.destination.stoppedChains[recipients[0]] = true, isStopped
+		for range batchCount {
+			c.source.submitTransfer(payer, recipients...)
+			c.RunFor(batchInterval)
+		}
+		c.destination.isIsolated = false
+		start := c.Now()
+		require.True(t, c.RunUntil(withRetries, func() bool { return c.destination.chains[recipients[1]].State().Balance == initialBalance+batchCount }))
+		return c.Now().Sub(start)
+	}
+	require.LessOrEqual(t, measureDrain(true), measureDrain(false)+withoutRetry)
 }

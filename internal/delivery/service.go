@@ -3,6 +3,7 @@ package delivery
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -63,7 +64,7 @@ func Start(config Config, tip *protocol.Certificate, senders []protocol.ChainID)
 		backlog: backlog{messages: map[protocol.Ack]pendingMessage{}, streams: make([]stream, network.PartitionCount), unreadSenders: senders},
 	}
 	for index := range s.backlog.streams {
-		s.backlog.streams[index].retriedRecipients = map[protocol.ChainID]passRange{}
+		s.backlog.streams[index].silentSince = map[protocol.ChainID]time.Time{}
 	}
 	s.runRetryTick()
 	return s

@@ -234,32 +234,39 @@ func TestPaymentOutlivesTheCommitteeThatCertifiedIt(t *testing.T) {
 }
 
 func TestEveryPaymentArrivesOnceUnderRandomFaults(t *testing.T) {
-	for seed := range 12 {
+	// The seeds above 11 once exceeded the timeout. See journal/delivery-backlog.md.
+	for _, seed := range []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 258, 1050, 3236, 4482, 7884, 9559} {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
-			c, random := newCluster(t), rand.New(rand.NewPCG(uint64(seed), 0))
-			payers, recipients := c.source.addChains(3), c.destination.addChains(3)
-			const paymentCount = 60
-			for range paymentCount {
-				c.source.submitTransfer(payers[random.IntN(3)], recipients[random.IntN(3)])
-				switch p := []*partition{c.source, c.destination}[random.IntN(2)]; random.IntN(6) {
-				case 0:
-					p.isIsolated = !p.isIsolated
-				case 1:
-					p.isCheckpointDue = true
-				case 2:
-					p.setLeader(random.IntN(memberCount), random.IntN(2) == 0)
-				case 3:
-					p.restartServices()
-				case 4:
-					c.destination.stoppedChains[recipients[random.IntN(3)]] = random.IntN(2) == 0
-				}
-				c.RunFor(time.Duration(1+random.IntN(400)) * time.Millisecond)
-			}
-			c.source.isIsolated, c.destination.isIsolated = false, false
-			clear(c.destination.stoppedChains)
-			c.requireDelivered(paymentCount, withRetries)
+			c := newCluster(t)
+			c.requireDelivered(c.submitPaymentsUnderRandomFaults(seed), withRetries)
 		})
 	}
+}
+
+// submitPaymentsUnderRandomFaults returns the number of payments, after it has ended all faults.
+func (c *cluster) submitPaymentsUnderRandomFaults(seed int) int {
+	const paymentCount = 60
+	random := rand.New(rand.NewPCG(uint64(seed), 0))
+	payers, recipients := c.source.addChains(3), c.destination.addChains(3)
+	for range paymentCount {
+		c.source.submitTransfer(payers[random.IntN(3)], recipients[random.IntN(3)])
+		switch p := []*partition{c.source, c.destination}[random.IntN(2)]; random.IntN(6) {
+		case 0:
+			p.isIsolated = !p.isIsolated
+		case 1:
+			p.isCheckpointDue = true
+		case 2:
+			p.setLeader(random.IntN(memberCount), random.IntN(2) == 0)
+		case 3:
+			p.restartServices()
+		case 4:
+			c.destination.stoppedChains[recipients[random.IntN(3)]] = random.IntN(2) == 0
+		}
+		c.RunFor(time.Duration(1+random.IntN(400)) * time.Millisecond)
+	}
+	c.source.isIsolated, c.destination.isIsolated = false, false
+	clear(c.destination.stoppedChains)
+	return paymentCount
 }
 
 func TestBacklogOfSmallDeliveriesIsSpreadOverProposals(t *testing.T) {
