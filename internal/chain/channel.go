@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -26,35 +27,59 @@ func (c Channel) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-// decodeChannel takes the result of a lookup in the channels of c.
-func (c *Chain) decodeChannel(encoded []byte, found bool, err error) (Channel, error) {
-	if !found {
-		return Channel{}, c.wrapMapError(MapChannels, err)
+// fillFrom returns c with each zero field taken from older.
+func (c Channel) fillFrom(older Channel) Channel {
+	return Channel{cmp.Or(c.Sent, older.Sent), cmp.Or(c.Received, older.Received), cmp.Or(c.RefundedAt, older.RefundedAt)}
+}
+
+// decodeChannel takes the result of a lookup in a map of channels, which is nil for a missing key.
+func (c *Chain) decodeChannel(kind MapKind, encoded []byte, err error) (Channel, error) {
+	if encoded == nil {
+		return Channel{}, c.wrapMapError(kind, err)
 	}
 	reader := codec.NewReader(encoded)
 	channel := Channel{Sent: protocol.Sequence(reader.ReadUvarint()), Received: protocol.Sequence(reader.ReadUvarint())}
 	if reader.Remaining() > 0 {
 		channel.RefundedAt = protocol.Timestamp(reader.ReadInt64())
 	}
-	return channel, c.wrapMapError(MapChannels, reader.Finish())
+	return channel, c.wrapMapError(kind, reader.Finish())
+}
+
+func (c *Chain) readRecentChannel(peer protocol.ChainID) (Channel, error) {
+	key := encodeChannelKey(peer)
+	encoded, _, err := c.openMap(MapRecentChannels).Get(key[:])
+	return c.decodeChannel(MapRecentChannels, encoded, err)
 }
 
 // ReadChannel returns the channel with peer, which is zero if it was never used.
 func (c *Chain) ReadChannel(peer protocol.ChainID) (Channel, error) {
-	key := encodeChannelKey(peer)
-	return c.decodeChannel(c.openMap(MapChannels).Get(key[:]))
+	recent, err := c.readRecentChannel(peer)
+	if err != nil {
+		return Channel{}, err
+	}
+	cold, err := c.readColdChannel(peer)
+	return recent.fillFrom(cold), err
+}
+
+// ReadReceived returns Channel.Received. It often reads fewer pages than ReadChannel.
+func (c *Chain) ReadReceived(peer protocol.ChainID) (protocol.Sequence, error) {
+	channel, err := c.readRecentChannel(peer)
+	if err == nil && channel.Received == 0 {
+		channel, err = c.readColdChannel(peer)
+	}
+	return channel.Received, err
 }
 
 // CheckAck verifies that c may emit ack: it must name the last sequence that c
 // has consumed from ack.Sender.
 func (c *Chain) CheckAck(ack protocol.Ack) error {
-	channel, err := c.ReadChannel(ack.Sender)
+	received, err := c.ReadReceived(ack.Sender)
 	if err != nil {
 		return err
 	}
-	if ack.Recipient != c.id || ack.Sequence == 0 || ack.Sequence != channel.Received {
+	if ack.Recipient != c.id || ack.Sequence == 0 || ack.Sequence != received {
 		return fmt.Errorf("%w: ack of sequence %d from chain %d to chain %d, but chain %d at height %d has received %d",
-			ErrBlockMismatch, ack.Sequence, ack.Sender, ack.Recipient, c.id, c.height, channel.Received)
+			ErrBlockMismatch, ack.Sequence, ack.Sender, ack.Recipient, c.id, c.height, received)
 	}
 	return nil
 }

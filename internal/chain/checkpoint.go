@@ -5,8 +5,8 @@ import (
 )
 
 // Checkpoint returns the next checkpoint block of c and the version after it. It
-// drops the outcomes that are past their retention. Pending messages never
-// prevent a checkpoint (P4): the outbox becomes its unfinished record.
+// drops the outcomes that are past their retention, and may move recent channels. Pending
+// messages never prevent a checkpoint (P4): the outbox becomes its unfinished record.
 func (c *Chain) Checkpoint(context *Context) (*Chain, *protocol.Block, error) {
 	next := new(*c)
 	e := acquireExecutor(c, context)
@@ -43,6 +43,9 @@ func (e *executor) prepareCheckpoint(c *Chain) (protocol.Block, error) {
 		return protocol.Block{}, err
 	}
 	if err := c.dropOutcomes(e.context.Timestamp.Add(-e.context.Network.OutcomeRetention)); err != nil {
+		return protocol.Block{}, err
+	}
+	if err := e.moveRecentChannels(c); err != nil {
 		return protocol.Block{}, err
 	}
 	block := c.newBlock(c.ComputeStateHash())

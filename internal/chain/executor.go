@@ -33,23 +33,15 @@ type executor struct {
 	// A Replayer keeps the channels from block to block.
 	channels []pendingChannel
 	peers    keyIndex[protocol.ChainID] // parallel to channels
-	// channelMap is that of previous, with the pages that were read from its source.
+	// channelMap is the recent map of previous, with the pages that were read from its source.
 	channelMap merkle.Map
+	// certified is the block that a Replayer applies, or nil. Its sequences replace those of the cold map.
+	certified *protocol.Block
 
 	// pageBuffer is that of a Draft, or nil.
 	pageBuffer *[]byte
 	batch      merkle.Batch // scratch
 	buffer     []byte       // scratch
-}
-
-// pendingChannel is a channel that the block has read.
-type pendingChannel struct {
-	Channel
-	original Channel
-	peer     protocol.ChainID
-	// acknowledged is the last sequence that needs no outbox entry. Only a Replayer sets it.
-	acknowledged protocol.Sequence
-	needsAck     bool
 }
 
 var executorPool = sync.Pool{New: func() any { return new(executor) }}
@@ -61,7 +53,7 @@ func acquireExecutor(c *Chain, context *Context) *executor {
 	return e
 }
 
-func (e *executor) attachChain(c *Chain) { e.previous, e.channelMap = c, c.openMap(MapChannels) }
+func (e *executor) attachChain(c *Chain) { e.previous, e.channelMap = c, c.openMap(MapRecentChannels) }
 
 func (e *executor) startBlock(context *Context) {
 	e.context, e.state, e.derivesKeys = *context, e.previous.state, false
@@ -72,6 +64,7 @@ func (e *executor) startBlock(context *Context) {
 func (e *executor) resetBlock() {
 	e.requests, e.executed, e.results = resetSlice(e.requests), resetSlice(e.executed), e.results[:0]
 	e.consumed, e.outgoing = resetSlice(e.consumed), resetSlice(e.outgoing)
+	e.certified = nil
 	e.executedIDs.reset()
 	e.recordEdits.Reset()
 	e.batch.Reset()
@@ -128,39 +121,19 @@ func (e *executor) admitInput(inputBytes int) (bool, error) {
 		return false, nil
 	}
 	for i := range added {
-		channel, err := e.loadChannel(added[i].Recipient)
-		if err != nil {
+		if err := e.assignSequence(e.sequencedCount + i); err != nil {
 			return false, err
 		}
-		channel.Sent++
-		added[i].Sequence = channel.Sent
 	}
 	e.usedBytes, e.sequencedCount = usedBytes, len(e.outgoing)
 	return true, nil
-}
-
-// loadChannel returns the modifiable channel with peer. The pointer is valid
-// until the next call.
-func (e *executor) loadChannel(peer protocol.ChainID) (*pendingChannel, error) {
-	index, found := e.peers.findKey(peer)
-	if !found {
-		key := encodeChannelKey(peer)
-		channel, err := e.previous.decodeChannel(e.channelMap.GetAndRetain(key[:]))
-		if err != nil {
-			return nil, err
-		}
-		index = len(e.channels)
-		e.peers.addKey(peer)
-		e.channels = append(e.channels, pendingChannel{Channel: channel, original: channel, peer: peer})
-	}
-	return &e.channels[index], nil
 }
 
 func (e *executor) appendEffects(effects *Effects) {
 	start := len(effects.Acks)
 	for i := range e.channels {
 		if channel := &e.channels[i]; channel.needsAck {
-			effects.Acks = append(effects.Acks, protocol.Ack{Sender: channel.peer, Recipient: e.previous.id, Sequence: channel.Received})
+			effects.Acks = append(effects.Acks, protocol.Ack{Sender: channel.peer, Recipient: e.previous.id, Sequence: channel.getKnown().Received})
 		}
 	}
 	slices.SortFunc(effects.Acks[start:], func(left, right protocol.Ack) int { return cmp.Compare(left.Sender, right.Sender) })
@@ -171,18 +144,6 @@ func (e *executor) appendEffects(effects *Effects) {
 // block. finishBlock completes it once the block's hash is known.
 func (e *executor) writeNextState(next *Chain) error {
 	return cmp.Or(e.writeChannels(next), e.writeBlockState(next))
-}
-
-func (e *executor) writeChannels(next *Chain) error {
-	next.roots[MapChannels] = e.channelMap.Embed()
-	for i := range e.channels {
-		if channel := &e.channels[i]; channel.Channel != channel.original {
-			key := encodeChannelKey(channel.peer)
-			e.buffer = channel.appendTo(e.buffer[:0])
-			e.batch.Set(key[:], e.buffer)
-		}
-	}
-	return e.applyBatch(next, MapChannels)
 }
 
 // writeBlockState is writeNextState without the channels.

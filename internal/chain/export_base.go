@@ -12,8 +12,9 @@ import (
 // its pages outside the head, without their content.
 type ExportBase struct {
 	// RecordsRoot is the root of the records.
-	RecordsRoot merkle.Ref
-	// branches holds every map without its leaves. It is nil if no map has a branch in memory.
+	RecordsRoot      merkle.Ref
+	coldChannelsRoot merkle.Ref
+	// branches holds the maps of listMapRoots without their leaves. It is nil if none has a branch in memory.
 	branches []byte
 }
 
@@ -25,7 +26,7 @@ func (p *Packed) FindExportBase() (base ExportBase, found bool) {
 	}
 	var c Chain
 	p.unpackInto(&c, nil)
-	base.RecordsRoot = c.roots[MapRecords].Ref()
+	base.RecordsRoot, base.coldChannelsRoot = c.roots[MapRecords].Ref(), c.roots[MapColdChannels].Ref()
 	if roots := c.listMapRoots(); slices.ContainsFunc(roots, (*merkle.EmbeddedRoot).HasBranch) {
 		for _, root := range roots {
 			*root = root.DropLeaves()
@@ -38,6 +39,7 @@ func (p *Packed) FindExportBase() (base ExportBase, found bool) {
 // Unpack returns a chain whose only use is as the saved version for Export and Release.
 func (b *ExportBase) Unpack(id protocol.ChainID, source PageSource) *Chain {
 	c := &Chain{id: id, source: source}
+	c.roots[MapColdChannels] = merkle.EmbedStoredRoot(b.coldChannelsRoot)
 	if c.roots[MapRecords] = merkle.EmbedStoredRoot(b.RecordsRoot); b.branches != nil {
 		shape, leaves := splitPacked(b.branches)
 		unpackRoots(codec.NewReader(shape), leaves, c.listMapRoots())
@@ -45,6 +47,7 @@ func (b *ExportBase) Unpack(id protocol.ChainID, source PageSource) *Chain {
 	return c
 }
 
+// listMapRoots returns the maps that can change between checkpoints.
 func (c *Chain) listMapRoots() []*merkle.EmbeddedRoot {
-	return []*merkle.EmbeddedRoot{&c.roots[MapChannels], &c.roots[MapOutcomes], &c.roots[MapRecords], &c.roots[MapOutbox]}
+	return []*merkle.EmbeddedRoot{&c.roots[MapRecentChannels], &c.roots[MapOutcomes], &c.roots[MapRecords], &c.roots[MapOutbox]}
 }

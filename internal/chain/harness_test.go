@@ -32,7 +32,7 @@ var (
 // pageStore is the PageSource of one chain.
 type pageStore map[PageRef][]byte
 
-func (s pageStore) ReadPage(_ protocol.ChainID, kind MapKind, ref merkle.Ref) ([]byte, error) {
+func (s pageStore) ReadPage(_ protocol.ChainID, kind MapKind, ref merkle.Ref, _ []byte) ([]byte, error) {
 	if data, found := s[PageRef{kind, ref}]; found {
 		return data, nil
 	}

@@ -6,6 +6,13 @@ const (
 	messageShareDivisor = 4
 	// maxRecentOutcomes bounds Chain.recentOutcomes. It affects state hashes.
 	maxRecentOutcomes = 32
+	// coldPerRecentChannel and recentChannelSpread define Chain.computeRecentChannelLimit.
+	// They affect state hashes, as do the next two.
+	coldPerRecentChannel, recentChannelSpread = 8, 64
+	// maxMovedChannels bounds the work of one checkpoint.
+	maxMovedChannels = 16 << 10
+	// coldPageBytes is the page size of MapColdChannels.
+	coldPageBytes = 8 << 10
 	// maxPackedBytes bounds a chain that Packed holds as bytes, which each block copies.
 	maxPackedBytes = 16 << 10
 	// shapeSizeBytes is the size of the length that starts a result of packRoots.
@@ -19,5 +26,5 @@ const (
 	blockOverheadBytes = 128
 	// typicalStateBytes is a buffer size that usually holds a state hash preimage
 	// and a checkpoint block.
-	typicalStateBytes = 448
+	typicalStateBytes = 512
 )

@@ -14,8 +14,11 @@ import (
 type MapKind uint8
 
 const (
-	// MapChannels maps a peer's chain ID to a Channel.
-	MapChannels MapKind = iota
+	// MapRecentChannels maps a peer's chain ID to the fields of its Channel that
+	// have changed since a checkpoint last moved it. The other fields are zero.
+	MapRecentChannels MapKind = iota
+	// MapColdChannels maps a peer's chain ID to its Channel as of that move.
+	MapColdChannels
 	// MapOutcomes maps an operation ID to its Outcome.
 	MapOutcomes
 	// MapRecords maps the hash of a record's name to the record.
@@ -31,10 +34,11 @@ const (
 // The page sizes trade hashing per block against store keys per checkpoint. See
 // journal/authenticated-map.md.
 var mapLayouts = [MapKindCount]merkle.Layout{
-	MapChannels: {KeySize: 8, PageBytes: 2 << 10},
-	MapOutcomes: {KeySize: 16, PageBytes: 8 << 10},
-	MapRecords:  {KeySize: merkle.HashSize, PageBytes: 32 << 10},
-	MapOutbox:   protocol.OutboxLayout,
+	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10},
+	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes},
+	MapOutcomes:       {KeySize: 16, PageBytes: 8 << 10},
+	MapRecords:        {KeySize: merkle.HashSize, PageBytes: 32 << 10},
+	MapOutbox:         protocol.OutboxLayout,
 }
 
 // Layout returns the layout of the map. k must be less than MapKindCount.
@@ -45,40 +49,45 @@ func (k MapKind) String() string {
 	if k >= MapKindCount {
 		return fmt.Sprintf("MapKind(%d)", uint8(k))
 	}
-	return [MapKindCount]string{"channels", "outcomes", "records", "outbox"}[k]
+	return [MapKindCount]string{"recent channels", "cold channels", "outcomes", "records", "outbox"}[k]
 }
 
 // hasInlineRoot reports whether the map's root page is stored in the head.
-// Records are large and change rarely, so a checkpoint should not rewrite them.
-func (k MapKind) hasInlineRoot() bool { return k != MapRecords }
+// The other maps are large and change rarely, so a checkpoint should not rewrite them.
+func (k MapKind) hasInlineRoot() bool { return k != MapRecords && k != MapColdChannels }
 
 // PageSource supplies the stored pages of chains.
 type PageSource interface {
-	// ReadPage returns the data of a page that Export added. The chain verifies it
-	// and may retain it, so the source must never modify it afterwards.
-	ReadPage(id protocol.ChainID, kind MapKind, ref merkle.Ref) ([]byte, error)
+	// ReadPage returns the data of a page that Export added, after checking it against
+	// ref.Hash. It may append the data to buffer, which is empty or nil. The chain
+	// may retain the data, so the source must never modify it afterwards.
+	ReadPage(id protocol.ChainID, kind MapKind, ref merkle.Ref, buffer []byte) ([]byte, error)
 }
 
 // Each of these types is a chain as the merkle.PageSource of one of its maps. A
 // pointer conversion, unlike an adapter, allocates nothing.
 type (
-	channelsSource Chain
-	outcomesSource Chain
-	recordsSource  Chain
-	outboxSource   Chain
+	recentChannelsSource Chain
+	coldChannelsSource   Chain
+	outcomesSource       Chain
+	recordsSource        Chain
+	outboxSource         Chain
 )
 
-func (s *channelsSource) ReadPage(ref merkle.Ref) ([]byte, error) {
-	return s.source.ReadPage(s.id, MapChannels, ref)
+func (s *recentChannelsSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	return s.source.ReadPage(s.id, MapRecentChannels, ref, nil)
+}
+func (s *coldChannelsSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	return s.source.ReadPage(s.id, MapColdChannels, ref, nil)
 }
 func (s *outcomesSource) ReadPage(ref merkle.Ref) ([]byte, error) {
-	return s.source.ReadPage(s.id, MapOutcomes, ref)
+	return s.source.ReadPage(s.id, MapOutcomes, ref, nil)
 }
 func (s *recordsSource) ReadPage(ref merkle.Ref) ([]byte, error) {
-	return s.source.ReadPage(s.id, MapRecords, ref)
+	return s.source.ReadPage(s.id, MapRecords, ref, nil)
 }
 func (s *outboxSource) ReadPage(ref merkle.Ref) ([]byte, error) {
-	return s.source.ReadPage(s.id, MapOutbox, ref)
+	return s.source.ReadPage(s.id, MapOutbox, ref, nil)
 }
 
 // openMap returns one of the maps of c. It refers to c.
@@ -87,7 +96,9 @@ func (c *Chain) openMap(kind MapKind) merkle.Map {
 }
 
 func (c *Chain) getSource(kind MapKind) merkle.PageSource {
-	return [MapKindCount]merkle.PageSource{(*channelsSource)(c), (*outcomesSource)(c), (*recordsSource)(c), (*outboxSource)(c)}[kind]
+	return [MapKindCount]merkle.PageSource{
+		(*recentChannelsSource)(c), (*coldChannelsSource)(c), (*outcomesSource)(c), (*recordsSource)(c), (*outboxSource)(c),
+	}[kind]
 }
 
 func encodeChannelKey(peer protocol.ChainID) (key [8]byte) {

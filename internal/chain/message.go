@@ -18,13 +18,17 @@ func (e *executor) consumeMessage(message *protocol.Message) error {
 	if err != nil {
 		return err
 	}
-	if message.Sequence <= channel.Received {
+	received, err := e.findReceived(channel, message)
+	if err != nil {
+		return err
+	}
+	if message.Sequence <= received {
 		channel.needsAck = true
 		return nil
 	}
 	// The supply fits an Amount, so only a forged message can overflow.
 	overflows := message.IsPayment() && message.Amount > math.MaxUint64-e.state.Balance
-	if message.Sequence != channel.Received+1 || overflows {
+	if message.Sequence != received+1 || overflows {
 		return nil
 	}
 	action := e.chooseAction(message)
@@ -35,13 +39,13 @@ func (e *executor) consumeMessage(message *protocol.Message) error {
 	if channel, err = e.loadChannel(message.Sender); err != nil {
 		return err
 	}
-	channel.Received, channel.needsAck = message.Sequence, true
+	channel.recent.Received, channel.needsAck = message.Sequence, true
 	e.consumed = append(e.consumed, message)
 	switch action {
 	case actionDeposit:
 		e.state.Balance += message.Amount
 	case actionRefund:
-		channel.RefundedAt = e.context.Timestamp
+		channel.recent.RefundedAt = e.context.Timestamp
 	case actionUpdateSubscribers:
 		e.updateSubscribers(message)
 	case actionNone, actionForward:

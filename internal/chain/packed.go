@@ -72,7 +72,9 @@ func (c *Chain) isPackable() bool { return c.ResidentBytes() <= maxPackedBytes }
 
 // listStateRoots returns every root but that of the outbox. Those that each block reads come first.
 func (c *Chain) listStateRoots() []*merkle.EmbeddedRoot {
-	return []*merkle.EmbeddedRoot{&c.recentOutcomes, &c.roots[MapChannels], &c.roots[MapOutcomes], &c.roots[MapRecords]}
+	return []*merkle.EmbeddedRoot{
+		&c.recentOutcomes, &c.roots[MapRecentChannels], &c.roots[MapOutcomes], &c.roots[MapColdChannels], &c.roots[MapRecords],
+	}
 }
 
 // packRoots appends roots to shape, whose first shapeSizeBytes it overwrites with the

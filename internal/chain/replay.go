@@ -7,8 +7,8 @@ import (
 )
 
 // Replayer re-executes a run of certified blocks of one chain. Unlike a Draft, it
-// rewrites each page of channels once, and computes only the last state hash. That hash
-// covers the effects of the whole run. See journal/replay-by-chain.md.
+// rewrites each page of recent channels once, reads no cold channel, and computes only the
+// last state hash. That hash covers the effects of the whole run. See journal/replay-by-chain.md.
 //
 // The zero Replayer is ready for Start, and can be reused. After an error, only Start is valid.
 type Replayer struct {
@@ -40,14 +40,15 @@ func (r *Replayer) Start(version *Packed, source PageSource, acks []protocol.Ack
 	return nil
 }
 
-// ApplyBlock re-executes the next block, which must not be a checkpoint. It
-// compares everything but the state hash. The error may wrap ErrBlockMismatch.
+// ApplyBlock re-executes the next block, which must not be a checkpoint. It compares
+// everything but the state hash and the sequences of cold channels. The error may wrap ErrBlockMismatch.
 func (r *Replayer) ApplyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash) error {
 	c, e := &r.draft.chain, &r.executor
 	if err := c.checkParent(block); err != nil {
 		return err
 	}
 	e.startBlock(context)
+	e.certified = block
 	defer e.resetBlock()
 	if err := e.reexecuteBlock(block); err != nil {
 		return err

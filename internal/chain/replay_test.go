@@ -51,24 +51,27 @@ type countingSource struct {
 	readCounts map[merkle.Ref]int
 }
 
-func (s countingSource) ReadPage(id protocol.ChainID, kind MapKind, ref merkle.Ref) ([]byte, error) {
+func (s countingSource) ReadPage(id protocol.ChainID, kind MapKind, ref merkle.Ref, buffer []byte) ([]byte, error) {
 	s.readCounts[ref]++
-	return s.pageStore.ReadPage(id, kind, ref)
+	return s.pageStore.ReadPage(id, kind, ref, buffer)
 }
 
-func TestReplayReadsEachStoredPageOnce(t *testing.T) {
+func TestReplayReadsEachPageOfRecentChannelsOnce(t *testing.T) {
 	l := newTestLedger(t)
-	l.creditMerchant(3000, 1)
+	l.creditMerchant(1000*coldPerRecentChannel, 1)
 	l.checkpointAndRestore(merchantChain)
-	l.creditMerchant(3000, 2)
-	l.creditMerchant(2000, 3)
+	coldPageCount := len(l.getChain(merchantChain).store)
+	l.creditMerchant(1000, 2)
+	l.checkpointAndRestore(merchantChain)
+	l.creditMerchant(1000, 3)
+	l.creditMerchant(700, 4)
 	l.requireReplayMatchesLeader(merchantChain)
 
 	merchant := l.getChain(merchantChain)
 	source := countingSource{merchant.store, map[merkle.Ref]int{}}
 	_, err := merchant.run.replayRun(&l.replayer, source)
 	require.NoError(t, err)
-	require.Len(t, source.readCounts, len(merchant.store))
+	require.Len(t, source.readCounts, len(merchant.store)-coldPageCount)
 	for _, readCount := range source.readCounts {
 		require.Equal(t, 1, readCount)
 	}

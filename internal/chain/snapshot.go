@@ -10,9 +10,9 @@ import (
 )
 
 // A head is headVersion, the checkpoint block, the state hash preimage, and the
-// root page of each map with an inline root. For a typical chain without
-// records it is the whole snapshot.
-const headVersion = 1
+// root page of each map with an inline root. For a chain without records
+// and with few channels it is the whole snapshot.
+const headVersion = 2
 
 // PageRef identifies a stored page of a chain.
 type PageRef struct {

@@ -45,7 +45,7 @@ func TestRestoreRebuildsAProvableOutbox(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, expected)
 	}
-	require.Less(t, c.leader.Release(c.leader, MapChannels, MapOutcomes, MapRecords, MapOutbox).ResidentBytes(), c.leader.ResidentBytes()/10)
+	require.Less(t, c.leader.Release(c.leader, MapRecentChannels, MapOutcomes, MapRecords, MapOutbox).ResidentBytes(), c.leader.ResidentBytes()/10)
 }
 
 func TestMissingPageIsAnErrorAndNeverAShorterOutbox(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 // tagState is the domain and version of the state hash.
-const tagState byte = 0xF8
+const tagState byte = 0xF9
 
 // State is the part of a chain's execution state that is not in a map.
 type State struct {
@@ -24,6 +24,8 @@ type State struct {
 	HighestExecutedID protocol.OperationID
 	// HighestDroppedID is the highest ID whose outcome a checkpoint has dropped.
 	HighestDroppedID protocol.OperationID
+	// NextMovedPeer is the peer from which a checkpoint next moves recent channels.
+	NextMovedPeer protocol.ChainID
 	// Epoch is the latest epoch that the admin chain has decided; zero elsewhere.
 	Epoch protocol.Epoch
 }
@@ -39,6 +41,7 @@ func (s *State) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarints(buffer, s.Subscribers)
 	buffer = append(buffer, s.HighestExecutedID[:]...)
 	buffer = append(buffer, s.HighestDroppedID[:]...)
+	buffer = codec.AppendUvarint(buffer, s.NextMovedPeer)
 	return codec.AppendUvarint(buffer, s.Epoch)
 }
 
@@ -52,6 +55,7 @@ func (s *State) decode(reader *codec.Reader) {
 	s.Subscribers = codec.ReadUvarints[protocol.ChainID](reader, protocol.MaxSubscribers)
 	reader.ReadFixed(s.HighestExecutedID[:])
 	reader.ReadFixed(s.HighestDroppedID[:])
+	s.NextMovedPeer = codec.ReadUnsigned[protocol.ChainID](reader)
 	s.Epoch = codec.ReadUnsigned[protocol.Epoch](reader)
 }
 

@@ -155,8 +155,8 @@ func (s *Service) readChannelPosition(id channelID) channelPosition {
 	if err != nil {
 		return channelPosition{}
 	}
-	channel, err := recipient.ReadChannel(id.sender)
-	return channelPosition{consumed: channel.Received, selected: channel.Received, isAvailable: err == nil}
+	received, err := recipient.ReadReceived(id.sender)
+	return channelPosition{consumed: received, selected: received, isAvailable: err == nil}
 }
 
 // ConfirmSelection reports that body, built from selection, was certified.

@@ -108,27 +108,6 @@ func (m Map) ReadRootPage() (Page, error) {
 	return root.encodePage(), nil
 }
 
-// Get returns the value of key, which the caller must not modify.
-func (m Map) Get(key []byte) (value []byte, found bool, err error) {
-	if err := m.layout.checkKeySize(len(key)); err != nil {
-		return nil, false, err
-	}
-	n, err := m.loadNode(m.root)
-	for n != nil && n.branch != nil {
-		index, found := n.branch.findChild(key)
-		if !found {
-			return nil, false, nil
-		}
-		n, err = m.loadNode(n.branch.children[index])
-	}
-	entries := n.getEntries()
-	offset, found := seekEntry(entries, key)
-	if found {
-		_, value, _ = m.layout.cutEntry(entries[offset:])
-	}
-	return value, found, err
-}
-
 // GetAndRetain is Get, and keeps the pages that it reads in m, so that a later
 // lookup or update does not read them again.
 func (m *Map) GetAndRetain(key []byte) (value []byte, found bool, err error) {

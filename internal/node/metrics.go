@@ -63,6 +63,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		sink.add("disk_free_bytes", "Free space in the file system of data_directory.", float64(usage.AvailBytes))
 		sink.add("disk_size_bytes", "Size of the file system of data_directory.", float64(usage.TotalBytes))
 	}
+	sink.add("page_cache_bytes", "Memory that holds pages of cold channels.", float64(set.directory.Store.PageCache.MeasureBytes()))
 	collectTransport(sink, set.transport.Status())
 	for id, hosted := range set.partitions {
 		status, sink := hosted.replica.Status(), sink.withLabel("partition", strconv.Itoa(int(id)))

@@ -230,6 +230,9 @@ func (n *node) runMaintenance(ctx context.Context) error {
 			n.logger.Error("restarting to rebuild a corrupt store", "error", cause, "repair", n.repairCount+1, "max_repairs", maxRepairs)
 			return errRepairNeeded
 		}
+		if set := n.replicas.Load(); set != nil {
+			n.tuning.Runtime.setGoMemoryLimit(set.directory.Store.PageCache.MeasureBytes())
+		}
 		n.updateWarnings()
 	}
 	return nil

@@ -20,7 +20,8 @@ const (
 	// goMemoryPercent leaves room for the executable and for memory that the Go runtime does not manage.
 	goMemoryPercent   = 85
 	liveHeapPercent   = 75
-	chainCachePercent = 35
+	chainCachePercent = 30
+	pageCachePercent  = 25
 )
 
 // minFreeDiskDivisor caps MinFreeDiskBytes at a fraction of a small disk.
@@ -47,7 +48,8 @@ type Tuning struct {
 type RuntimeOptions struct {
 	// SiblingTimeout bounds the wait, at start, for the other nodes of the validator.
 	SiblingTimeout time.Duration
-	// GCPercent and GoMemoryBytes replace GOGC and GOMEMLIMIT.
+	// GCPercent and GoMemoryBytes replace GOGC and GOMEMLIMIT. The page cache counts
+	// towards GoMemoryBytes and MaxLiveHeapBytes as it fills.
 	GCPercent     int
 	GoMemoryBytes int64
 	// HugePageBytes is the part of the heap for which the node asks for transparent
@@ -95,6 +97,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 		Replica: replica.DefaultOptions(),
 	}
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
+	tuning.Storage.PageCacheBytes = int(pageCachePercent * percentBytes)
 	tuning.Replica.StateSync.BusyServeBytesPerSecond = coreCount * busyServeBytesPerCore
 	if err := configuration.Tuning.ApplyTo(&tuning); err != nil {
 		return Tuning{}, err
@@ -107,5 +110,10 @@ func (o *RuntimeOptions) configureGoRuntime() {
 	_ = requestTimeSlice(o.TimeSlice)        // So is one that refuses this.
 	runtime.GOMAXPROCS(o.Threads)
 	debug.SetGCPercent(o.GCPercent)
-	debug.SetMemoryLimit(o.GoMemoryBytes)
+	o.setGoMemoryLimit(0)
+}
+
+// setGoMemoryLimit gives the Go runtime what the page cache leaves of GoMemoryBytes, and at least half.
+func (o *RuntimeOptions) setGoMemoryLimit(pageCacheBytes uint64) {
+	debug.SetMemoryLimit(max(o.GoMemoryBytes-int64(pageCacheBytes), o.GoMemoryBytes/2))
 }

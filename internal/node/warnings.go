@@ -91,8 +91,8 @@ func checkResources(directory *storage.Directory, limits *RuntimeOptions) error 
 	}
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	if liveBytes := samples[0].Value.Uint64(); liveBytes > limits.MaxLiveHeapBytes {
-		return fmt.Errorf("admitting no operations: the live heap is %s, expected at most %s",
+	if liveBytes := samples[0].Value.Uint64() + directory.Store.PageCache.MeasureBytes(); liveBytes > limits.MaxLiveHeapBytes {
+		return fmt.Errorf("admitting no operations: the live heap with the page cache is %s, expected at most %s",
 			humanize.IBytes(liveBytes), humanize.IBytes(limits.MaxLiveHeapBytes))
 	}
 	return nil

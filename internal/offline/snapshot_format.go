@@ -17,7 +17,7 @@ import (
 // body of each batch of the log tail. A frame has no label, since the verified data
 // before it determines what it must be.
 const (
-	snapshotMagic = "cairn snapshot 1\n"
+	snapshotMagic = "cairn snapshot 2\n"
 	maxFrameBytes = 4 * protocol.MaxBodyBytes
 	// fileBufferBytes is the size of each read and write of a snapshot file.
 	fileBufferBytes = 1 << 20
@@ -75,6 +75,7 @@ const (
 	classManifestPage itemClass = iota
 	classHead
 	classPage
+	classColdChannelPage
 	classRecordPage
 	classCount
 )

@@ -148,18 +148,25 @@ func (w *partitionWalker) walkChain(readItem itemReader, id protocol.ChainID, en
 		return err
 	}
 	for _, child := range head.Children {
-		class := classPage
-		if child.Kind == chain.MapRecords {
-			class = classRecordPage
-		}
 		err := walkPages(child.Kind.Layout(), child.Ref, func(ref merkle.Ref) ([]byte, error) {
-			return readItem(class, w.store.LocatePage(id, child.Kind, ref))
+			return readItem(classifyPage(child.Kind), w.store.LocatePage(id, child.Kind, ref))
 		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", child.Kind, err)
 		}
 	}
 	return nil
+}
+
+func classifyPage(kind chain.MapKind) itemClass {
+	switch kind {
+	case chain.MapColdChannels:
+		return classColdChannelPage
+	case chain.MapRecords:
+		return classRecordPage
+	default:
+		return classPage
+	}
 }
 
 func walkPages(layout merkle.Layout, ref merkle.Ref, readPage func(merkle.Ref) ([]byte, error)) error {

@@ -12,7 +12,7 @@ import (
 )
 
 // wireProtocol is the ALPN name of this version of the wire format.
-const wireProtocol = "cairn-peer/1"
+const wireProtocol = "cairn-peer/2"
 
 // frameHeaderBytes is the size of a frame's payload length, partition and kind.
 const frameHeaderBytes = 4 + 2 + 1

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/chain"
 	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -78,7 +77,7 @@ func (p *planner) planRound(needed []item) []*chunk {
 	for start, size, index := 0, 0, 0; index < len(missing); index++ {
 		size += missing[index].estimateBytes()
 		end := index + 1
-		if size >= p.chunkBytes || end-start == maxChunkItems || end == len(missing) || isRecordPage(missing[index]) != isRecordPage(missing[end]) {
+		if size >= p.chunkBytes || end-start == maxChunkItems || end == len(missing) || isRangeBoundary(&missing[index], &missing[end]) {
 			chunks, start, size = append(chunks, &chunk{items: missing[start:end]}), end, 0
 		}
 	}
@@ -117,20 +116,18 @@ func (p *planner) reuseItem(needed *item) (children []item, isLocal bool) {
 	return children, true
 }
 
-func isRecordPage(i item) bool { return i.kind == itemPage && i.mapKind == chain.MapRecords }
+// isRangeBoundary reports whether a table with both items could overlap the tables of other chunks.
+func isRangeBoundary(last, next *item) bool {
+	return storage.RankPages(last.mapKind) != storage.RankPages(next.mapKind)
+}
 
 // compareItems follows the order of the store's keys.
 func compareItems(a, b item) int {
-	rank := func(i item) int {
-		if isRecordPage(i) {
-			return int(itemPage) + 1
-		}
-		return int(i.kind)
-	}
 	if a.kind == itemHead && b.kind == itemHead {
 		return cmp.Or(cmp.Compare(a.entry.BatchHeight, b.entry.BatchHeight), cmp.Compare(a.chain, b.chain))
 	}
-	return cmp.Or(rank(a)-rank(b), cmp.Compare(a.chain, b.chain), cmp.Compare(a.mapKind, b.mapKind), cmp.Compare(a.ref.Locator, b.ref.Locator))
+	return cmp.Or(cmp.Compare(a.kind, b.kind), storage.RankPages(a.mapKind)-storage.RankPages(b.mapKind),
+		cmp.Compare(a.chain, b.chain), cmp.Compare(a.mapKind, b.mapKind), cmp.Compare(a.ref.Locator, b.ref.Locator))
 }
 
 // listHeads returns an item for each chain of the stored manifest, and their total size.

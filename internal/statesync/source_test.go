@@ -40,7 +40,7 @@ func TestWrongUnfinishedRecordIsRefusedUntilAnHonestSourceExists(t *testing.T) {
 	for children := []merkle.Ref{ref}; len(children) > 0; {
 		var err error
 		ref = children[0]
-		leaf, err = state.stores[0].ReadPage(7, chain.MapOutbox, ref)
+		leaf, err = state.stores[0].ReadPage(7, chain.MapOutbox, ref, nil)
 		require.NoError(t, err)
 		children, err = merkle.VerifyPage(protocol.OutboxLayout, ref, leaf)
 		require.NoError(t, err)

@@ -27,7 +27,7 @@ func BenchmarkLayout(b *testing.B) {
 			s, valueBytes := newStoreBenchmark(b, vfs.NewMem(), keepOptions), layout.entriesPerKey*entryBytes
 			var keys []Key
 			chunks := s.generateChunks(entryCount*entryBytes, valueBytes, func(store *PartitionStore, id protocol.ChainID) Key {
-				keys = append(keys, store.LocatePage(id, chain.MapChannels, merkle.Ref{}))
+				keys = append(keys, store.LocatePage(id, chain.MapRecentChannels, merkle.Ref{}))
 				return keys[len(keys)-1]
 			})
 			s.ResetTimer()

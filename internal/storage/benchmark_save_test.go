@@ -69,7 +69,7 @@ func BenchmarkSaves(b *testing.B) {
 			})
 			workload.reportReadCost("page-read", func() Key {
 				id := workload.random.IntN(benchmarkChains)
-				return workload.partitions[id%benchmarkPartitions].LocatePage(protocol.ChainID(id), chain.MapChannels, workload.chains[id].pages[0])
+				return workload.partitions[id%benchmarkPartitions].LocatePage(protocol.ChainID(id), chain.MapRecentChannels, workload.chains[id].pages[0])
 			})
 		})
 	}

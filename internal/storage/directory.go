@@ -25,7 +25,7 @@ const (
 )
 
 // formatVersion covers every file of a data directory.
-const formatVersion = 1
+const formatVersion = 2
 
 // Options holds the sizes of a Directory.
 type Options struct {
@@ -33,6 +33,8 @@ type Options struct {
 	SegmentBytes int
 	// ReserveBytes is the disk space that a running node holds for its next start.
 	ReserveBytes int64
+	// PageCacheBytes bounds the PageCache. Below 32 MiB there is none.
+	PageCacheBytes int
 }
 
 // DefaultOptions returns the sizes for a validator.
@@ -70,7 +72,9 @@ func OpenDirectory(
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
-	d.Store, d.closers = NewStore(engine, faults), append(d.closers, engine)
+	d.Store = NewStore(engine, faults)
+	d.Store.PageCache = NewPageCache(options.PageCacheBytes)
+	d.closers = append(d.closers, d.Store.PageCache, engine)
 	return d, nil
 }
 

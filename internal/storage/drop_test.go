@@ -31,7 +31,7 @@ func TestDropPartitionReleasesItsSpaceAndKeepsTheOthers(t *testing.T) {
 		require.NoError(t, err)
 		items := []Item{
 			{store.LocateHead(1, 1), []byte{1}}, {store.LocateManifestPage(merkle.Ref{}), []byte{1}},
-			{store.LocatePage(1, chain.MapChannels, merkle.Ref{}), []byte{1}},
+			{store.LocatePage(1, chain.MapRecentChannels, merkle.Ref{}), []byte{1}},
 		}
 		for id := range protocol.ChainID(pageCount) {
 			items = append(items, Item{store.LocatePage(id, chain.MapRecords, merkle.Ref{}), make([]byte, pageBytes)})

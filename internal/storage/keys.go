@@ -20,6 +20,7 @@ const (
 	spaceManifestPage
 	spacePage
 	spaceHead
+	spaceColdChannelPage
 	spaceRecordPage
 )
 
@@ -56,13 +57,23 @@ func (p *PartitionStore) LocateHead(id protocol.ChainID, height protocol.BatchHe
 	return key
 }
 
+func selectPageSpace(kind chain.MapKind) keySpace {
+	switch kind {
+	case chain.MapColdChannels:
+		return spaceColdChannelPage
+	case chain.MapRecords:
+		return spaceRecordPage
+	default:
+		return spacePage
+	}
+}
+
+// RankPages orders the key ranges that hold the pages of each map. Within one rank, pages sort by chain.
+func RankPages(kind chain.MapKind) int { return int(selectPageSpace(kind)) }
+
 // LocatePage returns the key of a page of chain id. The pages of a subtree are adjacent.
 func (p *PartitionStore) LocatePage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) (key Key) {
-	space := spacePage
-	if kind == chain.MapRecords {
-		space = spaceRecordPage
-	}
-	prefix := append(binary.BigEndian.AppendUint64(p.appendPrefix(key[:0], space), uint64(id)), byte(kind))
+	prefix := append(binary.BigEndian.AppendUint64(p.appendPrefix(key[:0], selectPageSpace(kind)), uint64(id)), byte(kind))
 	copy(key[len(binary.BigEndian.AppendUint16(prefix, ref.Locator)):], ref.Hash[:])
 	return key
 }

@@ -19,7 +19,7 @@ import (
 const minIngestBytes = 512 << 10
 
 // PartitionStore holds the snapshots, manifest and savepoints of one partition.
-// It does not verify content: readers check what they load against its hash.
+// Only ReadPage verifies content: other readers check what they load against its hash.
 type PartitionStore struct {
 	*Store
 	partition  protocol.PartitionID
@@ -33,9 +33,9 @@ type PartitionStore struct {
 
 // OpenPartition loads the savepoints and pending deletions of partition.
 func (s *Store) OpenPartition(partition protocol.PartitionID) (*PartitionStore, error) {
-	p := &PartitionStore{Store: s, partition: partition}
+	p := &PartitionStore{Store: new(*s), partition: partition}
 	if _, isPebble := s.engine.(*pebbleEngine); isPebble {
-		p.Store = NewStore(newBufferedEngine(s.engine, maxBufferedBytes), s.faults)
+		p.engine = newBufferedEngine(s.engine, maxBufferedBytes)
 	}
 	var savepoints []*Savepoint
 	err := scanValues(s.engine, p.appendPrefix(nil, spaceSavepoint), func(_ []byte, savepoint *Savepoint) error {
@@ -61,8 +61,28 @@ func (p *PartitionStore) Read(key Key) ([]byte, error) {
 }
 
 // ReadPage implements chain.PageSource.
-func (p *PartitionStore) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) ([]byte, error) {
-	return p.Read(p.LocatePage(id, kind, ref))
+func (p *PartitionStore) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref, buffer []byte) ([]byte, error) {
+	cache := p.selectCache(kind)
+	if data, found := cache.AppendPage(buffer, ref.Hash); found {
+		return data, nil
+	}
+	data, err := p.Read(p.LocatePage(id, kind, ref))
+	if err == nil && merkle.ComputeHash(data) != ref.Hash {
+		err = merkle.ErrInvalidPage
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s page %s: %w", kind, ref.Hash, err)
+	}
+	cache.AddPage(ref.Hash, data)
+	return data, nil
+}
+
+// selectCache returns nil for the maps whose pages a chain itself keeps in memory.
+func (p *PartitionStore) selectCache(kind chain.MapKind) *PageCache {
+	if kind != chain.MapColdChannels {
+		return nil
+	}
+	return p.PageCache
 }
 
 // ManifestPages returns the source of the manifest's pages.
@@ -119,6 +139,7 @@ func (p *PartitionStore) addChainSave(change *storeChange, save *ChainSave) {
 	change.setKey(p.LocateHead(save.Chain, save.BatchHeight), save.Snapshot.Head)
 	for _, page := range save.Snapshot.Added {
 		change.setKey(p.LocatePage(save.Chain, page.Kind, page.Ref), page.Data)
+		p.selectCache(page.Kind).AddPage(page.Ref.Hash, page.Data)
 	}
 	for _, page := range save.Snapshot.Removed {
 		change.markObsolete(p.LocatePage(save.Chain, page.Kind, page.Ref))

@@ -71,7 +71,7 @@ func (c testCheckpoint) listValues(store *PartitionStore) map[Key][]byte {
 	values := map[Key][]byte{store.LocateHead(testChain, c.height): formatData("head", c.height)}
 	pages, _ := listPages(c.pageSet)
 	for _, page := range pages {
-		values[store.LocatePage(testChain, chain.MapChannels, page.Ref)], values[store.LocateManifestPage(page.Ref)] = page.Data, page.Data
+		values[store.LocatePage(testChain, chain.MapRecentChannels, page.Ref)], values[store.LocateManifestPage(page.Ref)] = page.Data, page.Data
 	}
 	return values
 }
@@ -165,7 +165,7 @@ func TestFailedSaveAffectsOneChainAndKeepsItsStoredCheckpoint(t *testing.T) {
 			_, err = store.Read(store.LocateHead(testChain, checkpoint.height))
 			require.ErrorIs(t, err, expected)
 			page := checkpoint.buildSave(testChain, testCheckpoint{}).Snapshot.Added[0]
-			_, err = store.ReadPage(testChain, page.Kind, page.Ref)
+			_, err = store.Read(store.LocatePage(testChain, page.Kind, page.Ref))
 			require.ErrorIs(t, err, expected)
 		}
 	}
@@ -186,7 +186,7 @@ func TestImportCancelsPendingDeletion(t *testing.T) {
 	engine := NewMemoryEngine(nil)
 	store := openTestPartition(t, engine, nil)
 	require.NoError(t, testCheckpoint{2, 0b10}.saveTo(store, testCheckpoint{1, 0b01}))
-	key := store.LocatePage(testChain, chain.MapChannels, merkle.Ref{})
+	key := store.LocatePage(testChain, chain.MapRecentChannels, merkle.Ref{})
 	require.NoError(t, store.Import([]Item{{key, []byte{0}}}))
 	store = openTestPartition(t, engine, nil)
 	require.NoError(t, store.CollectGarbage(2))

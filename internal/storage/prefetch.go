@@ -29,7 +29,7 @@ func (p *PartitionStore) StartPrefetch() *Prefetch {
 // DiscardPrefetch frees the values that were not read.
 func (p *PartitionStore) DiscardPrefetch() { p.prefetch.Store(nil) }
 
-// LoadPages reads up to maxBytes of the pages that are not those of records.
+// LoadPages reads up to maxBytes of the pages that are not those of records or cold channels.
 func (f *Prefetch) LoadPages(maxBytes int) error {
 	store, values, loadedBytes := f.store, map[Key][]byte{}, 0
 	err := store.engine.Scan(store.appendPrefix(nil, spacePage), func(key, value []byte) error {

@@ -24,7 +24,7 @@ func TestPrefetchReplacesOneLookupOfEachSelectedKey(t *testing.T) {
 	engine := &lookupCountingEngine{Engine: NewMemoryEngine(nil)}
 	store := openTestPartition(t, engine, nil)
 	locatePage := func(id protocol.ChainID, kind chain.MapKind) Key { return store.LocatePage(id, kind, merkle.Ref{}) }
-	firstPage, secondPage := locatePage(1, chain.MapOutbox), locatePage(2, chain.MapChannels)
+	firstPage, secondPage := locatePage(1, chain.MapOutbox), locatePage(2, chain.MapRecentChannels)
 	keys := []Key{store.LocateHead(1, 5), firstPage, secondPage, locatePage(2, chain.MapRecords)}
 	importKeys := func() {
 		for _, key := range keys {

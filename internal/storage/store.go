@@ -12,12 +12,17 @@ import (
 
 // Store is a node's checkpoint store.
 type Store struct {
+	// PageCache holds pages of cold channels. It may be nil, and must be set before OpenPartition.
+	PageCache *PageCache
+
 	engine Engine
 	faults *fault.Injector
 }
 
 // NewStore returns a Store on engine. faults may be nil.
-func NewStore(engine Engine, faults *fault.Injector) *Store { return &Store{engine, faults} }
+func NewStore(engine Engine, faults *fault.Injector) *Store {
+	return &Store{engine: engine, faults: faults}
+}
 
 // Err returns the error that made the store unusable, if any.
 func (s *Store) Err() error { return s.engine.Err() }

@@ -124,7 +124,7 @@ func (l *Ledger) trimCache(scanLimit int) {
 		case w.isReferenced || w.uncoveredSince != 0 || w.current.OutboxCount() > 0:
 			if !w.isReleased {
 				w.isReleased = true
-				l.releasePages(w, chain.MapChannels, chain.MapOutcomes, chain.MapRecords, chain.MapOutbox)
+				l.releasePages(w, chain.MapRecentChannels, chain.MapColdChannels, chain.MapOutcomes, chain.MapRecords, chain.MapOutbox)
 			}
 		default:
 			l.evictWorker(w)
@@ -143,12 +143,12 @@ func (l *Ledger) evictWorker(w *worker) {
 	l.slab.freeWorker(w)
 }
 
-// releaseIdleChannels releases the channels of a large chain whose last save wrote few of its
-// resident bytes. The garbage collector would pay more for those pages than reading them again
-// costs. That is not so for an outbox, which each ack reads. See journal/many-channels.md.
-func (l *Ledger) releaseIdleChannels(w *worker, savedBytes int) {
-	if w.current.IsLarge() && w.current.ResidentBytes() > maxResidentPerSavedByte*savedBytes {
-		l.releasePages(w, chain.MapChannels)
+// releaseColdPages leaves the cold channels of a saved chain to the store's cache, where
+// neither blocks nor the garbage collector pay for them. See journal/many-channels.md.
+func (l *Ledger) releaseColdPages(w *worker) {
+	if w.hasColdPages {
+		w.hasColdPages = false
+		l.releasePages(w, chain.MapColdChannels)
 	}
 }
 

@@ -83,10 +83,15 @@ func TestChainsWithManyChannelsLoseAndLeakNoPage(t *testing.T) {
 }
 
 func TestChainsThatAreNeverIdleStayWithinTheCacheBudget(t *testing.T) {
-	const chainCount, channelCount, cacheBytes = 100, 1000, 1 << 20
+	const chainCount, channelCount, cacheBytes = 10, 1000, 100 << 10
 	n := newChannelNetwork(t, chainCount, cacheBytes)
 	for id := range protocol.ChainID(chainCount) {
+		// With eight times as many cold channels, the others stay recent.
+		n.submitCredits(id, 0, 8*channelCount)
+		n.next.Checkpoints, n.next.Acks = []protocol.ChainID{id}, nil
+		n.certifyBatch(n.reference, 0, 0)
 		n.submitCredits(id, 0, channelCount)
+		n.next.Acks = nil
 		n.certifyBatch(n.reference, 0, 0)
 	}
 	for range 40 {
@@ -102,18 +107,27 @@ func TestChainsThatAreNeverIdleStayWithinTheCacheBudget(t *testing.T) {
 	require.NoError(t, n.compareNodes(n.supply))
 }
 
-func TestLargeChainKeepsItsPagesOnlyWhileMostOfThemChange(t *testing.T) {
+func TestSavedColdChannelsLeaveMemoryAndAreNotRewrittenForFewChanges(t *testing.T) {
 	const channelCount = 5000
 	n := newChannelNetwork(t, 1, 1<<30)
-	saveCredits := func(senderCount int) (residentBytes int) {
+	queueSave := func(senderCount int) {
 		n.submitCredits(0, 0, senderCount)
-		n.next.Checkpoints = []protocol.ChainID{0}
-		n.certifyBatches(1)
-		return n.subject.Status().ResidentBytes
+		n.next.Checkpoints, n.next.Acks = []protocol.ChainID{0}, nil
+		n.certifyBatch(n.reference, 0, 0)
 	}
-	require.Greater(t, saveCredits(channelCount), 10*channelCount)
-	require.Greater(t, saveCredits(channelCount), 10*channelCount)
-	require.Less(t, saveCredits(1), channelCount)
+	countKeys := func() int {
+		n.subject.loop.runUntilIdle()
+		keys, err := n.subject.store.ListKeys()
+		require.NoError(t, err)
+		return len(keys)
+	}
+	queueSave(channelCount)
+	queueSave(1)
+	require.Greater(t, n.subject.Status().ResidentBytes, 10*channelCount)
+	keyCount := countKeys()
+	require.Less(t, n.subject.Status().ResidentBytes, channelCount/10)
+	queueSave(100)
+	require.Equal(t, keyCount+1, countKeys(), "the save must add only a head")
 	require.NoError(t, n.compareNodes(n.supply))
 }
 

@@ -45,8 +45,6 @@ const (
 	prefetchBytesPerChain = 8 << 10
 	// workerOverheadBytes estimates the memory of a worker beside its current version.
 	workerOverheadBytes = 640
-	// maxResidentPerSavedByte is the ratio above which releaseIdleChannels releases a chain.
-	maxResidentPerSavedByte = 2
 	// evictionScanFactor is the number of workers examined for each chain used.
 	evictionScanFactor = 4
 	// maxWorkersPerArray bounds the arrays of a workerSlab.

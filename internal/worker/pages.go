@@ -19,8 +19,8 @@ var ErrVersionExpired = errors.New("chain version has expired")
 // refuses the chain, whichever goroutine reads it.
 type pageSource struct{ ledger *Ledger }
 
-func (s *pageSource) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) ([]byte, error) {
-	data, err := s.ledger.readVerifiedPage(id, kind, ref)
+func (s *pageSource) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref, buffer []byte) ([]byte, error) {
+	data, err := s.ledger.config.Store.ReadPage(id, kind, ref, buffer)
 	if err != nil {
 		s.ledger.postRefusal(id, err)
 	}
@@ -36,8 +36,8 @@ type viewSource struct {
 	height protocol.BatchHeight
 }
 
-func (s *viewSource) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) ([]byte, error) {
-	data, err := s.ledger.readVerifiedPage(id, kind, ref)
+func (s *viewSource) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref, buffer []byte) ([]byte, error) {
+	data, err := s.ledger.config.Store.ReadPage(id, kind, ref, buffer)
 	if err != nil {
 		return nil, s.handleReadError(id, err)
 	}
@@ -57,17 +57,6 @@ func (s *viewSource) handleReadError(id protocol.ChainID, cause error) error {
 // newViewSource returns the source for readers of the committed versions. During
 // replay, those have the stored pages of the pivot.
 func (l *Ledger) newViewSource() *viewSource { return &viewSource{l, max(l.height, l.pivot.Height)} }
-
-func (l *Ledger) readVerifiedPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref) ([]byte, error) {
-	data, err := l.config.Store.ReadPage(id, kind, ref)
-	if err == nil && merkle.ComputeHash(data) != ref.Hash {
-		err = merkle.ErrInvalidPage
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s page %s: %w", kind, ref.Hash, err)
-	}
-	return data, nil
-}
 
 // postRefusal refuses a chain from any goroutine.
 func (l *Ledger) postRefusal(id protocol.ChainID, cause error) {

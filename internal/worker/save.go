@@ -35,7 +35,7 @@ type queuedSave struct {
 	generation           uint32
 	checkpoint, previous checkpoint
 	exportErr            error
-	addedBytes           int // of the exported pages
+	addsColdPages        bool
 }
 
 type queuedSavepoint struct {
@@ -110,9 +110,7 @@ func (l *Ledger) exportSaves(saves []queuedSave) []storage.ChainSave {
 		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Unpack(l.pages).Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
 			exported = append(exported, chainSave)
 		}
-		for _, page := range chainSave.Snapshot.Added {
-			save.addedBytes += len(page.Data)
-		}
+		save.addsColdPages = slices.ContainsFunc(chainSave.Snapshot.Added, func(page chain.Page) bool { return page.Kind == chain.MapColdChannels })
 	}
 	return exported
 }
@@ -141,10 +139,11 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 			l.scheduleRepair(w)
 		default:
 			w.setStored(save.checkpoint)
+			w.hasColdPages = w.hasColdPages || save.addsColdPages
 			w.unsavedSince = cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
 			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
 				w.unsavedSince = w.uncoveredSince
-				l.releaseIdleChannels(w, save.addedBytes)
+				l.releaseColdPages(w)
 			}
 		}
 	}

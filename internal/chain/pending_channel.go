@@ -1,0 +1,89 @@
+package chain
+
+import "github.com/corvane-pay/cairn/internal/protocol"
+
+// pendingChannel is a channel that the block has read.
+type pendingChannel struct {
+	// recent is the entry of the recent map, and original is that entry before any change.
+	// Neither takes a field from cold, so the state does not depend on whether that was read.
+	recent, original Channel
+	cold             Channel // zero unless isColdRead
+	peer             protocol.ChainID
+	// acknowledged is the last sequence that needs no outbox entry. Only a Replayer sets it.
+	acknowledged         protocol.Sequence
+	needsAck, isColdRead bool
+}
+
+// getKnown returns the fields that have been read or set so far.
+func (p *pendingChannel) getKnown() Channel { return p.recent.fillFrom(p.cold) }
+
+// loadChannel returns the modifiable channel with peer. The pointer is valid
+// until the next call.
+func (e *executor) loadChannel(peer protocol.ChainID) (*pendingChannel, error) {
+	index, found := e.peers.findKey(peer)
+	if !found {
+		key := encodeChannelKey(peer)
+		encoded, _, err := e.channelMap.GetAndRetain(key[:])
+		recent, err := e.previous.decodeChannel(MapRecentChannels, encoded, err)
+		if err != nil {
+			return nil, err
+		}
+		index = len(e.channels)
+		e.peers.addKey(peer)
+		e.channels = append(e.channels, pendingChannel{recent: recent, original: recent, peer: peer})
+	}
+	return &e.channels[index], nil
+}
+
+func (e *executor) loadColdChannel(channel *pendingChannel) (err error) {
+	if !channel.isColdRead {
+		channel.cold, err = e.previous.readColdChannel(channel.peer)
+		channel.isColdRead = true
+	}
+	return err
+}
+
+// trustsSequences reports whether a sequence that only the cold map could confirm is taken
+// from the certified block. A quorum has checked it, as it has the owners' signatures.
+func (e *executor) trustsSequences() bool { return e.certified != nil && e.previous.hasColdChannels() }
+
+// findReceived returns the last sequence that was consumed from the channel of message.
+func (e *executor) findReceived(channel *pendingChannel, message *protocol.Message) (_ protocol.Sequence, err error) {
+	switch {
+	case channel.recent.Received != 0:
+	case e.trustsSequences():
+		return message.Sequence - 1, nil
+	default:
+		err = e.loadColdChannel(channel)
+	}
+	return channel.getKnown().Received, err
+}
+
+// assignSequence gives the outgoing message at index the next sequence of its channel.
+func (e *executor) assignSequence(index int) error {
+	channel, err := e.loadChannel(e.outgoing[index].Recipient)
+	switch {
+	case err != nil:
+		return err
+	case channel.recent.Sent != 0:
+	case e.trustsSequences() && index < len(e.certified.Outgoing):
+		channel.recent.Sent = e.certified.Outgoing[index].Sequence - 1
+	default:
+		err = e.loadColdChannel(channel)
+	}
+	channel.recent.Sent = channel.getKnown().Sent + 1
+	e.outgoing[index].Sequence = channel.recent.Sent
+	return err
+}
+
+func (e *executor) writeChannels(next *Chain) error {
+	next.roots[MapRecentChannels] = e.channelMap.Embed()
+	for i := range e.channels {
+		if channel := &e.channels[i]; channel.recent != channel.original {
+			key := encodeChannelKey(channel.peer)
+			e.buffer = channel.recent.appendTo(e.buffer[:0])
+			e.batch.Set(key[:], e.buffer)
+		}
+	}
+	return e.applyBatch(next, MapRecentChannels)
+}
