@@ -58,8 +58,11 @@ type Client struct {
 	facts   []factCache
 	// pending has one element for each operation without a result.
 	pending chan struct{}
-	// proofSlots and lookupSlots have one element for each result that is being verified in that way.
-	proofSlots, lookupSlots chan struct{}
+	// Each of these has one element for each verification of its kind that is in progress.
+	proofSlots, lookupSlots, confirmationSlots chan struct{}
+	// prunedLookupFailedAt holds, for each partition, when a lookup of a pruned block last failed, in Unix nanoseconds.
+	prunedLookupFailedAt []atomic.Int64
+	openGroups           []openGroup
 	// fetches merges concurrent requests for one block proof or for new epochs.
 	fetches singleflight.Group
 
@@ -86,6 +89,9 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.facts = make([]factCache, c.network.PartitionCount)
 	c.pending = make(chan struct{}, cmp.Or(config.MaxPending, defaultMaxPending))
 	c.proofSlots, c.lookupSlots = make(chan struct{}, maxProvedResults), make(chan struct{}, maxLookedUpResults)
+	c.confirmationSlots = make(chan struct{}, maxConfirmationGroups)
+	c.prunedLookupFailedAt = make([]atomic.Int64, c.network.PartitionCount)
+	c.openGroups = make([]openGroup, c.network.PartitionCount)
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	sessionFailed := make(chan struct{}, 1)
 	for partition := range c.heights {

@@ -2,12 +2,14 @@ package client
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -37,7 +39,7 @@ func (n *confirmingNode) GetPayment(context.Context, *cairnv1.GetPaymentRequest)
 }
 
 // newConfirmingClient reaches node as two of four members, which is f+1.
-func newConfirmingClient(t *testing.T, node *confirmingNode) *Client {
+func newConfirmingClient(t *testing.T, node cairnv1.CairnServiceHandler) *Client {
 	t.Helper()
 	config := newScriptedConfig(t, node)
 	config.TrustNodes = false
@@ -48,7 +50,8 @@ func newConfirmingClient(t *testing.T, node *confirmingNode) *Client {
 func TestIndirectCreditIsNoConfirmation(t *testing.T) {
 	for _, isIndirect := range []bool{false, true} {
 		s := &submission{client: newConfirmingClient(t, &confirmingNode{isIndirect: isIndirect}), operation: newTestTransfer()}
-		_, err := s.collectConfirmations(t.Context(), true)
+		s.ctx, s.answer = t.Context(), answerSent(1)
+		_, err := s.confirmAnswer(false)
 		require.Equal(t, isIndirect, err != nil, "error: %v", err)
 	}
 }
@@ -90,4 +93,95 @@ func TestLookupsForABacklogOfResultsAreLimited(t *testing.T) {
 		require.ErrorIs(t, <-failures, ErrOutcomeUnknown)
 	}
 	require.False(t, node.hasExceededLimit.Load())
+}
+
+// pruningNode has pruned every block. It reports each operation as sent on a stream, and its true outcome when asked again.
+type pruningNode struct {
+	scriptedNode
+	proofCount, confirmationCount atomic.Int64
+}
+
+func newPrunedError() error {
+	failure := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED, "scripted")
+	failure.FirstAvailableBatchHeight = 2
+	return failure.BuildStatus()
+}
+
+func (n *pruningNode) ListEpochChanges(context.Context, *cairnv1.ListEpochChangesRequest) (*cairnv1.ListEpochChangesResponse, error) {
+	return &cairnv1.ListEpochChangesResponse{}, nil
+}
+
+func (n *pruningNode) GetBlock(context.Context, *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {
+	n.proofCount.Add(1)
+	return nil, newPrunedError()
+}
+
+func (n *pruningNode) GetPayment(context.Context, *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
+	n.lookupCount.Add(1)
+	return nil, newPrunedError()
+}
+
+// Submit uses each operation's amount as its block height.
+func (n *pruningNode) Submit(_ context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	n.confirmationCount.Add(1)
+	response := &cairnv1.SubmitResponse{}
+	for _, repeated := range request.Submissions {
+		operation, err := codec.Decode[Operation](repeated.EncodedOperation)
+		if err != nil {
+			return nil, err
+		}
+		result := answerSent(1)
+		result.BlockHeight = uint64(operation.Legs[0].Amount)
+		response.Results = append(response.Results, result)
+	}
+	return response, nil
+}
+
+func TestPrunedBacklogIsConfirmedWithFewCalls(t *testing.T) {
+	const resultCount = 1000
+	node := &pruningNode{scriptedNode: scriptedNode{answer: answerSent}}
+	c := newConfirmingClient(t, node)
+	for sender, seen := ChainID(3), map[PartitionID]bool{}; len(seen) < len(c.pipelines); sender++ {
+		seen[c.network.PartitionOf(sender)] = true
+		_, err := c.Submit(t.Context(), NewTransfer(sender, Leg{Recipient: 2, Amount: 1}), SubmitOptions{})
+		require.NoError(t, err)
+	}
+
+	var pending sync.WaitGroup
+	pending.Add(resultCount)
+	results := make([]Result, resultCount)
+	for index := range results {
+		c.SubmitAsync(t.Context(), NewTransfer(ChainID(index+3), Leg{Recipient: 2, Amount: Amount(index + 1)}), SubmitOptions{}, func(result Result, _ error) {
+			results[index] = result
+			pending.Done()
+		})
+	}
+	pending.Wait()
+	for index, result := range results {
+		require.Equal(t, StatusSent, result.Status)
+		require.EqualValues(t, index+1, result.BlockHeight, "the confirmed answer must replace the first one")
+	}
+	require.Less(t, node.proofCount.Load(), int64(resultCount/4))
+	require.Less(t, node.lookupCount.Load(), int64(resultCount/4))
+	require.Less(t, node.confirmationCount.Load(), int64(resultCount/4))
+}
+
+// disagreeingNode gives the first submission of each call another block height.
+type disagreeingNode struct{ pruningNode }
+
+func (n *disagreeingNode) Submit(ctx context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	response, err := n.pruningNode.Submit(ctx, request)
+	if err == nil {
+		response.Results[0].BlockHeight = uint64(n.confirmationCount.Load())
+	}
+	return response, err
+}
+
+func TestEachSubmissionOfAGroupNeedsItsOwnAgreement(t *testing.T) {
+	repeated := &cairnv1.Submission{EncodedOperation: codec.Encode(newTestTransfer())}
+	disputed := &confirmation{submission: repeated, counts: map[answerSummary]int{}}
+	agreed := &confirmation{submission: repeated, counts: map[answerSummary]int{}}
+	require.Error(t, newConfirmingClient(t, &disagreeingNode{}).confirmSubmissions(t.Context(), 0, disputed, agreed))
+	require.Nil(t, disputed.answer)
+	require.NotNil(t, agreed.answer)
 }

@@ -88,6 +88,9 @@ func (c *Client) fetchFacts(ctx context.Context, id ChainID, height BlockHeight,
 			return facts, nil
 		}
 	}
+	if c.pool.IsPruned(partition, batchHeight) {
+		return nil, ErrPruned
+	}
 	proof, err := c.GetBlock(ctx, id, height, batchHeight)
 	if err != nil {
 		return nil, err
@@ -97,6 +100,9 @@ func (c *Client) fetchFacts(ctx context.Context, id ChainID, height BlockHeight,
 
 // fetchBatchFacts uses a hedged call, which leaves a paused node sooner than a stream does.
 func (c *Client) fetchBatchFacts(partition PartitionID, height BatchHeight) (*blockFacts, error) {
+	if c.pool.IsPruned(partition, height) {
+		return nil, ErrPruned
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout/2)
 	defer cancel()
 	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*blockFacts, error) {
@@ -106,6 +112,7 @@ func (c *Client) fetchBatchFacts(partition PartitionID, height BatchHeight) (*bl
 		}
 		defer func() { _ = stream.Close() }()
 		if !stream.Receive() {
+			endpoint.RecordPruning(partition, stream.Err())
 			return nil, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 		}
 		batch, err := c.decodeBatch(ctx, stream.Msg(), partition, height)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,6 +25,10 @@ func (c *Client) GetBlock(ctx context.Context, id ChainID, height BlockHeight, b
 			Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
 		})
 		if err != nil {
+			endpoint.RecordPruning(c.network.PartitionOf(id), err)
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				endpoint.MarkFailed() // A paused node would otherwise be awaited for every pruned block.
+			}
 			return nil, err
 		}
 		proof, err := c.decodeBlockProof(ctx, response.Proof, id, batchHeight)

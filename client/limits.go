@@ -22,10 +22,17 @@ const (
 	windowIncrement = 1.0 / 4
 )
 
-// The results that are verified at a time: by their blocks, and by a receipt or f+1 validators.
+// Verification.
 const (
-	maxProvedResults   = 2048
-	maxLookedUpResults = 64
+	// These are verified at a time: results by their blocks, results by a receipt, and groups by f+1 validators.
+	maxProvedResults      = 2048
+	maxLookedUpResults    = 64
+	maxConfirmationGroups = 64
+	// A group closes after groupDelay or at targetGroupBytes of operations, which is about 500 payments.
+	groupDelay       = 20 * time.Millisecond
+	targetGroupBytes = 48 << 10
+	// prunedLookupInterval is how long a failed lookup of a pruned block suspends those of its partition.
+	prunedLookupInterval = 10 * time.Second
 )
 
 // Failover and retries.

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -25,38 +24,35 @@ func (c *Client) GetPayment(ctx context.Context, sender ChainID, id OperationID)
 	for partition := range c.heights {
 		request.MinBatchHeights = append(request.MinBatchHeights, c.heights[partition].Load())
 	}
-	candidates := c.pool.ListCandidates(c.network.PartitionOf(sender))
-	for expiryCount := 0; ; {
-		answer, err := nodepool.Call(ctx, candidates, nodepool.WaitHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
-			return c.lookUpPayment(ctx, endpoint, request)
-		})
-		if err != nil || answer.expiry == nil {
-			c.observePayment(answer.response.GetPayment())
-			return answer.response, err
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
+		return c.lookUpPayment(ctx, endpoint, request)
+	}
+	expiryCount := 0
+	for answer := range nodepool.CallEachKey(ctx, c.pool.ListCandidates(c.network.PartitionOf(sender)), nodepool.WaitHedgeDelay, invoke) {
+		if answer.Value.expiry == nil {
+			c.observePayment(answer.Value.response.GetPayment())
+			return answer.Value.response, answer.Err
 		}
-		if !answer.nodeKey.IsZero() { // A load balancer can lead to a node that is also counted by its key.
+		if !answer.Key.IsZero() { // A load balancer can lead to a node that is also counted by its key.
 			expiryCount++
 		}
 		if c.config.TrustNodes || expiryCount > c.LatestEpoch().FaultLimit() {
-			return nil, answer.expiry
-		}
-		if candidates = slices.DeleteFunc(candidates, func(e *nodepool.Endpoint) bool { return e.Key == answer.nodeKey }); len(candidates) == 0 {
-			return nil, newProofError("the expiry of operation %v is confirmed by %d known nodes, expected f+1", id, expiryCount)
+			return nil, answer.Value.expiry
 		}
 	}
+	return nil, newProofError("the expiry of operation %v is confirmed by %d known nodes, expected f+1", id, expiryCount)
 }
 
 // lookupAnswer is one node's response to a lookup, or its report that the operation has expired.
 type lookupAnswer struct {
 	response *cairnv1.GetPaymentResponse
 	expiry   error
-	nodeKey  PublicKey
 }
 
 func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.GetPaymentRequest) (lookupAnswer, error) {
 	response, err := endpoint.Service.GetPayment(ctx, request)
 	if cairnv1.ConvertError(err).Is(ErrExpired) {
-		return lookupAnswer{expiry: endpoint.WrapError(err), nodeKey: endpoint.Key}, nil
+		return lookupAnswer{expiry: endpoint.WrapError(err)}, nil
 	}
 	if err != nil || c.config.TrustNodes {
 		return lookupAnswer{response: response}, err
@@ -116,16 +112,8 @@ func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.
 	return period, err
 }
 
-// lookUpAnswer answers a submission from history. It returns nil unless a receipt
-// proves that the requested wait has ended.
-func (s *submission) lookUpAnswer(ctx context.Context) *cairnv1.SubmitResult {
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout/2)
-	defer cancel()
-	response, err := s.client.GetPayment(ctx, s.operation.Chain, s.operation.ID)
-	if err != nil || response.Payment == nil {
-		return nil
-	}
-	payment := response.Payment
+// convertPayment returns the answer that payment implies, or nil if the requested wait has not ended.
+func (s *submission) convertPayment(payment *cairnv1.Payment) *cairnv1.SubmitResult {
 	if payment.Digest != s.operation.ComputeDigest(s.client.network.ID).String() {
 		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_CONFLICT,
 			"operation ID %v was used with other fields in block %d of chain %d", s.operation.ID, payment.BlockHeight, s.operation.Chain)}

@@ -4,27 +4,22 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/apiconv"
-	"github.com/corvane-pay/cairn/internal/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // maxConcurrentProofs bounds the proofs that one transfer fetches at a time.
 const maxConcurrentProofs = 32
 
-// errNoAgreement reports that every known member has answered without f+1 agreeing.
-var errNoAgreement = errors.New("too few of the known committee members agree")
-
 // verifyAnswer repeats attemptVerification until it succeeds or the caller's context
 // ends, because nodes can fail between a result and its proof.
 func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 	for retryCount := 0; ; retryCount++ {
-		answer, err := s.attemptVerification()
+		answer, err := s.attemptVerification(retryCount)
 		if err == nil {
 			return answer
 		}
@@ -44,64 +39,79 @@ func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 
 // attemptVerification returns the answer if the blocks that it names support it. Otherwise it
 // returns what a receipt proves or, failing that, what f+1 validators agree on.
-func (s *submission) attemptVerification() (*cairnv1.SubmitResult, error) {
+func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult, error) {
 	if s.answer.Error != nil {
 		s.answer.Credits = nil
 	}
 	isUnknown := s.answer.Error.Is(ErrOutcomeUnknown)
 	isAcceptable := isUnknown && s.answer.Error.Effect != EffectFinal
 	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
-		isAcceptable = s.client.config.TrustNodes || s.runInSlot(s.client.proofSlots, s.checkProofs) == nil
+		isAcceptable = s.client.config.TrustNodes || s.client.runInSlot(s.ctx, s.client.proofSlots, s.checkProofs) == nil
 	}
-	answer := s.answer
 	if isAcceptable && !isUnknown {
-		return answer, nil
+		return s.answer, nil
 	}
-	err := s.runInSlot(s.client.lookupSlots, func(ctx context.Context) (err error) {
-		if found := s.lookUpAnswer(ctx); found != nil {
-			answer = found
-		} else if !isAcceptable {
-			answer, err = s.confirmAnswer(ctx)
-		}
+	if found := s.lookUpAnswer(); found != nil {
+		return found, nil
+	}
+	if isAcceptable {
+		return s.answer, nil
+	}
+	// A group waits for its slowest answer, which may never come. So every second attempt is made alone.
+	return s.confirmAnswer(retryCount%2 == 0 && s.isBlockPruned())
+}
+
+// isBlockPruned reports whether no known node has the operation's block that the answer names.
+func (s *submission) isBlockPruned() bool {
+	return s.answer.BatchHeight > 0 && s.client.pool.IsPruned(s.client.network.PartitionOf(s.operation.Chain), BatchHeight(s.answer.BatchHeight))
+}
+
+// lookUpAnswer answers a submission from history. It returns nil unless a receipt proves that the requested wait has ended.
+func (s *submission) lookUpAnswer() *cairnv1.SubmitResult {
+	var response *cairnv1.GetPaymentResponse
+	err := s.client.runInSlot(s.ctx, s.client.lookupSlots, func(ctx context.Context) (err error) {
+		response, err = s.fetchPayment(ctx)
 		return err
 	})
-	if err != nil && !isAcceptable {
-		return nil, err
+	if err != nil || response.Payment == nil {
+		return nil
 	}
-	return answer, nil
+	return s.convertPayment(response.Payment)
+}
+
+// fetchPayment is GetPayment for the operation. A pruned block can still come from an archive that only the
+// nodes know. But each node asks all others for it, so one failure stands for the rest of a backlog.
+func (s *submission) fetchPayment(ctx context.Context) (*cairnv1.GetPaymentResponse, error) {
+	failedAt, isPruned := &s.client.prunedLookupFailedAt[s.client.network.PartitionOf(s.operation.Chain)], s.isBlockPruned()
+	if isPruned && time.Since(time.Unix(0, failedAt.Load())) < prunedLookupInterval {
+		return nil, ErrPruned
+	}
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout/2)
+	defer cancel()
+	response, err := s.client.GetPayment(ctx, s.operation.Chain, s.operation.ID)
+	if err != nil && isPruned {
+		failedAt.Store(time.Now().UnixNano())
+	}
+	return response, err
 }
 
 // runInSlot calls run with a timeout that starts once one of slots is free. Without that limit,
 // the results of a backlog would time out together, in every attempt. See journal/client-api.md.
-func (s *submission) runInSlot(slots chan struct{}, run func(context.Context) error) error {
+func (c *Client) runInSlot(callerContext context.Context, slots chan struct{}, run func(context.Context) error) error {
 	select {
 	case slots <- struct{}{}:
-	case <-s.ctx.Done():
+	case <-callerContext.Done():
 		// That may have ended only the wait for credits; "sent" still needs its proof.
 		select {
 		case slots <- struct{}{}:
 		case <-time.After(metadataTimeout):
-			return s.ctx.Err()
+			return callerContext.Err()
 		}
 	}
 	defer func() { <-slots }()
-	ctx, cancel := context.WithTimeout(s.client.ctx, metadataTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout)
 	defer cancel()
 	return run(ctx)
-}
-
-// confirmAnswer returns what f+1 validators agree on.
-func (s *submission) confirmAnswer(ctx context.Context) (*cairnv1.SubmitResult, error) {
-	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil
-	confirmed, err := s.collectConfirmations(ctx, s.waitsForCredits() && !creditsFailed)
-	if err != nil {
-		return nil, err
-	}
-	confirmed.Repeated = s.answer.Repeated
-	if creditsFailed && confirmed.Status == cairnv1.Status_STATUS_SENT {
-		confirmed.Error = s.answer.Error
-	}
-	return confirmed, nil
 }
 
 // checkProofs checks the operation's block and each credit's block against the answer.
@@ -144,84 +154,4 @@ func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
 		err = newProofError("block %d of chain %d lacks the credit of leg %d", credit.BlockHeight, key.Recipient, leg)
 	}
 	return err
-}
-
-// answerSummary is the part of an answer on which honest validators agree.
-type answerSummary struct {
-	status                   cairnv1.Status
-	declineReason            string
-	blockHeight, batchHeight uint64
-	reason                   cairnv1.ErrorReason
-	// legStatuses has one byte per credit.
-	legStatuses string
-}
-
-// collectConfirmations repeats the submission on one committee member after another
-// until f+1 of them, and so at least one honest one, give the same answer from their own state.
-func (s *submission) collectConfirmations(ctx context.Context, waitForCredits bool) (*cairnv1.SubmitResult, error) {
-	committee, err := s.client.SyncEpochs(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
-	repeated := &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck}
-	if waitForCredits {
-		repeated.Wait = cairnv1.Wait_WAIT_CREDITED
-	}
-	request := &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{repeated}, Routing: cairnv1.Routing_ROUTING_LOCAL}
-	type confirmation struct {
-		member PublicKey
-		answer *cairnv1.SubmitResult
-	}
-	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (confirmation, error) {
-		response, err := endpoint.Service.Submit(ctx, request)
-		switch {
-		case err != nil:
-			return confirmation{}, err
-		case len(response.Results) != 1:
-			return confirmation{}, newProofError("node returned %d results for one submission", len(response.Results))
-		case response.Results[0].Error.GetRetryable():
-			return confirmation{}, response.Results[0].Error
-		}
-		return confirmation{endpoint.Key, response.Results[0]}, nil
-	}
-	candidates := slices.DeleteFunc(s.client.pool.ListCandidates(s.client.network.PartitionOf(s.operation.Chain)), func(e *nodepool.Endpoint) bool {
-		_, isMember := committee.FindMember(e.Key)
-		return !isMember
-	})
-	for counts := map[answerSummary]int{}; len(candidates) > 0; {
-		next, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, invoke)
-		if err != nil {
-			return nil, err
-		}
-		if key := summarizeAnswer(next.answer); !slices.ContainsFunc(next.answer.Credits, (*cairnv1.CreditResult).GetIndirect) {
-			if counts[key]++; counts[key] > committee.FaultLimit() {
-				return key.buildAnswer(next.answer.Error.GetMessage()), nil
-			}
-		}
-		candidates = slices.DeleteFunc(candidates, func(e *nodepool.Endpoint) bool { return e.Key == next.member })
-	}
-	return nil, errNoAgreement
-}
-
-func summarizeAnswer(answer *cairnv1.SubmitResult) answerSummary {
-	legStatuses := make([]byte, len(answer.Credits))
-	for leg, credit := range answer.Credits {
-		legStatuses[leg] = byte(credit.Status)
-	}
-	return answerSummary{answer.Status, answer.DeclineReason, answer.BlockHeight, answer.BatchHeight, answer.Error.GetReason(), string(legStatuses)}
-}
-
-// buildAnswer returns an answer with no field that only one validator vouches for,
-// except errorMessage.
-func (v answerSummary) buildAnswer(errorMessage string) *cairnv1.SubmitResult {
-	answer := &cairnv1.SubmitResult{
-		Status: v.status, DeclineReason: v.declineReason, BlockHeight: v.blockHeight, BatchHeight: v.batchHeight,
-	}
-	if v.reason != cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
-		answer.Error = cairnv1.NewError(v.reason, "%s", errorMessage).AssumeEarlierAttempt()
-	}
-	for _, status := range []byte(v.legStatuses) {
-		answer.Credits = append(answer.Credits, &cairnv1.CreditResult{Status: cairnv1.Status(status)})
-	}
-	return answer
 }

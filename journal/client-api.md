@@ -67,5 +67,24 @@ and a node forwards at most 2,048 calls at a time. The gain was not measured.
 The client verified every result at once, each attempt with a timeout of 10 s. The promise check held 10,000 payments while each validator was wiped, without an archive, so that
 every result needed a lookup and f+1 confirmations. The network drained in 4 s, but only 35 results were reported after 69 s (measured, 7 validators on 4 cores): all attempts timed out together, again and again.
 
-Lookups now take one of 64 slots, and block proofs one of 2,048. The timeout starts with the slot. A prototype with only the first limit reported 8,875 results in 64 s. That is still slow, because
-each payment asks every node for its pruned block.
+Lookups now take one of 64 slots, and block proofs one of 2,048. The timeout starts with the slot. A prototype with only the first limit reported 8,875 results in 64 s. That was still slow.
+
+With n validators, each result of a pruned batch cost n calls for its block, n lookups that each node forwarded to all others, one call for the committee and f+1 submissions in sequence:
+60 calls with 7 validators and 1,655 with 40 (derived). The order of the checks and what they accept are unchanged, but their cost is now shared.
+
+| Change | Why it proves no less |
+|---|---|
+| The client remembers for 10 s where each node's log starts, and skips a block that all have pruned | A report counts only for its node. A failed archive is always asked. |
+| One failed lookup of such a block suspends those of its partition for 10 s | A receipt needs that block. The first lookup still finds an archive that only the nodes know. |
+| About 500 confirmations share each call | Each operation has its own count of f+1 equal answers. |
+
+**Measured** with 7 validators and the client on 4 cores, from the release of 10,000 held payments whose batches every node had pruned. The changes were not measured separately.
+
+| Client | Results |
+|---|---|
+| Before | 3,196, 3,190 and 2,787 in 40 s, with 29 to 30 s of client CPU time |
+| After | All in 2.5, 3.2 and 3.3 s, with 1.0 to 1.3 s |
+| After, with one validator killed; paused (one run each) | All in 4.1 s; 10.7 s |
+
+We rejected one pruned height per partition. Taken from a failed fetch, one Byzantine node could raise it and switch off all block proofs. Taken from confirmed results, it would trail a
+backlog that completes oldest first. A group waits for its slowest answer, so every second attempt at a result is made alone.

@@ -401,6 +401,8 @@ A probe reproduced the second finding without `-race`: 7 validators on 4 cores, 
 | 8e491d5 with at most 64 lookups and confirmations at a time | 10,000 | 8,875 in 64 s |
 | a8840d6, which also limits the proofs | 10,000 | 5,773 in 63 s, at a steady 115 per second |
 
+The client [now shares those calls](client-api.md#verifying-the-results-of-a-backlog), and reports such a backlog in about 3 s.
+
 Four failures were errors in the new checks. Each was corrected, and its seed then passed with unchanged flags.
 
 | Seed | Error in the check |

@@ -3,9 +3,12 @@ package nodepool
 import (
 	"context"
 	"fmt"
+	"iter"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -91,6 +94,33 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 		return zero, archiveFailure // That archive may have the data, so a retry can succeed.
 	}
 	return zero, failure
+}
+
+// Answer is the Value from a node with Key, or the error of a Call.
+type Answer[T any] struct {
+	Key   protocol.PublicKey
+	Value T
+	Err   error
+}
+
+// CallEachKey repeats Call, each time without the candidates whose key has answered, so that a
+// validator with several nodes counts once. It ends after an error or the last key, and modifies candidates.
+func CallEachKey[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
+	invoke func(context.Context, *Endpoint) (T, error),
+) iter.Seq[Answer[T]] {
+	return func(yield func(Answer[T]) bool) {
+		for {
+			answer, err := Call(ctx, candidates, hedgeDelay, func(ctx context.Context, endpoint *Endpoint) (Answer[T], error) {
+				value, err := invoke(ctx, endpoint)
+				return Answer[T]{Key: endpoint.Key, Value: value}, err
+			})
+			answer.Err = err
+			candidates = slices.DeleteFunc(candidates, func(e *Endpoint) bool { return e.Key == answer.Key })
+			if !yield(answer) || err != nil || len(candidates) == 0 {
+				return
+			}
+		}
+	}
 }
 
 // WrapError converts err to a *cairnv1.Error and prefixes the node's name and address.

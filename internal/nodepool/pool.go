@@ -67,6 +67,8 @@ type Endpoint struct {
 	Service cairnv1.CairnServiceClient
 	// failedAt is the time of the latest failure in Unix nanoseconds.
 	failedAt atomic.Int64
+	// logStarts maps a protocol.PartitionID to its logStart.
+	logStarts sync.Map
 }
 
 // MarkFailed ranks the endpoint after the others for failurePenalty.

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/nodepool"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// errNoAgreement reports that every known member has answered without f+1 agreeing.
+var errNoAgreement = errors.New("too few of the known committee members agree")
+
+// confirmation counts the members' answers to one repeated submission.
+type confirmation struct {
+	submission *cairnv1.Submission
+	counts     map[answerSummary]int
+	// answer is nil until f+1 members, and so at least one honest one, agree on it.
+	answer *cairnv1.SubmitResult
+}
+
+// countAnswer ignores a refusal, and an answer that does not come from the member's own state.
+func (c *confirmation) countAnswer(answer *cairnv1.SubmitResult, faultLimit int) {
+	if answer.Error.GetRetryable() || slices.ContainsFunc(answer.Credits, (*cairnv1.CreditResult).GetIndirect) {
+		return
+	}
+	summary := summarizeAnswer(answer)
+	if c.counts[summary]++; c.counts[summary] > faultLimit {
+		c.answer = summary.buildAnswer(answer.Error.GetMessage())
+	}
+}
+
+// confirmationGroup holds confirmations of one partition that share their calls.
+type confirmationGroup struct {
+	confirmations []*confirmation
+	byteCount     int
+	// finished is closed once the answers are final. err explains the missing ones.
+	finished chan struct{}
+	err      error
+}
+
+// openGroup holds the confirmationGroup of a partition that has not started yet, if any.
+type openGroup struct {
+	mutex sync.Mutex
+	group *confirmationGroup
+}
+
+// confirmAnswer returns what f+1 validators agree on.
+func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, error) {
+	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil
+	own := &confirmation{
+		submission: &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck},
+		counts:     map[answerSummary]int{},
+	}
+	if s.waitsForCredits() && !creditsFailed {
+		own.submission.Wait = cairnv1.Wait_WAIT_CREDITED
+	}
+	var err error
+	if partition := s.client.network.PartitionOf(s.operation.Chain); joinsGroup {
+		err = s.client.confirmInGroup(s.ctx, partition, own)
+	} else {
+		err = s.client.confirmSubmissions(s.ctx, partition, own)
+	}
+	if err != nil {
+		return nil, err
+	}
+	own.answer.Repeated = s.answer.Repeated
+	if creditsFailed && own.answer.Status == cairnv1.Status_STATUS_SENT {
+		own.answer.Error = s.answer.Error
+	}
+	return own.answer, nil
+}
+
+// confirmInGroup is confirmSubmissions for added and the others that arrive within groupDelay.
+// It returns nil if added has its answer.
+func (c *Client) confirmInGroup(ctx context.Context, partition PartitionID, added *confirmation) error {
+	open := &c.openGroups[partition]
+	open.mutex.Lock()
+	isFirst := open.group == nil || open.group.byteCount >= targetGroupBytes
+	if isFirst {
+		open.group = &confirmationGroup{finished: make(chan struct{})}
+	}
+	group := open.group
+	group.confirmations = append(group.confirmations, added)
+	group.byteCount += len(added.submission.EncodedOperation)
+	open.mutex.Unlock()
+
+	if isFirst {
+		async.Sleep(c.ctx, groupDelay)
+		open.mutex.Lock()
+		if open.group == group {
+			open.group = nil
+		}
+		open.mutex.Unlock()
+		group.err = c.confirmSubmissions(ctx, partition, group.confirmations...)
+		close(group.finished)
+	}
+	select {
+	case <-group.finished:
+	case <-ctx.Done():
+		select { // As in runInSlot, the result may still be needed.
+		case <-group.finished:
+		case <-time.After(metadataTimeout):
+			return ctx.Err()
+		}
+	}
+	if added.answer == nil {
+		return group.err
+	}
+	return nil
+}
+
+// confirmSubmissions is collectConfirmations in a slot.
+func (c *Client) confirmSubmissions(ctx context.Context, partition PartitionID, confirmations ...*confirmation) error {
+	return c.runInSlot(ctx, c.confirmationSlots, func(ctx context.Context) error { return c.collectConfirmations(ctx, partition, confirmations) })
+}
+
+// collectConfirmations repeats the submissions of unanswered, which it modifies, on one
+// committee member after another. It returns nil once each has its answer.
+func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID, unanswered []*confirmation) error {
+	committee, err := c.SyncEpochs(ctx, 0)
+	if err != nil {
+		return err
+	}
+	members := slices.DeleteFunc(c.pool.ListCandidates(partition), func(e *nodepool.Endpoint) bool {
+		_, isMember := committee.FindMember(e.Key)
+		return !isMember
+	})
+	if len(members) == 0 {
+		return errNoAgreement
+	}
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
+		return repeatSubmissions(ctx, endpoint, unanswered)
+	}
+	for answer := range nodepool.CallEachKey(ctx, members, nodepool.ReadHedgeDelay, invoke) {
+		if answer.Err != nil {
+			return answer.Err
+		}
+		for index, result := range answer.Value {
+			unanswered[index].countAnswer(result, committee.FaultLimit())
+		}
+		if unanswered = slices.DeleteFunc(unanswered, func(other *confirmation) bool { return other.answer != nil }); len(unanswered) == 0 {
+			return nil
+		}
+	}
+	return errNoAgreement
+}
+
+// repeatSubmissions returns the result of endpoint for each of confirmations, or an error if it refuses all.
+func repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpoint, confirmations []*confirmation) ([]*cairnv1.SubmitResult, error) {
+	request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
+	for _, repeated := range confirmations {
+		request.Submissions = append(request.Submissions, repeated.submission)
+	}
+	response, err := endpoint.Service.Submit(ctx, request)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(response.Results) != len(confirmations):
+		return nil, newProofError("node returned %d results for %d submissions", len(response.Results), len(confirmations))
+	case !slices.ContainsFunc(response.Results, func(result *cairnv1.SubmitResult) bool { return !result.Error.GetRetryable() }):
+		return nil, response.Results[0].Error
+	}
+	return response.Results, nil
+}
+
+// answerSummary is the part of an answer on which honest validators agree.
+type answerSummary struct {
+	status                   cairnv1.Status
+	declineReason            string
+	blockHeight, batchHeight uint64
+	reason                   cairnv1.ErrorReason
+	// legStatuses has one byte per credit.
+	legStatuses string
+}
+
+func summarizeAnswer(answer *cairnv1.SubmitResult) answerSummary {
+	legStatuses := make([]byte, len(answer.Credits))
+	for leg, credit := range answer.Credits {
+		legStatuses[leg] = byte(credit.Status)
+	}
+	return answerSummary{answer.Status, answer.DeclineReason, answer.BlockHeight, answer.BatchHeight, answer.Error.GetReason(), string(legStatuses)}
+}
+
+// buildAnswer returns an answer with no field that only one validator vouches for,
+// except errorMessage.
+func (v answerSummary) buildAnswer(errorMessage string) *cairnv1.SubmitResult {
+	answer := &cairnv1.SubmitResult{
+		Status: v.status, DeclineReason: v.declineReason, BlockHeight: v.blockHeight, BatchHeight: v.batchHeight,
+	}
+	if v.reason != cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+		answer.Error = cairnv1.NewError(v.reason, "%s", errorMessage).AssumeEarlierAttempt()
+	}
+	for _, status := range []byte(v.legStatuses) {
+		answer.Credits = append(answer.Credits, &cairnv1.CreditResult{Status: cairnv1.Status(status)})
+	}
+	return answer
+}
