@@ -86,7 +86,7 @@ func TestCheckpointsMoveABoundedRangeOfChannelsInTurn(t *testing.T) {
 	requireCounts(channelCount/coldPerRecentChannel, channelCount)
 }
 
-func TestOnlyReplayTrustsTheSequencesOfColdChannels(t *testing.T) {
+func TestVoterChecksTheSequencesOfColdChannelsThatReplayTrusts(t *testing.T) {
 	for name, executeBlock := range map[string]func(*testLedger, protocol.Sequence){
 		"received": func(l *testLedger, sequence protocol.Sequence) { l.creditMerchant(2, sequence) },
 		"sent": func(l *testLedger, _ protocol.Sequence) {

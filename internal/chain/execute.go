@@ -14,6 +14,9 @@ type Context struct {
 	Epoch       *protocol.EpochRecord
 	BatchHeight protocol.BatchHeight
 	Timestamp   protocol.Timestamp
+	// TrustsSequences lets re-execution take from the block each sequence that only the cold
+	// channels could confirm. Set it only for a certified batch, in which a quorum has checked them.
+	TrustsSequences bool
 }
 
 // Request is an operation together with its signed digest and the signing key.
@@ -128,6 +131,9 @@ func (e *executor) reexecuteBlock(block *protocol.Block) error {
 		e.requests = append(e.requests, Request{Operation: operation, Digest: operation.ComputeDigest(e.context.Network.ID)})
 	}
 	e.derivesKeys = true
+	if e.context.TrustsSequences && e.previous.hasColdChannels() {
+		e.trusted = block
+	}
 	if err := e.applyInputs(block.Consumed, e.requests); err != nil {
 		return err
 	}

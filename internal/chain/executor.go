@@ -35,8 +35,8 @@ type executor struct {
 	peers    keyIndex[protocol.ChainID] // parallel to channels
 	// channelMap is the recent map of previous, with the pages that were read from its source.
 	channelMap merkle.Map
-	// certified is the block that a Replayer applies, or nil. Its sequences replace those of the cold map.
-	certified *protocol.Block
+	// trusted is nil, or the block whose sequences replace those of the cold map.
+	trusted *protocol.Block
 
 	// pageBuffer is that of a Draft, or nil.
 	pageBuffer *[]byte
@@ -64,7 +64,7 @@ func (e *executor) startBlock(context *Context) {
 func (e *executor) resetBlock() {
 	e.requests, e.executed, e.results = resetSlice(e.requests), resetSlice(e.executed), e.results[:0]
 	e.consumed, e.outgoing = resetSlice(e.consumed), resetSlice(e.outgoing)
-	e.certified = nil
+	e.trusted = nil
 	e.executedIDs.reset()
 	e.recordEdits.Reset()
 	e.batch.Reset()

@@ -58,8 +58,10 @@ func (m *packedModel) DeliverAck(t *rapid.T) {
 }
 
 func (m *packedModel) Check(t *rapid.T) {
+	context := m.ledger.context
+	context.TrustsSequences = context.BatchHeight%2 == 0
 	for _, block := range m.ledger.blocks {
-		m.updateVersion(t, block.Chain, func() error { return m.draft.VerifyBlock(&m.ledger.context, block, block.ComputeHash(), nil) })
+		m.updateVersion(t, block.Chain, func() error { return m.draft.VerifyBlock(&context, block, block.ComputeHash(), nil) })
 	}
 	m.ledger.blocks = nil
 	for id := range unopenedChain + 2 {

@@ -43,15 +43,11 @@ func (e *executor) loadColdChannel(channel *pendingChannel) (err error) {
 	return err
 }
 
-// trustsSequences reports whether a sequence that only the cold map could confirm is taken
-// from the certified block. A quorum has checked it, as it has the owners' signatures.
-func (e *executor) trustsSequences() bool { return e.certified != nil && e.previous.hasColdChannels() }
-
 // findReceived returns the last sequence that was consumed from the channel of message.
 func (e *executor) findReceived(channel *pendingChannel, message *protocol.Message) (_ protocol.Sequence, err error) {
 	switch {
 	case channel.recent.Received != 0:
-	case e.trustsSequences():
+	case e.trusted != nil:
 		return message.Sequence - 1, nil
 	default:
 		err = e.loadColdChannel(channel)
@@ -66,8 +62,8 @@ func (e *executor) assignSequence(index int) error {
 	case err != nil:
 		return err
 	case channel.recent.Sent != 0:
-	case e.trustsSequences() && index < len(e.certified.Outgoing):
-		channel.recent.Sent = e.certified.Outgoing[index].Sequence - 1
+	case e.trusted != nil && index < len(e.trusted.Outgoing):
+		channel.recent.Sent = e.trusted.Outgoing[index].Sequence - 1
 	default:
 		err = e.loadColdChannel(channel)
 	}

@@ -48,7 +48,7 @@ func (r *Replayer) ApplyBlock(context *Context, block *protocol.Block, blockHash
 		return err
 	}
 	e.startBlock(context)
-	e.certified = block
+	e.context.TrustsSequences = true
 	defer e.resetBlock()
 	if err := e.reexecuteBlock(block); err != nil {
 		return err

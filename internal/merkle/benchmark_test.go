@@ -70,3 +70,12 @@ func BenchmarkComputeListRoot(b *testing.B) {
 		ComputeListRoot(leaves)
 	}
 }
+
+func BenchmarkVerifyPage(b *testing.B) {
+	layout := Layout{KeySize: smallLayout.KeySize, PageBytes: 8 << 10}
+	root, pages := buildPages(b, layout, makeEntries(500))
+	for b.Loop() {
+		_, err := VerifyPage(layout, root, pages[root])
+		require.NoError(b, err)
+	}
+}

@@ -3,6 +3,7 @@ package merkle
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"math/bits"
@@ -122,22 +123,36 @@ func (l Layout) decodePage(ref Ref, data []byte) (*node, error) {
 
 // decodeLeafTotals validates a leaf's entries and returns its Ref without Hash.
 func (l Layout) decodeLeafTotals(reader *codec.Reader) Ref {
-	totals := Ref{Bytes: uint64(reader.Remaining())}
-	var previousKey []byte
-	for totals.Count == 0 || reader.Remaining() > 0 {
-		key := reader.ReadRaw(int(l.KeySize))
-		if bytes.Compare(key, previousKey) <= 0 {
-			reader.Failf("entry %d is not in increasing key order", totals.Count)
-			break
-		}
-		if totals.Count == 0 {
-			totals.Locator = binary.BigEndian.Uint16(key)
-		}
-		reader.ReadBytes(math.MaxInt)
-		previousKey = key
-		totals.Count++
+	entries := reader.ReadRaw(reader.Remaining())
+	entryCount, err := l.validateEntries(entries)
+	if err != nil {
+		reader.Failf("entry %d %w", entryCount, err)
+		return Ref{}
 	}
-	return totals
+	return Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)}
+}
+
+// validateEntries returns the number of valid entries before the first error. There must be
+// at least one. A download has 100 million entries per GB, too many for a codec.Reader.
+func (l Layout) validateEntries(entries []byte) (entryCount uint64, err error) {
+	keySize := int(l.KeySize)
+	var previous []byte
+	for ; entryCount == 0 || len(entries) > 0; entryCount++ {
+		if len(entries) <= keySize {
+			return entryCount, errors.New("is truncated")
+		}
+		if entryCount > 0 && binary.BigEndian.Uint64(entries) <= binary.BigEndian.Uint64(previous) &&
+			bytes.Compare(entries[:keySize], previous[:keySize]) <= 0 {
+			return entryCount, errors.New("is not in increasing key order")
+		}
+		valueSize, prefixSize := binary.Uvarint(entries[keySize:])
+		valueStart := keySize + prefixSize
+		if prefixSize <= 0 || prefixSize > 1 && entries[valueStart-1] == 0 || valueSize > uint64(len(entries)-valueStart) {
+			return entryCount, errors.New("has a value length that is too large or not minimal")
+		}
+		previous, entries = entries, entries[valueStart+int(valueSize):]
+	}
+	return entryCount, nil
 }
 
 func (l Layout) decodeBranch(reader *codec.Reader) *node {

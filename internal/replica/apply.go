@@ -120,7 +120,11 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	}
 	executed := r.proposer.candidates[header.ComputeHash()]
 	if executed == nil {
-		execution, err := r.ledger.Execute(header, batch.Body, batch.Summary)
+		execute := r.ledger.ExecuteCertified
+		if r.config.Archive {
+			execute = r.ledger.Execute // An archive is the reference for P2.
+		}
+		execution, err := execute(header, batch.Body, batch.Summary)
 		if err != nil {
 			return err
 		}

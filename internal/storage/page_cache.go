@@ -1,17 +1,13 @@
 package storage
 
-import (
-	"github.com/VictoriaMetrics/fastcache"
-
-	"github.com/corvane-pay/cairn/internal/merkle"
-)
+import "github.com/VictoriaMetrics/fastcache"
 
 // pageCacheUnitBytes is the unit to which fastcache would round its size up.
 const pageCacheUnitBytes = 32 << 20
 
-// PageCache holds verified pages by hash, so an entry is never stale. Its memory is outside
-// the Go heap, and is taken as it fills. It then overwrites the oldest entries. A nil
-// PageCache holds nothing. Its methods are safe from any goroutine.
+// PageCache holds verified pages. A key contains the page's hash, so an entry is never stale.
+// Its memory is outside the Go heap, and is taken as it fills. It then overwrites the oldest
+// entries. A nil PageCache holds nothing. Its methods are safe from any goroutine.
 type PageCache struct{ cache *fastcache.Cache }
 
 // NewPageCache returns a cache of at most maxBytes, or nil if that is too small for one.
@@ -22,19 +18,19 @@ func NewPageCache(maxBytes int) *PageCache {
 	return &PageCache{fastcache.New(maxBytes - maxBytes%pageCacheUnitBytes)}
 }
 
-// AddPage copies data, whose hash must be hash, into the cache.
-func (c *PageCache) AddPage(hash merkle.Hash, data []byte) {
+// AddPage copies data, which must be the page at key, into the cache.
+func (c *PageCache) AddPage(key Key, data []byte) {
 	if c != nil {
-		c.cache.Set(hash[:], data)
+		c.cache.Set(key[:], data)
 	}
 }
 
-// AppendPage appends the page with the given hash to buffer.
-func (c *PageCache) AppendPage(buffer []byte, hash merkle.Hash) (extended []byte, found bool) {
+// AppendPage appends the page at key to buffer.
+func (c *PageCache) AppendPage(buffer []byte, key Key) (extended []byte, found bool) {
 	if c == nil {
 		return buffer, false
 	}
-	return c.cache.HasGet(buffer, hash[:])
+	return c.cache.HasGet(buffer, key[:])
 }
 
 // MeasureBytes returns the memory that the cache has taken outside the Go heap.

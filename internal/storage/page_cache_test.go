@@ -18,7 +18,7 @@ func TestOnlyVerifiedPagesOfColdChannelsAreCached(t *testing.T) {
 		require.NoError(t, err)
 		ref := merkle.Ref{Hash: merkle.ComputeHash([]byte("valid"))}
 		storeAndReadPage := func(data string) ([]byte, error) {
-			require.NoError(t, store.Import([]Item{{store.LocatePage(1, kind, ref), []byte(data)}}))
+			require.NoError(t, store.engine.Write([]Mutation{{new(store.LocatePage(1, kind, ref))[:], []byte(data)}}))
 			return store.ReadPage(1, kind, ref, nil)
 		}
 		for range 2 {
@@ -36,14 +36,14 @@ func TestOnlyVerifiedPagesOfColdChannelsAreCached(t *testing.T) {
 func TestPageCacheStaysWithinItsLimit(t *testing.T) {
 	require.Zero(t, NewPageCache(pageCacheUnitBytes-1).MeasureBytes())
 	cache, page := NewPageCache(3*pageCacheUnitBytes/2), make([]byte, 8<<10)
-	var hash merkle.Hash
+	var key Key
 	for index := range uint64(3 * pageCacheUnitBytes / len(page)) {
-		binary.BigEndian.PutUint64(hash[:], index)
-		cache.AddPage(hash, page)
+		binary.BigEndian.PutUint64(key[:], index)
+		cache.AddPage(key, page)
 	}
 	require.EqualValues(t, pageCacheUnitBytes, cache.MeasureBytes())
-	_, hasNewest := cache.AppendPage(nil, hash)
-	_, hasOldest := cache.AppendPage(nil, merkle.Hash{})
+	_, hasNewest := cache.AppendPage(nil, key)
+	_, hasOldest := cache.AppendPage(nil, Key{})
 	require.True(t, hasNewest)
 	require.False(t, hasOldest)
 	require.NoError(t, cache.Close())

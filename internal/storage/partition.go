@@ -62,24 +62,25 @@ func (p *PartitionStore) Read(key Key) ([]byte, error) {
 
 // ReadPage implements chain.PageSource.
 func (p *PartitionStore) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref, buffer []byte) ([]byte, error) {
-	cache := p.selectCache(kind)
-	if data, found := cache.AppendPage(buffer, ref.Hash); found {
+	key := p.LocatePage(id, kind, ref)
+	cache := p.selectCache(key)
+	if data, found := cache.AppendPage(buffer, key); found {
 		return data, nil
 	}
-	data, err := p.Read(p.LocatePage(id, kind, ref))
+	data, err := p.Read(key)
 	if err == nil && merkle.ComputeHash(data) != ref.Hash {
 		err = merkle.ErrInvalidPage
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s page %s: %w", kind, ref.Hash, err)
 	}
-	cache.AddPage(ref.Hash, data)
+	cache.AddPage(key, data)
 	return data, nil
 }
 
-// selectCache returns nil for the maps whose pages a chain itself keeps in memory.
-func (p *PartitionStore) selectCache(kind chain.MapKind) *PageCache {
-	if kind != chain.MapColdChannels {
+// selectCache returns nil for all but cold channels. A chain itself keeps its other pages in memory.
+func (p *PartitionStore) selectCache(key Key) *PageCache {
+	if keySpace(key[0]) != spaceColdChannelPage {
 		return nil
 	}
 	return p.PageCache
@@ -138,8 +139,9 @@ func (p *PartitionStore) addChainSave(change *storeChange, save *ChainSave) {
 	change.height = max(change.height, save.BatchHeight)
 	change.setKey(p.LocateHead(save.Chain, save.BatchHeight), save.Snapshot.Head)
 	for _, page := range save.Snapshot.Added {
-		change.setKey(p.LocatePage(save.Chain, page.Kind, page.Ref), page.Data)
-		p.selectCache(page.Kind).AddPage(page.Ref.Hash, page.Data)
+		key := p.LocatePage(save.Chain, page.Kind, page.Ref)
+		change.setKey(key, page.Data)
+		p.selectCache(key).AddPage(key, page.Data)
 	}
 	for _, page := range save.Snapshot.Removed {
 		change.markObsolete(p.LocatePage(save.Chain, page.Kind, page.Ref))
@@ -179,7 +181,7 @@ type Item struct {
 	Data []byte
 }
 
-// Import stores items for a later CommitRestore, and reorders the slice. It is
+// Import stores verified items for a later CommitRestore, and reorders the slice. It is
 // fastest for several megabytes of keys that no other call interleaves with.
 func (p *PartitionStore) Import(items []Item) error {
 	defer p.DiscardPrefetch()
@@ -189,6 +191,7 @@ func (p *PartitionStore) Import(items []Item) error {
 	for index := range items {
 		mutations[index] = Mutation{items[index].Key[:], items[index].Data}
 		totalBytes += len(items[index].Data)
+		p.selectCache(items[index].Key).AddPage(items[index].Key, items[index].Data)
 	}
 	write := p.engine.Write
 	if totalBytes >= minIngestBytes {

@@ -24,7 +24,7 @@ const (
 	maxLevel0Sublevels = 8
 	maxLevel0Files     = 1000
 	// Up to this size, the store has only one level below level 0.
-	maxSingleLevelBytes      = 8 << 30
+	maxSingleLevelBytes      = 768 << 20
 	maxConcurrentCompactions = 2
 )
 

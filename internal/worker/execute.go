@@ -30,6 +30,16 @@ type Execution struct {
 // not running is taken on trust; see ListExcluded. The error wraps
 // ErrInvalidBatch if the batch is wrong.
 func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *protocol.Summary) (*Execution, error) {
+	return l.executeBody(header, body, summary, false)
+}
+
+// ExecuteCertified is Execute with chain.Context.TrustsSequences, which lets a node
+// catch up without reading cold channels. The result must not be voted for.
+func (l *Ledger) ExecuteCertified(header *protocol.Header, body *protocol.Body, summary *protocol.Summary) (*Execution, error) {
+	return l.executeBody(header, body, summary, true)
+}
+
+func (l *Ledger) executeBody(header *protocol.Header, body *protocol.Body, summary *protocol.Summary, trustsSequences bool) (*Execution, error) {
 	if err := cmp.Or(l.failure, l.checkHeight(header.Height)); err != nil {
 		return nil, err
 	}
@@ -37,6 +47,7 @@ func (l *Ledger) Execute(header *protocol.Header, body *protocol.Body, summary *
 	if err != nil {
 		return nil, err
 	}
+	context.TrustsSequences = trustsSequences
 	execution := &Execution{Body: body, Summary: summary, context: context, changes: splitBody(body, summary)}
 	verifiers := make([]changeVerifier, countTasks(len(execution.changes)))
 	execution.Authorizations = reserveAuthorizations(execution.changes, verifiers)
