@@ -124,3 +124,9 @@ A model that did not write the change read it and found it as strict: the change
 
 Seed 8808 of the promise check reported unexpected rows in a statement. A new check had made payments that the merchant refunded, outside the recorded history, so the test was wrong.
 It now expects exactly those rows too. A model that did not write the change read it and found it as strict.
+
+## A credit and a refund in one channel
+
+`TestCreditIsIndirectIfItDependsOnAnotherValidator` failed once on a busy machine, and its error text was lost. A delay of 5 s before its last call made the same assertion fail. One payer made both
+payments, so one channel had a credit and a refund. Once the credit had left the node's index of recent batches, the answer was `OUTCOME_UNKNOWN`, as designed: only the blocks tell the two apart.
+The test was wrong. Each payment now has its own payer, the assertions are unchanged, and it passes with that delay too.

@@ -101,7 +101,8 @@ func TestCreditIsIndirectIfItDependsOnAnotherValidator(t *testing.T) {
 		client.StatusCredited: {Recipient: remote, Amount: 1},
 		client.StatusRefunded: {Recipient: local, Amount: 1, HasVia: true, Via: remote},
 	} {
-		transfer := client.NewTransfer(chainCount-1, leg)
+		// Each has its own payer, because a trace cannot tell a credit from a refund in the same channel.
+		transfer := client.NewTransfer(client.ChainID(chainCount-1-len(request.Queries)), leg)
 		request.Queries = append(request.Queries, apiconv.BuildCreditQuery(transfer, 0, n.requireStatus(expected, transfer).BatchHeight))
 	}
 	countIndirect := func() (count int) {
