@@ -185,6 +185,13 @@ Found by reading, and fixed later in c958e26:
 - `GetPayment` has no minimum height, so a lagging node can answer `NOT_FOUND` for a payment that the client has seen sent.
 - A node that cannot read a credit's partitions itself believes another validator's answer. Its confirmation of that credit is then not independent.
 
+Found by reading or by the promise check, and fixed after that:
+
+| Bug | Fix | Test |
+|---|---|---|
+| A member that forwarded valid operations of its own chain filled every mempool, so clients were refused. | [Sources share the mempool.](mempool-sharing.md) | `replica`: `mempool_source_test.go` |
+| Without an archive, the client verified a pruned backlog at about 100 results per second. | [Results share their calls.](client-api.md#verifying-the-results-of-a-backlog) | `client`: `TestPrunedBacklogIsConfirmedWithFewCalls` |
+
 ## By running the random tests longer
 
 All **measured**. A test run has 100 cases of each property and 12 seeds of each schedule.

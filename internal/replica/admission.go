@@ -25,7 +25,7 @@ type Result struct {
 func (r *Replica) Submit(operations []*protocol.Operation, done func(index int, result Result)) {
 	r.config.Loop.Post(func() {
 		for index, operation := range operations {
-			if result, isDecided := r.admitOperation(operation, nil, []resultWaiter{{done, index}}); isDecided {
+			if result, isDecided := r.admitOperation(operation, r.mempool.clients, []resultWaiter{{done, index}}); isDecided {
 				done(index, result)
 			}
 		}
@@ -36,18 +36,19 @@ func (r *Replica) Submit(operations []*protocol.Operation, done func(index int, 
 // handleForwardedOperations only restricts a peer that has forwarded an invalid signature.
 // A correct one does that too, if the chain's owner changes meanwhile.
 func (r *Replica) handleForwardedOperations(from protocol.PublicKey, message *forwardedOperations) {
-	isRestricted := r.config.Loop.Now().Before(r.mempool.restrictedUntil[from])
+	source := r.mempool.getSource(from)
+	isRestricted := r.config.Loop.Now().Before(source.restrictedUntil)
 	for index := range message.operations {
-		if isRestricted && r.isRestrictedShareUsed() {
+		if isRestricted && r.fillsRestrictedShare(source.mempoolUsage) {
 			break
 		}
-		r.admitOperation(&message.operations[index], &from, nil)
+		r.admitOperation(&message.operations[index], source, nil)
 	}
 	r.verifyAdmitted()
 }
 
 // admitOperation queues operation for its signature check, unless its result is already known.
-func (r *Replica) admitOperation(operation *protocol.Operation, forwarder *protocol.PublicKey, waiters []resultWaiter) (result Result, isDecided bool) {
+func (r *Replica) admitOperation(operation *protocol.Operation, source *operationSource, waiters []resultWaiter) (result Result, isDecided bool) {
 	if err := r.checkServing(); err != nil {
 		return Result{Err: err}, true
 	}
@@ -57,9 +58,13 @@ func (r *Replica) admitOperation(operation *protocol.Operation, forwarder *proto
 	request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(r.network.ID)}
 	if entry := r.mempool.findCopy(&request); entry != nil {
 		entry.addWaiters(waiters)
+		// The first source must not be able to keep the operation behind its own backlog.
+		if entry.checkTime.IsZero() && entry.source != source && len(source.unverified) < r.options.MaxPendingOperations {
+			source.unverified = append(source.unverified, entry)
+		}
 		return Result{}, false
 	}
-	if err := r.checkCapacity(waiters != nil); err != nil {
+	if err := r.checkCapacity(source); err != nil {
 		return Result{Err: err}, true
 	}
 	sender, result, isDecided := r.findResult(&request)
@@ -74,7 +79,7 @@ func (r *Replica) admitOperation(operation *protocol.Operation, forwarder *proto
 	if err := r.checkAdmission(sender, operation); err != nil {
 		return Result{Err: err}, true
 	}
-	r.mempool.addUnverified(&mempoolEntry{Request: request, forwarder: forwarder, waiters: waiters, arrivalTime: r.config.Loop.Now()})
+	r.mempool.addUnverified(&mempoolEntry{Request: request, source: source, waiters: waiters, arrivalTime: r.config.Loop.Now()})
 	return Result{}, false
 }
 
@@ -110,11 +115,10 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 	return nil, Result{Err: err}, true
 }
 
-// checkCapacity refuses clients earlier than peers, so that admitted operations are not delayed by new ones.
-func (r *Replica) checkCapacity(isFromClient bool) error {
-	pool := &r.mempool
-	if pool.count >= r.options.MaxPendingOperations || pool.bytes >= r.options.MaxPendingBytes ||
-		isFromClient && pool.count >= r.options.MaxPendingOperations/2 {
+// checkCapacity limits clients to half of the mempool, so that a leader can take all that they submit to one node.
+func (r *Replica) checkCapacity(source *operationSource) error {
+	isFromClient := source == r.mempool.clients
+	if !r.hasCapacity(source) || isFromClient && source.count >= r.options.MaxPendingOperations/2 {
 		return ErrOverloaded
 	}
 	if r.config.CheckResources != nil && isFromClient {
@@ -125,15 +129,15 @@ func (r *Replica) checkCapacity(isFromClient bool) error {
 	return nil
 }
 
-func (r *Replica) isRestrictedShareUsed() bool {
-	return r.mempool.count >= r.options.MaxPendingOperations/restrictedShareDivisor || r.mempool.bytes >= r.options.MaxPendingBytes/restrictedShareDivisor
+func (r *Replica) fillsRestrictedShare(usage mempoolUsage) bool {
+	return usage.count >= r.options.MaxPendingOperations/restrictedShareDivisor || usage.bytes >= r.options.MaxPendingBytes/restrictedShareDivisor
 }
 
 func (r *Replica) checkAdmission(sender *chain.Chain, operation *protocol.Operation) error {
 	if lead := operation.ID.Timestamp().Sub(protocol.NewTimestamp(r.config.Loop.Now())); lead > r.network.OperationTTL/2 {
 		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the node's clock", ErrInvalidOperation, operation.ID, lead)
 	}
-	if r.isRestrictedShareUsed() && r.machine.IsChainBlocked(operation.Chain) {
+	if r.fillsRestrictedShare(r.mempool.mempoolUsage) && r.machine.IsChainBlocked(operation.Chain) {
 		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)
 	}
 	if sender.OutboxCount() < r.options.MaxChannelBacklog {
@@ -166,23 +170,6 @@ func (r *Replica) checkBacklog(sender *chain.Chain, recipient protocol.ChainID) 
 	return err
 }
 
-// takeUnverified returns the next entries to check and forward. Those beyond
-// verifiedWindowBatches wait, so that a backlog adds no work to a leader change, and an
-// operation that a client has also given to other nodes is rarely checked twice.
-func (r *Replica) takeUnverified() (entries []*mempoolEntry) {
-	pool, now := &r.mempool, r.config.Loop.Now()
-	batchLimit := min(r.proposer.sizer.getLimit(0)/operationCost, r.options.MaxBatchOperations)
-	limit := min(batchLimit, verifiedWindowBatches*batchLimit+pool.blockedCount-len(pool.entries))
-	for len(entries) < limit && len(pool.unverified) > 0 {
-		entry := pool.unverified[0]
-		pool.unverified[0], pool.unverified = nil, pool.unverified[1:]
-		if !entry.isFinished && (now.Sub(entry.arrivalTime) < r.options.MaintenanceInterval || !r.finishIfDecided(entry)) {
-			entry.checkTime, entries = now, append(entries, entry)
-		}
-	}
-	return entries
-}
-
 // verifyAdmitted checks, as one batch, the signatures that arrived during the previous check.
 func (r *Replica) verifyAdmitted() {
 	pool := &r.mempool
@@ -205,8 +192,8 @@ func (r *Replica) verifyAdmitted() {
 			switch {
 			case entry.isFinished:
 			case results[index] != nil:
-				if entry.forwarder != nil {
-					pool.restrictedUntil[*entry.forwarder] = r.config.Loop.Now().Add(forwarderRestriction)
+				if entry.source != pool.clients {
+					entry.source.restrictedUntil = r.config.Loop.Now().Add(forwarderRestriction)
 				}
 				pool.finishEntry(entry, Result{Err: results[index]})
 			case pool.addVerified(entry):
@@ -226,23 +213,25 @@ func (r *Replica) resolveOperations(authorizations []chain.Request) {
 	if pool.count == 0 {
 		return
 	}
-	verified, resolvedCount, totalDelay := pool.listEntries(), 0, time.Duration(0)
+	verified, previousCount, clientCount, clientDelay := pool.listEntries(), pool.count, 0, time.Duration(0)
 	for _, request := range authorizations {
 		if entry := cmp.Or(pool.entries[request.Digest], pool.unverifiedByDigest[request.Digest]); entry != nil && r.finishIfDecided(entry) {
-			resolvedCount, totalDelay = resolvedCount+1, totalDelay+now.Sub(entry.arrivalTime)
+			if entry.source == pool.clients {
+				clientCount, clientDelay = clientCount+1, clientDelay+now.Sub(entry.arrivalTime)
+			}
 			if entry.checkTime.After(pool.servedTime) {
 				pool.servedTime = entry.checkTime
 			}
 		}
 	}
-	if resolvedCount == 0 {
+	if pool.count == previousCount {
 		return
 	}
 	if len(verified) > 0 && verified[0].isFinished {
 		r.proposer.leaderTime = now
 	}
 	targetDelay := operationDelayBatches * r.proposer.sizer.getTargetDuration(r.options)
-	pool.limiter.recordCompletions(now, resolvedCount, totalDelay/time.Duration(resolvedCount), targetDelay)
+	pool.limiter.recordCompletions(now, clientCount, clientDelay/time.Duration(max(clientCount, 1)), targetDelay)
 	r.verifyAdmitted()
 }
 

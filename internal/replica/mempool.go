@@ -22,31 +22,33 @@ const (
 	verifiedWindowBatches = 2
 )
 
-// mempool holds admitted operations, in order of arrival, until a certified
-// batch decides them or they expire.
+// mempool holds admitted operations until a certified batch decides them or they expire.
 type mempool struct {
+	mempoolUsage
 	entries map[protocol.Hash]*mempoolEntry
-	// queue and unverified may still hold finished entries.
+	// queue may still hold finished entries.
 	queue []*mempoolEntry
-	// unverified waits for the signature check that precedes entries, and verifying is in it.
-	unverified, verifying []*mempoolEntry
+	// sources includes clients. turn is the index of the one that was last offered a check.
+	sources []*operationSource
+	clients *operationSource
+	turn    int
+	// verifying is in the signature check that precedes entries.
+	verifying []*mempoolEntry
+	// checkedPeerCount is the number of peers' entries whose check has begun.
+	checkedPeerCount int
 	// unverifiedByDigest lets the copies of an operation, from several nodes, share one check.
 	unverifiedByDigest map[protocol.Hash]*mempoolEntry
-	// count and bytes include the entries that are not verified yet.
-	count, bytes int
 	// blockedCount is the number of entries whose chain has no quorum. Each sweep corrects it.
 	blockedCount int
 	// servedTime is the latest checkTime of an entry that a batch has executed.
 	servedTime time.Time
-	// restrictedUntil holds the end of each peer's latest forwarderRestriction.
-	restrictedUntil map[protocol.PublicKey]time.Time
-	limiter         delayLimiter
+	limiter    delayLimiter
 }
 
 type mempoolEntry struct {
 	chain.Request
-	// forwarder is nil for the operation of a client.
-	forwarder   *protocol.PublicKey
+	// source sent the first copy, and is charged for the entry.
+	source      *operationSource
 	waiters     []resultWaiter
 	arrivalTime time.Time
 	// checkTime is when the signature check began, after which the entry is forwarded.
@@ -70,9 +72,10 @@ func (e *mempoolEntry) addWaiters(waiters []resultWaiter) {
 }
 
 func newMempool() mempool {
+	clients := &operationSource{}
 	return mempool{
 		entries: map[protocol.Hash]*mempoolEntry{}, unverifiedByDigest: map[protocol.Hash]*mempoolEntry{},
-		restrictedUntil: map[protocol.PublicKey]time.Time{},
+		sources: []*operationSource{clients}, clients: clients,
 	}
 }
 
@@ -89,8 +92,21 @@ func (m *mempool) findCopy(request *chain.Request) *mempoolEntry {
 }
 
 func (m *mempool) addUnverified(entry *mempoolEntry) {
-	m.unverified, m.unverifiedByDigest[entry.Digest] = append(m.unverified, entry), entry
-	m.count, m.bytes = m.count+1, m.bytes+entry.Operation.EncodedSize()
+	entry.source.unverified, m.unverifiedByDigest[entry.Digest] = append(entry.source.unverified, entry), entry
+	m.updateUsage(entry, 1)
+}
+
+// updateUsage counts entry once more if sign is 1, and once less if it is -1.
+func (m *mempool) updateUsage(entry *mempoolEntry, sign int) {
+	size := sign * entry.Operation.EncodedSize()
+	m.addUsage(sign, size)
+	entry.source.addUsage(sign, size)
+}
+
+func (m *mempool) startCheck(entry *mempoolEntry, now time.Time) {
+	if entry.checkTime = now; entry.source != m.clients {
+		m.checkedPeerCount++
+	}
 }
 
 // addVerified reports whether entry is new. If not, its waiters join the earlier entry.
@@ -113,7 +129,10 @@ func (m *mempool) finishEntry(entry *mempoolEntry, result Result) {
 	if m.unverifiedByDigest[entry.Digest] == entry {
 		delete(m.unverifiedByDigest, entry.Digest)
 	}
-	m.count, m.bytes, entry.isFinished = m.count-1, m.bytes-entry.Operation.EncodedSize(), true
+	m.updateUsage(entry, -1)
+	if entry.isFinished = true; entry.source != m.clients && !entry.checkTime.IsZero() {
+		m.checkedPeerCount--
+	}
 	for _, waiter := range entry.waiters {
 		waiter.done(waiter.index, result)
 	}
@@ -121,12 +140,16 @@ func (m *mempool) finishEntry(entry *mempoolEntry, result Result) {
 
 // finishAll ends every operation, verified or not, with err.
 func (m *mempool) finishAll(err error) {
-	for _, entry := range slices.Concat(m.queue, m.verifying, m.unverified) {
+	entries := slices.Concat(m.queue, m.verifying)
+	for _, source := range m.sources {
+		entries, source.unverified = append(entries, source.unverified...), nil
+	}
+	for _, entry := range entries {
 		if !entry.isFinished {
 			m.finishEntry(entry, Result{Err: err})
 		}
 	}
-	m.queue, m.unverified, m.blockedCount = nil, nil, 0
+	m.queue, m.blockedCount = nil, 0
 	clear(m.unverifiedByDigest)
 }
 

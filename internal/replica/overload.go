@@ -85,7 +85,7 @@ func (r *Replica) recordDeliveryProgress() {
 // mempool or at the partition of a recipient.
 func (r *Replica) checkQueueDelay(operation *protocol.Operation) error {
 	now := r.config.Loop.Now()
-	if !r.mempool.limiter.admitItem(now, r.mempool.count-r.mempool.blockedCount) {
+	if !r.mempool.limiter.admitItem(now, r.mempool.clients.count-r.mempool.blockedCount) {
 		return ErrOverloaded
 	}
 	for index := range operation.Legs {

@@ -225,4 +225,5 @@ func (r *Replica) followNextProposer() {
 	}
 	isInProposal := func(entry *mempoolEntry) bool { return proposed[entry.Digest] }
 	r.forwardOperations(slices.DeleteFunc(slices.Clone(r.mempool.listEntries()), isInProposal), next)
+	r.verifyAdmitted() // A node that proposes next takes the operations that it did not relay.
 }

@@ -1,0 +1,38 @@
+# Sharing the mempool between peers
+
+## Problem
+
+A review found that validly signed operations had no limit per peer. One Byzantine validator that owns a chain could fill every mempool. In
+`TestPeerThatFloodsValidOperationsDelaysOthersByOnlyAFewBatches`, nodes then refused their clients. Four rules took part: the capacity, the order of signature checks, the delay limit,
+and relaying, which gave the flood the identity of each correct member.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A fixed share of 1/n | Not built. With 40 validators it is 409 operations, a tenth of a batch, although all clients may use one node. |
+| Evict from the longest queue when full | Not built. It needs a search for each admission, and ends operations that were admitted. |
+| **A source holds at most twice the free space** | Chosen. It is one comparison. One source gets 10,923 of 16,384, and a node's clients can submit 8,192. Thirteen flooding peers tend to 1,214 each and leave 607 free (derived). |
+
+Space alone leaves a payment behind the flood, so signature checks take one operation from each source in turn. The delay limit counts only the node's own clients.
+A node that does not propose next relays at most 128 operations of peers at a time. It keeps the rest, because peers may learn of its term before it does.
+
+Separate queues would let a peer that has seen an operation hold it at the end of its own. So a copy from another source also enters that source's queue.
+For the same reason as the delay limit, the restriction after an invalid signature now counts only that peer's operations: an owner change can bring it on a correct peer.
+
+## Cost
+
+**Measured** in alternating runs of `cairn load --rate 22000 --duration 10s`, which overloads four validators that share four cores with the generator. 20,000 chains, on a busy machine.
+The changes were not measured separately.
+
+| Clients | Before, thousands settled per second | After |
+|---|---|---|
+| 1, so one node per partition | 13.2, 12.6, 8.9 | 13.2, 11.8, 11.8 |
+| 4 | 12.7, 12.2, 9.1, 8.5, 14.0, 14.2, 14.3, 15.7 | 10.3, 8.7, 13.2, 8.8, 14.8, 13.7, 13.8, 15.1 |
+
+With four clients the mean is 2% lower and the median 1% higher. The noise is far larger.
+
+## What is left
+
+Under a flood, an operation still waits for up to two checked batches on its node and two on the leader. A leader that ends its term forwards those it has checked, flood included, under its own key.
+Each of k flooding peers takes as much of the capacity as one busy correct node.
