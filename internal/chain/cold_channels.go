@@ -13,14 +13,14 @@ import (
 // checkpoint moves them to the cold map once enough have accumulated to pay for
 // rewriting its pages. See journal/many-channels.md.
 
-// coldPagePool holds buffers for one page, with its tag.
-var coldPagePool = sync.Pool{New: func() any { return new([coldPageBytes + 1]byte) }}
+// coldPagePool holds buffers for one page.
+var coldPagePool = sync.Pool{New: func() any { return new([coldPageBytes]byte) }}
 
 func (c *Chain) readColdChannel(peer protocol.ChainID) (Channel, error) {
 	if !c.hasColdChannels() {
 		return Channel{}, nil
 	}
-	buffer := coldPagePool.Get().(*[coldPageBytes + 1]byte)
+	buffer := coldPagePool.Get().(*[coldPageBytes]byte)
 	defer coldPagePool.Put(buffer)
 	key := encodeChannelKey(peer)
 	encoded, _, err := c.openMap(MapColdChannels).GetFrom(key[:], func(ref merkle.Ref) ([]byte, error) {

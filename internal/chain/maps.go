@@ -35,7 +35,7 @@ const (
 // journal/authenticated-map.md.
 var mapLayouts = [MapKindCount]merkle.Layout{
 	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10},
-	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes},
+	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes, CompressesLeaves: true},
 	MapOutcomes:       {KeySize: 16, PageBytes: 8 << 10},
 	MapRecords:        {KeySize: merkle.HashSize, PageBytes: 32 << 10},
 	MapOutbox:         protocol.OutboxLayout,

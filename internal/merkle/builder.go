@@ -71,7 +71,7 @@ func (b *Builder) emitFinalPages(n *node, isFinal bool) error {
 	if !isFinal {
 		return nil
 	}
-	page := n.encodePage()
+	page := b.tree.layout.encodePage(n)
 	if n.branch != nil {
 		clear(n.branch.children[:]) // the branch shares the allocation of n
 	}

@@ -76,7 +76,7 @@ func (q *diffQueue) collectDifferences(previous, current Map) (added []Page, rem
 			if err != nil {
 				return nil, nil, err
 			}
-			added = append(added, n.encodePage())
+			added = append(added, current.layout.encodePage(n))
 			if n.branch != nil {
 				q.pushDistinct(nil, n.branch.children[:])
 			}

@@ -45,7 +45,7 @@ func (r *EmbeddedRoot) Apply(layout Layout, source PageSource, batch *Batch, pag
 	if r.node = (node{}); entryCount > 0 {
 		start := len(*pageBuffer)
 		*pageBuffer = append(append(*pageBuffer, tagLeafPage), entries...)
-		r.node = describeLeaf((*pageBuffer)[start:], entryCount)
+		r.node = layout.describeLeaf((*pageBuffer)[start:], entryCount)
 	}
 	return err
 }

@@ -13,10 +13,11 @@ const HashSize = sha256.Size
 // The first byte of every input that this package hashes. A new format
 // version takes a new tag. Other packages must not use 0xF0 to 0xF7.
 const (
-	tagListNode   byte = 0xF0
-	tagListRoot   byte = 0xF1
-	tagLeafPage   byte = 0xF2
-	tagBranchPage byte = 0xF3
+	tagListNode           byte = 0xF0
+	tagListRoot           byte = 0xF1
+	tagLeafPage           byte = 0xF2
+	tagBranchPage         byte = 0xF3
+	tagCompressedLeafPage byte = 0xF4
 )
 
 var (

@@ -10,17 +10,22 @@ import (
 // this file take encoded entries that are already validated.
 
 // newLeaf copies entries into a leaf, or returns nil if there are none.
-func newLeaf(entries []byte, entryCount uint64) *node {
+func (l Layout) newLeaf(entries []byte, entryCount uint64) *node {
 	if entryCount == 0 {
 		return nil
 	}
 	// Unlike make, Join does not clear the memory before it copies.
-	return new(describeLeaf(bytes.Join([][]byte{{tagLeafPage}, entries}, nil), entryCount))
+	return new(l.describeLeaf(bytes.Join([][]byte{{tagLeafPage}, entries}, nil), entryCount))
 }
 
-// describeLeaf returns the node of a leaf page, which it does not hash.
-func describeLeaf(page []byte, entryCount uint64) node {
-	return node{ref: Ref{Bytes: uint64(len(page) - 1), Count: entryCount, Locator: binary.BigEndian.Uint16(page[1:])}, page: page}
+// describeLeaf returns the node of an uncompressed leaf page. It hashes only a leaf that
+// will be compressed, because ensureHashed does not know the layout.
+func (l Layout) describeLeaf(page []byte, entryCount uint64) node {
+	n := node{ref: Ref{Bytes: uint64(len(page) - 1), Count: entryCount, Locator: binary.BigEndian.Uint16(page[1:])}, page: page}
+	if l.CompressesLeaves {
+		n.ref.Hash = ComputeHash(l.compressLeaf(n.getEntries()))
+	}
+	return n
 }
 
 // cutEntry splits the first entry from entries.
@@ -73,7 +78,7 @@ func (l Layout) findEntryRange(entries, first, last []byte) (start, end int) {
 // buildSubtree returns the canonical subtree that holds a copy of entries.
 func (l Layout) buildSubtree(entries []byte, entryCount uint64) *node {
 	if l.fitsLeaf(uint64(len(entries)), entryCount) {
-		return newLeaf(entries, entryCount)
+		return l.newLeaf(entries, entryCount)
 	}
 	var lastKey []byte
 	for rest := entries; len(rest) > 0; {

@@ -10,11 +10,11 @@ import (
 // Get returns the value of key, which the caller must not modify.
 func (m Map) Get(key []byte) (value []byte, found bool, err error) {
 	return m.GetFrom(key, func(ref Ref) ([]byte, error) {
-		n, err := m.loadNode(&node{ref: ref})
-		if err != nil {
-			return nil, err
+		data, err := m.readPage(ref)
+		if err == nil {
+			_, err = m.layout.decodePage(ref, data, false)
 		}
-		return n.encodePage().Data, nil
+		return data, err
 	})
 }
 
@@ -40,6 +40,9 @@ func (m Map) GetFrom(key []byte, readPage func(ref Ref) ([]byte, error)) (value 
 	if leaf == nil {
 		if leaf, err = m.layout.findStoredLeaf(n.ref, key, readPage); leaf == nil {
 			return nil, false, err
+		}
+		if m.layout.CompressesLeaves {
+			return searchCompressedLeaf(leaf, key)
 		}
 	}
 	offset, found := seekEntry(leaf[1:], key)

@@ -34,6 +34,9 @@ func OpenMap(layout Layout, root Ref, source PageSource) Map {
 	if layout.KeySize < MinKeySize || layout.KeySize > MaxKeySize {
 		panic(fmt.Sprintf("merkle: KeySize %d is outside [%d, %d]", layout.KeySize, MinKeySize, MaxKeySize))
 	}
+	if layout.CompressesLeaves && layout.KeySize != MinKeySize {
+		panic(fmt.Sprintf("merkle: KeySize of a compressed map is %d, expected %d", layout.KeySize, MinKeySize))
+	}
 	m := Map{layout: layout, source: source}
 	if !root.IsZero() {
 		m.root = &node{ref: root}
@@ -49,7 +52,7 @@ func OpenMapFromRootPage(layout Layout, root Page, source PageSource) (Map, erro
 		return m, nil
 	}
 	var err error
-	m.root, err = layout.decodePage(root.Ref, root.Data)
+	m.root, err = layout.decodePage(root.Ref, root.Data, true)
 	return m, err
 }
 
@@ -105,7 +108,7 @@ func (m Map) ReadRootPage() (Page, error) {
 	if root == nil {
 		return Page{}, err
 	}
-	return root.encodePage(), nil
+	return m.layout.encodePage(root), nil
 }
 
 // GetAndRetain is Get, and keeps the pages that it reads in m, so that a later
@@ -198,14 +201,23 @@ func (m Map) loadNode(n *node) (*node, error) {
 	if n == nil || !n.isStub() {
 		return n, nil
 	}
-	if m.source == nil {
-		return nil, fmt.Errorf("read page %s: the map has no page source", n.ref.Hash)
-	}
-	data, err := m.source.ReadPage(n.ref)
+	data, err := m.readPage(n.ref)
 	if err != nil {
-		return nil, fmt.Errorf("read page %s: %w", n.ref.Hash, err)
+		return nil, err
 	}
-	return m.layout.decodePage(n.ref, data)
+	return m.layout.decodePage(n.ref, data, true)
+}
+
+// readPage does not verify the data.
+func (m Map) readPage(ref Ref) ([]byte, error) {
+	if m.source == nil {
+		return nil, fmt.Errorf("read page %s: the map has no page source", ref.Hash)
+	}
+	data, err := m.source.ReadPage(ref)
+	if err != nil {
+		return nil, fmt.Errorf("read page %s: %w", ref.Hash, err)
+	}
+	return data, nil
 }
 
 // Release returns a map equal to m that reads from its PageSource the subtrees

@@ -17,7 +17,7 @@ const maxBranchPageSize = 2 + MaxKeySize + binary.MaxVarintLen16 + slotCount*Max
 // VerifyPage checks that data is the page that ref identifies, and returns its
 // children in key order. The error wraps ErrInvalidPage.
 func VerifyPage(layout Layout, ref Ref, data []byte) (children []Ref, err error) {
-	n, err := layout.decodePage(ref, data)
+	n, err := layout.decodePage(ref, data, false)
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +54,11 @@ func (n *node) ensureHashed() {
 }
 
 // encodePage returns the page of a loaded node.
-func (n *node) encodePage() Page {
+func (l Layout) encodePage(n *node) Page {
 	n.ensureHashed()
+	if n.branch == nil && l.CompressesLeaves {
+		return Page{Ref: n.ref, Data: l.compressLeaf(n.getEntries())}
+	}
 	if n.branch == nil {
 		return Page{Ref: n.ref, Data: n.page}
 	}
@@ -95,16 +98,18 @@ func (b *branch) appendPage(buffer []byte) []byte {
 	return buffer
 }
 
-// decodePage verifies data against ref. A leaf aliases data, and the children of
-// a branch are stubs.
-func (l Layout) decodePage(ref Ref, data []byte) (*node, error) {
+// decodePage verifies data against ref. An uncompressed leaf aliases data, and the children
+// of a branch are stubs. A compressed leaf is a stub unless needsEntries is set.
+func (l Layout) decodePage(ref Ref, data []byte, needsEntries bool) (*node, error) {
 	if hash := ComputeHash(data); hash != ref.Hash {
 		return nil, fmt.Errorf("%w: data has hash %s, expected %s", ErrInvalidPage, hash, ref.Hash)
 	}
 	var n *node
 	reader := codec.NewReader(data)
 	switch tag := reader.ReadUint8(); {
-	case tag == tagLeafPage && l.IsLeaf(ref):
+	case tag == tagCompressedLeafPage && l.IsLeaf(ref) && l.CompressesLeaves:
+		n = decodeCompressedLeaf(reader, needsEntries)
+	case tag == tagLeafPage && l.IsLeaf(ref) && !l.CompressesLeaves:
 		n = &node{ref: l.decodeLeafTotals(reader), page: data}
 	case tag == tagBranchPage && !l.IsLeaf(ref):
 		n = l.decodeBranch(reader)
@@ -132,7 +137,7 @@ func (l Layout) decodeLeafTotals(reader *codec.Reader) Ref {
 }
 
 // validateEntries returns the number of valid entries before the first error. There must be
-// at least one. A download has 100 million entries per GB, too many for a codec.Reader.
+// at least one. For small entries this is twice as fast as a codec.Reader.
 func (l Layout) validateEntries(entries []byte) (entryCount uint64, err error) {
 	keySize := int(l.KeySize)
 	var previous []byte

@@ -42,14 +42,14 @@ func (m Map) ProveRange(first, last []byte) (MapProof, error) {
 		return proof, err
 	}
 	err := m.visitNodes(m.root, first, last, func(n *node) error {
-		proof.Pages = append(proof.Pages, n.encodePage().Data)
+		proof.Pages = append(proof.Pages, m.layout.encodePage(n).Data)
 		return nil
 	})
 	return proof, err
 }
 
 // Verify returns, in key order, all entries with keys from first to last
-// inclusive in the map with the given root. They alias p.Pages. The error wraps
+// inclusive in the map with the given root. They may alias p.Pages. The error wraps
 // ErrInvalidProof.
 func (p MapProof) Verify(layout Layout, root Ref, first, last []byte) ([]Entry, error) {
 	var entries []Entry

@@ -21,7 +21,9 @@ const MaxRefSize = 2*binary.MaxVarintLen64 + 2 + HashSize
 type Layout struct {
 	// KeySize is the length of every key, from MinKeySize to MaxKeySize bytes.
 	KeySize uint16
-	// PageBytes is the most entry bytes in a leaf page with several entries.
+	// CompressesLeaves selects compressed leaf pages. It needs a KeySize of MinKeySize.
+	CompressesLeaves bool
+	// PageBytes is the most entry bytes in a leaf page with several entries, before compression.
 	PageBytes uint32
 }
 
@@ -57,7 +59,7 @@ func (l Layout) checkBounds(first, last []byte) error {
 type Ref struct {
 	// Hash is the hash of the page's data.
 	Hash Hash `json:"hash"`
-	// Bytes is the encoded size of all entries in the subtree.
+	// Bytes is the encoded size of all entries in the subtree, before compression.
 	Bytes uint64 `json:"bytes"`
 	// Count is the number of entries in the subtree.
 	Count uint64 `json:"count"`

@@ -199,7 +199,7 @@ func (m Map) concatenateLeaves(lower, upper *node) (*node, error) {
 	if upper, err = m.loadNode(upper); err != nil {
 		return nil, err
 	}
-	return newLeaf(slices.Concat(lower.getEntries(), upper.getEntries()), lower.ref.Count+upper.ref.Count), nil
+	return m.layout.newLeaf(slices.Concat(lower.getEntries(), upper.getEntries()), lower.ref.Count+upper.ref.Count), nil
 }
 
 // deleteFromSubtree returns n itself if it has no key in the range.
@@ -221,7 +221,7 @@ func (m Map) deleteFromSubtree(n *node, first, last []byte) (*node, error) {
 		if start > 0 {
 			remaining = slices.Concat(entries[:start], remaining)
 		}
-		return newLeaf(remaining, entryCount), nil
+		return m.layout.newLeaf(remaining, entryCount), nil
 	}
 	b := *loaded.branch
 	firstSlot, lastSlot := b.findSlotRange(first, last)

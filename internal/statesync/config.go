@@ -100,6 +100,8 @@ type Progress struct {
 	// TotalBytes is the size of the pivot's snapshots. Until the manifest is complete
 	// it is an estimate: the size of another partition, or 0.
 	TotalBytes uint64
+	// CompressionSavedBytes is the part of TotalBytes that compression has kept out of DownloadedBytes.
+	CompressionSavedBytes uint64
 	// DownloadedBytes counts verified data from peers since the node started, and
 	// ReusedBytes the data of this pivot that the store already had.
 	DownloadedBytes, ReusedBytes uint64

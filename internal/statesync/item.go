@@ -92,7 +92,7 @@ func (i *item) estimateBytes() int {
 	case i.kind == itemHead:
 		return int(min(i.entry.SnapshotBytes, typicalHeadBytes))
 	case i.isSubtree:
-		return int(i.ref.Bytes)
+		return int(i.getLayout().EstimateStoredBytes(i.ref))
 	default:
 		return branchPageBytes
 	}

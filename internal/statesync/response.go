@@ -17,8 +17,10 @@ type chunkResult struct {
 	discovered, failed []item
 	failures           []error
 	storedBytes        int
-	storedKeys         []storage.Key
-	err                error
+	// savedBytes is what compression has removed from the stored leaves.
+	savedBytes int
+	storedKeys []storage.Key
+	err        error
 }
 
 func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkResponse, payload []byte) {
@@ -66,13 +68,16 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 	store := d.service.config.Store
 	stored := make([]storage.Item, 0, len(answers))
 	for index, answer := range answers {
-		reader, validCount := codec.NewReader(answer), len(stored)
+		reader, validCount, savedBytes := codec.NewReader(answer), len(stored), 0
 		children, err := items[index].walkPages(false, func(page *item) ([]byte, error) {
 			if len(answer) == 0 {
 				return nil, errItemMissing
 			}
 			data := reader.ReadBytes(len(answer))
 			stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
+			if page.getLayout().IsLeaf(page.ref) {
+				savedBytes += max(int(page.ref.Bytes)-len(data), 0)
+			}
 			return data, reader.Err()
 		})
 		if err = cmp.Or(err, reader.Finish()); err != nil {
@@ -80,6 +85,7 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 			continue
 		}
 		result.discovered, result.storedBytes = append(result.discovered, children...), result.storedBytes+len(answer)
+		result.savedBytes += savedBytes
 	}
 	if len(d.planner.localKeys) > 0 {
 		for _, storedItem := range stored {
@@ -92,6 +98,7 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 
 func (d *download) recordResult(result *chunkResult) {
 	d.discovered = append(d.discovered, result.discovered...)
+	d.service.progress.CompressionSavedBytes += uint64(result.savedBytes)
 	if d.service.progress.DownloadedBytes += uint64(result.storedBytes); result.storedBytes > 0 {
 		d.stallStart = time.Time{}
 	}

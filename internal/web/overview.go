@@ -108,7 +108,7 @@ func (o *overview) addNode(survey *netstatus.Survey, report *netstatus.NodeRepor
 }
 
 // addNode estimates the remaining time from the node's total rate, because its
-// partitions share one download budget.
+// partitions share one download budget. Compressed pages make the estimate too long.
 func (p *restoreProgress) addNode(node *cairnv1.NodeStatus) {
 	var remainingBytes, downloadedBytes, elapsedMs float64
 	for _, status := range node.GetPartitions() {
