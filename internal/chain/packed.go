@@ -21,13 +21,14 @@ type Packed struct {
 
 	outboxCount   uint64
 	residentBytes int
+	hasColdPages  bool
 }
 
 // IsZero reports whether p is no version.
 func (p *Packed) IsZero() bool { return p.residentBytes == 0 }
 
-// IsLarge reports whether p is a tree of objects, and not bytes.
-func (p *Packed) IsLarge() bool { return p.large != nil }
+// HasColdPages reports whether p keeps any page of its cold channels in memory.
+func (p *Packed) HasColdPages() bool { return p.hasColdPages }
 
 // OutboxCount is Chain.OutboxCount, without unpacking.
 func (p *Packed) OutboxCount() uint64 { return p.outboxCount }
@@ -40,12 +41,13 @@ func (c *Chain) Pack() Packed { return c.packWithState(nil) }
 
 // packWithState reuses state, the packed state of c, unless it is nil.
 func (c *Chain) packWithState(state []byte) Packed {
+	p := Packed{outboxCount: c.OutboxCount(), hasColdPages: c.roots[MapColdChannels].ResidentBytes() > 0}
 	if !c.isPackable() {
-		return Packed{large: new(*c), outboxCount: c.OutboxCount(), residentBytes: c.ResidentBytes()}
+		p.large, p.residentBytes = new(*c), c.ResidentBytes()
+		return p
 	}
-	p := Packed{state: state, outboxCount: c.OutboxCount()}
 	var buffer [typicalShapeBytes]byte
-	if state == nil {
+	if p.state = state; state == nil {
 		scalars := codec.AppendUvarint(codec.AppendUvarint(append(buffer[:shapeSizeBytes], c.blockHash[:]...), c.id), c.height)
 		scalars = c.state.appendTo(codec.AppendUvarint(scalars, c.batchHeight))
 		p.state = packRoots(scalars, c.listStateRoots())

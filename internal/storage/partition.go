@@ -67,14 +67,26 @@ func (p *PartitionStore) ReadPage(id protocol.ChainID, kind chain.MapKind, ref m
 	if data, found := cache.AppendPage(buffer, key); found {
 		return data, nil
 	}
-	data, err := p.Read(key)
+	data, err := uncachedPages{p}.ReadPage(id, kind, ref, buffer)
+	if err == nil {
+		cache.AddPage(key, data)
+	}
+	return data, err
+}
+
+// UncachedPages returns a source that reads every page from the engine.
+func (p *PartitionStore) UncachedPages() chain.PageSource { return uncachedPages{p} }
+
+type uncachedPages struct{ store *PartitionStore }
+
+func (u uncachedPages) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkle.Ref, _ []byte) ([]byte, error) {
+	data, err := u.store.Read(u.store.LocatePage(id, kind, ref))
 	if err == nil && merkle.ComputeHash(data) != ref.Hash {
 		err = merkle.ErrInvalidPage
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read %s page %s: %w", kind, ref.Hash, err)
 	}
-	cache.AddPage(key, data)
 	return data, nil
 }
 

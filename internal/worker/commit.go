@@ -62,6 +62,7 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	case c.hasEffects():
 		l.recordEffect(w, context)
 	}
+	l.releaseColdPages(w) // c.next has the pages of a save that ended after its execution.
 }
 
 // recordEffect makes the chain of w due for a checkpoint, unless it already is.

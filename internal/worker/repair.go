@@ -114,7 +114,7 @@ func (l *Ledger) loadRepairBase(r *repair) error {
 		return err
 	}
 	r.base, r.last, r.version = base, base, base.version
-	return r.version.Unpack(l.pages).VerifyPages()
+	return r.version.Unpack(l.config.Store.UncachedPages()).VerifyPages()
 }
 
 func (l *Ledger) readChanges(height protocol.BatchHeight) (*chain.Context, []change, error) {

@@ -35,7 +35,6 @@ type queuedSave struct {
 	generation           uint32
 	checkpoint, previous checkpoint
 	exportErr            error
-	addsColdPages        bool
 }
 
 type queuedSavepoint struct {
@@ -110,7 +109,6 @@ func (l *Ledger) exportSaves(saves []queuedSave) []storage.ChainSave {
 		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Unpack(l.pages).Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
 			exported = append(exported, chainSave)
 		}
-		save.addsColdPages = slices.ContainsFunc(chainSave.Snapshot.Added, func(page chain.Page) bool { return page.Kind == chain.MapColdChannels })
 	}
 	return exported
 }
@@ -139,7 +137,6 @@ func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
 			l.scheduleRepair(w)
 		default:
 			w.setStored(save.checkpoint)
-			w.hasColdPages = w.hasColdPages || save.addsColdPages
 			w.unsavedSince = cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
 			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
 				w.unsavedSince = w.uncoveredSince

@@ -41,8 +41,6 @@ type worker struct {
 	isReferenced bool // used since the last eviction scan
 	isSaving     bool
 	isReleased   bool // trimCache has released its pages since stored changed
-	// hasColdPages is set while current may hold pages of cold channels that the store has.
-	hasColdPages bool
 
 	latest      checkpoint // the one in the manifest
 	stored      checkpoint // the last one known to be in the store
