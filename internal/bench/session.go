@@ -134,12 +134,12 @@ func (s *Session) listValidators() [][]netdir.Node {
 	return validators
 }
 
-// startLoad starts payments that differ from those of the session's earlier loads,
-// to the same merchants.
+// startLoad starts payments that differ from those of the session's earlier loads, and
+// of "cairn load", to the same merchants.
 func (s *Session) startLoad(ctx context.Context, rate float64, duration time.Duration) (*loadgen.Run, error) {
 	profile := s.config.Profile
-	profile.Rate, profile.Duration, profile.Stream = rate, duration, s.runCount
 	s.runCount++
+	profile.Rate, profile.Duration, profile.Stream = rate, duration, s.runCount
 	workload, err := loadgen.NewSynthetic(profile, s.accounts)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,11 @@ import (
 	"github.com/corvane-pay/cairn/internal/loadgen"
 )
 
-const maxPendingTransfers = 64
+const (
+	maxPendingTransfers = 64
+	// pastPaymentStream is above the streams of any later load.
+	pastPaymentStream = 1000
+)
 
 var (
 	workloadSeed     = flag.Uint64("seed", 0, "seed of the later \"cairn load\", which selects the merchants")
@@ -49,7 +53,7 @@ func newWorkload(b *testing.B) *loadgen.Synthetic {
 	accounts, err := target.ListAccounts(b.Context())
 	require.NoError(b, err)
 	profile := loadgen.DefaultProfile()
-	profile.Seed, profile.Stream, profile.Rate, profile.Duration = *workloadSeed, 1, 1, time.Second
+	profile.Seed, profile.Stream, profile.Rate, profile.Duration = *workloadSeed, pastPaymentStream, 1, time.Second
 	workload, err := loadgen.NewSynthetic(profile, accounts)
 	require.NoError(b, err)
 	return workload
