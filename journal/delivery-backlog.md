@@ -113,4 +113,20 @@ All **measured** in virtual time; the runs are deterministic. Each drain is the 
 The first four changes were measured only together. They raised the retries of the Zipf drain from 517 to 895: after the outage every recipient still counted as stopped, so the restarted pass
 left gaps and a second one followed. The first restart now forgets that. A stopped merchant then slowed the drain from 1.1 to 2.4 s, which the fifth change undid.
 
-What remains of the worst seeds is up to 2 s until a retry expires among acknowledged ones, and 1 s until the newest batches count as lost.
+Another 12,000 seeds, which the work had not used, took at most 3.98 s. What remains of the worst seeds is up to 2 s until a retry expires among acknowledged ones, and 1 s until the newest batches count as lost.
+
+## The cost without retries
+
+In a profile at 9,000 payments/s, the package took 3.2% of the validators' CPU time, and the index was 1.7%. It now makes one map operation for a new message, allocates
+each batch's list once and remembers the last batch found. A selection is allocated once too. The count of queued messages was a sum over all lost batches, after every batch,
+so its cost grew with an outage. It is now kept up to date.
+
+| **Measured** on a busy machine, all changes together | Before | After |
+|---|---|---|
+| `BenchmarkBacklog`, ns per message, alternating | 386, 379, 303 | 305, 250, 310 |
+| Its allocations per 1,000 messages | 78 KB in 13 | 25 KB in 2 |
+| `HandleBatch`, share of CPU time; one profile each, with other commits between them | 1.7% | 1.1% |
+| `Select`, share of allocated bytes; likewise | 1.1% | 0.3% |
+
+Nodes with held delivery had once used 12% more CPU time than an earlier version, and we suspected the retries. But a holding node sends none, and the whole package takes about 2% of its
+time (one profile). We did not find the cause.

@@ -42,10 +42,12 @@ type pendingBatch struct {
 // stream is the traffic to one destination partition.
 type stream struct {
 	// batches is in height order. Each has a message without an ack.
-	batches            []*pendingBatch
+	batches []*pendingBatch
+	// foundIndex is the latest result of findBatch. Consecutive messages and acks mostly share their batch.
+	foundIndex         int
 	lastAckTime        time.Time
 	highestAckedHeight protocol.BatchHeight
-	// progress describes the acks since TakeProgress.
+	// progress describes the acks since TakeProgress, and the current queue.
 	progress Progress
 	// recentAckedCount is about the number of messages acknowledged in the last retry interval,
 	// plus minRetryWeight for each retry among them.
@@ -67,18 +69,19 @@ type Progress struct {
 func (s *Service) TakeProgress(destination protocol.PartitionID) Progress {
 	stream := &s.backlog.streams[destination]
 	progress := stream.progress
-	stream.progress = Progress{}
-	first, _ := stream.findBatch(stream.highestAckedHeight + 1)
-	for _, batch := range stream.batches[first:] {
-		progress.QueuedCount += batch.pendingCount
-	}
+	stream.progress = Progress{QueuedCount: progress.QueuedCount}
 	return progress
 }
 
+// findBatch returns the index that the batch at height has, or would have.
 func (s *stream) findBatch(height protocol.BatchHeight) (index int, found bool) {
-	return slices.BinarySearchFunc(s.batches, height, func(batch *pendingBatch, height protocol.BatchHeight) int {
+	if s.foundIndex < len(s.batches) && s.batches[s.foundIndex].height == height {
+		return s.foundIndex, true
+	}
+	s.foundIndex, found = slices.BinarySearchFunc(s.batches, height, func(batch *pendingBatch, height protocol.BatchHeight) int {
 		return cmp.Compare(batch.height, height)
 	})
+	return s.foundIndex, found
 }
 
 // countBatchesUntil returns the number of batches that are not newer than deadline.
@@ -87,18 +90,23 @@ func (s *stream) countBatchesUntil(deadline time.Time) int {
 	return sort.Search(len(s.batches), func(index int) bool { return s.batches[index].timestamp > timestamp })
 }
 
-func (s *Service) addPendingMessage(identity protocol.Ack, height protocol.BatchHeight, timestamp protocol.Timestamp) {
-	if s.isPending(identity) {
+// addPendingMessage ignores a message that is pending already. expectedCount is the number of messages in its pendingBatch, or 0.
+func (s *Service) addPendingMessage(identity protocol.Ack, height protocol.BatchHeight, timestamp protocol.Timestamp, expectedCount int) {
+	previousCount := len(s.backlog.messages)
+	if s.backlog.messages[identity] = (pendingMessage{height: height}); len(s.backlog.messages) == previousCount {
 		return
 	}
-	s.backlog.messages[identity] = pendingMessage{height: height}
 	stream := &s.backlog.streams[s.network.PartitionOf(identity.Recipient)]
 	index, found := stream.findBatch(height)
 	if !found {
-		stream.batches = slices.Insert(stream.batches, index, &pendingBatch{height: height, timestamp: timestamp})
+		added := &pendingBatch{height: height, timestamp: timestamp, identities: make([]protocol.Ack, 0, expectedCount)}
+		stream.batches = slices.Insert(stream.batches, index, added)
 	}
 	batch := stream.batches[index]
 	batch.identities, batch.pendingCount = append(batch.identities, identity), batch.pendingCount+1
+	if height > stream.highestAckedHeight {
+		stream.progress.QueuedCount++
+	}
 }
 
 func (s *Service) isPending(identity protocol.Ack) bool {
@@ -123,8 +131,11 @@ func (s *Service) removeAckedMessages(ack protocol.Ack, now time.Time) {
 			return
 		}
 		delete(s.backlog.messages, ack)
-		stream.highestAckedHeight = max(stream.highestAckedHeight, message.height)
 		index, _ := stream.findBatch(message.height)
+		for passed := index; passed >= 0 && stream.batches[passed].height > stream.highestAckedHeight; passed-- {
+			stream.progress.QueuedCount -= stream.batches[passed].pendingCount
+		}
+		stream.highestAckedHeight = max(stream.highestAckedHeight, message.height)
 		if delay := s.tip.Header.Timestamp.Sub(stream.batches[index].timestamp); stream.progress.AckedCount == 0 || delay < stream.progress.Delay {
 			stream.progress.Delay = delay
 		}
@@ -147,7 +158,7 @@ func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {
 	}
 	for _, bundle := range batch.Summary.Bundles {
 		for index := range bundle.Messages {
-			s.addPendingMessage(identifyMessage(&bundle.Messages[index]), header.Height, header.Timestamp)
+			s.addPendingMessage(identifyMessage(&bundle.Messages[index]), header.Height, header.Timestamp, len(bundle.Messages))
 		}
 	}
 	const shrinkFactor = 16
@@ -181,7 +192,7 @@ func (s *Service) readOutboxes() {
 			continue
 		}
 		for _, entry := range entries {
-			s.addPendingMessage(identifyMessage(&entry.Message), entry.BatchHeight, entry.Timestamp)
+			s.addPendingMessage(identifyMessage(&entry.Message), entry.BatchHeight, entry.Timestamp, 0)
 		}
 	}
 }

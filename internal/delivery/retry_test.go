@@ -174,3 +174,21 @@ func TestStoppedRecipientDoesNotSlowTheDrainOfItsBatches(t *testing.T) {
 	}
 	require.LessOrEqual(t, measureDrain(true), measureDrain(false)+withoutRetry)
 }
+
+func TestQueuedCountLeavesOutMessagesOlderThanAnAcknowledgedOne(t *testing.T) {
+	c := newCluster(t)
+	source, stopped := c.source.services[0], c.destination.addChains(1)[0]
+	c.destination.stoppedChains[stopped] = true
+	c.certifyPayments(3, c.source.addChains(2), stopped)
+	require.Equal(t, 6, source.TakeProgress(c.destination.id).QueuedCount)
+
+	c.source.submitTransfer(c.source.addChains(1)[0], stopped, c.destination.addChains(1)[0])
+	c.RunFor(withoutRetry)
+	require.Zero(t, source.TakeProgress(c.destination.id).QueuedCount)
+	c.certifyPayments(2, c.source.addChains(1), stopped)
+	require.Equal(t, 2, source.TakeProgress(c.destination.id).QueuedCount)
+
+	clear(c.destination.stoppedChains)
+	c.requireDelivered(10, withRetries)
+	require.Zero(t, source.TakeProgress(c.destination.id).QueuedCount)
+}

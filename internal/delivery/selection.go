@@ -46,12 +46,29 @@ func computeMaxProofCount(partitionCount int, round protocol.Round) int {
 	return min(max(countPerSource*partitionCount, 128), protocol.MaxEvidenceDeliveries)
 }
 
+// newSelection returns an empty Selection with capacity for about maxItems items of the unused entries.
+func newSelection(entries []*inboxEntry, maxItems int) *Selection {
+	messageCount, ackCount := 0, 0
+	for _, entry := range entries {
+		if messageCount+ackCount >= maxItems {
+			break
+		}
+		if entry.usedAt.IsZero() {
+			messageCount, ackCount = messageCount+len(entry.content.Messages), ackCount+len(entry.content.Acks)
+		}
+	}
+	return &Selection{
+		Messages: slices.Grow([]protocol.Message(nil), messageCount), Acks: slices.Grow([]protocol.Ack(nil), ackCount),
+		omitted: map[protocol.Hash]*protocol.Certificate{},
+	}
+}
+
 // Select returns about maxItems messages and acks, oldest first, without
 // messages for the chains that skip reports. They stay in the inbox until
 // ConfirmSelection.
 func (s *Service) Select(round protocol.Round, maxItems int, skip func(protocol.ChainID) bool) *Selection {
 	expiry := s.config.Loop.Now().Add(-s.config.Options.Retention)
-	selection := &Selection{omitted: map[protocol.Hash]*protocol.Certificate{}}
+	selection := newSelection(s.inbox.entries, maxItems)
 	s.latestSelection = selection
 	next := s.describeNextBatch()
 	positions := map[channelID]channelPosition{}

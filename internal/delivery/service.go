@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -78,7 +77,9 @@ func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 	s.tip = batch.Certificate
 	s.updateBacklog(batch)
 	expiry := s.tip.Header.Timestamp.Add(-s.config.Options.Retention)
-	s.recent = slices.DeleteFunc(s.recent, func(old sourceBatch) bool { return old.certificate.Header.Timestamp < expiry })
+	for len(s.recent) > 0 && s.recent[0].certificate.Header.Timestamp < expiry {
+		s.recent[0], s.recent = sourceBatch{}, s.recent[1:]
+	}
 	for partition := range s.routes {
 		s.updateReceiver(protocol.PartitionID(partition))
 	}
