@@ -97,3 +97,13 @@ func TestLimiterDelaysOnlyRunnersThatAreNotUrgent(t *testing.T) {
 		require.Empty(t, limiter)
 	})
 }
+
+func TestOffloadedWorkCanRunInParallelAfterStop(t *testing.T) {
+	limiter := NewLimiter(4)
+	runner := NewRunner(limiter)
+	runner.Stop()
+	var callCount atomic.Int64
+	runner.RunParallel(8, func(int) { callCount.Add(1) })
+	require.EqualValues(t, 8, callCount.Load())
+	require.Empty(t, limiter)
+}

@@ -13,7 +13,9 @@ type Runner struct {
 	queue   []func()
 	wakeup  chan struct{}
 	stopped atomic.Bool
-	// active counts the loop's goroutine and the offloaded work.
+	// idleHelpers passes work to a goroutine that has finished its previous work.
+	idleHelpers chan func()
+	// active counts the loop's goroutine and the helpers.
 	active sync.WaitGroup
 
 	busyNanoseconds atomic.Int64
@@ -23,7 +25,7 @@ type Runner struct {
 
 // NewRunner starts a loop. The caller must call Stop.
 func NewRunner(limiter Limiter) *Runner {
-	r := &Runner{limiter: limiter, wakeup: make(chan struct{}, 1)}
+	r := &Runner{limiter: limiter, wakeup: make(chan struct{}, 1), idleHelpers: make(chan func())}
 	r.active.Go(r.runTasks)
 	return r
 }
@@ -34,6 +36,7 @@ func (r *Runner) Stop() {
 	r.mutex.Lock()
 	if !r.stopped.Swap(true) {
 		close(r.wakeup)
+		close(r.idleHelpers)
 	}
 	r.mutex.Unlock()
 	r.active.Wait()
@@ -79,14 +82,31 @@ func (r *Runner) Schedule(delay time.Duration, task func()) (cancel func()) {
 
 // Offload implements Loop.
 func (r *Runner) Offload(work, done func()) {
+	r.startWork(func() {
+		work()
+		r.Post(done)
+	})
+}
+
+// startWork runs work on a helper goroutine, or reports false if the loop has stopped.
+// It reuses helpers, because a new one would have to grow its stack.
+func (r *Runner) startWork(work func()) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.stopped.Load() {
+	if r.stopped.Load() {
+		return false
+	}
+	select {
+	case r.idleHelpers <- work:
+	default:
 		r.active.Go(func() {
 			work()
-			r.Post(done)
+			for next := range r.idleHelpers {
+				next()
+			}
 		})
 	}
+	return true
 }
 
 // RunParallel implements Loop. The caller takes part, and waits only for calls
@@ -111,7 +131,9 @@ func (r *Runner) RunParallel(count int, work func(index int)) {
 	callerHasSlot := r.limiter.acquireSlot(!isUrgent)
 	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
 		if hasSlot := r.limiter.acquireSlot(false); hasSlot || isUrgent {
-			go claimWork(hasSlot)
+			if !r.startWork(func() { claimWork(hasSlot) }) {
+				claimWork(hasSlot)
+			}
 		}
 	}
 	claimWork(callerHasSlot)
