@@ -46,9 +46,10 @@ func newTraceModel(t *rapid.T) *traceModel {
 
 func (m *traceModel) execute(id protocol.ChainID, messages []protocol.Message, requests []chain.Request) {
 	m.context.BatchHeight++
-	execution, err := m.chains[id].Execute(&m.context, messages, requests)
+	draft := chain.NewDraft(m.chains[id])
+	_, err := draft.BuildBlock(&m.context, messages, requests)
 	require.NoError(m.t, err)
-	m.chains[id] = execution.Chain
+	m.chains[id] = draft.Chain()
 }
 
 func (m *traceModel) sendPayment(leg protocol.Leg) *cairnv1.CreditQuery {
@@ -79,8 +80,9 @@ func (m *traceModel) deliverMessages(sender, recipient protocol.ChainID, limit i
 	m.execute(recipient, messages, nil)
 	if acknowledge {
 		ack := protocol.Ack{Sender: sender, Recipient: recipient, Sequence: channel.Received + protocol.Sequence(len(messages))}
-		m.chains[sender], err = m.chains[sender].ApplyAcks([]protocol.Ack{ack})
-		require.NoError(m.t, err)
+		draft := chain.NewDraft(m.chains[sender])
+		require.NoError(m.t, draft.ApplyAcks([]protocol.Ack{ack}))
+		m.chains[sender] = draft.Chain()
 	}
 }
 

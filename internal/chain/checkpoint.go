@@ -4,19 +4,18 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// Checkpoint returns the next checkpoint block of c and the version after it. It
-// drops the outcomes that are past their retention, and may move recent channels. Pending
+// BuildCheckpoint returns the next checkpoint block and advances d past it. It drops
+// the outcomes that are past their retention, and may move recent channels. Pending
 // messages never prevent a checkpoint (P4): the outbox becomes its unfinished record.
-func (c *Chain) Checkpoint(context *Context) (*Chain, *protocol.Block, error) {
-	next := new(*c)
-	e := acquireExecutor(c, context)
+func (d *Draft) BuildCheckpoint(context *Context) (*protocol.Block, error) {
+	e := d.acquireExecutor(context)
 	defer e.release()
-	block, err := e.prepareCheckpoint(next)
+	block, err := e.prepareCheckpoint(&d.chain)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	next.advanceHeight(context.BatchHeight, block.ComputeHash())
-	return next, &block, nil
+	d.chain.advanceHeight(context.BatchHeight, block.ComputeHash())
+	return &block, nil
 }
 
 // verifyCheckpoint advances c, a new copy of a chain, past a checkpoint block.

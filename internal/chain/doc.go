@@ -1,8 +1,8 @@
 // Package chain owns the ledger rules of a single chain: execution of messages
 // and operations, the outbox, checkpoints, and the snapshot format.
 //
-// A *Chain is an immutable version. A leader derives the next version with
-// Execute or Checkpoint. Every other node derives it with VerifyBlock, which
+// A *Chain is an immutable version. A Draft derives the next ones. A leader uses
+// BuildBlock and BuildCheckpoint. Every other node uses VerifyBlock, which
 // runs the same rules on the block's inputs and compares the result. ApplyAcks
 // shortens the outbox without a block. Export, DecodeHead and Restore move a
 // checkpointed version through a store or a peer. A ledger keeps versions as Packed.

@@ -34,10 +34,8 @@ type Effects struct {
 	Authorizations []Request
 }
 
-// Execution is the result of Execute.
+// Execution is the result of BuildBlock.
 type Execution struct {
-	// Chain is the version after Block, or the same version if Block is nil.
-	Chain *Chain
 	// Block is nil if no input was applied. It aliases the inputs' byte slices.
 	Block *protocol.Block
 	// BlockBytes is an upper bound on the encoded size of Block.
@@ -45,29 +43,28 @@ type Execution struct {
 	Effects
 }
 
-// Execute builds the next block from messages and then requests, each in the
-// given order. Request.Key is the key that the signature was verified against.
+// BuildBlock builds the next block from messages and then requests, each in the given
+// order, and advances d past it. Request.Key is the key that the signature was verified against.
 //
 // It skips every input that cannot apply now: a message that is not the next of
 // its channel (a duplicate emits the ack again); an operation that is invalid,
 // has executed, is outside its ID's time window or needs another key; and
 // whatever exceeds the block limits.
-func (c *Chain) Execute(context *Context, messages []protocol.Message, requests []Request) (Execution, error) {
-	e := acquireExecutor(c, context)
+func (d *Draft) BuildBlock(context *Context, messages []protocol.Message, requests []Request) (Execution, error) {
+	c, e := &d.chain, d.acquireExecutor(context)
 	defer e.release()
 	if err := e.applyInputs(messages, requests); err != nil {
 		return Execution{}, err
 	}
-	execution := Execution{Chain: c}
+	var execution Execution
 	e.appendEffects(&execution.Effects)
 	if len(e.consumed)+len(e.executed) == 0 {
 		return execution, nil
 	}
-	next := new(*c)
-	if err := e.writeNextState(next); err != nil {
+	if err := e.writeNextState(c); err != nil {
 		return Execution{}, err
 	}
-	block := c.newBlock(next.ComputeStateHash())
+	block := c.newBlock(c.ComputeStateHash())
 	block.Consumed = slices.Grow(block.Consumed, len(e.consumed))
 	for _, message := range e.consumed {
 		block.Consumed = append(block.Consumed, *message)
@@ -77,17 +74,17 @@ func (c *Chain) Execute(context *Context, messages []protocol.Message, requests 
 		block.Operations = append(block.Operations, protocol.ExecutedOperation{Operation: *e.executed[i].Operation, Result: result})
 	}
 	block.Outgoing = append(block.Outgoing, e.outgoing...)
-	if err := e.finishBlock(next, block.ComputeHash()); err != nil {
+	if err := e.finishBlock(c, block.ComputeHash()); err != nil {
 		return Execution{}, err
 	}
-	execution.Chain, execution.Block, execution.BlockBytes = next, &block, e.usedBytes
+	execution.Block, execution.BlockBytes = &block, e.usedBytes
 	return execution, nil
 }
 
 // VerifyBlock re-executes an ordinary or checkpoint block, whose hash the caller
 // has computed, and advances d past it. On success it appends to effects, which may
-// be nil. The error wraps ErrBlockMismatch if Execute or Checkpoint would not build
-// exactly this block.
+// be nil. The error wraps ErrBlockMismatch if BuildBlock or BuildCheckpoint would not
+// build exactly this block.
 func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash protocol.Hash, effects *Effects) error {
 	c := &d.chain
 	if err := c.checkParent(block); err != nil {

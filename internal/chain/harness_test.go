@@ -101,9 +101,10 @@ func (l *testLedger) newTransfer(payer protocol.ChainID, legs ...protocol.Leg) R
 func (l *testLedger) executeBlock(id protocol.ChainID, messages []protocol.Message, requests ...Request) Execution {
 	c := l.getChain(id)
 	l.context.BatchHeight++
-	execution, err := c.leader.Execute(&l.context, messages, requests)
+	draft := NewDraft(c.leader)
+	execution, err := draft.BuildBlock(&l.context, messages, requests)
 	require.NoError(l.t, err)
-	if c.leader = execution.Chain; execution.Block == nil {
+	if c.leader = draft.Chain(); execution.Block == nil {
 		return execution
 	}
 	require.LessOrEqual(l.t, len(codec.Encode(execution.Block)), execution.BlockBytes)
@@ -123,9 +124,9 @@ func (l *testLedger) executeOperation(operation protocol.Operation) Execution {
 func (l *testLedger) verifyBlock(c *testChain, block *protocol.Block) (effects Effects) {
 	decoded, err := codec.Decode[protocol.Block](codec.Encode(block))
 	require.NoError(l.t, err)
-	draft := Draft{chain: *c.voter}
+	draft := NewDraft(c.voter)
 	require.NoError(l.t, draft.VerifyBlock(&l.context, decoded, decoded.ComputeHash(), &effects))
-	c.voter, l.blocks = &draft.chain, append(l.blocks, decoded)
+	c.voter, l.blocks = draft.Chain(), append(l.blocks, decoded)
 	c.run.blocks, c.run.contexts = append(c.run.blocks, decoded), append(c.run.contexts, l.context)
 	return effects
 }
@@ -134,9 +135,9 @@ func (l *testLedger) applyAck(ack protocol.Ack) {
 	c := l.getChain(ack.Sender)
 	c.run.acks = append(c.run.acks, ack)
 	for _, version := range []**Chain{&c.leader, &c.voter} {
-		var err error
-		*version, err = (*version).ApplyAcks([]protocol.Ack{ack})
-		require.NoError(l.t, err)
+		draft := NewDraft(*version)
+		require.NoError(l.t, draft.ApplyAcks([]protocol.Ack{ack}))
+		*version = draft.Chain()
 	}
 }
 
@@ -144,8 +145,10 @@ func (l *testLedger) checkpointAndRestore(id protocol.ChainID) {
 	l.requireReplayMatchesLeader(id)
 	c := l.getChain(id)
 	l.context.BatchHeight++
-	next, block, err := c.leader.Checkpoint(&l.context)
+	draft := NewDraft(c.leader)
+	block, err := draft.BuildCheckpoint(&l.context)
 	require.NoError(l.t, err)
+	next := draft.Chain()
 	l.verifyBlock(c, block)
 	snapshot, err := c.voter.Export(block, c.saved)
 	require.NoError(l.t, err)

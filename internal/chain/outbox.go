@@ -9,23 +9,7 @@ import (
 // OutboxCount returns the number of sent messages that have no ack yet.
 func (c *Chain) OutboxCount() uint64 { return c.roots[MapOutbox].Count() }
 
-// ApplyAcks returns a version without the outbox entries that acks cover, or c
-// itself if there are none. It ignores acks for other senders.
-func (c *Chain) ApplyAcks(acks []protocol.Ack) (*Chain, error) {
-	if len(acks) == 0 {
-		return c, nil
-	}
-	next := &Draft{chain: *c}
-	if err := next.ApplyAcks(acks); err != nil {
-		return nil, err
-	}
-	if next.chain.OutboxCount() == c.OutboxCount() {
-		return c, nil
-	}
-	return &next.chain, nil
-}
-
-// ApplyAcks is Chain.ApplyAcks in place.
+// ApplyAcks removes the outbox entries that acks cover. It ignores acks for other senders.
 func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
 	if len(acks) == 0 {
 		return nil

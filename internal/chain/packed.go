@@ -158,7 +158,7 @@ func (p *Packed) Prefetch() (sum byte) {
 	return sum
 }
 
-// Draft is a modifiable chain. A voter applies a batch to many chains through one
+// Draft is a modifiable chain. A node applies a batch to many chains through one
 // Draft, and so allocates no intermediate versions. After an error, only Load is valid.
 type Draft struct {
 	chain Chain
@@ -168,6 +168,9 @@ type Draft struct {
 	// pageBuffer holds the new root pages of a small chain, until Pack copies them.
 	pageBuffer []byte
 }
+
+// NewDraft returns a Draft that starts at version c.
+func NewDraft(c *Chain) *Draft { return &Draft{chain: *c} }
 
 // Load makes d the version p, which must not be zero.
 func (d *Draft) Load(p *Packed, source PageSource) {
@@ -199,5 +202,5 @@ func (d *Draft) acquireExecutor(context *Context) *executor {
 	return e
 }
 
-// CheckAck is Chain.CheckAck.
-func (d *Draft) CheckAck(ack protocol.Ack) error { return d.chain.CheckAck(ack) }
+// Chain returns the present version of d, which is valid until d changes.
+func (d *Draft) Chain() *Chain { return &d.chain }

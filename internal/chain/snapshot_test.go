@@ -134,7 +134,7 @@ func FuzzVerifyBlock(f *testing.F) {
 	previous, leg := l.getChain(relayChain).voter, protocol.Leg{Recipient: merchantChain, HasVia: true, Via: relayChain, Amount: 5}
 	credits := l.executeBlock(payerChain, nil, l.newTransfer(payerChain, leg)).Block.Outgoing
 	valid := codec.Encode(l.executeBlock(relayChain, credits, l.newTransfer(relayChain, leg)).Block)
-	_, checkpoint, err := previous.Checkpoint(&l.context)
+	checkpoint, err := NewDraft(previous).BuildCheckpoint(&l.context)
 	require.NoError(f, err)
 	for _, encoded := range [][]byte{valid, codec.Encode(checkpoint)} {
 		for offset := range encoded {
@@ -147,12 +147,12 @@ func FuzzVerifyBlock(f *testing.F) {
 			return
 		}
 		var effects Effects
-		draft := Draft{chain: *previous}
+		draft := NewDraft(previous)
 		if err := draft.VerifyBlock(&l.context, block, block.ComputeHash(), &effects); err != nil {
 			require.ErrorIs(t, err, ErrBlockMismatch)
 			return
 		}
-		built, err := previous.Execute(&l.context, block.Consumed, effects.Authorizations)
+		built, err := NewDraft(previous).BuildBlock(&l.context, block.Consumed, effects.Authorizations)
 		require.NoError(t, err)
 		require.Equal(t, codec.Encode(cmp.Or(built.Block, checkpoint)), data)
 	})

@@ -242,12 +242,17 @@ func (p *partition) certifyBatch(change *protocol.EpochChange) {
 	}
 }
 
+// editChain returns a draft whose changes apply to a new version in p.chains.
+func (p *partition) editChain(id protocol.ChainID) *chain.Draft {
+	draft := chain.NewDraft(p.chains[id])
+	p.chains[id] = draft.Chain()
+	return draft
+}
+
 func (p *partition) executeSelection(selection *delivery.Selection, context *chain.Context) *protocol.Body {
 	body := &protocol.Body{IncomingAcks: selection.Acks}
 	for _, ack := range selection.Acks {
-		version, err := p.chains[ack.Sender].ApplyAcks([]protocol.Ack{ack})
-		require.NoError(p.cluster.t, err)
-		p.chains[ack.Sender] = version
+		require.NoError(p.cluster.t, p.editChain(ack.Sender).ApplyAcks([]protocol.Ack{ack}))
 	}
 	messages := map[protocol.ChainID][]protocol.Message{}
 	for id := range p.requests {
@@ -257,9 +262,9 @@ func (p *partition) executeSelection(selection *delivery.Selection, context *cha
 		messages[message.Recipient] = append(messages[message.Recipient], message)
 	}
 	for _, id := range slices.Sorted(maps.Keys(messages)) {
-		execution, err := p.chains[id].Execute(context, messages[id], p.requests[id])
+		execution, err := p.editChain(id).BuildBlock(context, messages[id], p.requests[id])
 		require.NoError(p.cluster.t, err)
-		p.chains[id], body.EmittedAcks = execution.Chain, append(body.EmittedAcks, execution.Acks...)
+		body.EmittedAcks = append(body.EmittedAcks, execution.Acks...)
 		if execution.Block != nil {
 			body.Blocks = append(body.Blocks, *execution.Block)
 		}
@@ -267,9 +272,10 @@ func (p *partition) executeSelection(selection *delivery.Selection, context *cha
 	clear(p.requests)
 	if p.isCheckpointDue {
 		for _, id := range slices.Sorted(maps.Keys(p.chains)) {
-			version, block, err := p.chains[id].Checkpoint(context)
+			draft := chain.NewDraft(p.chains[id])
+			block, err := draft.BuildCheckpoint(context)
 			require.NoError(p.cluster.t, err)
-			p.recordCheckpoint(version, block)
+			p.recordCheckpoint(draft.Chain(), block)
 		}
 	}
 	return body

@@ -106,10 +106,12 @@ func (s *testState) addSavepoint(legCount int, ids ...protocol.ChainID) {
 	var entries merkle.Batch
 	for _, id := range ids {
 		previous, _ := s.loadChain(store, id)
-		execution, err := previous.Execute(context, nil, s.buildRequests(id, legCount, header.Timestamp))
+		draft := chain.NewDraft(previous)
+		_, err := draft.BuildBlock(context, nil, s.buildRequests(id, legCount, header.Timestamp))
 		require.NoError(s.t, err)
-		next, block, err := execution.Chain.Checkpoint(context)
+		block, err := draft.BuildCheckpoint(context)
 		require.NoError(s.t, err)
+		next := draft.Chain()
 		require.Equal(s.t, previous.OutboxCount()+uint64(legCount), next.OutboxCount())
 		snapshot, err := next.Export(block, previous)
 		require.NoError(s.t, err)

@@ -30,11 +30,12 @@ type Input struct {
 
 // chainInput is the part of an Input that can become one chain's block.
 type chainInput struct {
-	messages []protocol.Message
-	requests []chain.Request
-	result   chain.Execution
-	// version is the chain after the steps so far, or nil if it is not running.
-	version *chain.Chain
+	messages        []protocol.Message
+	requests        []chain.Request
+	isCheckpointDue bool
+	// isBuilt reports that the change holds the result of the fields above.
+	isBuilt bool
+	result  chain.Execution
 }
 
 // Build returns the batch at NextHeight with as much of input as can apply and
@@ -47,42 +48,51 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context}
 	due := l.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
 	changes, inputs := splitInput(&input, due)
-	l.runChanges(changes, func(index int) {
-		c, offered := &changes[index], &inputs[index]
-		if !l.prepareChange(c) {
-			return
+	drafts := make([]chain.Draft, countTasks(len(changes)))
+	buildChange := func(index int) {
+		if c, draft := &changes[index], &drafts[index/changesPerTask]; !inputs[index].isBuilt && l.prepareChange(c) {
+			draft.Load(&c.worker.current, l.pages)
+			c.err = c.buildEffects(context, draft, &inputs[index])
 		}
-		current := c.worker.current.Unpack(l.pages)
-		acknowledged, err := current.ApplyAcks(c.incomingAcks)
-		if acknowledged == current {
-			c.incomingAcks = nil // They would only cause another checkpoint.
+	}
+	if l.runChanges(changes, buildChange); l.removeExcessInputs(inputs) {
+		l.runChanges(changes, buildChange)
+	}
+	execution.Authorizations = make([]chain.Request, 0, len(input.Operations))
+	for index := range changes {
+		if !changes[index].next.IsZero() {
+			execution.Authorizations = append(execution.Authorizations, inputs[index].result.Authorizations...)
 		}
-		if err == nil && len(offered.messages)+len(offered.requests) > 0 {
-			offered.result, err = acknowledged.Execute(context, offered.messages, offered.requests)
-		}
-		if c.err = err; err == nil {
-			offered.version = acknowledged
-		}
-	})
-	execution.Authorizations = l.admitBlocks(changes, inputs)
-	l.runChanges(changes, func(index int) {
-		c, version := &changes[index], inputs[index].version
-		if version == nil {
-			return
-		}
-		if _, isDue := slices.BinarySearch(due, c.id); isDue && (c.block != nil || c.worker.exists()) {
-			if version, c.checkpoint, c.err = version.Checkpoint(context); c.err != nil {
-				return
-			}
-			c.checkpointHash = new(version.BlockHash())
-		}
-		c.next = version.Pack()
-	})
+	}
 	execution.changes = slices.DeleteFunc(changes, func(c change) bool {
 		return c.next.IsZero() || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
 	})
 	execution.assembleBody()
 	return execution, l.computeRoots(execution)
+}
+
+// buildEffects applies the incoming acks and then input to draft, and completes c with the results.
+func (c *change) buildEffects(context *chain.Context, draft *chain.Draft, input *chainInput) (err error) {
+	if err := draft.ApplyAcks(c.incomingAcks); err != nil {
+		return err
+	}
+	if draft.Chain().OutboxCount() == c.worker.current.OutboxCount() {
+		c.incomingAcks = nil // They would only cause another checkpoint.
+	}
+	if len(input.messages)+len(input.requests) > 0 {
+		if input.result, err = draft.BuildBlock(context, input.messages, input.requests); err != nil {
+			return err
+		}
+	}
+	c.block, c.emittedAcks, c.checkpoint = input.result.Block, input.result.Acks, nil
+	if input.isCheckpointDue && (c.block != nil || c.worker.exists()) {
+		if c.checkpoint, err = draft.BuildCheckpoint(context); err != nil {
+			return err
+		}
+		c.checkpointHash = new(draft.Chain().BlockHash())
+	}
+	c.next, input.isBuilt = draft.Pack(), true
+	return nil
 }
 
 // splitInput returns, in chain order, a change and its inputs for each chain
@@ -102,36 +112,45 @@ func splitInput(input *Input, due []protocol.ChainID) ([]change, []chainInput) {
 		if input.Skip != nil && input.Skip(id) {
 			offered = chainInput{}
 		}
-		checkpoints.takeItems(id)
+		offered.isCheckpointDue = len(checkpoints.takeItems(id)) > 0
 		changes, inputs = append(changes, change{id: id, incomingAcks: acks.takeItems(id)}), append(inputs, offered)
 	}
 	return changes, inputs
 }
 
-// admitBlocks moves blocks and emitted acks from inputs to changes while they fit
-// the batch, and returns their authorizations. The first chain varies with the
-// height, so that a sustained overload starves no range of IDs.
-func (l *Ledger) admitBlocks(changes []change, inputs []chainInput) (authorizations []chain.Request) {
+// removeExcessInputs empties each input whose block and emitted acks do not fit the batch,
+// and reports whether there was one. The first chain varies with the height, so that a
+// sustained overload starves no range of IDs.
+func (l *Ledger) removeExcessInputs(inputs []chainInput) (hasRemoved bool) {
 	const rotationMultiplier = 0x9e3779b1
 	usedBytes, limitBytes := 0, min(l.config.MaxBatchBytes, maxBlocksBytes)
-	for step := range uint64(len(changes)) {
-		index := (uint64(uint32(l.height)*rotationMultiplier) + step) % uint64(len(changes))
-		c, result := &changes[index], &inputs[index].result
-		size := result.BlockBytes + len(result.Acks)*ackBytes
-		if inputs[index].version == nil || size == 0 || usedBytes > 0 && usedBytes+size > limitBytes {
-			continue
+	for step := range uint64(len(inputs)) {
+		input := &inputs[(uint64(uint32(l.height)*rotationMultiplier)+step)%uint64(len(inputs))]
+		size := input.result.BlockBytes + len(input.result.Acks)*ackBytes
+		switch {
+		case !input.isBuilt || size == 0:
+		case usedBytes > 0 && usedBytes+size > limitBytes:
+			*input, hasRemoved = chainInput{isCheckpointDue: input.isCheckpointDue}, true
+		default:
+			usedBytes += size
 		}
-		usedBytes += size
-		inputs[index].version, c.block, c.emittedAcks = result.Chain, result.Block, result.Acks
-		authorizations = append(authorizations, result.Authorizations...)
 	}
-	return authorizations
+	return hasRemoved
 }
 
 // assembleBody fills Body and Summary from the changes.
 func (e *Execution) assembleBody() {
 	body := e.Body
-	body.Blocks = make([]protocol.Block, 0, len(e.changes))
+	var blockCount, checkpointCount int
+	for i := range e.changes {
+		if e.changes[i].block != nil {
+			blockCount++
+		}
+		if e.changes[i].checkpoint != nil {
+			checkpointCount++
+		}
+	}
+	body.Blocks, body.Checkpoints = slices.Grow(body.Blocks, blockCount), slices.Grow(body.Checkpoints, checkpointCount)
 	for i := range e.changes {
 		c := &e.changes[i]
 		body.IncomingAcks = append(body.IncomingAcks, c.incomingAcks...)

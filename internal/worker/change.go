@@ -135,7 +135,7 @@ func (c *change) verifyEffects(context *chain.Context, draft *chain.Draft, effec
 	for _, ack := range c.emittedAcks {
 		if len(required) > 0 && required[0] == ack {
 			required = required[1:]
-		} else if err := draft.CheckAck(ack); err != nil {
+		} else if err := draft.Chain().CheckAck(ack); err != nil {
 			return err
 		}
 	}

@@ -16,13 +16,27 @@ type Execution struct {
 	Summary      *protocol.Summary
 	ManifestRoot merkle.Ref
 	ReplayFrom   protocol.BatchHeight
-	// Authorizations lists the operations of the executed chains, each with the
-	// key that must have signed it. The key of a committee change is zero.
+	// Authorizations lists the operations of the executed chains, block by block, each with
+	// the key that must have signed it. The key of a committee change is zero.
 	Authorizations []chain.Request
 
 	context  *chain.Context
 	changes  []change // in chain order
 	manifest merkle.Map
+}
+
+// IterateOutcomes yields each element of Authorizations with the outcome that its chain stores.
+func (e *Execution) IterateOutcomes(yield func(*chain.Request, chain.Outcome) bool) {
+	for requests := e.Authorizations; len(requests) > 0; {
+		changeIndex, _ := findChange(e.changes, requests[0].Operation.Chain)
+		block := e.changes[changeIndex].block
+		for i := range block.Operations {
+			if !yield(&requests[i], chain.NewOutcome(block.Operations[i].Result, requests[i].Digest, block.Height, e.context.BatchHeight)) {
+				return
+			}
+		}
+		requests = requests[len(block.Operations):]
+	}
 }
 
 // Execute re-executes the batch at NextHeight and compares every block, emitted
@@ -136,9 +150,21 @@ func (l *Ledger) assignWorkers(changes []change) {
 	for i := range changes {
 		changes[i].worker = l.findWorker(changes[i].id)
 	}
+	prefetchWorkers(changes)
 	for i := range changes {
 		changes[i].worker.current.Prefetch()
 	}
+}
+
+// prefetchWorkers is chain.Packed.Prefetch for the fields that every block reads from its worker.
+//
+//go:noinline
+func prefetchWorkers(changes []change) (sum uint64) {
+	for i := range changes {
+		w := changes[i].worker
+		sum += uint64(w.id) + uint64(w.generation)
+	}
+	return sum
 }
 
 // prepareChange loads the chain of c and reports whether it is running. Parallel tasks call it.
@@ -210,10 +236,9 @@ func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func(
 		if err != nil {
 			continue
 		}
-		var verifier changeVerifier
-		next, err := l.verifyChange(execution.context, c, new(version.Pack()), &verifier)
-		if requests := verifier.effects.Authorizations; err == nil && areAuthorized(requests) {
-			c.next, execution.Authorizations = next, append(execution.Authorizations, requests...)
+		draft, effects := chain.NewDraft(version), &chain.Effects{}
+		if c.verifyEffects(execution.context, draft, effects) == nil && areAuthorized(effects.Authorizations) {
+			c.next, execution.Authorizations = draft.Pack(), append(execution.Authorizations, effects.Authorizations...)
 		}
 	}
 }

@@ -298,7 +298,21 @@ func (n *testNetwork) commitBatch(execution *Execution, batch *protocol.Certifie
 	require.NoError(n.t, n.subject.Commit(execution, batch.Certificate))
 	require.NoError(n.t, n.reference.Commit(n.reference.executeBatch(batch), batch.Certificate))
 	n.reference.loop.runUntilIdle()
+	n.requireStoredOutcomes(execution)
 	n.deliverOutputs(batch.Body)
+}
+
+func (n *testNetwork) requireStoredOutcomes(execution *Execution) {
+	outcomeCount := 0
+	for request, outcome := range execution.IterateOutcomes {
+		sender, err := n.reference.ReadChain(request.Operation.Chain)
+		require.NoError(n.t, err)
+		stored, _, err := sender.FindOutcome(request.Operation.ID)
+		require.NoError(n.t, err)
+		require.Equal(n.t, stored, outcome)
+		outcomeCount++
+	}
+	require.Len(n.t, execution.Authorizations, outcomeCount)
 }
 
 func (n *testNetwork) deliverOutputs(body *protocol.Body) {

@@ -26,14 +26,14 @@ func (s ChainState) String() string {
 // worker is the only path to one chain. A chain in the manifest that has no
 // worker is running, saved, covered by its checkpoint, and has an empty outbox.
 //
-// The fields that every block reads come first.
+// The fields that every block reads come first, where prefetchWorkers expects them.
 type worker struct {
+	id      protocol.ChainID
 	current chain.Packed // zero unless the chain is running and loaded
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
 	// unsavedSince is at most the first batch with an effect after stored, or 0.
 	unsavedSince protocol.BatchHeight
-	id           protocol.ChainID
 	// generation increases when queued saves and repair steps become void.
 	generation   uint32
 	state        ChainState
