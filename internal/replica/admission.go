@@ -44,7 +44,6 @@ func (r *Replica) handleForwardedOperations(from protocol.PublicKey, message *fo
 		}
 		r.admitOperation(&message.operations[index], source, nil)
 	}
-	r.verifyAdmitted()
 }
 
 // admitOperation queues operation for its signature check, unless its result is already known.
@@ -170,10 +169,21 @@ func (r *Replica) checkBacklog(sender *chain.Chain, recipient protocol.ChainID) 
 	return err
 }
 
-// verifyAdmitted checks, as one batch, the signatures that arrived during the previous check.
+// canDeferVerification reports whether the unverified entries can wait for a larger, and so
+// cheaper, signature group. They can while the leader's own proposal lacks its certificate.
+func (r *Replica) canDeferVerification() bool {
+	return r.isProposalOpen() && r.proposer.nextProposer == r.self && r.mempool.countUnverified() <= maxSmallGroupSignatures &&
+		r.config.Loop.Now().Sub(r.proposer.lastProposalTime) < r.options.MaintenanceInterval
+}
+
+// verifyAdmitted checks, as one batch, the signatures that arrived since the previous check began.
 func (r *Replica) verifyAdmitted() {
 	pool := &r.mempool
-	if pool.verifying != nil {
+	if pool.verifying != nil || pool.countUnverified() == 0 {
+		return
+	}
+	pool.checkPrecedesProposal = pool.isCheckDeferred && !r.isProposalOpen()
+	if pool.isCheckDeferred = r.canDeferVerification(); pool.isCheckDeferred {
 		return
 	}
 	entries := r.takeUnverified()
@@ -203,25 +213,31 @@ func (r *Replica) verifyAdmitted() {
 			}
 		}
 		r.forwardOperations(added, r.proposer.nextProposer)
-		r.verifyAdmitted()
 	})
 }
 
-// resolveOperations answers the operations that an applied batch executed.
-func (r *Replica) resolveOperations(authorizations []chain.Request) {
+// resolveOperations answers the operations of execution, which the ledger has committed.
+func (r *Replica) resolveOperations(execution *worker.Execution) {
 	pool, now := &r.mempool, r.config.Loop.Now()
 	if pool.count == 0 {
 		return
 	}
 	verified, previousCount, clientCount, clientDelay := pool.listEntries(), pool.count, 0, time.Duration(0)
-	for _, request := range authorizations {
-		if entry := cmp.Or(pool.entries[request.Digest], pool.unverifiedByDigest[request.Digest]); entry != nil && r.finishIfDecided(entry) {
-			if entry.source == pool.clients {
-				clientCount, clientDelay = clientCount+1, clientDelay+now.Sub(entry.arrivalTime)
-			}
-			if entry.checkTime.After(pool.servedTime) {
-				pool.servedTime = entry.checkTime
-			}
+	for request, outcome := range execution.IterateOutcomes {
+		entry := cmp.Or(pool.entries[request.Digest], pool.unverifiedByDigest[request.Digest])
+		switch {
+		case entry == nil:
+			continue
+		case r.ledger.IsRunning(request.Operation.Chain):
+			pool.finishEntry(entry, Result{Outcome: outcome})
+		case !r.finishIfDecided(entry):
+			continue
+		}
+		if entry.source == pool.clients {
+			clientCount, clientDelay = clientCount+1, clientDelay+now.Sub(entry.arrivalTime)
+		}
+		if entry.checkTime.After(pool.servedTime) {
+			pool.servedTime = entry.checkTime
 		}
 	}
 	if pool.count == previousCount {
@@ -232,7 +248,6 @@ func (r *Replica) resolveOperations(authorizations []chain.Request) {
 	}
 	targetDelay := operationDelayBatches * r.proposer.sizer.getTargetDuration(r.options)
 	pool.limiter.recordCompletions(now, clientCount, clientDelay/time.Duration(max(clientCount, 1)), targetDelay)
-	r.verifyAdmitted()
 }
 
 // finishIfDecided ends an admitted operation that the certified state decides,

@@ -147,7 +147,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 			"messages", len(executed.selection.Messages), "checkpoints", len(batch.Body.Checkpoints), "bytes", len(batch.Summary.Encoded),
 			"pending_operations", r.mempool.count, "duration_ms", r.config.Loop.Now().Sub(r.proposer.lastProposalTime).Milliseconds())
 	}
-	r.resolveOperations(executed.execution.Authorizations)
+	r.resolveOperations(executed.execution)
 	r.delivery.HandleBatch(batch)
 	r.recordDeliveryProgress()
 	r.resolveCheckpointRequests()

@@ -41,7 +41,6 @@ func (r *Replica) sweepMempool() {
 			overdue = append(overdue, entry)
 		}
 	}
-	r.verifyAdmitted()
 	lostCount := min(len(overdue), r.options.MaxBatchOperations)
 	if now.Sub(r.proposer.leaderTime) < r.options.MaintenanceInterval {
 		// A busy leader takes operations in order, so it lacks only those that it has passed over.

@@ -34,6 +34,9 @@ type mempool struct {
 	turn    int
 	// verifying is in the signature check that precedes entries.
 	verifying []*mempoolEntry
+	// isCheckDeferred is set while entries wait for the certificate of the node's proposal.
+	// checkPrecedesProposal is set if verifying holds those, so that the next proposal waits for them.
+	isCheckDeferred, checkPrecedesProposal bool
 	// checkedPeerCount is the number of peers' entries whose check has begun.
 	checkedPeerCount int
 	// unverifiedByDigest lets the copies of an operation, from several nodes, share one check.
@@ -95,6 +98,8 @@ func (m *mempool) addUnverified(entry *mempoolEntry) {
 	entry.source.unverified, m.unverifiedByDigest[entry.Digest] = append(entry.source.unverified, entry), entry
 	m.updateUsage(entry, 1)
 }
+
+func (m *mempool) countUnverified() int { return m.count - len(m.entries) }
 
 // updateUsage counts entry once more if sign is 1, and once less if it is -1.
 func (m *mempool) updateUsage(entry *mempoolEntry, sign int) {

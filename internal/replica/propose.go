@@ -75,6 +75,9 @@ func (r *Replica) proposeIfDue() bool {
 		r.proposer.deadline = due
 		return false
 	}
+	if r.mempool.verifying != nil && r.mempool.checkPrecedesProposal {
+		return false
+	}
 	// The queued messages include the credits that the parent batch sent within this partition.
 	if height := r.follower.applied.Header.Height + 1; r.proposer.drainedHeight < height && r.queue.countBytes() > 0 {
 		r.drainQueue(height)
@@ -93,6 +96,11 @@ func (r *Replica) drainQueue(height protocol.BatchHeight) {
 		r.proposer.drainingHeight = height
 		r.postTask(func() { r.proposer.drainedHeight = height })
 	}
+}
+
+// isProposalOpen reports whether the node has proposed a batch at a height that has no certificate yet.
+func (r *Replica) isProposalOpen() bool {
+	return r.proposer.candidates[protocol.Hash{}] != nil && r.machine.HighestCertificate().Header.Height == r.follower.applied.Header.Height
 }
 
 func (r *Replica) hasWork(now time.Time) bool {
@@ -225,5 +233,4 @@ func (r *Replica) followNextProposer() {
 	}
 	isInProposal := func(entry *mempoolEntry) bool { return proposed[entry.Digest] }
 	r.forwardOperations(slices.DeleteFunc(slices.Clone(r.mempool.listEntries()), isInProposal), next)
-	r.verifyAdmitted() // A node that proposes next takes the operations that it did not relay.
 }

@@ -168,6 +168,7 @@ func (r *Replica) runTask(task func()) {
 	}
 	if r.failure == nil {
 		r.followLeader()
+		r.verifyAdmitted()
 		if r.config.SetUrgent != nil {
 			r.config.SetUrgent(r.proposer.leader == r.self || !r.isParticipating())
 		}

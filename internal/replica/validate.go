@@ -10,13 +10,16 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// Signatures are verified in groups, on several cores. The cost per signature hardly
-// changes between half and three times the small size, or above the large one.
-const smallSignatureGroup, largeSignatureGroup = 64, 384
+// Signatures are verified in groups, on several cores. Up to maxSmallGroupSignatures are split into small
+// groups, which finish sooner. A large group costs a quarter less per signature. See journal/payment-cpu.md.
+const (
+	smallSignatureGroup, largeSignatureGroup = 64, 384
+	maxSmallGroupSignatures                  = 3 * smallSignatureGroup
+)
 
 func countSignatureGroups(signatureCount int) int {
 	size := largeSignatureGroup
-	if signatureCount <= 3*smallSignatureGroup {
+	if signatureCount <= maxSmallGroupSignatures {
 		size = smallSignatureGroup
 	}
 	return (signatureCount + size - 1) / size
