@@ -130,3 +130,29 @@ It now expects exactly those rows too. A model that did not write the change rea
 `TestCreditIsIndirectIfItDependsOnAnotherValidator` failed once on a busy machine, and its error text was lost. A delay of 5 s before its last call made the same assertion fail. One payer made both
 payments, so one channel had a credit and a refund. Once the credit had left the node's index of recent batches, the answer was `OUTCOME_UNKNOWN`, as designed: only the blocks tell the two apart.
 The test was wrong. Each payment now has its own payer, the assertions are unchanged, and it passes with that delay too.
+
+## The cold map of channels
+
+A model that did not write 5514ad8, the commit that adds `ExecuteCertified`, or 41dfc6f read their changes to existing tests. All mutation results are measured.
+
+| Change | Verdict |
+|---|---|
+| `chain/replay_test.go`: replay reads each recent page once, instead of each stored page | As strict. The behavior changed, and the exact count now also forbids reading a cold page. It detects the mutation that does not retain a page. |
+| `chain/packed_test.go`: every other step trusts sequences | The assertions are the same. About half of the steps now take the new path instead of a voter's, which is still covered: it detects the mutation that makes a packed voter ignore the cold map. |
+| `worker/cache_test.go`: the budget test has 10 chains and 100 KiB, instead of 100 and 1 MiB | As strict. The budget per chain is 2% lower, and the reference must still exceed it. It detects the mutation that never releases recent pages. |
+| `worker/cache_test.go`: `TestLargeChainKeepsItsPagesOnlyWhileMostOfThemChange` was replaced | That policy was removed. The new memory bound is a tenth of the old one, and it detects the mutation that releases nothing after a save. |
+| `storage/partition_test.go`: `Read` instead of `ReadPage` | The same: the former `ReadPage` was exactly that call. |
+| `test/clientapi`, 41dfc6f: one payer for each payment | As strict. Both routes and all assertions remain, and `OUTCOME_UNKNOWN` is the specified answer for the former workload. The original error text was lost, so that cause is likely but not proven. |
+
+These mutations passed every earlier test of the packages in which they were tried.
+
+| Mutation | Tried in | Now detected by |
+|---|---|---|
+| A voter trusts the sequences of a proposal | `replica`, `worker`, `sim` | `TestVoterAndArchiveCheckTheSequenceOfAColdChannel` |
+| An archive trusts them | `replica` | The same test |
+| A move ignores a transient read error | `chain`, `worker` | `TestFailureOfEachReadOfChannelsIsReported` |
+| A page buffer returns to its pool before it is read | `chain`, `worker` | `TestConcurrentReadersOfColdChannelsShareNoBuffer` |
+
+The simulator's chains have at most 10 channels. Its 12 default seeds detect a move that drops fields, but not a wrong child of a branch page or a wrong move cursor.
+A temporary build with pages of 40 bytes, moves of 3 channels and a substitute page cache of 60 entries passed seeds 1 to 600, and 1001 to 1800 with compressed pages.
+`TestChannelsSurviveFailedSavesCrashesAndRepairs` covers cold maps of several pages under faults, with the real cache and without.
