@@ -24,6 +24,9 @@ const (
 	pageCachePercent  = 25
 )
 
+// fixedMemoryBytes is the part of memory_limit of which the page cache, which never shrinks, gets no share.
+const fixedMemoryBytes = 500 << 20
+
 // minFreeDiskDivisor caps MinFreeDiskBytes at a fraction of a small disk.
 const minFreeDiskDivisor = 20
 
@@ -97,7 +100,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 		Replica: replica.DefaultOptions(),
 	}
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
-	tuning.Storage.PageCacheBytes = int(pageCachePercent * percentBytes)
+	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
 	tuning.Replica.StateSync.BusyServeBytesPerSecond = coreCount * busyServeBytesPerCore
 	if err := configuration.Tuning.ApplyTo(&tuning); err != nil {
 		return Tuning{}, err

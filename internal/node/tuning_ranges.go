@@ -15,6 +15,7 @@ var tuningMinimums = map[string]int64{
 	"runtime.min_free_disk_bytes":                       0,
 	"runtime.time_slice":                                0,
 	"storage.reserve_bytes":                             0,
+	"storage.page_cache_bytes":                          0,
 	"peer.ack_timeout":                                  0,
 	"peer.warm_up_bytes":                                0,
 	"replica.batch_interval":                            0,

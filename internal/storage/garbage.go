@@ -178,10 +178,13 @@ func (p *PartitionStore) CollectGarbage(height protocol.BatchHeight) error {
 				mutations = append(mutations, Mutation{Key: key[:]})
 			}
 		}
-		// Heads sort by batch, so while every chain is active, new tables overlap only recent
-		// ones, and Pebble never reaches the depth that starts a compaction. Deleting the
-		// unused key before the first head makes this table overlap all the older ones.
-		mutations = append(mutations, Mutation{Key: listKey}, Mutation{Key: p.appendPrefix(nil, spaceHead)})
+		mutations = append(mutations, Mutation{Key: listKey})
+	}
+	// These keys sort by time, so a new table overlaps only recent ones. Pebble would never reach
+	// the depth that starts a compaction, but add a sublevel, which every read visits. Deleting
+	// the unused key before the first makes this table overlap all the older ones.
+	for _, space := range [...]keySpace{spaceSavepoint, spaceGarbage, spaceHead} {
+		mutations = append(mutations, Mutation{Key: p.appendPrefix(nil, space)})
 	}
 	return p.engine.Write(p.appendGarbageList(mutations, &deferred))
 }

@@ -1,19 +1,22 @@
 package storage
 
 import (
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-func TestReplacedHeadsReleaseDiskSpaceWhenEveryChainIsActive(t *testing.T) {
-	const chainCount, headBytes, savepointCount = 10, 10_000, 5 * maxLevel0Sublevels
+// replaceHeads saves every chain and collects garbage at each of savepointCount savepoints.
+func replaceHeads(t *testing.T, chainCount, headBytes int, savepointCount protocol.BatchHeight) *pebble.DB {
 	engine := openTestEngine(t, vfs.NewMem())
-	defer func() { require.NoError(t, engine.Close()) }()
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	store, err := NewStore(engine, nil).OpenPartition(0)
 	require.NoError(t, err)
 	var previous *protocol.ManifestEntry
@@ -30,7 +33,23 @@ func TestReplacedHeadsReleaseDiskSpaceWhenEveryChainIsActive(t *testing.T) {
 		require.NoError(t, store.CollectGarbage(height))
 		previous = &protocol.ManifestEntry{BatchHeight: height}
 	}
+	return engine.(*pebbleEngine).database
+}
+
+func TestReplacedHeadsReleaseDiskSpaceWhenEveryChainIsActive(t *testing.T) {
+	const chainCount, headBytes = 10, 10_000
+	database := replaceHeads(t, chainCount, headBytes, 5*maxLevel0Sublevels)
 	require.Eventually(t, func() bool {
-		return engine.(*pebbleEngine).database.Metrics().Total().TablesSize < 2*maxLevel0Sublevels*chainCount*headBytes
+		return database.Metrics().Total().TablesSize < 2*maxLevel0Sublevels*chainCount*headBytes
 	}, 20*time.Second, 10*time.Millisecond, "the tables still hold the heads of more than %d savepoints", 2*maxLevel0Sublevels)
+}
+
+// A read visits every sublevel. Pebble's metrics give only the depth at one key, which can be far lower.
+func TestSublevelsDoNotAccumulateWithSavepoints(t *testing.T) {
+	database := replaceHeads(t, 1, 100, 10*maxLevel0Sublevels+2)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		tablesBySublevel := database.DebugString()
+		require.NotEmpty(t, tablesBySublevel)
+		require.Less(t, strings.Count(tablesBySublevel, "L0."), 2*maxLevel0Sublevels)
+	}, 20*time.Second, 10*time.Millisecond)
 }
