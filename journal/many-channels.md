@@ -77,5 +77,5 @@ A new network does not pay for this. With [four pinned validators](../docs/perfo
 At 30,000 payments/s those four validators fell behind: one used all of its 4 cores, a rejoin took 49 s, and 807,000 payments were pending when the benchmark gave up. They drained, and
 the audit passed. The gap is not a hardware limit.
 
-A payment changes two counters and saves about 1.4 KB, which compaction multiplies by 3.5. A map of recently changed channels that lasts across checkpoints would
-cut that to a fifth (**estimated**), and leave the other pages unchanged for long enough to cache them. It changes the state hash, and is not built.
+A payment changed two counters and saved about 1.4 KB, which compaction multiplied by 3.5. We then [split the channels into two maps](cold-channels.md), which
+replaced the release of a large chain's channels and the single lower level.

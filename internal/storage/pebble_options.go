@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// journal/store-write-volume.md and journal/many-channels.md have the measurements behind these sizes.
+// journal/store-write-volume.md, many-channels.md and cold-channels.md have the measurements behind these sizes.
 const (
 	// A larger write than half of this becomes a memtable of its own.
 	memTableBytes = 8 << 20

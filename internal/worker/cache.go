@@ -144,7 +144,7 @@ func (l *Ledger) evictWorker(w *worker) {
 }
 
 // releaseColdPages leaves the cold channels of a saved chain to the store's cache, where
-// neither blocks nor the garbage collector pay for them. See journal/many-channels.md.
+// neither blocks nor the garbage collector pay for them. See journal/cold-channels.md.
 func (l *Ledger) releaseColdPages(w *worker) {
 	if w.current.HasColdPages() && w.queuedSaves == 0 {
 		l.releasePages(w, chain.MapColdChannels)
