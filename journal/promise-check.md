@@ -464,3 +464,81 @@ Every second validator had a chain cache of 256 KiB. Each seed ran once, and see
 | Answers of `outcome_unknown`; expired payments | 18; 0 | 58; 0 |
 
 No node panicked. In the final run, only the two full disks caused errors in the logs.
+
+## The check after cold channels and mempool shares
+
+A model that wrote none of the product checked f51eb6a. **This check ran on one machine**, with no network delay and no loss of
+unsynced writes outside the simulator. All figures are measured, with two or three networks running at a time on separate cores.
+
+It read the changes after 2b834c3 to the client, the mempool, the leader's `Build` and signature checks, the event loop, the store's
+garbage collection, the channel maps and the page cache, and found no bug in them. It did not read those to delivery.
+
+### Added promises
+
+P1 to P5, F1 to F3 and the fault model are unchanged, and so are the workload and the faults of each existing seed.
+`-promises.customers` enlarges one merchant, adds up to 1,000 payments/s with its random customers, and corrupts its snapshots
+instead of the relay's. Nodes have the default memory limit, and so a page cache.
+
+| Promise | Source | Check |
+|---|---|---|
+| Moving, compressing and caching change no channel | P1, storage.md | `conservation`, `exactly_once`, `order` and the channel reads. The proven cold root must change at least five times and never lose a channel. |
+| A validator that trusts certified sequences has the hashes of a full execution | P2, bootstrap.md | `equal_hashes` against the archive, which checks every sequence; `archive verify` |
+| A corrupt copy of a chain with cold pages is refused, and a corrupt store is rebuilt | P2, disk.md | The merchant's snapshots are corrupted; bytes of stored tables are overwritten |
+| Delivery resumes after an outage | backlogs.md | Nothing is in flight at the end. How soon it resumes was not checked. |
+| A pruned backlog is confirmed in groups by f+1 validators | api.md | Every payment has a final result or a dropped outcome, also without an archive; `client_results`. The groups were not counted, and no validator lied. |
+| Results from executed blocks equal the stored outcomes | guarantees.md | Repeated IDs; `client_results` |
+| No peer can take the whole mempool | backlogs.md | Review; only the author's tests |
+| A data directory of format 1 is refused | storage.md | One probe with `node`, `inspect` and `prune`; see the findings |
+
+| Mutation | Detected by |
+|---|---|
+| A move forgets the cold `Sent` | `conservation` |
+| Channels are almost never moved | The count of cold roots |
+
+### Runs of `test/promises`
+
+Each ran once, on 5 cores unless stated.
+
+| Seed | Nodes and flags | Payments | Cold roots seen | Result |
+|---|---|---|---|---|
+| 9301 | 15 nodes, 26 faults, 1,000 payments/s | 174,578 | | Passed |
+| 9302 | 5 nodes, 26 faults, broadcast, 2,000 payments/s | 174,677 | | Passed |
+| 9304 | 10 nodes, no archive, 26 faults, 20,000 customers | 111,178 | 16 | Passed |
+| 9306 | 9 nodes, 26 faults, 20,000 customers | 110,267 | 17 | Passed |
+| 9307 | 5 nodes, 39 faults, 5,000 customers | 120,413 | 53 | Passed |
+| 9308 | 9 nodes, 13 faults, broadcast, 5,000 customers | 44,280 | 20 | Passed |
+| 8803 | 9 nodes, `-race` | | | **Failed** |
+| 8803 | The same on 19 cores, as a diagnosis | 26,702 | | Passed, with no race report |
+
+1,500 simulator seeds from 93000000 passed.
+
+### Findings
+
+| Finding | Result |
+|---|---|
+| Seed 8803 with `-race` on 5 cores **still fails**. Two minutes after all nodes were killed, the archive was advancing but 6 to 132 batches behind. The run ended before its audit, with no race report. | Not fixed. 2b834c3 failed in the same way two faults later, with its cores less than 0.1% idle; one of its clients also timed out before a credit. The probable cause remains a lack of CPU time. One run each cannot show whether f51eb6a is slower. |
+| All three commands refuse a directory of format 1, and its logs and store keep every byte. But `cairn node` deletes `RESERVE` before it reads `IDENTITY`. | Not fixed. That file holds no data, and each start allocates it again. |
+
+### Ten validators in network namespaces
+
+The set-up was that of [the previous check](#ten-validators-in-network-namespaces), on 14 cores. Seed 9305 added the payments of
+`-promises.customers`, with 2,400 customers. It also began by overwriting 8 bytes in each of the three largest tables of two validators.
+Both found the corruption and rebuilt their stores.
+
+| | Seed 9303 | Seed 9305 |
+|---|---|---|
+| Payments/s, without the merchants | 5,000 | 3,000 |
+| Epoch changes | 6 | 7 |
+| Operations; consumed messages | 1,054,120; 1,598,162 | 910,389; 1,284,997 |
+| Client reads; traced votes | 124,167; 259,051 | 141,412; 333,948 |
+| Lookups; channel reads | 5,897; 70,938 | 6,738; 75,102 |
+| Cold roots seen | Not counted | 49 |
+| Audit checks passed; payments in flight | 9 of 9; 0 | 9 of 9; 0 |
+| Receipts that agree | 143 | 144 |
+| Statements, events, two-leg transfers, `archive verify` | Passed | Passed |
+| Payments of the 5 s burst: credited; expired | 131,067; 18,933, in 21.7 s | 100,000; 0, in 7.4 s |
+| Most whole seconds without any credit, with delivery held for 15 s | 14 | 14 |
+| Answers of `outcome_unknown`; expired payments outside the burst | 23; 5,843 | 73; 0 |
+
+No node panicked. An expiry violates no promise, but seed 8812 had credited the same burst as seed 9303 in 11.7 s, with none.
+The seeds and the machine's other load differed, and the cause was not examined.

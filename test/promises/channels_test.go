@@ -20,7 +20,6 @@ import (
 const (
 	// Customers are opened after genesis, so that only the merchants pay them.
 	firstCustomerChain client.ChainID = 1 << 20
-	customerCount                     = 2400
 
 	maxConcurrentCustomers  = 256
 	merchantPaymentInterval = 20 * time.Millisecond
@@ -37,7 +36,9 @@ type merchant struct {
 }
 
 // merchants have channels in a few pages, near the size limit of a packed chain, and above it.
-var merchants = []merchant{{70, 250}, {71, 800}, {72, customerCount}}
+var merchants = []merchant{{70, 250}, {71, 800}, {72, 2400}}
+
+var largestMerchant = &merchants[len(merchants)-1]
 
 type channelKey struct{ sender, recipient client.ChainID }
 
@@ -62,7 +63,7 @@ func (w *workload) openCustomers() {
 	ctx, registrar := w.NewContext(), registrarKey.NewSigner()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentCustomers)
-	for index := range customerCount {
+	for index := range largestMerchant.customerCount {
 		group.Go(func() error {
 			id := firstCustomerChain + client.ChainID(index)
 			opening := client.NewOpenChain(id, netdir.DeriveOwnerKey(*w.Keyring.OwnerSeed, id).NewSigner().PublicKey(), client.ChainAccount)
@@ -85,17 +86,22 @@ func (w *workload) scheduleMerchantPayments() {
 	random, nodes := rand.New(rand.NewPCG(w.Spec.Seed, 4)), w.clients[1].ListNodes()
 	for count := 0; async.Sleep(w.schedule, merchantPaymentInterval) == nil; count++ {
 		m := merchants[random.IntN(len(merchants))]
-		sender, recipient := m.id, firstCustomerChain+client.ChainID((count+random.IntN(activeCustomerCount))%m.customerCount)
-		if random.IntN(2) == 0 {
-			sender, recipient = recipient, sender
-		}
-		transfer := w.SignAsOwner(client.NewTransfer(sender, client.Leg{Recipient: recipient, Amount: 1}))
+		transfer := w.drawTransfer(random, m.id, (count+random.IntN(activeCustomerCount))%m.customerCount)
 		w.submitters.Go(func() {
 			if payment := w.submitPayment(w.clients[1], transfer); count%paymentsPerLookup == 0 {
 				w.checkLookups(w.clients[1], payment, nodes[count/paymentsPerLookup%len(nodes)])
 			}
 		})
 	}
+}
+
+// drawTransfer returns a payment in either direction between a merchant and a customer.
+func (w *workload) drawTransfer(random *rand.Rand, merchantID client.ChainID, customerIndex int) *client.Operation {
+	sender, recipient := merchantID, firstCustomerChain+client.ChainID(customerIndex)
+	if random.IntN(2) == 0 {
+		sender, recipient = recipient, sender
+	}
+	return w.SignAsOwner(client.NewTransfer(sender, client.Leg{Recipient: recipient, Amount: 1}))
 }
 
 // startChannelReaders calls GetChannels on every node until the schedule ends.

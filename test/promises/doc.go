@@ -8,5 +8,6 @@
 //
 // The seed determines the network, the payments and the faults, but not their interleaving.
 // -promises.broadcast runs the vote routing of distant committees, and -promises.previous
-// checks an upgrade from the data directories of an older executable.
+// checks an upgrade from the data directories of an older executable with the same formats.
+// -promises.customers keeps moving the channels of a merchant whose cold map has many pages.
 package promises

@@ -201,12 +201,20 @@ func (s *faultScheduler) holdDelivery() {
 	s.setFaults(s.ListValidatorNodes(), fault.Settings{})
 }
 
+func getCorruptedChain() client.ChainID {
+	if *customersFlag > 0 {
+		return largestMerchant.id
+	}
+	return relayChain
+}
+
 // corruptSnapshots checks P2: a joiner refuses a chain until a copy verifies.
 func (s *faultScheduler) corruptSnapshots() {
-	s.setFaults(s.ListNodes(), fault.Settings{CorruptSnapshots: fault.Rule{Probability: 1, Chain: new(relayChain)}})
+	id := getCorruptedChain()
+	s.setFaults(s.ListNodes(), fault.Settings{CorruptSnapshots: fault.Rule{Probability: 1, Chain: &id}})
 	joiner := s.selectValidators(1)
 	s.applyAction(s.Wipe, joiner)
-	s.waitForChainError(joiner, relayChain, client.ErrChainRefused)
+	s.waitForChainError(joiner, id, client.ErrChainRefused)
 	time.Sleep(s.drawDuration())
 	s.setFaults(s.ListNodes(), fault.Settings{})
 }

@@ -62,7 +62,7 @@ func (w *workload) checkStatements(ledger *audit.Ledger, refundedIDs map[client.
 	})
 	recipients := slices.SortedFunc(maps.Keys(credits), func(a, b client.ChainID) int { return len(credits[a]) - len(credits[b]) })
 	recipients = slices.DeleteFunc(recipients, func(id client.ChainID) bool { return id >= firstCustomerChain })
-	for _, id := range []client.ChainID{recipients[0], recipients[len(recipients)/2], recipients[len(recipients)-1], merchants[len(merchants)-1].id} {
+	for _, id := range []client.ChainID{recipients[0], recipients[len(recipients)/2], recipients[len(recipients)-1], largestMerchant.id} {
 		received, closingBalance := w.readStatements(id, ledger.Time)
 		slices.Sort(received)
 		slices.Sort(credits[id])

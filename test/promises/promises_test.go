@@ -23,6 +23,7 @@ var (
 	faultDurationFlag = flag.Duration("promises.duration", 2500*time.Millisecond, "longest duration of one fault")
 	rateFlag          = flag.Float64("promises.rate", 300, "payments per second")
 	broadcastFlag     = flag.Bool("promises.broadcast", false, "make validators send their votes to every member, as distant ones do")
+	customersFlag     = flag.Int("promises.customers", 0, "give one merchant this many customers, if that is more than its default, and 1,000 more payments per second")
 	previousFlag      = flag.String("promises.previous", "", "absolute path of an older cairn executable, which runs the faults first and leaves its data to this build")
 )
 
@@ -60,6 +61,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			spec.Archives, spec.Config.History.PruneWithoutArchive = 0, true
 		}
 	}
+	largestMerchant.customerCount = max(largestMerchant.customerCount, *customersFlag)
 	if *broadcastFlag {
 		spec.Config.Tuning.Set("replica.proposals.broadcast_round_trip_per_member", "1ns")
 	}

@@ -108,7 +108,7 @@ func (s *faultScheduler) checkIndirectRefund(id client.ChainID, stopped, running
 }
 
 // checkLocalRecovery checks that no node has lost its own data, which a fetch from peers would hide.
-// Only the relay's snapshots are ever corrupted.
+// Only one chain's snapshots are ever corrupted.
 func (s *faultScheduler) checkLocalRecovery() {
 	for _, node := range s.ListNodes() {
 		content, err := os.ReadFile(node.GetPath(s.Spec.Config.Testing.TraceFile))
@@ -118,7 +118,7 @@ func (s *faultScheduler) checkLocalRecovery() {
 			if json.Unmarshal(line, &record) != nil || record.ChainState == nil || record.Time < s.upgradeTime.UnixMicro() {
 				continue
 			}
-			if change := record.ChainState; change.State == "refused" && change.Chain != relayChain {
+			if change := record.ChainState; change.State == "refused" && change.Chain != getCorruptedChain() {
 				require.Regexp(s.t, injectedErrorPattern, change.Cause, "%s refused a chain although its store is intact: %s", node, line)
 			}
 		}

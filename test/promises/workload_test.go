@@ -74,6 +74,10 @@ func startWorkload(t *testing.T, network *harness.Network) *workload {
 	w.submitters.Go(w.publishEvents)
 	w.submitters.Go(w.scheduleRetriedPayments)
 	w.submitters.Go(w.scheduleMerchantPayments)
+	if *customersFlag > 0 {
+		w.submitters.Go(w.scheduleColdPayments)
+		w.submitters.Go(w.watchColdMap)
+	}
 	w.startChainReaders()
 	w.startChannelReaders()
 	return w
