@@ -51,3 +51,13 @@ all of e638020 are.
 | Rejoin, s | 26.5, 16.3, 18.4 | 7.7, 6.9, 6.6 |
 | Worst window's p99, ms | 11,418; 4,250; 1,830 | 302; 242; 278 |
 | Joiner's peak memory, GB | 3.5, 3.4, 3.2 | 1.9, 1.9, 1.8 |
+
+## Against 29ee7f9
+
+By the same method. All six audits passed. No run of `baseline` is valid, and neither is the second of 29ee7f9.
+
+| | `baseline` | 29ee7f9 |
+|---|---|---|
+| Rejoin, s | 24.2, 25.1, 18.4 | 6.3, 6.3, 5.8 |
+| Worst window's p99, ms | 4,736; 17,101; 1,606 | 285; 992; 227 |
+| Joiner's peak memory, GB | 3.3, 3.9, 3.4 | 1.9, 2.0, 1.9 |

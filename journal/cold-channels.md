@@ -54,6 +54,9 @@ It also has a few changes to delivery and the mempool, but not the last row abov
 | Joiner's CPU time, s | 71, 61, 65 | 17, 17, 18 |
 | Joiner's peak memory, GB | 7.4, 6.8, 7.5 | 2.5, 2.5, 2.7 |
 
+A new network seems not to pay for this. Alternately, on a VM with a busy host, it restarted in 5.9 and 8.0 s at 2b834c3, and in 7.0 and 7.3 s at 29ee7f9. Its
+payments per CPU-second in the FastPay comparison were 4 to 5% below the earlier figures, in runs that did not alternate with them.
+
 An independent review found two bugs. An execution in flight put a busy chain's released pages back, and a cached copy hid a corrupt stored page from its repair.
 
 ## What is left

@@ -80,5 +80,5 @@ goroutine that is in a system call, which may be the cause. For a mostly idle ne
 
 ## What remains
 
-80,000 payments/s need about 40 us per payment, and these changes lead from 54 to about 50 (both estimated). Signatures alone take 15 us with four validators, near the
+80,000 payments/s need about 40 us per payment, and these changes should have led from 54 to about 50 (both estimated). At 55,000/s we then measured 53 to 54, with cold channels, against 55 to 57 earlier. Signatures alone take 15 us with four validators, near the
 library's limit. The rest is cache misses in many places, none of which costs more than 2%.
