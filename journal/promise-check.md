@@ -477,7 +477,7 @@ garbage collection, the channel maps and the page cache, and found no bug in the
 
 P1 to P5, F1 to F3 and the fault model are unchanged, and so are the workload and the faults of each existing seed.
 `-promises.customers` enlarges one merchant, adds up to 1,000 payments/s with its random customers, and corrupts its snapshots
-instead of the relay's. Nodes have the default memory limit, and so a page cache.
+instead of the relay's. Nodes have a memory limit of 1 or 4 GiB, and so a page cache.
 
 | Promise | Source | Check |
 |---|---|---|
@@ -540,5 +540,7 @@ Both found the corruption and rebuilt their stores.
 | Most whole seconds without any credit, with delivery held for 15 s | 14 | 14 |
 | Answers of `outcome_unknown`; expired payments outside the burst | 23; 5,843 | 73; 0 |
 
-No node panicked. An expiry violates no promise, but seed 8812 had credited the same burst as seed 9303 in 11.7 s, with none.
-The seeds and the machine's other load differed, and the cause was not examined.
+No node panicked. An expiry violates no promise, but at a8840d6 seed 8812 had credited all 150,000 payments of its burst in 11.7 s.
+That seed was therefore repeated with the same product code as above, mostly alone, and with the overwritten tables. It passed every check,
+with 1,205,050 operations. Its burst took 16.9 s, and 3,459 payments expired. So **a burst after held delivery may have become slower**.
+These are single runs that did not alternate, and in the repeat one validator rebuilt its store. The cause was not examined.
