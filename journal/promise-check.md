@@ -542,5 +542,13 @@ Both found the corruption and rebuilt their stores.
 
 No node panicked. An expiry violates no promise, but at a8840d6 seed 8812 had credited all 150,000 payments of its burst in 11.7 s.
 That seed was therefore repeated with the same product code as above, mostly alone, and with the overwritten tables. It passed every check,
-with 1,205,050 operations. Its burst took 16.9 s, and 3,459 payments expired. So **a burst after held delivery may have become slower**.
-These are single runs that did not alternate, and in the repeat one validator rebuilt its store. The cause was not examined.
+with 1,205,050 operations. Its burst took 16.9 s, and 3,459 payments expired.
+These are single runs that did not alternate, and in the repeat one validator rebuilt its store.
+
+The authors then ran such a burst on two networks of 10 validators at once, each on its own cores, and found no slowdown (**measured**; all twelve audits passed).
+
+| | 2b834c3 | 29ee7f9 |
+|---|---|---|
+| 16 cores, s; no payment failed | 6.2, 6.3, 6.2 | 6.3, 5.8, 6.2 |
+| 8 cores, an archive and an `operation_ttl` of 10 s, s | 29.2, 24.8, 17.3 | 28.7, 24.5, 15.9 |
+| Failed payments of those bursts | 7,996; 22; 27 | 50; 5,272; 0 |
