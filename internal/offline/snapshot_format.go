@@ -67,15 +67,3 @@ func readFrame(input *bufio.Reader) ([]byte, error) {
 	}
 	return data, nil
 }
-
-// itemClass separates the items whose store keys are far apart.
-type itemClass int
-
-const (
-	classManifestPage itemClass = iota
-	classHead
-	classPage
-	classColdChannelPage
-	classRecordPage
-	classCount
-)

@@ -14,15 +14,15 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// importGroupBytes is the amount of one itemClass, or of the log, that is imported at once.
+// importGroupBytes is the amount of one key space, or of the log, that is imported at once.
 const importGroupBytes = 8 << 20
 
 // importTarget receives one partition of a snapshot file.
 type importTarget struct {
 	store      *storage.PartitionStore
 	log        *storage.Log
-	groups     [classCount][]storage.Item
-	groupBytes [classCount]int
+	groups     [storage.KeySpaceCount][]storage.Item
+	groupBytes [storage.KeySpaceCount]int
 	// entries holds the batches of the next log write.
 	entries    []storage.Entry
 	entryBytes int
@@ -90,7 +90,7 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 		return nil, err
 	}
 	var source fileSource
-	source.readItem = func(itemClass, storage.Key) ([]byte, error) {
+	source.readItem = func(storage.Key) ([]byte, error) {
 		data, err := readFrame(reader)
 		return data, cmp.Or(err, ctx.Err())
 	}
@@ -163,11 +163,12 @@ func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot 
 	if err := errors.Join(target.store.DeleteAll(), target.log.Reset(pivot.Header.ReplayFrom)); err != nil {
 		return result, err
 	}
-	copyItem := func(class itemClass, key storage.Key) ([]byte, error) {
-		data, err := source.readItem(class, key)
-		target.groups[class] = append(target.groups[class], storage.Item{Key: key, Data: data})
-		if target.groupBytes[class] += len(data); err == nil && target.groupBytes[class] >= importGroupBytes {
-			err = target.flushGroup(class)
+	copyItem := func(key storage.Key) ([]byte, error) {
+		data, err := source.readItem(key)
+		space := key.Space()
+		target.groups[space] = append(target.groups[space], storage.Item{Key: key, Data: data})
+		if target.groupBytes[space] += len(data); err == nil && target.groupBytes[space] >= importGroupBytes {
+			err = target.flushGroup(space)
 		}
 		return data, err
 	}
@@ -181,8 +182,8 @@ func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot 
 	if result, err = walker.verifyPartition(ctx); err == nil {
 		err = target.flushEntries()
 	}
-	for class := itemClass(0); err == nil && class < classCount; class++ {
-		err = target.flushGroup(class)
+	for space := 0; err == nil && space < storage.KeySpaceCount; space++ {
+		err = target.flushGroup(space)
 	}
 	if err != nil {
 		return result, err
@@ -190,9 +191,12 @@ func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot 
 	return result, target.store.CommitRestore(&storage.Savepoint{Certificate: pivot}, nil)
 }
 
-func (t *importTarget) flushGroup(class itemClass) error {
-	items := t.groups[class]
-	t.groups[class], t.groupBytes[class] = nil, 0
+func (t *importTarget) flushGroup(space int) error {
+	items := t.groups[space]
+	if len(items) == 0 {
+		return nil
+	}
+	t.groups[space], t.groupBytes[space] = nil, 0
 	return t.store.Import(items)
 }
 

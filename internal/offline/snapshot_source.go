@@ -19,7 +19,7 @@ const (
 	maxUnwrittenBytes = 1 << 20
 )
 
-type itemReader func(itemClass, storage.Key) ([]byte, error)
+type itemReader func(storage.Key) ([]byte, error)
 
 // frameSource runs the tasks that verify a partition. Tasks are started in the order
 // of their frames in a snapshot file. An error of a start is an earlier task's or its own.
@@ -75,7 +75,7 @@ type exportSource struct {
 
 func (s *exportSource) startItemTask(tasks *taskGroup, verify func(itemReader) error) error {
 	return s.startTask(tasks, func(writer *orderedWriter) error {
-		return verify(func(_ itemClass, key storage.Key) ([]byte, error) {
+		return verify(func(key storage.Key) ([]byte, error) {
 			data, err := s.partition.store.Read(key)
 			return data, cmp.Or(err, writer.addFrame(data))
 		})

@@ -72,7 +72,7 @@ func (w *partitionWalker) readManifest(ctx context.Context) (chains []listedChai
 	root, pages := w.pivot.Header.ManifestRoot, pagesByRef{}
 	readPages := func(readItem itemReader) error {
 		return walkPages(protocol.ManifestLayout, root, func(ref merkle.Ref) (data []byte, err error) {
-			pages[ref], err = readItem(classManifestPage, w.store.LocateManifestPage(ref))
+			pages[ref], err = readItem(w.store.LocateManifestPage(ref))
 			return pages[ref], err
 		})
 	}
@@ -139,7 +139,7 @@ func (w *partitionWalker) walkChains(readItem itemReader, chains []listedChain) 
 }
 
 func (w *partitionWalker) walkChain(readItem itemReader, id protocol.ChainID, entry protocol.ManifestEntry) error {
-	data, err := readItem(classHead, w.store.LocateHead(id, entry.BatchHeight))
+	data, err := readItem(w.store.LocateHead(id, entry.BatchHeight))
 	if err != nil {
 		return err
 	}
@@ -149,24 +149,13 @@ func (w *partitionWalker) walkChain(readItem itemReader, id protocol.ChainID, en
 	}
 	for _, child := range head.Children {
 		err := walkPages(child.Kind.Layout(), child.Ref, func(ref merkle.Ref) ([]byte, error) {
-			return readItem(classifyPage(child.Kind), w.store.LocatePage(id, child.Kind, ref))
+			return readItem(w.store.LocatePage(id, child.Kind, ref))
 		})
 		if err != nil {
 			return fmt.Errorf("%s: %w", child.Kind, err)
 		}
 	}
 	return nil
-}
-
-func classifyPage(kind chain.MapKind) itemClass {
-	switch kind {
-	case chain.MapColdChannels:
-		return classColdChannelPage
-	case chain.MapRecords:
-		return classRecordPage
-	default:
-		return classPage
-	}
 }
 
 func walkPages(layout merkle.Layout, ref merkle.Ref, readPage func(merkle.Ref) ([]byte, error)) error {

@@ -22,6 +22,9 @@ const (
 	spaceHead
 	spaceColdChannelPage
 	spaceRecordPage
+
+	// KeySpaceCount exceeds every result of Key.Space.
+	KeySpaceCount = iota + 1
 )
 
 // keyPrefixBytes is the length of the key space and the partition.
@@ -30,6 +33,9 @@ const keyPrefixBytes = 3
 // Key locates a head or a page. The key of a page ends in a prefix of its hash, of
 // at least 26 bytes.
 type Key [40]byte
+
+// Space identifies the range of the store that holds k.
+func (k Key) Space() int { return int(k[0]) }
 
 func (k Key) isHead() bool { return keySpace(k[0]) == spaceHead }
 
