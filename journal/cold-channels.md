@@ -29,7 +29,7 @@ Each row is one run on a machine with a load average of 25 to 45, where everythi
 | Two maps, with cold pages cached outside the Go heap; 30,000/s | rejoin 49 s, 807,000 payments pending | 31.8 s, 21,000 pending |
 | A second level in the store | compaction 14% at 30,000/s | 7.7% at 20,000/s |
 | Following certified batches without cold reads, and caching downloaded pages (not measured apart) | 14 s from the last pivot to ready at 30,000/s | 2 s at 20,000/s |
-| A loop without `codec.Reader` validates a leaf | 14.6 us per page | 8.5 us |
+| A loop without `codec.Reader` validates a leaf (removed, because compressed pages do not use it) | 14.6 us per page | 8.5 us |
 | Compressed cold pages | store 2,140 MiB; rejoin 15.3 and 15.7 s at 20,000/s | 922 MiB; 10.5 s |
 | Runs of 32 entries that a search can skip | 2.3 to 3.8 us per search | 0.33 to 0.55 us |
 | Garbage lists no longer add sublevels | 133 sublevels after 11 minutes, and 26% of a cold start's CPU time | under 16 in a unit test; not timed |

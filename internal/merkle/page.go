@@ -3,8 +3,8 @@ package merkle
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 
 	"github.com/corvane-pay/cairn/internal/codec"
@@ -127,36 +127,22 @@ func (l Layout) decodePage(ref Ref, data []byte, needsEntries bool) (*node, erro
 
 // decodeLeafTotals validates a leaf's entries and returns its Ref without Hash.
 func (l Layout) decodeLeafTotals(reader *codec.Reader) Ref {
-	entries := reader.ReadRaw(reader.Remaining())
-	entryCount, err := l.validateEntries(entries)
-	if err != nil {
-		reader.Failf("entry %d %w", entryCount, err)
-		return Ref{}
+	totals := Ref{Bytes: uint64(reader.Remaining())}
+	var previousKey []byte
+	for totals.Count == 0 || reader.Remaining() > 0 {
+		key := reader.ReadRaw(int(l.KeySize))
+		if bytes.Compare(key, previousKey) <= 0 {
+			reader.Failf("entry %d is not in increasing key order", totals.Count)
+			break
+		}
+		if totals.Count == 0 {
+			totals.Locator = binary.BigEndian.Uint16(key)
+		}
+		reader.ReadBytes(math.MaxInt)
+		previousKey = key
+		totals.Count++
 	}
-	return Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)}
-}
-
-// validateEntries returns the number of valid entries before the first error. There must be
-// at least one. For small entries this is twice as fast as a codec.Reader.
-func (l Layout) validateEntries(entries []byte) (entryCount uint64, err error) {
-	keySize := int(l.KeySize)
-	var previous []byte
-	for ; entryCount == 0 || len(entries) > 0; entryCount++ {
-		if len(entries) <= keySize {
-			return entryCount, errors.New("is truncated")
-		}
-		if entryCount > 0 && binary.BigEndian.Uint64(entries) <= binary.BigEndian.Uint64(previous) &&
-			bytes.Compare(entries[:keySize], previous[:keySize]) <= 0 {
-			return entryCount, errors.New("is not in increasing key order")
-		}
-		valueSize, prefixSize := binary.Uvarint(entries[keySize:])
-		valueStart := keySize + prefixSize
-		if prefixSize <= 0 || prefixSize > 1 && entries[valueStart-1] == 0 || valueSize > uint64(len(entries)-valueStart) {
-			return entryCount, errors.New("has a value length that is too large or not minimal")
-		}
-		previous, entries = entries, entries[valueStart+int(valueSize):]
-	}
-	return entryCount, nil
+	return totals
 }
 
 func (l Layout) decodeBranch(reader *codec.Reader) *node {
