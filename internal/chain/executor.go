@@ -46,15 +46,6 @@ type executor struct {
 
 var executorPool = sync.Pool{New: func() any { return new(executor) }}
 
-func acquireExecutor(c *Chain, context *Context) *executor {
-	e := executorPool.Get().(*executor)
-	e.attachChain(c)
-	e.startBlock(context)
-	return e
-}
-
-func (e *executor) attachChain(c *Chain) { e.previous, e.channelMap = c, c.openMap(MapRecentChannels) }
-
 func (e *executor) startBlock(context *Context) {
 	e.context, e.state, e.derivesKeys = *context, e.previous.state, false
 	e.usedBytes, e.limitBytes, e.sequencedCount = blockOverheadBytes, protocol.MaxBlockBytes, 0

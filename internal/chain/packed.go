@@ -191,14 +191,16 @@ func (d *Draft) Pack() Packed {
 
 // attachExecutor makes e modify d.
 func (d *Draft) attachExecutor(e *executor) {
-	if e.attachChain(&d.chain); d.loadedState != nil {
+	e.previous, e.channelMap = &d.chain, d.chain.openMap(MapRecentChannels)
+	if d.loadedState != nil {
 		e.pageBuffer = &d.pageBuffer
 	}
 }
 
 func (d *Draft) acquireExecutor(context *Context) *executor {
-	e := acquireExecutor(&d.chain, context)
+	e := executorPool.Get().(*executor)
 	d.attachExecutor(e)
+	e.startBlock(context)
 	return e
 }
 
