@@ -90,7 +90,8 @@ func (s *stream) countBatchesUntil(deadline time.Time) int {
 	return sort.Search(len(s.batches), func(index int) bool { return s.batches[index].timestamp > timestamp })
 }
 
-// addPendingMessage ignores a message that is pending already. expectedCount is the number of messages in its pendingBatch, or 0.
+// addPendingMessage only resets provenPass if the message is pending already.
+// expectedCount is the number of messages in its pendingBatch, or 0.
 func (s *Service) addPendingMessage(identity protocol.Ack, height protocol.BatchHeight, timestamp protocol.Timestamp, expectedCount int) {
 	previousCount := len(s.backlog.messages)
 	if s.backlog.messages[identity] = (pendingMessage{height: height}); len(s.backlog.messages) == previousCount {
