@@ -36,26 +36,26 @@ linters:
     depguard:
       rules:
         utilities:
-          files: ["**/internal/{async,codec,cputime,eventloop,hugepage,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
+          files: ["**/internal/{async,lab/cputime,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
           deny:
             - &other-packages
               pkg: github.com/corvane-pay/cairn
               desc: imports point downward only
         formats:
-          files: ["**/internal/{merkle,protocol,protocol/protocoltest}/*.go", "!$test"]
+          files: ["**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/merkle$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
           deny:
             - *other-packages
         state-machines:
-          files: ["**/internal/{chain,consensus}/*.go", "!$test"]
+          files: ["**/internal/{ledger/chain,replica/consensus}/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/merkle$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
           deny:
             - *other-packages
@@ -64,37 +64,37 @@ linters:
             - pkg: net
               desc: pure state machines do no I/O
         operator-formats:
-          files: ["**/internal/{admin,config,fault,loadhistory,netdir,table,trace}/*.go", "!$test"]
+          files: ["**/internal/{lab/fault,lab/loadhistory,node/admin,node/config,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/config$
-            - github.com/corvane-pay/cairn/internal/fault$
+            - github.com/corvane-pay/cairn/internal/node/config$
+            - github.com/corvane-pay/cairn/internal/lab/fault$
             - github.com/corvane-pay/cairn/internal/protocol$
           deny:
             - *other-packages
         storage-and-transport:
-          files: ["**/internal/{genesis,history,peer,storage}/*.go", "!$test"]
+          files: ["**/internal/{ledger/genesis,node/peer,storage,storage/history}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/chain$
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/fault$
-            - github.com/corvane-pay/cairn/internal/merkle$
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
         replica-components:
-          files: ["**/internal/{delivery,statesync,worker}/*.go", "!$test"]
+          files: ["**/internal/{ledger,replica/delivery,replica/statesync}/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/chain$
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/eventloop$
-            - github.com/corvane-pay/cairn/internal/fault$
-            - github.com/corvane-pay/cairn/internal/merkle$
-            - github.com/corvane-pay/cairn/internal/peer$
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/node/eventloop$
+            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/node/peer$
             - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
@@ -103,162 +103,161 @@ linters:
           files: ["**/internal/replica/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/chain$
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/consensus$
-            - github.com/corvane-pay/cairn/internal/delivery$
-            - github.com/corvane-pay/cairn/internal/eventloop$
-            - github.com/corvane-pay/cairn/internal/fault$
-            - github.com/corvane-pay/cairn/internal/merkle$
-            - github.com/corvane-pay/cairn/internal/peer$
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/replica/consensus$
+            - github.com/corvane-pay/cairn/internal/replica/delivery$
+            - github.com/corvane-pay/cairn/internal/node/eventloop$
+            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/node/peer$
             - github.com/corvane-pay/cairn/internal/protocol$
-            - github.com/corvane-pay/cairn/internal/statesync$
+            - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
-            - github.com/corvane-pay/cairn/internal/worker$
+            - github.com/corvane-pay/cairn/internal/ledger$
           deny:
             - *other-packages
         client:
-          files: ["**/internal/{apiconv,nodepool,receipt}/*.go", "**/client/*.go", "!$test"]
+          files: ["**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go", "**/client/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/apiconv$
+            - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/chain$
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/merkle$
-            - github.com/corvane-pay/cairn/internal/nodepool$
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
             - github.com/corvane-pay/cairn/internal/protocol$
-            - github.com/corvane-pay/cairn/internal/receipt$
+            - github.com/corvane-pay/cairn/internal/clientlib/receipt$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
             - *other-packages
         client-services:
-          files: ["**/internal/{governance,netclient,netstatus,web}/*.go", "!$test"]
+          files: ["**/internal/{ops/governance,ops/netclient,ops/netstatus,ops/web}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/client$
-            - github.com/corvane-pay/cairn/internal/apiconv$
+            - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/config$
-            - github.com/corvane-pay/cairn/internal/netdir$
-            - github.com/corvane-pay/cairn/internal/netstatus$
+            - github.com/corvane-pay/cairn/internal/node/config$
+            - github.com/corvane-pay/cairn/internal/ops/netdir$
+            - github.com/corvane-pay/cairn/internal/ops/netstatus$
             - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
             - *other-packages
         api:
-          files: ["**/internal/api/*.go", "!$test"]
+          files: ["**/internal/node/api/*.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/apiconv$
+            - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/chain$
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/consensus$
-            - github.com/corvane-pay/cairn/internal/history$
-            - github.com/corvane-pay/cairn/internal/merkle$
-            - github.com/corvane-pay/cairn/internal/nodepool$
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/replica/consensus$
+            - github.com/corvane-pay/cairn/internal/storage/history$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
             - github.com/corvane-pay/cairn/internal/protocol$
-            - github.com/corvane-pay/cairn/internal/receipt$
+            - github.com/corvane-pay/cairn/internal/clientlib/receipt$
             - github.com/corvane-pay/cairn/internal/replica$
-            - github.com/corvane-pay/cairn/internal/statesync$
+            - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
-            - github.com/corvane-pay/cairn/internal/worker$
+            - github.com/corvane-pay/cairn/internal/ledger$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
             - *other-packages
         node:
-          files: ["**/internal/{node,offline}/*.go", "!$test"]
+          files: ["**/internal/{node,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/client$
-            - github.com/corvane-pay/cairn/internal/admin$
-            - github.com/corvane-pay/cairn/internal/api$
+            - github.com/corvane-pay/cairn/internal/node/admin$
+            - github.com/corvane-pay/cairn/internal/node/api$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/chain$
-            - github.com/corvane-pay/cairn/internal/codec$
-            - github.com/corvane-pay/cairn/internal/config$
-            - github.com/corvane-pay/cairn/internal/consensus$
-            - github.com/corvane-pay/cairn/internal/eventloop$
-            - github.com/corvane-pay/cairn/internal/fault$
-            - github.com/corvane-pay/cairn/internal/genesis$
-            - github.com/corvane-pay/cairn/internal/hugepage$
-            - github.com/corvane-pay/cairn/internal/merkle$
-            - github.com/corvane-pay/cairn/internal/netclient$
-            - github.com/corvane-pay/cairn/internal/netdir$
-            - github.com/corvane-pay/cairn/internal/netstatus$
-            - github.com/corvane-pay/cairn/internal/nodepool$
-            - github.com/corvane-pay/cairn/internal/peer$
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/node/config$
+            - github.com/corvane-pay/cairn/internal/replica/consensus$
+            - github.com/corvane-pay/cairn/internal/node/eventloop$
+            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/ledger/genesis$
+            - github.com/corvane-pay/cairn/internal/node/hugepage$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/ops/netclient$
+            - github.com/corvane-pay/cairn/internal/ops/netdir$
+            - github.com/corvane-pay/cairn/internal/ops/netstatus$
+            - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
+            - github.com/corvane-pay/cairn/internal/node/peer$
             - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/replica$
-            - github.com/corvane-pay/cairn/internal/statesync$
+            - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
-            - github.com/corvane-pay/cairn/internal/trace$
+            - github.com/corvane-pay/cairn/internal/node/trace$
             - github.com/corvane-pay/cairn/internal/version$
-            - github.com/corvane-pay/cairn/internal/web$
-            - github.com/corvane-pay/cairn/internal/worker$
+            - github.com/corvane-pay/cairn/internal/ops/web$
+            - github.com/corvane-pay/cairn/internal/ledger$
           deny:
             - *other-packages
         audit:
-          files: ["**/internal/audit/*.go", "!$test"]
+          files: ["**/internal/ops/audit/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/client$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/genesis$
-            - github.com/corvane-pay/cairn/internal/loadhistory$
-            - github.com/corvane-pay/cairn/internal/netclient$
-            - github.com/corvane-pay/cairn/internal/netdir$
-            - github.com/corvane-pay/cairn/internal/nodepool$
+            - github.com/corvane-pay/cairn/internal/ledger/genesis$
+            - github.com/corvane-pay/cairn/internal/lab/loadhistory$
+            - github.com/corvane-pay/cairn/internal/ops/netclient$
+            - github.com/corvane-pay/cairn/internal/ops/netdir$
+            - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
             - github.com/corvane-pay/cairn/internal/protocol$
-            - github.com/corvane-pay/cairn/internal/trace$
+            - github.com/corvane-pay/cairn/internal/node/trace$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
             - pkg: github.com/corvane-pay/cairn
               desc: the audit shares no execution code with the node
         tools:
-          files: ["**/internal/{bench,demo,deploy,doctor,loadgen,localnet,sim,testnet}/*.go", "!$test"]
+          files: ["**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,ops/deploy,ops/doctor}/*.go", "!$test"]
           deny:
-            - pkg: github.com/corvane-pay/cairn/internal/cli
+            - pkg: github.com/corvane-pay/cairn/internal/ops/cli
             - pkg: github.com/corvane-pay/cairn/test
         tests-of-formats:
-          files: ["**/internal/{codec,merkle,protocol}/*_test.go"]
+          files: ["**/internal/{protocol,protocol/codec,protocol/merkle}/*_test.go"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/codec
-            - github.com/corvane-pay/cairn/internal/merkle
             - github.com/corvane-pay/cairn/internal/protocol
           deny:
             - *other-packages
         tests-below-api:
-          files: ["**/internal/{chain,consensus,delivery,eventloop,fault,genesis,history,peer,replica,statesync,storage,worker}/*_test.go"]
+          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica,replica/consensus,replica/delivery,replica/statesync,storage,storage/history}/*_test.go"]
           deny:
             - pkg: github.com/corvane-pay/cairn/client
-            - pkg: github.com/corvane-pay/cairn/internal/api
-            - pkg: github.com/corvane-pay/cairn/internal/node
+            - pkg: github.com/corvane-pay/cairn/internal/clientlib/
+            - pkg: github.com/corvane-pay/cairn/internal/node/api
+            - pkg: github.com/corvane-pay/cairn/internal/node$
             - pkg: github.com/corvane-pay/cairn/proto/
         tests-below-replica:
-          files: ["**/internal/{chain,consensus,delivery,eventloop,fault,genesis,history,peer,statesync,storage,worker}/*_test.go"]
+          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica/consensus,replica/delivery,replica/statesync,storage,storage/history}/*_test.go"]
           deny:
-            - pkg: github.com/corvane-pay/cairn/internal/replica
+            - pkg: github.com/corvane-pay/cairn/internal/replica$
         unassigned:
           files:
             - "**/internal/**/*.go"
             - "!$test"
-            - "!**/internal/{async,codec,cputime,eventloop,hugepage,version}/*.go"
-            - "!**/internal/{merkle,protocol,protocol/protocoltest}/*.go"
-            - "!**/internal/{chain,consensus}/*.go"
-            - "!**/internal/{admin,config,fault,loadhistory,netdir,table,trace}/*.go"
-            - "!**/internal/{genesis,history,peer,storage}/*.go"
-            - "!**/internal/{delivery,statesync,worker}/*.go"
+            - "!**/internal/{async,lab/cputime,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
+            - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
+            - "!**/internal/{ledger/chain,replica/consensus}/*.go"
+            - "!**/internal/{lab/fault,lab/loadhistory,node/admin,node/config,node/trace,ops/netdir,ops/table}/*.go"
+            - "!**/internal/{ledger/genesis,node/peer,storage,storage/history}/*.go"
+            - "!**/internal/{ledger,replica/delivery,replica/statesync}/*.go"
             - "!**/internal/replica/*.go"
-            - "!**/internal/{apiconv,nodepool,receipt}/*.go"
-            - "!**/internal/{governance,netclient,netstatus,web}/*.go"
-            - "!**/internal/api/*.go"
-            - "!**/internal/{node,offline}/*.go"
-            - "!**/internal/audit/*.go"
-            - "!**/internal/{bench,demo,deploy,doctor,loadgen,localnet,sim,testnet}/*.go"
-            - "!**/internal/{cli,cli/docgen}/*.go"
+            - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
+            - "!**/internal/{ops/governance,ops/netclient,ops/netstatus,ops/web}/*.go"
+            - "!**/internal/node/api/*.go"
+            - "!**/internal/{node,ops/offline}/*.go"
+            - "!**/internal/ops/audit/*.go"
+            - "!**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,ops/deploy,ops/doctor}/*.go"
+            - "!**/internal/{ops/cli,ops/cli/docgen}/*.go"
           deny:
             - pkg: github.com/corvane-pay/cairn
               desc: add the importing package to a layer in .golangci.yml
@@ -266,7 +265,7 @@ linters:
     generated: strict
     rules:
       - linters: [forbidigo]
-        path-except: internal/(codec|merkle|protocol|chain|consensus|worker|delivery|statesync|replica)/
+        path-except: internal/(protocol/|replica/|ledger/(chain/)?[^/]+$)
       # Code that writes checks Close explicitly; a deferred Close releases a reader or a lock.
       - linters: [errcheck]
         source: ^\s*defer .*Close\(\)$

@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 
-	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

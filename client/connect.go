@@ -6,7 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -8,9 +8,9 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/corvane-pay/cairn/internal/nodepool"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/receipt"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

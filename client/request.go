@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane-pay/cairn/internal/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

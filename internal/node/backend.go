@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/corvane-pay/cairn/internal/admin"
+	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 )

@@ -6,9 +6,9 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
-	"github.com/corvane-pay/cairn/internal/admin"
-	"github.com/corvane-pay/cairn/internal/config"
-	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/node/admin"
+	"github.com/corvane-pay/cairn/internal/node/config"
 )
 
 func (n *node) loadFaults() error {

@@ -14,15 +14,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/netdir"
-	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
-	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/version"
-	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 func (n *node) newMetricsHandler() http.Handler {
@@ -117,23 +117,23 @@ func collectReplica(sink metricSink, status *replica.Status) {
 }
 
 func collectLedger(sink metricSink, status *replica.Status) {
-	ledger, delivery := &status.Ledger, &status.Delivery
-	sink.add("chains", "Chains in the partition.", float64(ledger.ChainCount))
-	sink.add("loaded_chains", "Chains in memory.", float64(ledger.LoadedChains))
-	sink.add("chain_cache_bytes", "Estimated memory of the loaded chains.", float64(ledger.ResidentBytes))
-	unavailableCounts := map[worker.ChainState]int{worker.StateRestoring: 0, worker.StateRefused: 0, worker.StateStopped: 0}
+	chains, delivery := &status.Ledger, &status.Delivery
+	sink.add("chains", "Chains in the partition.", float64(chains.ChainCount))
+	sink.add("loaded_chains", "Chains in memory.", float64(chains.LoadedChains))
+	sink.add("chain_cache_bytes", "Estimated memory of the loaded chains.", float64(chains.ResidentBytes))
+	unavailableCounts := map[ledger.ChainState]int{ledger.StateRestoring: 0, ledger.StateRefused: 0, ledger.StateStopped: 0}
 	for _, chain := range status.UnavailableChains {
 		unavailableCounts[chain.State]++
 	}
 	for state, count := range unavailableCounts {
 		sink.withLabel("state", state.String()).add("unavailable_chains", "Single chains that the node neither serves nor signs for.", float64(count))
 	}
-	sink.add("uncovered_chains", "Chains with a change that no checkpoint covers.", float64(ledger.UncoveredChains))
-	sink.addAge("oldest_uncovered_age_seconds", "Age of the oldest change that no checkpoint covers.", ledger.OldestUncovered)
-	sink.add("queued_saves", "Checkpoints and savepoints that wait for the store.", float64(ledger.QueuedSaves))
-	sink.add("savepoint_height", "Height of the latest durable savepoint.", float64(ledger.SavepointHeight))
-	sink.add("outbox_messages", "Undelivered messages of the running chains.", float64(ledger.OutboxMessages))
-	sink.add("rebuilt_outbox_messages", "Messages that the latest restore rebuilt from checkpoints.", float64(ledger.RebuiltOutboxMessages))
+	sink.add("uncovered_chains", "Chains with a change that no checkpoint covers.", float64(chains.UncoveredChains))
+	sink.addAge("oldest_uncovered_age_seconds", "Age of the oldest change that no checkpoint covers.", chains.OldestUncovered)
+	sink.add("queued_saves", "Checkpoints and savepoints that wait for the store.", float64(chains.QueuedSaves))
+	sink.add("savepoint_height", "Height of the latest durable savepoint.", float64(chains.SavepointHeight))
+	sink.add("outbox_messages", "Undelivered messages of the running chains.", float64(chains.OutboxMessages))
+	sink.add("rebuilt_outbox_messages", "Messages that the latest restore rebuilt from checkpoints.", float64(chains.RebuiltOutboxMessages))
 	sink.addAge("oldest_undelivered_age_seconds", "Age of the oldest message whose ack is overdue.", delivery.OldestUndelivered)
 	sink.add("inbox_deliveries", "Verified deliveries that wait for a batch.", float64(delivery.InboxDeliveries))
 	for proof, count := range map[string]uint64{"batch": delivery.BatchRetries, "checkpoint": delivery.CheckpointRetries} {

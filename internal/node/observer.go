@@ -1,11 +1,11 @@
 package node
 
 import (
-	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/trace"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
-	"github.com/corvane-pay/cairn/internal/trace"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 func (n *node) openTrace() (err error) {
@@ -37,7 +37,7 @@ func (o traceObserver) ObserveVote(partition protocol.PartitionID, vote consensu
 	}})
 }
 
-func (o traceObserver) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state worker.ChainState, cause error) {
+func (o traceObserver) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error) {
 	change := trace.ChainState{Partition: partition, Chain: id, State: state.String()}
 	if cause != nil {
 		change.Cause = cause.Error()

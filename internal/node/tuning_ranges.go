@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/config"
+	"github.com/corvane-pay/cairn/internal/node/config"
 )
 
 // tuningMinimums holds the keys whose lowest value is not 1 or, for a duration, 1 ms.

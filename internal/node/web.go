@@ -4,7 +4,7 @@ import (
 	"net/http"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/web"
+	"github.com/corvane-pay/cairn/internal/ops/web"
 )
 
 func (n *node) newWebHandler() http.Handler {

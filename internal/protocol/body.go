@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // ErrInvalidBody reports a body that is not well formed or does not match its header.

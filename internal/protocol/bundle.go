@@ -1,6 +1,6 @@
 package protocol
 
-import "github.com/corvane-pay/cairn/internal/codec"
+import "github.com/corvane-pay/cairn/internal/protocol/codec"
 
 // Bundle is a leaf of a header's MessagesRoot: consecutive messages and acks of
 // one batch for one partition, in body order.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // ErrUnauthorized reports too few valid governance signatures.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // ProveChainBlocks returns the proofs of the blocks of chain id, in height order.

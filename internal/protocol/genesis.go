@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // maxScale is the largest number of decimal digits that an Amount always holds.

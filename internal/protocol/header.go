@@ -3,8 +3,8 @@ package protocol
 import (
 	"math/bits"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // MemberSet is a set of member indexes. The zero value is empty.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"bytes"
 
-	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // MessageKind selects what the recipient of a Message does with it.

@@ -3,8 +3,8 @@ package protocol
 import (
 	"encoding/binary"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // OutboxLayout is the layout of the map from recipient and sequence to OutboxEntry.

@@ -3,7 +3,7 @@ package protocol
 import (
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // Effect locates, in an encoded body, an item that changes a chain: an incoming

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/corvane-pay/cairn/internal/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // verifiedCacheEntries covers several seconds of the certificates of all partitions.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 // Result is the answer to a submitted operation.
@@ -94,7 +94,7 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 	key, hasKey := sender.FindSigningKey(operation, r.config.Verifier.LatestEpoch())
 	switch {
 	case err != nil:
-		err = fmt.Errorf("%w: chain %d: %w", worker.ErrChainRefused, operation.Chain, err)
+		err = fmt.Errorf("%w: chain %d: %w", ledger.ErrChainRefused, operation.Chain, err)
 	case hasOutcome && outcome.MatchesDigest(request.Digest):
 		return nil, Result{Outcome: outcome, Repeated: true}, true
 	case hasOutcome:
@@ -104,7 +104,7 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 	case header.Timestamp > operation.ID.Timestamp().Add(r.network.OperationTTL):
 		err = ErrExpired
 	case !hasKey:
-		err = fmt.Errorf("%w: chain %d is not open", worker.ErrUnknownChain, operation.Chain)
+		err = fmt.Errorf("%w: chain %d is not open", ledger.ErrUnknownChain, operation.Chain)
 	case !request.Key.IsZero() && request.Key != key:
 		err = fmt.Errorf("%w: chain %d now requires key %s", ErrInvalidSignature, operation.Chain, key)
 	default:
@@ -217,7 +217,7 @@ func (r *Replica) verifyAdmitted() {
 }
 
 // resolveOperations answers the operations of execution, which the ledger has committed.
-func (r *Replica) resolveOperations(execution *worker.Execution) {
+func (r *Replica) resolveOperations(execution *ledger.Execution) {
 	pool, now := &r.mempool, r.config.Loop.Now()
 	if pool.count == 0 {
 		return

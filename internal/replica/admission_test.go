@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 func TestRepeatReturnsFirstOutcomeUntilItLeavesTheState(t *testing.T) {
@@ -54,7 +54,7 @@ func TestAdmissionClassifiesRefusals(t *testing.T) {
 	results := n.startOperations(
 		&forged, valid, &withoutLegs, c.newTransfer(0, 1, -2*timeToLive), c.newTransfer(0, 1, timeToLive), c.newTransfer(testChainCount, 1, 0),
 	)
-	expectedErrors := []error{ErrInvalidSignature, nil, ErrInvalidOperation, ErrExpired, ErrInvalidOperation, worker.ErrUnknownChain}
+	expectedErrors := []error{ErrInvalidSignature, nil, ErrInvalidOperation, ErrExpired, ErrInvalidOperation, ledger.ErrUnknownChain}
 	c.waitUntil("results", func() bool { return len(results) == len(expectedErrors) })
 	for index, expected := range expectedErrors {
 		require.ErrorIs(t, results[index].Err, expected, "operation %d", index)

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/chain"
-	"github.com/corvane-pay/cairn/internal/consensus"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // buildBatchWithColdSequence returns a node and its next batch, in which the second payment of a
@@ -25,7 +25,7 @@ func buildBatchWithColdSequence(t *testing.T, sequence protocol.Sequence) (*test
 
 	header, transfer := n.follower.applied.Header, c.newTransfer(0, 1, 0)
 	header.Height, header.Parent = header.Height+1, header.ComputeHash()
-	built, err := n.ledger.Build(worker.Input{
+	built, err := n.ledger.Build(ledger.Input{
 		Timestamp: header.Timestamp, Epoch: &c.committee.Record,
 		Operations: []chain.Request{{Operation: transfer, Digest: transfer.ComputeDigest(n.network.ID), Key: ownerSigner.PublicKey()}},
 	})

@@ -5,15 +5,15 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/delivery"
-	"github.com/corvane-pay/cairn/internal/eventloop"
-	"github.com/corvane-pay/cairn/internal/fault"
-	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
-	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 // Options holds the intervals and limits of a Replica and of its parts.
@@ -43,7 +43,7 @@ type Options struct {
 
 	Consensus consensus.Timing
 	Proposals consensus.ProposalOptions
-	Ledger    worker.Options
+	Ledger    ledger.Options
 	Delivery  delivery.Options
 	StateSync statesync.Options
 }
@@ -64,7 +64,7 @@ func DefaultOptions() Options {
 		FetchBytes:           4 << 20,
 		Consensus:            consensus.DefaultTiming(),
 		Proposals:            consensus.DefaultProposalOptions(),
-		Ledger:               worker.DefaultOptions(),
+		Ledger:               ledger.DefaultOptions(),
 		Delivery:             delivery.DefaultOptions(),
 		StateSync:            statesync.DefaultOptions(),
 	}
@@ -73,7 +73,7 @@ func DefaultOptions() Options {
 // Observer receives, on the loop, the events that an independent checker needs.
 type Observer interface {
 	ObserveVote(partition protocol.PartitionID, vote consensus.ObservedVote)
-	ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state worker.ChainState, cause error)
+	ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error)
 	ObserveFailure(partition protocol.PartitionID, cause error)
 }
 

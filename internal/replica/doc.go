@@ -9,5 +9,5 @@
 //
 // All state is confined to the partition's event loop. Exported methods are
 // safe to call from any goroutine; their callbacks run on the loop and must not
-// block. The package may import every package below internal/api.
+// block. The package may import every package below internal/node/api.
 package replica

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // fetchAlteredBatch stops the peers of node 0, and answers a fetch of that node with its next
@@ -39,7 +39,7 @@ func TestCertifiedBatchThatContradictsTheLocalHistoryStopsThePartition(t *testin
 	}{
 		"unaltered":      {func(*protocol.Header) {}, nil, true},
 		"other parent":   {func(header *protocol.Header) { header.Parent[0]++ }, consensus.ErrConflictingCertificates, false},
-		"other manifest": {func(header *protocol.Header) { header.ManifestRoot.Hash[0]++ }, worker.ErrInvalidBatch, true},
+		"other manifest": {func(header *protocol.Header) { header.ManifestRoot.Hash[0]++ }, ledger.ErrInvalidBatch, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := launchCluster(t, nil)

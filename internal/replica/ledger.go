@@ -3,11 +3,11 @@ package replica
 import (
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/delivery"
-	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
 )
 
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
@@ -23,7 +23,7 @@ func (r *Replica) openLedger() error {
 		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
 			savepoint.Height(), pivot.Header.ReplayFrom, r.follower.firstHeight, r.follower.nextHeight-1)
 	}
-	ledger, err := worker.Open(worker.Config{
+	ledger, err := ledger.Open(ledger.Config{
 		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
 		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
 		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.FetchChain, OnChainStateChange: r.handleChainStateChange,
@@ -86,11 +86,11 @@ func (r *Replica) startDelivery() {
 }
 
 // handleChainStateChange runs inside calls to the ledger, so it defers its use of the ledger.
-func (r *Replica) handleChainStateChange(id protocol.ChainID, state worker.ChainState, cause error) {
+func (r *Replica) handleChainStateChange(id protocol.ChainID, state ledger.ChainState, cause error) {
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveChainState(r.config.Partition, id, state, cause)
 	}
-	if state == worker.StateRunning && r.isParticipating() {
+	if state == ledger.StateRunning && r.isParticipating() {
 		r.delivery.TrackSender(id)
 	}
 	if !r.isAnnouncementPosted {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/chain"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

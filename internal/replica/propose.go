@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/chain"
-	"github.com/corvane-pay/cairn/internal/delivery"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
 )
 
 const (
@@ -48,7 +48,7 @@ type proposer struct {
 }
 
 type candidate struct {
-	execution *worker.Execution
+	execution *ledger.Execution
 	// selection is nil unless this node built the batch.
 	selection *delivery.Selection
 	// awaitsSources is set while a source batch is not known to be certified.
@@ -128,7 +128,7 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	reservedCost := min(operationCost*len(r.mempool.entries), costLimit/operationShareDivisor)
 	selection := r.delivery.Select(round, min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
 	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / operationCost
-	input := worker.Input{
+	input := ledger.Input{
 		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
 		Epoch:          epoch,
 		Operations:     r.mempool.selectRequests(min(operationLimit, r.options.MaxBatchOperations), skipChain),

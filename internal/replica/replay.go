@@ -3,13 +3,13 @@ package replica
 import (
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
 )
 
 // replayState is the progress of an open ledger toward its pivot.
 type replayState struct {
-	tail *worker.Tail
+	tail *ledger.Tail
 	// isBusy is set while offloaded work owns tail.
 	isBusy bool
 	// epoch is that of the last batch in tail.
@@ -41,7 +41,7 @@ func (r *Replica) continueReplay() {
 	ledger.ReplayTail(replay.tail, func(err error) { r.runTask(func() { r.finishTail(err) }) })
 }
 
-func (r *Replica) readTail(tail *worker.Tail) {
+func (r *Replica) readTail(tail *ledger.Tail) {
 	first, last := tail.NextHeight(), r.startup.pivot.Header.Height
 	var epoch protocol.Epoch
 	var committeeBatches []*protocol.CertifiedBatch

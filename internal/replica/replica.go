@@ -6,12 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/delivery"
-	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/statesync"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
 // Replica is one partition on one node.
@@ -24,7 +24,7 @@ type Replica struct {
 	machine   *consensus.Machine
 	stateSync *statesync.Service
 	// ledger is nil until a savepoint is open. delivery is nil until the replica serves.
-	ledger   *worker.Ledger
+	ledger   *ledger.Ledger
 	delivery *delivery.Service
 
 	writer      logWriter
@@ -44,7 +44,7 @@ type Replica struct {
 	savedEpoch     protocol.Epoch
 	isSavingEpochs bool
 	// unavailableChains is the list that was last announced to the committee.
-	unavailableChains    []worker.UnavailableChain
+	unavailableChains    []ledger.UnavailableChain
 	isAnnouncementPosted bool
 
 	wakeTime   time.Time
@@ -52,7 +52,7 @@ type Replica struct {
 	failure    error
 
 	// servingLedger is ledger while the replica serves reads, and otherwise nil.
-	servingLedger atomic.Pointer[worker.Ledger]
+	servingLedger atomic.Pointer[ledger.Ledger]
 	status        atomic.Pointer[Status]
 	queue         messageQueue
 }

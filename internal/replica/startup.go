@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/statesync"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
 // startupState is the progress toward an open ledger. Every start takes one

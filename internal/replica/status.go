@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/delivery"
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/statesync"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
 const (
@@ -48,10 +48,10 @@ type Status struct {
 	PendingOperations int
 	// Equivocations counts the conflicting proposals and votes received.
 	Equivocations     uint64
-	UnavailableChains []worker.UnavailableChain
+	UnavailableChains []ledger.UnavailableChain
 
 	Consensus consensus.Status
-	Ledger    worker.Status
+	Ledger    ledger.Status
 	Delivery  delivery.Status
 	Restore   statesync.Progress
 	Traffic   Traffic

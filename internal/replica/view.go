@@ -4,16 +4,16 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/corvane-pay/cairn/internal/chain"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// LedgerReader is the read-only part of a worker.Ledger.
+// LedgerReader is the read-only part of a ledger.Ledger.
 type LedgerReader interface {
 	ReadChain(id protocol.ChainID) (*chain.Chain, error)
-	TakeChainHandle(id protocol.ChainID) worker.ChainHandle
+	TakeChainHandle(id protocol.ChainID) ledger.ChainHandle
 	ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error)
 	FindManifestEntry(id protocol.ChainID) (entry protocol.ManifestEntry, found bool, err error)
 	ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error)
@@ -22,7 +22,7 @@ type LedgerReader interface {
 
 // View is the certified, durable state of a partition. It is valid only during
 // the callback that receives it; the chain versions that it returns stay valid
-// until they give worker.ErrVersionExpired.
+// until they give ledger.ErrVersionExpired.
 type View struct {
 	LedgerReader
 	replica *Replica
@@ -44,7 +44,7 @@ func (r *Replica) Read(read func(view *View, err error)) {
 
 // PeekChain returns, without waiting for the loop, the view of a handle taken
 // within Read. If it reports false, only Read can give the answer or the refusal.
-func (r *Replica) PeekChain(id protocol.ChainID) (view worker.ChainView, ok bool) {
+func (r *Replica) PeekChain(id protocol.ChainID) (view ledger.ChainView, ok bool) {
 	if ledger := r.servingLedger.Load(); ledger != nil {
 		return ledger.PeekChain(id)
 	}

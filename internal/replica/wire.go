@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // Limits on the messages between replicas.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // A replaced head or page stays readable while an older savepoint may refer to

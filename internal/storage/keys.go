@@ -3,9 +3,9 @@ package storage
 import (
 	"encoding/binary"
 
-	"github.com/corvane-pay/cairn/internal/chain"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // keySpace is the first byte of a key. Record pages, which are most of the

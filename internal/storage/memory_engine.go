@@ -7,7 +7,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
 )
 
 // MemoryEngine is a deterministic Engine for tests and the simulator. It can

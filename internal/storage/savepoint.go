@@ -3,8 +3,8 @@ package storage
 import (
 	"math"
 
-	"github.com/corvane-pay/cairn/internal/codec"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // Savepoint is a batch whose manifest and snapshots are in the store. With the

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // Store is a node's checkpoint store.

@@ -9,12 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/audit"
-	"github.com/corvane-pay/cairn/internal/fault"
-	"github.com/corvane-pay/cairn/internal/localnet"
-	"github.com/corvane-pay/cairn/internal/offline"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/storage"
-	"github.com/corvane-pay/cairn/internal/testnet"
 )
 
 // requireUnprunedAfter checks that every validator has each batch that the stopped archive lacks.

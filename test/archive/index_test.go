@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/history"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/storage"
-	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )

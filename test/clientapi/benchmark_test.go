@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/cputime"
-	"github.com/corvane-pay/cairn/internal/netclient"
-	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/lab/cputime"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
 // BenchmarkSettlement measures the client's own CPU per credited payment, without

@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/audit"
-	"github.com/corvane-pay/cairn/internal/cli"
-	"github.com/corvane-pay/cairn/internal/localnet"
-	"github.com/corvane-pay/cairn/internal/netclient"
-	"github.com/corvane-pay/cairn/internal/netdir"
-	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/ops/cli"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
 // Timeout bounds each wait. It detects a hang, and is no requirement on speed.

@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/apiconv"
-	"github.com/corvane-pay/cairn/internal/netclient"
-	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/loadgen"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 )
 
 const (

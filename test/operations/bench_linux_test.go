@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/bench"
+	"github.com/corvane-pay/cairn/internal/lab/bench"
 )
 
 func TestRejoinBenchmarkControlsADeployedNetwork(t *testing.T) {

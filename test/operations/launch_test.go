@@ -11,11 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/corvane-pay/cairn/internal/admin"
-	"github.com/corvane-pay/cairn/internal/config"
-	"github.com/corvane-pay/cairn/internal/localnet"
-	"github.com/corvane-pay/cairn/internal/netdir"
-	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/admin"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
 // launchFixture follows docs/operating/launch.md for four operators.

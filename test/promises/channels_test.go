@@ -12,8 +12,8 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/loadhistory"
-	"github.com/corvane-pay/cairn/internal/netdir"
+	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

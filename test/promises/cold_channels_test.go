@@ -8,9 +8,9 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/chain"
-	"github.com/corvane-pay/cairn/internal/codec"
-	"github.com/corvane-pay/cairn/internal/merkle"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/audit"
+	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 

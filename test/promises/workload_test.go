@@ -15,8 +15,8 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/loadgen"
-	"github.com/corvane-pay/cairn/internal/loadhistory"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
+	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
 )
 
 func TestKillingTheLeaderLosesNoConfirmedPayment(t *testing.T) {

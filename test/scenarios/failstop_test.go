@@ -15,12 +15,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/fault"
-	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/node"
-	"github.com/corvane-pay/cairn/internal/testnet"
-	"github.com/corvane-pay/cairn/internal/trace"
-	"github.com/corvane-pay/cairn/internal/worker"
+	"github.com/corvane-pay/cairn/internal/node/trace"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -167,7 +167,7 @@ func TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog(t *testing.T
 	s.stopChain(nodes, stoppedChain)
 	s.stopLoad() // Without other batches, the last step of the repair has the last checkpoint.
 	var paymentCount int64
-	for endHeight := getHeight() + uint64(worker.DefaultOptions().RepairStepBatches); getHeight() < endHeight; paymentCount++ {
+	for endHeight := getHeight() + uint64(ledger.DefaultOptions().RepairStepBatches); getHeight() < endHeight; paymentCount++ {
 		s.submitOperation(client.NewTransfer(sender, client.Leg{Recipient: stoppedChain, Amount: 1}), client.WaitCredited)
 		_, err := s.client.CheckpointChain(s.NewContext(), stoppedChain)
 		require.NoError(t, err)

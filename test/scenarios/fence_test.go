@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/localnet"
-	"github.com/corvane-pay/cairn/internal/netdir"
-	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -9,11 +9,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/consensus"
-	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node"
 	"github.com/corvane-pay/cairn/internal/replica"
-	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 const (

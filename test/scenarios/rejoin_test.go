@@ -9,8 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/demo"
-	"github.com/corvane-pay/cairn/internal/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/demo"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )

@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/audit"
-	"github.com/corvane-pay/cairn/internal/fault"
-	"github.com/corvane-pay/cairn/internal/loadgen"
-	"github.com/corvane-pay/cairn/internal/loadhistory"
-	"github.com/corvane-pay/cairn/internal/localnet"
-	"github.com/corvane-pay/cairn/internal/testnet"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
+	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 

@@ -1,0 +1,87 @@
+package apiconv
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func listSampleOperations() []*protocol.Operation {
+	operations := []*protocol.Operation{
+		{Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 2, Amount: 3, Reference: []byte("invoice")}, {Recipient: 4, Amount: 5, HasVia: true}}},
+		{Kind: protocol.OperationSetRecord, Key: []byte("key"), Value: []byte("value")},
+		{Kind: protocol.OperationDeleteRecord, Key: []byte("key")},
+		{Kind: protocol.OperationPublish, Value: []byte("event")},
+		{Kind: protocol.OperationSubscribe, Target: 7},
+		{Kind: protocol.OperationUnsubscribe, Target: 7},
+		{Kind: protocol.OperationChangeOwner, Owner: protocol.PublicKey{1}},
+		{Kind: protocol.OperationOpenChain, Owner: protocol.PublicKey{1}, ChainKind: protocol.ChainRelay},
+	}
+	for _, operation := range operations {
+		operation.Chain, operation.ID, operation.Signature = 1, protocol.ComposeOperationID(1000, [16]byte{}), protocol.Signature{9}
+	}
+	return operations
+}
+
+func TestOperationRoundTrip(t *testing.T) {
+	for _, operation := range listSampleOperations() {
+		parsed, err := ParseOperation(DescribeOperation(operation))
+		require.NoError(t, err)
+		require.Equal(t, operation, parsed)
+	}
+}
+
+func TestParseOperationNamesTheBadField(t *testing.T) {
+	for expected, corrupt := range map[string]func(*cairnv1.Operation){
+		"id:":          func(o *cairnv1.Operation) { o.Id = "7" },
+		"signature:":   func(o *cairnv1.Operation) { o.Signature = "zz" },
+		"owner:":       func(o *cairnv1.Operation) { o.Owner = "00" },
+		"kind 99":      func(o *cairnv1.Operation) { o.Kind = 99 },
+		"0 legs":       func(o *cairnv1.Operation) { o.Legs = nil },
+		"does not use": func(o *cairnv1.Operation) { o.Kind = cairnv1.OperationKind_OPERATION_KIND_PUBLISH },
+	} {
+		described := DescribeOperation(listSampleOperations()[0])
+		corrupt(described)
+		_, err := ParseOperation(described)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzParseOperation(f *testing.F) {
+	for _, operation := range listSampleOperations() {
+		encoded, err := proto.Marshal(DescribeOperation(operation))
+		require.NoError(f, err)
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var described cairnv1.Operation
+		if proto.Unmarshal(encoded, &described) != nil {
+			return
+		}
+		if operation, err := ParseOperation(&described); err == nil {
+			reparsed, err := ParseOperation(DescribeOperation(operation))
+			require.NoError(t, err)
+			require.Equal(t, codec.Encode(operation), codec.Encode(reparsed))
+		}
+	})
+}
+
+func TestIterateCreditsMatchesRefundsAndSkipsForwards(t *testing.T) {
+	block := &protocol.Block{
+		Consumed: []protocol.Message{
+			{Kind: protocol.MessageCredit, Leg: 0},
+			{Kind: protocol.MessageCredit, Leg: 1, HasFinalRecipient: true},
+			{Kind: protocol.MessageEvent, Leg: 2},
+			{Kind: protocol.MessageCredit, Leg: 3},
+		},
+		Outgoing: []protocol.Message{{Kind: protocol.MessageRefund, Leg: 1}, {Kind: protocol.MessageRefund, Leg: 3}, {Kind: protocol.MessageCredit}},
+	}
+	require.Equal(t, map[CreditKey]cairnv1.Status{{Leg: 0}: cairnv1.Status_STATUS_CREDITED, {Leg: 3}: cairnv1.Status_STATUS_REFUNDED},
+		maps.Collect(IterateCredits(block)))
+}

@@ -1,0 +1,157 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// ErrNoOperation reports evidence without the block that executed the operation.
+var ErrNoOperation = errors.New("no block contains the operation")
+
+// Hop identifies a credit or refund by its position on its channel.
+type Hop struct {
+	Sender, Recipient protocol.ChainID
+	Sequence          protocol.Sequence
+}
+
+// PendingHop is a Hop whose consuming block the Evidence lacks.
+type PendingHop struct {
+	Hop
+	SentAt protocol.Timestamp
+}
+
+// consumption is what a block did with a credit or refund. It does not retain the block.
+type consumption struct {
+	step *cairnv1.PaymentStep
+	// next is the message in which the money left the chain again, or nil.
+	next *Hop
+}
+
+// Evidence collects the blocks that concern one operation. It checks no certificates.
+type Evidence struct {
+	sender protocol.ChainID
+	id     protocol.OperationID
+
+	origin   *protocol.BlockProof
+	executed *protocol.ExecutedOperation
+	// credits holds the messages that the operation itself sent, by leg.
+	credits      map[uint16]*protocol.Message
+	consumptions map[Hop]consumption
+}
+
+// NewEvidence returns empty evidence for operation id of chain sender.
+func NewEvidence(sender protocol.ChainID, id protocol.OperationID) *Evidence {
+	return &Evidence{sender: sender, id: id, consumptions: map[Hop]consumption{}}
+}
+
+// AddBlock records what the block shows. Blocks may be added in any order.
+func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
+	// A leg's money is in one message at a time, and a message is consumed in a later
+	// block than it is sent in. So a block sends at most one message for each leg.
+	outgoing := map[uint16]*protocol.Message{}
+	for message := range e.iteratePayments(proof.Block.Outgoing) {
+		outgoing[message.Leg] = message
+	}
+	for index := range proof.Block.Operations {
+		if executed := &proof.Block.Operations[index]; proof.Block.Chain == e.sender && executed.Operation.ID == e.id {
+			e.origin, e.executed, e.credits = proof, executed, outgoing
+		}
+	}
+	for message := range e.iteratePayments(proof.Block.Consumed) {
+		kind, next := cairnv1.EntryKind_ENTRY_KIND_FORWARDED, outgoing[message.Leg]
+		switch {
+		case message.Kind == protocol.MessageRefund:
+			kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_RECEIVED
+		case next == nil:
+			kind = cairnv1.EntryKind_ENTRY_KIND_RECEIVED
+		case next.Kind == protocol.MessageRefund:
+			kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
+		}
+		header := &proof.Certificate.Header
+		e.consumptions[GetHop(message)] = consumption{next: getOptionalHop(next), step: &cairnv1.PaymentStep{
+			Chain: uint64(proof.Block.Chain), Kind: kind,
+			BlockHeight: uint64(proof.Block.Height), BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
+		}}
+	}
+}
+
+// iteratePayments yields the operation's credits and refunds among messages.
+func (e *Evidence) iteratePayments(messages []protocol.Message) iter.Seq[*protocol.Message] {
+	return func(yield func(*protocol.Message) bool) {
+		for index := range messages {
+			message := &messages[index]
+			if message.IsPayment() && message.Payer == e.sender && message.OperationID == e.id && !yield(message) {
+				return
+			}
+		}
+	}
+}
+
+// GetHop returns the position of message on its channel.
+func GetHop(message *protocol.Message) Hop {
+	return Hop{message.Sender, message.Recipient, message.Sequence}
+}
+
+func getOptionalHop(message *protocol.Message) *Hop {
+	if message == nil {
+		return nil
+	}
+	return new(GetHop(message))
+}
+
+// DerivePayment returns what the blocks prove, and the messages whose fate they do not show.
+func (e *Evidence) DerivePayment() (*cairnv1.Payment, []PendingHop, error) {
+	if e.origin == nil {
+		return nil, nil, fmt.Errorf("%w %v of chain %d", ErrNoOperation, e.id, e.sender)
+	}
+	header, operation := &e.origin.Certificate.Header, &e.executed.Operation
+	payment := &cairnv1.Payment{
+		Sender: uint64(e.sender), Id: e.id.String(), Status: cairnv1.Status_STATUS_SENT, DeclineReason: apiconv.FormatDeclineReason(e.executed.Result),
+		BlockHeight: uint64(e.origin.Block.Height), BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
+		Digest: operation.ComputeDigest(header.Network).String(),
+	}
+	if payment.DeclineReason != "" {
+		payment.Status = cairnv1.Status_STATUS_DECLINED
+	}
+	var pending []PendingHop
+	statusCounts := map[cairnv1.Status]int{}
+	for index, described := range apiconv.DescribeOperation(operation).Legs {
+		leg := &cairnv1.PaymentLeg{
+			Recipient: described.Recipient, Amount: described.Amount, Via: described.Via, Reference: described.Reference, Status: payment.Status,
+		}
+		pending = append(pending, e.followLeg(leg, getOptionalHop(e.credits[uint16(index)]))...)
+		payment.Legs = append(payment.Legs, leg)
+		statusCounts[leg.Status]++
+	}
+	switch {
+	case statusCounts[cairnv1.Status_STATUS_SENT] > 0:
+	case statusCounts[cairnv1.Status_STATUS_REFUNDED] > 0:
+		payment.Status = cairnv1.Status_STATUS_REFUNDED
+	case statusCounts[cairnv1.Status_STATUS_CREDITED] > 0:
+		payment.Status = cairnv1.Status_STATUS_CREDITED
+	}
+	return payment, pending, nil
+}
+
+// followLeg adds the steps from hop onward to leg, and returns the pending hop, if any.
+func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, hop *Hop) []PendingHop {
+	for sentAt := e.origin.Certificate.Header.Timestamp; hop != nil; {
+		consumed, ok := e.consumptions[*hop]
+		if !ok || len(leg.Steps) == maxSteps {
+			return []PendingHop{{*hop, sentAt}}
+		}
+		step := consumed.step
+		sentAt, hop, leg.Steps = protocol.Timestamp(step.TimestampMs), consumed.next, append(leg.Steps, step)
+		if step.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
+			leg.Status = cairnv1.Status_STATUS_CREDITED
+		} else if step.Kind != cairnv1.EntryKind_ENTRY_KIND_FORWARDED {
+			leg.Status = cairnv1.Status_STATUS_REFUNDED
+		}
+	}
+	return nil
+}

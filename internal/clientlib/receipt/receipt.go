@@ -1,0 +1,57 @@
+package receipt
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const (
+	// Version is the format version of the receipts that this package accepts.
+	Version = 1
+	// MaxBytes bounds the proofs in one receipt.
+	MaxBytes = 192 << 20
+	// maxSteps is the longest route of a leg: relay, refunding recipient, payer.
+	maxSteps = 3
+)
+
+// Verify checks every proof in receipt against the committees that follow from the
+// trust root of verifier, which it extends, and returns the payment that they prove.
+// A leg with STATUS_SENT may have been credited or refunded since.
+func Verify(verifier *protocol.Verifier, receipt *cairnv1.Receipt) (*cairnv1.Payment, error) {
+	if receipt.GetVersion() != Version {
+		return nil, fmt.Errorf("receipt has version %d, expected %d", receipt.GetVersion(), Version)
+	}
+	if expected := verifier.Network().ID.String(); receipt.NetworkId != expected {
+		return nil, fmt.Errorf("receipt is from network %.64q, expected %s", receipt.NetworkId, expected)
+	}
+	var id protocol.OperationID
+	if err := id.UnmarshalText([]byte(receipt.Id)); err != nil {
+		return nil, err
+	}
+	for index, encoded := range receipt.EpochChanges {
+		change, err := codec.Decode[protocol.EpochChange](encoded)
+		// A change that an earlier committee certified is known, or precedes the trust root.
+		if err == nil && change.Certificate.Header.Epoch >= verifier.LatestEpoch().Epoch {
+			err = verifier.AddEpochChange(change)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("committee change %d: %w", index, err)
+		}
+	}
+	evidence := NewEvidence(protocol.ChainID(receipt.Sender), id)
+	for index, encoded := range receipt.Blocks {
+		proof, err := codec.Decode[protocol.BlockProof](encoded)
+		if err == nil {
+			err = verifier.VerifyBlockProof(proof)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("block proof %d: %w", index, err)
+		}
+		evidence.AddBlock(proof)
+	}
+	payment, _, err := evidence.DerivePayment()
+	return payment, err
+}

@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// statusTimeout bounds one status request.
+const statusTimeout = 5 * time.Second
+
+// startup is what was observed of one start of a node.
+type startup struct {
+	// restoredAt is when the last partition had its snapshots, and readyAt when the
+	// last one was ready and, on a validator, voting.
+	startedAt, restoredAt, readyAt         time.Time
+	downloadedBytes, rebuiltOutboxMessages uint64
+	stages                                 []Stages
+}
+
+// observeStartups waits until each of nodes is ready. since is the time at which the
+// session started them or, if the operator starts them, a time before that.
+func (s *Session) observeStartups(ctx context.Context, nodes []netdir.Node, since time.Time) ([]startup, error) {
+	startups := make([]startup, len(nodes))
+	group, ctx := errgroup.WithContext(ctx)
+	for index, node := range nodes {
+		group.Go(func() error {
+			if err := s.observeStartup(ctx, node, since, &startups[index]); err != nil {
+				return fmt.Errorf("%s at %s: %w", node.Name, node.APIAddress, err)
+			}
+			return nil
+		})
+	}
+	return startups, group.Wait()
+}
+
+func (s *Session) observeStartup(ctx context.Context, node netdir.Node, since time.Time, observed *startup) error {
+	lastReason := errors.New("no status received")
+	for async.Sleep(ctx, pollInterval) == nil {
+		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		requestedAt := time.Now()
+		status, err := s.client.GetNodeStatus(requestContext, netclient.ConvertNode(node))
+		cancel()
+		if err == nil {
+			if s.controller != nil {
+				observed.startedAt = since // A node's own start time omits the loading of its executable.
+			} else {
+				// The node's uptime gives its start time without comparing two clocks. Every
+				// estimate is early by at most a round trip, so the latest is the closest.
+				uptime := time.Duration(status.TimeMs-status.StartTimeMs) * time.Millisecond
+				observed.startedAt = selectLatest(observed.startedAt, requestedAt.Add(-uptime))
+			}
+			if observed.startedAt.Before(since) {
+				err = errors.New("the node has not restarted")
+			} else if err = observed.recordStatus(status, node.Archive, time.Now()); err == nil || errors.Is(err, errPartitionStopped) {
+				return err
+			}
+		}
+		if ctx.Err() == nil {
+			lastReason = err
+		}
+	}
+	return fmt.Errorf("%w: %w", ctx.Err(), lastReason)
+}
+
+var errPartitionStopped = errors.New("has stopped")
+
+// recordStatus returns nil if status shows that the startup is complete, and otherwise why not.
+func (o *startup) recordStatus(status *cairnv1.NodeStatus, isArchive bool, now time.Time) (reason error) {
+	if !status.Ready || len(status.Partitions) == 0 {
+		reason = fmt.Errorf("not ready: %q", status.Warnings)
+	}
+	isRestored := len(status.Partitions) > 0
+	o.downloadedBytes, o.rebuiltOutboxMessages = 0, 0
+	if len(o.stages) != len(status.Partitions) {
+		o.stages = make([]Stages, len(status.Partitions))
+	}
+	for index, partition := range status.Partitions {
+		o.stages[index].recordStatus(partition, now.Sub(o.startedAt).Seconds())
+		o.downloadedBytes += partition.GetRestore().GetDownloadedBytes()
+		o.rebuiltOutboxMessages += partition.GetLedger().GetRebuiltOutboxMessages()
+		phase := replica.Phase(partition.Phase)
+		isRestored = isRestored && phase != replica.PhaseStarting && phase != replica.PhaseRestoring
+		switch unavailableCount := partition.GetLedger().GetUnavailableChainCount(); {
+		case partition.Failure != "":
+			return fmt.Errorf("partition %d %w: %s", partition.Partition, errPartitionStopped, partition.Failure)
+		case !partition.Ready:
+			reason = fmt.Errorf("partition %d is %s: %q", partition.Partition, phase, partition.Reasons)
+		case unavailableCount > 0:
+			reason = fmt.Errorf("partition %d has %d unavailable chains", partition.Partition, unavailableCount)
+		case !isArchive && !partition.GetConsensus().GetVoting():
+			reason = fmt.Errorf("partition %d is not voting", partition.Partition)
+		}
+	}
+	if isRestored && o.restoredAt.IsZero() {
+		o.restoredAt = now
+	}
+	o.readyAt = now
+	return reason
+}
+
+func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -1,0 +1,183 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+)
+
+// startTimeout bounds the creation of the nodes' processes.
+const startTimeout = time.Minute
+
+// Wipe is the measurement of one simultaneous wipe or restart.
+type Wipe struct {
+	// Seconds is the longest time of any wiped node from its start until it had
+	// verified every chain and was voting in every partition.
+	Seconds float64 `json:"rejoin_seconds"`
+	// RestoreSeconds is the longest time from a start to the end of the snapshot download.
+	RestoreSeconds float64 `json:"restore_seconds"`
+	// DrainedSeconds runs from the last start until the nodes were ready and no more
+	// payments were pending than are submitted within the latency limit.
+	DrainedSeconds float64 `json:"drained_seconds"`
+	// OffsetSeconds is the time of the last start within the load.
+	OffsetSeconds float64 `json:"offset_seconds"`
+	// HistoryPayments is the number of payments that the load had sent before the wipe.
+	HistoryPayments int64 `json:"history_payments"`
+	// DownloadedBytes and RebuiltOutboxMessages are totals of the wiped nodes.
+	DownloadedBytes       uint64 `json:"downloaded_bytes"`
+	RebuiltOutboxMessages uint64 `json:"rebuilt_outbox_messages"`
+	// Latency describes the payments scheduled from the wipe to the rejoin.
+	loadgen.Latency
+
+	// NodeSeconds has the rejoin time of each wiped node, in the order of the nodes file.
+	NodeSeconds []float64 `json:"node_seconds"`
+	// Stages has the timeline of each partition of the slowest node.
+	Stages []Stages `json:"stages"`
+
+	// PeakMemoryBytes is the highest resident size of a wiped node, and CPUSeconds
+	// their mean CPU time. Both are absent if the operator wipes the nodes.
+	PeakMemoryBytes uint64  `json:"peak_memory_bytes,omitempty"`
+	CPUSeconds      float64 `json:"cpu_seconds,omitempty"`
+	// PlainWriteSeconds is the time to copy DownloadedBytes to the same disks, likewise.
+	PlainWriteSeconds float64 `json:"plain_write_seconds,omitempty"`
+	// ReplaySeconds is the time of an archive from an empty disk to ready.
+	ReplaySeconds float64 `json:"genesis_replay_seconds,omitempty"`
+
+	startedAt time.Time
+	// bytesByAddress divides DownloadedBytes by the nodes' API addresses.
+	bytesByAddress map[string]uint64
+}
+
+func (s *Session) listJoiners(options RejoinOptions) (joiners []netdir.Node) {
+	validators := s.listValidators()
+	for _, nodes := range validators[len(validators)-options.JoinerCount:] {
+		if options.SingleNode {
+			nodes = nodes[:1]
+		}
+		joiners = append(joiners, nodes...)
+	}
+	return joiners
+}
+
+func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions) (Wipe, error) {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	joiners := s.listJoiners(options)
+	wipe := Wipe{HistoryPayments: run.GetProgress().Sent, bytesByAddress: map[string]uint64{}}
+	startups, err := s.restartNodes(ctx, joiners, options.KeepData)
+	if err != nil {
+		return wipe, err
+	}
+	for index, node := range startups {
+		if node.downloadedBytes == 0 && !options.KeepData {
+			return wipe, fmt.Errorf("%s became ready without a download, so its data directory was not empty", joiners[index].Name)
+		}
+		wipe.startedAt = selectLatest(wipe.startedAt, node.startedAt)
+		seconds := node.readyAt.Sub(node.startedAt).Seconds()
+		if wipe.NodeSeconds = append(wipe.NodeSeconds, seconds); seconds > wipe.Seconds {
+			wipe.Seconds, wipe.Stages = seconds, node.stages
+		}
+		wipe.bytesByAddress[joiners[index].APIAddress] = node.downloadedBytes
+		wipe.RestoreSeconds = max(wipe.RestoreSeconds, node.restoredAt.Sub(node.startedAt).Seconds())
+		wipe.DownloadedBytes += node.downloadedBytes
+		wipe.RebuiltOutboxMessages += node.rebuiltOutboxMessages
+	}
+	usage := s.measureUsage(ctx, joiners)
+	wipe.PeakMemoryBytes, wipe.CPUSeconds = usage.PeakMemoryBytes, usage.CPUSeconds/float64(len(joiners))
+	s.printStep("Rejoined in %.2f s", wipe.Seconds)
+
+	maxPending := int64(s.config.Profile.Rate*s.config.LatencyLimit.Seconds()) + 1
+	for run.GetProgress().Pending > maxPending {
+		if err := async.Sleep(ctx, pollInterval); err != nil {
+			return wipe, fmt.Errorf("%d payments are pending, expected at most %d: %w", run.GetProgress().Pending, maxPending, err)
+		}
+	}
+	wipe.DrainedSeconds = time.Since(wipe.startedAt).Seconds()
+	return wipe, nil
+}
+
+// addLoadReport sets the fields that need the final report of the load.
+func (w *Wipe) addLoadReport(report *loadgen.Report) {
+	w.OffsetSeconds = w.startedAt.Sub(report.StartedAt).Seconds()
+	// The range begins a second early, to include the payments that the kill delayed.
+	end := min(int(w.OffsetSeconds+w.Seconds)+1, len(report.Seconds))
+	w.Latency = loadgen.SummarizeLatency(report.Seconds[min(max(int(w.OffsetSeconds)-1, 0), end):end])
+}
+
+// measureReplay wipes the last archive and returns the seconds until it is ready.
+func (s *Session) measureReplay(ctx context.Context, timeout time.Duration) (float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	archives := s.config.Local.ListArchiveNodes()
+	startups, err := s.restartNodes(ctx, []netdir.Node{archives[len(archives)-1].BuildEntry()}, false)
+	if err != nil {
+		return 0, err
+	}
+	seconds := startups[0].readyAt.Sub(startups[0].startedAt).Seconds()
+	s.printStep("Replayed from genesis in %.2f s", seconds)
+	return seconds, nil
+}
+
+// restartNodes kills nodes, erases their disks unless keepData is set, and starts
+// them, or asks the operator to. It observes their startups.
+func (s *Session) restartNodes(ctx context.Context, nodes []netdir.Node, keepData bool) ([]startup, error) {
+	names := make([]string, len(nodes))
+	for index, node := range nodes {
+		names[index] = node.Name
+	}
+	names = slices.Compact(names)
+	step, request := "Wiping", "wipe and restart"
+	if keepData {
+		step, request = "Restarting", "restart"
+	}
+	if s.controller == nil {
+		s.printStep("Waiting for you to %s %v", request, names)
+		startups, err := s.observeStartups(ctx, nodes, s.observedUntil)
+		s.observedUntil = time.Now()
+		return startups, err
+	}
+	s.printStep("%s %v", step, names)
+	return s.runWhileStopped(ctx, nodes, func() error {
+		if keepData {
+			return nil
+		}
+		return applyToNodes(ctx, nodes, s.controller.EraseData)
+	})
+}
+
+// runWhileStopped kills nodes, calls action, starts them and observes their
+// startups. It starts them even after a failure or a cancellation.
+func (s *Session) runWhileStopped(ctx context.Context, nodes []netdir.Node, action func() error) ([]startup, error) {
+	err := applyToNodes(ctx, nodes, s.controller.Kill)
+	if err == nil {
+		err = action()
+	}
+	startContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), startTimeout)
+	defer cancel()
+	startedAt := time.Now()
+	if err := errors.Join(err, applyToNodes(startContext, nodes, s.controller.Start)); err != nil {
+		return nil, err
+	}
+	return s.observeStartups(ctx, nodes, startedAt)
+}
+
+// measurePlainCopy copies to the disks of all wiped nodes at once as many bytes as each downloaded.
+func (s *Session) measurePlainCopy(ctx context.Context, wipe *Wipe, options RejoinOptions) error {
+	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	defer cancel()
+	times, err := collectFromNodes(ctx, s.listJoiners(options), func(ctx context.Context, node netdir.Node) (time.Duration, error) {
+		return s.controller.MeasurePlainCopy(ctx, node, int64(wipe.bytesByAddress[node.APIAddress]))
+	})
+	if err != nil {
+		return fmt.Errorf("plain copy: %w", err)
+	}
+	wipe.PlainWriteSeconds = slices.Max(times).Seconds()
+	s.printStep("Copied %.0f MB in %.2f s", float64(wipe.DownloadedBytes)/1e6, wipe.PlainWriteSeconds)
+	return nil
+}

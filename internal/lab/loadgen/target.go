@@ -1,0 +1,170 @@
+package loadgen
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// networkClient is the part of *client.Client that a Run uses.
+type networkClient interface {
+	Network() *client.Network
+	ListNodes() []client.Node
+	SignOperation(operation *client.Operation, signer client.Signer)
+	SubmitAsync(ctx context.Context, operation *client.Operation, options client.SubmitOptions, done func(client.Result, error))
+	GetChain(ctx context.Context, id client.ChainID, options client.ReadOptions) (*cairnv1.GetChainResponse, error)
+	ListChains(ctx context.Context, partition client.PartitionID, options client.ReadOptions, visit func(*cairnv1.ListChainsResponse) error) error
+	Close()
+}
+
+// TargetOptions configure the connections of a Target.
+type TargetOptions struct {
+	// ClientCount is the number of clients, each of which submits to one nearby node
+	// per partition. The default is 1.
+	ClientCount int
+	// Verify checks the certificates of every result. It is off because it doubles the
+	// generator's CPU, and an audit of the history checks the same facts
+	// (journal/load-generator.md). Turn it on to test the client's verification.
+	Verify bool
+}
+
+// Target is a network with the keys of its senders. It is safe for concurrent use.
+type Target struct {
+	path    string
+	clients []networkClient
+	keyring *netdir.Keyring
+	// signers caches a client.Signer per chain, because expanding a key costs as much as signing.
+	signers sync.Map
+}
+
+// OpenTarget returns the Target of the network directory at path. The caller must close it.
+func OpenTarget(ctx context.Context, path string, options TargetOptions) (*Target, error) {
+	directory, err := netdir.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	target := &Target{path: path}
+	if target.keyring, err = netdir.OpenKeyring(path); err != nil {
+		return nil, err
+	}
+	config := netclient.BuildConfig(directory)
+	config.TrustNodes = !options.Verify
+	for range max(options.ClientCount, 1) {
+		network, err := client.New(ctx, config)
+		if err != nil {
+			target.Close()
+			return nil, err
+		}
+		target.clients = append(target.clients, network)
+	}
+	return target, nil
+}
+
+// Close closes the connections.
+func (t *Target) Close() {
+	for _, network := range t.clients {
+		network.Close()
+	}
+}
+
+// selectClient returns the client that carries all payments of sender.
+func (t *Target) selectClient(sender client.ChainID) networkClient {
+	return t.clients[uint64(sender)%uint64(len(t.clients))]
+}
+
+func (t *Target) findSigner(sender client.ChainID) (client.Signer, error) {
+	if signer, cached := t.signers.Load(sender); cached {
+		return signer.(client.Signer), nil
+	}
+	key, err := t.keyring.FindOwnerKey(sender)
+	if err != nil {
+		return nil, err
+	}
+	signer := key.NewSigner()
+	t.signers.Store(sender, signer)
+	return signer, nil
+}
+
+// expandKeys fills the signer cache, so that a run's first payments cost no more than its last.
+func (t *Target) expandKeys(senders []client.ChainID) {
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(senders, len(senders)/runtime.GOMAXPROCS(0)+1) {
+		workers.Go(func() {
+			for _, sender := range chunk {
+				_, _ = t.findSigner(sender) // The sender's payments report a missing key.
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// Account is an open chain from which a synthetic workload may choose.
+type Account struct {
+	ID        client.ChainID
+	Partition client.PartitionID
+	Balance   client.Amount
+	IsRelay   bool
+	// HasKey reports that the keyring has an owner key for the chain.
+	HasKey bool
+}
+
+// ListAccounts returns the open chains in ID order. It reads the genesis accounts
+// file if the network directory has one, which loads no chain on any node, and
+// otherwise asks the network.
+func (t *Target) ListAccounts(ctx context.Context) ([]Account, error) {
+	var accounts []Account
+	for account, err := range genesis.IterateFile(filepath.Join(t.path, netdir.AccountsFile)) {
+		if errors.Is(err, fs.ErrNotExist) {
+			return t.fetchAccounts(ctx)
+		} else if err != nil {
+			return nil, err
+		}
+		accounts = append(accounts, t.buildAccount(account.ID, account.Balance, account.Kind == client.ChainRelay))
+	}
+	return accounts, nil
+}
+
+func (t *Target) fetchAccounts(ctx context.Context) ([]Account, error) {
+	network := t.selectClient(0)
+	partitions := make([][]Account, network.Network().PartitionCount)
+	group, ctx := errgroup.WithContext(ctx)
+	for index := range partitions {
+		group.Go(func() error {
+			return network.ListChains(ctx, client.PartitionID(index), client.ReadOptions{}, func(page *cairnv1.ListChainsResponse) error {
+				for _, chain := range page.Chains {
+					if isRelay := chain.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY; isRelay || chain.Kind == cairnv1.ChainKind_CHAIN_KIND_ACCOUNT {
+						partitions[index] = append(partitions[index], t.buildAccount(client.ChainID(chain.Id), client.Amount(chain.Balance), isRelay))
+					}
+				}
+				return nil
+			})
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("list chains: %w", err)
+	}
+	accounts := slices.Concat(partitions...)
+	slices.SortFunc(accounts, func(a, b Account) int { return cmp.Compare(a.ID, b.ID) })
+	return accounts, nil
+}
+
+func (t *Target) buildAccount(id client.ChainID, balance client.Amount, isRelay bool) Account {
+	return Account{
+		ID: id, Partition: t.selectClient(0).Network().PartitionOf(id), Balance: balance,
+		IsRelay: isRelay, HasKey: len(t.keyring.ListOwnerKeys(id)) > 0,
+	}
+}

@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// logSegmentBytes is small, so that short runs rotate and prune segments.
+const logSegmentBytes = 16 << 10
+
+// node is a validator or an archive: what outlives a process.
+type node struct {
+	peer.Info
+	index     int
+	disk      *disk
+	faults    *fault.Injector
+	process   *process // nil while the node is down
+	clockSkew time.Duration
+	adversary *adversary // nil for an honest node
+
+	// isRecovering is set from a wipe or a rollback until the node is ready, and
+	// isCorrupt from a corruption until a wipe. Both count against the fault limit.
+	isRecovering, isCorrupt bool
+	isRetired               bool
+}
+
+type disk struct {
+	files  *vfs.MemFS
+	engine *storage.MemoryEngine
+}
+
+func newDisk(faults *fault.Injector) *disk {
+	return &disk{vfs.NewCrashableMem(), storage.NewMemoryEngine(faults)}
+}
+
+// cloneAfterCrash keeps all or none of the unsynced file data, because a partial
+// vfs clone depends on map order. Injected short writes produce torn records.
+func (d *disk) cloneAfterCrash(random *rand.Rand) *disk {
+	files := d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * random.IntN(2), RNG: rand.New(rand.NewPCG(0, 0))})
+	return &disk{files, d.engine.CloneAfterCrash(min(1, 1.5*random.Float64()))}
+}
+
+func formatLogDirectory(partition protocol.PartitionID) string {
+	return "/log-" + strconv.Itoa(int(partition))
+}
+
+// process is one incarnation of a node. It hosts every partition.
+type process struct {
+	simulation *simulation
+	node       *node
+	loop       *eventloop.VirtualLoop
+	verifier   *protocol.Verifier
+	stores     []*storage.PartitionStore
+	replicas   []*replica.Replica
+	// unavailableChains holds the chains that the replicas report as not running.
+	unavailableChains map[protocol.ChainID]ledger.ChainState
+	// hadStorageFault reports that the process has a legitimate reason to stop.
+	hadStorageFault bool
+}
+
+func (s *simulation) addNode(name string, isArchive bool) *node {
+	n := &node{
+		Info:  peer.Info{Key: newSigner(name).PublicKey(), Name: name, Archive: isArchive},
+		index: len(s.nodes), faults: fault.NewInjector(s.random.Uint64()), isRecovering: !isArchive,
+	}
+	n.disk = newDisk(n.faults)
+	s.nodes, s.nodesByKey[n.Key] = append(s.nodes, n), n
+	return n
+}
+
+// startNode starts a node that is down. An operator repairs storage before a start.
+func (s *simulation) startNode(n *node) {
+	if n.process == nil && !n.isRetired {
+		settings := n.faults.Settings()
+		n.faults.Set(fault.Settings{HoldDelivery: settings.HoldDelivery, CorruptSnapshots: settings.CorruptSnapshots})
+		s.recordEvent("start", "node", n.Name)
+		n.process = s.startProcess(n, n.disk)
+	}
+}
+
+// crashNode ends the node's process and loses some of its unsynced writes.
+func (s *simulation) crashNode(n *node) {
+	if n.process != nil {
+		s.collectCounters(n.process)
+		n.process.loop.Stop()
+		n.process, n.disk = nil, n.disk.cloneAfterCrash(s.random)
+	}
+}
+
+func (s *simulation) startProcess(n *node, d *disk) *process {
+	p := &process{simulation: s, node: n, loop: s.scheduler.NewLoop(), unavailableChains: map[protocol.ChainID]ledger.ChainState{}}
+	p.loop.ClockSkew, p.loop.MaxOffloadDelay = n.clockSkew, s.scenario.maxDiskDelay
+	if err := p.openReplicas(d); err != nil {
+		s.checker.reportViolation("%s cannot start: %w", n.Name, err)
+		return nil
+	}
+	for _, r := range p.replicas {
+		r.Start()
+	}
+	return p
+}
+
+func (p *process) openReplicas(d *disk) (err error) {
+	s, n := p.simulation, p.node
+	if p.verifier, err = protocol.NewVerifier(s.genesis, scheme{}, nil); err != nil {
+		return err
+	}
+	restoreSlots := 1 + n.index%2*s.genesis.PartitionCount // Every other node restores all its partitions at once.
+	store, budget := storage.NewStore(d.engine, n.faults), statesync.NewBudget(restoreSlots, 4, 2)
+	if err := store.LoadEpochChanges(p.verifier); err != nil {
+		return err
+	}
+	for partition := range protocol.PartitionID(s.genesis.PartitionCount) {
+		config := replica.Config{
+			Genesis: s.genesis, Verifier: p.verifier, Partition: partition, Loop: p.loop, Sender: p, RestoreBudget: budget,
+			Signer:       observedSigner{signer(n.Key), func(digest protocol.Hash) { s.checker.observeSignature(p, digest) }},
+			ListArchives: func() []protocol.PublicKey { return s.archives },
+			GetRoundTrip: p.getRoundTrip,
+			Archive:      n.Archive, ArchiveQuorum: len(s.archives), PruneWithoutArchive: len(s.archives) == 0,
+			Faults: n.faults, Observer: p, Logger: s.logger.With("node", n.Name, "partition", partition),
+			Rand: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Options: n.adversary.alterOptions(s.scenario.options),
+		}
+		if config.Store, err = store.OpenPartition(partition); err != nil {
+			return err
+		}
+		files := storage.InjectFaults(d.files, n.faults)
+		if config.Log, config.Recovered, err = storage.OpenLog(files, formatLogDirectory(partition), logSegmentBytes, n.faults); err != nil {
+			return err
+		}
+		config.ImportGenesis = func() error {
+			return genesis.ImportPartition(s.genesis, partition, genesis.IterateSlice(s.accounts), config.Store)
+		}
+		r, err := replica.New(config)
+		if err != nil {
+			return err
+		}
+		p.stores, p.replicas = append(p.stores, config.Store), append(p.replicas, r)
+	}
+	return nil
+}
+
+// satisfies reports whether the process runs and condition holds in every partition.
+func (p *process) satisfies(condition func(*replica.Status) bool) bool {
+	return p != nil && !slices.ContainsFunc(p.replicas, func(r *replica.Replica) bool { return !condition(r.Status()) })
+}
+
+func isReady(status *replica.Status) bool {
+	return status.Phase == replica.PhaseReady && len(status.UnavailableChains) == 0
+}
+
+// ObserveVote does nothing: the checker sees votes when they are sent.
+func (p *process) ObserveVote(protocol.PartitionID, consensus.ObservedVote) {}
+
+func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error) {
+	if p.unavailableChains[id] == ledger.StateStopped && state != ledger.StateStopped {
+		p.simulation.checker.reportViolation("P3: stopped chain %d became %s on %s without a restart", id, state, p.node.Name)
+	}
+	if state == ledger.StateRefused && !p.mayRefuseChain(partition, id) {
+		p.simulation.checker.reportViolation("%s refused chain %d although its store is intact: %w", p.node.Name, id, cause)
+	}
+	p.simulation.counters["chain "+state.String()]++
+	if p.unavailableChains[id] = state; state == ledger.StateRunning {
+		delete(p.unavailableChains, id)
+	}
+}
+
+// mayRefuseChain reports whether the store has failed, was corrupted, or was restored without chain id.
+// Any other refusal means that the node has lost its own data, which a fetch from peers would hide.
+func (p *process) mayRefuseChain(partition protocol.PartitionID, id protocol.ChainID) bool {
+	savepoints := p.stores[partition].ListSavepoints()
+	return p.hadStorageFault || p.node.isCorrupt || slices.ContainsFunc(savepoints[len(savepoints)-1].Unsaved, func(unsaved storage.UnsavedChain) bool {
+		return unsaved.Chain == id && (unsaved.Stored == nil || unsaved.ReplayFrom == 0)
+	})
+}
+
+func (p *process) ObserveFailure(partition protocol.PartitionID, cause error) {
+	if p.simulation.counters["partition stopped"]++; !p.hadStorageFault && p.node.adversary == nil {
+		p.simulation.checker.reportViolation("%s stopped partition %d without a storage fault: %w", p.node.Name, partition, cause)
+	}
+}

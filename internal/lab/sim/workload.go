@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+)
+
+const (
+	maxOperationGap = 160 * time.Millisecond
+	maxReadGap      = 30 * time.Millisecond
+	// retryProbability, per poll, makes clients retry about once per second.
+	retryProbability = 0.1
+)
+
+// drawChain prefers low IDs, and includes IDs that genesis does not open.
+func (s *simulation) drawChain() protocol.ChainID {
+	return protocol.ChainID(min(s.random.IntN(chainCount), s.random.IntN(2*chainCount)))
+}
+
+func (s *simulation) drawOperation() protocol.Operation {
+	operation := protocol.Operation{Chain: s.drawChain()}
+	legCount := 1
+	switch s.random.IntN(30) {
+	case 0:
+		operation.Kind, operation.Owner, operation.ChainKind = protocol.OperationOpenChain, ownerSigner.PublicKey(), protocol.ChainAccount
+		return operation
+	case 1, 2:
+		operation.Kind, operation.Key = protocol.OperationSetRecord, []byte{byte(s.random.IntN(2))}
+		operation.Value = make([]byte, s.random.IntN(2))
+		return operation
+	case 3:
+		operation.Kind = drawElement(s.random, protocol.OperationSubscribe, protocol.OperationUnsubscribe, protocol.OperationPublish)
+		return operation
+	case 4:
+		legCount = 1 + s.random.IntN(40) // enough for an outbox of several pages
+	}
+	operation.Kind = protocol.OperationTransfer
+	for range legCount {
+		amount := drawElement[protocol.Amount](s.random, 1, 2, 3, 5, 8, initialBalance/protocol.Amount(legCount))
+		operation.Legs = append(operation.Legs, protocol.Leg{Recipient: s.drawChain(), Amount: amount, HasVia: s.drawBool(0.2)})
+	}
+	return operation
+}
+
+func (s *simulation) signOperation(operation protocol.Operation) *protocol.Operation {
+	var entropy [16]byte
+	binary.BigEndian.PutUint64(entropy[8:], s.random.Uint64())
+	operation.ID = protocol.ComposeOperationID(protocol.NewTimestamp(s.scheduler.Now()), entropy)
+	if s.scenario.excludesHalf(protocol.GetOperationHalf(operation.ComputeDigest(s.network.ID))) {
+		return s.signOperation(operation) // Another ID gives another digest.
+	}
+	operation.Signature = computeSignature(&operation, s.network)
+	return &operation
+}
+
+func computeSignature(operation *protocol.Operation, network *protocol.Network) protocol.Signature {
+	switch operation.Kind {
+	case protocol.OperationChangeCommittee:
+		return protocol.Signature{}
+	case protocol.OperationOpenChain:
+		return registrarSigner.Sign(operation.ComputeDigest(network.ID))
+	default:
+		return ownerSigner.Sign(operation.ComputeDigest(network.ID))
+	}
+}
+
+// submitRandomOperation submits a new operation, or repeats any earlier one.
+func (s *simulation) submitRandomOperation() {
+	if len(s.operations) > 0 && s.drawBool(0.25) {
+		s.submitOperation(drawElement(s.random, s.operations...), func() {})
+		return
+	}
+	s.operations = append(s.operations, s.signOperation(s.drawOperation()))
+	s.submitOperation(s.operations[len(s.operations)-1], func() {})
+}
+
+func (s *simulation) submitOperation(operation *protocol.Operation, onCertified func()) {
+	if n := s.drawNode((*node).isHonestAndRunning); n != nil {
+		n.process.replicas[s.network.PartitionOf(operation.Chain)].Submit([]*protocol.Operation{operation}, func(_ int, result replica.Result) {
+			if s.checker.observeResult(n, operation, result); result.Err == nil {
+				onCertified()
+			}
+		})
+	}
+}
+
+// requirePayments retries a transfer from each open chain until one is certified.
+func (s *simulation) requirePayments() {
+	hasPaid, probability := make([]bool, openChainCount), 1.0
+	s.waitUntil("payment from every chain", func() bool {
+		s.restartStoppedNodes()
+		for id := range protocol.ChainID(openChainCount) {
+			if !hasPaid[id] && s.drawBool(probability) {
+				legs := []protocol.Leg{{Recipient: s.drawChain(), Amount: 1}}
+				s.submitOperation(s.signOperation(protocol.Operation{Chain: id, Kind: protocol.OperationTransfer, Legs: legs}), func() { hasPaid[id] = true })
+			}
+		}
+		probability = retryProbability
+		return !slices.Contains(hasPaid, false)
+	})
+}
+
+// chainRead is a node's answer about one chain.
+type chainRead struct {
+	id          protocol.ChainID
+	height      protocol.BlockHeight
+	stateHash   protocol.Hash
+	balance     protocol.Amount
+	outboxCount uint64
+}
+
+func newChainRead(version *chain.Chain) chainRead {
+	return chainRead{version.ID(), version.Height(), version.ComputeStateHash(), version.State().Balance, version.OutboxCount()}
+}
+
+// readChain calls onAnswer unless n refuses. An unknown chain has height 0.
+func (s *simulation) readChain(n *node, id protocol.ChainID, onAnswer func(chainRead)) {
+	p := n.process
+	hosted := p.replicas[s.network.PartitionOf(id)]
+	if view, ok := hosted.PeekChain(id); ok {
+		s.checker.observeRead(p, &view.Certificate.Header, newChainRead(view.Chain))
+	}
+	hosted.Read(func(view *replica.View, err error) {
+		if err != nil {
+			return
+		}
+		read := chainRead{id: id}
+		if version, err := view.ReadChain(id); err == nil {
+			read = newChainRead(version)
+		} else if !errors.Is(err, ledger.ErrUnknownChain) {
+			return
+		}
+		s.checker.observeRead(p, &view.Certificate().Header, read)
+		onAnswer(read)
+	})
+}
+
+func (s *simulation) readRandomChain() {
+	if n := s.drawNode((*node).isHonestAndRunning); n != nil {
+		s.readChain(n, s.drawChain(), func(chainRead) {})
+	}
+}
+
+// finalState collects every node's answer about every chain at one instant.
+type finalState struct {
+	chains map[protocol.ChainID]chainRead
+	// missingCount counts the answers that are outstanding, refused, different
+	// from another node's, or that show undelivered messages.
+	missingCount int
+}
+
+func (f *finalState) isSettled() bool { return f != nil && f.missingCount == 0 }
+
+func (s *simulation) readFinalState() *finalState {
+	final := &finalState{chains: map[protocol.ChainID]chainRead{}}
+	for _, n := range s.listNodes(s.mustRecover) {
+		final.missingCount += chainCount
+		for id := protocol.ChainID(0); id < chainCount && n.isRunning(); id++ {
+			s.readChain(n, id, func(read chainRead) {
+				if other, found := final.chains[id]; read.outboxCount == 0 && (!found || other == read) {
+					final.chains[id] = read
+					final.missingCount--
+				}
+			})
+		}
+	}
+	return final
+}

@@ -1,0 +1,91 @@
+package testnet
+
+import (
+	"cmp"
+	"errors"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	governanceKeyCount  = 3
+	governanceThreshold = 2
+	// testCurrency is the ISO 4217 code that is reserved for tests.
+	testCurrency = "XTS"
+)
+
+// writeGenesis writes the accounts file, the keyring and the genesis file.
+func (s *Spec) writeGenesis(directory string, nodes []Node) error {
+	secrets := netdir.Secrets{OwnerSeed: new(s.deriveKey("owner seed", 0)), RegistrarKey: new(s.deriveKey("registrar", 0))}
+	document := &protocol.Genesis{
+		Name: "testnet", Currency: testCurrency, Scale: 2, Parameters: s.resolveParameters(),
+		Committee: protocol.EpochRecord{
+			GovernanceThreshold: governanceThreshold,
+			RegistrarKey:        secrets.RegistrarKey.NewSigner().PublicKey(),
+			ProtocolVersion:     protocol.Version,
+		},
+	}
+	committee := &document.Committee
+	for index := range governanceKeyCount {
+		key := s.deriveKey("governance", index)
+		secrets.GovernanceKeys = append(secrets.GovernanceKeys, key)
+		committee.GovernanceKeys = append(committee.GovernanceKeys, key.NewSigner().PublicKey())
+	}
+	for _, node := range nodes {
+		if !node.Archive && node.NodeIndex == 0 {
+			committee.Members = append(committee.Members, protocol.Member{Name: node.Name, Key: node.Key})
+		}
+	}
+	accounts := s.generateAccounts(*secrets.OwnerSeed)
+	if err := genesis.CommitAccounts(document, genesis.IterateSlice(accounts)); err != nil {
+		return err
+	}
+	document.Timestamp = protocol.NewTimestamp(time.Now())
+	document.LaunchDeadline = document.Timestamp.Add(s.LaunchWindow)
+	return errors.Join(
+		config.WriteFile(filepath.Join(directory, netdir.AccountsFile), genesis.EncodeAccounts(accounts), config.PublicFileMode),
+		netdir.WriteSecrets(directory, secrets),
+		netdir.WriteGenesis(filepath.Join(directory, netdir.GenesisFile), document),
+	)
+}
+
+func (s *Spec) resolveParameters() protocol.Parameters {
+	parameters := protocol.DefaultParameters()
+	parameters.PartitionCount = s.CountPartitions()
+	parameters.CheckpointInterval = cmp.Or(s.CheckpointInterval, parameters.CheckpointInterval)
+	parameters.SavepointInterval = cmp.Or(s.SavepointInterval, min(parameters.SavepointInterval, parameters.CheckpointInterval))
+	parameters.OperationTTL = cmp.Or(s.OperationTTL, parameters.OperationTTL)
+	parameters.OutcomeRetention = cmp.Or(s.OutcomeRetention, parameters.OutcomeRetention)
+	parameters.EpochGrace = cmp.Or(s.EpochGrace, parameters.EpochGrace)
+	return parameters
+}
+
+func (s *Spec) generateAccounts(ownerSeed netdir.PrivateKey) []genesis.Account {
+	accounts := make([]genesis.Account, s.Chains)
+	for index := range accounts {
+		accounts[index] = genesis.Account{ID: protocol.ChainID(index), Kind: protocol.ChainAccount, Balance: s.InitialBalance}
+	}
+	var group sync.WaitGroup
+	for chunk := range slices.Chunk(accounts, len(accounts)/runtime.GOMAXPROCS(0)+1) {
+		group.Go(func() {
+			for index := range chunk {
+				chunk[index].Owner = netdir.DeriveOwnerKey(ownerSeed, chunk[index].ID).NewSigner().PublicKey()
+			}
+		})
+	}
+	group.Wait()
+	for _, relay := range s.RelayChains {
+		accounts[relay].Kind = protocol.ChainRelay
+	}
+	accounts[s.HugeChain].RecordBytes = uint64(s.HugeChainBytes)
+	genesis.DistributeRecordBytes(accounts, uint64(s.StateBytes), s.Seed)
+	return accounts
+}

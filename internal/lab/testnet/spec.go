@@ -1,0 +1,110 @@
+// Package testnet writes the files of a test network whose keys and accounts all
+// derive from one seed: a network directory, and one directory per node. It
+// starts no process, so the nodes can run on any machines. It may import netdir,
+// config, genesis and the packages below them.
+package testnet
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// minDefaultPartitions is the default partition count of unsharded validators.
+const minDefaultPartitions = 2
+
+// Spec describes a test network. Start from DefaultSpec.
+type Spec struct {
+	// Seed determines every key and account. Anyone who knows it owns the network.
+	Seed uint64
+
+	Validators        int
+	NodesPerValidator int
+	// Archives is the number of archives. Each is one node.
+	Archives int
+	// Partitions is the partition count. Zero selects one per node of a
+	// validator, and at least two.
+	Partitions int
+
+	// Chains are numbered from 0 to Chains-1.
+	Chains         int
+	InitialBalance protocol.Amount
+	RelayChains    []protocol.ChainID
+	// StateBytes is the total size of the records, spread unevenly over the chains.
+	StateBytes config.ByteSize
+	// HugeChainBytes is the size of the additional records of chain HugeChain.
+	HugeChainBytes config.ByteSize
+	HugeChain      protocol.ChainID
+
+	// These are the genesis parameters of the same names. Zero selects the default.
+	CheckpointInterval time.Duration
+	SavepointInterval  time.Duration
+	OperationTTL       time.Duration
+	OutcomeRetention   time.Duration
+	EpochGrace         time.Duration
+	// LaunchWindow is how long after Generate the first launch is accepted.
+	LaunchWindow time.Duration
+
+	// Config is the template of each node's configuration. Generate sets the
+	// paths, the listen addresses, the partitions and the role.
+	Config config.Node
+}
+
+// DefaultSpec returns four validators and a hundred chains, with fault injection enabled.
+func DefaultSpec() Spec {
+	template := config.DefaultNode()
+	template.MemoryLimit = 1 << 30
+	template.Testing.FaultInjection = true
+	return Spec{
+		Validators:        4,
+		NodesPerValidator: 1,
+		Chains:            100,
+		InitialBalance:    1_000_000,
+		LaunchWindow:      10 * time.Minute,
+		Config:            template,
+	}
+}
+
+// CountNodes returns the number of processes in the network.
+func (s *Spec) CountNodes() int {
+	return s.Validators*s.NodesPerValidator + s.Archives
+}
+
+// CountPartitions returns Partitions or its default.
+func (s *Spec) CountPartitions() int {
+	if s.Partitions != 0 {
+		return s.Partitions
+	}
+	return max(minDefaultPartitions, s.NodesPerValidator)
+}
+
+// Validate reports the first field that is out of range.
+func (s *Spec) Validate() error {
+	switch {
+	case s.Validators < 1 || s.Validators > protocol.MaxMembers:
+		return fmt.Errorf("validator count is %d, expected 1 to %d", s.Validators, protocol.MaxMembers)
+	case s.CountPartitions() < 1 || s.CountPartitions() > protocol.MaxPartitions:
+		return fmt.Errorf("partition count is %d, expected 1 to %d", s.CountPartitions(), protocol.MaxPartitions)
+	case s.NodesPerValidator < 1 || s.NodesPerValidator > s.CountPartitions():
+		return fmt.Errorf("nodes per validator is %d, expected 1 to the partition count %d",
+			s.NodesPerValidator, s.CountPartitions())
+	case s.Archives < 0:
+		return fmt.Errorf("archive count is %d, expected at least 0", s.Archives)
+	case s.Chains < 1:
+		return fmt.Errorf("chain count is %d, expected at least 1", s.Chains)
+	case uint64(s.InitialBalance) > math.MaxUint64/uint64(s.Chains):
+		return fmt.Errorf("a supply of %d chains with balance %d does not fit in 64 bits", s.Chains, s.InitialBalance)
+	case s.LaunchWindow <= 0:
+		return errors.New("launch window must be positive")
+	}
+	for _, chain := range append([]protocol.ChainID{s.HugeChain}, s.RelayChains...) {
+		if chain >= protocol.ChainID(s.Chains) {
+			return fmt.Errorf("chain %d does not exist, expected 0 to %d", chain, s.Chains-1)
+		}
+	}
+	return new(s.resolveParameters()).Validate()
+}

@@ -1,0 +1,79 @@
+package chain
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+)
+
+// A chain has far more channels than it uses between two checkpoints, so it keeps them
+// in two maps. A block writes the fields that it changes to the small recent map. A
+// checkpoint moves them to the cold map once enough have accumulated to pay for
+// rewriting its pages. See journal/cold-channels.md.
+
+// coldPagePool holds buffers for one page.
+var coldPagePool = sync.Pool{New: func() any { return new([coldPageBytes]byte) }}
+
+func (c *Chain) readColdChannel(peer protocol.ChainID) (Channel, error) {
+	if !c.hasColdChannels() {
+		return Channel{}, nil
+	}
+	buffer := coldPagePool.Get().(*[coldPageBytes]byte)
+	defer coldPagePool.Put(buffer)
+	key := encodeChannelKey(peer)
+	encoded, _, err := c.openMap(MapColdChannels).GetFrom(key[:], func(ref merkle.Ref) ([]byte, error) {
+		return c.source.ReadPage(c.id, MapColdChannels, ref, buffer[:0])
+	})
+	return c.decodeChannel(MapColdChannels, encoded, err)
+}
+
+func (c *Chain) hasColdChannels() bool { return c.roots[MapColdChannels].Count() > 0 }
+
+// computeRecentChannelLimit returns the most recent channels that a checkpoint leaves
+// unmoved. The limit varies with the ID, so that chains with equal traffic reach it at different times.
+func (c *Chain) computeRecentChannelLimit() uint64 {
+	return c.roots[MapColdChannels].Count()/coldPerRecentChannel + uint64(c.id)%recentChannelSpread
+}
+
+// moveRecentChannels moves up to maxMovedChannels of c, a new copy of a chain, to its
+// cold map if the recent map exceeds its limit. It continues where the last call stopped.
+func (e *executor) moveRecentChannels(c *Chain) error {
+	if c.roots[MapRecentChannels].Count() <= c.computeRecentChannelLimit() {
+		return nil
+	}
+	cold, first := c.openMap(MapColdChannels), encodeChannelKey(c.state.NextMovedPeer)
+	var last []byte
+	c.state.NextMovedPeer = 0
+	err := c.iterateMap(MapRecentChannels, first[:], nil, func(key, value []byte) (bool, error) {
+		if e.batch.Len() == maxMovedChannels {
+			c.state.NextMovedPeer = protocol.ChainID(binary.BigEndian.Uint64(key))
+			return false, nil
+		}
+		last = key
+		return true, e.addMergedChannel(c, &cold, key, value)
+	})
+	if err != nil {
+		return err
+	}
+	if cold, err = cold.Apply(&e.batch); err != nil {
+		return c.wrapMapError(MapColdChannels, err)
+	}
+	recent, err := c.openMap(MapRecentChannels).DeleteRange(first[:], last)
+	c.roots[MapColdChannels], c.roots[MapRecentChannels] = cold.Embed(), recent.Embed()
+	return c.wrapMapError(MapRecentChannels, err)
+}
+
+// addMergedChannel adds to e.batch an entry of the recent map, completed from cold.
+func (e *executor) addMergedChannel(c *Chain, cold *merkle.Map, key, value []byte) error {
+	recent, err := c.decodeChannel(MapRecentChannels, value, nil)
+	if err != nil {
+		return err
+	}
+	encoded, _, err := cold.GetAndRetain(key)
+	older, err := c.decodeChannel(MapColdChannels, encoded, err)
+	e.buffer = recent.fillFrom(older).appendTo(e.buffer[:0])
+	e.batch.Set(key, e.buffer)
+	return err
+}

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+var (
+	// ErrUnknownChain reports a chain that has no block in this partition.
+	ErrUnknownChain = errors.New("unknown chain")
+	// ErrChainStopped reports a chain that is stopped until restart by a failed write (P3).
+	ErrChainStopped = errors.New("chain is stopped until restart")
+	// ErrChainRefused reports a chain whose data failed verification (P2).
+	ErrChainRefused = errors.New("chain is refused")
+	// ErrChainRestoring reports a chain that is being rebuilt from the log.
+	ErrChainRestoring = errors.New("chain is restoring")
+	// ErrInvalidBatch reports a batch that disagrees with its re-execution.
+	ErrInvalidBatch = errors.New("invalid batch")
+)
+
+const (
+	// maxBlocksBytes, maxIncomingAcks and maxCheckpoints keep a built body, with an
+	// epoch change, below protocol.MaxBodyBytes and protocol.MaxListItems.
+	maxBlocksBytes  = 8 << 20
+	maxIncomingAcks = 1 << 16
+	maxCheckpoints  = 1 << 12
+	// ackBytes bounds the encoded size of an ack.
+	ackBytes = 32
+	// changesPerTask is the number of chains that one parallel task executes.
+	changesPerTask = 128
+	// replayedChainsPerTask is the number of chains that one parallel task replays, with one cursor.
+	replayedChainsPerTask = 256
+	// tailEffectsPerArray is the unit in which a Tail grows.
+	tailEffectsPerArray = 1024
+	// maxTailBytes keeps the indexes of a Tail within 32 bits.
+	maxTailBytes = 1 << 30
+	// typicalChainBytes estimates the memory of a chain that is not loaded yet.
+	typicalChainBytes = 4 << 10
+	// prefetchBytesPerChain keeps the prefetch of a quiet partition small.
+	prefetchBytesPerChain = 8 << 10
+	// workerOverheadBytes estimates the memory of a worker beside its current version.
+	workerOverheadBytes = 640
+	// evictionScanFactor is the number of workers examined for each chain used.
+	evictionScanFactor = 4
+	// maxWorkersPerArray bounds the arrays of a workerSlab.
+	maxWorkersPerArray = 1024
+	// maxSavesPerWrite bounds the chains in one store write.
+	maxSavesPerWrite = 1024
+	// maxInlineRepairBatches is the lag at which a repair finishes on the loop.
+	maxInlineRepairBatches = 4
+	// maxConcurrentFetches bounds the outstanding Config.FetchSnapshot calls.
+	maxConcurrentFetches = 32
+)
+
+// Options are the tunable limits of a Ledger.
+type Options struct {
+	// CacheBytes is the memory budget of the partition's loaded chains. Chains
+	// with unsaved changes or undelivered messages stay loaded beyond it.
+	CacheBytes int
+	// MaxBatchBytes limits the blocks and emitted acks of a built batch. One
+	// block is always admitted.
+	MaxBatchBytes int
+	// MaxBatchCheckpoints limits the checkpoint blocks of a built batch.
+	MaxBatchCheckpoints int
+	// RepairRetryInterval is the delay after a failed attempt to repair a chain.
+	RepairRetryInterval time.Duration
+	// RepairStepBatches bounds the batches that one offloaded repair step reads.
+	RepairStepBatches protocol.BatchHeight
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		CacheBytes: 256 << 20, MaxBatchBytes: maxBlocksBytes, MaxBatchCheckpoints: 2048,
+		RepairRetryInterval: time.Second, RepairStepBatches: 256,
+	}
+}
+
+// Config connects a Ledger to its node. Callbacks run on the loop and must not
+// call Commit. The On callbacks may be nil.
+type Config struct {
+	Options
+	Network   *protocol.Network
+	Verifier  *protocol.Verifier
+	Partition protocol.PartitionID
+	Loop      eventloop.Loop
+	Store     *storage.PartitionStore
+	Logger    *slog.Logger
+	// PreviouslyUnavailable is ListUnavailable of the ledger that this one replaces
+	// within a process, if any. Its stopped chains stay stopped (P3).
+	PreviouslyUnavailable []UnavailableChain
+
+	// ReadBatch reads a committed batch from the log. It is called from any
+	// goroutine and may block.
+	ReadBatch func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
+	// FetchSnapshot puts the verified snapshot that entry names into the store,
+	// replacing corrupt local copies, and then calls done on the loop.
+	FetchSnapshot func(id protocol.ChainID, entry protocol.ManifestEntry, done func(error))
+
+	// OnChainStateChange reports that a chain has stopped running or runs again.
+	OnChainStateChange func(id protocol.ChainID, state ChainState, cause error)
+	// OnFailure reports a failed write that stops every chain of the partition.
+	OnFailure func(error)
+}

@@ -1,0 +1,108 @@
+package genesis
+
+import (
+	"fmt"
+	"math"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+)
+
+// stateWriter receives the stored form of a partition at height 0, chain by chain
+// in ascending ID order. It may retain the data.
+type stateWriter interface {
+	writeHead(id protocol.ChainID, head []byte) error
+	writeRecordPage(id protocol.ChainID, page merkle.Page) error
+	writeManifestPage(page merkle.Page) error
+}
+
+type discardWriter struct{}
+
+func (discardWriter) writeHead(protocol.ChainID, []byte) error            { return nil }
+func (discardWriter) writeRecordPage(protocol.ChainID, merkle.Page) error { return nil }
+func (discardWriter) writeManifestPage(merkle.Page) error                 { return nil }
+
+// CommitAccounts validates accounts and sets the fields of document that depend
+// on them: Supply, ChainCount and ManifestRoots. It then validates document.
+func CommitAccounts(document *protocol.Genesis, accounts Accounts) (err error) {
+	if err := document.Parameters.Validate(); err != nil {
+		return err
+	}
+	if document.ChainCount, document.Supply, err = sumAccounts(accounts); err != nil {
+		return err
+	}
+	document.ManifestRoots = make([]merkle.Ref, document.PartitionCount)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index := range document.ManifestRoots {
+		group.Go(func() (err error) {
+			document.ManifestRoots[index], err = buildPartition(&document.Parameters, protocol.PartitionID(index), accounts, discardWriter{})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return document.Validate()
+}
+
+func sumAccounts(accounts Accounts) (count uint64, supply protocol.Amount, err error) {
+	var previousID protocol.ChainID
+	for account, err := range accounts {
+		switch {
+		case err != nil:
+			return 0, 0, err
+		case count > 0 && account.ID <= previousID:
+			return 0, 0, fmt.Errorf("chain %d follows chain %d, expected distinct IDs in ascending order", account.ID, previousID)
+		case account.Balance > math.MaxUint64-supply:
+			return 0, 0, fmt.Errorf("the supply exceeds 64 bits at chain %d", account.ID)
+		}
+		count, supply, previousID = count+1, supply+account.Balance, account.ID
+	}
+	return count, supply, nil
+}
+
+// buildPartition passes the state of partition to writer and returns its manifest root.
+func buildPartition(
+	parameters *protocol.Parameters, partition protocol.PartitionID, accounts Accounts, writer stateWriter,
+) (merkle.Ref, error) {
+	manifest := merkle.NewBuilder(protocol.ManifestLayout, writer.writeManifestPage)
+	for account, err := range accounts {
+		if err != nil {
+			return merkle.Ref{}, err
+		}
+		if parameters.PartitionOf(account.ID) != partition {
+			continue
+		}
+		entry, err := buildChain(&account, writer)
+		if err == nil {
+			err = manifest.Add(protocol.EncodeManifestKey(account.ID), codec.Encode(&entry))
+		}
+		if err != nil {
+			return merkle.Ref{}, fmt.Errorf("build genesis chain %d: %w", account.ID, err)
+		}
+	}
+	return manifest.Finish()
+}
+
+func buildChain(account *Account, writer stateWriter) (protocol.ManifestEntry, error) {
+	if err := account.Validate(); err != nil {
+		return protocol.ManifestEntry{}, err
+	}
+	recordsRoot, err := buildRecords(account, func(page merkle.Page) error { return writer.writeRecordPage(account.ID, page) })
+	if err != nil {
+		return protocol.ManifestEntry{}, err
+	}
+	initial, checkpoint := chain.NewGenesis(
+		chain.Account{ID: account.ID, Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}, recordsRoot, nil)
+	head, err := initial.EncodeHead(checkpoint)
+	if err != nil {
+		return protocol.ManifestEntry{}, err
+	}
+	return protocol.NewManifestEntry(checkpoint, initial.BlockHash(), 0), writer.writeHead(account.ID, head)
+}

@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// ReplayTail executes a complete tail outside the loop, one chain at a time, and then
+// commits it and calls done. The Verifier must know the tail's epochs. The error wraps
+// ErrInvalidBatch if a batch is wrong. See journal/replay-by-chain.md.
+func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
+	for index := range tail.batches {
+		var err error
+		if tail.batches[index].context, err = l.newContext(tail.batches[index].header); err != nil {
+			l.config.Loop.Post(func() { done(err) })
+			return
+		}
+	}
+	chains, prefetch := l.selectReplayedChains(tail), l.config.Store.StartPrefetch()
+	l.config.Loop.Offload(func() {
+		if err := prefetch.LoadPages(min(len(chains)*prefetchBytesPerChain, l.config.CacheBytes/2)); err != nil {
+			l.config.Logger.Warn("replaying without a prefetch", "error", err)
+		}
+		// This is the order of their heads in the store.
+		slices.SortFunc(chains, func(a, b *tailChain) int {
+			if a.coveredHeight != b.coveredHeight {
+				return cmp.Compare(a.coveredHeight, b.coveredHeight)
+			}
+			return cmp.Compare(a.worker.id, b.worker.id)
+		})
+		tasks := slices.Collect(slices.Chunk(chains, replayedChainsPerTask))
+		l.config.Loop.RunParallel(len(tasks), func(task int) { l.replayChains(tail, tasks[task]) })
+	}, func() {
+		if l.isActive() {
+			done(l.commitTail(tail, chains))
+		}
+	})
+}
+
+// selectReplayedChains returns the running chains that have effects. If the cache has
+// room, it adds the covered ones: they are active, and loading them later costs more.
+func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
+	var chains []*tailChain
+	if tail.endsAtPivot() && len(tail.chains)*typicalChainBytes <= l.config.CacheBytes {
+		chains = slices.Collect(maps.Values(tail.chains))
+	} else {
+		chains = slices.Clone(tail.changed)
+	}
+	return slices.DeleteFunc(chains, func(c *tailChain) bool {
+		if w := l.workers[c.worker.id]; w != nil {
+			c.worker.current = w.current
+			return w.state != StateRunning
+		}
+		return false
+	})
+}
+
+// replayChains loads chains and applies their effects. It is safe from any goroutine.
+func (l *Ledger) replayChains(tail *Tail, chains []*tailChain) {
+	cursorErr := l.config.Store.UseCursor(func(cursor storage.Cursor) {
+		readKey := func(key storage.Key) ([]byte, error) { return cursor(key[:]) }
+		for _, c := range chains {
+			if c.worker.current.IsZero() {
+				c.err = l.loadWorker(c.worker, readKey)
+			}
+		}
+	})
+	var replayer chainReplayer
+	for _, c := range chains {
+		if c.err = cmp.Or(c.err, cursorErr); c.err == nil && c.firstEffect != 0 {
+			c.worker.current, c.err = replayer.replayChain(tail, c)
+		}
+	}
+}
+
+// chainReplayer is the memory that the chains of one task share.
+type chainReplayer struct {
+	chain.Replayer
+	decoder protocol.BlockDecoder
+	reader  codec.Reader
+	effects []tailEffect
+	acks    []protocol.Ack
+}
+
+// replayChain ignores decoding errors, because AddBatch has decoded the same bytes.
+func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, error) {
+	r.effects, r.acks = tail.listEffects(r.effects, c), r.acks[:0]
+	for _, effect := range r.effects {
+		if effect.isAck {
+			r.acks = append(r.acks, protocol.Ack{})
+			r.acks[len(r.acks)-1].Decode(codec.NewReader(tail.getEncoding(effect)))
+		}
+	}
+	err := r.Start(&c.worker.current, tail.ledger.pages, r.acks)
+	for _, effect := range r.effects {
+		if encoded := tail.getEncoding(effect); err == nil && !effect.isAck {
+			r.reader = *codec.NewReader(encoded)
+			err = r.ApplyBlock(tail.batches[effect.batchIndex].context, r.decoder.DecodeTemporary(&r.reader), protocol.ComputeBlockHash(encoded))
+		}
+	}
+	if err != nil {
+		return chain.Packed{}, err
+	}
+	return r.Finish()
+}
+
+// commitTail installs the versions of replayed, and refuses the chains whose local data has failed.
+func (l *Ledger) commitTail(tail *Tail, replayed []*tailChain) error {
+	newError := func(cause error) error {
+		return fmt.Errorf("%w among %d to %d of partition %d: %w", ErrInvalidBatch, l.NextHeight(), tail.nextHeight-1, l.config.Partition, cause)
+	}
+	l.peekLock.beginWrite()
+	defer l.peekLock.endWrite()
+	for _, c := range replayed {
+		if errors.Is(c.err, chain.ErrBlockMismatch) {
+			return newError(c.err)
+		}
+		w := l.workers[c.worker.id]
+		if w == nil {
+			w = c.worker
+			l.insertWorker(w)
+		}
+		if c.err != nil {
+			l.refuseChain(w, c.err)
+		} else if w.state == StateRunning {
+			l.setCurrent(w, c.worker.current)
+		}
+	}
+	for _, c := range tail.changed {
+		l.recordEffect(l.workers[c.worker.id], tail.batches[tail.getEffect(c.firstEffect).batchIndex].context)
+	}
+	if replayFrom := cmp.Or(l.uncovered.newer.uncoveredSince, tail.nextHeight); tail.endsAtPivot() && replayFrom != l.pivot.ReplayFrom {
+		return newError(fmt.Errorf("replay starts at batch %d, expected %d", l.pivot.ReplayFrom, replayFrom))
+	}
+	l.height = tail.nextHeight - 1
+	l.startRepairStep()
+	l.trimCache(evictionScanFactor * len(replayed))
+	return nil
+}

@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Tail groups, by chain, the effects that the pivot's checkpoints do not cover. It
+// holds the batches from the ledger's NextHeight up to the pivot, or as many as fit half
+// of the cache. One goroutine at a time may use it, outside the loop too.
+type Tail struct {
+	ledger     *Ledger
+	nextHeight protocol.BatchHeight
+	batches    []tailBatch
+	bodyBytes  int
+	chains     map[protocol.ChainID]*tailChain
+	// changed holds the chains that have effects, in the order of their first.
+	changed []*tailChain
+	// effects is in arrays, so that it grows without copying. Index 0 is unused and means none.
+	effects     []*[tailEffectsPerArray]tailEffect
+	effectCount uint32
+	slab        workerSlab
+}
+
+type tailBatch struct {
+	header  *protocol.Header
+	body    []byte
+	context *chain.Context
+}
+
+// tailEffect locates an ack or a block in a batch. It has no pointer, since a tail has millions.
+type tailEffect struct {
+	batchIndex, start, end uint32
+	// previous is the index of the chain's previous effect.
+	previous uint32
+	isAck    bool
+}
+
+// tailChain is a chain that the tail mentions, and the result of its replay.
+type tailChain struct {
+	coveredHeight           protocol.BatchHeight
+	firstEffect, lastEffect uint32
+
+	// worker is registered only by commitTail, unless the chain has another by then.
+	worker *worker
+	err    error
+}
+
+// IsReplaying reports whether the ledger is below its pivot. Until then it accepts
+// batches only through ReplayTail.
+func (l *Ledger) IsReplaying() bool { return l.height < l.pivot.Height }
+
+// NewTail returns an empty Tail. IsReplaying must be true.
+func (l *Ledger) NewTail() *Tail {
+	return &Tail{ledger: l, nextHeight: l.NextHeight(), chains: map[protocol.ChainID]*tailChain{}}
+}
+
+// NextHeight returns the height of the batch that AddBatch expects.
+func (t *Tail) NextHeight() protocol.BatchHeight { return t.nextHeight }
+
+// IsComplete reports whether t is ready for ReplayTail.
+func (t *Tail) IsComplete() bool {
+	return t.endsAtPivot() || t.bodyBytes > min(t.ledger.config.CacheBytes/2, maxTailBytes)
+}
+
+func (t *Tail) endsAtPivot() bool { return t.nextHeight > t.ledger.pivot.Height }
+
+// AddBatch adds the encoded body of a certified header, and retains both. It
+// reports whether the body can concern the committee. After an error, t is unusable.
+func (t *Tail) AddBatch(header *protocol.Header, body []byte) (concernsCommittee bool, err error) {
+	if header.Height != t.nextHeight || t.endsAtPivot() {
+		return false, fmt.Errorf("batch of partition %d has height %d, expected %d and at most %d",
+			header.Partition, header.Height, t.nextHeight, t.ledger.pivot.Height)
+	}
+	concernsCommittee, err = protocol.ScanEffects(header, body, t.addEffect)
+	t.batches, t.bodyBytes, t.nextHeight = append(t.batches, tailBatch{header: header, body: body}), t.bodyBytes+len(body), t.nextHeight+1
+	return concernsCommittee, err
+}
+
+func (t *Tail) addEffect(effect protocol.Effect) {
+	c := t.chains[effect.Chain]
+	if c == nil {
+		w := t.ledger.initializeWorker(t.slab.allocateWorker(), effect.Chain) // The manifest does not change during a replay.
+		c = &tailChain{coveredHeight: w.latest.getEntry().BatchHeight, worker: w}
+		t.chains[effect.Chain] = c
+	}
+	if t.nextHeight <= c.coveredHeight {
+		return
+	}
+	t.effectCount++
+	index := t.effectCount
+	if int(index/tailEffectsPerArray) == len(t.effects) {
+		t.effects = append(t.effects, new([tailEffectsPerArray]tailEffect))
+	}
+	*t.getEffect(index) = tailEffect{
+		batchIndex: uint32(len(t.batches)), start: uint32(effect.Start), end: uint32(effect.End), previous: c.lastEffect, isAck: effect.IsAck,
+	}
+	if c.lastEffect = index; c.firstEffect == 0 {
+		c.firstEffect, t.changed = index, append(t.changed, c)
+	}
+}
+
+func (t *Tail) getEffect(index uint32) *tailEffect {
+	return &t.effects[index/tailEffectsPerArray][index%tailEffectsPerArray]
+}
+
+// listEffects returns the effects of c in order, in the memory of buffer.
+func (t *Tail) listEffects(buffer []tailEffect, c *tailChain) []tailEffect {
+	effects := buffer[:0]
+	for index := c.lastEffect; index != 0; index = t.getEffect(index).previous {
+		effects = append(effects, *t.getEffect(index))
+	}
+	slices.Reverse(effects)
+	return effects
+}
+
+func (t *Tail) getEncoding(effect tailEffect) []byte {
+	return t.batches[effect.batchIndex].body[effect.start:effect.end]
+}

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// GetChain implements cairnv1.CairnServiceHandler.
+func (s *Server) GetChain(ctx context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	to := s.locateChain(request.Chain, takeReadRouting(&request.Options))
+	return routeCall(ctx, s, to, request, (*partition).getChain, cairnv1.CairnServiceClient.GetChain)
+}
+
+func (p *partition) getChain(ctx context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	view, position, err := p.readChainView(ctx, request.Chain, request.MinHeight, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	response := &cairnv1.GetChainResponse{Position: position, Chain: describeChain(view)}
+	if request.Options.IncludeProof {
+		response.Proof, err = p.proveChainState(view, p.readBlock)
+	}
+	return response, err
+}
+
+// GetChains implements cairnv1.CairnServiceHandler.
+func (s *Server) GetChains(ctx context.Context, request *cairnv1.GetChainsRequest) (*cairnv1.GetChainsResponse, error) {
+	to, err := s.locatePartition(request.Partition, takeReadRouting(&request.Options))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReadItems(s.network, to.partition, request.Chains, func(id uint64) uint64 { return id }); err != nil {
+		return nil, err
+	}
+	return routeCall(ctx, s, to, request, (*partition).getChains, cairnv1.CairnServiceClient.GetChains)
+}
+
+func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsRequest) (*cairnv1.GetChainsResponse, error) {
+	ids := make([]protocol.ChainID, len(request.Chains))
+	for index, id := range request.Chains {
+		ids[index] = protocol.ChainID(id)
+	}
+	handles, position, err := p.readChainHandles(ctx, ids, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	response, prover := &cairnv1.GetChainsResponse{Position: position}, &blockProver{partition: p}
+	proofBytes, start := 0, time.Now()
+	for index := range handles {
+		view, err := handles[index].Load()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		proven := &cairnv1.ProvenChain{Chain: describeChain(view)}
+		if request.Options.GetIncludeProof() {
+			if proven.Proof, err = p.proveChainState(view, prover.readBlock); err != nil {
+				return nil, err
+			}
+		}
+		response.Chains = append(response.Chains, proven)
+		if proofBytes += proto.Size(proven.Proof); proofBytes >= maxPageBytes || proofBytes > 0 && time.Since(start) > pageTimeout {
+			break
+		}
+	}
+	return response, nil
+}
+
+func describeChain(view ledger.ChainView) *cairnv1.Chain {
+	current := view.Chain
+	described := apiconv.DescribeState(current.ID(), current.State(), current.ComputeStateHash())
+	described.Height = uint64(current.Height())
+	described.BlockHash = current.BlockHash().String()
+	described.BatchHeight = uint64(current.BatchHeight())
+	described.OutboxMessages = current.OutboxCount()
+	if view.Checkpoint != nil {
+		described.CheckpointHeight = uint64(view.Checkpoint.Height)
+	}
+	return described
+}
+
+func (p *partition) proveChainState(view ledger.ChainView, readBlock blockReader) (*cairnv1.ChainProof, error) {
+	current := view.Chain
+	proof := &cairnv1.ChainProof{State: current.EncodeState()}
+	if view.Checkpoint != nil && view.Checkpoint.Height == current.Height() {
+		key := protocol.EncodeManifestKey(current.ID())
+		pages, err := view.Manifest.ProveRange(key, key)
+		proof.CheckpointBlock, proof.ManifestProof = codec.Encode(view.Checkpoint), codec.Encode(pages)
+		return proof, err
+	}
+	// No checkpoint covers an ordinary latest block, so the log still has its batch.
+	block, err := readBlock(current.BatchHeight(), current.ID(), current.Height())
+	if err == nil {
+		proof.BlockProof, err = p.encodeBlockProof(block)
+	}
+	return proof, err
+}
+
+// ListChains implements cairnv1.CairnServiceHandler.
+func (s *Server) ListChains(ctx context.Context, request *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
+	to, err := s.locatePartition(request.Partition, takeReadRouting(&request.Options))
+	if err != nil {
+		return nil, err
+	}
+	return routeCall(ctx, s, to, request, (*partition).listChains, cairnv1.CairnServiceClient.ListChains)
+}
+
+func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
+	type page struct {
+		handles []ledger.ChainHandle
+		next    *uint64
+	}
+	listed, position, err := readState(ctx, p, request.Options, func(view *replica.View) (listed page, err error) {
+		limit := resolvePageLimit(request.Limit)
+		ids, err := view.ListChains(protocol.ChainID(request.StartChain), limit+1)
+		if len(ids) > limit {
+			ids, listed.next = ids[:limit], new(uint64(ids[limit]))
+		}
+		listed.handles = takeChainHandles(view, ids)
+		return listed, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &cairnv1.ListChainsResponse{Position: position, NextChain: listed.next}
+	for index := range listed.handles {
+		view, err := listed.handles[index].Load()
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return nil, err
+		}
+		response.Chains = append(response.Chains, describeChain(view))
+	}
+	return response, nil
+}

@@ -1,0 +1,183 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// maxScannedMessages bounds the search for one credit in a channel's backlog.
+const maxScannedMessages = 64
+
+// channelLookup is a query and its answer. state stays nil if no node answers.
+type channelLookup struct {
+	query       *cairnv1.ChannelQuery
+	state       *cairnv1.ChannelState
+	batchHeight uint64
+	// isIndirect reports that the state may be from another validator or an archive.
+	isIndirect bool
+}
+
+func (l *channelLookup) hasState() bool { return l.state != nil && l.state.Error == nil }
+
+// lookUpChannels answers lookups, with concurrent calls to their partitions, and
+// returns within lookupTimeout.
+func (s *Server) lookUpChannels(lookups []*channelLookup) {
+	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
+		calls.Go(func() {
+			for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
+				response, isIndirect, err := s.fetchChannels(ctx, id, chunk)
+				if err != nil {
+					s.config.Logger.Debug("channel lookup failed", "partition", id, "error", err)
+					return
+				}
+				for index, lookup := range chunk {
+					lookup.state, lookup.batchHeight, lookup.isIndirect = response.States[index], response.Position.GetBatchHeight(), isIndirect
+				}
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, lookups []*channelLookup,
+) (response *cairnv1.GetChannelsResponse, isIndirect bool, err error) {
+	request := &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}}
+	for _, lookup := range lookups {
+		request.Queries = append(request.Queries, lookup.query)
+	}
+	var hasIndirectAnswer atomic.Bool
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
+		response, err := endpoint.Service.GetChannels(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		if endpoint.Key != s.config.Self.Key {
+			hasIndirectAnswer.Store(true)
+		}
+		if time.Since(time.UnixMilli(response.Position.GetTimestampMs())) > staleStateAge {
+			endpoint.MarkFailed()
+		}
+		return response, checkItemResults(response.States, len(lookups))
+	}
+	err = s.serveOrForward(destination{partition: id},
+		func(p *partition) (err error) {
+			if response, err = p.getChannels(ctx, request); err != nil {
+				return err
+			}
+			return checkItemResults(response.States, len(lookups))
+		},
+		func(candidates []*nodepool.Endpoint) (err error) {
+			response, err = nodepool.Call(ctx, candidates[:min(len(candidates), maxLookupNodes)], lookupHedgeDelay, invoke)
+			return err
+		})
+	return response, hasIndirectAnswer.Load(), err
+}
+
+// GetChannels implements cairnv1.CairnServiceHandler.
+func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	to, err := s.locatePartition(request.Partition, takeReadRouting(&request.Options))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReadItems(s.network, to.partition, request.Queries, (*cairnv1.ChannelQuery).GetChain); err != nil {
+		return nil, err
+	}
+	return routeCall(ctx, s, to, request, (*partition).getChannels, cairnv1.CairnServiceClient.GetChannels)
+}
+
+// getChannels takes only handles from the loop. The queries read stored heads and
+// pages, and their number grows with the backlog that the loop has to drain.
+func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	var ids []protocol.ChainID
+	queryIndexes := map[protocol.ChainID][]int{}
+	for index, query := range request.Queries {
+		id := protocol.ChainID(query.Chain)
+		if queryIndexes[id] = append(queryIndexes[id], index); len(queryIndexes[id]) == 1 {
+			ids = append(ids, id)
+		}
+	}
+	handles, position, err := p.readChainHandles(ctx, ids, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	states := make([]*cairnv1.ChannelState, len(request.Queries))
+	for chainIndex, id := range ids {
+		current, loadErr := loadChainOrPlaceholder(id, &handles[chainIndex])
+		for _, index := range queryIndexes[id] {
+			if err := ctx.Err(); err != nil {
+				return nil, err
+			}
+			if err = loadErr; err == nil {
+				states[index], err = describeChannels(current, request.Queries[index])
+			}
+			if err != nil {
+				states[index] = &cairnv1.ChannelState{Error: convertError(err)}
+			}
+		}
+	}
+	return &cairnv1.GetChannelsResponse{Position: position, States: states}, nil
+}
+
+func describeChannels(current *chain.Chain, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {
+	state := &cairnv1.ChannelState{Kind: apiconv.DescribeChainKind(current.State().Kind), OutboxMessages: current.OutboxCount()}
+	if query.Sender != nil {
+		incoming, err := current.ReadChannel(protocol.ChainID(*query.Sender))
+		if err != nil {
+			return nil, err
+		}
+		state.Received, state.LastRefundMs = uint64(incoming.Received), int64(incoming.RefundedAt)
+	}
+	if query.Recipient == nil {
+		return state, nil
+	}
+	recipient := protocol.ChainID(*query.Recipient)
+	outgoing, err := current.ReadChannel(recipient)
+	if err != nil {
+		return nil, err
+	}
+	backlog, err := current.CountBacklog(recipient)
+	if err != nil {
+		return nil, err
+	}
+	state.Sent, state.Backlog = uint64(outgoing.Sent), backlog
+	if len(query.OperationId) > 0 {
+		state.CreditSequence, err = boundCreditSequence(current, query, state)
+	}
+	return state, err
+}
+
+// boundCreditSequence returns the credit's sequence number if a short search finds
+// it, the last acknowledged one if it has left the outbox, and else the last sent.
+func boundCreditSequence(sender *chain.Chain, query *cairnv1.ChannelQuery, state *cairnv1.ChannelState) (uint64, error) {
+	if state.Backlog == 0 {
+		return state.Sent, nil
+	}
+	bound, remaining := state.Sent-state.Backlog, state.Backlog
+	if remaining > maxScannedMessages {
+		bound, remaining = state.Sent, maxScannedMessages
+	}
+	err := sender.IterateOutbox(protocol.ChainID(*query.Recipient), 0, func(entry *protocol.OutboxEntry) bool {
+		message := &entry.Message
+		if message.Kind == protocol.MessageCredit && bytes.Equal(message.OperationID[:], query.OperationId) &&
+			uint64(message.Payer) == query.Payer && uint32(message.Leg) == query.Leg {
+			bound = uint64(message.Sequence)
+			return false
+		}
+		remaining--
+		return remaining > 0
+	})
+	return bound, err
+}

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// CheckpointChain implements cairnv1.CairnServiceHandler.
+func (s *Server) CheckpointChain(ctx context.Context, request *cairnv1.CheckpointChainRequest) (*cairnv1.CheckpointChainResponse, error) {
+	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	to.submission = true
+	return routeCall(ctx, s, to, request, (*partition).checkpointChain, cairnv1.CairnServiceClient.CheckpointChain)
+}
+
+func (p *partition) checkpointChain(ctx context.Context, request *cairnv1.CheckpointChainRequest) (*cairnv1.CheckpointChainResponse, error) {
+	id := protocol.ChainID(request.Chain)
+	err := waitForCallback(ctx, func(done func(error)) {
+		p.replica.RequestCheckpoint(id, func(_ protocol.ManifestEntry, err error) { done(err) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	type checkpoint struct {
+		version *chain.Chain
+		block   *protocol.Block
+	}
+	latest, _, err := readState(ctx, p, nil, func(view *replica.View) (checkpoint, error) {
+		version, block, err := view.ReadCheckpoint(id)
+		return checkpoint{version, block}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	unfinishedBlocks, err := latest.version.CountUnfinishedBlocks()
+	return &cairnv1.CheckpointChainResponse{
+		Height:             uint64(latest.version.Height()),
+		BatchHeight:        uint64(latest.version.BatchHeight()),
+		BlockHash:          latest.version.BlockHash().String(),
+		UnfinishedBlocks:   uint64(unfinishedBlocks),
+		UnfinishedMessages: latest.block.Checkpoint.Unfinished.Count,
+		SnapshotBytes:      latest.block.Checkpoint.SnapshotBytes,
+	}, err
+}
+
+// CheckpointPartition implements cairnv1.CairnServiceHandler.
+func (s *Server) CheckpointPartition(ctx context.Context, request *cairnv1.CheckpointPartitionRequest) (*cairnv1.CheckpointPartitionResponse, error) {
+	to, err := s.locatePartition(request.Partition, takeRouting(&request.Routing))
+	if err != nil {
+		return nil, err
+	}
+	to.submission = true
+	return routeCall(ctx, s, to, request, (*partition).checkpointAllChains, cairnv1.CairnServiceClient.CheckpointPartition)
+}
+
+func (p *partition) checkpointAllChains(ctx context.Context, _ *cairnv1.CheckpointPartitionRequest) (*cairnv1.CheckpointPartitionResponse, error) {
+	if err := waitForCallback(ctx, p.replica.RequestFullCheckpoint); err != nil {
+		return nil, err
+	}
+	position, err := p.readPosition(ctx, 0)
+	return &cairnv1.CheckpointPartitionResponse{BatchHeight: position.GetBatchHeight()}, err
+}
+
+// waitForCallback calls start and returns the error that it passes to done.
+func waitForCallback(ctx context.Context, start func(done func(error))) error {
+	result := make(chan error, 1)
+	start(func(err error) { result <- err })
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"context"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// GetRecord implements cairnv1.CairnServiceHandler.
+func (s *Server) GetRecord(ctx context.Context, request *cairnv1.GetRecordRequest) (*cairnv1.GetRecordResponse, error) {
+	to := s.locateChain(request.Chain, takeReadRouting(&request.Options))
+	return routeCall(ctx, s, to, request, (*partition).getRecord, cairnv1.CairnServiceClient.GetRecord)
+}
+
+func (p *partition) getRecord(ctx context.Context, request *cairnv1.GetRecordRequest) (*cairnv1.GetRecordResponse, error) {
+	current, position, err := p.readChain(ctx, request.Chain, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	value, found, err := current.ReadRecord(request.Key)
+	if err == nil && !found {
+		err = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "chain %d has no record %.64q", request.Chain, request.Key)
+	}
+	return &cairnv1.GetRecordResponse{Position: position, Value: value}, err
+}
+
+// ListRecords implements cairnv1.CairnServiceHandler.
+func (s *Server) ListRecords(ctx context.Context, request *cairnv1.ListRecordsRequest) (*cairnv1.ListRecordsResponse, error) {
+	to := s.locateChain(request.Chain, takeReadRouting(&request.Options))
+	return routeCall(ctx, s, to, request, (*partition).listRecords, cairnv1.CairnServiceClient.ListRecords)
+}
+
+func (p *partition) listRecords(ctx context.Context, request *cairnv1.ListRecordsRequest) (*cairnv1.ListRecordsResponse, error) {
+	current, position, err := p.readChain(ctx, request.Chain, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	response := &cairnv1.ListRecordsResponse{Position: position}
+	limit, size := resolvePageLimit(request.Limit), 0
+	var start merkle.Hash
+	if len(request.PageToken) > 0 {
+		start = chain.ComputeRecordKey(request.PageToken)
+	}
+	err = current.IterateRecords(start, func(name, value []byte) bool {
+		if len(response.Records) == limit || size >= maxPageBytes {
+			response.NextPageToken = name
+			return false
+		}
+		response.Records = append(response.Records, &cairnv1.Record{Key: name, Value: value})
+		size += len(name) + len(value)
+		return true
+	})
+	return response, err
+}
+
+// ListOutbox implements cairnv1.CairnServiceHandler.
+func (s *Server) ListOutbox(ctx context.Context, request *cairnv1.ListOutboxRequest) (*cairnv1.ListOutboxResponse, error) {
+	to := s.locateChain(request.Chain, takeReadRouting(&request.Options))
+	return routeCall(ctx, s, to, request, (*partition).listOutbox, cairnv1.CairnServiceClient.ListOutbox)
+}
+
+func (p *partition) listOutbox(ctx context.Context, request *cairnv1.ListOutboxRequest) (*cairnv1.ListOutboxResponse, error) {
+	current, position, err := p.readChain(ctx, request.Chain, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	response := &cairnv1.ListOutboxResponse{Position: position}
+	limit := resolvePageLimit(request.Limit)
+	recipient, sequence := protocol.ChainID(request.StartRecipient), protocol.Sequence(request.StartSequence)
+	err = current.IterateOutbox(recipient, sequence, func(entry *protocol.OutboxEntry) bool {
+		if response.HasMore = len(response.Entries) == limit; !response.HasMore {
+			response.Entries = append(response.Entries, apiconv.DescribeOutboxEntry(entry))
+		}
+		return !response.HasMore
+	})
+	return response, err
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"errors"
+
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// errorReasons maps the errors of lower layers to the API's reasons.
+var errorReasons = []struct {
+	cause  error
+	reason cairnv1.ErrorReason
+}{
+	{replica.ErrOverloaded, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED},
+	{replica.ErrBackpressure, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE},
+	{replica.ErrExpired, cairnv1.ErrorReason_ERROR_REASON_EXPIRED},
+	{replica.ErrConflict, cairnv1.ErrorReason_ERROR_REASON_CONFLICT},
+	{replica.ErrOutcomeUnknown, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN},
+	{replica.ErrInvalidOperation, cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST},
+	{replica.ErrInvalidSignature, cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE},
+	{replica.ErrInterrupted, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
+	{replica.ErrNotReady, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
+	{replica.ErrStopped, cairnv1.ErrorReason_ERROR_REASON_STOPPED},
+	{ledger.ErrUnknownChain, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN},
+	{ledger.ErrChainStopped, cairnv1.ErrorReason_ERROR_REASON_STOPPED},
+	{ledger.ErrChainRefused, cairnv1.ErrorReason_ERROR_REASON_CHAIN_REFUSED},
+	{ledger.ErrChainRestoring, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
+	{storage.ErrPruned, cairnv1.ErrorReason_ERROR_REASON_PRUNED},
+}
+
+// errOverloaded is shared, so that refusing an operation formats no message.
+var errOverloaded = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED, "%v", replica.ErrOverloaded)
+
+// convertError classifies err for a client. It returns nil if err is nil.
+func convertError(err error) *cairnv1.Error {
+	if err == replica.ErrOverloaded { //nolint:errorlint // A wrapped one has a message of its own.
+		return errOverloaded
+	}
+	for _, entry := range errorReasons {
+		if errors.Is(err, entry.cause) {
+			return cairnv1.NewError(entry.reason, "%v", err)
+		}
+	}
+	return cairnv1.ConvertError(err)
+}
+
+func newRequestError(format string, arguments ...any) *cairnv1.Error {
+	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST, format, arguments...)
+}
+
+// isNodeFailure reports whether failure is particular to this node, so that
+// forwarding the request can help. Overload is not: all nodes share one leader.
+func isNodeFailure(failure *cairnv1.Error) bool {
+	switch failure.GetReason() {
+	case cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ErrorReason_ERROR_REASON_STOPPED,
+		cairnv1.ErrorReason_ERROR_REASON_CHAIN_REFUSED, cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED,
+		cairnv1.ErrorReason_ERROR_REASON_PRUNED, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
+		return true
+	default:
+		return false
+	}
+}

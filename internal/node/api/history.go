@@ -1,0 +1,191 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// forwardStream returns a function that continues a stream on other nodes.
+func forwardStream[Request, Response any](ctx context.Context, request *Request, send func(*Response) error,
+	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
+) func([]*nodepool.Endpoint) error {
+	return func(candidates []*nodepool.Endpoint) error {
+		return nodepool.Stream[Response]{
+			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
+				return method(endpoint.Service, ctx, request)
+			},
+			Handle: send,
+		}.Receive(ctx, candidates)
+	}
+}
+
+// waitForBatch returns the partition's height once it is above height.
+func (p *partition) waitForBatch(ctx context.Context, height uint64) (uint64, error) {
+	for {
+		nextBatch := p.watchNextBatch()
+		position, err := p.readPosition(ctx, 0)
+		if err != nil || position.BatchHeight > height {
+			return position.GetBatchHeight(), err
+		}
+		select {
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		case <-nextBatch:
+		case <-time.After(cursorInterval): // A partition that stops applies no batch.
+		}
+	}
+}
+
+// StreamBatches implements cairnv1.CairnServiceHandler.
+func (s *Server) StreamBatches(ctx context.Context, request *cairnv1.StreamBatchesRequest, stream *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
+	to, err := s.locatePartition(request.Partition, takeRouting(&request.Routing))
+	if err != nil {
+		return err
+	}
+	send := func(response *cairnv1.StreamBatchesResponse) error {
+		request.AfterBatchHeight = response.BatchHeight
+		return stream.Send(response)
+	}
+	return s.serveOrForward(to, func(p *partition) error { return p.streamBatches(ctx, request, send) },
+		forwardStream(ctx, request, send, cairnv1.CairnServiceClient.StreamBatches))
+}
+
+// streamBatches relies on send to advance request.AfterBatchHeight.
+func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBatchesRequest, send func(*cairnv1.StreamBatchesResponse) error) error {
+	position, err := p.readPosition(ctx, request.AfterBatchHeight)
+	if err != nil {
+		return err
+	}
+	applied := position.BatchHeight
+	last := cmp.Or(request.LastBatchHeight, applied)
+	if request.Follow && request.LastBatchHeight == 0 {
+		last = math.MaxUint64
+	}
+	for request.AfterBatchHeight < last {
+		if request.AfterBatchHeight == applied {
+			if applied, err = p.waitForBatch(ctx, applied); err != nil {
+				return err
+			}
+		}
+		batch, err := p.readBatch(protocol.BatchHeight(request.AfterBatchHeight + 1))
+		if err != nil {
+			return err
+		}
+		response, err := p.describeBatch(batch, request.Encoding)
+		if err == nil {
+			err = send(response)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *partition) describeBatch(batch *protocol.CertifiedBatch, encoding cairnv1.Encoding) (*cairnv1.StreamBatchesResponse, error) {
+	if err := p.checkCertificate(batch.Certificate); err != nil {
+		return nil, err
+	}
+	response := &cairnv1.StreamBatchesResponse{BatchHeight: uint64(batch.Certificate.Header.Height)}
+	if includesDecoded(encoding) {
+		response.Batch = apiconv.DescribeBatch(batch)
+	}
+	if includesCanonical(encoding) {
+		response.Certificate, response.Body = codec.Encode(batch.Certificate), batch.Summary.Encoded
+	}
+	return response, nil
+}
+
+// WatchChain implements cairnv1.CairnServiceHandler.
+func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
+	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	var sentAt time.Time
+	send := func(response *cairnv1.WatchChainResponse) error {
+		request.AfterBatchHeight = response.BatchHeight
+		if len(response.Blocks)+len(response.Proofs) == 0 && time.Since(sentAt) < cursorInterval {
+			return nil
+		}
+		sentAt = time.Now()
+		return stream.Send(response)
+	}
+	return s.serveOrForward(to, func(p *partition) error { return p.watchChain(ctx, request, send) },
+		forwardStream(ctx, request, send, cairnv1.CairnServiceClient.WatchChain))
+}
+
+// watchChain relies on send to advance request.AfterBatchHeight and to limit the
+// rate of responses without blocks.
+func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainRequest, send func(*cairnv1.WatchChainResponse) error) error {
+	for {
+		current, position, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{MinBatchHeight: request.AfterBatchHeight})
+		if err != nil {
+			return err
+		}
+		if err := p.sendChainBlocks(request, current.BatchHeight(), send); err != nil {
+			return err
+		}
+		err = send(&cairnv1.WatchChainResponse{BatchHeight: position.BatchHeight, TimestampMs: position.TimestampMs})
+		if err != nil || !request.Follow {
+			return err
+		}
+		if _, err := p.waitForBatch(ctx, position.BatchHeight); err != nil {
+			return err
+		}
+	}
+}
+
+// sendChainBlocks sends the chain's blocks from the cursor to the batch at latest. It
+// finds them by following each block's link to the previous one, so it reads no
+// batch without a block of the chain, and the pruning of such batches is harmless.
+func (p *partition) sendChainBlocks(request *cairnv1.WatchChainRequest, latest protocol.BatchHeight, send func(*cairnv1.WatchChainResponse) error) error {
+	var heights []protocol.BatchHeight
+	for height := latest; uint64(height) > request.AfterBatchHeight; {
+		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))
+		if err != nil {
+			return err
+		}
+		if len(blocks) == 0 {
+			return fmt.Errorf("batch %d of partition %d lacks the linked block of chain %d", height, p.id, request.Chain)
+		}
+		heights, height = append(heights, height), blocks[0].Block.PreviousBatch
+		// The client sees that the node is alive while a long search runs.
+		if err := send(&cairnv1.WatchChainResponse{BatchHeight: request.AfterBatchHeight}); err != nil {
+			return err
+		}
+	}
+	for _, height := range slices.Backward(heights) {
+		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))
+		if err != nil {
+			return err
+		}
+		response := &cairnv1.WatchChainResponse{BatchHeight: uint64(height)}
+		for _, block := range blocks {
+			response.TimestampMs = int64(block.Certificate.Header.Timestamp)
+			if includesDecoded(request.Encoding) {
+				response.Blocks = append(response.Blocks, apiconv.DescribeBlock(block.Block, block.Block.ComputeHash()))
+			}
+			if includesCanonical(request.Encoding) {
+				proof, err := p.encodeBlockProof(block)
+				if err != nil {
+					return err
+				}
+				response.Proofs = append(response.Proofs, proof)
+			}
+		}
+		if err := send(response); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/history"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// partition is a hosted replica and what the server derives from its batches.
+type partition struct {
+	id        protocol.PartitionID
+	validator string
+	replica   *replica.Replica
+	credits   *creditTracker
+	network   *protocol.Network
+	verifier  *protocol.Verifier
+	// index is nil on a node without a history index.
+	index    atomic.Pointer[history.Index]
+	consumed fingerprintRing
+
+	mutex      sync.Mutex
+	recent     [recentBatchCount]*protocol.CertifiedBatch
+	timestamps [recentTimestampCount]batchTimestamp
+	appliedAt  time.Time
+	// nextBatch is closed and replaced when a batch is applied.
+	nextBatch chan struct{}
+}
+
+type batchTimestamp struct {
+	height    protocol.BatchHeight
+	timestamp protocol.Timestamp
+}
+
+func newPartition(id protocol.PartitionID, validator string, hosted *replica.Replica, verifier *protocol.Verifier) *partition {
+	return &partition{
+		id: id, validator: validator, replica: hosted, network: verifier.Network(), verifier: verifier, credits: newCreditTracker(),
+		appliedAt: time.Now(), nextBatch: make(chan struct{}),
+	}
+}
+
+// checkServing refuses work, without occupying its loop, for a replica that is restoring or stopped.
+func (p *partition) checkServing() error {
+	status := p.replica.Status()
+	if status.Serving {
+		return nil
+	}
+	reason := cairnv1.ErrorReason_ERROR_REASON_NOT_READY
+	if status.Phase == replica.PhaseStopped {
+		reason = cairnv1.ErrorReason_ERROR_REASON_STOPPED
+	}
+	return cairnv1.NewError(reason, "partition %d is %s", p.id, explainPhase(status))
+}
+
+// handleBatch runs on the replica's loop.
+func (p *partition) handleBatch(batch *protocol.CertifiedBatch) {
+	p.consumed.addBatch(batch)
+	p.credits.addBatch(batch)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	header := &batch.Certificate.Header
+	p.recent[header.Height%recentBatchCount] = batch
+	p.timestamps[header.Height%recentTimestampCount] = batchTimestamp{header.Height, header.Timestamp}
+	p.appliedAt = time.Now()
+	close(p.nextBatch)
+	p.nextBatch = make(chan struct{})
+}
+
+// watchNextBatch returns a channel that is closed when the next batch is applied.
+func (p *partition) watchNextBatch() <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.nextBatch
+}
+
+// measureIdleTime returns the time since the latest batch was applied.
+func (p *partition) measureIdleTime() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.appliedAt)
+}
+
+// findRecentBatch returns nil unless the batch is in memory.
+func (p *partition) findRecentBatch(height protocol.BatchHeight) *protocol.CertifiedBatch {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if batch := p.recent[height%recentBatchCount]; batch != nil && batch.Certificate.Header.Height == height {
+		return batch
+	}
+	return nil
+}
+
+// readBatch returns a batch that has been applied.
+func (p *partition) readBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+	if batch := p.findRecentBatch(height); batch != nil {
+		return batch, nil
+	}
+	batch, err := p.replica.ReadBatch(height)
+	return batch, p.convertLogError(height, err)
+}
+
+// readChainBlocks returns, in height order, the blocks of chain id in a batch that has been applied.
+func (p *partition) readChainBlocks(height protocol.BatchHeight, id protocol.ChainID) ([]*protocol.BlockProof, error) {
+	if batch := p.findRecentBatch(height); batch != nil {
+		return batch.ProveChainBlocks(id), nil
+	}
+	proofs, err := p.replica.ReadChainBlocks(height, id)
+	return proofs, p.convertLogError(height, err)
+}
+
+func (p *partition) convertLogError(height protocol.BatchHeight, err error) error {
+	if !errors.Is(err, storage.ErrPruned) {
+		return err
+	}
+	first := uint64(p.replica.Status().FirstLogHeight)
+	failure := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED,
+		"batch %d of partition %d is pruned: the log of %s starts at batch %d", height, p.id, p.validator, first)
+	failure.FirstAvailableBatchHeight = first
+	return failure
+}
+
+// readTimestamp returns the timestamp of an applied batch above genesis.
+func (p *partition) readTimestamp(height protocol.BatchHeight) (protocol.Timestamp, error) {
+	p.mutex.Lock()
+	cached := p.timestamps[height%recentTimestampCount]
+	p.mutex.Unlock()
+	if cached.height == height {
+		return cached.timestamp, nil
+	}
+	batch, err := p.readBatch(height)
+	if err != nil {
+		return 0, err
+	}
+	return batch.Certificate.Header.Timestamp, nil
+}
+
+// checkCertificate must precede each use of votes in a response. A validator
+// authenticates the batches that it fetches by parent hashes, so a faulty peer can
+// have altered their votes. The error sends the request to another node.
+func (p *partition) checkCertificate(certificate *protocol.Certificate) error {
+	if err := p.verifier.VerifyOldCertificate(certificate); err != nil {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"%s has no valid certificate of batch %d of partition %d: %v", p.validator, certificate.Header.Height, p.id, err)
+	}
+	return nil
+}

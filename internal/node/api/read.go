@@ -1,0 +1,148 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// errBelowMinimum makes readState try again after the next batch.
+var errBelowMinimum = errors.New("below the requested minimum height")
+
+// readState runs read on the replica's loop once the partition has reached the
+// minimum height of options, and returns its result and the position that it saw.
+func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOptions,
+	read func(*replica.View) (T, error),
+) (T, *cairnv1.Position, error) {
+	type answer struct {
+		value       T
+		certificate *protocol.Certificate
+		err         error
+	}
+	var zero T
+	answers := make(chan answer, 1)
+	minimum := protocol.BatchHeight(options.GetMinBatchHeight())
+	for deadline := time.Now().Add(minHeightTimeout); ; {
+		nextBatch := p.watchNextBatch()
+		p.replica.Read(func(view *replica.View, err error) {
+			// A caller that has timed out asks again, so its abandoned reads would accumulate.
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				answers <- answer{err: err}
+			} else if height := view.Certificate().Header.Height; height < minimum {
+				answers <- answer{err: fmt.Errorf("partition %d is at batch %d, %w %d", p.id, height, errBelowMinimum, minimum)}
+			} else {
+				value, err := read(view)
+				answers <- answer{value, view.Certificate(), err}
+			}
+		})
+		var result answer
+		select {
+		case result = <-answers:
+		case <-ctx.Done():
+			return zero, nil, ctx.Err()
+		}
+		if result.err == nil {
+			position, err := p.describePosition(result.certificate, options)
+			return result.value, position, err
+		}
+		if !errors.Is(result.err, errBelowMinimum) {
+			return zero, nil, result.err
+		}
+		select {
+		case <-nextBatch:
+		case <-time.After(time.Until(deadline)):
+			return zero, nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "%v", result.err)
+		}
+	}
+}
+
+// readChainView returns a chain at block height minHeight or above. Only a refusal
+// or a wait for a minimum height goes through the replica's loop.
+func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, options *cairnv1.ReadOptions) (ledger.ChainView, *cairnv1.Position, error) {
+	peeked, ok := p.replica.PeekChain(protocol.ChainID(id))
+	if ok && uint64(peeked.Chain.Height()) >= minHeight && uint64(peeked.Certificate.Header.Height) >= options.GetMinBatchHeight() {
+		position, err := p.describePosition(peeked.Certificate, options)
+		return peeked, position, err
+	}
+	return readState(ctx, p, options, func(view *replica.View) (ledger.ChainView, error) {
+		handle := view.TakeChainHandle(protocol.ChainID(id))
+		read, err := handle.Load()
+		if err == nil && uint64(read.Chain.Height()) < minHeight {
+			err = fmt.Errorf("chain %d is at height %d, %w %d", id, read.Chain.Height(), errBelowMinimum, minHeight)
+		}
+		return read, err
+	})
+}
+
+// takeChainHandles returns the handles of ids, which the caller loads outside the loop.
+func takeChainHandles(view *replica.View, ids []protocol.ChainID) []ledger.ChainHandle {
+	handles := make([]ledger.ChainHandle, len(ids))
+	for index, id := range ids {
+		handles[index] = view.TakeChainHandle(id)
+	}
+	return handles
+}
+
+// readChainHandles returns the handles of ids at one position.
+func (p *partition) readChainHandles(ctx context.Context, ids []protocol.ChainID, options *cairnv1.ReadOptions) ([]ledger.ChainHandle, *cairnv1.Position, error) {
+	return readState(ctx, p, options, func(view *replica.View) ([]ledger.ChainHandle, error) { return takeChainHandles(view, ids), nil })
+}
+
+// readChain returns the current version of a chain, which is immutable.
+func (p *partition) readChain(ctx context.Context, id uint64, options *cairnv1.ReadOptions) (*chain.Chain, *cairnv1.Position, error) {
+	view, position, err := p.readChainView(ctx, id, 0, options)
+	return view.Chain, position, err
+}
+
+// readChainOrPlaceholder is readChain, except that an unknown chain is at height 0.
+func (p *partition) readChainOrPlaceholder(ctx context.Context, id protocol.ChainID, options *cairnv1.ReadOptions) (*chain.Chain, *cairnv1.Position, error) {
+	current, position, err := p.readChain(ctx, uint64(id), options)
+	if !errors.Is(err, ledger.ErrUnknownChain) {
+		return current, position, err
+	}
+	handles, position, err := p.readChainHandles(ctx, []protocol.ChainID{id}, options)
+	if err == nil {
+		current, err = loadChainOrPlaceholder(id, &handles[0])
+	}
+	return current, position, err
+}
+
+func loadChainOrPlaceholder(id protocol.ChainID, handle *ledger.ChainHandle) (*chain.Chain, error) {
+	view, err := handle.Load()
+	if errors.Is(err, ledger.ErrUnknownChain) {
+		return chain.NewPlaceholder(id, nil), nil
+	}
+	return view.Chain, err
+}
+
+// readPosition returns the latest position, which is at least at batch height minimum.
+func (p *partition) readPosition(ctx context.Context, minimum uint64) (*cairnv1.Position, error) {
+	_, position, err := readState(ctx, p, &cairnv1.ReadOptions{MinBatchHeight: minimum},
+		func(*replica.View) (struct{}, error) { return struct{}{}, nil })
+	return position, err
+}
+
+func (p *partition) describePosition(certificate *protocol.Certificate, options *cairnv1.ReadOptions) (*cairnv1.Position, error) {
+	position := &cairnv1.Position{
+		Partition:   uint32(p.id),
+		BatchHeight: uint64(certificate.Header.Height),
+		TimestampMs: int64(certificate.Header.Timestamp),
+		Validator:   p.validator,
+	}
+	if options.GetIncludeProof() {
+		if err := p.checkCertificate(certificate); err != nil {
+			return nil, err
+		}
+		position.Certificate = codec.Encode(certificate)
+	}
+	return position, nil
+}

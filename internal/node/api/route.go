@@ -1,0 +1,197 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// destination says which nodes may answer a request.
+type destination struct {
+	partition protocol.PartitionID
+	routing   cairnv1.Routing
+	// submission excludes archives, which accept no operations.
+	submission bool
+}
+
+// takeRouting returns a request's routing option and changes it to ROUTING_LOCAL,
+// so that the request can be forwarded as it is, and only once.
+func takeRouting(routing *cairnv1.Routing) cairnv1.Routing {
+	original := *routing
+	*routing = cairnv1.Routing_ROUTING_LOCAL
+	return original
+}
+
+// takeReadRouting is takeRouting for read options, which it creates if absent.
+func takeReadRouting(options **cairnv1.ReadOptions) cairnv1.Routing {
+	if *options == nil {
+		*options = &cairnv1.ReadOptions{}
+	}
+	return takeRouting(&(*options).Routing)
+}
+
+// locateChain returns the destination of a request about chain id.
+func (s *Server) locateChain(id uint64, routing cairnv1.Routing) destination {
+	return destination{partition: s.network.PartitionOf(protocol.ChainID(id)), routing: routing}
+}
+
+// locatePartition returns the destination of a request that names a partition.
+func (s *Server) locatePartition(id uint32, routing cairnv1.Routing) (destination, error) {
+	if id >= uint32(s.network.PartitionCount) {
+		return destination{}, newRequestError("partition %d does not exist: the network has %d", id, s.network.PartitionCount)
+	}
+	return destination{partition: protocol.PartitionID(id), routing: routing}, nil
+}
+
+// checkReadItems refuses too many items, and an item whose chain is outside partition.
+func checkReadItems[T any](network *protocol.Network, partition protocol.PartitionID, items []T, getChain func(T) uint64) error {
+	if len(items) > cairnv1.MaxReadItems {
+		return newRequestError("request has %d items, more than the limit of %d", len(items), cairnv1.MaxReadItems)
+	}
+	for _, item := range items {
+		if actual := network.PartitionOf(protocol.ChainID(getChain(item))); actual != partition {
+			return newRequestError("chain %d is in partition %d, not %d", getChain(item), actual, partition)
+		}
+	}
+	return nil
+}
+
+// listCandidates returns the other nodes to which a request may be forwarded.
+func (s *Server) listCandidates(to destination) []*nodepool.Endpoint {
+	if to.routing == cairnv1.Routing_ROUTING_LOCAL {
+		return nil
+	}
+	return slices.DeleteFunc(s.pool.ListCandidates(to.partition), func(endpoint *nodepool.Endpoint) bool {
+		if to.submission && endpoint.Archive {
+			return true
+		}
+		if endpoint.Key == s.config.Self.Key {
+			return s.partitions[to.partition] != nil || s.hasFailedToOpen(to.partition)
+		}
+		return to.routing == cairnv1.Routing_ROUTING_VALIDATOR
+	})
+}
+
+func (s *Server) hasFailedToOpen(id protocol.PartitionID) bool {
+	return s.config.StorageFailure != nil && slices.Contains(s.config.Self.Partitions, id)
+}
+
+// findPartition returns the local partition that can take a request.
+func (s *Server) findPartition(to destination) (*partition, error) {
+	if to.submission && s.config.Self.Archive {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "%s is an archive and accepts no operations", s.config.Self.Name)
+	}
+	if p := s.partitions[to.partition]; p != nil {
+		return p, nil
+	}
+	if s.hasFailedToOpen(to.partition) {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_STOPPED, "partition %d is stopped: %v", to.partition, s.config.StorageFailure)
+	}
+	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "this node of %s does not host partition %d", s.config.Self.Name, to.partition)
+}
+
+// serveOrForward calls serve on the local partition. If this node cannot answer
+// and another may, it calls forward.
+func (s *Server) serveOrForward(to destination, serve func(*partition) error, forward func([]*nodepool.Endpoint) error) error {
+	p, err := s.findPartition(to)
+	if err == nil {
+		err = serve(p)
+	}
+	failure := convertError(err)
+	if !isNodeFailure(failure) {
+		return err
+	}
+	candidates := s.listCandidates(to)
+	if len(candidates) == 0 {
+		return err
+	}
+	if failure.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
+		nodepool.PreferArchives(candidates)
+	}
+	return forward(candidates)
+}
+
+// unaryMethod is a method expression of cairnv1.CairnServiceClient.
+type unaryMethod[Request, Response any] = func(cairnv1.CairnServiceClient, context.Context, *Request) (*Response, error)
+
+// routeCall answers a unary request locally with serve, or on another node with method.
+func routeCall[Request, Response any](ctx context.Context, s *Server, to destination, request *Request,
+	serve func(*partition, context.Context, *Request) (*Response, error), method unaryMethod[Request, Response],
+) (response *Response, err error) {
+	hedgeDelay := nodepool.ReadHedgeDelay
+	if to.submission {
+		hedgeDelay = nodepool.WaitHedgeDelay
+	}
+	err = s.serveOrForward(to,
+		func(p *partition) (err error) {
+			response, err = serve(p, ctx, request)
+			return err
+		},
+		func(candidates []*nodepool.Endpoint) (err error) {
+			response, err = forwardCall(ctx, candidates, hedgeDelay, request, method)
+			return err
+		})
+	return response, err
+}
+
+func forwardCall[Request, Response any](ctx context.Context, candidates []*nodepool.Endpoint, hedgeDelay time.Duration,
+	request *Request, method unaryMethod[Request, Response],
+) (*Response, error) {
+	return nodepool.Call(ctx, candidates, hedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*Response, error) {
+		return method(endpoint.Service, ctx, request)
+	})
+}
+
+// groupByPartition splits items by the partition of their chain, keeping their order.
+func groupByPartition[T any](network *protocol.Network, items []T, getChain func(T) protocol.ChainID) map[protocol.PartitionID][]T {
+	groups := map[protocol.PartitionID][]T{}
+	for _, item := range items {
+		id := network.PartitionOf(getChain(item))
+		groups[id] = append(groups[id], item)
+	}
+	return groups
+}
+
+// itemResult is the answer to one item of a batched request.
+type itemResult interface{ GetError() *cairnv1.Error }
+
+// forwardItems returns the count results that invoke gets from the first candidate
+// that can serve any item. Without candidates it returns localFailure.
+func forwardItems[T itemResult](ctx context.Context, s *Server, to destination, count int, localFailure *cairnv1.Error,
+	invoke func(context.Context, *nodepool.Endpoint) ([]T, error),
+) ([]T, *cairnv1.Error) {
+	candidates := s.listCandidates(to)
+	if len(candidates) == 0 {
+		return nil, localFailure
+	}
+	defer s.forwardCount.Add(-1)
+	if s.forwardCount.Add(1) > maxForwardedCalls {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED,
+			"node is already forwarding %d calls; use a node that serves partition %d", maxForwardedCalls, to.partition)
+	}
+	results, err := nodepool.Call(ctx, candidates, nodepool.WaitHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) ([]T, error) {
+		results, err := invoke(ctx, endpoint)
+		if err != nil {
+			return nil, err
+		}
+		return results, checkItemResults(results, count)
+	})
+	return results, cairnv1.ConvertError(err)
+}
+
+// checkItemResults returns an error if another node did not return count results,
+// which must be positive, or could serve none of the items.
+func checkItemResults[T itemResult](results []T, count int) error {
+	if len(results) != count {
+		return fmt.Errorf("node returned %d results for %d items", len(results), count)
+	}
+	if slices.ContainsFunc(results, func(result T) bool { return !isNodeFailure(result.GetError()) }) {
+		return nil
+	}
+	return results[0].GetError()
+}

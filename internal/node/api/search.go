@@ -1,0 +1,141 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage/history"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// FindBlock implements cairnv1.CairnServiceHandler.
+func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
+	if size := len(request.OperationId); size != len(protocol.OperationID{}) && (size > 0 || request.Sequence == 0) {
+		return nil, newRequestError("request needs an operation_id of 16 bytes or a positive sequence")
+	}
+	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	return routeCall(ctx, s, to, request, (*partition).findBlock, cairnv1.CairnServiceClient.FindBlock)
+}
+
+func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
+	response := &cairnv1.FindBlockResponse{}
+	proof, err := p.searchBlock(ctx, request)
+	if err == nil && proof != nil {
+		response.Proof, err = p.encodeBlockProof(proof)
+	}
+	return response, err
+}
+
+// fetchBlock is FindBlock for a valid request from this server. proof is nil if there is
+// no such block yet. encoded may be nil too, unless needsEncoding is set.
+func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockRequest, needsEncoding bool) (proof *protocol.BlockProof, encoded []byte, err error) {
+	err = s.serveOrForward(s.locateChain(request.Chain, takeRouting(&request.Routing)),
+		func(p *partition) (err error) {
+			if proof, err = p.searchBlock(ctx, request); err == nil && proof != nil && needsEncoding {
+				encoded, err = p.encodeBlockProof(proof)
+			}
+			return err
+		},
+		func(candidates []*nodepool.Endpoint) error {
+			response, err := forwardCall(ctx, candidates, nodepool.ReadHedgeDelay, request, cairnv1.CairnServiceClient.FindBlock)
+			if proof, encoded = nil, response.GetProof(); err == nil && len(encoded) > 0 {
+				proof, err = codec.Decode[protocol.BlockProof](encoded)
+			}
+			return err
+		})
+	return proof, encoded, err
+}
+
+// searchBlock returns nil if there is no such block yet. It does not check the votes.
+func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*protocol.BlockProof, error) {
+	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain), &cairnv1.ReadOptions{MinBatchHeight: request.MinBatchHeight})
+	if err != nil {
+		return nil, err
+	}
+	search := blockSearch{reader: p.newHistoryReader(position, ctx.Err), partition: p, current: current}
+	if len(request.OperationId) > 0 {
+		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
+	} else {
+		hop := receipt.PendingHop{
+			Hop:    receipt.Hop{Sender: protocol.ChainID(request.Sender), Recipient: current.ID(), Sequence: protocol.Sequence(request.Sequence)},
+			SentAt: protocol.Timestamp(request.SentMs),
+		}
+		err = search.findMessage(hop, p.consumed.iterateCandidates(hop, search.reader.LastHeight))
+	}
+	return search.found, err
+}
+
+// blockSearch locates one block of a chain. found stays nil if there is none yet.
+type blockSearch struct {
+	partition *partition
+	reader    *history.Reader
+	current   *chain.Chain
+	found     *protocol.BlockProof
+}
+
+// scanPeriod looks for an entry that matches, unless the block has been found.
+func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*history.Entry) bool) error {
+	if b.found != nil {
+		return nil
+	}
+	var readErr error
+	err := b.reader.VisitEntries(b.current.ID(), from, to, func(entry *history.Entry) bool {
+		if !matches(entry) {
+			return true
+		}
+		b.found, readErr = b.partition.readBlock(entry.BatchHeight, b.current.ID(), entry.BlockHeight)
+		return false
+	})
+	return cmp.Or(err, readErr)
+}
+
+func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.Network, now protocol.Timestamp) error {
+	outcome, hasOutcome, err := b.current.FindOutcome(id)
+	if hasOutcome {
+		b.found, err = b.partition.readBlock(outcome.BatchHeight, b.current.ID(), outcome.BlockHeight)
+	}
+	expiry := id.Timestamp().Add(network.OperationTTL)
+	if err == nil && b.current.IsOutcomeDropped(id) {
+		matches := func(entry *history.Entry) bool {
+			return entry.Direction.IsOrigin() && entry.Message.OperationID == id
+		}
+		// An operation executes before its ID's timestamp only if the caller's clock is ahead.
+		if err = b.scanPeriod(id.Timestamp().Add(-usualClockSkew), expiry+1, matches); err == nil {
+			err = b.scanPeriod(id.Timestamp().Add(-network.OperationTTL), id.Timestamp(), matches)
+		}
+	}
+	if err == nil && b.found == nil && now > expiry {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "chain %d did not execute operation %v, which expired at %v", b.current.ID(), id, expiry.Time())
+	}
+	return err
+}
+
+// findMessage tries the batches in candidates before it scans the history.
+func (b *blockSearch) findMessage(hop receipt.PendingHop, candidates iter.Seq[protocol.BatchHeight]) error {
+	channel, err := b.current.ReadChannel(hop.Sender)
+	if err != nil || channel.Received < hop.Sequence {
+		return err
+	}
+	matches := func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop }
+	for height := range candidates {
+		blocks, err := b.partition.readChainBlocks(height, hop.Recipient)
+		if err != nil {
+			return err
+		}
+		if len(blocks) > 0 && slices.ContainsFunc(blocks[0].Block.Consumed, matches) {
+			b.found = blocks[0]
+			return nil
+		}
+	}
+	return b.scanPeriod(hop.SentAt, math.MaxInt64, func(entry *history.Entry) bool {
+		return entry.Direction == history.Incoming && matches(entry.Message)
+	})
+}

@@ -1,0 +1,176 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// Config connects a Server to its node.
+type Config struct {
+	Genesis  *protocol.Genesis
+	Verifier *protocol.Verifier
+	// Self is this node.
+	Self nodepool.Node
+	// ListNodes returns every node of the network. It is polled for changes.
+	ListNodes func() []nodepool.Node
+	Replicas  map[protocol.PartitionID]*replica.Replica
+	// StorageFailure, if not nil, is why the partitions of Self have no Replicas.
+	StorageFailure error
+	// HistoryIndex, if not nil, stores the history index. It must stay open until Close returns.
+	HistoryIndex storage.Engine
+	Version      string
+	// ListWarnings, if not nil, returns the problems of the node as a whole.
+	ListWarnings func() []string
+	Limits       Limits
+	// TLS, if not nil, holds the server's certificate.
+	TLS *tls.Config
+	// ForwardTLS applies to calls to other nodes' https addresses. Nil trusts the system roots.
+	ForwardTLS *tls.Config
+	Logger     *slog.Logger
+}
+
+// Server implements cairnv1.CairnServiceHandler. Its methods may also be called
+// directly; they take ownership of the request.
+type Server struct {
+	config       Config
+	network      *protocol.Network
+	startedAt    time.Time
+	partitions   map[protocol.PartitionID]*partition
+	pool         *nodepool.Pool
+	limiter      *rateLimiter
+	recipients   *recipientCache
+	httpServer   *http.Server
+	forwardCount atomic.Int64
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// taskMutex orders the start of a task before or after Close's cancel.
+	taskMutex sync.RWMutex
+	tasks     sync.WaitGroup
+}
+
+// NewServer subscribes to the replicas. The caller must call Close.
+func NewServer(config Config) *Server {
+	s := &Server{
+		config:     config,
+		network:    config.Verifier.Network(),
+		startedAt:  time.Now(),
+		partitions: map[protocol.PartitionID]*partition{},
+		pool:       nodepool.New(config.ForwardTLS, &config.Self.Key),
+		limiter:    newRateLimiter(config.Limits),
+		recipients: newRecipientCache(),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.httpServer = s.newHTTPServer()
+	s.pool.SetNodes(config.ListNodes())
+	for id, hosted := range config.Replicas {
+		s.partitions[id] = newPartition(id, config.Self.Name, hosted, config.Verifier)
+	}
+	for _, p := range s.partitions {
+		unsubscribe := p.replica.Subscribe(p.handleBatch)
+		s.tasks.Go(func() {
+			defer unsubscribe()
+			p.credits.indexBatches(s.ctx)
+		})
+		s.tasks.Go(func() { p.credits.traceWaiters(s.ctx, creditTracer{s.network.OperationTTL, s.lookUpChannels}) })
+		if config.HistoryIndex != nil {
+			s.tasks.Go(func() {
+				if err := p.maintainIndex(s.ctx, config.HistoryIndex); err != nil {
+					config.Logger.Error("history indexing is stopped until restart", "partition", p.id, "error", err)
+				}
+			})
+		}
+	}
+	s.tasks.Go(s.refreshNodes)
+	return s
+}
+
+func (s *Server) newHTTPServer() *http.Server {
+	options := connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCompressMinBytes(math.MaxInt),
+		connect.WithInterceptors(interceptor{s.limiter}),
+	)
+	reflector := grpcreflect.NewStaticReflector(cairnv1.CairnServiceName)
+	mux := http.NewServeMux()
+	mux.Handle(cairnv1.NewCairnServiceHandler(s, options,
+		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8"))))
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:           mux,
+		Protocols:         &protocols,
+		TLSConfig:         s.config.TLS.Clone(),
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxCallsPerConnection, SendPingTimeout: idleTimeout},
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		BaseContext:       func(net.Listener) context.Context { return s.ctx },
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+	}
+}
+
+// Serve accepts connections until Close, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	var err error
+	if s.config.TLS != nil {
+		err = s.httpServer.ServeTLS(listener, "", "")
+	} else {
+		err = s.httpServer.Serve(listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serve the client API on %s: %w", listener.Addr(), err)
+}
+
+// Close ends every call and waits for the server's goroutines. Clients repeat
+// their unanswered operations on another node, so nothing is drained.
+func (s *Server) Close() error {
+	err := s.httpServer.Close()
+	s.taskMutex.Lock()
+	s.cancel()
+	s.taskMutex.Unlock()
+	s.tasks.Wait()
+	s.pool.Close()
+	return err
+}
+
+// startTask runs task in a goroutine that Close waits for, unless Close has begun.
+func (s *Server) startTask(task func()) {
+	s.taskMutex.RLock()
+	defer s.taskMutex.RUnlock()
+	if s.ctx.Err() == nil {
+		s.tasks.Go(task)
+	}
+}
+
+func (s *Server) refreshNodes() {
+	for async.Sleep(s.ctx, nodeRefreshInterval) == nil {
+		s.pool.SetNodes(s.config.ListNodes())
+	}
+}

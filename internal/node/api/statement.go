@@ -1,0 +1,125 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage/history"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// statementWriter sends a statement in pages, and keeps its request at the point
+// from which another node can resume.
+type statementWriter struct {
+	request *cairnv1.StreamStatementRequest
+	stream  *connect.ServerStream[cairnv1.StreamStatementResponse]
+	rows    []*cairnv1.StatementRow
+	sentAt  time.Time
+}
+
+// StreamStatement implements cairnv1.CairnServiceHandler.
+func (s *Server) StreamStatement(ctx context.Context, request *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	if request.ToMs != 0 && request.ToMs < request.FromMs {
+		return newRequestError("to_ms %d is before from_ms %d", request.ToMs, request.FromMs)
+	}
+	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	writer := &statementWriter{request: request, stream: stream}
+	return s.serveOrForward(to, func(p *partition) error { return writer.writeStatement(ctx, p) },
+		forwardStream(ctx, request, writer.sendResponse, cairnv1.CairnServiceClient.StreamStatement))
+}
+
+func (w *statementWriter) sendResponse(response *cairnv1.StreamStatementResponse) error {
+	if response.Period != nil {
+		w.request.ToMs = response.Period.ToMs
+	}
+	w.request.SkipRows += uint64(len(response.Rows))
+	w.rows, w.sentAt = nil, time.Now()
+	return w.stream.Send(response)
+}
+
+func (w *statementWriter) flushRows() error {
+	return w.sendResponse(&cairnv1.StreamStatementResponse{Rows: w.rows})
+}
+
+func (w *statementWriter) writeStatement(ctx context.Context, p *partition) error {
+	current, position, to, err := p.readClosedPeriod(ctx, w.request)
+	if err != nil {
+		return err
+	}
+	w.request.ToMs = to // Another node then need not wait for a further batch.
+	reader := p.newHistoryReader(position, func() error {
+		if time.Since(w.sentAt) > cursorInterval {
+			return w.flushRows()
+		}
+		return ctx.Err()
+	})
+	// Counting back from the current balance needs no history before the period.
+	statement, err := reader.OpenStatement(current.ID(), current.BatchHeight(), protocol.Timestamp(w.request.FromMs))
+	if err != nil {
+		return err
+	}
+	balance, skipCount := current.State().Balance-statement.BalanceChange, w.request.SkipRows
+	sendErr := w.sendResponse(&cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: to, OpeningBalance: uint64(balance)}})
+	err = statement.VisitEntries(protocol.Timestamp(to), func(entry *history.Entry) bool {
+		balance += entry.ComputeBalanceChange()
+		switch {
+		case entry.Direction == history.Executed:
+		case skipCount > 0:
+			skipCount--
+		default:
+			if w.rows = append(w.rows, describeRow(entry, balance)); len(w.rows) == maxPageItems {
+				sendErr = w.flushRows()
+			}
+		}
+		return sendErr == nil
+	})
+	if err = cmp.Or(sendErr, err); err != nil {
+		return err
+	}
+	return w.flushRows()
+}
+
+// readClosedPeriod returns the end of a statement's period, and the chain at a
+// position after which no batch can fall into the period.
+func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest) (*chain.Chain, *cairnv1.Position, int64, error) {
+	current, position, err := p.readChain(ctx, request.Chain, nil)
+	to := min(cmp.Or(request.ToMs, math.MaxInt64), max(position.GetTimestampMs(), time.Now().UnixMilli())+1)
+	for err == nil && position.TimestampMs < to {
+		if _, err = p.waitForBatch(ctx, position.BatchHeight); err == nil {
+			current, position, err = p.readChain(ctx, request.Chain, nil)
+		}
+	}
+	return current, position, to, err
+}
+
+func describeRow(entry *history.Entry, balance protocol.Amount) *cairnv1.StatementRow {
+	message := &entry.Message
+	// peer is the other end of the channel: the relay, if it is not the counterparty.
+	kind, peer, counterparty := cairnv1.EntryKind_ENTRY_KIND_FORWARDED, message.Recipient, message.Recipient
+	switch isRefund := message.Kind == protocol.MessageRefund; {
+	case entry.Direction == history.Incoming && isRefund:
+		kind, peer, counterparty = cairnv1.EntryKind_ENTRY_KIND_REFUND_RECEIVED, message.Sender, message.Sender
+	case entry.Direction == history.Incoming:
+		kind, peer, counterparty = cairnv1.EntryKind_ENTRY_KIND_RECEIVED, message.Sender, message.Payer
+	case isRefund:
+		kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
+	case entry.Direction == history.Paid:
+		if kind = cairnv1.EntryKind_ENTRY_KIND_SENT; message.HasFinalRecipient {
+			counterparty = message.FinalRecipient
+		}
+	}
+	row := &cairnv1.StatementRow{
+		TimestampMs: int64(entry.Timestamp), BlockHeight: uint64(entry.BlockHeight), Kind: kind, Counterparty: uint64(counterparty),
+		Amount: uint64(message.Amount), Balance: uint64(balance), OperationId: message.OperationID.String(), Leg: uint32(message.Leg), Reference: message.Data,
+	}
+	if peer != counterparty {
+		row.Via = new(uint64(peer))
+	}
+	return row
+}

@@ -1,0 +1,133 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// GetStatus implements cairnv1.CairnServiceHandler.
+func (s *Server) GetStatus(context.Context, *cairnv1.GetStatusRequest) (*cairnv1.GetStatusResponse, error) {
+	return &cairnv1.GetStatusResponse{Status: s.GetNodeStatus()}, nil
+}
+
+// GetNodeStatus returns the node's state without waiting for any replica's loop.
+func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
+	now := time.Now()
+	status := &cairnv1.NodeStatus{
+		Node: apiconv.DescribeNode(s.config.Self), NetworkId: s.network.ID.String(), Version: s.config.Version,
+		TimeMs: now.UnixMilli(), StartTimeMs: s.startedAt.UnixMilli(), Ready: len(s.partitions) > 0,
+	}
+	if s.config.ListWarnings != nil {
+		status.Warnings = s.config.ListWarnings()
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.partitions)) {
+		described := describeReplica(s.partitions[id].replica.Status(), now)
+		status.Partitions, status.Ready = append(status.Partitions, described), status.Ready && described.Ready
+	}
+	return status
+}
+
+func describeReplica(status *replica.Status, now time.Time) *cairnv1.PartitionStatus {
+	described := &cairnv1.PartitionStatus{
+		Partition: uint32(status.Partition), Phase: string(status.Phase), Ready: status.Phase == replica.PhaseReady && status.Err == nil,
+		BatchHeight: uint64(status.AppliedHeight), PendingOperations: uint64(status.PendingOperations),
+		Log: &cairnv1.LogStatus{
+			FirstBatchHeight: uint64(status.FirstLogHeight), LastBatchHeight: uint64(status.LastLogHeight), ArchivedBatchHeight: uint64(status.ArchivedHeight),
+		},
+		Consensus: describeConsensus(&status.Consensus, status.Equivocations),
+		Ledger:    describeLedger(status, now),
+		Restore:   describeRestore(&status.Restore, now),
+		Traffic: &cairnv1.TrafficStatus{
+			Credits: status.Traffic.Credits, LatencyBoundsMs: replica.LatencyBoundsMs[:], LatencyCounts: status.Traffic.LatencyCounts[:],
+		},
+	}
+	if status.Applied != nil {
+		described.BatchTimestampMs, described.ReplayFrom = int64(status.Applied.Header.Timestamp), uint64(status.Applied.Header.ReplayFrom)
+	}
+	if status.Err != nil {
+		described.Failure = status.Err.Error()
+	}
+	if !described.Ready {
+		described.Reasons = []string{explainPhase(status)}
+	}
+	return described
+}
+
+func explainPhase(status *replica.Status) string {
+	switch voting := &status.Consensus; {
+	case status.Err != nil:
+		return fmt.Sprintf("%s: %v", status.Phase, status.Err)
+	case status.Phase == replica.PhaseRestoring:
+		return "restoring snapshots"
+	case status.Phase == replica.PhaseReplaying:
+		return fmt.Sprintf("replaying batch %d of %d", status.AppliedHeight, voting.CertifiedHeight)
+	case voting.Fence == consensus.FenceQuerying:
+		return fmt.Sprintf("querying the signing fence: %d peers have not answered", len(voting.WaitingFor))
+	case status.Phase == replica.PhaseFenced:
+		return fmt.Sprintf("waiting to pass the signing fence at batch %d", voting.FencePosition.Height)
+	default:
+		return string(status.Phase)
+	}
+}
+
+func describeConsensus(status *consensus.Status, equivocations uint64) *cairnv1.ConsensusStatus {
+	return &cairnv1.ConsensusStatus{
+		Epoch: uint64(status.Epoch), Round: uint32(status.Position.Round), CertifiedHeight: uint64(status.CertifiedHeight),
+		Leader: status.Leader.String(), Member: status.Member, Voting: status.Voting, Intact: status.Intact,
+		Fence: string(status.Fence), FenceHeight: uint64(status.FencePosition.Height), WaitingFor: apiconv.FormatKeys(status.WaitingFor),
+		ActiveMembers: uint32(len(status.ActiveMembers)), MarginMissed: status.MarginMissed, Equivocations: equivocations,
+	}
+}
+
+func describeLedger(status *replica.Status, now time.Time) *cairnv1.LedgerStatus {
+	measureAgeMs := func(timestamp protocol.Timestamp) int64 {
+		if timestamp == 0 {
+			return 0
+		}
+		return max(0, now.UnixMilli()-int64(timestamp))
+	}
+	ledger := &status.Ledger
+	described := &cairnv1.LedgerStatus{
+		ChainCount: ledger.ChainCount, OutboxMessages: ledger.OutboxMessages, RebuiltOutboxMessages: ledger.RebuiltOutboxMessages,
+		OldestUndeliveredMs: measureAgeMs(status.Delivery.OldestUndelivered), OldestUncoveredMs: measureAgeMs(ledger.OldestUncovered),
+		UnavailableChainCount: uint64(len(status.UnavailableChains)), SavepointBatchHeight: uint64(ledger.SavepointHeight),
+		OldestSender: uint64(status.Delivery.OldestSender),
+	}
+	for _, unavailable := range status.UnavailableChains[:min(len(status.UnavailableChains), maxReportedChains)] {
+		described.UnavailableChains = append(described.UnavailableChains,
+			&cairnv1.UnavailableChain{Chain: uint64(unavailable.Chain), State: unavailable.State.String(), Cause: fmt.Sprint(unavailable.Cause)})
+	}
+	return described
+}
+
+func describeRestore(progress *statesync.Progress, now time.Time) *cairnv1.RestoreStatus {
+	if progress.StartTime.IsZero() {
+		return nil
+	}
+	described := &cairnv1.RestoreStatus{
+		Active: progress.Active, PivotBatchHeight: uint64(progress.PivotHeight), StartTimeMs: progress.StartTime.UnixMilli(),
+		TotalBytes: progress.TotalBytes, DoneBytes: progress.TotalBytes, DownloadedBytes: progress.DownloadedBytes,
+		SourceCount: uint32(progress.SourceCount), InvalidItems: map[string]uint64{},
+	}
+	if progress.Active {
+		described.DoneBytes = min(progress.TotalBytes, progress.DownloadedBytes+progress.CompressionSavedBytes+progress.ReusedBytes)
+	}
+	if progress.DownloadedBytes > 0 {
+		remainingFraction := float64(described.TotalBytes-described.DoneBytes) / float64(progress.DownloadedBytes+progress.CompressionSavedBytes)
+		described.EtaMs = int64(remainingFraction * float64(now.Sub(progress.StartTime).Milliseconds()))
+	}
+	for key, count := range progress.InvalidItems {
+		described.InvalidItems[key.String()] = count
+	}
+	return described
+}

@@ -1,0 +1,220 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// submission is an operation on its way to a replica.
+type submission struct {
+	request   *cairnv1.Submission
+	operation *protocol.Operation
+	// deliver receives the result exactly once, possibly on a replica's loop.
+	deliver func(*cairnv1.SubmitResult)
+	// attempted reports that the local replica failed with an unknown effect.
+	attempted bool
+}
+
+func (s *submission) fail(failure *cairnv1.Error) { s.deliver(&cairnv1.SubmitResult{Error: failure}) }
+
+// Submit implements cairnv1.CairnServiceHandler.
+func (s *Server) Submit(ctx context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	results, err := collectResults(ctx, s, len(request.Submissions), func(done func(int, *cairnv1.SubmitResult)) {
+		s.startSubmissions(ctx, request.Submissions, request.Routing, done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if request.IncludeProofs {
+		s.attachProofs(ctx, request, results)
+	}
+	return &cairnv1.SubmitResponse{Results: results}, nil
+}
+
+// collectResults admits a unary call with count items, and waits until start has
+// reported a result for each.
+func collectResults[T any](ctx context.Context, s *Server, count int, start func(done func(index int, result T))) ([]T, error) {
+	if err := checkItemCount(count); err != nil {
+		return nil, err
+	}
+	if failure := s.limiter.admitOperations(getPeerAddress(ctx), time.Now(), count); failure != nil {
+		return nil, failure
+	}
+	results := make([]T, count)
+	completions := make(chan struct{}, count)
+	start(func(index int, result T) {
+		results[index] = result
+		completions <- struct{}{}
+	})
+	for range count {
+		select {
+		case <-completions:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return results, nil
+}
+
+// startSubmissions returns without blocking, and calls done once for each request.
+func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submission, routing cairnv1.Routing,
+	done func(index int, result *cairnv1.SubmitResult),
+) {
+	submissions := make([]*submission, 0, len(requests))
+	legCount := 0
+	for index, request := range requests {
+		finish := func(result *cairnv1.SubmitResult) {
+			result.Tag = request.Tag
+			done(index, result)
+		}
+		operation, err := decodeSubmission(request)
+		waitsForCredits := err == nil && request.Wait == cairnv1.Wait_WAIT_CREDITED && len(operation.Legs) > 0
+		if waitsForCredits {
+			if legCount += len(operation.Legs); legCount > maxRequestLegs {
+				err = fmt.Errorf("request waits for the credits of more than %d legs", maxRequestLegs)
+			}
+		}
+		if err != nil {
+			finish(&cairnv1.SubmitResult{Error: newRequestError("submission %d: %v", index, err)})
+			continue
+		}
+		entry := &submission{request: request, operation: operation, deliver: finish}
+		if waitsForCredits {
+			// This node waits for the credits even if it forwards the submission.
+			request.Wait = cairnv1.Wait_WAIT_SENT
+			entry.deliver = func(result *cairnv1.SubmitResult) { s.waitForLegs(ctx, operation, result, finish) }
+		}
+		submissions = append(submissions, entry)
+	}
+	for id, group := range groupByPartition(s.network, submissions, func(entry *submission) protocol.ChainID { return entry.operation.Chain }) {
+		to := destination{partition: id, routing: routing, submission: true}
+		p, err := s.findPartition(to)
+		if err == nil {
+			err = p.checkServing()
+		}
+		if err == nil {
+			s.admitSubmissions(ctx, p, group, func(admitted []*submission) { s.submitLocally(ctx, p, to, admitted) })
+		} else {
+			s.forwardSubmissions(ctx, to, group, convertError(err))
+		}
+	}
+}
+
+func decodeSubmission(request *cairnv1.Submission) (*protocol.Operation, error) {
+	if (request.Operation == nil) == (len(request.EncodedOperation) == 0) {
+		return nil, errors.New("exactly one of operation and encoded_operation must be set")
+	}
+	if request.Operation != nil {
+		return apiconv.ParseOperation(request.Operation)
+	}
+	return codec.Decode[protocol.Operation](request.EncodedOperation)
+}
+
+// submitLocally hands submissions to the replica, and forwards those that this node cannot serve.
+func (s *Server) submitLocally(ctx context.Context, p *partition, to destination, submissions []*submission) {
+	operations := make([]*protocol.Operation, len(submissions))
+	for index, entry := range submissions {
+		operations[index] = entry.operation
+	}
+	var mutex sync.Mutex
+	var refused []*submission
+	p.replica.Submit(operations, func(index int, result replica.Result) {
+		entry := submissions[index]
+		if result.Err == nil {
+			entry.deliver(describeOutcome(result))
+			return
+		}
+		failure := convertError(result.Err)
+		if to.routing != cairnv1.Routing_ROUTING_UNSPECIFIED || !isNodeFailure(failure) {
+			entry.fail(failure)
+			return
+		}
+		entry.attempted = true
+		mutex.Lock()
+		defer mutex.Unlock()
+		// Refusals come in bursts, so the first one forwards all that follow within flushInterval.
+		if refused = append(refused, entry); len(refused) == 1 {
+			time.AfterFunc(flushInterval, func() {
+				mutex.Lock()
+				defer mutex.Unlock()
+				s.forwardSubmissions(ctx, to, refused, failure)
+				refused = nil
+			})
+		}
+	})
+}
+
+func describeOutcome(result replica.Result) *cairnv1.SubmitResult {
+	described := &cairnv1.SubmitResult{
+		Status:        cairnv1.Status_STATUS_SENT,
+		DeclineReason: apiconv.FormatDeclineReason(result.Outcome.Result),
+		BlockHeight:   uint64(result.Outcome.BlockHeight),
+		BatchHeight:   uint64(result.Outcome.BatchHeight),
+		Repeated:      result.Repeated,
+	}
+	if described.DeclineReason != "" {
+		described.Status = cairnv1.Status_STATUS_DECLINED
+	}
+	return described
+}
+
+// forwardSubmissions sends submissions to another node in the background, or fails
+// them with localFailure if there is none.
+func (s *Server) forwardSubmissions(ctx context.Context, to destination, submissions []*submission, localFailure *cairnv1.Error) {
+	s.startTask(func() {
+		request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
+		for _, entry := range submissions {
+			request.Submissions = append(request.Submissions, entry.request)
+		}
+		var attemptCount atomic.Int32
+		results, failure := forwardItems(ctx, s, to, len(submissions), localFailure,
+			func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
+				attemptCount.Add(1)
+				response, err := endpoint.Service.Submit(ctx, request)
+				return response.GetResults(), err
+			})
+		for index, entry := range submissions {
+			result := &cairnv1.SubmitResult{Error: failure}
+			if failure == nil {
+				result = results[index]
+			}
+			if entry.attempted || attemptCount.Load() > 1 {
+				result.Error = result.Error.AssumeEarlierAttempt()
+			}
+			entry.deliver(result)
+		}
+	})
+}
+
+// waitForLegs adds the credits of a sent transfer to result, and then calls done.
+func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation, result *cairnv1.SubmitResult, done func(*cairnv1.SubmitResult)) {
+	if result.Status != cairnv1.Status_STATUS_SENT {
+		done(result)
+		return
+	}
+	queries := make([]*cairnv1.CreditQuery, len(operation.Legs))
+	for leg := range queries {
+		queries[leg] = apiconv.BuildCreditQuery(operation, leg, protocol.BatchHeight(result.BatchHeight))
+		queries[leg].Tag, queries[leg].Retry = uint64(leg), result.Repeated
+	}
+	result.Credits = make([]*cairnv1.CreditResult, len(queries))
+	var answerCount atomic.Int64
+	s.startCreditQueries(ctx, queries, cairnv1.Routing_ROUTING_UNSPECIFIED, func(leg int, credit *cairnv1.CreditResult) {
+		result.Credits[leg] = credit
+		if answerCount.Add(1) == int64(len(queries)) {
+			result.Status, result.Error = apiconv.CombineCredits(result.Credits)
+			done(result)
+		}
+	})
+}

@@ -1,0 +1,92 @@
+package peer
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// MaxMessageBytes bounds a payload.
+const MaxMessageBytes = 64 << 20
+
+const (
+	maxHelloBytes   = 4 << 10
+	maxAddressBytes = 300
+	// maxAddressHints bounds the nodes in one answer to an address request.
+	maxAddressHints = 1 << 14
+	// maxPendingHandshakes bounds the inbound connections that are not yet authenticated.
+	maxPendingHandshakes = 2048
+	// maxConnectionsPerPartition, times the partition count, bounds the connections of one key.
+	maxConnectionsPerPartition = 16
+	maxPendingControlFrames    = 8
+	// frameOverheadBytes is what a queued message counts for beside its payload.
+	frameOverheadBytes = 64
+	// writeBatchBytes is how much a writer sends before it looks at the lanes again.
+	writeBatchBytes = 256 << 10
+	tlsRecordBytes  = 16 << 10
+
+	minRedialDelay      = 5 * time.Millisecond
+	failureLogInterval  = 30 * time.Second
+	maintenanceInterval = 500 * time.Millisecond
+	// duplicateRetention is how long Status reports a duplicate key after its last detection.
+	duplicateRetention = 10 * time.Minute
+)
+
+// Options holds the tunable limits of a Transport.
+type Options struct {
+	// QueueBytes bounds the messages that wait in one lane to one node.
+	QueueBytes int
+	// DialTimeout bounds a TCP connection attempt, and HandshakeTimeout what follows it.
+	DialTimeout      time.Duration
+	HandshakeTimeout time.Duration
+	MaxRedialDelay   time.Duration
+	// AckTimeout closes a connection whose data stays unacknowledged, so that
+	// recovery from a network cut does not wait for TCP's retransmission backoff.
+	AckTimeout time.Duration
+	// IdleTimeout closes unused connections, except those that carry votes and
+	// those between the nodes of one validator.
+	IdleTimeout time.Duration
+	// WarmUpBytes is the window that a new connection to a distant voter opens, by
+	// sending twice as much padding. 0 disables that.
+	WarmUpBytes int
+}
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options {
+	return Options{
+		QueueBytes:       32 << 20,
+		DialTimeout:      time.Second,
+		HandshakeTimeout: 10 * time.Second,
+		MaxRedialDelay:   250 * time.Millisecond,
+		AckTimeout:       4 * time.Second,
+		IdleTimeout:      time.Minute,
+		WarmUpBytes:      512 << 10,
+	}
+}
+
+// Node is one process of a validator or an archive.
+type Node struct {
+	Info
+	// Partitions lists the hosted partitions in ascending order.
+	Partitions []protocol.PartitionID
+	// Address is host:port, or empty if it is unknown.
+	Address string
+}
+
+// Config connects a Transport to its node.
+type Config struct {
+	// PrivateKey is the node's Ed25519 seed.
+	PrivateKey [32]byte
+	// Partitions and Address describe this node to its peers, as in Node.
+	Partitions []protocol.PartitionID
+	Address    string
+	// Verifier supplies the network, and the members that may connect although
+	// SetNodes does not list them.
+	Verifier *protocol.Verifier
+	Receiver Receiver
+	Faults   *fault.Injector
+	Logger   *slog.Logger
+	Options  Options
+}

@@ -1,0 +1,130 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// wireProtocol is the ALPN name of this version of the wire format.
+const wireProtocol = "cairn-peer/2"
+
+// frameHeaderBytes is the size of a frame's payload length, partition and kind.
+const frameHeaderBytes = 4 + 2 + 1
+
+// pingBytes is the size of a ping's payload, which is the age of the connection.
+const pingBytes = 8
+
+// frameKind is a Lane, or one of the transport's own kinds.
+type frameKind uint8
+
+const (
+	// kindHello is the first frame in each direction.
+	kindHello frameKind = 0x80 + iota
+	// kindPing asks for a kindPong with the same payload.
+	kindPing
+	kindPong
+	// kindAddressRequest asks for a kindAddresses with the nodes that the peer knows.
+	kindAddressRequest
+	kindAddresses
+)
+
+type frame struct {
+	kind      frameKind
+	partition protocol.PartitionID
+	payload   []byte
+}
+
+// writeFrames writes frames and flushes writer.
+func writeFrames(writer *bufio.Writer, frames ...frame) error {
+	for _, f := range frames {
+		header := binary.BigEndian.AppendUint32(writer.AvailableBuffer(), uint32(len(f.payload)))
+		header = append(binary.BigEndian.AppendUint16(header, uint16(f.partition)), byte(f.kind))
+		// The writer retains its first error for Flush.
+		_, _ = writer.Write(header)
+		_, _ = writer.Write(f.payload)
+	}
+	return writer.Flush()
+}
+
+func readFrame(reader io.Reader, maxPayloadBytes uint32) (frame, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return frame{}, err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > maxPayloadBytes {
+		return frame{}, fmt.Errorf("frame has %d bytes, expected at most %d", size, maxPayloadBytes)
+	}
+	f := frame{frameKind(header[6]), protocol.PartitionID(binary.BigEndian.Uint16(header[4:])), allocatePayload(frameKind(header[6]), size)}
+	_, err := io.ReadFull(reader, f.payload)
+	return f, err
+}
+
+// endpoint says where the process of key that hosts partitions listens.
+type endpoint struct {
+	key        protocol.PublicKey
+	partitions []protocol.PartitionID
+	address    string
+}
+
+func (e *endpoint) AppendTo(buffer []byte) []byte {
+	return codec.AppendString(codec.AppendUvarints(append(buffer, e.key[:]...), e.partitions), e.address)
+}
+
+func (e *endpoint) Decode(reader *codec.Reader) {
+	reader.ReadFixed(e.key[:])
+	e.partitions = codec.ReadUvarints[protocol.PartitionID](reader, protocol.MaxPartitions)
+	e.address = reader.ReadString(maxAddressBytes)
+	if len(e.partitions) == 0 || slices.Max(e.partitions) >= protocol.MaxPartitions {
+		reader.Failf("invalid partition list %v", e.partitions)
+	}
+}
+
+func (e *endpoint) isEqual(other *endpoint) bool {
+	return e.key == other.key && e.address == other.address && slices.Equal(e.partitions, other.partitions)
+}
+
+func (e *endpoint) hostsPartition(partition protocol.PartitionID) bool {
+	return slices.Contains(e.partitions, partition)
+}
+
+func (e *endpoint) sharesPartition(other *endpoint) bool {
+	return slices.ContainsFunc(e.partitions, other.hostsPartition)
+}
+
+// hello describes the sending process.
+type hello struct {
+	endpoint
+	network protocol.Hash
+	// incarnation is random for each process.
+	incarnation uint64
+	// bulk is the dialer's choice of the lanes that the connection carries.
+	bulk bool
+}
+
+func (h *hello) AppendTo(buffer []byte) []byte {
+	buffer = append(h.endpoint.AppendTo(buffer), h.network[:]...)
+	return codec.AppendBool(codec.AppendUvarint(buffer, h.incarnation), h.bulk)
+}
+
+func (h *hello) Decode(reader *codec.Reader) {
+	h.endpoint.Decode(reader)
+	reader.ReadFixed(h.network[:])
+	h.incarnation = reader.ReadUvarint()
+	h.bulk = reader.ReadBool()
+}
+
+// addressList is the payload of kindAddresses.
+type addressList []endpoint
+
+func (l *addressList) AppendTo(buffer []byte) []byte { return codec.AppendList(buffer, *l) }
+
+func (l *addressList) Decode(reader *codec.Reader) {
+	*l = codec.ReadList[endpoint](reader, maxAddressHints)
+}

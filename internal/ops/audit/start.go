@@ -1,0 +1,117 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func (a *auditor) startFromGenesis(ctx context.Context) error {
+	if a.accounts == nil {
+		a.addLimitation(CheckConservation, StatusPartial, "without the genesis accounts file, only the total of the opening balances was checked")
+	}
+	return a.forEachPartition(func(p *partition) error {
+		for _, balance := range p.genesisChains {
+			p.getChain(balance.Chain).startBalance = balance.Amount
+		}
+		return p.listAllChains(ctx, func(protocol.ChainID, chainState) {})
+	})
+}
+
+// startFromState builds the model from listings that follow the start cut.
+//
+// A message that was sent within the start cut, and is not consumed within the end
+// cut, is in its outbox all the time between them. So the listed outboxes, the channel
+// counters and the batches between the cuts together give every message in flight.
+func (a *auditor) startFromState(ctx context.Context) error {
+	for _, check := range []Check{CheckExactlyOnce, CheckOrder, CheckOutboxes} {
+		a.addLimitation(check, StatusPartial, "batches before the audit were not replayed; checked from state, channel counters and new batches")
+	}
+	timestamp := a.findLatestTimestamp()
+	err := a.forEachPartition(func(p *partition) error {
+		// The nodes may prune these batches before the listing ends.
+		p.startFeed(ctx, client.StreamOptions{After: protocol.BatchHeight(p.hosts[0].status.BatchHeight), Follow: true}, tailBatchCount)
+		p.start = p.waitForCut(ctx, timestamp)
+		var senders []protocol.ChainID
+		err := p.listAllChains(ctx, func(id protocol.ChainID, state chainState) {
+			*p.getChain(id) = chainModel{startHeight: state.height, height: state.height, startBalance: state.balance, hasStartBalance: true}
+			if state.outboxSize > 0 {
+				senders = append(senders, id)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		return p.runCalls(len(senders), func(index int) error { return p.listOutbox(ctx, senders[index]) })
+	})
+	if err != nil {
+		return err
+	}
+	return a.checkChannels(ctx)
+}
+
+// runCalls calls call for each index below count, within the partition's share of maxConcurrentCalls.
+func (p *partition) runCalls(count int, call func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(1, maxConcurrentCalls/len(p.partitions)))
+	for index := range count {
+		group.Go(func() error { return call(index) })
+	}
+	return group.Wait()
+}
+
+// listOutbox adds the messages that sender sent within the start cut to those in flight.
+func (p *partition) listOutbox(ctx context.Context, sender protocol.ChainID) error {
+	for next := (messageKey{}); ; {
+		request := &cairnv1.ListOutboxRequest{
+			Chain: uint64(sender), StartRecipient: uint64(next.recipient), StartSequence: uint64(next.sequence), Options: p.buildReadOptions(),
+		}
+		page, err := nodepool.Call(ctx, p.listCandidates(0), nodepool.WaitHedgeDelay, func(ctx context.Context, target *node) (*cairnv1.ListOutboxResponse, error) {
+			return target.Service.ListOutbox(ctx, request)
+		})
+		if err != nil {
+			return fmt.Errorf("list outbox of chain %d: %w", sender, err)
+		}
+		p.observePosition(page.Position)
+		for _, entry := range page.Entries {
+			message, err := parseMessage(entry.Message)
+			if err != nil {
+				return fmt.Errorf("outbox of chain %d: %w", sender, err)
+			}
+			if timestamp := protocol.Timestamp(entry.TimestampMs); p.start.containsBatch(protocol.BatchHeight(entry.BatchHeight), timestamp) {
+				destination := p.getPartition(message.Recipient)
+				destination.mutex.Lock()
+				destination.inFlight[getMessageKey(message)] = timedMessage{message, timestamp}
+				destination.mutex.Unlock()
+			}
+			next.recipient, next.sequence = message.Recipient, message.Sequence+1
+		}
+		if !page.HasMore {
+			return nil
+		}
+	}
+}
+
+// observePosition makes the end cut contain position.
+func (p *partition) observePosition(position *cairnv1.Position) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.latestTimestamp = max(p.latestTimestamp, protocol.Timestamp(position.GetTimestampMs()))
+}
+
+func parseMessage(described *cairnv1.Message) (*protocol.Message, error) {
+	message := &protocol.Message{
+		Sender: protocol.ChainID(described.GetSender()), Recipient: protocol.ChainID(described.GetRecipient()),
+		Sequence: protocol.Sequence(described.GetSequence()), Kind: protocol.MessageKind(described.GetKind()),
+		Payer: protocol.ChainID(described.GetPayer()), Leg: uint16(described.GetLeg()), Amount: protocol.Amount(described.GetAmount()),
+		FinalRecipient: protocol.ChainID(described.GetFinalRecipient()), HasFinalRecipient: described != nil && described.FinalRecipient != nil,
+		Data: described.GetData(),
+	}
+	return message, message.OperationID.UnmarshalText([]byte(described.GetOperationId()))
+}

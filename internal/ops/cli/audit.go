@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const defaultAuditClockSkew = 50 * time.Millisecond
+
+func newAuditCommand() *cobra.Command {
+	var options audit.Options
+	command := &cobra.Command{
+		Use:   "audit [--history FILE...]",
+		Short: "Check the ledger, the validators and client histories against the guarantees",
+		Long: "Check exactly-once delivery, order, conservation of money, equal hashes, client results, votes and reads.\n" +
+			"The report names each check that was partial or skipped, and each node that did not answer.",
+	}
+	networkPath, flags := addNetworkFlag(command), command.Flags()
+	addJSONFlag(command)
+	flags.StringArrayVar(&options.HistoryFiles, "history", nil, "history `file` of cairn load; more files may follow")
+	flags.BoolVar(&options.CompleteHistory, "complete-history", false, "the histories hold every payment since genesis, so balances must match them")
+	flags.StringArrayVar(&options.TraceFiles, "trace", nil, "trace `file` of a node; may be repeated (default: those in the network directory)")
+	flags.DurationVar(&options.NodeTimeout, "node-timeout", audit.DefaultNodeTimeout, "how long to wait for each node's status")
+	flags.DurationVar(&options.ClockSkew, "clock-skew", defaultAuditClockSkew, "largest difference between the clocks that wrote histories and traces")
+	flags.BoolVar(&options.StateOnly, "state-only", false, "start from the current state even if a node has every batch")
+	balancesPath := flags.String("balances", "", "write each chain's balance to this CSV `file`")
+	at := flags.String("at", "", "report balances and payments in flight at this `time`; a date means its end, in UTC")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) > 0 && len(options.HistoryFiles) == 0 {
+			return fmt.Errorf("unexpected argument %q; history files follow --history", arguments[0])
+		}
+		options.HistoryFiles = append(options.HistoryFiles, arguments...)
+		directory, err := netdir.Open(*networkPath)
+		if err != nil {
+			return err
+		}
+		if options.At, err = parseTime("--at", *at, 24*time.Hour-time.Millisecond); err != nil {
+			return err
+		}
+		if len(options.TraceFiles) == 0 {
+			options.TraceFiles = findTraceFiles(directory.Path)
+		}
+		options.OnProgress = func(stage string) { printProgress(command, "%s", stage) }
+		report, err := audit.Run(command.Context(), directory, options)
+		if err != nil {
+			return err
+		}
+		if *balancesPath != "" {
+			if err := writeBalances(*balancesPath, report.Ledger.Balances); err != nil {
+				return err
+			}
+		}
+		err = printResult(command, report, func(output io.Writer) { printAudit(output, directory.Genesis, report, *at != "") })
+		if err != nil {
+			return err
+		}
+		return report.Err()
+	}
+	return command
+}
+
+func findTraceFiles(networkPath string) []string {
+	// The pattern is constant, and Glob fails only if it is malformed.
+	paths, _ := fs.Glob(os.DirFS(networkPath), path.Join(testnet.NodesDirectory, "*", testnet.TraceFile))
+	for index := range paths {
+		paths[index] = filepath.Join(networkPath, paths[index])
+	}
+	return paths
+}
+
+func writeBalances(filePath string, balances []audit.Balance) error {
+	content := []byte("chain,balance\n")
+	for _, balance := range balances {
+		content = fmt.Appendf(content, "%d,%d\n", balance.Chain, balance.Amount)
+	}
+	return os.WriteFile(filePath, content, config.PublicFileMode)
+}
+
+func printAudit(output io.Writer, genesis *protocol.Genesis, report *audit.Report, listInFlight bool) {
+	fmt.Fprintln(output, "CHECK\tRESULT\tNOTES")
+	for _, result := range report.Checks {
+		notes := result.Limitations
+		if result.ViolationCount > 0 {
+			notes = []string{fmt.Sprintf("violations: %d", result.ViolationCount)}
+		}
+		fmt.Fprintf(output, "%s\t%s\t%s\n", result.Check, result.Status, strings.Join(notes, "; "))
+	}
+	counts, ledger := report.Counts, report.Ledger
+	fmt.Fprintf(output, "\nChecked %d of %d nodes, %d batches, %d operations, %d messages, %d client payments, %d reads and %d votes.\n",
+		counts.Nodes-len(report.UncheckedNodes), counts.Nodes, counts.Batches, counts.Operations, counts.ConsumedMessages,
+		counts.ClientPayments, counts.ClientReads, counts.Votes)
+	for _, node := range report.UncheckedNodes {
+		fmt.Fprintf(output, "Not checked: %s at %s: %s\n", node.Name, node.Address, node.Reason)
+	}
+	fmt.Fprintf(output, "\nAt %s:\n", formatTimestamp(ledger.Time.UnixMilli()))
+	fmt.Fprintf(output, "balances of %d chains\t%s\n", len(ledger.Balances), formatAmount(genesis, uint64(ledger.BalanceTotal)))
+	fmt.Fprintf(output, "%d payments in flight\t%s\n", len(ledger.InFlight), formatAmount(genesis, uint64(ledger.InFlightTotal)))
+	fmt.Fprintf(output, "supply\t%s\n", formatAmount(genesis, uint64(ledger.Supply)))
+	if !listInFlight || len(ledger.InFlight) == 0 {
+		return
+	}
+	fmt.Fprintln(output, "\nSENT\tID\tFROM\tTO\tAMOUNT\tREFUND")
+	for _, payment := range ledger.InFlight {
+		fmt.Fprintf(output, "%s\t%s\t%d\t%d\t%s\t%t\n", formatTimestamp(payment.SentAt.UnixMilli()), payment.ID,
+			payment.Sender, payment.FinalRecipient, formatAmount(genesis, uint64(payment.Amount)), payment.Refund)
+	}
+}

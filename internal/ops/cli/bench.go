@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/lab/bench"
+	"github.com/corvane-pay/cairn/internal/node/config"
+)
+
+func newBenchCommand() *cobra.Command {
+	return newCommandGroup("bench", "Measure rejoin time and capacity", newBenchRejoinCommand(), newBenchCapacityCommand())
+}
+
+func newBenchRejoinCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rejoin",
+		Short: "Wipe validators under load and time their return",
+		Long: "Wipe validators under load, and measure the time from process start until they vote in every partition.\n" +
+			"Then stop f other validators to prove those votes, and audit the network.",
+		Example: "  cairn bench rejoin --validators 7 --chains 250000 --state-bytes 2GB --rate 10000 --plots plots",
+		Args:    cobra.NoArgs,
+	}
+	benchmark := addBenchFlags(command)
+	var options bench.RejoinOptions
+	flags := command.Flags()
+	flags.IntVar(&options.JoinerCount, "joiners", 1, "number of validators to wipe at once; they are the last of the nodes file")
+	flags.BoolVar(&options.SingleNode, "single-node", false, "wipe only the first node of each joiner")
+	flags.BoolVar(&options.KeepData, "keep-data", false, "kill and restart the joiners without wiping their disks")
+	flags.DurationSliceVar(&options.WipeAfter, "wipe-after", []time.Duration{45 * time.Second}, "`durations` of the load before each wipe")
+	flags.BoolVar(&options.MeasureReplay, "genesis-replay", false, "after each rejoin, time a wiped archive's replay from genesis; needs --archives 2")
+	flags.DurationVar(&options.Timeout, "timeout", 5*time.Minute, "limit on each rejoin")
+	plotDirectory := flags.String("plots", "", "`directory` for SVG plots")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := benchmark.parseFlags(); err != nil {
+			return err
+		}
+		if spec := benchmark.localnet.Spec; benchmark.config.Path == "" {
+			if err := options.Validate(spec.Validators, spec.Archives); err != nil {
+				return err
+			}
+		}
+		if *plotDirectory != "" {
+			if err := os.MkdirAll(*plotDirectory, config.DirectoryMode); err != nil {
+				return err
+			}
+		}
+		var result struct {
+			benchSummary
+			bench.Rejoin
+		}
+		return benchmark.runBenchmark(&result.benchSummary, func(session *bench.Session) (err error) {
+			if result.Rejoin, err = session.MeasureRejoin(command.Context(), options); err != nil {
+				return err
+			}
+			if *plotDirectory != "" {
+				err = result.WritePlots(*plotDirectory)
+			}
+			result.Valid = len(result.Violations) == 0
+			benchmark.trimReport(result.Load)
+			return err
+		}, func() error {
+			return printResult(command, result, func(output io.Writer) {
+				writeRejoin(output, result.Rejoin)
+				result.writeSummary(output)
+			})
+		})
+	}
+	return command
+}
+
+func writeRejoin(output io.Writer, result bench.Rejoin) {
+	for _, wipe := range result.Wipes {
+		fmt.Fprintf(output, "rejoin\t%.2f s, after %d payments\n", wipe.Seconds, wipe.HistoryPayments)
+		fmt.Fprintf(output, "  download\t%.2f s, %.0f MB, %d outbox messages rebuilt\n", wipe.RestoreSeconds, float64(wipe.DownloadedBytes)/1e6, wipe.RebuiltOutboxMessages)
+		fmt.Fprintf(output, "  settlement\tp50 %.1f ms, p99 %.1f ms, no backlog after %.2f s\n", wipe.P50, wipe.P99, wipe.DrainedSeconds)
+		if wipe.PlainWriteSeconds > 0 {
+			fmt.Fprintf(output, "  plain copy\t%.2f s; the rejoin took %.2f times as long\n", wipe.PlainWriteSeconds, wipe.Seconds/wipe.PlainWriteSeconds)
+		}
+		if wipe.PeakMemoryBytes > 0 {
+			fmt.Fprintf(output, "  peak memory\t%.0f MB\n  CPU time\t%.2f s\n", float64(wipe.PeakMemoryBytes)/1e6, wipe.CPUSeconds)
+		}
+		for _, stages := range wipe.Stages {
+			fmt.Fprintf(output, "  partition %d\tfence %.2f, download %.2f, open %.2f, replay %.2f (%d batches), ready %.2f s\n", stages.Partition,
+				stages.FenceSeconds, stages.DownloadSeconds, stages.OpenSeconds, stages.ReplaySeconds, stages.ReplayedBatches, stages.ReadySeconds)
+		}
+		if wipe.ReplaySeconds > 0 {
+			fmt.Fprintf(output, "  genesis replay\t%.2f s\n", wipe.ReplaySeconds)
+		}
+	}
+	writeLoadReport(output, result.Load)
+	fmt.Fprintf(output, "voting proven\t%t\n", result.VotingProven)
+	for _, violation := range result.Violations {
+		fmt.Fprintf(output, "violation\t%s\n", violation)
+	}
+}
+
+func newBenchCapacityCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "capacity",
+		Short: "Find the highest payment rate that the network holds",
+		Long: "Search from --rate for the highest rate that is held for --duration, with no failed payment\n" +
+			"and every 10 s window's p99 within --latency-limit. Then audit the network.",
+		Example: "  cairn bench capacity --chains 250000 --cores-per-node 4 --rate 10000",
+		Args:    cobra.NoArgs,
+	}
+	benchmark := addBenchFlags(command)
+	var options bench.CapacityOptions
+	flags := command.Flags()
+	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "how long the final rate must be held")
+	flags.DurationVar(&options.ProbeDuration, "probe-duration", 15*time.Second, "length of each trial of the search")
+	flags.Float64Var(&options.MaxRate, "max-rate", 0, "highest rate to try; the value of --rate skips the search")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := cmp.Or(benchmark.parseFlags(), options.Validate(benchmark.config.Profile.Rate)); err != nil {
+			return err
+		}
+		options.CoresPerNode = benchmark.localnet.CoresPerNode
+		var result struct {
+			benchSummary
+			bench.Capacity
+		}
+		return benchmark.runBenchmark(&result.benchSummary, func(session *bench.Session) (err error) {
+			result.Capacity, err = session.MeasureCapacity(command.Context(), options)
+			result.Valid = result.PaymentsPerSecond > 0
+			for _, trial := range result.Trials {
+				benchmark.trimReport(trial.Load)
+			}
+			return err
+		}, func() error {
+			return printResult(command, result, func(output io.Writer) {
+				writeCapacity(output, result.Capacity)
+				result.writeSummary(output)
+			})
+		})
+	}
+	return command
+}
+
+func writeCapacity(output io.Writer, result bench.Capacity) {
+	fmt.Fprintf(output, "capacity\t%.0f payments/s\n", result.PaymentsPerSecond)
+	if result.PerCore > 0 {
+		fmt.Fprintf(output, "per core\t%.0f payments/s\n", result.PerCore)
+	}
+	last := result.Trials[len(result.Trials)-1]
+	if last.ValidatorCPU > 0 {
+		fmt.Fprintf(output, "validator CPU\t%.0f us per payment\n", last.ValidatorCPU)
+	}
+	writeLoadReport(output, last.Load)
+}

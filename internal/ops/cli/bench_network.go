@@ -1,0 +1,172 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/corvane-pay/cairn/internal/lab/bench"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// The default benchmark has a tenth of the reference workload's size.
+const (
+	benchChainCount    = 25_000
+	benchStateBytes    = 200_000_000
+	benchRate          = 3000
+	benchRelayCount    = 16
+	benchBalance       = 1_000_000_000
+	benchLaunchTimeout = 10 * time.Minute
+)
+
+// benchFlags holds the flags that all benchmarks share.
+type benchFlags struct {
+	command                  *cobra.Command
+	buildSpec                func() (testnet.Spec, error)
+	localnet                 localnet.Options
+	config                   bench.Config
+	skipAudit, includeSeries bool
+}
+
+// benchSummary is the part of the output that all benchmarks share.
+type benchSummary struct {
+	// Valid reports that the load was held within the latency limit and the audit passed.
+	Valid bool `json:"valid"`
+	// Audit is "passed", "failed", "interrupted" or "skipped".
+	Audit string `json:"audit"`
+	Seed  uint64 `json:"seed,string"`
+	bench.NetworkSize
+}
+
+func (s *benchSummary) writeSummary(output io.Writer) {
+	fmt.Fprintf(output, "network\t%d validators, %d nodes, %d partitions, %d chains, seed %d\n", s.Validators, s.Nodes, s.Partitions, s.Chains, s.Seed)
+	fmt.Fprintf(output, "audit\t%s\nvalid\t%t\n", s.Audit, s.Valid)
+}
+
+func addBenchFlags(command *cobra.Command) *benchFlags {
+	spec := testnet.DefaultSpec()
+	spec.Chains, spec.StateBytes, spec.InitialBalance = benchChainCount, benchStateBytes, benchBalance
+	for relay := range protocol.ChainID(benchRelayCount) {
+		spec.RelayChains = append(spec.RelayChains, relay+1)
+	}
+	b := &benchFlags{command: command, buildSpec: addSpecFlags(command, spec), config: bench.Config{Profile: loadgen.DefaultProfile()}}
+	flags := command.Flags()
+	// A benchmark wipes validators, so the environment never selects its network.
+	flags.StringVar(&b.config.Path, "network", "", "`directory` of a running test network to measure (default a new local one)")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != "network" && flag.Name != "seed" {
+			command.MarkFlagsMutuallyExclusive("network", flag.Name)
+		}
+	})
+	flags.IntVar(&b.localnet.CoresPerNode, "cores-per-node", 0, "cores of each node (default twice an equal share of this machine)")
+	flags.Float64Var(&b.config.Profile.Rate, "rate", benchRate, "payments per second")
+	addProfileFlags(flags, &b.config.Profile)
+	flags.IntVar(&b.config.ClientCount, "clients", 1, clientsUsage)
+	flags.DurationVar(&b.config.LatencyLimit, "latency-limit", bench.DefaultLatencyLimit, "limit on the settlement p99 of every 10 s window")
+	flags.StringVar(&b.config.HistoryPath, "history", "", "`file` that keeps the history of the load (default a temporary one)")
+	flags.BoolVar(&b.skipAudit, "skip-audit", false, "do not audit; the result is then not valid")
+	flags.BoolVar(&b.includeSeries, "series", false, seriesUsage)
+	addJSONFlag(command)
+	return b
+}
+
+// parseFlags checks the flags before any network starts.
+func (b *benchFlags) parseFlags() (err error) {
+	if b.localnet.Spec, err = b.buildSpec(); err != nil {
+		return err
+	}
+	if b.config.LatencyLimit <= 0 {
+		return fmt.Errorf("--latency-limit is %s, expected a positive duration", b.config.LatencyLimit)
+	}
+	b.config.Profile.Seed, b.config.Progress = b.localnet.Spec.Seed, b.command.ErrOrStderr()
+	profile := b.config.Profile
+	profile.Duration = time.Second
+	return profile.Validate()
+}
+
+func (b *benchFlags) trimReport(report *loadgen.Report) {
+	if !b.includeSeries {
+		report.Seconds = nil
+	}
+}
+
+// runBenchmark calls measure on the selected network, audits it, completes summary
+// and calls printOutput. After a failure it keeps the nodes' files and the history.
+func (b *benchFlags) runBenchmark(summary *benchSummary, measure func(*bench.Session) error, printOutput func() error) (err error) {
+	workDirectory, err := os.MkdirTemp("", "cairn-bench-")
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err == nil || b.command.Context().Err() != nil {
+			err = errors.Join(err, os.RemoveAll(workDirectory))
+		} else if isEmpty := os.Remove(workDirectory) == nil; !isEmpty {
+			err = fmt.Errorf("%w; the run's files are in %s", err, workDirectory)
+		}
+	}()
+	closeNetwork, err := b.openNetwork(workDirectory)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, closeNetwork()) }()
+	if !b.skipAudit && b.config.HistoryPath == "" {
+		b.config.HistoryPath = filepath.Join(workDirectory, "history.jsonl")
+	}
+	session, err := bench.Open(b.command.Context(), b.config)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(measure(session), session.Close()); err != nil {
+		return err
+	}
+	summary.Seed, summary.NetworkSize = b.config.Profile.Seed, session.DescribeNetwork()
+	summary.Audit, err = b.auditNetwork()
+	summary.Valid = summary.Valid && err == nil && !b.skipAudit
+	return errors.Join(err, printOutput())
+}
+
+// openNetwork opens --network, or launches a network in workDirectory.
+func (b *benchFlags) openNetwork(workDirectory string) (closeNetwork func() error, err error) {
+	printProgress(b.command, "Seed %d", b.config.Profile.Seed)
+	if b.config.Path != "" {
+		b.config.Local, err = localnet.Open(b.config.Path, localnet.Launcher{Detach: true})
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		return func() error { return nil }, err
+	}
+	printProgress(b.command, "Starting %d nodes with %d chains in %s", b.localnet.Spec.CountNodes(), b.localnet.Spec.Chains, workDirectory)
+	ctx, cancel := context.WithTimeout(b.command.Context(), benchLaunchTimeout)
+	defer cancel()
+	b.config.Path = workDirectory
+	b.config.Local, err = localnet.Launch(ctx, workDirectory, b.localnet)
+	return b.config.Local.Close, err
+}
+
+// auditNetwork runs the audit command, with its output on standard error.
+func (b *benchFlags) auditNetwork() (outcome string, err error) {
+	if b.skipAudit {
+		return "skipped", nil
+	}
+	printProgress(b.command, "Auditing")
+	arguments := []string{"audit", "--network", b.config.Path, "--history", b.config.HistoryPath}
+	exitCode := Run(b.command.Context(), arguments, b.command.ErrOrStderr(), b.command.ErrOrStderr())
+	if cause := context.Cause(b.command.Context()); cause != nil {
+		return "interrupted", fmt.Errorf("the audit was interrupted: %w", cause)
+	}
+	if exitCode != 0 {
+		return "failed", errors.New("the audit failed")
+	}
+	return "passed", nil
+}

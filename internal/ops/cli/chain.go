@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func newChainCommand() *cobra.Command {
+	return newCommandGroup("chain", "Read, open and change chains",
+		newChainShowCommand(),
+		newChainOutboxCommand(),
+		newChainWatchCommand(),
+		newChainCheckpointCommand(),
+		newChainOpenCommand(),
+		newChainChangeOwnerCommand(),
+		newChainRecordCommand(),
+		newChainPublishCommand(),
+		newSubscriptionCommand("subscribe", "Subscribe a chain to a publisher's events", client.NewSubscribe),
+		newSubscriptionCommand("unsubscribe", "End a chain's subscription to a publisher", client.NewUnsubscribe),
+	)
+}
+
+// chainRead is a read of the chain that a command's first argument names.
+type chainRead struct {
+	*connection
+	id      protocol.ChainID
+	options client.ReadOptions
+}
+
+// withChainRead is withConnection for a command that reads one chain.
+func withChainRead(command *cobra.Command, run func(ctx context.Context, read chainRead, arguments []string) error) *cobra.Command {
+	validator := command.Flags().String("validator", "", "ask only the validator with this `index` or name")
+	minBatchHeight := addDecimalFlag(command, "min-batch-height", "the least batch `height` of the chain's partition to accept")
+	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		id, err := parseChainID(arguments[0])
+		if err != nil {
+			return err
+		}
+		key, err := network.findValidatorKey(*validator)
+		if err != nil {
+			return err
+		}
+		return run(ctx, chainRead{network, id, client.ReadOptions{Validator: key, MinBatchHeight: client.BatchHeight(*minBatchHeight)}}, arguments)
+	})
+}
+
+type chainReport struct {
+	Chain            uint64   `json:"chain"`
+	Kind             string   `json:"kind"`
+	Owner            string   `json:"owner"`
+	Balance          uint64   `json:"balance"`
+	Height           uint64   `json:"height"`
+	BlockHash        string   `json:"block_hash"`
+	StateHash        string   `json:"state_hash"`
+	CheckpointHeight uint64   `json:"checkpoint_height"`
+	OutboxMessages   uint64   `json:"outbox_messages"`
+	Subscribers      []uint64 `json:"subscribers,omitempty"`
+	Partition        uint32   `json:"partition"`
+	BatchHeight      uint64   `json:"batch_height"`
+	Validator        string   `json:"validator"`
+}
+
+func newChainShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show ID", Short: "Show a chain's certified state", Args: cobra.ExactArgs(1)}
+	minHeight := addDecimalFlag(command, "min-height", "the least block `height` to accept")
+	return withChainRead(command, func(ctx context.Context, read chainRead, _ []string) error {
+		read.options.MinHeight = client.BlockHeight(*minHeight)
+		response, err := read.GetChain(ctx, read.id, read.options)
+		if err != nil {
+			return err
+		}
+		state, position := response.Chain, response.Position
+		report := chainReport{
+			Chain: state.Id, Kind: apiconv.FormatEnum(state.Kind, "CHAIN_KIND_"), Owner: state.Owner, Balance: state.Balance,
+			Height: state.Height, BlockHash: state.BlockHash, StateHash: state.StateHash, CheckpointHeight: state.CheckpointHeight,
+			OutboxMessages: state.OutboxMessages, Subscribers: state.Subscribers,
+			Partition: position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
+		}
+		return printResult(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "chain\t%d (%s)\nowner\t%s\n", report.Chain, report.Kind, report.Owner)
+			fmt.Fprintf(output, "balance\t%d (%s)\n", report.Balance, formatAmount(read.Genesis(), report.Balance))
+			fmt.Fprintf(output, "height\t%d\nstate hash\t%s\n", report.Height, report.StateHash)
+			fmt.Fprintf(output, "checkpoint height\t%d\noutbox messages\t%d\n", report.CheckpointHeight, report.OutboxMessages)
+			fmt.Fprintf(output, "subscribers\t%v\n", report.Subscribers)
+			fmt.Fprintf(output, "read from\t%s at batch %d of partition %d\n", report.Validator, report.BatchHeight, report.Partition)
+		})
+	})
+}
+
+func newChainOutboxCommand() *cobra.Command {
+	command := &cobra.Command{Use: "outbox ID", Short: "List a chain's unacknowledged messages", Args: cobra.ExactArgs(1)}
+	return withChainRead(command, func(ctx context.Context, read chainRead, _ []string) error {
+		outbox, err := read.ListOutbox(ctx, read.id, nil, read.options)
+		if err != nil {
+			return err
+		}
+		for outbox.HasMore && len(outbox.Entries) > 0 {
+			page, err := read.ListOutbox(ctx, read.id, outbox.Entries[len(outbox.Entries)-1].Message, read.options)
+			if err != nil {
+				return err
+			}
+			outbox.Entries, outbox.HasMore = append(outbox.Entries, page.Entries...), page.HasMore
+		}
+		return printResult(command, apiconv.MessageJSON{Message: outbox}, func(output io.Writer) {
+			fmt.Fprintln(output, "RECIPIENT\tSEQUENCE\tKIND\tAMOUNT\tBLOCK\tAGE\tOPERATION")
+			for _, entry := range outbox.Entries {
+				message := entry.Message
+				fmt.Fprintf(output, "%d\t%d\t%s\t%d\t%d\t%v\t%s\n", message.Recipient, message.Sequence, apiconv.FormatEnum(message.Kind, "MESSAGE_KIND_"),
+					message.Amount, entry.BlockHeight, time.Since(time.UnixMilli(entry.TimestampMs)).Round(time.Millisecond), message.OperationId)
+			}
+		})
+	})
+}

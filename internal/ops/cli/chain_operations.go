@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// newOwnerCommand returns a command that submits what build returns, signed by the
+// owner of the chain that the first argument names. usage lists every argument.
+func newOwnerCommand(usage, summary string, build func(id client.ChainID, arguments []string) (*client.Operation, error)) *cobra.Command {
+	command := &cobra.Command{Use: usage, Short: summary, Args: cobra.ExactArgs(strings.Count(usage, " "))}
+	addOperationIDFlag(command)
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		id, err := parseChainID(arguments[0])
+		if err != nil {
+			return err
+		}
+		operation, err := build(id, arguments)
+		if err != nil {
+			return err
+		}
+		if err := network.submitAsOwner(ctx, operation, client.SubmitOptions{}); err != nil || operation.Kind != protocol.OperationSubscribe {
+			return err
+		}
+		return network.ConfirmSubscription(ctx, id, operation.Target)
+	})
+}
+
+func newChainPublishCommand() *cobra.Command {
+	return newOwnerCommand("publish ID EVENT", "Send an event to a chain's subscribers",
+		func(id client.ChainID, arguments []string) (*client.Operation, error) {
+			return client.NewPublish(id, []byte(arguments[1])), nil
+		})
+}
+
+func newSubscriptionCommand(name, summary string, build func(chain, publisher client.ChainID) *client.Operation) *cobra.Command {
+	return newOwnerCommand(name+" ID PUBLISHER", summary, func(id client.ChainID, arguments []string) (*client.Operation, error) {
+		publisher, err := parseChainID(arguments[1])
+		return build(id, publisher), err
+	})
+}
+
+func newChainOpenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "open (ID | --file FILE)",
+		Short: "Open one chain, or those in a CSV file, with the keyring's registrar key",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	kindName := command.Flags().String("kind", "account", "account or relay")
+	path := command.Flags().String("file", "", "CSV `file` with the columns id, owner and, optionally, kind")
+	concurrency := command.Flags().Uint16("concurrency", defaultOpenConcurrency, "`number` of rows of --file in progress at once; more delay payments")
+	ownerText := addOwnerFlags(command)
+	for _, name := range []string{"kind", "owner", operationIDFlag} {
+		command.MarkFlagsMutuallyExclusive("file", name)
+	}
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		if (*path != "") == (len(arguments) == 1) {
+			return errors.New("give either a chain ID or --file")
+		}
+		if *concurrency == 0 {
+			return errors.New("--concurrency is 0, expected at least 1")
+		}
+		keyring, err := netdir.OpenKeyring(network.directory.Path)
+		if err != nil {
+			return err
+		}
+		registrar, err := keyring.FindRegistrarKey()
+		if err != nil {
+			return err
+		}
+		if *path != "" {
+			return openChainsFromFile(network, *path, registrar.NewSigner(), int(*concurrency))
+		}
+		kind, err := parseChainKind(*kindName)
+		if err != nil {
+			return err
+		}
+		id, owner, err := network.resolveNewOwner(arguments[0], *ownerText)
+		if err != nil {
+			return err
+		}
+		return network.submitOperation(ctx, client.NewOpenChain(id, owner, kind), registrar, client.SubmitOptions{})
+	})
+}
+
+func newChainChangeOwnerCommand() *cobra.Command {
+	command := &cobra.Command{Use: "change-owner ID", Short: "Replace a chain's owner key", Args: cobra.ExactArgs(1)}
+	ownerText := addOwnerFlags(command)
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		id, owner, err := network.resolveNewOwner(arguments[0], *ownerText)
+		if err != nil {
+			return err
+		}
+		return network.submitAsOwner(ctx, client.NewChangeOwner(id, owner), client.SubmitOptions{})
+	})
+}
+
+// addOwnerFlags adds --id and --owner, and returns the location of the latter's value.
+func addOwnerFlags(command *cobra.Command) *string {
+	addOperationIDFlag(command)
+	return command.Flags().String("owner", "", "the owner's public `key` (default: generate a key and add it to the keyring)")
+}
+
+// resolveNewOwner parses a chain ID and its new owner. If ownerText is empty, it
+// generates a key and makes it durable in the keyring before it returns.
+func (c *connection) resolveNewOwner(idText, ownerText string) (id client.ChainID, owner client.PublicKey, err error) {
+	if id, err = parseChainID(idText); err != nil {
+		return id, owner, err
+	}
+	if ownerText != "" {
+		if err := owner.UnmarshalText([]byte(ownerText)); err != nil {
+			return id, owner, fmt.Errorf("--owner: %w", err)
+		}
+		return id, owner, nil
+	}
+	keyring, err := netdir.OpenKeyring(c.directory.Path)
+	key := netdir.GenerateKey()
+	if err == nil {
+		err = keyring.AddOwnerKeys(netdir.OwnerKey{Chain: id, Key: key})
+	}
+	if err != nil {
+		return id, owner, err
+	}
+	owner = key.NewSigner().PublicKey()
+	printProgress(c.command, "Added a key to %s. To retry with --id, also pass --owner %v.", netdir.OwnerKeysFile, owner)
+	return id, owner, nil
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func newChainWatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch (ID | --partition P)",
+		Short: "Print the payments and events of a chain or a partition as they are certified",
+		Long: "Print the payments and events of a chain or a partition as they are certified.\n" +
+			"Each line starts with a batch height. After the last line of a batch, pass that height to --cursor to resume.\n" +
+			"With --json, the output is one JSON document per batch.",
+		Args: cobra.MaximumNArgs(1),
+	}
+	partition := command.Flags().Uint16("partition", 0, "watch every chain of this partition")
+	cursor := addDecimalFlag(command, "cursor", "start after this batch `height`; 0 is genesis (default: the current height)")
+	follow := command.Flags().Bool("follow", true, "wait for new blocks instead of stopping at the current height")
+	return withConnection(command, 0, func(ctx context.Context, network *connection, arguments []string) (err error) {
+		watchesChain := len(arguments) == 1
+		if command.Flags().Changed("partition") == watchesChain {
+			return errors.New("give either a chain ID or --partition")
+		}
+		var id client.ChainID
+		watched := client.PartitionID(*partition)
+		if watchesChain {
+			if id, err = parseChainID(arguments[0]); err != nil {
+				return err
+			}
+			watched = network.Network().PartitionOf(id)
+		}
+		options := client.StreamOptions{After: client.BatchHeight(*cursor), Follow: *follow}
+		if !command.Flags().Changed("cursor") {
+			if options.After, err = network.GetBatchHeight(ctx, watched, client.ReadOptions{}); err != nil {
+				return err
+			}
+			printProgress(command, "Watching from cursor %d.", options.After)
+		}
+		if watchesChain {
+			err = network.WatchChain(ctx, id, options, func(update client.ChainUpdate) error {
+				return printBlocks(command, uint64(update.Cursor), update.Timestamp, update.Blocks)
+			})
+		} else {
+			err = network.StreamBatches(ctx, watched, options, func(certified *client.CertifiedBatch) error {
+				batch := client.DescribeBatch(certified)
+				return printBlocks(command, batch.Height, time.UnixMilli(batch.TimestampMs), batch.Blocks)
+			})
+		}
+		if *follow && ctx.Err() != nil {
+			return nil //nolint:nilerr // An interrupt or --timeout is the normal end of a watch.
+		}
+		return err
+	})
+}
+
+func printBlocks(command *cobra.Command, cursor uint64, timestamp time.Time, blocks []*cairnv1.Block) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	update := &cairnv1.WatchChainResponse{BatchHeight: cursor, TimestampMs: timestamp.UnixMilli(), Blocks: blocks}
+	return printResult(command, apiconv.MessageJSON{Message: update}, func(output io.Writer) {
+		for _, block := range blocks {
+			prefix := fmt.Sprintf("%d %s chain %d", cursor, formatTimestamp(update.TimestampMs), block.Chain)
+			for _, message := range block.Consumed {
+				fmt.Fprintf(output, "%s received from %d: %s\n", prefix, message.Sender, formatMessage(message))
+			}
+			for _, executed := range block.Operations {
+				fmt.Fprintf(output, "%s executed %s %s: %s\n", prefix, apiconv.FormatEnum(executed.Operation.Kind, "OPERATION_KIND_"),
+					executed.Operation.Id, cmp.Or(executed.DeclineReason, "applied"))
+			}
+			for _, message := range block.Outgoing {
+				fmt.Fprintf(output, "%s sent to %d: %s\n", prefix, message.Recipient, formatMessage(message))
+			}
+		}
+	})
+}
+
+func formatMessage(message *cairnv1.Message) string {
+	return fmt.Sprintf("%s amount=%d payer=%d id=%s data=%q",
+		apiconv.FormatEnum(message.Kind, "MESSAGE_KIND_"), message.Amount, message.Payer, message.OperationId, message.Data)
+}

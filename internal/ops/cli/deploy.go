@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/deploy"
+)
+
+func newDeployCommand() *cobra.Command {
+	return newCommandGroup("deploy", "Spread a network over many hosts", newDeployGenerateCommand(), newDeployRunCommand())
+}
+
+func newDeployGenerateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "generate",
+		Short: "Write the configuration of every node for a list of hosts",
+		Long: "Write the configuration of every node of the genesis committee, and the nodes file, to the network directory.\n" +
+			"With --test-network, also create the genesis file, the accounts and all keys from a seed.",
+		Example: "  cairn deploy generate --network net --hosts hosts.txt --nodes-per-validator 4",
+		Args:    cobra.NoArgs,
+	}
+	path := addNetworkFlag(command)
+	addJSONFlag(command)
+	var options deploy.Options
+	hostsPath := command.Flags().String("hosts", "", "`file` with one host name or IP address per line")
+	command.Flags().IntVar(&options.FirstPort, "first-port", config.DefaultPeerPort, "first port on each host; a node takes three")
+	command.Flags().BoolVar(&options.IsTestNetwork, "test-network", false, "create a network whose keys derive from --seed")
+	dataRoot := command.Flags().String("data-root", "", "absolute `directory` on each host for the nodes' data (default: each node's directory)")
+	defaults := testnet.DefaultSpec()
+	defaults.Config.MemoryLimit = config.DefaultNode().MemoryLimit
+	buildSpec := addSpecFlags(command, defaults)
+	requireFlags(command, "hosts")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		hosts, err := os.ReadFile(*hostsPath)
+		if err != nil {
+			return err
+		}
+		if options.Hosts, err = deploy.ReadHosts(bytes.NewReader(hosts)); err != nil {
+			return fmt.Errorf("%s: %w", *hostsPath, err)
+		}
+		if options.Spec, err = buildSpec(); err != nil {
+			return err
+		}
+		options.Spec.Config.DataDirectory = *dataRoot
+		report, err := deploy.Generate(*path, options)
+		if err != nil {
+			return err
+		}
+		return printResult(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "%d nodes on %d hosts, at most %d on one, whose memory limits total %s.\n",
+				report.Nodes, report.Hosts, report.MaxNodesPerHost, humanize.IBytes(uint64(report.MaxNodesPerHost)*uint64(options.Spec.Config.MemoryLimit)))
+			fmt.Fprintf(output, "Every partition keeps its quorum if any %d hosts fail.\n", report.ToleratedHostFailures)
+			if !options.IsTestNetwork {
+				fmt.Fprintf(output, "Before a node starts, put its validator's key in its directory as %s.\n", testnet.KeyFile)
+			}
+		})
+	}
+	return command
+}
+
+func newDeployRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run the nodes of one host, and restart those that exit",
+		Args:  cobra.NoArgs,
+	}
+	path := addNetworkFlag(command)
+	host := command.Flags().String("host", "", "this machine's `name` in the host list (default: its host name)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		executable, err := os.Executable()
+		if err == nil && *host == "" {
+			*host, err = os.Hostname()
+		}
+		if err != nil {
+			return err
+		}
+		return deploy.Supervise(command.Context(), executable, *path, *host, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+	}
+	return command
+}

@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+)
+
+func newKeygenCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "keygen FILE",
+		Short: "Write a new private key to a file and print its public key",
+		Long:  "Write a new Ed25519 private key to FILE, with mode 0600, and print its public key. An existing file is never replaced.",
+		Args:  cobra.ExactArgs(1),
+	}
+	showOnly := command.Flags().Bool("show", false, "print the public key of an existing file instead")
+	addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		if !*showOnly {
+			if err := netdir.WriteKeyFile(paths[0], netdir.GenerateKey()); err != nil {
+				return err
+			}
+		}
+		key, err := netdir.ReadKeyFile(paths[0])
+		if err != nil {
+			return err
+		}
+		publicKey := key.NewSigner().PublicKey()
+		return printResult(command, map[string]any{"public_key": publicKey}, func(output io.Writer) { fmt.Fprintln(output, publicKey) })
+	}
+	return command
+}

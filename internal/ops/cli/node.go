@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/node"
+	"github.com/corvane-pay/cairn/internal/node/config"
+)
+
+func newNodeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node of a validator or an archive",
+		Long: "Run one node of a validator or an archive until SIGTERM or SIGINT.\n" +
+			"The node restores whatever its data directory lacks from its peers.",
+		Args: cobra.NoArgs,
+	}
+	path := command.Flags().String("config", "", "configuration `file`")
+	exitOnStdinClose := command.Flags().Bool("exit-on-stdin-close", false,
+		"also stop at the end of standard input, so that the node exits with its parent")
+	requireFlags(command, "config")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		configuration, err := config.LoadNode(*path)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		if *exitOnStdinClose {
+			// A read of standard input cannot be interrupted, so this goroutine ends with the process.
+			go func() {
+				_, _ = io.Copy(io.Discard, command.InOrStdin())
+				cancel()
+			}()
+		}
+		handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: configuration.LogLevel})
+		return node.Run(ctx, configuration, slog.New(handler))
+	}
+	command.AddCommand(newNodeTuningCommand())
+	return command
+}
+
+func newNodeTuningCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "tuning",
+		Short: "Print every key of the [tuning] section with its default",
+		Long: "Print every key of the [tuning] section with its default.\n" +
+			"Cache sizes are those of a node with one partition and the default memory_limit.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			tuning, err := node.ResolveTuning(config.DefaultNode(), 1)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "[tuning]\n%s\n", strings.Join(config.FormatTuning(tuning), "\n"))
+			}
+			return err
+		},
+	}
+}

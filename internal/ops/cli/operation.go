@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const operationIDFlag = "id"
+
+// operationReport is the output of every command that submits an operation.
+type operationReport struct {
+	ID            protocol.OperationID `json:"id"`
+	Status        client.Status        `json:"status"`
+	Chain         uint64               `json:"chain"`
+	Height        uint64               `json:"height,omitempty"`
+	BatchHeight   uint64               `json:"batch_height,omitempty"`
+	Repeated      bool                 `json:"repeated"`
+	DeclineReason string               `json:"decline_reason,omitempty"`
+	Error         *errorReport         `json:"error,omitempty"`
+}
+
+type errorReport struct {
+	Reason    string `json:"reason"`
+	Effect    string `json:"effect"`
+	Retryable bool   `json:"retryable"`
+	Message   string `json:"message"`
+}
+
+// addOperationIDFlag adds the --id flag that submitOperation reads.
+func addOperationIDFlag(command *cobra.Command) {
+	command.Flags().String(operationIDFlag, "", "the operation's `UUID` (version 7); repeat it to retry safely (default: a new one)")
+}
+
+// submitAsOwner is submitOperation with the keyring's key for the operation's chain.
+func (c *connection) submitAsOwner(ctx context.Context, operation *client.Operation, options client.SubmitOptions) error {
+	keyring, err := netdir.OpenKeyring(c.directory.Path)
+	if err != nil {
+		return err
+	}
+	key, err := keyring.FindOwnerKey(operation.Chain)
+	if err != nil {
+		return err
+	}
+	// The newest key is not the owner if the change to it failed.
+	if keys := keyring.ListOwnerKeys(operation.Chain); len(keys) > 1 {
+		state, err := c.GetChain(ctx, operation.Chain, client.ReadOptions{})
+		if err != nil {
+			return fmt.Errorf("find the owner of chain %d: %w", operation.Chain, err)
+		}
+		for _, candidate := range keys {
+			if candidate.NewSigner().PublicKey().String() == state.Chain.Owner {
+				key = candidate
+			}
+		}
+	}
+	return c.submitOperation(ctx, operation, key, options)
+}
+
+// submitOperation signs and submits operation, and prints the result. It returns an
+// error unless the operation had its full effect.
+func (c *connection) submitOperation(ctx context.Context, operation *client.Operation, key netdir.PrivateKey, options client.SubmitOptions) error {
+	if flag := c.command.Flag(operationIDFlag); flag.Changed {
+		if err := operation.ID.UnmarshalText([]byte(flag.Value.String())); err != nil {
+			return fmt.Errorf("--id: %w", err)
+		}
+	}
+	c.SignOperation(operation, key.NewSigner())
+	result, err := c.Submit(ctx, operation, options)
+	report := operationReport{
+		ID: operation.ID, Status: result.Status, Chain: uint64(operation.Chain), Height: uint64(result.BlockHeight),
+		BatchHeight: uint64(result.BatchHeight), Repeated: result.Repeated, DeclineReason: result.DeclineReason,
+	}
+	switch failure := cairnv1.ConvertError(err); {
+	case failure != nil:
+		report.Error = &errorReport{
+			apiconv.FormatEnum(failure.Reason, "ERROR_REASON_"), apiconv.FormatEnum(failure.Effect, "ERROR_EFFECT_"), failure.Retryable, failure.Message,
+		}
+		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, report))
+	case result.Status == client.StatusDeclined:
+		err = fmt.Errorf("operation %v was declined: %s", operation.ID, result.DeclineReason)
+	case result.Status == client.StatusRefunded:
+		err = fmt.Errorf("payment %v was refunded: its recipient or relay has not been opened", operation.ID)
+	}
+	return errors.Join(err, printResult(c.command, report, func(output io.Writer) {
+		fmt.Fprintf(output, "id\t%v\nstatus\t%s\n", report.ID, report.Status)
+		if report.Height > 0 {
+			fmt.Fprintf(output, "block\theight %d of chain %d, in batch %d\n", report.Height, report.Chain, report.BatchHeight)
+		}
+	}))
+}
+
+func explainEffect(failure *client.Error, report operationReport) string {
+	switch {
+	case report.Status == client.StatusSent:
+		return fmt.Sprintf("the payment was sent and will be delivered; repeat the command with --id %v to keep waiting", report.ID)
+	case failure.Effect == client.EffectFinal:
+		return "final: this operation will never execute"
+	case failure.Effect == client.EffectNotApplied:
+		return "not applied"
+	default:
+		return fmt.Sprintf("the outcome is unknown: retry only with --id %v", report.ID)
+	}
+}

@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// maxReceiptFileBytes allows for base64 and JSON around the largest receipt.
+const maxReceiptFileBytes = 2 * receipt.MaxBytes
+
+func newReceiptCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "receipt",
+		Short:   "Look up a payment by sender and ID, and save a receipt that proves it",
+		Example: "  cairn receipt --network net --from 1 --id 01a3d2f0-5c00-7a11-8f3e-6b1c2d3e4f50 --output receipt.json",
+		Args:    cobra.NoArgs,
+	}
+	sender := addDecimalFlag(command, "from", "`ID` of the paying chain")
+	idText := command.Flags().String(operationIDFlag, "", "the payment's `UUID`")
+	outputPath := command.Flags().String("output", "", "write the receipt to this `file`")
+	requireFlags(command, "from", operationIDFlag)
+	command.AddCommand(newReceiptVerifyCommand())
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, _ []string) error {
+		var id client.OperationID
+		if err := id.UnmarshalText([]byte(*idText)); err != nil {
+			return fmt.Errorf("--id: %w", err)
+		}
+		response, err := network.GetPayment(ctx, client.ChainID(*sender), id)
+		if err == nil && *outputPath != "" {
+			err = config.WriteJSON(*outputPath, apiconv.MessageJSON{Message: response.Receipt}, config.PublicFileMode)
+		}
+		if err != nil {
+			return err
+		}
+		return printPayment(command, network.Genesis(), response.Payment)
+	})
+}
+
+func newReceiptVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check a receipt offline and print what it proves",
+		Long: "Check a receipt's certificates from the trust root, without contacting a node, and print what they prove.\n" +
+			"A valid receipt can prove a declined or refunded payment, so read the status, the recipient and the amount.",
+		Args: cobra.ExactArgs(1),
+	}
+	genesisPath := command.Flags().String("genesis", "", "the network's genesis `file`")
+	directory := command.Flags().String("network", os.Getenv(networkVariable), "`directory` with the genesis file and any trusted epoch, instead of --genesis")
+	epochPath := command.Flags().String("trusted-epoch", "", "JSON `file` of an epoch record; earlier committees are then not trusted")
+	addJSONFlag(command)
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if *genesisPath == "" && *directory == "" {
+			return errors.New("give the trust root with --genesis or --network")
+		}
+		genesis, err := netdir.ReadGenesis(cmp.Or(*genesisPath, filepath.Join(*directory, netdir.GenesisFile)))
+		var trustedEpoch *client.EpochRecord
+		if err == nil && *epochPath != "" {
+			err = config.ReadJSON(*epochPath, &trustedEpoch)
+		} else if err == nil && *genesisPath == "" {
+			trustedEpoch, err = netdir.ReadTrustedEpoch(*directory)
+		}
+		if err != nil {
+			return err
+		}
+		payment, err := verifyReceiptFile(arguments[0], genesis, trustedEpoch)
+		if err != nil {
+			return fmt.Errorf("%s is not a valid receipt: %w", arguments[0], err)
+		}
+		return printPayment(command, genesis, payment)
+	}
+	return command
+}
+
+func verifyReceiptFile(path string, genesis *client.Genesis, trustedEpoch *client.EpochRecord) (*cairnv1.Payment, error) {
+	if info, err := os.Stat(path); err == nil && info.Size() > maxReceiptFileBytes {
+		return nil, fmt.Errorf("it is larger than the limit of %d bytes", maxReceiptFileBytes)
+	}
+	text, err := config.ReadText(path)
+	if err != nil {
+		return nil, err
+	}
+	var parsed cairnv1.Receipt
+	if err := protojson.Unmarshal(text, &parsed); err != nil {
+		return nil, err
+	}
+	return client.VerifyReceipt(genesis, trustedEpoch, &parsed)
+}
+
+type paymentReport struct {
+	ID            string      `json:"id"`
+	Status        string      `json:"status"`
+	DeclineReason string      `json:"decline_reason,omitempty"`
+	Sender        uint64      `json:"sender"`
+	Height        uint64      `json:"height"`
+	Time          string      `json:"time"`
+	Legs          []legReport `json:"legs,omitempty"`
+}
+
+type legReport struct {
+	Recipient uint64       `json:"recipient"`
+	Amount    uint64       `json:"amount"`
+	Via       *uint64      `json:"via,omitempty"`
+	Reference []byte       `json:"reference,omitempty"`
+	Status    string       `json:"status"`
+	Steps     []stepReport `json:"steps,omitempty"`
+}
+
+type stepReport struct {
+	Kind   string `json:"kind"`
+	Chain  uint64 `json:"chain"`
+	Height uint64 `json:"height"`
+	Time   string `json:"time"`
+}
+
+func printPayment(command *cobra.Command, genesis *client.Genesis, payment *cairnv1.Payment) error {
+	report := paymentReport{
+		ID: payment.Id, Status: apiconv.FormatEnum(payment.Status, "STATUS_"), DeclineReason: payment.DeclineReason,
+		Sender: payment.Sender, Height: payment.BlockHeight, Time: formatTimestamp(payment.TimestampMs),
+	}
+	for _, leg := range payment.Legs {
+		var steps []stepReport
+		for _, step := range leg.Steps {
+			steps = append(steps, stepReport{apiconv.FormatEnum(step.Kind, "ENTRY_KIND_"), step.Chain, step.BlockHeight, formatTimestamp(step.TimestampMs)})
+		}
+		report.Legs = append(report.Legs, legReport{leg.Recipient, leg.Amount, leg.Via, leg.Reference, apiconv.FormatEnum(leg.Status, "STATUS_"), steps})
+	}
+	return printResult(command, report, func(output io.Writer) {
+		fmt.Fprintf(output, "id\t%s\nstatus\t%s\n", report.ID, strings.TrimSuffix(report.Status+": "+report.DeclineReason, ": "))
+		fmt.Fprintf(output, "executed\t%s on chain %d at height %d\n", report.Time, report.Sender, report.Height)
+		for index, leg := range report.Legs {
+			fmt.Fprintf(output, "leg %d\t%s to chain %d, reference %q: %s\n", index, formatAmount(genesis, leg.Amount), leg.Recipient, leg.Reference, leg.Status)
+			for _, step := range leg.Steps {
+				fmt.Fprintf(output, "  %s\t%s on chain %d at height %d\n", step.Kind, step.Time, step.Chain, step.Height)
+			}
+		}
+	})
+}

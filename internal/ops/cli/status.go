@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ops/netstatus"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// maxPrintedProblems bounds the text output for one validator. JSON has them all.
+const maxPrintedProblems = 5
+
+// nodeStatusTimeout is how long a paused or unreachable node delays a survey.
+const nodeStatusTimeout = 2 * time.Second
+
+type statusReport struct {
+	Name       string                       `json:"name"`
+	NetworkID  protocol.Hash                `json:"network_id"`
+	Epoch      uint64                       `json:"epoch"`
+	Members    int                          `json:"members"`
+	Quorum     int                          `json:"quorum"`
+	Margin     int                          `json:"margin"`
+	Partitions []netstatus.PartitionSummary `json:"partitions"`
+	Validators []validatorReport            `json:"validators"`
+	Archives   []validatorReport            `json:"archives,omitempty"`
+	// Wipe assesses the validators in --can-wipe together.
+	Wipe *netstatus.WipeAssessment `json:"wipe,omitempty"`
+}
+
+type validatorReport struct {
+	Index int `json:"index"`
+	*netstatus.ValidatorSummary
+	Wipe  netstatus.WipeAssessment `json:"wipe"`
+	Nodes []apiconv.MessageJSON    `json:"nodes"`
+}
+
+func newStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of every partition and validator",
+		Long: "Show the health of every partition and validator, whom starting nodes wait for, and whether each validator\n" +
+			"can be wiped now without losing the quorum, the durability margin or history that no other node holds.",
+		Args: cobra.NoArgs,
+	}
+	wiped := command.Flags().StringSlice("can-wipe", nil, "fail unless the validators with these `indexes` or names can be wiped together")
+	nodeTimeout := command.Flags().Duration("node-timeout", nodeStatusTimeout, "how long to wait for each node")
+	return withConnection(command, 0, func(ctx context.Context, network *connection, _ []string) error {
+		var wipedKeys []protocol.PublicKey
+		for _, name := range *wiped {
+			if key, err := network.findValidatorKey(name); err != nil {
+				return err
+			} else if key != nil {
+				wipedKeys = append(wipedKeys, *key)
+			}
+		}
+		survey, err := netstatus.CollectSurvey(ctx, network.Client, *nodeTimeout)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(survey.Nodes, func(node netstatus.NodeReport) bool { return node.Err == nil }) {
+			return fmt.Errorf("none of the %d nodes answered; %s: %w", len(survey.Nodes), survey.Nodes[0].Node.Name, survey.Nodes[0].Err)
+		}
+		report := buildStatusReport(network, survey)
+		if len(wipedKeys) > 0 {
+			if report.Wipe = new(survey.AssessWipe(wipedKeys...)); !report.Wipe.Safe {
+				err = fmt.Errorf("wiping %s now is not safe: %s", strings.Join(*wiped, ","), strings.Join(report.Wipe.Reasons, "; "))
+			}
+		}
+		return errors.Join(err, printResult(command, report, report.printText))
+	})
+}
+
+func buildStatusReport(network *connection, survey *netstatus.Survey) *statusReport {
+	committee := survey.Committee
+	report := &statusReport{
+		Name: network.Genesis().Name, NetworkID: network.Network().ID, Epoch: uint64(committee.Epoch),
+		Members: len(committee.Members), Quorum: committee.Quorum(), Margin: committee.Margin(), Partitions: survey.SummarizePartitions(),
+	}
+	for _, summary := range survey.SummarizeValidators() {
+		list := &report.Validators
+		if summary.Archive {
+			list = &report.Archives
+		}
+		validator := validatorReport{Index: len(*list), ValidatorSummary: summary, Wipe: survey.AssessWipe(summary.Key), Nodes: []apiconv.MessageJSON{}}
+		for _, node := range survey.Nodes {
+			if node.Node.Key == summary.Key && node.Err == nil {
+				validator.Nodes = append(validator.Nodes, apiconv.MessageJSON{Message: node.Status})
+			}
+		}
+		*list = append(*list, validator)
+	}
+	return report
+}
+
+func (r *statusReport) printText(output io.Writer) {
+	fmt.Fprintf(output, "%s: epoch %d, %d members, quorum %d, durability margin %d\n\n", r.Name, r.Epoch, r.Members, r.Quorum, r.Margin)
+	fmt.Fprintln(output, "PARTITION\tBATCH\tLEADER\tVOTERS\tCHAINS\tOUTBOX\tOLDEST UNDELIVERED\tOLDEST UNCOVERED")
+	for _, partition := range r.Partitions {
+		note := ""
+		if !partition.HasQuorum {
+			note = " (NO QUORUM)"
+		} else if !partition.HasMargin {
+			note = " (no margin)"
+		}
+		fmt.Fprintf(output, "%d\t%d\t%s\t%d%s\t%d\t%d\t%v\t%v\n", partition.Partition, partition.BatchHeight, partition.Leader,
+			partition.VoterCount, note, partition.ChainCount, partition.OutboxMessages,
+			time.Duration(partition.OldestUndeliveredMs)*time.Millisecond, time.Duration(partition.OldestUncoveredMs)*time.Millisecond)
+	}
+	all := slices.Concat(r.Validators, r.Archives)
+	fmt.Fprintln(output, "\nINDEX\tNAME\tREADY\tVOTING\tOUTBOX\tREBUILT OUTBOX\tCAN BE WIPED")
+	for _, validator := range all {
+		index, voting := strconv.Itoa(validator.Index), fmt.Sprintf("%d/%d", validator.VotingPartitions, len(r.Partitions))
+		if validator.Archive {
+			index, voting = "-", "archive"
+		} else if !validator.Member {
+			voting = "not a member"
+		}
+		fmt.Fprintf(output, "%s\t%s\t%d/%d\t%s\t%d\t%d\t%s\n", index, validator.Name, validator.ReadyPartitions, len(r.Partitions),
+			voting, validator.OutboxMessages, validator.RebuiltOutboxMessages, formatWipe(validator.Wipe))
+	}
+	for _, validator := range all {
+		validator.printProblems(output)
+	}
+	if r.Wipe != nil {
+		fmt.Fprintf(output, "\nThe named validators can be wiped together: %s\n", formatWipe(*r.Wipe))
+	}
+}
+
+func (v validatorReport) printProblems(output io.Writer) {
+	if len(v.WaitingFor)+len(v.Problems) > 0 {
+		fmt.Fprintf(output, "\n%s:\n", v.Name)
+	}
+	if len(v.WaitingFor) > 0 {
+		fmt.Fprintf(output, "  waiting for %s\n", strings.Join(v.WaitingFor, ", "))
+	}
+	for index, problem := range v.Problems {
+		if index == maxPrintedProblems {
+			fmt.Fprintf(output, "  and %d more; see --json\n", len(v.Problems)-index)
+			break
+		}
+		fmt.Fprintf(output, "  %s\n", problem)
+	}
+}
+
+func formatWipe(assessment netstatus.WipeAssessment) string {
+	switch {
+	case !assessment.KeepsHistory:
+		return "no (loses history)"
+	case !assessment.KeepsQuorum:
+		return "no (loses quorum)"
+	case !assessment.Safe:
+		return "no (loses margin)"
+	case !assessment.KeepsMargin:
+		return "yes (no margin meanwhile)"
+	default:
+		return "yes"
+	}
+}

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// addSpecFlags adds the flags that describe a test network, with the defaults in
+// spec. Call the result after the flags are parsed.
+func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (testnet.Spec, error)) {
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&spec.Validators, "validators", spec.Validators, "number of validators")
+	flags.IntVar(&spec.Chains, "chains", spec.Chains, "number of chains, numbered from 0")
+	flags.Var((*decimalValue)(&spec.InitialBalance), "initial-balance", "balance of each chain, in the currency's smallest unit")
+	flags.IntVar(&spec.Partitions, "partitions", spec.Partitions,
+		"number of partitions (0: one per node of a validator, at least 2)")
+	flags.IntVar(&spec.NodesPerValidator, "nodes-per-validator", spec.NodesPerValidator, "processes per validator")
+	flags.IntVar(&spec.Archives, "archives", spec.Archives, "number of archives")
+	flags.IntVar(&spec.Config.History.ArchiveQuorum, "archive-quorum", spec.Config.History.ArchiveQuorum,
+		"archives that must have stored a batch before it is pruned")
+	flags.BoolVar(&spec.Config.History.PruneWithoutArchive, "prune", spec.Config.History.PruneWithoutArchive,
+		"prune all that checkpoints cover, without an archive")
+	relayChains := flags.UintSlice("relay-chains", nil, "`IDs` of the chains that are relays")
+	flags.Var(&spec.StateBytes, "state-bytes", "total size of the chains' records, such as 2GB")
+	flags.Var(&spec.HugeChainBytes, "huge-chain-bytes", "size of the additional records of --huge-chain")
+	flags.Var((*decimalValue)(&spec.HugeChain), "huge-chain", "`ID` of the chain that gets --huge-chain-bytes")
+	flags.Uint64Var(&spec.Seed, "seed", 0, "seed of all keys and records (default random)")
+	for _, flag := range []struct {
+		name, usage string
+		value       *time.Duration
+	}{
+		{"checkpoint-interval", "time within which a changed chain is checkpointed", &spec.CheckpointInterval},
+		{"savepoint-interval", "time between the versions that a node can restore from", &spec.SavepointInterval},
+		{"operation-ttl", "time within which an operation can execute", &spec.OperationTTL},
+		{"outcome-retention", "time for which a chain keeps the outcome of an operation", &spec.OutcomeRetention},
+		{"epoch-grace", "time for which the previous committee's message proofs stay valid", &spec.EpochGrace},
+		{"launch-window", "time within which the network may start from genesis", &spec.LaunchWindow},
+	} {
+		flags.DurationVar(flag.value, flag.name, *flag.value, flag.usage)
+	}
+	batchInterval := flags.Duration("batch-interval", 0, "minimum time between the batches of a partition")
+	flags.Var(&spec.Config.MemoryLimit, "memory-limit", "memory limit of each node")
+	flags.TextVar(&spec.Config.LogLevel, "log-level", spec.Config.LogLevel, "`level` of the nodes' logs")
+	overrides := flags.StringArray("tuning", nil, "`KEY=VALUE` override for every node; see \"cairn node tuning\"")
+	traceVotes := flags.Bool("trace-votes", false, "record received votes and chain state changes for the audit")
+
+	return func() (result testnet.Spec, err error) {
+		if !flags.Changed("seed") {
+			spec.Seed = rand.Uint64()
+		}
+		if flags.Changed("relay-chains") {
+			spec.RelayChains = nil
+			for _, chain := range *relayChains {
+				spec.RelayChains = append(spec.RelayChains, protocol.ChainID(chain))
+			}
+		}
+		if *traceVotes {
+			spec.Config.Testing.TraceFile = testnet.TraceFile
+		}
+		if spec.Config.Tuning, err = config.ParseTuning(*overrides); err != nil {
+			return spec, err
+		}
+		if flags.Changed("batch-interval") {
+			spec.Config.Tuning.Set(node.BatchIntervalKey, batchInterval.String())
+		}
+		if _, err := node.ResolveTuning(spec.Config, 1); err != nil {
+			return spec, err
+		}
+		return spec, spec.Validate()
+	}
+}

@@ -1,0 +1,115 @@
+package netdir
+
+import (
+	"bytes"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// errInvalidPrivateKey omits the text, which may be most of a secret.
+var errInvalidPrivateKey = errors.New("invalid private key, expected 64 hexadecimal digits")
+
+// PrivateKey is an Ed25519 seed. Its text form is hexadecimal.
+type PrivateKey [32]byte
+
+// GenerateKey returns a key from the operating system's random source.
+func GenerateKey() PrivateKey {
+	var key PrivateKey
+	rand.Read(key[:])
+	return key
+}
+
+// NewSigner expands the key, which costs about as much as one signature.
+func (k PrivateKey) NewSigner() protocol.Signer {
+	return protocol.NewSigner(k)
+}
+
+// DeriveKey returns the key with the given index in the family that purpose names.
+func (k PrivateKey) DeriveKey(purpose string, index uint64) PrivateKey {
+	mac := hmac.New(sha256.New, k[:])
+	mac.Write(binary.BigEndian.AppendUint64([]byte(purpose), index))
+	return PrivateKey(mac.Sum(nil))
+}
+
+// String hides the key from logs and error messages.
+func (PrivateKey) String() string { return "(private key)" }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k PrivateKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *PrivateKey) UnmarshalText(text []byte) error {
+	decoded, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if err != nil || len(decoded) != len(k) {
+		return errInvalidPrivateKey
+	}
+	*k = PrivateKey(decoded)
+	return nil
+}
+
+// ReadKeyFile reads the private key at path. It refuses a file that other users can access.
+func ReadKeyFile(path string) (PrivateKey, error) {
+	var key PrivateKey
+	text, err := readPrivateText(path)
+	if err != nil {
+		return key, err
+	}
+	if err := key.UnmarshalText(text); err != nil {
+		return key, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+// WriteKeyFile durably creates a key file with mode 0600. It never replaces an existing file.
+func WriteKeyFile(path string, key PrivateKey) error {
+	return writePrivateFile(path, os.O_EXCL, append(hex.AppendEncode(nil, key[:]), '\n'))
+}
+
+func checkPrivateMode(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return fmt.Errorf("%s holds private keys but has mode %04o: run chmod 600 on it", path, mode)
+	}
+	return nil
+}
+
+func readPrivateText(path string) ([]byte, error) {
+	if err := checkPrivateMode(path); err != nil {
+		return nil, err
+	}
+	return config.ReadText(path)
+}
+
+// writePrivateFile opens path with the extra flag, writes data in one call, and
+// syncs the file and its directory.
+func writePrivateFile(path string, flag int, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), config.DirectoryMode); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, config.PrivateFileMode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

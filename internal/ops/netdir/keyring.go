@@ -1,0 +1,143 @@
+package netdir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// ErrKeyNotFound reports that the keyring lacks a key.
+var ErrKeyNotFound = errors.New("key is not in the keyring")
+
+// Secrets is the content of keyring.toml. Every field is optional.
+type Secrets struct {
+	OwnerSeed      *PrivateKey  `toml:"owner_seed,omitempty" comment:"Test networks: derives the owner key of each chain that owner-keys.csv does not list."`
+	RegistrarKey   *PrivateKey  `toml:"registrar_key,omitempty" comment:"Signs the opening of chains."`
+	GovernanceKeys []PrivateKey `toml:"governance_keys,omitempty" comment:"Sign committee changes and lost-disk statements."`
+}
+
+// OwnerKey is one line of owner-keys.csv.
+type OwnerKey struct {
+	Chain protocol.ChainID
+	Key   PrivateKey
+}
+
+// Keyring holds the private keys of a network directory. It is safe for
+// concurrent use. Explicit owner keys are only ever appended, so an owner change
+// whose outcome is unknown loses neither key.
+type Keyring struct {
+	Secrets
+
+	directory string
+	mutex     sync.RWMutex
+	ownerKeys map[protocol.ChainID][]PrivateKey // oldest first
+}
+
+// WriteSecrets writes keyring.toml in directory.
+func WriteSecrets(directory string, secrets Secrets) error {
+	return config.WriteTOML(filepath.Join(directory, KeyringFile), secrets, config.PrivateFileMode)
+}
+
+// OpenKeyring reads the keyring of a network directory. Missing files count as empty.
+func OpenKeyring(directory string) (*Keyring, error) {
+	keyring := &Keyring{directory: directory, ownerKeys: map[protocol.ChainID][]PrivateKey{}}
+	for _, read := range []func() error{keyring.readSecrets, keyring.readOwnerKeys} {
+		if err := read(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("read keyring: %w", err)
+		}
+	}
+	return keyring, nil
+}
+
+// DeriveOwnerKey returns the key that a test network's seed assigns to chain.
+func DeriveOwnerKey(seed PrivateKey, chain protocol.ChainID) PrivateKey {
+	return seed.DeriveKey("owner", uint64(chain))
+}
+
+// FindOwnerKey returns the newest key of chain.
+func (k *Keyring) FindOwnerKey(chain protocol.ChainID) (PrivateKey, error) {
+	keys := k.ListOwnerKeys(chain)
+	if len(keys) == 0 {
+		return PrivateKey{}, fmt.Errorf("owner of chain %d: %w: add the line \"%d,PRIVATE_KEY\" to %s",
+			chain, ErrKeyNotFound, chain, filepath.Join(k.directory, OwnerKeysFile))
+	}
+	return keys[0], nil
+}
+
+// ListOwnerKeys returns every key that the keyring has for chain, newest first.
+func (k *Keyring) ListOwnerKeys(chain protocol.ChainID) []PrivateKey {
+	k.mutex.RLock()
+	keys := slices.Clone(k.ownerKeys[chain])
+	k.mutex.RUnlock()
+	slices.Reverse(keys)
+	if k.OwnerSeed != nil {
+		keys = append(keys, DeriveOwnerKey(*k.OwnerSeed, chain))
+	}
+	return keys
+}
+
+// FindRegistrarKey returns the key that opens chains.
+func (k *Keyring) FindRegistrarKey() (PrivateKey, error) {
+	if k.RegistrarKey == nil {
+		return PrivateKey{}, fmt.Errorf("registrar: %w: set registrar_key in %s",
+			ErrKeyNotFound, filepath.Join(k.directory, KeyringFile))
+	}
+	return *k.RegistrarKey, nil
+}
+
+// AddOwnerKeys durably stores keys. Call it before submitting the operation
+// that makes them owners.
+func (k *Keyring) AddOwnerKeys(keys ...OwnerKey) error {
+	// The leading newline ends a last line that an editor left unterminated.
+	lines := []byte{'\n'}
+	for _, owner := range keys {
+		lines = fmt.Appendf(lines, "%d,%x\n", owner.Chain, owner.Key[:])
+	}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if err := writePrivateFile(filepath.Join(k.directory, OwnerKeysFile), os.O_APPEND, lines); err != nil {
+		return fmt.Errorf("store owner keys: %w", err)
+	}
+	for _, owner := range keys {
+		k.ownerKeys[owner.Chain] = append(k.ownerKeys[owner.Chain], owner.Key)
+	}
+	return nil
+}
+
+func (k *Keyring) readSecrets() error {
+	path := filepath.Join(k.directory, KeyringFile)
+	if err := checkPrivateMode(path); err != nil {
+		return err
+	}
+	return config.ReadTOML(path, &k.Secrets)
+}
+
+func (k *Keyring) readOwnerKeys() error {
+	path := filepath.Join(k.directory, OwnerKeysFile)
+	text, err := readPrivateText(path)
+	if err != nil {
+		return err
+	}
+	for index, line := range strings.Split(string(text), "\n") {
+		if strings.TrimSpace(line) == "" {
+			continue
+		}
+		chainText, keyText, _ := strings.Cut(line, ",")
+		chain, err := strconv.ParseUint(strings.TrimSpace(chainText), 10, 64)
+		var key PrivateKey
+		if err != nil || key.UnmarshalText([]byte(keyText)) != nil {
+			return fmt.Errorf("%s: line %d: expected a chain ID, a comma and 64 hexadecimal digits", path, index+1)
+		}
+		k.ownerKeys[protocol.ChainID(chain)] = append(k.ownerKeys[protocol.ChainID(chain)], key)
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package offline
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// ExportSnapshot verifies the latest complete savepoint of each partition of a
+// stopped node, and writes it to output with its log tail.
+func (n *Node) ExportSnapshot(ctx context.Context, output io.Writer) (exported []SnapshotPartition, err error) {
+	writer := bufio.NewWriterSize(output, fileBufferBytes)
+	err = n.readPartitions(func(partitions []storedPartition) error {
+		header, err := n.buildSnapshotHeader(partitions)
+		if err != nil {
+			return err
+		}
+		_, err = writer.WriteString(snapshotMagic)
+		err = cmp.Or(err, writeFrame(writer, codec.Encode(header)))
+		exported = make([]SnapshotPartition, len(partitions))
+		for index := 0; err == nil && index < len(partitions); index++ {
+			source := &exportSource{partition: &partitions[index], output: writer}
+			walker := partitionWalker{n.Verifier, &header.pivots[index], source.partition.store, source}
+			exported[index], err = walker.verifyPartition(ctx)
+		}
+		return cmp.Or(err, writer.Flush())
+	})
+	return exported, err
+}
+
+func (n *Node) buildSnapshotHeader(partitions []storedPartition) (*snapshotHeader, error) {
+	header := &snapshotHeader{network: n.Verifier.Network().ID}
+	for _, change := range n.Verifier.ListEpochChanges(0) {
+		header.epochChanges = append(header.epochChanges, *change)
+	}
+	for _, partition := range partitions {
+		pivot, err := partition.findCompleteSavepoint()
+		if err != nil {
+			return nil, err
+		}
+		header.pivots = append(header.pivots, *pivot)
+	}
+	return header, nil
+}
+
+func (p *storedPartition) findCompleteSavepoint() (*protocol.Certificate, error) {
+	first, last := p.log.Bounds()
+	for _, savepoint := range slices.Backward(p.store.ListSavepoints()) {
+		if len(savepoint.Unsaved) == 0 && first <= savepoint.Certificate.Header.ReplayFrom && savepoint.Height() <= last {
+			return savepoint.Certificate, nil
+		}
+	}
+	return nil, fmt.Errorf("partition %d has no savepoint with every chain and its log tail; run the node until it is ready", p.id)
+}

@@ -1,0 +1,170 @@
+// Package web serves the read-only status page: its embedded files and the JSON
+// documents that it polls. It reads a network only through the client API, and only
+// while a page is open. It may import client, netstatus and the packages below them.
+package web
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/ops/netstatus"
+)
+
+const (
+	// All open pages share one survey per minSurveyInterval or, in a large
+	// network, per surveyIntervalPerNode times the node count.
+	minSurveyInterval     = time.Second
+	surveyIntervalPerNode = 2 * time.Millisecond
+	nodeTimeout           = 2 * time.Second
+	requestTimeout        = 10 * time.Second
+	maxConcurrentRequests = 32
+	// plotDuration is the age at which a sample is dropped.
+	plotDuration = 5 * time.Minute
+	// maxSampleInterval is the longest time between two surveys that yields a sample.
+	maxSampleInterval = 30 * time.Second
+	blocksPerPage     = 20
+	// maxListedMessages bounds the rows of the outbox and of one block.
+	maxListedMessages = 50
+)
+
+// contentSecurityPolicy allows only the embedded files. Trusted Types make the
+// browser reject every assignment of a string as HTML.
+const contentSecurityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+
+//go:embed static
+var staticFiles embed.FS
+
+var errInvalidParameter = errors.New("invalid parameter")
+
+// Server is the page's http.Handler.
+type Server struct {
+	getConfig func() client.Config
+	mux       *http.ServeMux
+	// activeRequests has one element for each JSON request in progress.
+	activeRequests chan struct{}
+
+	clientMutex sync.Mutex
+	network     *client.Client
+	isClosed    bool
+
+	surveyMutex sync.Mutex
+	survey      *netstatus.Survey
+	surveyTime  time.Time
+	samples     []sample
+}
+
+// NewServer returns a Server, which the caller must close. It calls getConfig and
+// connects to the network at the first request for data.
+func NewServer(getConfig func() client.Config) *Server {
+	s := &Server{getConfig: getConfig, mux: http.NewServeMux(), activeRequests: make(chan struct{}, maxConcurrentRequests)}
+	s.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
+		http.ServeFileFS(writer, request, staticFiles, "static/index.html")
+	})
+	s.mux.Handle("GET /static/{file}", http.FileServerFS(staticFiles))
+	s.addDocument("overview", s.readOverview)
+	s.addDocument("chains/{chain}", readChain)
+	s.addDocument("chains/{chain}/delivery", s.explainOldestMessage)
+	return s
+}
+
+func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	writer.Header().Set("Content-Security-Policy", contentSecurityPolicy)
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	writer.Header().Set("Cache-Control", "no-store")
+	s.mux.ServeHTTP(writer, request)
+}
+
+// Close closes the connections to the network.
+func (s *Server) Close() {
+	s.clientMutex.Lock()
+	defer s.clientMutex.Unlock()
+	if s.isClosed = true; s.network != nil {
+		s.network.Close()
+	}
+}
+
+func (s *Server) connectNetwork(ctx context.Context) (_ *client.Client, err error) {
+	s.clientMutex.Lock()
+	defer s.clientMutex.Unlock()
+	if s.isClosed {
+		return nil, http.ErrServerClosed
+	}
+	if s.network == nil {
+		s.network, err = client.New(ctx, s.getConfig())
+	}
+	return s.network, err
+}
+
+// addDocument serves the result of read as JSON under /data/.
+func (s *Server) addDocument(pattern string, read func(context.Context, *client.Client, *http.Request) (any, error)) {
+	s.mux.HandleFunc("GET /data/"+pattern, func(writer http.ResponseWriter, request *http.Request) {
+		select {
+		case s.activeRequests <- struct{}{}:
+			defer func() { <-s.activeRequests }()
+		default:
+			http.Error(writer, fmt.Sprintf("the limit of %d concurrent requests is reached", maxConcurrentRequests), http.StatusTooManyRequests)
+			return
+		}
+		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		defer cancel()
+		var document any
+		network, err := s.connectNetwork(ctx)
+		if err == nil {
+			document, err = read(ctx, network, request)
+		}
+		switch {
+		case errors.Is(err, errInvalidParameter):
+			http.Error(writer, err.Error(), http.StatusBadRequest)
+		case err != nil:
+			http.Error(writer, err.Error(), http.StatusBadGateway)
+		default:
+			writer.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(writer).Encode(document) // Fails only if the browser has disconnected.
+		}
+	})
+}
+
+// refreshSurvey returns a recent survey and the samples up to it. Neither is modified later.
+func (s *Server) refreshSurvey(ctx context.Context, network *client.Client) (*netstatus.Survey, []sample, error) {
+	s.surveyMutex.Lock()
+	defer s.surveyMutex.Unlock()
+	now := time.Now()
+	elapsed := now.Sub(s.surveyTime)
+	if s.survey != nil && elapsed < max(minSurveyInterval, time.Duration(len(s.survey.Nodes))*surveyIntervalPerNode) {
+		return s.survey, s.samples, nil
+	}
+	// The survey is shared, so one canceled request must not mark every node as unreachable.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	survey, err := netstatus.CollectSurvey(ctx, network, nodeTimeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	next := sample{TimeMs: now.UnixMilli()}
+	if elapsed <= maxSampleInterval {
+		next.measureTraffic(s.survey, survey)
+	}
+	s.survey, s.surveyTime, s.samples = survey, now, append(s.samples, next)
+	for s.samples[0].TimeMs < now.Add(-plotDuration).UnixMilli() {
+		s.samples = s.samples[1:]
+	}
+	return s.survey, s.samples, nil
+}
+
+func parseInteger(name, text string) (uint64, error) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %s is %q, expected an integer from 0 to %d", errInvalidParameter, name, text, uint64(math.MaxUint64))
+	}
+	return value, nil
+}

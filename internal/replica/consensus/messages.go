@@ -1,0 +1,395 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// messageKind is the byte that follows the format version in a payload.
+type messageKind uint8
+
+const (
+	kindProposal messageKind = iota + 1
+	kindVote
+	kindLock
+	kindCommit
+	kindTimeout
+	kindTimeoutCertificate
+	kindPosition
+	kindFenceQuery
+	kindFenceAnswer
+	kindBodyRequest
+	kindBodyResponse
+	kindReport
+	kindRelayNotice
+)
+
+type message interface {
+	codec.Encoder
+	Decode(reader *codec.Reader)
+	getKind() messageKind
+}
+
+// roundMessage is a message that can be handled only at its own height.
+type roundMessage interface {
+	message
+	// getPosition returns a position that the sender claims to have reached.
+	getPosition() Position
+}
+
+func newMessage(kind messageKind) message {
+	switch kind {
+	case kindProposal:
+		return &proposalMessage{}
+	case kindVote:
+		return &voteMessage{}
+	case kindLock:
+		return &lockMessage{}
+	case kindCommit:
+		return &commitMessage{}
+	case kindTimeout:
+		return &timeoutMessage{}
+	case kindTimeoutCertificate:
+		return &timeoutCertificate{}
+	case kindPosition:
+		return &positionMessage{}
+	case kindFenceQuery:
+		return &fenceQuery{}
+	case kindFenceAnswer:
+		return &fenceAnswer{}
+	case kindBodyRequest:
+		return &bodyRequest{}
+	case kindBodyResponse:
+		return &bodyResponse{}
+	case kindReport:
+		return &reportMessage{}
+	case kindRelayNotice:
+		return &relayNotice{}
+	}
+	return nil
+}
+
+func encodeMessage(encoded message) []byte {
+	return encoded.AppendTo(append(make([]byte, 0, smallMessageBytes), formatVersion, byte(encoded.getKind())))
+}
+
+func decodeMessage(payload []byte) (message, error) {
+	reader := codec.NewReader(payload)
+	version, kind := reader.ReadUint8(), messageKind(reader.ReadUint8())
+	decoded := newMessage(kind)
+	if version != formatVersion || decoded == nil {
+		return nil, fmt.Errorf("unknown format version %d or message kind %d: %w", version, kind, codec.ErrMalformed)
+	}
+	decoded.Decode(reader)
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("message kind %d: %w", kind, err)
+	}
+	if proposal, isProposal := decoded.(*proposalMessage); isProposal {
+		proposal.payload = payload
+	}
+	return decoded, nil
+}
+
+func appendPosition(buffer []byte, position Position) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, position.Height), position.Round)
+}
+
+func readPosition(reader *codec.Reader) Position {
+	return Position{Height: codec.ReadUnsigned[protocol.BatchHeight](reader), Round: codec.ReadUnsigned[protocol.Round](reader)}
+}
+
+// proposalMessage carries a batch from the leader to the voters.
+type proposalMessage struct {
+	// lock justifies a batch that is proposed again. Its header is then not repeated.
+	lock   *protocol.Certificate
+	header protocol.Header
+	// timeoutCertificate ended the previous round. It is nil in round 0.
+	timeoutCertificate *timeoutCertificate
+	// relays lists the members that forward the proposal, if any do.
+	relays         []protocol.MemberIndex
+	body, evidence []byte
+	// payload is the whole message as it was received.
+	payload []byte
+}
+
+func (*proposalMessage) getKind() messageKind { return kindProposal }
+
+func (p *proposalMessage) getPosition() Position {
+	if p.timeoutCertificate != nil {
+		return p.timeoutCertificate.getPosition()
+	}
+	return Position{Height: p.header.Height}
+}
+
+func (p *proposalMessage) AppendTo(buffer []byte) []byte {
+	if buffer = codec.AppendOptional(buffer, p.lock); p.lock == nil {
+		buffer = p.header.AppendTo(buffer)
+	}
+	buffer = codec.AppendUvarints(codec.AppendOptional(buffer, p.timeoutCertificate), p.relays)
+	buffer = slices.Grow(buffer, len(p.body)+len(p.evidence)+smallMessageBytes)
+	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
+}
+
+func (p *proposalMessage) Decode(reader *codec.Reader) {
+	if p.lock = codec.ReadOptional[protocol.Certificate](reader); p.lock != nil {
+		p.header = p.lock.Header
+	} else {
+		p.header.Decode(reader)
+	}
+	p.timeoutCertificate = readTimeoutCertificate(reader, p.header.Height)
+	p.relays = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+	p.body = reader.ReadBytes(protocol.MaxBodyBytes)
+	p.evidence = reader.ReadBytes(protocol.MaxEvidenceBytes)
+}
+
+// relayNotice tells a voter which relay forwards the proposal of round 0 to it.
+type relayNotice struct {
+	height       protocol.BatchHeight
+	relay        protocol.MemberIndex
+	payloadBytes uint32
+	payloadHash  protocol.Hash
+}
+
+func (*relayNotice) getKind() messageKind { return kindRelayNotice }
+
+func (n *relayNotice) getPosition() Position { return Position{Height: n.height} }
+
+func (n *relayNotice) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, n.height), n.relay)
+	return append(codec.AppendUvarint(buffer, n.payloadBytes), n.payloadHash[:]...)
+}
+
+func (n *relayNotice) Decode(reader *codec.Reader) {
+	n.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	n.relay = codec.ReadUnsigned[protocol.MemberIndex](reader)
+	n.payloadBytes = codec.ReadUnsigned[uint32](reader)
+	reader.ReadFixed(n.payloadHash[:])
+}
+
+// voteMessage carries a prepare or commit vote to the leader, or to every member.
+type voteMessage struct {
+	position   Position
+	phase      protocol.Phase
+	headerHash protocol.Hash
+	vote       protocol.Vote
+}
+
+func (*voteMessage) getKind() messageKind { return kindVote }
+
+func (v *voteMessage) getPosition() Position { return v.position }
+
+func (v *voteMessage) AppendTo(buffer []byte) []byte {
+	buffer = append(appendPosition(buffer, v.position), byte(v.phase))
+	return v.vote.AppendTo(append(buffer, v.headerHash[:]...))
+}
+
+func (v *voteMessage) Decode(reader *codec.Reader) {
+	v.position = readPosition(reader)
+	if v.phase = protocol.Phase(reader.ReadUint8()); v.phase != protocol.PhasePrepare && v.phase != protocol.PhaseCommit {
+		reader.Failf("unknown vote phase %d", v.phase)
+	}
+	reader.ReadFixed(v.headerHash[:])
+	v.vote.Decode(reader)
+}
+
+// lockMessage carries a prepare certificate from the leader to the voters.
+type lockMessage struct{ protocol.Certificate }
+
+func (*lockMessage) getKind() messageKind { return kindLock }
+
+func (l *lockMessage) getPosition() Position {
+	return Position{Height: l.Header.Height, Round: l.Round}
+}
+
+// commitMessage carries a commit certificate.
+type commitMessage struct{ protocol.Certificate }
+
+func (*commitMessage) getKind() messageKind { return kindCommit }
+
+// timeoutMessage states that its sender votes at no position up to position.
+type timeoutMessage struct {
+	position  Position
+	signature protocol.Signature
+	intact    bool
+	lock      *protocol.Certificate
+}
+
+func (*timeoutMessage) getKind() messageKind { return kindTimeout }
+
+func (t *timeoutMessage) getPosition() Position { return t.position }
+
+func (t *timeoutMessage) AppendTo(buffer []byte) []byte {
+	buffer = append(appendPosition(buffer, t.position), t.signature[:]...)
+	return codec.AppendOptional(codec.AppendBool(buffer, t.intact), t.lock)
+}
+
+func (t *timeoutMessage) Decode(reader *codec.Reader) {
+	t.position = readPosition(reader)
+	reader.ReadFixed(t.signature[:])
+	t.intact = reader.ReadBool()
+	t.lock = codec.ReadOptional[protocol.Certificate](reader)
+}
+
+// timeoutCertificate is a quorum of timeouts for position, sorted by member. It
+// proves the next round. Its votes exclude no chains.
+type timeoutCertificate struct {
+	position Position
+	votes    []protocol.Vote
+}
+
+func (*timeoutCertificate) getKind() messageKind { return kindTimeoutCertificate }
+
+func (t *timeoutCertificate) getPosition() Position {
+	return Position{Height: t.position.Height, Round: t.position.Round + 1}
+}
+
+func (t *timeoutCertificate) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(appendPosition(buffer, t.position), len(t.votes))
+	for _, vote := range t.votes {
+		buffer = append(codec.AppendUvarint(buffer, vote.Member), vote.Signature[:]...)
+	}
+	return buffer
+}
+
+func (t *timeoutCertificate) Decode(reader *codec.Reader) {
+	t.position = readPosition(reader)
+	t.votes = codec.ReadListFunc(reader, protocol.MaxMembers, func(vote *protocol.Vote) {
+		vote.Member = codec.ReadUnsigned[protocol.MemberIndex](reader)
+		reader.ReadFixed(vote.Signature[:])
+	})
+}
+
+// readTimeoutCertificate reads an optional timeout certificate of height.
+func readTimeoutCertificate(reader *codec.Reader, height protocol.BatchHeight) *timeoutCertificate {
+	certificate := codec.ReadOptional[timeoutCertificate](reader)
+	if certificate != nil && certificate.position.Height != height {
+		reader.Failf("timeout certificate has height %d, expected %d", certificate.position.Height, height)
+	}
+	return certificate
+}
+
+// positionPurpose says what a positionMessage asks of a peer at the same position.
+type positionPurpose uint8
+
+const (
+	purposePoll positionPurpose = iota
+	// purposeHeartbeat: the leader is alive and has not proposed yet.
+	purposeHeartbeat
+	// purposeProposalNotice: the leader has proposed and lacks the peer's vote.
+	purposeProposalNotice
+	purposeProposalRequest
+	purposeTimeoutRequest
+)
+
+// positionMessage states its sender's position without proof.
+type positionMessage struct {
+	position Position
+	purpose  positionPurpose
+	// awaitsBatch reports that the sender needs more batches to pass its fence.
+	awaitsBatch bool
+}
+
+func (*positionMessage) getKind() messageKind { return kindPosition }
+
+func (p *positionMessage) AppendTo(buffer []byte) []byte {
+	return codec.AppendBool(append(appendPosition(buffer, p.position), byte(p.purpose)), p.awaitsBatch)
+}
+
+func (p *positionMessage) Decode(reader *codec.Reader) {
+	p.position = readPosition(reader)
+	if p.purpose = positionPurpose(reader.ReadUint8()); p.purpose > purposeTimeoutRequest {
+		reader.Failf("unknown position purpose %d", p.purpose)
+	}
+	p.awaitsBatch = reader.ReadBool()
+}
+
+// fenceQuery asks for a fenceAnswer.
+type fenceQuery struct{ nonce Nonce }
+
+func (*fenceQuery) getKind() messageKind { return kindFenceQuery }
+
+func (q *fenceQuery) AppendTo(buffer []byte) []byte { return append(buffer, q.nonce[:]...) }
+
+func (q *fenceQuery) Decode(reader *codec.Reader) { reader.ReadFixed(q.nonce[:]) }
+
+// fenceAnswer proves its sender's position with the certificates that led to it.
+type fenceAnswer struct {
+	nonce          Nonce
+	intact, passed bool
+	// latestEpoch reveals a committee change to which the partition may have switched.
+	latestEpoch        protocol.Epoch
+	certificate        protocol.Certificate
+	timeoutCertificate *timeoutCertificate
+}
+
+func (*fenceAnswer) getKind() messageKind { return kindFenceAnswer }
+
+func (a *fenceAnswer) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendBool(append(buffer, a.nonce[:]...), a.intact), a.passed)
+	buffer = a.certificate.AppendTo(codec.AppendUvarint(buffer, a.latestEpoch))
+	return codec.AppendOptional(buffer, a.timeoutCertificate)
+}
+
+func (a *fenceAnswer) Decode(reader *codec.Reader) {
+	reader.ReadFixed(a.nonce[:])
+	a.intact, a.passed = reader.ReadBool(), reader.ReadBool()
+	a.latestEpoch = codec.ReadUnsigned[protocol.Epoch](reader)
+	a.certificate.Decode(reader)
+	a.timeoutCertificate = readTimeoutCertificate(reader, a.certificate.Header.Height+1)
+}
+
+// bodyRequest asks the holder of a lock for its body.
+type bodyRequest struct{ headerHash protocol.Hash }
+
+func (*bodyRequest) getKind() messageKind { return kindBodyRequest }
+
+func (r *bodyRequest) AppendTo(buffer []byte) []byte { return append(buffer, r.headerHash[:]...) }
+
+func (r *bodyRequest) Decode(reader *codec.Reader) { reader.ReadFixed(r.headerHash[:]) }
+
+// bodyResponse answers a bodyRequest.
+type bodyResponse struct {
+	headerHash protocol.Hash
+	body       []byte
+}
+
+func (*bodyResponse) getKind() messageKind { return kindBodyResponse }
+
+func (r *bodyResponse) AppendTo(buffer []byte) []byte {
+	return codec.AppendBytes(append(buffer, r.headerHash[:]...), r.body)
+}
+
+func (r *bodyResponse) Decode(reader *codec.Reader) {
+	reader.ReadFixed(r.headerHash[:])
+	r.body = reader.ReadBytes(protocol.MaxBodyBytes)
+}
+
+// reportMessage replaces its sender's previous report.
+type reportMessage struct {
+	// unavailable lists, in ascending order, the chains that the sender cannot sign for.
+	unavailable []protocol.ChainID
+	// suspects reports that the sender suspects leader in the term from termStart.
+	suspects  bool
+	leader    protocol.MemberIndex
+	termStart protocol.Timestamp
+}
+
+func (*reportMessage) getKind() messageKind { return kindReport }
+
+func (r *reportMessage) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendUvarints(buffer, r.unavailable), r.suspects)
+	return codec.AppendInt64(codec.AppendUvarint(buffer, r.leader), r.termStart)
+}
+
+func (r *reportMessage) Decode(reader *codec.Reader) {
+	r.unavailable = codec.ReadUvarints[protocol.ChainID](reader, protocol.MaxExcludedChains)
+	if !slices.IsSorted(r.unavailable) {
+		reader.Failf("unavailable chains are not in ascending order")
+	}
+	r.suspects = reader.ReadBool()
+	r.leader = codec.ReadUnsigned[protocol.MemberIndex](reader)
+	r.termStart = protocol.Timestamp(reader.ReadInt64())
+}

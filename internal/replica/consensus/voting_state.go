@@ -1,0 +1,69 @@
+package consensus
+
+import (
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// votingState is what must be durable before a signature leaves the node.
+type votingState struct {
+	intact             bool
+	height             protocol.BatchHeight
+	timeoutCertificate *timeoutCertificate
+	lock               *protocol.Certificate
+	vote               *voteMessage
+	timedOut           bool
+}
+
+func (s *votingState) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(append(buffer, formatVersion), s.intact)
+	buffer = codec.AppendOptional(codec.AppendUvarint(buffer, s.height), s.timeoutCertificate)
+	buffer = codec.AppendOptional(codec.AppendOptional(buffer, s.lock), s.vote)
+	return codec.AppendBool(buffer, s.timedOut)
+}
+
+func (s *votingState) Decode(reader *codec.Reader) {
+	if version := reader.ReadUint8(); version != formatVersion {
+		reader.Failf("unknown voting state version %d", version)
+	}
+	s.intact = reader.ReadBool()
+	s.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	s.timeoutCertificate = readTimeoutCertificate(reader, s.height)
+	s.lock = codec.ReadOptional[protocol.Certificate](reader)
+	s.vote = codec.ReadOptional[voteMessage](reader)
+	s.timedOut = reader.ReadBool()
+}
+
+func (m *Machine) encodeVotingState() []byte {
+	state := votingState{
+		intact: m.intact, height: m.position.Height, timeoutCertificate: m.height.timeoutCertificate,
+		vote: m.round.vote, timedOut: m.round.timedOut,
+	}
+	if m.height.lock != nil {
+		state.lock = m.height.lock.Certificate
+	}
+	return codec.Encode(&state)
+}
+
+func (m *Machine) restoreVotingState(recovered Recovered) error {
+	if len(recovered.VotingState) == 0 {
+		return nil
+	}
+	state, err := codec.Decode[votingState](recovered.VotingState)
+	if err != nil {
+		return err
+	}
+	// A node that has lost the certificate or the epoch record of its last position
+	// cannot prove that position to others, so its log counts as damaged.
+	provable := state.height <= m.position.Height && len(m.committee.keys) > 0
+	m.intact = state.intact && provable && !recovered.Empty && !recovered.Damaged
+	m.stateChanged = m.intact != state.intact
+	if state.height == m.position.Height && provable {
+		m.enterRound(state.timeoutCertificate)
+		m.round.vote, m.round.timedOut = state.vote, state.timedOut
+		if state.lock != nil {
+			m.height.lock = hashCertificate(state.lock)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,139 @@
+package statesync
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// Estimates for the items whose size is not known in advance.
+const typicalHeadBytes, branchPageBytes = 2 << 10, 1 << 10
+
+var errItemMissing = errors.New("the source does not have the item")
+
+type itemKind uint8
+
+const (
+	itemManifestPage itemKind = iota + 1
+	itemHead
+	itemPage
+)
+
+// item is the unit of a request: a head, a page, or a page with all its descendants.
+type item struct {
+	// entry is set for a head. A request carries only its BatchHeight.
+	entry *protocol.ManifestEntry
+	chain protocol.ChainID
+	ref   merkle.Ref
+	kind  itemKind
+	// mapKind is set for the page of a chain.
+	mapKind   chain.MapKind
+	isSubtree bool
+}
+
+func (i *item) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(append(buffer, byte(i.kind)), i.chain)
+	if i.kind == itemHead {
+		return codec.AppendUvarint(buffer, i.entry.BatchHeight)
+	}
+	return codec.AppendBool(i.ref.AppendTo(append(buffer, byte(i.mapKind))), i.isSubtree)
+}
+
+func (i *item) Decode(reader *codec.Reader) {
+	i.kind, i.chain = itemKind(reader.ReadUint8()), codec.ReadUnsigned[protocol.ChainID](reader)
+	if i.kind == itemHead {
+		i.entry = &protocol.ManifestEntry{BatchHeight: codec.ReadUnsigned[protocol.BatchHeight](reader), SnapshotBytes: typicalHeadBytes}
+		return
+	}
+	i.mapKind = chain.MapKind(reader.ReadUint8())
+	i.ref.Decode(reader)
+	i.isSubtree = reader.ReadBool()
+	if i.kind != itemManifestPage && i.kind != itemPage || i.mapKind >= chain.MapKindCount {
+		reader.Failf("unknown snapshot item kind %d or map %d", i.kind, i.mapKind)
+	}
+}
+
+func (i *item) String() string {
+	switch i.kind {
+	case itemManifestPage:
+		return "manifest page " + i.ref.Hash.String()
+	case itemHead:
+		return fmt.Sprintf("head of chain %d", i.chain)
+	default:
+		return fmt.Sprintf("%s page of chain %d", i.mapKind, i.chain)
+	}
+}
+
+func (i *item) locateKey(store *storage.PartitionStore) storage.Key {
+	switch i.kind {
+	case itemManifestPage:
+		return store.LocateManifestPage(i.ref)
+	case itemHead:
+		return store.LocateHead(i.chain, i.entry.BatchHeight)
+	default:
+		return store.LocatePage(i.chain, i.mapKind, i.ref)
+	}
+}
+
+func (i *item) getLayout() merkle.Layout {
+	if i.kind == itemManifestPage {
+		return protocol.ManifestLayout
+	}
+	return i.mapKind.Layout()
+}
+
+func (i *item) estimateBytes() int {
+	switch {
+	case i.kind == itemHead:
+		return int(min(i.entry.SnapshotBytes, typicalHeadBytes))
+	case i.isSubtree:
+		return int(i.getLayout().EstimateStoredBytes(i.ref))
+	default:
+		return branchPageBytes
+	}
+}
+
+// verifyData checks the head or page at the top of i, and returns the items that it refers to.
+func (i *item) verifyData(data []byte) ([]item, error) {
+	var children []item
+	if i.kind == itemHead {
+		head, err := chain.DecodeHead(i.chain, *i.entry, data)
+		if err != nil {
+			return nil, err
+		}
+		for _, child := range head.Children {
+			children = append(children, item{kind: itemPage, chain: i.chain, mapKind: child.Kind, ref: child.Ref})
+		}
+		return children, nil
+	}
+	refs, err := merkle.VerifyPage(i.getLayout(), i.ref, data)
+	for _, ref := range refs {
+		children = append(children, item{kind: i.kind, chain: i.chain, mapKind: i.mapKind, ref: ref, isSubtree: i.isSubtree})
+	}
+	return children, err
+}
+
+// walkPages calls readData for i and, if it is a subtree, for its descendants
+// in pre-order. It returns the items below those. A page that is read only to be
+// served needs verification only if it has children.
+func (i *item) walkPages(isTrusted bool, readData func(*item) ([]byte, error)) (remaining []item, err error) {
+	data, err := readData(i)
+	if err != nil || isTrusted && (!i.isSubtree || i.getLayout().IsLeaf(i.ref)) {
+		return nil, err
+	}
+	children, err := i.verifyData(data)
+	if err != nil || !i.isSubtree {
+		return children, err
+	}
+	for index := range children {
+		if _, err := children[index].walkPages(isTrusted, readData); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,143 @@
+package statesync
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// planner decides what to request next. It reads the store, so it runs outside
+// the loop, between the rounds of a download.
+type planner struct {
+	store      *storage.PartitionStore
+	chunkBytes int
+	// localKeys lists, in order, the keys that the store had at the start.
+	// isReferenced marks those that the download needs.
+	localKeys    []storage.Key
+	isReferenced []bool
+	reusedBytes  uint64
+	// subtrees wait until no other item is missing. Fetched in one sorted pass,
+	// their chunks have disjoint key ranges, which the store need not compact.
+	subtrees []item
+}
+
+func compareKeys(a, b storage.Key) int { return bytes.Compare(a[:], b[:]) }
+
+func (p *planner) loadLocalKeys() (err error) {
+	p.localKeys, err = p.store.ListKeys()
+	p.isReferenced = make([]bool, len(p.localKeys))
+	return err
+}
+
+// markReferenced reports whether the store had key.
+func (p *planner) markReferenced(key storage.Key) bool {
+	index, found := slices.BinarySearchFunc(p.localKeys, key, compareKeys)
+	if found {
+		p.isReferenced[index] = true
+	}
+	return found
+}
+
+func (p *planner) listUnreferenced() (keys []storage.Key) {
+	for index, key := range p.localKeys {
+		if !p.isReferenced[index] {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// planRound returns the chunks to fetch next, given newly needed items. It
+// returns none once the download is complete.
+func (p *planner) planRound(needed []item) []*chunk {
+	var missing []item
+	for len(needed) > 0 {
+		next := needed[len(needed)-1]
+		children, isLocal := p.reuseItem(&next)
+		needed = append(needed[:len(needed)-1], children...)
+		if next.isSubtree = next.kind != itemHead && next.ref.Bytes <= p.getSubtreeLimit(&next); isLocal {
+			continue
+		}
+		if next.isSubtree {
+			p.subtrees = append(p.subtrees, next)
+		} else {
+			missing = append(missing, next)
+		}
+	}
+	if len(missing) == 0 {
+		missing, p.subtrees = p.subtrees, nil
+	}
+	slices.SortFunc(missing, compareItems)
+	var chunks []*chunk
+	for start, size, index := 0, 0, 0; index < len(missing); index++ {
+		size += missing[index].estimateBytes()
+		end := index + 1
+		if size >= p.chunkBytes || end-start == maxChunkItems || end == len(missing) || isRangeBoundary(&missing[index], &missing[end]) {
+			chunks, start, size = append(chunks, &chunk{items: missing[start:end]}), end, 0
+		}
+	}
+	return chunks
+}
+
+// getSubtreeLimit returns the size up to which a subtree is fetched whole. A
+// store with data descends further, because it may have most of the pages.
+func (p *planner) getSubtreeLimit(page *item) uint64 {
+	limit := p.chunkBytes / 2
+	if len(p.localKeys) > 0 {
+		limit = p.chunkBytes / 64
+	}
+	return max(uint64(limit), uint64(page.getLayout().PageBytes))
+}
+
+// reuseItem reports whether the store has a valid copy of needed. The leaves of
+// a chain are not read: the chain verifies them when it loads them.
+func (p *planner) reuseItem(needed *item) (children []item, isLocal bool) {
+	key := needed.locateKey(p.store)
+	if !p.markReferenced(key) {
+		return nil, false
+	}
+	if needed.kind == itemPage && needed.getLayout().IsLeaf(needed.ref) {
+		p.reusedBytes += needed.ref.Bytes
+		return nil, true
+	}
+	data, err := p.store.Read(key)
+	if err == nil {
+		children, err = needed.verifyData(data)
+	}
+	if err != nil {
+		return nil, false
+	}
+	p.reusedBytes += uint64(len(data))
+	return children, true
+}
+
+// isRangeBoundary reports whether a table with both items could overlap the tables of other chunks.
+func isRangeBoundary(last, next *item) bool {
+	return storage.RankPages(last.mapKind) != storage.RankPages(next.mapKind)
+}
+
+// compareItems follows the order of the store's keys.
+func compareItems(a, b item) int {
+	if a.kind == itemHead && b.kind == itemHead {
+		return cmp.Or(cmp.Compare(a.entry.BatchHeight, b.entry.BatchHeight), cmp.Compare(a.chain, b.chain))
+	}
+	return cmp.Or(cmp.Compare(a.kind, b.kind), storage.RankPages(a.mapKind)-storage.RankPages(b.mapKind),
+		cmp.Compare(a.chain, b.chain), cmp.Compare(a.mapKind, b.mapKind), cmp.Compare(a.ref.Locator, b.ref.Locator))
+}
+
+// listHeads returns an item for each chain of the stored manifest, and their total size.
+func (p *planner) listHeads(root merkle.Ref) (heads []item, totalBytes uint64, err error) {
+	iterateErr := merkle.OpenMap(protocol.ManifestLayout, root, p.store.ManifestPages()).Iterate(nil, func(key, value []byte) bool {
+		var entry *protocol.ManifestEntry
+		if entry, err = codec.Decode[protocol.ManifestEntry](value); err == nil {
+			heads, totalBytes = append(heads, item{kind: itemHead, chain: protocol.DecodeManifestKey(key), entry: entry}), totalBytes+entry.SnapshotBytes
+		}
+		return err == nil
+	})
+	return heads, totalBytes, cmp.Or(iterateErr, err)
+}

@@ -1,0 +1,135 @@
+package statesync
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// chunkResult is the outcome of verifying and storing one response.
+type chunkResult struct {
+	discovered, failed []item
+	failures           []error
+	storedBytes        int
+	// savedBytes is what compression has removed from the stored leaves.
+	savedBytes int
+	storedKeys []storage.Key
+	err        error
+}
+
+func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkResponse, payload []byte) {
+	index := slices.IndexFunc(s.requests, func(request *pendingRequest) bool { return request.id == response.id && request.source.key == from })
+	if index < 0 {
+		return
+	}
+	request := s.requests[index]
+	s.removeRequest(request)
+	s.config.Budget.history.recordResponseTime(s.config.Loop.Now().Sub(request.sendTime))
+	d, answered := request.download, request.chunk
+	request.source.isSilent, request.source.hasDroppedPivot = false, !response.holdsPivot
+	if !request.isExpired {
+		request.source.requestCount--
+	}
+	releaseSlot := func() {
+		if !request.isExpired {
+			s.config.Budget.downloads.releaseSlot()
+		}
+	}
+	if d.requestChunks(); answered.isAnswered || !d.isActive() {
+		releaseSlot()
+		return
+	}
+	answered.isAnswered = true
+	// An empty response counts as lacking the first item, so that a source cannot stall the chunk.
+	answers := append(response.answers, nil)[:min(max(len(response.answers), 1), len(answered.items))]
+	var result chunkResult
+	s.config.Loop.Offload(func() { result = d.storeAnswers(answered.items, answers) }, func() {
+		peer.ReleasePayload(payload)
+		if releaseSlot(); result.err != nil || !d.isActive() {
+			d.finishFetch(result.err)
+			return
+		}
+		d.recordResult(&result)
+		d.assessSource(request, &result)
+		d.retryItems(result.failed, append(slices.Clip(answered.failedSources), request.source))
+		d.retryItems(answered.items[len(answers):], answered.failedSources)
+		d.finishChunk()
+	})
+}
+
+// storeAnswers verifies each answer and imports the valid ones. It runs outside the loop.
+func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkResult) {
+	store := d.service.config.Store
+	stored := make([]storage.Item, 0, len(answers))
+	for index, answer := range answers {
+		reader, validCount, savedBytes := codec.NewReader(answer), len(stored), 0
+		children, err := items[index].walkPages(false, func(page *item) ([]byte, error) {
+			if len(answer) == 0 {
+				return nil, errItemMissing
+			}
+			data := reader.ReadBytes(len(answer))
+			stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
+			if page.getLayout().IsLeaf(page.ref) {
+				savedBytes += max(int(page.ref.Bytes)-len(data), 0)
+			}
+			return data, reader.Err()
+		})
+		if err = cmp.Or(err, reader.Finish()); err != nil {
+			stored, result.failed, result.failures = stored[:validCount], append(result.failed, items[index]), append(result.failures, err)
+			continue
+		}
+		result.discovered, result.storedBytes = append(result.discovered, children...), result.storedBytes+len(answer)
+		result.savedBytes += savedBytes
+	}
+	if len(d.planner.localKeys) > 0 {
+		for _, storedItem := range stored {
+			result.storedKeys = append(result.storedKeys, storedItem.Key)
+		}
+	}
+	result.err = store.Import(stored)
+	return result
+}
+
+func (d *download) recordResult(result *chunkResult) {
+	d.discovered = append(d.discovered, result.discovered...)
+	d.service.progress.CompressionSavedBytes += uint64(result.savedBytes)
+	if d.service.progress.DownloadedBytes += uint64(result.storedBytes); result.storedBytes > 0 {
+		d.stallStart = time.Time{}
+	}
+	for _, key := range result.storedKeys {
+		d.planner.markReferenced(key)
+	}
+}
+
+// assessSource reports the invalid items of a response, and penalizes a source that serves many.
+func (d *download) assessSource(request *pendingRequest, result *chunkResult) {
+	s, key := d.service, request.source.key
+	var invalid []int
+	for index, err := range result.failures {
+		if !errors.Is(err, errItemMissing) {
+			invalid = append(invalid, index)
+			s.progress.InvalidItems[key]++
+		}
+	}
+	if result.storedBytes > 0 {
+		request.source.invalidCount = 0
+	}
+	request.source.invalidCount += len(invalid)
+	switch timeout := s.config.Options.ChunkTimeout; {
+	case len(invalid) > 0 && request.source.invalidCount > maxInvalidItems:
+		invalid = invalid[:1]
+		d.penalizeSource(request.source, timeout, demotionTimeouts*timeout)
+	case len(result.failed) == 0 && !request.isExpired && !request.source.isBackingOff:
+		s.config.Budget.history.setDemotion(key, time.Time{})
+	}
+	for _, index := range invalid {
+		s.config.Logger.Warn("a peer served data that disagrees with the certificate", "item", result.failed[index].String(),
+			"peer", key, "invalid_items", s.progress.InvalidItems[key], "error", result.failures[index])
+	}
+}

@@ -1,0 +1,132 @@
+package statesync
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// lease keeps a savepoint and its log tail for one joiner.
+type lease struct {
+	height protocol.BatchHeight
+	expiry time.Time
+}
+
+// FindLeasedHeight returns the height of the oldest leased savepoint, or the maximum height.
+func (s *Service) FindLeasedHeight() protocol.BatchHeight {
+	height, now := protocol.BatchHeight(math.MaxUint64), s.config.Loop.Now()
+	for _, held := range s.leases {
+		if now.Before(held.expiry) {
+			height = min(height, held.height)
+		}
+	}
+	return height
+}
+
+func (s *Service) handleOfferRequest(from protocol.PublicKey, request *leaseRequest) {
+	var response offer
+	leased, savepoints := s.renewLease(from, *request), s.config.Store.ListSavepoints()
+	for index, savepoint := range savepoints {
+		isShared := s.config.Options.ShareRestoredPivots || savepoint != s.restored
+		if isShared && (savepoint == leased || index > len(savepoints)-maxOfferedPivots) {
+			response.pivots = append(response.pivots, *savepoint.Certificate)
+		}
+	}
+	s.sendPayload(from, response.AppendTo([]byte{kindOffer}))
+}
+
+// renewLease returns the savepoint that request names, or nil if the store does not hold it.
+func (s *Service) renewLease(holder protocol.PublicKey, request leaseRequest) *storage.Savepoint {
+	savepoints := s.config.Store.ListSavepoints()
+	index := slices.IndexFunc(savepoints, func(savepoint *storage.Savepoint) bool { return savepoint.Height() == request.height })
+	if !request.isSet || index < 0 {
+		return nil
+	}
+	age := savepoints[len(savepoints)-1].Certificate.Header.Timestamp.Sub(savepoints[index].Certificate.Header.Timestamp)
+	if age <= s.config.Options.MaxLeaseAge {
+		s.leases[holder] = lease{request.height, s.config.Loop.Now().Add(s.config.Options.LeaseDuration)}
+	}
+	return savepoints[index]
+}
+
+// handleChunkRequest serves requests in order of arrival, except that those of a
+// peer with more than maxSourceRequests come last, so that it cannot starve the others.
+func (s *Service) handleChunkRequest(from protocol.PublicKey, request *chunkRequest) {
+	if s.closed || s.servedChunks[from] >= maxQueuedRequests {
+		return
+	}
+	s.servedChunks[from]++
+	holdsPivot := s.renewLease(from, request.lease) != nil
+	loop, uploads := s.config.Loop, &s.config.Budget.uploads
+	uploads.acquireSlot(max(s.servedChunks[from], maxSourceRequests), func() {
+		loop.Post(func() {
+			start := loop.Now()
+			var payload []byte
+			loop.Offload(func() { payload = s.readChunk(request, holdsPivot) }, func() {
+				s.servedChunks[from]--
+				s.sendPayload(from, payload)
+				loop.Schedule(start.Add(s.computeServeInterval(len(payload))).Sub(loop.Now()), uploads.releaseSlot)
+			})
+		})
+	})
+}
+
+// readChunk returns an encoded chunkResponse. It runs outside the loop.
+func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
+	const itemOverheadBytes = 256
+	capacity := 0
+	for index := range request.items {
+		capacity += min(max(request.items[index].estimateBytes(), 0), maxResponseBytes) + itemOverheadBytes
+	}
+	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, 2*s.config.Options.ChunkBytes, maxResponseBytes)), kindChunkResponse), request.id)
+	payload = codec.AppendBool(payload, holdsPivot)
+	err := s.config.Store.UseCursor(func(cursor storage.Cursor) {
+		payload = s.appendAnswers(payload, cursor, request.items)
+	})
+	if err != nil {
+		s.config.Logger.Debug("cannot serve a snapshot chunk", "error", err)
+	}
+	return payload
+}
+
+func (s *Service) appendAnswers(payload []byte, cursor storage.Cursor, items []item) []byte {
+	unavailable := *s.unavailable.Load()
+	for index := 0; index < len(items) && len(payload) < maxResponseBytes; index++ {
+		requested, start := &items[index], len(payload)
+		_, isUnavailable := slices.BinarySearch(unavailable, requested.chain)
+		if (!isUnavailable || requested.kind == itemManifestPage) && (!requested.isSubtree || requested.ref.Bytes <= maxResponseBytes) {
+			payload = s.appendPages(payload, cursor, requested)
+		}
+		var lengthPrefix [binary.MaxVarintLen64]byte
+		payload = slices.Insert(payload, start, codec.AppendCount(lengthPrefix[:0], len(payload)-start)...)
+	}
+	return payload
+}
+
+// appendPages appends nothing unless the store has every page of requested.
+func (s *Service) appendPages(payload []byte, cursor storage.Cursor, requested *item) []byte {
+	start := len(payload)
+	_, err := requested.walkPages(true, func(page *item) ([]byte, error) {
+		key := page.locateKey(s.config.Store)
+		data, err := cursor(key[:])
+		payload = codec.AppendBytes(payload, data)
+		return data, err
+	})
+	if err != nil {
+		return payload[:start]
+	}
+	faults, answer := s.config.Faults, payload[start:]
+	if requested.kind == itemManifestPage && faults.DrawManifestCorruption() ||
+		requested.kind != itemManifestPage && faults.DrawSnapshotCorruption(requested.chain) {
+		answer[faults.DrawIndex(len(answer))] ^= 1
+	}
+	return payload
+}
+
+// SetUnavailableChains names, in ascending order, the chains whose snapshots are not served (P3).
+func (s *Service) SetUnavailableChains(ids []protocol.ChainID) { s.unavailable.Store(&ids) }

@@ -1,0 +1,116 @@
+package history
+
+import (
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// Direction says how an Entry's message relates to its chain.
+type Direction uint8
+
+const (
+	// Incoming is a credit or refund that the chain consumed.
+	Incoming Direction = iota
+	// Outgoing is a credit that the chain forwarded or refunded.
+	Outgoing
+	// Paid is a leg of a transfer that the chain executed.
+	Paid
+	// Executed is an operation that sent no money. Its Message has only Payer and OperationID.
+	Executed
+)
+
+// IsOrigin reports whether the entry's block executed the entry's operation.
+func (d Direction) IsOrigin() bool { return d == Paid || d == Executed }
+
+// Entry is one payment message or operation in a chain's history.
+type Entry struct {
+	Timestamp   protocol.Timestamp
+	BatchHeight protocol.BatchHeight
+	BlockHeight protocol.BlockHeight
+	Direction   Direction
+	Message     protocol.Message
+}
+
+// ComputeBalanceChange returns what the entry adds to the chain's balance, modulo 2^64.
+func (e *Entry) ComputeBalanceChange() protocol.Amount {
+	if e.Direction != Incoming {
+		return -e.Message.Amount
+	}
+	return e.Message.Amount
+}
+
+// AppendTo implements codec.Encoder.
+func (e *Entry) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendInt64(buffer, e.Timestamp)
+	buffer = codec.AppendUvarint(buffer, e.BatchHeight)
+	buffer = codec.AppendUvarint(buffer, e.BlockHeight)
+	buffer = append(buffer, byte(e.Direction))
+	if e.Direction == Executed {
+		return append(codec.AppendUvarint(buffer, e.Message.Payer), e.Message.OperationID[:]...)
+	}
+	return e.Message.AppendTo(buffer)
+}
+
+// Decode reads what AppendTo wrote.
+func (e *Entry) Decode(reader *codec.Reader) {
+	*e = Entry{
+		Timestamp:   protocol.Timestamp(reader.ReadInt64()),
+		BatchHeight: protocol.BatchHeight(reader.ReadUvarint()),
+		BlockHeight: protocol.BlockHeight(reader.ReadUvarint()),
+		Direction:   Direction(reader.ReadUint8()),
+	}
+	switch e.Direction {
+	case Incoming, Outgoing, Paid:
+		e.Message.Decode(reader)
+	case Executed:
+		e.Message.Payer = protocol.ChainID(reader.ReadUvarint())
+		reader.ReadFixed(e.Message.OperationID[:])
+	default:
+		reader.Failf("direction is %d", e.Direction)
+	}
+}
+
+// visitBlockEntries calls visit for the entries of block in execution order, and
+// returns false as soon as visit does. It overwrites entry for each call.
+func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *Entry, visit func(*Entry) bool) bool {
+	entry.Timestamp, entry.BatchHeight, entry.BlockHeight = header.Timestamp, header.Height, block.Height
+	split := findFirstPaid(block)
+	for direction, messages := range [...][]protocol.Message{Incoming: block.Consumed, Outgoing: block.Outgoing[:split], Paid: block.Outgoing[split:]} {
+		entry.Direction = Direction(direction)
+		for _, entry.Message = range messages {
+			if entry.Message.IsPayment() && !visit(entry) {
+				return false
+			}
+		}
+	}
+	for index := range block.Operations {
+		executed := &block.Operations[index]
+		entry.Direction, entry.Message = Executed, protocol.Message{Payer: block.Chain, OperationID: executed.Operation.ID}
+		if countSentLegs(executed) == 0 && !visit(entry) {
+			return false
+		}
+	}
+	return true
+}
+
+// findFirstPaid returns the index in block.Outgoing of the first credit of the block's
+// own transfers. Those follow every message that was forwarded or refunded.
+func findFirstPaid(block *protocol.Block) int {
+	legCount, first := 0, len(block.Outgoing)
+	for index := range block.Operations {
+		legCount += countSentLegs(&block.Operations[index])
+	}
+	for legCount > 0 && first > 0 {
+		if first--; block.Outgoing[first].Kind == protocol.MessageCredit {
+			legCount--
+		}
+	}
+	return first
+}
+
+func countSentLegs(executed *protocol.ExecutedOperation) int {
+	if executed.Result != protocol.ResultApplied {
+		return 0
+	}
+	return len(executed.Operation.Legs)
+}
