@@ -1,8 +1,5 @@
 package protocol
 
-// Version is the highest protocol version that this build executes.
-const Version = 1
-
 // Limits on a network.
 const (
 	MaxMembers        = 256

@@ -1,0 +1,13 @@
+package protocol
+
+// The protocol versions. A batch follows the rules of the version in the record of the
+// epoch that certifies it, so every released version stays executable.
+const (
+	Version1 = 1
+	Version2 = 2
+	// Version is the highest protocol version that this build executes, and that of a new network.
+	Version = Version2
+)
+
+// HasVersion reports whether the rules that version introduced apply in r's epoch.
+func (r *EpochRecord) HasVersion(version uint32) bool { return r.ProtocolVersion >= version }
