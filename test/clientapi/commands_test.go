@@ -68,7 +68,7 @@ func TestPayrollReceiptAndStatement(t *testing.T) {
 	n.requireFailure(payroll+" --decimal --total 19", "nothing was paid")
 	id := n.requireReport(payroll+" --decimal --total 19.50 --wait sent", 0, `{"status": "sent"}`)["id"].(string)
 	n.requireReport("chain checkpoint 1", 0, `{"unfinished_blocks": 1, "unfinished_messages": 2}`)
-	n.requireReport("chain show 1 --validator 2 --min-height 2", 0, `{"balance": 98050, "outbox_messages": 2, "validator": "validator-2"}`)
+	n.requireReport("chain show 1 --validator 2 --min-height 2", 0, `{"balance": "98050", "outbox_messages": 2, "validator": "validator-2"}`)
 	require.Len(t, n.requireReport("chain outbox 1", 0, `{}`)["entries"], 2)
 	n.requireReport("receipt --from 1 --id "+id, 0, `{"status": "sent"}`)
 	require.Len(t, n.requireReport("delivery explain --chain 1", 0, `{"messages": 2}`)["channels"], 2)
@@ -94,8 +94,8 @@ func TestPayrollReceiptAndStatement(t *testing.T) {
 		"kind,counterparty,via,debit,credit,balance,reference", "sent,2,,12.50,,987.50,'=1+1", "sent,4,3,7.00,,980.50,bonus",
 		"sent,999,,0.10,,980.40,", "refund_received,999,,,0.10,980.50,",
 	}, rows, stderr)
-	n.requireReport("statement 3 --output "+writeFile(t, ""), 0, `{"rows": 2, "opening_balance": 100000, "closing_balance": 100000}`)
-	n.requireReport("statement 1 --to 31.1.2020 --output "+writeFile(t, ""), 0, `{"rows": 0, "closing_balance": 100000, "end": "2020-02-01T00:00:00.000Z"}`)
+	n.requireReport("statement 3 --output "+writeFile(t, ""), 0, `{"rows": 2, "opening_balance": "100000", "closing_balance": "100000"}`)
+	n.requireReport("statement 1 --to 31.1.2020 --output "+writeFile(t, ""), 0, `{"rows": 0, "closing_balance": "100000", "end": "2020-02-01T00:00:00.000Z"}`)
 	n.requireFailure("statement 1 --from 01/02/2027", "unambiguous")
 	n.requireFailure("statement 1 --from 2999-01-01", "in the future")
 

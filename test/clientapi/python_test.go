@@ -26,5 +26,5 @@ func TestPythonExamplePays(t *testing.T) {
 		arguments = append(arguments, "--id", string(id))
 	}
 	n.waitUntilDrained()
-	n.requireReport("chain show 0 --min-height 1", 0, `{"balance": 101250}`)
+	n.requireReport("chain show 0 --min-height 1", 0, `{"balance": "101250"}`)
 }

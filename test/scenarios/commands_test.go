@@ -146,7 +146,7 @@ func TestPaymentCommands(t *testing.T) {
 
 	history, err := os.ReadFile(filepath.Join(s.directory, "history.jsonl"))
 	require.NoError(t, err)
-	altered := bytes.ReplaceAll(history, []byte(`"amount":500`), []byte(`"amount":501`))
+	altered := bytes.ReplaceAll(history, []byte(`"amount":"500"`), []byte(`"amount":"501"`))
 	require.NoError(t, os.WriteFile(filepath.Join(s.directory, "altered.jsonl"), altered, 0o600))
 	report = parseDocument(t, s.requireFailure(t, "audit --network net --history altered.jsonl --json", "violation"))
 	require.Equal(t, "false", report["ok"])

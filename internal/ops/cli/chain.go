@@ -53,19 +53,19 @@ func withChainRead(command *cobra.Command, run func(ctx context.Context, read ch
 }
 
 type chainReport struct {
-	Chain            uint64   `json:"chain"`
-	Kind             string   `json:"kind"`
-	Owner            string   `json:"owner"`
-	Balance          uint64   `json:"balance"`
-	Height           uint64   `json:"height"`
-	BlockHash        string   `json:"block_hash"`
-	StateHash        string   `json:"state_hash"`
-	CheckpointHeight uint64   `json:"checkpoint_height"`
-	OutboxMessages   uint64   `json:"outbox_messages"`
-	Subscribers      []uint64 `json:"subscribers,omitempty"`
-	Partition        uint32   `json:"partition"`
-	BatchHeight      uint64   `json:"batch_height"`
-	Validator        string   `json:"validator"`
+	Chain            client.ChainID   `json:"chain"`
+	Kind             string           `json:"kind"`
+	Owner            string           `json:"owner"`
+	Balance          client.Amount    `json:"balance"`
+	Height           uint64           `json:"height"`
+	BlockHash        string           `json:"block_hash"`
+	StateHash        string           `json:"state_hash"`
+	CheckpointHeight uint64           `json:"checkpoint_height"`
+	OutboxMessages   uint64           `json:"outbox_messages"`
+	Subscribers      []client.ChainID `json:"subscribers,omitempty"`
+	Partition        uint32           `json:"partition"`
+	BatchHeight      uint64           `json:"batch_height"`
+	Validator        string           `json:"validator"`
 }
 
 func newChainShowCommand() *cobra.Command {
@@ -79,14 +79,17 @@ func newChainShowCommand() *cobra.Command {
 		}
 		state, position := response.Chain, response.Position
 		report := chainReport{
-			Chain: state.Id, Kind: apiconv.FormatEnum(state.Kind, "CHAIN_KIND_"), Owner: state.Owner, Balance: state.Balance,
+			Chain: read.id, Kind: apiconv.FormatEnum(state.Kind, "CHAIN_KIND_"), Owner: state.Owner, Balance: client.Amount(state.Balance),
 			Height: state.Height, BlockHash: state.BlockHash, StateHash: state.StateHash, CheckpointHeight: state.CheckpointHeight,
-			OutboxMessages: state.OutboxMessages, Subscribers: state.Subscribers,
-			Partition: position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
+			OutboxMessages: state.OutboxMessages,
+			Partition:      position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
+		}
+		for _, subscriber := range state.Subscribers {
+			report.Subscribers = append(report.Subscribers, client.ChainID(subscriber))
 		}
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "chain\t%d (%s)\nowner\t%s\n", report.Chain, report.Kind, report.Owner)
-			fmt.Fprintf(output, "balance\t%d (%s)\n", report.Balance, formatAmount(read.Genesis(), report.Balance))
+			fmt.Fprintf(output, "balance\t%d (%s)\n", report.Balance, formatAmount(read.Genesis(), state.Balance))
 			fmt.Fprintf(output, "height\t%d\nstate hash\t%s\n", report.Height, report.StateHash)
 			fmt.Fprintf(output, "checkpoint height\t%d\noutbox messages\t%d\n", report.CheckpointHeight, report.OutboxMessages)
 			fmt.Fprintf(output, "subscribers\t%v\n", report.Subscribers)

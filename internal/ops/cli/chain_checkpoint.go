@@ -13,12 +13,12 @@ import (
 )
 
 type checkpointReport struct {
-	Chain              uint64 `json:"chain"`
-	Height             uint64 `json:"height"`
-	BatchHeight        uint64 `json:"batch_height"`
-	UnfinishedBlocks   uint64 `json:"unfinished_blocks"`
-	UnfinishedMessages uint64 `json:"unfinished_messages"`
-	SnapshotBytes      uint64 `json:"snapshot_bytes"`
+	Chain              client.ChainID `json:"chain"`
+	Height             uint64         `json:"height"`
+	BatchHeight        uint64         `json:"batch_height"`
+	UnfinishedBlocks   uint64         `json:"unfinished_blocks"`
+	UnfinishedMessages uint64         `json:"unfinished_messages"`
+	SnapshotBytes      uint64         `json:"snapshot_bytes"`
 }
 
 func newChainCheckpointCommand() *cobra.Command {
@@ -44,7 +44,7 @@ func newChainCheckpointCommand() *cobra.Command {
 			return err
 		}
 		report := checkpointReport{
-			uint64(id), checkpoint.Height, checkpoint.BatchHeight, checkpoint.UnfinishedBlocks, checkpoint.UnfinishedMessages, checkpoint.SnapshotBytes,
+			id, checkpoint.Height, checkpoint.BatchHeight, checkpoint.UnfinishedBlocks, checkpoint.UnfinishedMessages, checkpoint.SnapshotBytes,
 		}
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "height\t%d\nunfinished blocks\t%d\nunfinished messages\t%d\nsnapshot bytes\t%d\n",

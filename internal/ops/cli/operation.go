@@ -21,7 +21,7 @@ const operationIDFlag = "id"
 type operationReport struct {
 	ID            protocol.OperationID `json:"id"`
 	Status        client.Status        `json:"status"`
-	Chain         uint64               `json:"chain"`
+	Chain         client.ChainID       `json:"chain"`
 	Height        uint64               `json:"height,omitempty"`
 	BatchHeight   uint64               `json:"batch_height,omitempty"`
 	Repeated      bool                 `json:"repeated"`
@@ -77,7 +77,7 @@ func (c *connection) submitOperation(ctx context.Context, operation *client.Oper
 	c.SignOperation(operation, key.NewSigner())
 	result, err := c.Submit(ctx, operation, options)
 	report := operationReport{
-		ID: operation.ID, Status: result.Status, Chain: uint64(operation.Chain), Height: uint64(result.BlockHeight),
+		ID: operation.ID, Status: result.Status, Chain: operation.Chain, Height: uint64(result.BlockHeight),
 		BatchHeight: uint64(result.BatchHeight), Repeated: result.Repeated, DeclineReason: result.DeclineReason,
 	}
 	switch failure := cairnv1.ConvertError(err); {

@@ -57,7 +57,7 @@ func newPayrollCommand() *cobra.Command {
 		}
 		summary := fmt.Sprintf("%d payments of %s in all", len(legs), formatAmount(network.Genesis(), total))
 		if *isDryRun {
-			return printResult(command, map[string]any{"payments": len(legs), "total": total}, func(output io.Writer) { fmt.Fprintln(output, summary) })
+			return printResult(command, map[string]any{"payments": len(legs), "total": client.Amount(total)}, func(output io.Writer) { fmt.Fprintln(output, summary) })
 		}
 		transfer := client.NewTransfer(client.ChainID(*sender), legs...)
 		printProgress(command, "Sending %s with --id %s.", summary, cmp.Or(command.Flag(operationIDFlag).Value.String(), transfer.ID.String()))

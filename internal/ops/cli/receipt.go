@@ -103,48 +103,52 @@ func verifyReceiptFile(path string, genesis *client.Genesis, trustedEpoch *clien
 }
 
 type paymentReport struct {
-	ID            string      `json:"id"`
-	Status        string      `json:"status"`
-	DeclineReason string      `json:"decline_reason,omitempty"`
-	Sender        uint64      `json:"sender"`
-	Height        uint64      `json:"height"`
-	Time          string      `json:"time"`
-	Legs          []legReport `json:"legs,omitempty"`
+	ID            string         `json:"id"`
+	Status        string         `json:"status"`
+	DeclineReason string         `json:"decline_reason,omitempty"`
+	Sender        client.ChainID `json:"sender"`
+	Height        uint64         `json:"height"`
+	Time          string         `json:"time"`
+	Legs          []legReport    `json:"legs,omitempty"`
 }
 
 type legReport struct {
-	Recipient uint64       `json:"recipient"`
-	Amount    uint64       `json:"amount"`
-	Via       *uint64      `json:"via,omitempty"`
-	Reference []byte       `json:"reference,omitempty"`
-	Status    string       `json:"status"`
-	Steps     []stepReport `json:"steps,omitempty"`
+	Recipient client.ChainID  `json:"recipient"`
+	Amount    client.Amount   `json:"amount"`
+	Via       *client.ChainID `json:"via,omitempty"`
+	Reference []byte          `json:"reference,omitempty"`
+	Status    string          `json:"status"`
+	Steps     []stepReport    `json:"steps,omitempty"`
 }
 
 type stepReport struct {
-	Kind   string `json:"kind"`
-	Chain  uint64 `json:"chain"`
-	Height uint64 `json:"height"`
-	Time   string `json:"time"`
+	Kind   string         `json:"kind"`
+	Chain  client.ChainID `json:"chain"`
+	Height uint64         `json:"height"`
+	Time   string         `json:"time"`
 }
 
 func printPayment(command *cobra.Command, genesis *client.Genesis, payment *cairnv1.Payment) error {
 	report := paymentReport{
 		ID: payment.Id, Status: apiconv.FormatEnum(payment.Status, "STATUS_"), DeclineReason: payment.DeclineReason,
-		Sender: payment.Sender, Height: payment.BlockHeight, Time: formatTimestamp(payment.TimestampMs),
+		Sender: client.ChainID(payment.Sender), Height: payment.BlockHeight, Time: formatTimestamp(payment.TimestampMs),
 	}
 	for _, leg := range payment.Legs {
 		var steps []stepReport
 		for _, step := range leg.Steps {
-			steps = append(steps, stepReport{apiconv.FormatEnum(step.Kind, "ENTRY_KIND_"), step.Chain, step.BlockHeight, formatTimestamp(step.TimestampMs)})
+			steps = append(steps, stepReport{
+				apiconv.FormatEnum(step.Kind, "ENTRY_KIND_"), client.ChainID(step.Chain), step.BlockHeight, formatTimestamp(step.TimestampMs),
+			})
 		}
-		report.Legs = append(report.Legs, legReport{leg.Recipient, leg.Amount, leg.Via, leg.Reference, apiconv.FormatEnum(leg.Status, "STATUS_"), steps})
+		report.Legs = append(report.Legs, legReport{
+			client.ChainID(leg.Recipient), client.Amount(leg.Amount), (*client.ChainID)(leg.Via), leg.Reference, apiconv.FormatEnum(leg.Status, "STATUS_"), steps,
+		})
 	}
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "id\t%s\nstatus\t%s\n", report.ID, strings.TrimSuffix(report.Status+": "+report.DeclineReason, ": "))
 		fmt.Fprintf(output, "executed\t%s on chain %d at height %d\n", report.Time, report.Sender, report.Height)
 		for index, leg := range report.Legs {
-			fmt.Fprintf(output, "leg %d\t%s to chain %d, reference %q: %s\n", index, formatAmount(genesis, leg.Amount), leg.Recipient, leg.Reference, leg.Status)
+			fmt.Fprintf(output, "leg %d\t%s to chain %d, reference %q: %s\n", index, formatAmount(genesis, uint64(leg.Amount)), leg.Recipient, leg.Reference, leg.Status)
 			for _, step := range leg.Steps {
 				fmt.Fprintf(output, "  %s\t%s on chain %d at height %d\n", step.Kind, step.Time, step.Chain, step.Height)
 			}

@@ -22,11 +22,11 @@ import (
 var statementHeader = []string{"time", "height", "kind", "counterparty", "via", "debit", "credit", "balance", "id", "leg", "reference"}
 
 type statementReport struct {
-	Chain          uint64 `json:"chain"`
-	End            string `json:"end"`
-	RowCount       int    `json:"rows"`
-	OpeningBalance uint64 `json:"opening_balance"`
-	ClosingBalance uint64 `json:"closing_balance"`
+	Chain          client.ChainID `json:"chain"`
+	End            string         `json:"end"`
+	RowCount       int            `json:"rows"`
+	OpeningBalance client.Amount  `json:"opening_balance"`
+	ClosingBalance client.Amount  `json:"closing_balance"`
 }
 
 func newStatementCommand() *cobra.Command {
@@ -65,13 +65,13 @@ func newStatementCommand() *cobra.Command {
 		}
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "rows\t%d\nopening balance\t%s\nclosing balance\t%s at %s\n", report.RowCount,
-				formatAmount(network.Genesis(), report.OpeningBalance), formatAmount(network.Genesis(), report.ClosingBalance), report.End)
+				formatAmount(network.Genesis(), uint64(report.OpeningBalance)), formatAmount(network.Genesis(), uint64(report.ClosingBalance)), report.End)
 		})
 	})
 }
 
 func writeStatement(ctx context.Context, network *connection, id client.ChainID, from, to time.Time, output io.Writer) (*statementReport, error) {
-	report, writer := &statementReport{Chain: uint64(id)}, csv.NewWriter(output)
+	report, writer := &statementReport{Chain: id}, csv.NewWriter(output)
 	if err := writer.Write(statementHeader); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func writeStatement(ctx context.Context, network *connection, id client.ChainID,
 			if err := writer.Write(formatStatementRow(row, network.Genesis().Scale)); err != nil {
 				return err
 			}
-			report.RowCount, report.ClosingBalance = report.RowCount+1, row.Balance
+			report.RowCount, report.ClosingBalance = report.RowCount+1, client.Amount(row.Balance)
 		}
 		return nil
 	})
@@ -90,7 +90,7 @@ func writeStatement(ctx context.Context, network *connection, id client.ChainID,
 	if err != nil {
 		return nil, err
 	}
-	report.End, report.OpeningBalance = formatTimestamp(period.GetToMs()), period.GetOpeningBalance()
+	report.End, report.OpeningBalance = formatTimestamp(period.GetToMs()), client.Amount(period.GetOpeningBalance())
 	if report.RowCount == 0 {
 		report.ClosingBalance = report.OpeningBalance
 	}

@@ -36,8 +36,8 @@ const (
 
 // ChannelReport explains the backlog from one chain to one recipient.
 type ChannelReport struct {
-	Recipient uint64 `json:"recipient"`
-	Messages  uint64 `json:"messages"`
+	Recipient protocol.ChainID `json:"recipient"`
+	Messages  uint64           `json:"messages"`
 	// Consumed counts the Messages that have arrived and lack only their ack.
 	Consumed uint64 `json:"consumed"`
 	// OldestID is the operation that sent the oldest of them.
@@ -51,8 +51,8 @@ type ChannelReport struct {
 
 // DeliveryReport explains the outbox of one chain.
 type DeliveryReport struct {
-	Chain    uint64 `json:"chain"`
-	Messages int    `json:"messages"`
+	Chain    protocol.ChainID `json:"chain"`
+	Messages int              `json:"messages"`
 	// Truncated reports that the outbox has more than Messages entries.
 	Truncated bool `json:"truncated"`
 	// Channels is sorted by age, oldest first.
@@ -77,7 +77,7 @@ func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, se
 }
 
 func summarizeOutbox(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
-	report := &DeliveryReport{Chain: uint64(sender), Truncated: true, Channels: []*ChannelReport{}}
+	report := &DeliveryReport{Chain: sender, Truncated: true, Channels: []*ChannelReport{}}
 	for last := (*cairnv1.Message)(nil); report.Truncated && report.Messages < maxExplainedMessages; {
 		page, err := network.ListOutbox(ctx, sender, last, client.ReadOptions{})
 		if err != nil {
@@ -86,7 +86,7 @@ func summarizeOutbox(ctx context.Context, network *client.Client, sender protoco
 		for _, entry := range page.Entries {
 			if message := entry.Message; last == nil || message.Recipient != last.Recipient {
 				report.Channels = append(report.Channels, &ChannelReport{
-					Recipient: message.Recipient, OldestID: message.OperationId,
+					Recipient: protocol.ChainID(message.Recipient), OldestID: message.OperationId,
 					OldestAgeMs: time.Now().UnixMilli() - entry.TimestampMs, firstSequence: message.Sequence,
 				})
 			}
@@ -104,7 +104,7 @@ func countConsumed(ctx context.Context, network *client.Client, report *Delivery
 	defer cancel()
 	groups := map[protocol.PartitionID][]*ChannelReport{}
 	for _, channel := range report.Channels {
-		partition := network.Network().PartitionOf(protocol.ChainID(channel.Recipient))
+		partition := network.Network().PartitionOf(channel.Recipient)
 		groups[partition] = append(groups[partition], channel)
 	}
 	var lookups sync.WaitGroup
@@ -114,7 +114,7 @@ func countConsumed(ctx context.Context, network *client.Client, report *Delivery
 			lookups.Go(func() {
 				queries := make([]*cairnv1.ChannelQuery, len(channels))
 				for index, channel := range channels {
-					queries[index] = &cairnv1.ChannelQuery{Chain: channel.Recipient, Sender: &report.Chain}
+					queries[index] = &cairnv1.ChannelQuery{Chain: uint64(channel.Recipient), Sender: new(uint64(report.Chain))}
 				}
 				response, _ := network.GetChannels(ctx, partition, queries, client.ReadOptions{})
 				for index, channel := range channels[:min(len(channels), len(response.GetStates()))] {
@@ -128,7 +128,7 @@ func countConsumed(ctx context.Context, network *client.Client, report *Delivery
 }
 
 func (s *Survey) explainChannel(network *protocol.Network, sender protocol.ChainID, channel *ChannelReport) (Cause, string) {
-	source, destination, prefix := sender, protocol.ChainID(channel.Recipient), ""
+	source, destination, prefix := sender, channel.Recipient, ""
 	if channel.Consumed == channel.Messages {
 		source, destination, prefix = destination, source, "delivered, and only the ack is missing: "
 	}

@@ -160,9 +160,5 @@ func (s *Server) explainOldestMessage(ctx context.Context, network *client.Clien
 	if err != nil || len(report.Channels) == 0 {
 		return nil, err
 	}
-	return struct {
-		*netstatus.ChannelReport
-		// A JavaScript number cannot hold every chain ID.
-		Recipient uint64 `json:"recipient,string"`
-	}{report.Channels[0], report.Channels[0].Recipient}, nil
+	return report.Channels[0], nil
 }
