@@ -36,7 +36,7 @@ linters:
     depguard:
       rules:
         utilities:
-          files: ["**/internal/{async,lab/cputime,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
+          files: ["**/internal/{async,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
           deny:
             - &other-packages
               pkg: github.com/corvane-pay/cairn
@@ -182,6 +182,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/node/eventloop$
             - github.com/corvane-pay/cairn/internal/lab/fault$
             - github.com/corvane-pay/cairn/internal/ledger/genesis$
+            - github.com/corvane-pay/cairn/internal/node/clock$
             - github.com/corvane-pay/cairn/internal/node/hugepage$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/ops/netclient$
@@ -244,7 +245,7 @@ linters:
           files:
             - "**/internal/**/*.go"
             - "!$test"
-            - "!**/internal/{async,lab/cputime,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
+            - "!**/internal/{async,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
             - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{lab/fault,lab/loadhistory,node/admin,node/config,node/trace,ops/netdir,ops/table}/*.go"

@@ -34,6 +34,11 @@ func (n *node) GetStatus() admin.Status {
 		}
 	}
 	status.Ready = len(status.Reasons) == 0
+	for _, kind := range []warningKind{warningDuplicateKey, warningOutdatedPeers} {
+		if cause := n.warnings.getWarning(kind); cause != nil && !status.Ready {
+			status.Reasons = slices.Insert(status.Reasons, 0, cause.Error())
+		}
+	}
 	return status
 }
 

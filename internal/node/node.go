@@ -21,6 +21,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/node/admin"
+	"github.com/corvane-pay/cairn/internal/node/clock"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/node/trace"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -42,6 +43,7 @@ type node struct {
 	config       config.Node
 	tuning       Tuning
 	logger       *slog.Logger
+	clock        *clock.Clock
 	privateKey   netdir.PrivateKey
 	signer       protocol.Signer
 	genesis      *protocol.Genesis
@@ -75,6 +77,8 @@ type node struct {
 // checksum error in its store it restarts its services, which rebuilds the store.
 func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) error {
 	var storageFailure error
+	// The clock outlasts a repair, which must not make the node accept a step of the wall clock.
+	var processClock *clock.Clock
 	for repairCount := 0; ; repairCount++ {
 		n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{}), repairCount: repairCount}
 		if err := n.loadFiles(); err != nil {
@@ -82,7 +86,9 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 		}
 		if repairCount == 0 {
 			n.tuning.Runtime.configureGoRuntime()
+			processClock = clock.New(n.faults.Settings().WallClockOffset)
 		}
+		n.clock = processClock
 		n.warnings.setWarning(warningStorage, storageFailure)
 		if err := n.runServices(ctx); !errors.Is(err, errRepairNeeded) {
 			return err
@@ -148,6 +154,7 @@ func (n *node) startServices(ctx context.Context) error {
 		return err
 	}
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
+	n.tasks.Go(func() error { return n.watchClock(ctx) })
 	return nil
 }
 

@@ -77,7 +77,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	}
 	set.transport, err = peer.NewTransport(peer.Config{
 		PrivateKey: n.privateKey, Partitions: n.partitionIDs, Address: n.findOwnEntry().PeerAddress,
-		Verifier: n.verifier, Receiver: set, Faults: n.faults, Logger: n.logger, Options: n.tuning.Peer,
+		Verifier: n.verifier, Now: n.clock.Now, Receiver: set, Faults: n.faults, Logger: n.logger, Options: n.tuning.Peer,
 	})
 	if err != nil {
 		return nil, err
@@ -103,7 +103,7 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 	if err != nil {
 		return err
 	}
-	loop := eventloop.NewRunner(set.limiter)
+	loop := eventloop.NewRunner(set.limiter, n.clock.Now)
 	n.addStopper(loop.Stop)
 	opened, err := replica.New(replica.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Partition: partition, Signer: n.signer,

@@ -19,6 +19,9 @@ const (
 	warningStorage warningKind = iota
 	warningResources
 	warningDuplicateKey
+	warningOutdatedPeers
+	warningClockStep
+	warningCertifiedTime
 	warningNodesFile
 	warningHistoryIndex
 	warningTrace
@@ -26,7 +29,7 @@ const (
 	warningKindCount
 )
 
-var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "nodes_file", "history_index", "trace", "unhosted_data"}
+var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "history_index", "trace", "unhosted_data"}
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
 type warningSet struct {
@@ -73,11 +76,18 @@ func (n *node) updateWarnings() {
 		n.warnings.setWarning(warningStorage, fmt.Errorf("every chain is stopped until restart: %w", err))
 	}
 	n.warnings.setWarning(warningResources, checkResources(set.directory, &n.tuning.Runtime))
-	var duplicateErr error
-	if names := set.transport.Status().DuplicateKeys; len(names) > 0 {
-		duplicateErr = fmt.Errorf("duplicate key: two live processes use the key of %s", strings.Join(names, ", "))
+	peers := set.transport.Status()
+	n.warnings.setWarning(warningDuplicateKey, newPeerError("duplicate key: two live processes use the key of", peers.DuplicateKeys))
+	n.warnings.setWarning(warningOutdatedPeers, newPeerError(
+		"version mix: this node cannot exchange messages with an earlier release; upgrade and restart", peers.OutdatedPeers))
+}
+
+// newPeerError returns message followed by names, or nil if there are none.
+func newPeerError(message string, names []string) error {
+	if len(names) == 0 {
+		return nil
 	}
-	n.warnings.setWarning(warningDuplicateKey, duplicateErr)
+	return fmt.Errorf("%s %s", message, strings.Join(names, ", "))
 }
 
 // checkResources returns an error while the node must not admit operations.

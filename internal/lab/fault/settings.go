@@ -27,6 +27,8 @@ type Settings struct {
 	HoldDelivery bool `json:"hold_delivery,omitempty"`
 	// CorruptSnapshots alters the snapshot data that the node serves.
 	CorruptSnapshots Rule `json:"corrupt_snapshots,omitzero"`
+	// WallClockOffset is added to each reading of the wall clock.
+	WallClockOffset time.Duration `json:"wall_clock_offset_ns,omitempty"`
 	// CutPeers lists the peers with which the node exchanges no messages.
 	CutPeers []protocol.PublicKey `json:"cut_peers,omitempty"`
 }

@@ -36,7 +36,7 @@ func testLoopContract(t *testing.T, loop Loop, advanceTime func(time.Duration), 
 
 func TestRunnerKeepsTheLoopContract(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		runner := NewRunner(NewLimiter(2))
+		runner := NewRunner(NewLimiter(2), time.Now)
 		testLoopContract(t, runner, time.Sleep, runner.Stop)
 	})
 }
@@ -82,7 +82,7 @@ func TestLimiterDelaysOnlyRunnersThatAreNotUrgent(t *testing.T) {
 		limiter, release := NewLimiter(slotCount), make(chan struct{})
 		var startedCount atomic.Int64
 		startWork := func(isUrgent bool) int {
-			runner := NewRunner(limiter)
+			runner := NewRunner(limiter, time.Now)
 			t.Cleanup(runner.Stop)
 			runner.SetUrgent(isUrgent)
 			go runner.RunParallel(1, func(int) { startedCount.Add(1); <-release })
@@ -100,7 +100,7 @@ func TestLimiterDelaysOnlyRunnersThatAreNotUrgent(t *testing.T) {
 
 func TestOffloadedWorkCanRunInParallelAfterStop(t *testing.T) {
 	limiter := NewLimiter(4)
-	runner := NewRunner(limiter)
+	runner := NewRunner(limiter, time.Now)
 	runner.Stop()
 	var callCount atomic.Int64
 	runner.RunParallel(8, func(int) { callCount.Add(1) })

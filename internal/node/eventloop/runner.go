@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// Runner is the production Loop: one goroutine and the system clock.
+// Runner is the production Loop: one goroutine and the node's clock.
 type Runner struct {
+	now     func() time.Time
 	mutex   sync.Mutex
 	queue   []func()
 	wakeup  chan struct{}
@@ -24,8 +25,8 @@ type Runner struct {
 }
 
 // NewRunner starts a loop. The caller must call Stop.
-func NewRunner(limiter Limiter) *Runner {
-	r := &Runner{limiter: limiter, wakeup: make(chan struct{}, 1), idleHelpers: make(chan func())}
+func NewRunner(limiter Limiter, now func() time.Time) *Runner {
+	r := &Runner{now: now, limiter: limiter, wakeup: make(chan struct{}, 1), idleHelpers: make(chan func())}
 	r.active.Go(r.runTasks)
 	return r
 }
@@ -49,7 +50,7 @@ func (r *Runner) BusyTime() time.Duration { return time.Duration(r.busyNanosecon
 func (r *Runner) SetUrgent(isUrgent bool) { r.isUrgent.Store(isUrgent) }
 
 // Now implements Loop.
-func (*Runner) Now() time.Time { return time.Now() }
+func (r *Runner) Now() time.Time { return r.now() }
 
 // Post implements Loop.
 func (r *Runner) Post(task func()) {

@@ -9,11 +9,13 @@ import (
 )
 
 // MaxMessageBytes bounds a payload.
-const MaxMessageBytes = 64 << 20
+const MaxMessageBytes = 32 << 20
 
 const (
 	maxHelloBytes   = 4 << 10
 	maxAddressBytes = 300
+	// maxUnbudgetedBytes is the largest payload that needs no part of a receiveBudget.
+	maxUnbudgetedBytes = 16 << 10
 	// maxAddressHints bounds the nodes in one answer to an address request.
 	maxAddressHints = 1 << 14
 	// maxPendingHandshakes bounds the inbound connections that are not yet authenticated.
@@ -30,8 +32,14 @@ const (
 	minRedialDelay      = 5 * time.Millisecond
 	failureLogInterval  = 30 * time.Second
 	maintenanceInterval = 500 * time.Millisecond
-	// duplicateRetention is how long Status reports a duplicate key after its last detection.
-	duplicateRetention = 10 * time.Minute
+	// refusalRetention is how long Status reports a refused peer after its last attempt.
+	refusalRetention = 10 * time.Second
+	// probeTimeout is how long a process has to answer a ping before another with its key replaces it.
+	probeTimeout = 2 * time.Second
+	// payloadStallTimeout closes a connection that stays silent within a frame.
+	payloadStallTimeout = 5 * time.Second
+	// addressRefreshInterval is the period of address requests while a known address fails.
+	addressRefreshInterval = 2 * time.Second
 )
 
 // Options holds the tunable limits of a Transport.
@@ -85,6 +93,8 @@ type Config struct {
 	// Verifier supplies the network, and the members that may connect although
 	// SetNodes does not list them.
 	Verifier *protocol.Verifier
+	// Now is the clock that the node reports to its peers.
+	Now      func() time.Time
 	Receiver Receiver
 	Faults   *fault.Injector
 	Logger   *slog.Logger

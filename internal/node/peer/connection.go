@@ -2,6 +2,7 @@ package peer
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"net"
@@ -24,31 +25,34 @@ type connection struct {
 
 	wakeup        chan struct{}
 	controlFrames chan frame
-	closed        chan struct{}
-	close         func()
+	// ctx ends when the connection closes.
+	ctx   context.Context
+	close func()
 	// isActive is set by each read and write, and cleared by maintenance.
 	isActive atomic.Bool
 	// pendingAddressRequests counts the unanswered requests. Unsolicited addresses are refused.
 	pendingAddressRequests atomic.Int64
+	// pendingPings maps the ID of each unanswered ping to a chan time.Time.
+	pendingPings sync.Map
+	// payloadWaitTicks counts, from 1, the maintenance intervals of the current read of a budgeted payload.
+	payloadWaitTicks atomic.Int64
 
-	// The peer's process started before establishedAt, and ran after aliveAfter.
 	// Transport.mutex guards these fields.
-	establishedAt time.Time
-	aliveAfter    time.Time
-	lastActiveAt  time.Time
+	lastActiveAt time.Time
 	// paddingBytes is the size of the latest padding.
 	paddingBytes int
 }
 
 func newConnection(socket net.Conn) *connection {
+	ctx, cancel := context.WithCancel(context.Background())
 	c := &connection{
 		socket:        &batchingSocket{Conn: socket},
 		wakeup:        make(chan struct{}, 1),
 		controlFrames: make(chan frame, maxPendingControlFrames),
-		closed:        make(chan struct{}),
+		ctx:           ctx,
 	}
 	c.close = sync.OnceFunc(func() {
-		close(c.closed)
+		cancel()
 		_ = socket.Close() // Messages are best effort, so unsent data may be lost.
 	})
 	return c
@@ -79,7 +83,7 @@ func (c *connection) runWriter(source *link) {
 	var frames []frame
 	for {
 		select {
-		case <-c.closed:
+		case <-c.ctx.Done():
 			return
 		case control := <-c.controlFrames:
 			frames = append(frames[:0], control)

@@ -29,7 +29,7 @@ func newTLSConfig(privateKey ed25519.PrivateKey, isAuthorized func(protocol.Publ
 	return &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{wireProtocol},
+		NextProtos:                  []string{wireProtocol, outdatedWireProtocol},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true,
 		SessionTicketsDisabled:      true,
@@ -46,7 +46,7 @@ func newTLSConfig(privateKey ed25519.PrivateKey, isAuthorized func(protocol.Publ
 
 func extractPeerKey(state tls.ConnectionState) (protocol.PublicKey, error) {
 	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	if !isEd25519 || state.NegotiatedProtocol != wireProtocol {
+	if !isEd25519 || state.NegotiatedProtocol == "" {
 		return protocol.PublicKey{}, fmt.Errorf("expected an Ed25519 certificate and protocol %s", wireProtocol)
 	}
 	return protocol.PublicKey(key), nil
@@ -65,9 +65,15 @@ func (t *Transport) performHandshake(socket net.Conn, dialed *link) (*connection
 	} else {
 		c.stream, own.bulk = tls.Client(c.socket, t.tlsConfig), dialed.bulk
 	}
-	err := errors.Join(setAckTimeout(socket, t.options.AckTimeout), c.exchangeHello(&own))
+	err := errors.Join(setAckTimeout(socket, t.options.AckTimeout), t.negotiateWireProtocol(c))
+	if err == nil {
+		err = c.exchangeHello(&own)
+	}
 	if err == nil && dialed != nil {
 		err = checkDialedPeer(&c.peer.endpoint, &dialed.remote.endpoint)
+	}
+	if err == nil {
+		err = t.exchangeAdmission(c)
 	}
 	if !cancelClose() {
 		err = ctx.Err()
@@ -76,9 +82,27 @@ func (t *Transport) performHandshake(socket net.Conn, dialed *link) (*connection
 		c.close()
 		return nil, fmt.Errorf("handshake with %s: %w", socket.RemoteAddr(), err)
 	}
-	c.establishedAt = time.Now()
-	c.lastActiveAt = c.establishedAt
+	c.lastActiveAt = time.Now()
 	return c, nil
+}
+
+func (t *Transport) negotiateWireProtocol(c *connection) error {
+	if err := c.stream.Handshake(); err != nil {
+		return err
+	}
+	state := c.stream.ConnectionState()
+	key, err := extractPeerKey(state)
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state.NegotiatedProtocol != wireProtocol {
+		t.outdated[key] = time.Now()
+		return fmt.Errorf("peer %s speaks %s, expected %s", t.describePeer(key), state.NegotiatedProtocol, wireProtocol)
+	}
+	delete(t.outdated, key)
+	return nil
 }
 
 func (c *connection) exchangeHello(own *hello) error {

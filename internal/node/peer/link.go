@@ -20,6 +20,8 @@ const probeAttempts = 4
 type remote struct {
 	endpoint
 	control, bulk link
+	// isFailing reports that a dial has failed since the last connection was established.
+	isFailing atomic.Bool
 }
 
 func newRemote(transport *Transport, address endpoint) *remote {
@@ -116,7 +118,14 @@ func (l *link) attachConnection(attached *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.connection, l.remainingProbes = attached, 0
+	l.remote.isFailing.Store(false)
 	attached.wakeWriter()
+}
+
+func (l *link) isConnected() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.connection != nil
 }
 
 func (l *link) updateRoundTrip(c *connection) {
@@ -208,12 +217,14 @@ func (l *link) handleDialFailure(cause error) {
 		t.counters[lane].dropped.Add(uint64(len(queue.frames)))
 	}
 	clear(l.lanes[:])
+	l.remote.isFailing.Store(true)
 	if isRefused {
 		l.remainingProbes = 0
 	}
 	l.mutex.Unlock()
 
 	t.dialFailures.Add(1)
+	t.hasFailedRoute.Store(true)
 	l.failureLog.Do(func() { t.logger.Warn("cannot connect to peer", "peer", t.describePeer(l.remote.key), "error", cause) })
 	for _, partition := range l.remote.partitions {
 		if isRefused && t.findRemote(route{l.remote.key, partition}) == l.remote {

@@ -11,8 +11,15 @@ const (
 
 var pooledPayloads = sync.Pool{New: func() any { return new([maxPooledPayloadBytes]byte) }}
 
+func computePayloadCapacity(kind frameKind, size uint32) uint32 {
+	if kind != frameKind(LaneSnapshots) && kind != frameKind(LaneBatches) || size < minPooledPayloadBytes {
+		return size
+	}
+	return max(size, maxPooledPayloadBytes)
+}
+
 func allocatePayload(kind frameKind, size uint32) []byte {
-	if kind != frameKind(LaneSnapshots) && kind != frameKind(LaneBatches) || size < minPooledPayloadBytes || size > maxPooledPayloadBytes {
+	if computePayloadCapacity(kind, size) != maxPooledPayloadBytes {
 		return make([]byte, size)
 	}
 	return pooledPayloads.Get().(*[maxPooledPayloadBytes]byte)[:size]

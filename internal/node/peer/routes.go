@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 
@@ -32,7 +33,7 @@ func (r routeTable) findEqualRemote(address *endpoint) *remote {
 
 // addressBook holds the three sources of addresses, in order of precedence. A
 // wrong address only costs time, because TLS checks the key. A learned one is
-// forgotten when a dial to it fails.
+// forgotten when a dial to it fails, and a configured one then yields to a hint.
 type addressBook struct {
 	// announced holds what peers said about themselves, where that differs from configured.
 	announced  routeTable
@@ -42,12 +43,11 @@ type addressBook struct {
 }
 
 func (b *addressBook) lookUpRemote(destination route) *remote {
-	for _, table := range [...]routeTable{b.announced, b.configured, b.hinted} {
-		if found := table[destination]; found != nil {
-			return found
-		}
+	configured, hinted := b.configured[destination], b.hinted[destination]
+	if configured != nil && configured.isFailing.Load() {
+		return cmp.Or(b.announced[destination], hinted, configured)
 	}
-	return nil
+	return cmp.Or(b.announced[destination], configured, hinted)
 }
 
 // peerSet is an immutable snapshot of the keys that may connect.
@@ -219,7 +219,8 @@ func (t *Transport) addAddressHints(encoded []byte) error {
 	defer t.mutex.Unlock()
 	for _, address := range *addresses {
 		lacksRoute := slices.ContainsFunc(address.partitions, func(partition protocol.PartitionID) bool {
-			return t.addresses.lookUpRemote(route{address.key, partition}) == nil
+			current := t.addresses.lookUpRemote(route{address.key, partition})
+			return current == nil || current.isFailing.Load() && current.address != address.address && !current.control.isConnected()
 		})
 		if lacksRoute && address.address != "" && t.isAuthorized(address.key) {
 			t.addresses.hinted.addRemote(newRemote(t, address))

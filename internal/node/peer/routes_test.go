@@ -43,3 +43,16 @@ func TestUnreachableAnnouncedAddressFallsBackToTheConfiguredOne(t *testing.T) {
 		return len(translated.messages) > 0
 	})
 }
+
+func TestStaleConfiguredAddressIsReplacedByWhatPeersKnow(t *testing.T) {
+	informed, original := startPair(t)
+	original.Close()
+	moved := startNode(t, "test", 'b', 0)
+	moved.SetNodes([]Node{informed.entry})
+	sendUntilReceived(t, moved, informed)
+
+	restarted := startNode(t, "test", 'c', 0)
+	restarted.SetNodes([]Node{informed.entry, original.entry})
+	sendUntilReceived(t, restarted, informed)
+	sendUntilReceived(t, restarted, moved)
+}

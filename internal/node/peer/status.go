@@ -1,10 +1,11 @@
 package peer
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // Status is a snapshot of a Transport.
@@ -16,6 +17,8 @@ type Status struct {
 	Lanes             [LaneCount]LaneStatus
 	// DuplicateKeys names the peers that recently had two live processes for one partition.
 	DuplicateKeys []string
+	// OutdatedPeers names the peers that recently offered only an earlier wire format.
+	OutdatedPeers []string
 }
 
 // LaneStatus counts the messages and payload bytes that one lane exchanged with other nodes.
@@ -54,48 +57,17 @@ func (t *Transport) Status() Status {
 	for _, connections := range t.connections {
 		status.Connections += len(connections)
 	}
-	for key, detectedAt := range t.duplicates {
-		if time.Since(detectedAt) < duplicateRetention {
-			status.DuplicateKeys = append(status.DuplicateKeys, t.describePeer(key))
-		}
-	}
-	slices.Sort(status.DuplicateKeys)
+	status.DuplicateKeys, status.OutdatedPeers = t.listRecentPeers(t.duplicates), t.listRecentPeers(t.outdated)
 	return status
 }
 
-// listConflictingConnections returns the connections to other processes that have
-// the key of c's peer and one of its partitions. The caller holds t.mutex.
-func (t *Transport) listConflictingConnections(c *connection) (conflicting []*connection) {
-	for other := range t.connections[c.peer.key] {
-		if other.peer.incarnation != c.peer.incarnation && other.peer.sharesPartition(&c.peer.endpoint) {
-			conflicting = append(conflicting, other)
+// listRecentPeers returns the names of the peers whose last refusal is recent. The caller holds t.mutex.
+func (t *Transport) listRecentPeers(refusalTimes map[protocol.PublicKey]time.Time) (names []string) {
+	for key, refusalTime := range refusalTimes {
+		if time.Since(refusalTime) < refusalRetention {
+			names = append(names, t.describePeer(key))
 		}
 	}
-	return conflicting
-}
-
-// pingIfConflicting tests whether c's peer is alive. After an ordinary restart,
-// the ping only makes the stale connection fail. The caller holds t.mutex.
-func (t *Transport) pingIfConflicting(c *connection) {
-	if len(t.listConflictingConnections(c)) > 0 {
-		c.sendControlFrame(kindPing, binary.BigEndian.AppendUint64(nil, uint64(time.Since(c.establishedAt))))
-	}
-}
-
-// handlePong reports a duplicate key only if each of two processes has answered
-// a ping that was sent after the other had connected, which no restart can cause.
-func (t *Transport) handlePong(c *connection, payload []byte) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	c.aliveAfter = c.establishedAt.Add(time.Duration(binary.BigEndian.Uint64(payload)))
-	for _, other := range t.listConflictingConnections(c) {
-		if !c.aliveAfter.After(other.establishedAt) || !other.aliveAfter.After(c.establishedAt) {
-			continue
-		}
-		if time.Since(t.duplicates[c.peer.key]) > failureLogInterval {
-			t.logger.Error("duplicate key: two live processes use the key of one validator", "peer", t.describePeer(c.peer.key),
-				"first", other.socket.RemoteAddr(), "second", c.socket.RemoteAddr())
-		}
-		t.duplicates[c.peer.key] = time.Now()
-	}
+	slices.Sort(names)
+	return names
 }

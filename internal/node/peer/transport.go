@@ -23,6 +23,7 @@ import (
 type Transport struct {
 	self      hello
 	verifier  *protocol.Verifier
+	now       func() time.Time
 	receiver  Receiver
 	faults    *fault.Injector
 	logger    *slog.Logger
@@ -31,12 +32,17 @@ type Transport struct {
 	peers     atomic.Pointer[peerSet]
 	// lacksRoute records that a message had no route since the last maintenance.
 	lacksRoute atomic.Bool
+	// hasFailedRoute records that a dial has failed since addressRequestTime, which only maintenance uses.
+	hasFailedRoute     atomic.Bool
+	addressRequestTime time.Time
 
 	// mutex is taken before a link's.
-	mutex       sync.RWMutex
-	addresses   addressBook
-	connections map[protocol.PublicKey]map[*connection]*link
-	duplicates  map[protocol.PublicKey]time.Time
+	mutex          sync.RWMutex
+	addresses      addressBook
+	connections    map[protocol.PublicKey]map[*connection]*link
+	receiveBudgets map[protocol.PublicKey]receiveBudget
+	// duplicates and outdated hold the time of the last refusal of each key.
+	duplicates, outdated map[protocol.PublicKey]time.Time
 
 	counters          [LaneCount]laneCounters
 	dialFailures      atomic.Uint64
@@ -60,9 +66,12 @@ func NewTransport(config Config) (*Transport, error) {
 			network:  config.Verifier.Network().ID, incarnation: rand.Uint64(),
 		},
 		verifier: config.Verifier, receiver: config.Receiver, faults: config.Faults, logger: config.Logger, options: config.Options,
-		addresses:   addressBook{announced: routeTable{}, hinted: routeTable{}},
-		connections: map[protocol.PublicKey]map[*connection]*link{},
-		duplicates:  map[protocol.PublicKey]time.Time{},
+		addresses:      addressBook{announced: routeTable{}, hinted: routeTable{}},
+		connections:    map[protocol.PublicKey]map[*connection]*link{},
+		duplicates:     map[protocol.PublicKey]time.Time{},
+		outdated:       map[protocol.PublicKey]time.Time{},
+		receiveBudgets: map[protocol.PublicKey]receiveBudget{},
+		now:            config.Now,
 	}
 	var err error
 	if t.tlsConfig, err = newTLSConfig(privateKey, t.isAuthorized); err != nil {
@@ -177,7 +186,13 @@ func (t *Transport) addConnection(c *connection, owner *link) error {
 		c.close()
 		return fmt.Errorf("peer %s already has %d connections", t.describePeer(key), limit)
 	}
-	if !t.startTask(func() { t.serveConnection(c, owner) }) {
+	// Two processes can finish their handshakes at the same time.
+	if len(t.listConflictingConnections(c)) > 0 {
+		c.close()
+		return fmt.Errorf("peer %s: %w", t.describePeer(key), errDuplicateKey)
+	}
+	budget := t.getReceiveBudget(key)
+	if !t.startTask(func() { t.serveConnection(c, owner, budget) }) {
 		c.close()
 		return net.ErrClosed
 	}
@@ -187,16 +202,13 @@ func (t *Transport) addConnection(c *connection, owner *link) error {
 	t.connections[key][c] = owner
 	owner.updateRoundTrip(c)
 	owner.attachConnection(c)
-	for other := range t.connections[key] {
-		t.pingIfConflicting(other)
-	}
 	return nil
 }
 
-func (t *Transport) serveConnection(c *connection, owner *link) {
+func (t *Transport) serveConnection(c *connection, owner *link, budget receiveBudget) {
 	defer context.AfterFunc(t.ctx, c.close)()
 	t.startTask(func() { c.runWriter(owner) })
-	err := t.readFrames(c)
+	err := t.receiveFrames(c, budget)
 	c.close()
 	t.logger.Debug("peer connection closed", "peer", t.describePeer(c.peer.key), "cause", err)
 
@@ -206,30 +218,12 @@ func (t *Transport) serveConnection(c *connection, owner *link) {
 	owner.detachConnection(c)
 }
 
-func (t *Transport) readFrames(c *connection) error {
-	for {
-		received, err := readFrame(c.stream, MaxMessageBytes)
-		if err != nil {
-			return err
-		}
-		c.isActive.Store(true)
-		if received.kind >= LaneCount {
-			if err := t.handleControlFrame(c, received); err != nil {
-				return err
-			}
-		} else if t.self.hostsPartition(received.partition) && !t.faults.IsPeerCut(c.peer.key) {
-			t.counters[received.kind].received.add(1, len(received.payload))
-			t.receiver.HandleMessage(c.peer.key, received.partition, Lane(received.kind), received.payload)
-		}
-	}
-}
-
 func (t *Transport) handleControlFrame(c *connection, received frame) error {
 	switch {
 	case received.kind == kindPing && len(received.payload) == pingBytes:
-		c.sendControlFrame(kindPong, received.payload)
-	case received.kind == kindPong && len(received.payload) == pingBytes:
-		t.handlePong(c, received.payload)
+		c.answerPing(received.payload, t.now())
+	case received.kind == kindPong && len(received.payload) == pongBytes:
+		c.handlePong(received.payload)
 	case received.kind == kindAddressRequest:
 		c.sendControlFrame(kindAddresses, t.encodeAddresses())
 	case received.kind == kindAddresses && c.pendingAddressRequests.Add(-1) >= 0:
@@ -240,10 +234,11 @@ func (t *Transport) handleControlFrame(c *connection, received frame) error {
 	return nil
 }
 
-// maintainConnections closes the connections that are idle or no longer
-// authorized, and asks for the addresses that are missing.
+// maintainConnections closes the connections that are idle, stalled or no longer
+// authorized, and asks for the addresses that are missing or fail.
 func (t *Transport) maintainConnections(now time.Time) {
-	if t.lacksRoute.Swap(false) {
+	if t.lacksRoute.Swap(false) || now.Sub(t.addressRequestTime) >= addressRefreshInterval && t.hasFailedRoute.Swap(false) {
+		t.addressRequestTime = now
 		t.requestAddresses()
 	}
 	t.mutex.Lock()
@@ -260,10 +255,8 @@ func (t *Transport) maintainConnections(now time.Time) {
 			if isActive || owner.isPersistent(c) {
 				c.lastActiveAt = now
 			}
-			if now.Sub(c.lastActiveAt) > t.options.IdleTimeout || !t.isAuthorized(key) {
+			if now.Sub(c.lastActiveAt) > t.options.IdleTimeout || c.isPayloadStalled() || !t.isAuthorized(key) {
 				c.close()
-			} else if !c.aliveAfter.IsZero() {
-				t.pingIfConflicting(c)
 			}
 		}
 	}

@@ -2,8 +2,10 @@ package peer
 
 import (
 	"bytes"
+	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -62,7 +64,7 @@ func startNode(t testing.TB, network string, name byte, partition protocol.Parti
 	}}
 	config := Config{
 		PrivateKey: [32]byte{name}, Partitions: node.entry.Partitions, Address: node.entry.Address, Verifier: verifier,
-		Receiver: node, Faults: fault.NewInjector(0), Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
+		Now: time.Now, Receiver: node, Faults: fault.NewInjector(0), Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
 	}
 	for _, configure := range configurers {
 		configure(&config)
@@ -130,16 +132,61 @@ func TestStoppedPeerIsReportedAndFoundAtItsNewAddress(t *testing.T) {
 	require.Empty(t, observer.Status().DuplicateKeys)
 }
 
-func TestSecondLiveProcessIsReportedAndDoesNotKeepTheRoute(t *testing.T) {
+func TestSecondLiveProcessIsRefusedUntilTheFirstStops(t *testing.T) {
 	observer, original := startPair(t)
-	sendUntilReceived(t, original, observer)
+	sendUntilReceived(t, observer, original)
 	duplicate := startNode(t, "test", 'b', 0)
 	duplicate.SetNodes([]Node{observer.entry})
 	duplicate.Send(observer.entry.Key, 0, LaneConsensus, nil)
 	waitUntil(t, func() bool { return len(observer.Status().DuplicateKeys) > 0 })
 	require.Equal(t, []string{"b"}, observer.Status().DuplicateKeys)
-	duplicate.Close()
-	sendUntilReceived(t, observer, original)
+	require.Empty(t, observer.messages)
+	waitUntil(t, func() bool { return len(duplicate.Status().DuplicateKeys) > 0 })
+
+	observer.Send(original.entry.Key, 0, LaneReplica, nil)
+	waitUntil(t, func() bool { return len(original.messages) > 0 && (<-original.messages).lane == LaneReplica })
+	require.Empty(t, duplicate.messages)
+
+	original.Close()
+	sendUntilReceived(t, duplicate, observer)
+	sendUntilReceived(t, observer, duplicate)
+}
+
+func TestUnresponsiveProcessIsReplacedByItsRestart(t *testing.T) {
+	observer, original := startPair(t)
+	socket, err := net.Dial("tcp", observer.entry.Address)
+	require.NoError(t, err)
+	// Nothing reads this connection, as after a power loss.
+	unresponsive, err := original.performHandshake(socket, &newRemote(original.Transport, observer.self.endpoint).control)
+	require.NoError(t, err)
+	t.Cleanup(unresponsive.close)
+	waitUntil(t, func() bool { return observer.Status().Connections == 1 })
+
+	restarted := startNode(t, "test", 'b', 0)
+	restarted.SetNodes([]Node{observer.entry})
+	sendUntilReceived(t, restarted, observer)
+	require.Empty(t, observer.Status().DuplicateKeys)
+}
+
+func TestPeerWithTheReleasedWireFormatIsNamed(t *testing.T) {
+	upgraded := startNode(t, "test", 'a', 0)
+	released := startNode(t, "test", 'b', 0).tlsConfig.Clone()
+	released.NextProtos = []string{outdatedWireProtocol}
+	stream, err := tls.Dial("tcp", upgraded.entry.Address, released)
+	require.NoError(t, err)
+	defer stream.Close()
+	waitUntil(t, func() bool { return slices.Equal(upgraded.Status().OutdatedPeers, []string{"b"}) })
+	require.Zero(t, upgraded.Status().Connections)
+}
+
+func TestClockOffsetsOfConnectedPeersAreMeasured(t *testing.T) {
+	observer := startNode(t, "test", 'a', 0)
+	ahead := startNode(t, "test", 'b', 0, func(config *Config) { config.Now = func() time.Time { return time.Now().Add(time.Hour) } })
+	ahead.SetNodes([]Node{observer.entry})
+	sendUntilReceived(t, ahead, observer)
+	offsets := observer.MeasureClockOffsets(t.Context())
+	require.Len(t, offsets, 1)
+	require.InDelta(t, time.Hour, offsets[ahead.entry.Key], float64(testTimeout))
 }
 
 func TestNodeWithOneAddressLearnsTheOthers(t *testing.T) {

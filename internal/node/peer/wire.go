@@ -11,14 +11,15 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
-// wireProtocol is the ALPN name of this version of the wire format.
-const wireProtocol = "cairn-peer/2"
+const (
+	// wireProtocol is the ALPN name of this version of the wire format.
+	wireProtocol = "cairn-peer/3"
+	// outdatedWireProtocol is negotiated only to name the peers that need an upgrade.
+	outdatedWireProtocol = "cairn-peer/2"
+)
 
 // frameHeaderBytes is the size of a frame's payload length, partition and kind.
 const frameHeaderBytes = 4 + 2 + 1
-
-// pingBytes is the size of a ping's payload, which is the age of the connection.
-const pingBytes = 8
 
 // frameKind is a Lane, or one of the transport's own kinds.
 type frameKind uint8
@@ -26,12 +27,15 @@ type frameKind uint8
 const (
 	// kindHello is the first frame in each direction.
 	kindHello frameKind = 0x80 + iota
-	// kindPing asks for a kindPong with the same payload.
+	// kindPing asks for a kindPong.
 	kindPing
 	kindPong
 	// kindAddressRequest asks for a kindAddresses with the nodes that the peer knows.
 	kindAddressRequest
 	kindAddresses
+	// kindAdmitted or kindDuplicateKey is the second frame in each direction.
+	kindAdmitted
+	kindDuplicateKey
 )
 
 type frame struct {
@@ -52,18 +56,27 @@ func writeFrames(writer *bufio.Writer, frames ...frame) error {
 	return writer.Flush()
 }
 
-func readFrame(reader io.Reader, maxPayloadBytes uint32) (frame, error) {
+// readFrameHeader returns a frame without its payload, and the size of that payload.
+func readFrameHeader(reader io.Reader, maxPayloadBytes uint32) (frame, uint32, error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return frame{}, err
+		return frame{}, 0, err
 	}
 	size := binary.BigEndian.Uint32(header[:])
 	if size > maxPayloadBytes {
-		return frame{}, fmt.Errorf("frame has %d bytes, expected at most %d", size, maxPayloadBytes)
+		return frame{}, 0, fmt.Errorf("frame has %d bytes, expected at most %d", size, maxPayloadBytes)
 	}
-	f := frame{frameKind(header[6]), protocol.PartitionID(binary.BigEndian.Uint16(header[4:])), allocatePayload(frameKind(header[6]), size)}
-	_, err := io.ReadFull(reader, f.payload)
-	return f, err
+	return frame{kind: frameKind(header[6]), partition: protocol.PartitionID(binary.BigEndian.Uint16(header[4:]))}, size, nil
+}
+
+func readFrame(reader io.Reader, maxPayloadBytes uint32) (frame, error) {
+	received, size, err := readFrameHeader(reader, maxPayloadBytes)
+	if err != nil {
+		return frame{}, err
+	}
+	received.payload = make([]byte, size)
+	_, err = io.ReadFull(reader, received.payload)
+	return received, err
 }
 
 // endpoint says where the process of key that hosts partitions listens.

@@ -111,7 +111,7 @@ func copyState(b *testing.B, state *testState, stores []*storage.PartitionStore)
 	}
 	results := make(chan error, len(stores))
 	for partition, store := range stores {
-		loop, services := eventloop.NewRunner(eventloop.NewLimiter(1)), make([]*Service, len(budgets))
+		loop, services := eventloop.NewRunner(eventloop.NewLimiter(1), time.Now), make([]*Service, len(budgets))
 		defer loop.Stop()
 		for index, budget := range budgets {
 			services[index] = New(Config{

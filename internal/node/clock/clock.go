@@ -1,0 +1,60 @@
+// Package clock supplies the time that a node proposes and votes on. That time follows the
+// monotonic clock, so a step of the wall clock reaches it only after other members have
+// confirmed the new time. The package imports nothing from the module.
+package clock
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// maxUnconfirmedStep is the largest step of the wall clock that needs no confirmation.
+const maxUnconfirmedStep = 100 * time.Millisecond
+
+// Clock is safe for concurrent use.
+type Clock struct{ base atomic.Pointer[reading] }
+
+// reading holds the values of the system's clocks at one instant.
+type reading struct {
+	wall, monotonic time.Time
+	// suspended is the total time for which the system was suspended, which the monotonic clock omits.
+	suspended time.Duration
+}
+
+// New returns a Clock that starts at the wall clock plus wallOffset, which is an injected fault.
+func New(wallOffset time.Duration) *Clock {
+	c := &Clock{}
+	c.base.Store(readClocks(wallOffset))
+	return c
+}
+
+func readClocks(wallOffset time.Duration) *reading {
+	now := time.Now()
+	return &reading{wall: now.Add(wallOffset), monotonic: now, suspended: readSuspendedTime()}
+}
+
+// Now returns the last accepted wall clock time plus the time that has elapsed since.
+func (c *Clock) Now() time.Time {
+	base := c.base.Load()
+	return base.wall.Add(time.Since(base.monotonic))
+}
+
+// FollowWallClock sets c to the wall clock if the difference is small, if a suspension of the
+// system explains it, or if isConfirmed accepts it. Otherwise it returns that difference.
+func (c *Clock) FollowWallClock(wallOffset time.Duration, isConfirmed func(step time.Duration) bool) (ignoredStep time.Duration) {
+	base, current := c.base.Load(), readClocks(wallOffset)
+	step := current.wall.Round(0).Sub(base.wall.Round(0)) - current.monotonic.Sub(base.monotonic)
+	unexplained := step - (current.suspended - base.suspended)
+	if unexplained.Abs() > maxUnconfirmedStep && !isConfirmed(step) {
+		return step
+	}
+	if step.Abs() >= time.Millisecond {
+		c.base.Store(current)
+	}
+	return 0
+}
+
+// ConfirmsStep reports whether a peer's clock, peerOffset ahead of a Clock, is nearer to it after step.
+func ConfirmsStep(peerOffset, step time.Duration) bool {
+	return step > 0 && peerOffset > step/2 || step < 0 && peerOffset < step/2
+}

@@ -1,0 +1,5 @@
+package clock
+
+import "golang.org/x/sys/unix"
+
+const clockIncludingSuspension, clockExcludingSuspension = unix.CLOCK_MONOTONIC_RAW, unix.CLOCK_UPTIME_RAW
