@@ -133,8 +133,10 @@ func (r *Replica) fillsRestrictedShare(usage mempoolUsage) bool {
 }
 
 func (r *Replica) checkAdmission(sender *chain.Chain, operation *protocol.Operation) error {
-	if lead := operation.ID.Timestamp().Sub(protocol.NewTimestamp(r.config.Loop.Now())); lead > r.network.OperationTTL/2 {
-		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the node's clock", ErrInvalidOperation, operation.ID, lead)
+	// Certified time does not advance without a quorum, and the node's clock may be slow.
+	now := max(r.follower.applied.Header.Timestamp, protocol.NewTimestamp(r.config.Loop.Now()))
+	if lead := operation.ID.Timestamp().Sub(now); lead > r.network.OperationTTL/2 {
+		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the network's time", ErrInvalidOperation, operation.ID, lead)
 	}
 	if r.fillsRestrictedShare(r.mempool.mempoolUsage) && r.machine.IsChainBlocked(operation.Chain) {
 		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)
