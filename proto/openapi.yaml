@@ -1204,8 +1204,9 @@ components:
       title: CreditQuery
       additionalProperties: false
       description: |-
-        CreditQuery asks for the credit of one leg of a transfer that the caller knows
-         to be sent. The answer for any other transfer is undefined.
+        CreditQuery asks for the credit of one leg of a sent transfer. For any other
+         leg, the error is ERROR_REASON_NOT_FOUND. If no node has the blocks that decide
+         it, the error is ERROR_REASON_OUTCOME_UNKNOWN.
     cairn.v1.CreditResult:
       type: object
       properties:
@@ -1229,8 +1230,8 @@ components:
           title: block_height
           format: int64
           description: |-
-            The recipient's block that consumed the credit. It is 0 if the node inferred
-             the credit from channel sequence numbers, as it does for older credits.
+            The recipient's block that consumed the credit. It is 0 after a refund by a
+             relay, and in a SubmitResult whose credit follows from channel sequence numbers.
         batchHeight:
           type:
             - integer
@@ -1649,6 +1650,10 @@ components:
             format: int64
           title: min_batch_heights
           description: The min_batch_height of ReadOptions for each partition, from partition 0. It may end early.
+        routing:
+          title: routing
+          description: Applies to the search for each block.
+          $ref: '#/components/schemas/cairn.v1.Routing'
       title: GetPaymentRequest
       additionalProperties: false
     cairn.v1.GetPaymentResponse:
@@ -2456,6 +2461,17 @@ components:
           title: certificate
           format: byte
           description: The batch's certificate in canonical encoding, if a proof was requested.
+        ageMs:
+          type:
+            - integer
+            - string
+          title: age_ms
+          format: int64
+          description: The node's estimate of the time since the batch was certified.
+        stale:
+          type: boolean
+          title: stale
+          description: Whether the node answered only because of allow_stale.
       title: Position
       additionalProperties: false
       description: Position names the certified batch whose state a read shows.
@@ -2490,6 +2506,10 @@ components:
           type: boolean
           title: include_proof
           description: Adds the certificate of the batch and, for a chain, a proof of its state.
+        allowStale:
+          type: boolean
+          title: allow_stale
+          description: Lets a node answer although it is cut off or behind. The position has the age.
       title: ReadOptions
       additionalProperties: false
       description: ReadOptions are common to all reads of current state.
@@ -2745,6 +2765,17 @@ components:
         routing:
           title: routing
           $ref: '#/components/schemas/cairn.v1.Routing'
+        resumeToken:
+          type: string
+          title: resume_token
+          description: The resume_token of a response, instead of after_batch_height.
+        minBatchHeight:
+          type:
+            - integer
+            - string
+          title: min_batch_height
+          format: int64
+          description: As in ReadOptions.
       title: StreamBatchesRequest
       additionalProperties: false
     cairn.v1.StreamBatchesResponse:
@@ -2768,6 +2799,10 @@ components:
           type: string
           title: body
           format: byte
+        resumeToken:
+          type: string
+          title: resume_token
+          description: batch_height with its network and partition. Store this to resume.
       title: StreamBatchesResponse
       additionalProperties: false
     cairn.v1.StreamStatementRequest:
@@ -2977,8 +3012,12 @@ components:
           type: boolean
           title: not_serving
           description: |-
-            Whether the node hosts the monitored partition but is restoring or stopped, so
-             that it could only forward requests.
+            Whether the node hosts the monitored partition but is restoring, stale or
+             stopped, so that it could only forward requests.
+        lagMs:
+          type: integer
+          title: lag_ms
+          description: The certified time from the node's latest applied batch to the latest that it knows of.
       title: SubmitStreamResponse
       additionalProperties: false
       description: |-
@@ -3092,6 +3131,17 @@ components:
         routing:
           title: routing
           $ref: '#/components/schemas/cairn.v1.Routing'
+        resumeToken:
+          type: string
+          title: resume_token
+          description: The resume_token of a response, instead of after_batch_height.
+        minBatchHeight:
+          type:
+            - integer
+            - string
+          title: min_batch_height
+          format: int64
+          description: As in ReadOptions.
       title: WatchChainRequest
       additionalProperties: false
     cairn.v1.WatchChainResponse:
@@ -3122,6 +3172,10 @@ components:
             format: byte
           title: proofs
           description: The same blocks as block proofs in canonical encoding.
+        resumeToken:
+          type: string
+          title: resume_token
+          description: batch_height with its network and chain. Store this to resume.
       title: WatchChainResponse
       additionalProperties: false
       description: |-

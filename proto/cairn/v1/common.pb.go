@@ -104,7 +104,7 @@ const (
 	ErrorReason_ERROR_REASON_BACKPRESSURE ErrorReason = 9
 	// The client exceeded its rate limit.
 	ErrorReason_ERROR_REASON_RATE_LIMITED ErrorReason = 10
-	// The node is starting, restoring, or below the requested minimum height.
+	// The node is starting, restoring, stale, or below the requested minimum height.
 	ErrorReason_ERROR_REASON_NOT_READY ErrorReason = 11
 	// A failed write stopped the chain or the partition on this node.
 	ErrorReason_ERROR_REASON_STOPPED ErrorReason = 12
@@ -338,7 +338,9 @@ type ReadOptions struct {
 	MinBatchHeight uint64  `protobuf:"varint,1,opt,name=min_batch_height,json=minBatchHeight,proto3" json:"min_batch_height,omitempty"`
 	Routing        Routing `protobuf:"varint,2,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
 	// Adds the certificate of the batch and, for a chain, a proof of its state.
-	IncludeProof  bool `protobuf:"varint,3,opt,name=include_proof,json=includeProof,proto3" json:"include_proof,omitempty"`
+	IncludeProof bool `protobuf:"varint,3,opt,name=include_proof,json=includeProof,proto3" json:"include_proof,omitempty"`
+	// Lets a node answer although it is cut off or behind. The position has the age.
+	AllowStale    bool `protobuf:"varint,4,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *ReadOptions) GetIncludeProof() bool {
 	return false
 }
 
+func (x *ReadOptions) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
+}
+
 // Position names the certified batch whose state a read shows.
 type Position struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -404,7 +413,11 @@ type Position struct {
 	// The name of the validator or archive that answered.
 	Validator string `protobuf:"bytes,4,opt,name=validator,proto3" json:"validator,omitempty"`
 	// The batch's certificate in canonical encoding, if a proof was requested.
-	Certificate   []byte `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate []byte `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// The node's estimate of the time since the batch was certified.
+	AgeMs int64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Whether the node answered only because of allow_stale.
+	Stale         bool `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -474,6 +487,20 @@ func (x *Position) GetCertificate() []byte {
 	return nil
 }
 
+func (x *Position) GetAgeMs() int64 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Position) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 var File_cairn_v1_common_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_common_proto_rawDesc = "" +
@@ -484,17 +511,21 @@ const file_cairn_v1_common_proto_rawDesc = "" +
 	"\x06effect\x18\x02 \x01(\x0e2\x15.cairn.v1.ErrorEffectR\x06effect\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12?\n" +
-	"\x1cfirst_available_batch_height\x18\x05 \x01(\x04R\x19firstAvailableBatchHeight\"\x89\x01\n" +
+	"\x1cfirst_available_batch_height\x18\x05 \x01(\x04R\x19firstAvailableBatchHeight\"\xaa\x01\n" +
 	"\vReadOptions\x12(\n" +
 	"\x10min_batch_height\x18\x01 \x01(\x04R\x0eminBatchHeight\x12+\n" +
 	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12#\n" +
-	"\rinclude_proof\x18\x03 \x01(\bR\fincludeProof\"\xae\x01\n" +
+	"\rinclude_proof\x18\x03 \x01(\bR\fincludeProof\x12\x1f\n" +
+	"\vallow_stale\x18\x04 \x01(\bR\n" +
+	"allowStale\"\xdb\x01\n" +
 	"\bPosition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12!\n" +
 	"\fbatch_height\x18\x02 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMs\x12\x1c\n" +
 	"\tvalidator\x18\x04 \x01(\tR\tvalidator\x12 \n" +
-	"\vcertificate\x18\x05 \x01(\fR\vcertificate*{\n" +
+	"\vcertificate\x18\x05 \x01(\fR\vcertificate\x12\x15\n" +
+	"\x06age_ms\x18\x06 \x01(\x03R\x05ageMs\x12\x14\n" +
+	"\x05stale\x18\a \x01(\bR\x05stale*{\n" +
 	"\vErrorEffect\x12\x1c\n" +
 	"\x18ERROR_EFFECT_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ERROR_EFFECT_NOT_APPLIED\x10\x01\x12\x16\n" +

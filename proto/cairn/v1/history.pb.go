@@ -223,11 +223,15 @@ type StreamBatchesRequest struct {
 	LastBatchHeight uint64 `protobuf:"varint,3,opt,name=last_batch_height,json=lastBatchHeight,proto3" json:"last_batch_height,omitempty"`
 	// Keeps the stream open for new batches. Without follow and last_batch_height,
 	// the stream ends at the height that the node had when the call arrived.
-	Follow        bool     `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
-	Encoding      Encoding `protobuf:"varint,5,opt,name=encoding,proto3,enum=cairn.v1.Encoding" json:"encoding,omitempty"`
-	Routing       Routing  `protobuf:"varint,6,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Follow   bool     `protobuf:"varint,4,opt,name=follow,proto3" json:"follow,omitempty"`
+	Encoding Encoding `protobuf:"varint,5,opt,name=encoding,proto3,enum=cairn.v1.Encoding" json:"encoding,omitempty"`
+	Routing  Routing  `protobuf:"varint,6,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	// The resume_token of a response, instead of after_batch_height.
+	ResumeToken string `protobuf:"bytes,7,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// As in ReadOptions.
+	MinBatchHeight uint64 `protobuf:"varint,8,opt,name=min_batch_height,json=minBatchHeight,proto3" json:"min_batch_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamBatchesRequest) Reset() {
@@ -302,13 +306,29 @@ func (x *StreamBatchesRequest) GetRouting() Routing {
 	return Routing_ROUTING_UNSPECIFIED
 }
 
+func (x *StreamBatchesRequest) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
+func (x *StreamBatchesRequest) GetMinBatchHeight() uint64 {
+	if x != nil {
+		return x.MinBatchHeight
+	}
+	return 0
+}
+
 type StreamBatchesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cursor at which to resume.
-	BatchHeight   uint64 `protobuf:"varint,1,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
-	Batch         *Batch `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
-	Certificate   []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Body          []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	BatchHeight uint64 `protobuf:"varint,1,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
+	Batch       *Batch `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	Certificate []byte `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Body        []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// batch_height with its network and partition. Store this to resume.
+	ResumeToken   string `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,17 +391,28 @@ func (x *StreamBatchesResponse) GetBody() []byte {
 	return nil
 }
 
+func (x *StreamBatchesResponse) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
 type WatchChainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	// The cursor: the stream starts with the chain's first block in a later batch.
 	AfterBatchHeight uint64 `protobuf:"varint,2,opt,name=after_batch_height,json=afterBatchHeight,proto3" json:"after_batch_height,omitempty"`
 	// Keeps the stream open for new blocks.
-	Follow        bool     `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
-	Encoding      Encoding `protobuf:"varint,4,opt,name=encoding,proto3,enum=cairn.v1.Encoding" json:"encoding,omitempty"`
-	Routing       Routing  `protobuf:"varint,5,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Follow   bool     `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
+	Encoding Encoding `protobuf:"varint,4,opt,name=encoding,proto3,enum=cairn.v1.Encoding" json:"encoding,omitempty"`
+	Routing  Routing  `protobuf:"varint,5,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	// The resume_token of a response, instead of after_batch_height.
+	ResumeToken string `protobuf:"bytes,6,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// As in ReadOptions.
+	MinBatchHeight uint64 `protobuf:"varint,7,opt,name=min_batch_height,json=minBatchHeight,proto3" json:"min_batch_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WatchChainRequest) Reset() {
@@ -449,6 +480,20 @@ func (x *WatchChainRequest) GetRouting() Routing {
 	return Routing_ROUTING_UNSPECIFIED
 }
 
+func (x *WatchChainRequest) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
+func (x *WatchChainRequest) GetMinBatchHeight() uint64 {
+	if x != nil {
+		return x.MinBatchHeight
+	}
+	return 0
+}
+
 // WatchChainResponse holds all of the chain's blocks in one batch. A response
 // without blocks only advances the cursor; one is sent about every second.
 type WatchChainResponse struct {
@@ -458,7 +503,9 @@ type WatchChainResponse struct {
 	TimestampMs int64    `protobuf:"varint,2,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	Blocks      []*Block `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The same blocks as block proofs in canonical encoding.
-	Proofs        [][]byte `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Proofs [][]byte `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// batch_height with its network and chain. Store this to resume.
+	ResumeToken   string `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +568,13 @@ func (x *WatchChainResponse) GetProofs() [][]byte {
 	return nil
 }
 
+func (x *WatchChainResponse) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
 var File_cairn_v1_history_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_history_proto_rawDesc = "" +
@@ -535,30 +589,36 @@ const file_cairn_v1_history_proto_rawDesc = "" +
 	"\x10GetBlockResponse\x12%\n" +
 	"\x05block\x18\x01 \x01(\v2\x0f.cairn.v1.BlockR\x05block\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
-	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMs\"\x83\x02\n" +
+	"\ftimestamp_ms\x18\x03 \x01(\x03R\vtimestampMs\"\xd0\x02\n" +
 	"\x14StreamBatchesRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12,\n" +
 	"\x12after_batch_height\x18\x02 \x01(\x04R\x10afterBatchHeight\x12*\n" +
 	"\x11last_batch_height\x18\x03 \x01(\x04R\x0flastBatchHeight\x12\x16\n" +
 	"\x06follow\x18\x04 \x01(\bR\x06follow\x12.\n" +
 	"\bencoding\x18\x05 \x01(\x0e2\x12.cairn.v1.EncodingR\bencoding\x12+\n" +
-	"\arouting\x18\x06 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"\x97\x01\n" +
+	"\arouting\x18\x06 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12!\n" +
+	"\fresume_token\x18\a \x01(\tR\vresumeToken\x12(\n" +
+	"\x10min_batch_height\x18\b \x01(\x04R\x0eminBatchHeight\"\xba\x01\n" +
 	"\x15StreamBatchesResponse\x12!\n" +
 	"\fbatch_height\x18\x01 \x01(\x04R\vbatchHeight\x12%\n" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.cairn.v1.BatchR\x05batch\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\"\xcc\x01\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12!\n" +
+	"\fresume_token\x18\x05 \x01(\tR\vresumeToken\"\x99\x02\n" +
 	"\x11WatchChainRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12,\n" +
 	"\x12after_batch_height\x18\x02 \x01(\x04R\x10afterBatchHeight\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12.\n" +
 	"\bencoding\x18\x04 \x01(\x0e2\x12.cairn.v1.EncodingR\bencoding\x12+\n" +
-	"\arouting\x18\x05 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"\x9b\x01\n" +
+	"\arouting\x18\x05 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12!\n" +
+	"\fresume_token\x18\x06 \x01(\tR\vresumeToken\x12(\n" +
+	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\"\xbe\x01\n" +
 	"\x12WatchChainResponse\x12!\n" +
 	"\fbatch_height\x18\x01 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x12'\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x0f.cairn.v1.BlockR\x06blocks\x12\x16\n" +
-	"\x06proofs\x18\x04 \x03(\fR\x06proofs*e\n" +
+	"\x06proofs\x18\x04 \x03(\fR\x06proofs\x12!\n" +
+	"\fresume_token\x18\x05 \x01(\tR\vresumeToken*e\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ENCODING_DECODED\x10\x01\x12\x16\n" +

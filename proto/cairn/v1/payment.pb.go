@@ -451,8 +451,10 @@ type GetPaymentRequest struct {
 	IncludeReceipt bool                   `protobuf:"varint,3,opt,name=include_receipt,json=includeReceipt,proto3" json:"include_receipt,omitempty"`
 	// The min_batch_height of ReadOptions for each partition, from partition 0. It may end early.
 	MinBatchHeights []uint64 `protobuf:"varint,4,rep,packed,name=min_batch_heights,json=minBatchHeights,proto3" json:"min_batch_heights,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Applies to the search for each block.
+	Routing       Routing `protobuf:"varint,10,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetPaymentRequest) Reset() {
@@ -511,6 +513,13 @@ func (x *GetPaymentRequest) GetMinBatchHeights() []uint64 {
 		return x.MinBatchHeights
 	}
 	return nil
+}
+
+func (x *GetPaymentRequest) GetRouting() Routing {
+	if x != nil {
+		return x.Routing
+	}
+	return Routing_ROUTING_UNSPECIFIED
 }
 
 type GetPaymentResponse struct {
@@ -1048,12 +1057,14 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x06sender\x18\x03 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\fR\x06blocks\x12#\n" +
-	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\"\x90\x01\n" +
+	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\"\xbd\x01\n" +
 	"\x11GetPaymentRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
 	"\x0finclude_receipt\x18\x03 \x01(\bR\x0eincludeReceipt\x12*\n" +
-	"\x11min_batch_heights\x18\x04 \x03(\x04R\x0fminBatchHeights\"n\n" +
+	"\x11min_batch_heights\x18\x04 \x03(\x04R\x0fminBatchHeights\x12+\n" +
+	"\arouting\x18\n" +
+	" \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"n\n" +
 	"\x12GetPaymentResponse\x12+\n" +
 	"\apayment\x18\x01 \x01(\v2\x11.cairn.v1.PaymentR\apayment\x12+\n" +
 	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\xef\x01\n" +
@@ -1137,18 +1148,19 @@ var file_cairn_v1_payment_proto_depIdxs = []int32{
 	13, // 2: cairn.v1.PaymentLeg.status:type_name -> cairn.v1.Status
 	3,  // 3: cairn.v1.PaymentLeg.steps:type_name -> cairn.v1.PaymentStep
 	0,  // 4: cairn.v1.PaymentStep.kind:type_name -> cairn.v1.EntryKind
-	1,  // 5: cairn.v1.GetPaymentResponse.payment:type_name -> cairn.v1.Payment
-	4,  // 6: cairn.v1.GetPaymentResponse.receipt:type_name -> cairn.v1.Receipt
-	14, // 7: cairn.v1.FindBlockRequest.routing:type_name -> cairn.v1.Routing
-	14, // 8: cairn.v1.StreamStatementRequest.routing:type_name -> cairn.v1.Routing
-	0,  // 9: cairn.v1.StatementRow.kind:type_name -> cairn.v1.EntryKind
-	11, // 10: cairn.v1.StreamStatementResponse.period:type_name -> cairn.v1.StatementPeriod
-	10, // 11: cairn.v1.StreamStatementResponse.rows:type_name -> cairn.v1.StatementRow
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 5: cairn.v1.GetPaymentRequest.routing:type_name -> cairn.v1.Routing
+	1,  // 6: cairn.v1.GetPaymentResponse.payment:type_name -> cairn.v1.Payment
+	4,  // 7: cairn.v1.GetPaymentResponse.receipt:type_name -> cairn.v1.Receipt
+	14, // 8: cairn.v1.FindBlockRequest.routing:type_name -> cairn.v1.Routing
+	14, // 9: cairn.v1.StreamStatementRequest.routing:type_name -> cairn.v1.Routing
+	0,  // 10: cairn.v1.StatementRow.kind:type_name -> cairn.v1.EntryKind
+	11, // 11: cairn.v1.StreamStatementResponse.period:type_name -> cairn.v1.StatementPeriod
+	10, // 12: cairn.v1.StreamStatementResponse.rows:type_name -> cairn.v1.StatementRow
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_payment_proto_init() }

@@ -437,8 +437,9 @@ func (x *SubmitResponse) GetResults() []*SubmitResult {
 	return nil
 }
 
-// CreditQuery asks for the credit of one leg of a transfer that the caller knows
-// to be sent. The answer for any other transfer is undefined.
+// CreditQuery asks for the credit of one leg of a sent transfer. For any other
+// leg, the error is ERROR_REASON_NOT_FOUND. If no node has the blocks that decide
+// it, the error is ERROR_REASON_OUTCOME_UNKNOWN.
 type CreditQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and repeated in the result.
@@ -551,8 +552,8 @@ type CreditResult struct {
 	// STATUS_CREDITED or STATUS_REFUNDED, unless error is set.
 	Status Status `protobuf:"varint,2,opt,name=status,proto3,enum=cairn.v1.Status" json:"status,omitempty"`
 	Error  *Error `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	// The recipient's block that consumed the credit. It is 0 if the node inferred
-	// the credit from channel sequence numbers, as it does for older credits.
+	// The recipient's block that consumed the credit. It is 0 after a refund by a
+	// relay, and in a SubmitResult whose credit follows from channel sequence numbers.
 	BlockHeight uint64 `protobuf:"varint,4,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
 	// A batch height of the recipient's partition whose state includes the credit.
 	BatchHeight uint64 `protobuf:"varint,5,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
@@ -819,9 +820,11 @@ type SubmitStreamResponse struct {
 	// The time since the node applied a batch of the monitored partition. A high
 	// value shows that the node is cut off or that there is no quorum.
 	IdleMs uint32 `protobuf:"varint,3,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
-	// Whether the node hosts the monitored partition but is restoring or stopped, so
-	// that it could only forward requests.
-	NotServing    bool `protobuf:"varint,4,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
+	// Whether the node hosts the monitored partition but is restoring, stale or
+	// stopped, so that it could only forward requests.
+	NotServing bool `protobuf:"varint,4,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
+	// The certified time from the node's latest applied batch to the latest that it knows of.
+	LagMs         uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -884,6 +887,13 @@ func (x *SubmitStreamResponse) GetNotServing() bool {
 	return false
 }
 
+func (x *SubmitStreamResponse) GetLagMs() uint32 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
 var File_cairn_v1_submit_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_submit_proto_rawDesc = "" +
@@ -940,13 +950,14 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\x0ecredit_queries\x18\x02 \x03(\v2\x15.cairn.v1.CreditQueryR\rcreditQueries\x12+\n" +
 	"\arouting\x18\x03 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x124\n" +
 	"\x13monitored_partition\x18\x04 \x01(\rH\x00R\x12monitoredPartition\x88\x01\x01B\x16\n" +
-	"\x14_monitored_partition\"\xb4\x01\n" +
+	"\x14_monitored_partition\"\xcb\x01\n" +
 	"\x14SubmitStreamResponse\x120\n" +
 	"\aresults\x18\x01 \x03(\v2\x16.cairn.v1.SubmitResultR\aresults\x120\n" +
 	"\acredits\x18\x02 \x03(\v2\x16.cairn.v1.CreditResultR\acredits\x12\x17\n" +
 	"\aidle_ms\x18\x03 \x01(\rR\x06idleMs\x12\x1f\n" +
 	"\vnot_serving\x18\x04 \x01(\bR\n" +
-	"notServing*>\n" +
+	"notServing\x12\x15\n" +
+	"\x06lag_ms\x18\x05 \x01(\rR\x05lagMs*>\n" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tWAIT_SENT\x10\x01\x12\x11\n" +
