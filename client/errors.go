@@ -41,6 +41,8 @@ var (
 	ErrNotFound         = newSentinel(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND)
 	ErrUnavailable      = newSentinel(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE)
 	ErrInvalidProof     = newSentinel(cairnv1.ErrorReason_ERROR_REASON_INVALID_PROOF)
+	ErrUnauthenticated  = newSentinel(cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED)
+	ErrPermissionDenied = newSentinel(cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED)
 )
 
 var errClosed = errors.New("client is closed")

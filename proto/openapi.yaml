@@ -1349,6 +1349,8 @@ components:
         - ERROR_REASON_NOT_FOUND
         - ERROR_REASON_UNAVAILABLE
         - ERROR_REASON_INVALID_PROOF
+        - ERROR_REASON_UNAUTHENTICATED
+        - ERROR_REASON_PERMISSION_DENIED
       description: ErrorReason is the machine-readable cause of an error.
     cairn.v1.ExecutedOperation:
       type: object

@@ -39,6 +39,8 @@ var errorClasses = map[ErrorReason]errorClass{
 	ErrorReason_ERROR_REASON_NOT_FOUND:         {connect.CodeNotFound, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_UNAVAILABLE:       {connect.CodeUnavailable, effectUnknown, true},
 	ErrorReason_ERROR_REASON_INVALID_PROOF:     {connect.CodeDataLoss, effectUnknown, true},
+	ErrorReason_ERROR_REASON_UNAUTHENTICATED:   {connect.CodeUnauthenticated, effectNotApplied, false},
+	ErrorReason_ERROR_REASON_PERMISSION_DENIED: {connect.CodePermissionDenied, effectNotApplied, false},
 }
 
 // NewError returns an Error with the effect and retry advice that reason implies.
