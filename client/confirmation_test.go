@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -43,7 +44,7 @@ func newConfirmingClient(t *testing.T, node cairnv1.CairnServiceHandler) *Client
 	t.Helper()
 	config := newScriptedConfig(t, node)
 	config.TrustNodes = false
-	config.Genesis.Committee.Members = append(config.Genesis.Committee.Members, protocol.Member{Name: "unreachable", Key: PublicKey{4}})
+	config.Genesis.Committee.Members = append(config.Genesis.Committee.Members, protocol.Member{Name: "unreachable", Key: protocoltest.DeriveKey(4)})
 	return newTestClient(t, config)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -105,7 +106,7 @@ func newScriptedConfig(t *testing.T, node cairnv1.CairnServiceHandler) Config {
 	t.Helper()
 	genesis := &Genesis{
 		Name: "test", Currency: "EUR", Parameters: protocol.DefaultParameters(), Timestamp: 1, LaunchDeadline: 2,
-		Committee: EpochRecord{GovernanceKeys: []PublicKey{{8}}, GovernanceThreshold: 1, RegistrarKey: PublicKey{9}, ProtocolVersion: protocol.Version},
+		Committee: EpochRecord{GovernanceKeys: []PublicKey{protocoltest.DeriveKey(8)}, GovernanceThreshold: 1, RegistrarKey: protocoltest.DeriveKey(9), ProtocolVersion: protocol.Version},
 	}
 	genesis.ManifestRoots = make([]merkle.Ref, genesis.PartitionCount)
 	config := Config{Genesis: genesis, TrustNodes: true, DisableDiscovery: true}
@@ -119,7 +120,7 @@ func newScriptedConfig(t *testing.T, node cairnv1.CairnServiceHandler) Config {
 		}
 		server.Start()
 		t.Cleanup(server.Close)
-		member := protocol.Member{Name: fmt.Sprint("validator-", index), Key: PublicKey{byte(index + 1)}}
+		member := protocol.Member{Name: fmt.Sprint("validator-", index), Key: protocoltest.DeriveKey(index + 1)}
 		genesis.Committee.Members = append(genesis.Committee.Members, member)
 		config.Nodes = append(config.Nodes, Node{Name: member.Name, Key: member.Key, Address: server.URL})
 	}

@@ -15,12 +15,13 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 const initialBalance = 1_000_000
 
-var ownerKey, registrarKey = protocol.PublicKey{1}, protocol.PublicKey{2}
+var ownerKey, registrarKey = protocoltest.DeriveKey(1), protocoltest.DeriveKey(2)
 
 // manualLoop is an eventloop.Loop whose tasks run only when a test says so.
 type manualLoop struct {
@@ -111,8 +112,8 @@ func newTestNetwork(t require.TestingT, chainCount int, options Options) *testNe
 	n := &testNetwork{t: t, genesis: &protocol.Genesis{
 		Parameters: protocol.DefaultParameters(), Timestamp: 1_800_000_000_000,
 		Committee: protocol.EpochRecord{
-			Members: []protocol.Member{{Name: "member", Key: protocol.PublicKey{3}}}, RegistrarKey: registrarKey,
-			GovernanceKeys: []protocol.PublicKey{{4}}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version,
+			Members: []protocol.Member{{Name: "member", Key: protocoltest.DeriveKey(3)}}, RegistrarKey: registrarKey,
+			GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(4)}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version,
 		},
 	}}
 	n.genesis.PartitionCount = 1

@@ -83,6 +83,9 @@ func (r *EpochRecord) Validate() error {
 			return fmt.Errorf("governance key %s is zero or repeated", key)
 		}
 	}
+	if r.HasVersion(Version2) {
+		return r.ValidateKeys()
+	}
 	return nil
 }
 
@@ -95,7 +98,7 @@ func (r *EpochRecord) ComputeDigest(networkID Hash) Hash {
 func (r *EpochRecord) VerifyGovernanceSignatures(scheme Scheme, digest Hash, signatures []GovernanceSignature) error {
 	signers := map[PublicKey]bool{}
 	for _, signed := range signatures {
-		if slices.Contains(r.GovernanceKeys, signed.Key) && scheme.Verify(signed.Key, digest, signed.Signature) {
+		if slices.Contains(r.GovernanceKeys, signed.Key) && r.SelectScheme(scheme).Verify(signed.Key, digest, signed.Signature) {
 			signers[signed.Key] = true
 		}
 	}

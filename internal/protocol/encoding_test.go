@@ -31,8 +31,8 @@ func newSampleOperations() []*protocol.Operation {
 		{ID: sampleID, Kind: protocol.OperationPublish, Value: []byte("event")},
 		{ID: sampleID, Kind: protocol.OperationSubscribe, Target: 5},
 		{ID: sampleID, Kind: protocol.OperationUnsubscribe, Target: 5},
-		{ID: sampleID, Kind: protocol.OperationChangeOwner, Owner: protocol.PublicKey{9}},
-		{Chain: large, ID: sampleID, Kind: protocol.OperationOpenChain, Owner: protocol.PublicKey{9}, ChainKind: protocol.ChainRelay},
+		{ID: sampleID, Kind: protocol.OperationChangeOwner, Owner: protocoltest.DeriveKey(9)},
+		{Chain: large, ID: sampleID, Kind: protocol.OperationOpenChain, Owner: protocoltest.DeriveKey(9), ChainKind: protocol.ChainRelay},
 		{Chain: protocol.AdminChain, ID: sampleID, Kind: protocol.OperationChangeCommittee, Change: change},
 	}
 }

@@ -185,8 +185,18 @@ func (o *Operation) EncodedSize() int {
 	return size
 }
 
-// Validate applies every check that needs neither state nor a signature.
-func (o *Operation) Validate() error {
+// Validate applies, to a new operation, every check that needs neither state nor a signature.
+func (o *Operation) Validate() error { return o.ValidateForVersion(Version) }
+
+// ValidateForVersion is Validate for execution under the rules of a protocol version.
+func (o *Operation) ValidateForVersion(version uint32) error {
+	if err := o.validateFields(); err != nil || version < Version2 {
+		return err
+	}
+	return o.validateKeys()
+}
+
+func (o *Operation) validateFields() error {
 	if !o.ID.IsValid() {
 		return fmt.Errorf("operation ID %s is not a UUIDv7", o.ID)
 	}

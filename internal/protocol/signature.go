@@ -28,9 +28,19 @@ type Scheme interface {
 
 // Ed25519 is the production Scheme. It applies the ZIP-215 rules to single and
 // batch verification alike, so that all validators agree on every signature.
-// It also rejects the zero key, which means that a chain has no owner: that key
-// is a point of small order, for which ZIP-215 lets anyone sign.
-var Ed25519 Scheme = &ed25519Scheme{}
+// It also rejects the keys of small order, for which ZIP-215 lets anyone sign.
+var Ed25519 Scheme = &ed25519Scheme{isKeyRejected: PublicKey.hasSmallOrder}
+
+// ed25519Version1 is the Scheme of protocol version 1, which rejects only the zero key.
+var ed25519Version1 Scheme = &ed25519Scheme{isKeyRejected: PublicKey.IsZero}
+
+// SelectScheme returns the variant of scheme that verifies what r's epoch has certified.
+func (r *EpochRecord) SelectScheme(scheme Scheme) Scheme {
+	if scheme == Ed25519 && !r.HasVersion(Version2) {
+		return ed25519Version1
+	}
+	return scheme
+}
 
 var (
 	zip215Options  = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
@@ -38,15 +48,16 @@ var (
 )
 
 type ed25519Scheme struct {
+	isKeyRejected func(PublicKey) bool
 	// memberKeys maps each committee key to its *ed25519.ExpandedPublicKey, a table of 1.5 KB.
 	memberKeys sync.Map
 }
 
 // cacheMemberKeys speeds up verification for the members of record, if scheme supports it.
 func cacheMemberKeys(scheme Scheme, record *EpochRecord) {
-	if s, isEd25519 := scheme.(*ed25519Scheme); isEd25519 {
+	if s, isEd25519 := record.SelectScheme(scheme).(*ed25519Scheme); isEd25519 {
 		for _, member := range record.Members {
-			if expanded, err := ed25519.NewExpandedPublicKey(member.Key[:]); err == nil {
+			if expanded, err := ed25519.NewExpandedPublicKey(member.Key[:]); err == nil && !s.isKeyRejected(member.Key) {
 				s.memberKeys.Store(member.Key, expanded)
 			}
 		}
@@ -63,7 +74,7 @@ func (s *ed25519Scheme) Verify(key PublicKey, digest Hash, signature Signature) 
 	if expanded, found := s.findMemberKey(key); found {
 		return ed25519.VerifyExpandedWithOptions(expanded, digest[:], signature[:], zip215Options)
 	}
-	return !key.IsZero() && ed25519.VerifyWithOptions(key[:], digest[:], signature[:], zip215Options)
+	return !s.isKeyRejected(key) && ed25519.VerifyWithOptions(key[:], digest[:], signature[:], zip215Options)
 }
 
 func (s *ed25519Scheme) VerifyBatch(checks []SignatureCheck) (bool, []bool) {
@@ -84,7 +95,7 @@ func (s *ed25519Scheme) verifyCombined(checks []SignatureCheck) bool {
 	verifier.Reset()
 	for index := range checks {
 		check := &checks[index]
-		if check.Key.IsZero() {
+		if s.isKeyRejected(check.Key) {
 			return false
 		}
 		if expanded, found := s.findMemberKey(check.Key); found {

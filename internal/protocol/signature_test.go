@@ -23,11 +23,6 @@ func newSignatureChecks(count int) []protocol.SignatureCheck {
 // for every digest and every key of small order.
 var identitySignature = protocol.Signature{1}
 
-func TestSmallOrderKeysFollowZIP215ExceptTheZeroKey(t *testing.T) {
-	require.True(t, protocol.Ed25519.Verify(protocol.PublicKey{1}, protocol.Hash{7}, identitySignature))
-	require.False(t, protocol.Ed25519.Verify(protocol.PublicKey{}, protocol.Hash{7}, identitySignature))
-}
-
 func FuzzSingleAndBatchVerificationAgree(f *testing.F) {
 	committee, others := protocoltest.NewCommittee(3, 1), newSignatureChecks(2)
 	scheme, member := committee.NewVerifier(f).Scheme(), committee.Members[0]

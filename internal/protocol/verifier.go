@@ -135,7 +135,7 @@ func (v *Verifier) verifyVotes(certificate *Certificate, phase Phase) error {
 				certificate.Round, phase, headerHash, vote.Excluded),
 		}
 	}
-	if allValid, _ := v.scheme.VerifyBatch(checks); !allValid {
+	if allValid, _ := record.SelectScheme(v.scheme).VerifyBatch(checks); !allValid {
 		return newError("has an invalid signature")
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -20,8 +21,8 @@ func listSampleOperations() []*protocol.Operation {
 		{Kind: protocol.OperationPublish, Value: []byte("event")},
 		{Kind: protocol.OperationSubscribe, Target: 7},
 		{Kind: protocol.OperationUnsubscribe, Target: 7},
-		{Kind: protocol.OperationChangeOwner, Owner: protocol.PublicKey{1}},
-		{Kind: protocol.OperationOpenChain, Owner: protocol.PublicKey{1}, ChainKind: protocol.ChainRelay},
+		{Kind: protocol.OperationChangeOwner, Owner: protocoltest.DeriveKey(1)},
+		{Kind: protocol.OperationOpenChain, Owner: protocoltest.DeriveKey(1), ChainKind: protocol.ChainRelay},
 	}
 	for _, operation := range operations {
 		operation.Chain, operation.ID, operation.Signature = 1, protocol.ComposeOperationID(1000, [16]byte{}), protocol.Signature{9}

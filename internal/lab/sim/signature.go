@@ -10,7 +10,10 @@ import (
 // it is unforgeable because Byzantine members call Sign only for their own key.
 type signer protocol.PublicKey
 
-func newSigner(name string) signer { return sha256.Sum256([]byte(name)) }
+// newSigner derives a real public key, because committees and chains accept no other.
+func newSigner(name string) signer {
+	return signer(protocol.NewSigner(sha256.Sum256([]byte(name))).PublicKey())
+}
 
 func (s signer) PublicKey() protocol.PublicKey { return protocol.PublicKey(s) }
 

@@ -93,7 +93,7 @@ func TestOpeningKeepsChannelsAndHappensOnce(t *testing.T) {
 	for i, expected := range []protocol.Result{protocol.ResultApplied, protocol.ResultAlreadyOpen} {
 		l.executeBlock(payerChain, nil, l.newTransfer(payerChain, protocol.Leg{Recipient: unopenedChain, Amount: 5}))
 		l.drainOutboxes()
-		opening := protocol.Operation{Chain: unopenedChain, Kind: protocol.OperationOpenChain, ChainKind: protocol.ChainAccount, Owner: protocol.PublicKey{byte(1 + i)}}
+		opening := protocol.Operation{Chain: unopenedChain, Kind: protocol.OperationOpenChain, ChainKind: protocol.ChainAccount, Owner: []protocol.PublicKey{ownerKey, otherKey}[i]}
 		require.Equal(t, expected, l.executeOperation(opening).Block.Operations[0].Result)
 		l.context.Timestamp++
 	}

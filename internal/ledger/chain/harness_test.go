@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
 // Genesis opens every chain below unopenedChain.
@@ -24,7 +25,7 @@ const (
 )
 
 var (
-	ownerKey, otherKey, registrarKey = protocol.PublicKey{1}, protocol.PublicKey{2}, protocol.PublicKey{3}
+	ownerKey, otherKey, registrarKey = protocoltest.DeriveKey(1), protocoltest.DeriveKey(2), protocoltest.DeriveKey(3)
 
 	errMissingPage = errors.New("missing page")
 )

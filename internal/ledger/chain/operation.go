@@ -56,7 +56,7 @@ func (e *executor) executeRequest(request Request) error {
 // isExecutable reports whether operation is valid for this chain, and its ID is
 // within its time window and provably unused.
 func (e *executor) isExecutable(operation *protocol.Operation) (bool, error) {
-	isValid := operation.Chain == e.previous.id && operation.Validate() == nil
+	isValid := operation.Chain == e.previous.id && operation.ValidateForVersion(e.context.Epoch.ProtocolVersion) == nil
 	if !isValid || !e.isInTimeWindow(operation.ID) {
 		return false, nil
 	}

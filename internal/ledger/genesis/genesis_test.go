@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -18,9 +19,9 @@ func newDocument() *protocol.Genesis {
 	document := &protocol.Genesis{
 		Name: "test", Currency: "XTS", Parameters: protocol.DefaultParameters(),
 		Committee: protocol.EpochRecord{
-			Members:        []protocol.Member{{Name: "validator", Key: protocol.PublicKey{1}}},
-			GovernanceKeys: []protocol.PublicKey{{2}}, GovernanceThreshold: 1,
-			RegistrarKey: protocol.PublicKey{3}, ProtocolVersion: protocol.Version,
+			Members:        []protocol.Member{{Name: "validator", Key: protocoltest.DeriveKey(1)}},
+			GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(2)}, GovernanceThreshold: 1,
+			RegistrarKey: protocoltest.DeriveKey(3), ProtocolVersion: protocol.Version,
 		},
 	}
 	document.PartitionCount = 3
@@ -30,7 +31,7 @@ func newDocument() *protocol.Genesis {
 func newAccounts(count int) []Account {
 	accounts := make([]Account, count)
 	for index := range accounts {
-		accounts[index] = Account{ID: protocol.ChainID(index), Owner: protocol.PublicKey{9}, Kind: protocol.ChainAccount, Balance: 10}
+		accounts[index] = Account{ID: protocol.ChainID(index), Owner: protocoltest.DeriveKey(9), Kind: protocol.ChainAccount, Balance: 10}
 	}
 	return accounts
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
 func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
@@ -57,7 +58,7 @@ func TestEmptyKeyringNamesTheMissingKey(t *testing.T) {
 
 func TestNodesFileIsValidated(t *testing.T) {
 	path := filepath.Join(t.TempDir(), NodesFile)
-	valid := Node{Name: "a", Key: protocol.PublicKey{1}, PeerAddress: "a.example:7400", APIAddress: "https://a.example:7401"}
+	valid := Node{Name: "a", Key: protocoltest.DeriveKey(1), PeerAddress: "a.example:7400", APIAddress: "https://a.example:7401"}
 	require.NoError(t, WriteNodes(path, []Node{valid}))
 	nodes, err := ReadNodes(path, 2)
 	require.NoError(t, err)
@@ -70,7 +71,7 @@ func TestNodesFileIsValidated(t *testing.T) {
 		`peer_address is "b.example"`: func(node *Node) { node.PeerAddress = "b.example" },
 	} {
 		invalid := valid
-		invalid.Key = protocol.PublicKey{2}
+		invalid.Key = protocoltest.DeriveKey(2)
 		change(&invalid)
 		require.NoError(t, WriteNodes(path, []Node{valid, invalid}))
 		_, err := ReadNodes(path, 2)

@@ -133,7 +133,7 @@ func (r *partitionReplay) applyNextBatch() error {
 	if unavailable := r.ledger.ListUnavailable(); len(unavailable) > 0 {
 		return fmt.Errorf("chain %d was not executed: %w", unavailable[0].Chain, unavailable[0].Cause)
 	}
-	if err := cmp.Or(r.verifySignatures(execution.Authorizations), r.ledger.Commit(execution, batch.Certificate)); err != nil {
+	if err := cmp.Or(r.verifySignatures(header.Epoch, execution.Authorizations), r.ledger.Commit(execution, batch.Certificate)); err != nil {
 		return err
 	}
 	if change := batch.Body.EpochChange; change != nil {
@@ -149,7 +149,7 @@ func (r *partitionReplay) applyNextBatch() error {
 }
 
 // verifySignatures skips committee changes, which addEpochChange verifies.
-func (r *partitionReplay) verifySignatures(requests []chain.Request) error {
+func (r *partitionReplay) verifySignatures(epoch protocol.Epoch, requests []chain.Request) error {
 	requests = slices.DeleteFunc(slices.Clone(requests), func(request chain.Request) bool {
 		return request.Operation.Kind == protocol.OperationChangeCommittee
 	})
@@ -157,7 +157,11 @@ func (r *partitionReplay) verifySignatures(requests []chain.Request) error {
 	for index, request := range requests {
 		checks[index] = protocol.SignatureCheck{Key: request.Key, Digest: request.Digest, Signature: request.Operation.Signature}
 	}
-	if allValid, isValid := r.verifier.Scheme().VerifyBatch(checks); len(checks) > 0 && !allValid {
+	scheme := r.verifier.Scheme()
+	if record, known := r.verifier.FindEpoch(epoch); known {
+		scheme = record.SelectScheme(scheme)
+	}
+	if allValid, isValid := scheme.VerifyBatch(checks); len(checks) > 0 && !allValid {
 		return fmt.Errorf("operation %s has an invalid signature", requests[slices.Index(isValid, false)].Operation.ID)
 	}
 	return nil

@@ -31,6 +31,11 @@ func NewSigner(name string) protocol.Signer {
 	return protocol.NewSigner(merkle.ComputeHash([]byte(name)))
 }
 
+// DeriveKey returns a valid public key that differs for each index.
+func DeriveKey(index int) protocol.PublicKey {
+	return NewSigner(fmt.Sprint("key-", index)).PublicKey()
+}
+
 // NewCommittee returns epoch 0 of a network with default parameters and empty manifests.
 func NewCommittee(memberCount, partitionCount int) *Committee {
 	committee := generateKeys(0, memberCount)

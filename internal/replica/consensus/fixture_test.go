@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
 const launchWindow = time.Hour
@@ -20,7 +21,7 @@ type (
 	fakeScheme struct{}
 )
 
-var governanceSigner = fakeSigner{0xff}
+var governanceSigner = fakeSigner(protocoltest.DeriveKey(0))
 
 func (s fakeSigner) PublicKey() protocol.PublicKey { return protocol.PublicKey(s) }
 
@@ -52,7 +53,7 @@ func newFixture(memberCount, observerCount int) *fixture {
 	f := &fixture{}
 	members := make([]protocol.Member, memberCount+observerCount)
 	for index := range members {
-		signer := fakeSigner{byte(index + 1)}
+		signer := fakeSigner(protocoltest.DeriveKey(index + 1))
 		f.signers = append(f.signers, signer)
 		members[index] = protocol.Member{Name: fmt.Sprint("validator-", index), Key: signer.PublicKey()}
 	}
