@@ -43,6 +43,9 @@ type Status struct {
 	AppliedHeight protocol.BatchHeight
 	// FirstLogHeight and LastLogHeight bound the batches on disk.
 	FirstLogHeight, LastLogHeight protocol.BatchHeight
+	// IntactRanges holds the batches that count as a copy of history. MissingRanges
+	// holds those that the log must have and cannot read. The rest are not verified yet.
+	IntactRanges, MissingRanges protocol.BatchRanges
 	// ArchivedHeight is the height up to which the log is not needed as history.
 	ArchivedHeight    protocol.BatchHeight
 	PendingOperations int
@@ -89,6 +92,7 @@ func (r *Replica) publishStatus() {
 		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.machine.Err()),
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()
+	status.IntactRanges = protocol.NewBatchRanges(status.FirstLogHeight, status.LastLogHeight)
 	status.ArchivedHeight = min(r.findArchivedHeight(), status.LastLogHeight)
 	if r.ledger != nil {
 		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains

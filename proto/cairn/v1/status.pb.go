@@ -432,8 +432,14 @@ type LogStatus struct {
 	LastBatchHeight  uint64 `protobuf:"varint,2,opt,name=last_batch_height,json=lastBatchHeight,proto3" json:"last_batch_height,omitempty"`
 	// The height up to which the log is not needed as history.
 	ArchivedBatchHeight uint64 `protobuf:"varint,3,opt,name=archived_batch_height,json=archivedBatchHeight,proto3" json:"archived_batch_height,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The batches that the node has written or verified, and not found damaged since.
+	// Only these count as a copy of history.
+	IntactRanges []*BatchRange `protobuf:"bytes,4,rep,name=intact_ranges,json=intactRanges,proto3" json:"intact_ranges,omitempty"`
+	// The batches that the node must hold and cannot read. It refills them from its
+	// peers. A stored batch in neither list has not been verified yet.
+	MissingRanges []*BatchRange `protobuf:"bytes,5,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogStatus) Reset() {
@@ -487,6 +493,73 @@ func (x *LogStatus) GetArchivedBatchHeight() uint64 {
 	return 0
 }
 
+func (x *LogStatus) GetIntactRanges() []*BatchRange {
+	if x != nil {
+		return x.IntactRanges
+	}
+	return nil
+}
+
+func (x *LogStatus) GetMissingRanges() []*BatchRange {
+	if x != nil {
+		return x.MissingRanges
+	}
+	return nil
+}
+
+// BatchRange is an inclusive range of batch heights.
+type BatchRange struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	FirstBatchHeight uint64                 `protobuf:"varint,1,opt,name=first_batch_height,json=firstBatchHeight,proto3" json:"first_batch_height,omitempty"`
+	LastBatchHeight  uint64                 `protobuf:"varint,2,opt,name=last_batch_height,json=lastBatchHeight,proto3" json:"last_batch_height,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *BatchRange) Reset() {
+	*x = BatchRange{}
+	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchRange) ProtoMessage() {}
+
+func (x *BatchRange) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchRange.ProtoReflect.Descriptor instead.
+func (*BatchRange) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BatchRange) GetFirstBatchHeight() uint64 {
+	if x != nil {
+		return x.FirstBatchHeight
+	}
+	return 0
+}
+
+func (x *BatchRange) GetLastBatchHeight() uint64 {
+	if x != nil {
+		return x.LastBatchHeight
+	}
+	return 0
+}
+
 // ConsensusStatus describes a node's part in voting. Peers are named by key.
 type ConsensusStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -514,7 +587,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	mi := &file_cairn_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +599,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	mi := &file_cairn_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +612,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ConsensusStatus) GetEpoch() uint64 {
@@ -656,7 +729,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[7]
+	mi := &file_cairn_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +741,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[7]
+	mi := &file_cairn_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +754,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LedgerStatus) GetChainCount() uint64 {
@@ -759,7 +832,7 @@ type UnavailableChain struct {
 
 func (x *UnavailableChain) Reset() {
 	*x = UnavailableChain{}
-	mi := &file_cairn_v1_status_proto_msgTypes[8]
+	mi := &file_cairn_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +844,7 @@ func (x *UnavailableChain) String() string {
 func (*UnavailableChain) ProtoMessage() {}
 
 func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[8]
+	mi := &file_cairn_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +857,7 @@ func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableChain.ProtoReflect.Descriptor instead.
 func (*UnavailableChain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnavailableChain) GetChain() uint64 {
@@ -829,7 +902,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[9]
+	mi := &file_cairn_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +914,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[9]
+	mi := &file_cairn_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +927,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreStatus) GetPivotBatchHeight() uint64 {
@@ -961,11 +1034,17 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
-	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\x99\x01\n" +
+	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\x91\x02\n" +
 	"\tLogStatus\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
 	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\x122\n" +
-	"\x15archived_batch_height\x18\x03 \x01(\x04R\x13archivedBatchHeight\"\x94\x03\n" +
+	"\x15archived_batch_height\x18\x03 \x01(\x04R\x13archivedBatchHeight\x129\n" +
+	"\rintact_ranges\x18\x04 \x03(\v2\x14.cairn.v1.BatchRangeR\fintactRanges\x12;\n" +
+	"\x0emissing_ranges\x18\x05 \x03(\v2\x14.cairn.v1.BatchRangeR\rmissingRanges\"f\n" +
+	"\n" +
+	"BatchRange\x12,\n" +
+	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
+	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\"\x94\x03\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12)\n" +
@@ -1025,7 +1104,7 @@ func file_cairn_v1_status_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_status_proto_rawDescData
 }
 
-var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cairn_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: cairn.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 1: cairn.v1.GetStatusResponse
@@ -1033,29 +1112,32 @@ var file_cairn_v1_status_proto_goTypes = []any{
 	(*PartitionStatus)(nil),   // 3: cairn.v1.PartitionStatus
 	(*TrafficStatus)(nil),     // 4: cairn.v1.TrafficStatus
 	(*LogStatus)(nil),         // 5: cairn.v1.LogStatus
-	(*ConsensusStatus)(nil),   // 6: cairn.v1.ConsensusStatus
-	(*LedgerStatus)(nil),      // 7: cairn.v1.LedgerStatus
-	(*UnavailableChain)(nil),  // 8: cairn.v1.UnavailableChain
-	(*RestoreStatus)(nil),     // 9: cairn.v1.RestoreStatus
-	nil,                       // 10: cairn.v1.RestoreStatus.InvalidItemsEntry
-	(*Node)(nil),              // 11: cairn.v1.Node
+	(*BatchRange)(nil),        // 6: cairn.v1.BatchRange
+	(*ConsensusStatus)(nil),   // 7: cairn.v1.ConsensusStatus
+	(*LedgerStatus)(nil),      // 8: cairn.v1.LedgerStatus
+	(*UnavailableChain)(nil),  // 9: cairn.v1.UnavailableChain
+	(*RestoreStatus)(nil),     // 10: cairn.v1.RestoreStatus
+	nil,                       // 11: cairn.v1.RestoreStatus.InvalidItemsEntry
+	(*Node)(nil),              // 12: cairn.v1.Node
 }
 var file_cairn_v1_status_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.GetStatusResponse.status:type_name -> cairn.v1.NodeStatus
-	11, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
+	12, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
 	3,  // 2: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
 	5,  // 3: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
-	6,  // 4: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
-	7,  // 5: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
-	9,  // 6: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
+	7,  // 4: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
+	8,  // 5: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
+	10, // 6: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
 	4,  // 7: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
-	8,  // 8: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	10, // 9: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 8: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
+	6,  // 9: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
+	9,  // 10: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	11, // 11: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
@@ -1070,7 +1152,7 @@ func file_cairn_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_status_proto_rawDesc), len(file_cairn_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
