@@ -708,6 +708,24 @@ components:
       title: Batch
       additionalProperties: false
       description: Batch is a certified batch of one partition, decoded.
+    cairn.v1.BatchRange:
+      type: object
+      properties:
+        firstBatchHeight:
+          type:
+            - integer
+            - string
+          title: first_batch_height
+          format: int64
+        lastBatchHeight:
+          type:
+            - integer
+            - string
+          title: last_batch_height
+          format: int64
+      title: BatchRange
+      additionalProperties: false
+      description: BatchRange is an inclusive range of batch heights.
     cairn.v1.Block:
       type: object
       properties:
@@ -822,6 +840,21 @@ components:
               - string
             format: int64
           title: subscribers
+        quota:
+          title: quota
+          description: The limits that apply from protocol version 2 on, with defaults filled in.
+          $ref: '#/components/schemas/cairn.v1.Quota'
+        subscriptionPolicy:
+          title: subscription_policy
+          $ref: '#/components/schemas/cairn.v1.SubscriptionPolicy'
+        approvedSubscribers:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: approved_subscribers
       title: Chain
       additionalProperties: false
       description: Chain is the current state of one chain.
@@ -1349,6 +1382,7 @@ components:
         - ERROR_REASON_NOT_FOUND
         - ERROR_REASON_UNAVAILABLE
         - ERROR_REASON_INVALID_PROOF
+        - ERROR_REASON_QUOTA_EXCEEDED
         - ERROR_REASON_UNAUTHENTICATED
         - ERROR_REASON_PERMISSION_DENIED
       description: ErrorReason is the machine-readable cause of an error.
@@ -1410,6 +1444,10 @@ components:
           title: min_batch_height
           format: int64
           description: As in ReadOptions.
+        entry:
+          title: entry
+          description: If set, the answer is the proof of what the block did with this leg.
+          $ref: '#/components/schemas/cairn.v1.LegSelector'
       title: FindBlockRequest
       additionalProperties: false
     cairn.v1.FindBlockResponse:
@@ -1419,7 +1457,7 @@ components:
           type: string
           title: proof
           format: byte
-          description: The block proof in canonical encoding. It is empty if there is no such block yet.
+          description: The block proof, or the entry proof, in canonical encoding. It is empty if there is no such block yet.
       title: FindBlockResponse
       additionalProperties: false
     cairn.v1.GetBlockRequest:
@@ -1643,6 +1681,7 @@ components:
         includeReceipt:
           type: boolean
           title: include_receipt
+          description: Asks for a receipt that proves one leg and reveals no other payment.
         minBatchHeights:
           type: array
           items:
@@ -1652,6 +1691,25 @@ components:
             format: int64
           title: min_batch_heights
           description: The min_batch_height of ReadOptions for each partition, from partition 0. It may end early.
+        leg:
+          type:
+            - integer
+            - "null"
+          title: leg
+          description: Limits the answer to the leg with this index. A receipt needs it if the transfer has several.
+        discloseBlocks:
+          type: boolean
+          title: disclose_blocks
+          description: |-
+            Makes the receipt hold whole blocks, which reveal other payments. Only such a receipt
+             proves all legs at once, an operation other than a transfer, or a batch of protocol version 1.
+        firstEpoch:
+          type:
+            - integer
+            - string
+          title: first_epoch
+          format: int64
+          description: The earliest trust root from which the receipt must verify. 0 is genesis.
         routing:
           title: routing
           description: Applies to the search for each block.
@@ -1807,6 +1865,26 @@ components:
       title: Leg
       additionalProperties: false
       description: Leg is one payment of a transfer.
+    cairn.v1.LegSelector:
+      type: object
+      properties:
+        payer:
+          type:
+            - integer
+            - string
+          title: payer
+          format: int64
+        operationId:
+          type: string
+          title: operation_id
+          format: byte
+          description: The 16 bytes of the transfer's ID.
+        index:
+          type: integer
+          title: index
+      title: LegSelector
+      additionalProperties: false
+      description: LegSelector names one leg of a transfer.
     cairn.v1.ListChainsRequest:
       type: object
       properties:
@@ -1987,6 +2065,22 @@ components:
           title: archived_batch_height
           format: int64
           description: The height up to which the log is not needed as history.
+        intactRanges:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.BatchRange'
+          title: intact_ranges
+          description: |-
+            The batches that the node has written or verified, and not found damaged since.
+             Only these count as a copy of history.
+        missingRanges:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.BatchRange'
+          title: missing_ranges
+          description: |-
+            The batches that the node must hold and cannot read. It refills them from its
+             peers. A stored batch in neither list has not been verified yet.
       title: LogStatus
       additionalProperties: false
       description: LogStatus describes the batches that a node stores.
@@ -2181,7 +2275,7 @@ components:
             - string
           title: target
           format: int64
-          description: The publisher, to subscribe or unsubscribe.
+          description: The publisher, to subscribe or unsubscribe. The subscriber, to approve or remove one.
         owner:
           type: string
           title: owner
@@ -2199,6 +2293,14 @@ components:
           type: string
           title: signature
           description: The Ed25519 signature of the operation's digest.
+        quota:
+          title: quota
+          description: To set a quota. A field that is 0 keeps the chain's current limit.
+          $ref: '#/components/schemas/cairn.v1.Quota'
+        subscriptionPolicy:
+          title: subscription_policy
+          description: To set the subscription policy.
+          $ref: '#/components/schemas/cairn.v1.SubscriptionPolicy'
       title: Operation
       additionalProperties: false
       description: |-
@@ -2218,6 +2320,10 @@ components:
         - OPERATION_KIND_CHANGE_OWNER
         - OPERATION_KIND_OPEN_CHAIN
         - OPERATION_KIND_CHANGE_COMMITTEE
+        - OPERATION_KIND_SET_QUOTA
+        - OPERATION_KIND_APPROVE_SUBSCRIBER
+        - OPERATION_KIND_REMOVE_SUBSCRIBER
+        - OPERATION_KIND_SET_SUBSCRIPTION_POLICY
       description: OperationKind selects the fields of an Operation that are used.
     cairn.v1.OutboxEntry:
       type: object
@@ -2359,7 +2465,7 @@ components:
         digest:
           type: string
           title: digest
-          description: The operation's signed digest.
+          description: The operation's signed digest. A receipt for one of several legs omits it.
       title: Payment
       additionalProperties: false
       description: Payment is what certified blocks show about one operation.
@@ -2398,6 +2504,10 @@ components:
             $ref: '#/components/schemas/cairn.v1.PaymentStep'
           title: steps
           description: The blocks that have consumed the leg's money, in order.
+        index:
+          type: integer
+          title: index
+          description: The index of the leg in its transfer, from 0.
       title: PaymentLeg
       additionalProperties: false
       description: PaymentLeg is the progress of one leg of a transfer.
@@ -2489,6 +2599,33 @@ components:
       title: ProvenChain
       additionalProperties: false
       description: ProvenChain is a chain and, if the request asked for it, its proof.
+    cairn.v1.Quota:
+      type: object
+      properties:
+        recordBytes:
+          type:
+            - integer
+            - string
+          title: record_bytes
+          format: int64
+          description: The total size of the chain's records.
+        unpaidBytesPerHour:
+          type:
+            - integer
+            - string
+          title: unpaid_bytes_per_hour
+          format: int64
+          description: The size of record writes and declined transfers, counting those above 2 KiB.
+        placeholdersPerHour:
+          type:
+            - integer
+            - string
+          title: placeholders_per_hour
+          format: int64
+          description: The unopened chains that it pays, and the new publishers that it contacts.
+      title: Quota
+      additionalProperties: false
+      description: Quota limits what a chain can make every validator store without moving money.
     cairn.v1.ReadOptions:
       type: object
       properties:
@@ -2521,7 +2658,7 @@ components:
         version:
           type: integer
           title: version
-          description: The format version, 1.
+          description: 'The format version: 2 for one leg, with entries, or 1 for whole blocks.'
         networkId:
           type: string
           title: network_id
@@ -2540,7 +2677,7 @@ components:
             type: string
             format: byte
           title: blocks
-          description: Block proofs in canonical encoding.
+          description: Block proofs in canonical encoding. They reveal every payment in their blocks.
         epochChanges:
           type: array
           items:
@@ -2548,6 +2685,13 @@ components:
             format: byte
           title: epoch_changes
           description: The committee changes up to the blocks' epochs, in canonical encoding.
+        entries:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: entries
+          description: 'Entry proofs in canonical encoding: the execution of the leg, then each step.'
       title: Receipt
       additionalProperties: false
       description: Receipt proves a Payment to anyone who has the trust root.
@@ -3025,6 +3169,14 @@ components:
       description: |-
         SubmitStreamResponse carries results in the order of their completion. While
          results are outstanding, the node sends one at least every 100 ms.
+    cairn.v1.SubscriptionPolicy:
+      type: string
+      title: SubscriptionPolicy
+      enum:
+        - SUBSCRIPTION_POLICY_UNSPECIFIED
+        - SUBSCRIPTION_POLICY_OPEN
+        - SUBSCRIPTION_POLICY_APPROVED
+      description: SubscriptionPolicy says which chains may subscribe to a publisher.
     cairn.v1.TrafficStatus:
       type: object
       properties:

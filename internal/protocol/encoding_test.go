@@ -96,6 +96,8 @@ func listUnhashedFields(value any, computeHash func() protocol.Hash) (paths []st
 
 func TestHashesCoverEveryField(t *testing.T) {
 	header := &protocol.Header{ManifestRoot: sampleRef}
+	require.Equal(t, []string{".ProtocolVersion", ".Nonce", ".PaymentsRoot"}, listUnhashedFields(header, header.ComputeHash))
+	header.ProtocolVersion = protocol.Version2
 	require.Empty(t, listUnhashedFields(header, header.ComputeHash))
 
 	block := &protocol.Block{Consumed: []protocol.Message{newLargestMessage()}, Outgoing: []protocol.Message{newLargestMessage()}}

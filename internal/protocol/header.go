@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -57,10 +59,53 @@ type Header struct {
 	// EpochStart is the timestamp of the partition's latest epoch switch, or of genesis.
 	EpochStart Timestamp
 	Leadership Leadership
+
+	// The remaining fields exist from Version2 on, and are otherwise zero.
+
+	// ProtocolVersion repeats that of the epoch's record, which a node lacks for a batch before its trust root.
+	ProtocolVersion uint32
+	// Nonce is the leader's random input to the salts of the payment entries.
+	Nonce Salt
+	// PaymentsRoot is the list root of the salted payment entries, which receipts prove.
+	PaymentsRoot Hash
+}
+
+// The bits of a header's flags byte.
+const (
+	flagSplitsChecks = 1 << iota
+	flagVersion2
+)
+
+// GetVersion returns the protocol version whose rules the batch follows.
+func (h *Header) GetVersion() uint32 { return max(h.ProtocolVersion, Version1) }
+
+// HasVersion reports whether the rules that version introduced apply to the batch.
+func (h *Header) HasVersion(version uint32) bool { return h.GetVersion() >= version }
+
+// SetVersionFields sets the fields that the protocol version of epoch requires for body.
+func (h *Header) SetVersionFields(epoch *EpochRecord, body *Body, nonce Salt) {
+	if epoch.HasVersion(Version2) {
+		h.ProtocolVersion, h.Nonce, h.PaymentsRoot = epoch.ProtocolVersion, nonce, body.ComputePaymentsRoot(nonce)
+	}
+}
+
+// DrawNonce returns a Header.Nonce. random must be unpredictable outside a simulation.
+func DrawNonce(random *rand.Rand) (nonce Salt) {
+	binary.LittleEndian.PutUint64(nonce[:], random.Uint64())
+	binary.LittleEndian.PutUint64(nonce[8:], random.Uint64())
+	return nonce
 }
 
 // ComputeHash returns the identity of the batch.
 func (h *Header) ComputeHash() Hash {
+	if !h.HasVersion(Version2) {
+		return h.computeContentHash()
+	}
+	redacted := h.redact()
+	return redacted.ComputeHash()
+}
+
+func (h *Header) computeContentHash() Hash {
 	return computeHash(domainHeader, h.AppendTo(make([]byte, 0, 384)))
 }
 
@@ -81,13 +126,27 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, h.BlocksRoot[:]...)
 	buffer = append(buffer, h.MessagesRoot[:]...)
 	buffer = codec.AppendUvarint(h.ManifestRoot.AppendTo(buffer), h.ReplayFrom)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, h.SwitchesEpoch), h.SplitsChecks)
+	buffer = append(codec.AppendBool(buffer, h.SwitchesEpoch), h.encodeFlags())
 	buffer = codec.AppendInt64(buffer, h.EpochStart)
 	buffer = codec.AppendInt64(codec.AppendUvarint(buffer, h.Leadership.Leader), h.Leadership.TermStart)
 	for _, word := range h.Leadership.Active {
 		buffer = codec.AppendUvarint(buffer, word)
 	}
+	if h.HasVersion(Version2) {
+		buffer = append(codec.AppendUvarint(buffer, h.ProtocolVersion), h.Nonce[:]...)
+		buffer = append(buffer, h.PaymentsRoot[:]...)
+	}
 	return buffer
+}
+
+func (h *Header) encodeFlags() (flags byte) {
+	if h.SplitsChecks {
+		flags |= flagSplitsChecks
+	}
+	if h.HasVersion(Version2) {
+		flags |= flagVersion2
+	}
+	return flags
 }
 
 // Decode reads a value written by AppendTo.
@@ -104,11 +163,25 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.ManifestRoot.Decode(reader)
 	h.ReplayFrom = BatchHeight(reader.ReadUvarint())
 	h.SwitchesEpoch = reader.ReadBool()
-	h.SplitsChecks = reader.ReadBool()
+	flags := reader.ReadUint8()
+	if flags&^(flagSplitsChecks|flagVersion2) != 0 {
+		reader.Failf("header has unknown flags %#x", flags)
+	}
+	h.SplitsChecks = flags&flagSplitsChecks != 0
 	h.EpochStart = Timestamp(reader.ReadInt64())
 	h.Leadership.Leader = codec.ReadUnsigned[MemberIndex](reader)
 	h.Leadership.TermStart = Timestamp(reader.ReadInt64())
 	for index := range h.Leadership.Active {
 		h.Leadership.Active[index] = reader.ReadUvarint()
 	}
+	if flags&flagVersion2 == 0 {
+		h.ProtocolVersion, h.Nonce, h.PaymentsRoot = 0, Salt{}, Hash{}
+		return
+	}
+	h.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
+	if h.ProtocolVersion < Version2 {
+		reader.Failf("header names protocol version %d, expected at least %d", h.ProtocolVersion, Version2)
+	}
+	reader.ReadFixed(h.Nonce[:])
+	reader.ReadFixed(h.PaymentsRoot[:])
 }

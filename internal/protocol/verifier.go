@@ -101,6 +101,11 @@ func computeCertificateHash(certificate *Certificate) Hash {
 }
 
 func (v *Verifier) verifyVotes(certificate *Certificate, phase Phase) error {
+	return v.verifyVotesForHash(certificate, phase, certificate.Header.ComputeHash())
+}
+
+// verifyVotesForHash needs only the network and the position from the header of a commit certificate.
+func (v *Verifier) verifyVotesForHash(certificate *Certificate, phase Phase, headerHash Hash) error {
 	header := &certificate.Header
 	newError := func(cause string) error {
 		return fmt.Errorf("%w: batch %d of partition %d %s", ErrInvalidCertificate, header.Height, header.Partition, cause)
@@ -123,7 +128,6 @@ func (v *Verifier) verifyVotes(certificate *Certificate, phase Phase) error {
 	if !certificate.HasEnoughVotes(record) {
 		return newError("has no quorum")
 	}
-	headerHash := header.ComputeHash()
 	checks := make([]SignatureCheck, len(certificate.Votes))
 	for index, vote := range certificate.Votes {
 		if int(vote.Member) >= len(record.Members) || index > 0 && vote.Member <= certificate.Votes[index-1].Member {

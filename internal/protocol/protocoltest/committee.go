@@ -96,6 +96,7 @@ func (c *Committee) CertifyBatch(header protocol.Header, body *protocol.Body) *p
 	summary := body.Summarize(c.Network)
 	header.BodyHash, header.BlocksRoot = summary.BodyHash, summary.BlocksRoot
 	header.MessagesRoot, header.SwitchesEpoch = summary.MessagesRoot, summary.SwitchesEpoch
+	header.SetVersionFields(&c.Record, body, header.Nonce)
 	return &protocol.CertifiedBatch{Certificate: c.CertifyHeader(header, protocol.PhaseCommit), Body: body, Summary: summary}
 }
 

@@ -120,6 +120,8 @@ const (
 	ErrorReason_ERROR_REASON_UNAVAILABLE ErrorReason = 17
 	// A response failed verification. Only clients report this.
 	ErrorReason_ERROR_REASON_INVALID_PROOF ErrorReason = 18
+	// The chain has used its hourly quota of bytes that move no money.
+	ErrorReason_ERROR_REASON_QUOTA_EXCEEDED ErrorReason = 25
 	// The call has no credential that the node accepts.
 	ErrorReason_ERROR_REASON_UNAUTHENTICATED ErrorReason = 30
 	// The scope of the credential does not cover the call.
@@ -148,6 +150,7 @@ var (
 		16: "ERROR_REASON_NOT_FOUND",
 		17: "ERROR_REASON_UNAVAILABLE",
 		18: "ERROR_REASON_INVALID_PROOF",
+		25: "ERROR_REASON_QUOTA_EXCEEDED",
 		30: "ERROR_REASON_UNAUTHENTICATED",
 		31: "ERROR_REASON_PERMISSION_DENIED",
 	}
@@ -171,6 +174,7 @@ var (
 		"ERROR_REASON_NOT_FOUND":         16,
 		"ERROR_REASON_UNAVAILABLE":       17,
 		"ERROR_REASON_INVALID_PROOF":     18,
+		"ERROR_REASON_QUOTA_EXCEEDED":    25,
 		"ERROR_REASON_UNAUTHENTICATED":   30,
 		"ERROR_REASON_PERMISSION_DENIED": 31,
 	}
@@ -538,7 +542,7 @@ const file_cairn_v1_common_proto_rawDesc = "" +
 	"\x18ERROR_EFFECT_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ERROR_EFFECT_NOT_APPLIED\x10\x01\x12\x16\n" +
 	"\x12ERROR_EFFECT_FINAL\x10\x02\x12\x18\n" +
-	"\x14ERROR_EFFECT_UNKNOWN\x10\x03*\x93\x05\n" +
+	"\x14ERROR_EFFECT_UNKNOWN\x10\x03*\xb4\x05\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_INVALID_REQUEST\x10\x01\x12\"\n" +
@@ -559,7 +563,8 @@ const file_cairn_v1_common_proto_rawDesc = "" +
 	"\x13ERROR_REASON_PRUNED\x10\x0f\x12\x1a\n" +
 	"\x16ERROR_REASON_NOT_FOUND\x10\x10\x12\x1c\n" +
 	"\x18ERROR_REASON_UNAVAILABLE\x10\x11\x12\x1e\n" +
-	"\x1aERROR_REASON_INVALID_PROOF\x10\x12\x12 \n" +
+	"\x1aERROR_REASON_INVALID_PROOF\x10\x12\x12\x1f\n" +
+	"\x1bERROR_REASON_QUOTA_EXCEEDED\x10\x19\x12 \n" +
 	"\x1cERROR_REASON_UNAUTHENTICATED\x10\x1e\x12\"\n" +
 	"\x1eERROR_REASON_PERMISSION_DENIED\x10\x1f*L\n" +
 	"\aRouting\x12\x17\n" +

@@ -24,6 +24,7 @@ var errorClasses = map[ErrorReason]errorClass{
 	ErrorReason_ERROR_REASON_INVALID_REQUEST:   {connect.CodeInvalidArgument, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_INVALID_SIGNATURE: {connect.CodePermissionDenied, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_UNKNOWN_CHAIN:     {connect.CodeNotFound, effectNotApplied, false},
+	ErrorReason_ERROR_REASON_QUOTA_EXCEEDED:    {connect.CodeResourceExhausted, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT: {connect.CodeNotFound, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_EXPIRED:           {connect.CodeFailedPrecondition, effectFinal, false},
 	ErrorReason_ERROR_REASON_CONFLICT:          {connect.CodeAlreadyExists, effectFinal, false},

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// SubscriptionPolicy says which chains may subscribe to a publisher.
+type SubscriptionPolicy int32
+
+const (
+	// In a Chain, the default: approved for a relay, and open for an account.
+	SubscriptionPolicy_SUBSCRIPTION_POLICY_UNSPECIFIED SubscriptionPolicy = 0
+	SubscriptionPolicy_SUBSCRIPTION_POLICY_OPEN        SubscriptionPolicy = 1
+	SubscriptionPolicy_SUBSCRIPTION_POLICY_APPROVED    SubscriptionPolicy = 2
+)
+
+// Enum value maps for SubscriptionPolicy.
+var (
+	SubscriptionPolicy_name = map[int32]string{
+		0: "SUBSCRIPTION_POLICY_UNSPECIFIED",
+		1: "SUBSCRIPTION_POLICY_OPEN",
+		2: "SUBSCRIPTION_POLICY_APPROVED",
+	}
+	SubscriptionPolicy_value = map[string]int32{
+		"SUBSCRIPTION_POLICY_UNSPECIFIED": 0,
+		"SUBSCRIPTION_POLICY_OPEN":        1,
+		"SUBSCRIPTION_POLICY_APPROVED":    2,
+	}
+)
+
+func (x SubscriptionPolicy) Enum() *SubscriptionPolicy {
+	p := new(SubscriptionPolicy)
+	*p = x
+	return p
+}
+
+func (x SubscriptionPolicy) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SubscriptionPolicy) Descriptor() protoreflect.EnumDescriptor {
+	return file_cairn_v1_ledger_proto_enumTypes[0].Descriptor()
+}
+
+func (SubscriptionPolicy) Type() protoreflect.EnumType {
+	return &file_cairn_v1_ledger_proto_enumTypes[0]
+}
+
+func (x SubscriptionPolicy) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SubscriptionPolicy.Descriptor instead.
+func (SubscriptionPolicy) EnumDescriptor() ([]byte, []int) {
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{0}
+}
+
 // OperationKind selects the fields of an Operation that are used.
 type OperationKind int32
 
@@ -35,33 +86,46 @@ const (
 	OperationKind_OPERATION_KIND_CHANGE_OWNER     OperationKind = 7
 	OperationKind_OPERATION_KIND_OPEN_CHAIN       OperationKind = 8
 	OperationKind_OPERATION_KIND_CHANGE_COMMITTEE OperationKind = 9
+	// The remaining kinds need protocol version 2.
+	OperationKind_OPERATION_KIND_SET_QUOTA               OperationKind = 10
+	OperationKind_OPERATION_KIND_APPROVE_SUBSCRIBER      OperationKind = 11
+	OperationKind_OPERATION_KIND_REMOVE_SUBSCRIBER       OperationKind = 12
+	OperationKind_OPERATION_KIND_SET_SUBSCRIPTION_POLICY OperationKind = 13
 )
 
 // Enum value maps for OperationKind.
 var (
 	OperationKind_name = map[int32]string{
-		0: "OPERATION_KIND_UNSPECIFIED",
-		1: "OPERATION_KIND_TRANSFER",
-		2: "OPERATION_KIND_SET_RECORD",
-		3: "OPERATION_KIND_DELETE_RECORD",
-		4: "OPERATION_KIND_PUBLISH",
-		5: "OPERATION_KIND_SUBSCRIBE",
-		6: "OPERATION_KIND_UNSUBSCRIBE",
-		7: "OPERATION_KIND_CHANGE_OWNER",
-		8: "OPERATION_KIND_OPEN_CHAIN",
-		9: "OPERATION_KIND_CHANGE_COMMITTEE",
+		0:  "OPERATION_KIND_UNSPECIFIED",
+		1:  "OPERATION_KIND_TRANSFER",
+		2:  "OPERATION_KIND_SET_RECORD",
+		3:  "OPERATION_KIND_DELETE_RECORD",
+		4:  "OPERATION_KIND_PUBLISH",
+		5:  "OPERATION_KIND_SUBSCRIBE",
+		6:  "OPERATION_KIND_UNSUBSCRIBE",
+		7:  "OPERATION_KIND_CHANGE_OWNER",
+		8:  "OPERATION_KIND_OPEN_CHAIN",
+		9:  "OPERATION_KIND_CHANGE_COMMITTEE",
+		10: "OPERATION_KIND_SET_QUOTA",
+		11: "OPERATION_KIND_APPROVE_SUBSCRIBER",
+		12: "OPERATION_KIND_REMOVE_SUBSCRIBER",
+		13: "OPERATION_KIND_SET_SUBSCRIPTION_POLICY",
 	}
 	OperationKind_value = map[string]int32{
-		"OPERATION_KIND_UNSPECIFIED":      0,
-		"OPERATION_KIND_TRANSFER":         1,
-		"OPERATION_KIND_SET_RECORD":       2,
-		"OPERATION_KIND_DELETE_RECORD":    3,
-		"OPERATION_KIND_PUBLISH":          4,
-		"OPERATION_KIND_SUBSCRIBE":        5,
-		"OPERATION_KIND_UNSUBSCRIBE":      6,
-		"OPERATION_KIND_CHANGE_OWNER":     7,
-		"OPERATION_KIND_OPEN_CHAIN":       8,
-		"OPERATION_KIND_CHANGE_COMMITTEE": 9,
+		"OPERATION_KIND_UNSPECIFIED":             0,
+		"OPERATION_KIND_TRANSFER":                1,
+		"OPERATION_KIND_SET_RECORD":              2,
+		"OPERATION_KIND_DELETE_RECORD":           3,
+		"OPERATION_KIND_PUBLISH":                 4,
+		"OPERATION_KIND_SUBSCRIBE":               5,
+		"OPERATION_KIND_UNSUBSCRIBE":             6,
+		"OPERATION_KIND_CHANGE_OWNER":            7,
+		"OPERATION_KIND_OPEN_CHAIN":              8,
+		"OPERATION_KIND_CHANGE_COMMITTEE":        9,
+		"OPERATION_KIND_SET_QUOTA":               10,
+		"OPERATION_KIND_APPROVE_SUBSCRIBER":      11,
+		"OPERATION_KIND_REMOVE_SUBSCRIBER":       12,
+		"OPERATION_KIND_SET_SUBSCRIPTION_POLICY": 13,
 	}
 )
 
@@ -76,11 +140,11 @@ func (x OperationKind) String() string {
 }
 
 func (OperationKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cairn_v1_ledger_proto_enumTypes[0].Descriptor()
+	return file_cairn_v1_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (OperationKind) Type() protoreflect.EnumType {
-	return &file_cairn_v1_ledger_proto_enumTypes[0]
+	return &file_cairn_v1_ledger_proto_enumTypes[1]
 }
 
 func (x OperationKind) Number() protoreflect.EnumNumber {
@@ -89,7 +153,7 @@ func (x OperationKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OperationKind.Descriptor instead.
 func (OperationKind) EnumDescriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{0}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 // ChainKind says how a chain treats the messages that it consumes.
@@ -133,11 +197,11 @@ func (x ChainKind) String() string {
 }
 
 func (ChainKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cairn_v1_ledger_proto_enumTypes[1].Descriptor()
+	return file_cairn_v1_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (ChainKind) Type() protoreflect.EnumType {
-	return &file_cairn_v1_ledger_proto_enumTypes[1]
+	return &file_cairn_v1_ledger_proto_enumTypes[2]
 }
 
 func (x ChainKind) Number() protoreflect.EnumNumber {
@@ -146,7 +210,7 @@ func (x ChainKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChainKind.Descriptor instead.
 func (ChainKind) EnumDescriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 // MessageKind says what a Message does to its recipient.
@@ -192,11 +256,11 @@ func (x MessageKind) String() string {
 }
 
 func (MessageKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_cairn_v1_ledger_proto_enumTypes[2].Descriptor()
+	return file_cairn_v1_ledger_proto_enumTypes[3].Descriptor()
 }
 
 func (MessageKind) Type() protoreflect.EnumType {
-	return &file_cairn_v1_ledger_proto_enumTypes[2]
+	return &file_cairn_v1_ledger_proto_enumTypes[3]
 }
 
 func (x MessageKind) Number() protoreflect.EnumNumber {
@@ -205,7 +269,7 @@ func (x MessageKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MessageKind.Descriptor instead.
 func (MessageKind) EnumDescriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 // Operation is a signed instruction to one chain. Keys, hashes and signatures
@@ -222,7 +286,7 @@ type Operation struct {
 	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// The record's value, or the event to publish.
 	Value []byte `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
-	// The publisher, to subscribe or unsubscribe.
+	// The publisher, to subscribe or unsubscribe. The subscriber, to approve or remove one.
 	Target uint64 `protobuf:"varint,7,opt,name=target,proto3" json:"target,omitempty"`
 	// The new owner's public key, to change the owner or open a chain.
 	Owner string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -231,9 +295,13 @@ type Operation struct {
 	// The committee change in canonical encoding.
 	CommitteeChange []byte `protobuf:"bytes,10,opt,name=committee_change,json=committeeChange,proto3" json:"committee_change,omitempty"`
 	// The Ed25519 signature of the operation's digest.
-	Signature     string `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Signature string `protobuf:"bytes,11,opt,name=signature,proto3" json:"signature,omitempty"`
+	// To set a quota. A field that is 0 keeps the chain's current limit.
+	Quota *Quota `protobuf:"bytes,12,opt,name=quota,proto3" json:"quota,omitempty"`
+	// To set the subscription policy.
+	SubscriptionPolicy SubscriptionPolicy `protobuf:"varint,13,opt,name=subscription_policy,json=subscriptionPolicy,proto3,enum=cairn.v1.SubscriptionPolicy" json:"subscription_policy,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -343,6 +411,84 @@ func (x *Operation) GetSignature() string {
 	return ""
 }
 
+func (x *Operation) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *Operation) GetSubscriptionPolicy() SubscriptionPolicy {
+	if x != nil {
+		return x.SubscriptionPolicy
+	}
+	return SubscriptionPolicy_SUBSCRIPTION_POLICY_UNSPECIFIED
+}
+
+// Quota limits what a chain can make every validator store without moving money.
+type Quota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The total size of the chain's records.
+	RecordBytes uint64 `protobuf:"varint,1,opt,name=record_bytes,json=recordBytes,proto3" json:"record_bytes,omitempty"`
+	// The size of record writes and declined transfers, counting those above 2 KiB.
+	UnpaidBytesPerHour uint64 `protobuf:"varint,2,opt,name=unpaid_bytes_per_hour,json=unpaidBytesPerHour,proto3" json:"unpaid_bytes_per_hour,omitempty"`
+	// The unopened chains that it pays, and the new publishers that it contacts.
+	PlaceholdersPerHour uint64 `protobuf:"varint,3,opt,name=placeholders_per_hour,json=placeholdersPerHour,proto3" json:"placeholders_per_hour,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Quota) Reset() {
+	*x = Quota{}
+	mi := &file_cairn_v1_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quota) ProtoMessage() {}
+
+func (x *Quota) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quota.ProtoReflect.Descriptor instead.
+func (*Quota) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Quota) GetRecordBytes() uint64 {
+	if x != nil {
+		return x.RecordBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetUnpaidBytesPerHour() uint64 {
+	if x != nil {
+		return x.UnpaidBytesPerHour
+	}
+	return 0
+}
+
+func (x *Quota) GetPlaceholdersPerHour() uint64 {
+	if x != nil {
+		return x.PlaceholdersPerHour
+	}
+	return 0
+}
+
 // Leg is one payment of a transfer.
 type Leg struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -359,7 +505,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[1]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +517,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[1]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +530,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Leg) GetRecipient() uint64 {
@@ -439,7 +585,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[2]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +597,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[2]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +610,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Message) GetSender() uint64 {
@@ -549,7 +695,7 @@ type ExecutedOperation struct {
 
 func (x *ExecutedOperation) Reset() {
 	*x = ExecutedOperation{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[3]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +707,7 @@ func (x *ExecutedOperation) String() string {
 func (*ExecutedOperation) ProtoMessage() {}
 
 func (x *ExecutedOperation) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[3]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +720,7 @@ func (x *ExecutedOperation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecutedOperation.ProtoReflect.Descriptor instead.
 func (*ExecutedOperation) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExecutedOperation) GetOperation() *Operation {
@@ -612,7 +758,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[4]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +770,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[4]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +783,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Block) GetChain() uint64 {
@@ -721,7 +867,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[5]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +879,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[5]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +892,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Checkpoint) GetUnfinishedMessages() uint64 {
@@ -775,7 +921,7 @@ type Ack struct {
 
 func (x *Ack) Reset() {
 	*x = Ack{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[6]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +933,7 @@ func (x *Ack) String() string {
 func (*Ack) ProtoMessage() {}
 
 func (x *Ack) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[6]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +946,7 @@ func (x *Ack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ack.ProtoReflect.Descriptor instead.
 func (*Ack) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ack) GetSender() uint64 {
@@ -845,7 +991,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[7]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +1003,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[7]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1016,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetPartition() uint32 {
@@ -959,13 +1105,17 @@ type Chain struct {
 	// The number of messages sent and not yet acknowledged.
 	OutboxMessages uint64   `protobuf:"varint,10,opt,name=outbox_messages,json=outboxMessages,proto3" json:"outbox_messages,omitempty"`
 	Subscribers    []uint64 `protobuf:"varint,11,rep,packed,name=subscribers,proto3" json:"subscribers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The limits that apply from protocol version 2 on, with defaults filled in.
+	Quota               *Quota             `protobuf:"bytes,12,opt,name=quota,proto3" json:"quota,omitempty"`
+	SubscriptionPolicy  SubscriptionPolicy `protobuf:"varint,13,opt,name=subscription_policy,json=subscriptionPolicy,proto3,enum=cairn.v1.SubscriptionPolicy" json:"subscription_policy,omitempty"`
+	ApprovedSubscribers []uint64           `protobuf:"varint,14,rep,packed,name=approved_subscribers,json=approvedSubscribers,proto3" json:"approved_subscribers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Chain) Reset() {
 	*x = Chain{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[8]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1127,7 @@ func (x *Chain) String() string {
 func (*Chain) ProtoMessage() {}
 
 func (x *Chain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[8]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1140,7 @@ func (x *Chain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chain.ProtoReflect.Descriptor instead.
 func (*Chain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Chain) GetId() uint64 {
@@ -1070,6 +1220,27 @@ func (x *Chain) GetSubscribers() []uint64 {
 	return nil
 }
 
+func (x *Chain) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *Chain) GetSubscriptionPolicy() SubscriptionPolicy {
+	if x != nil {
+		return x.SubscriptionPolicy
+	}
+	return SubscriptionPolicy_SUBSCRIPTION_POLICY_UNSPECIFIED
+}
+
+func (x *Chain) GetApprovedSubscribers() []uint64 {
+	if x != nil {
+		return x.ApprovedSubscribers
+	}
+	return nil
+}
+
 // OutboxEntry is an unacknowledged message and the block that sent it.
 type OutboxEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1083,7 +1254,7 @@ type OutboxEntry struct {
 
 func (x *OutboxEntry) Reset() {
 	*x = OutboxEntry{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[9]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1266,7 @@ func (x *OutboxEntry) String() string {
 func (*OutboxEntry) ProtoMessage() {}
 
 func (x *OutboxEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[9]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1279,7 @@ func (x *OutboxEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxEntry.ProtoReflect.Descriptor instead.
 func (*OutboxEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutboxEntry) GetMessage() *Message {
@@ -1143,7 +1314,7 @@ var File_cairn_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/ledger.proto\x12\bcairn.v1\"\xd4\x02\n" +
+	"\x15cairn/v1/ledger.proto\x12\bcairn.v1\"\xca\x03\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12+\n" +
@@ -1157,7 +1328,13 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"chain_kind\x18\t \x01(\x0e2\x13.cairn.v1.ChainKindR\tchainKind\x12)\n" +
 	"\x10committee_change\x18\n" +
 	" \x01(\fR\x0fcommitteeChange\x12\x1c\n" +
-	"\tsignature\x18\v \x01(\tR\tsignature\"x\n" +
+	"\tsignature\x18\v \x01(\tR\tsignature\x12%\n" +
+	"\x05quota\x18\f \x01(\v2\x0f.cairn.v1.QuotaR\x05quota\x12M\n" +
+	"\x13subscription_policy\x18\r \x01(\x0e2\x1c.cairn.v1.SubscriptionPolicyR\x12subscriptionPolicy\"\x91\x01\n" +
+	"\x05Quota\x12!\n" +
+	"\frecord_bytes\x18\x01 \x01(\x04R\vrecordBytes\x121\n" +
+	"\x15unpaid_bytes_per_hour\x18\x02 \x01(\x04R\x12unpaidBytesPerHour\x122\n" +
+	"\x15placeholders_per_hour\x18\x03 \x01(\x04R\x13placeholdersPerHour\"x\n" +
 	"\x03Leg\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\x04R\trecipient\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x15\n" +
@@ -1217,7 +1394,7 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\rincoming_acks\x18\b \x03(\v2\r.cairn.v1.AckR\fincomingAcks\x12'\n" +
 	"\x06blocks\x18\t \x03(\v2\x0f.cairn.v1.BlockR\x06blocks\x120\n" +
 	"\femitted_acks\x18\n" +
-	" \x03(\v2\r.cairn.v1.AckR\vemittedAcks\"\xe1\x02\n" +
+	" \x03(\v2\r.cairn.v1.AckR\vemittedAcks\"\x8a\x04\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12\x14\n" +
@@ -1232,12 +1409,19 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\x11checkpoint_height\x18\t \x01(\x04R\x10checkpointHeight\x12'\n" +
 	"\x0foutbox_messages\x18\n" +
 	" \x01(\x04R\x0eoutboxMessages\x12 \n" +
-	"\vsubscribers\x18\v \x03(\x04R\vsubscribers\"\xa3\x01\n" +
+	"\vsubscribers\x18\v \x03(\x04R\vsubscribers\x12%\n" +
+	"\x05quota\x18\f \x01(\v2\x0f.cairn.v1.QuotaR\x05quota\x12M\n" +
+	"\x13subscription_policy\x18\r \x01(\x0e2\x1c.cairn.v1.SubscriptionPolicyR\x12subscriptionPolicy\x121\n" +
+	"\x14approved_subscribers\x18\x0e \x03(\x04R\x13approvedSubscribers\"\xa3\x01\n" +
 	"\vOutboxEntry\x12+\n" +
 	"\amessage\x18\x01 \x01(\v2\x11.cairn.v1.MessageR\amessage\x12!\n" +
 	"\fblock_height\x18\x02 \x01(\x04R\vblockHeight\x12!\n" +
 	"\fbatch_height\x18\x03 \x01(\x04R\vbatchHeight\x12!\n" +
-	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs*\xcc\x02\n" +
+	"\ftimestamp_ms\x18\x04 \x01(\x03R\vtimestampMs*y\n" +
+	"\x12SubscriptionPolicy\x12#\n" +
+	"\x1fSUBSCRIPTION_POLICY_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18SUBSCRIPTION_POLICY_OPEN\x10\x01\x12 \n" +
+	"\x1cSUBSCRIPTION_POLICY_APPROVED\x10\x02*\xe3\x03\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17OPERATION_KIND_TRANSFER\x10\x01\x12\x1d\n" +
@@ -1248,7 +1432,12 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\x1aOPERATION_KIND_UNSUBSCRIBE\x10\x06\x12\x1f\n" +
 	"\x1bOPERATION_KIND_CHANGE_OWNER\x10\a\x12\x1d\n" +
 	"\x19OPERATION_KIND_OPEN_CHAIN\x10\b\x12#\n" +
-	"\x1fOPERATION_KIND_CHANGE_COMMITTEE\x10\t*\x87\x01\n" +
+	"\x1fOPERATION_KIND_CHANGE_COMMITTEE\x10\t\x12\x1c\n" +
+	"\x18OPERATION_KIND_SET_QUOTA\x10\n" +
+	"\x12%\n" +
+	"!OPERATION_KIND_APPROVE_SUBSCRIBER\x10\v\x12$\n" +
+	" OPERATION_KIND_REMOVE_SUBSCRIBER\x10\f\x12*\n" +
+	"&OPERATION_KIND_SET_SUBSCRIPTION_POLICY\x10\r*\x87\x01\n" +
 	"\tChainKind\x12\x1a\n" +
 	"\x16CHAIN_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CHAIN_KIND_ACCOUNT\x10\x01\x12\x14\n" +
@@ -1275,43 +1464,49 @@ func file_cairn_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_ledger_proto_rawDescData
 }
 
-var file_cairn_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cairn_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cairn_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_cairn_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_cairn_v1_ledger_proto_goTypes = []any{
-	(OperationKind)(0),        // 0: cairn.v1.OperationKind
-	(ChainKind)(0),            // 1: cairn.v1.ChainKind
-	(MessageKind)(0),          // 2: cairn.v1.MessageKind
-	(*Operation)(nil),         // 3: cairn.v1.Operation
-	(*Leg)(nil),               // 4: cairn.v1.Leg
-	(*Message)(nil),           // 5: cairn.v1.Message
-	(*ExecutedOperation)(nil), // 6: cairn.v1.ExecutedOperation
-	(*Block)(nil),             // 7: cairn.v1.Block
-	(*Checkpoint)(nil),        // 8: cairn.v1.Checkpoint
-	(*Ack)(nil),               // 9: cairn.v1.Ack
-	(*Batch)(nil),             // 10: cairn.v1.Batch
-	(*Chain)(nil),             // 11: cairn.v1.Chain
-	(*OutboxEntry)(nil),       // 12: cairn.v1.OutboxEntry
+	(SubscriptionPolicy)(0),   // 0: cairn.v1.SubscriptionPolicy
+	(OperationKind)(0),        // 1: cairn.v1.OperationKind
+	(ChainKind)(0),            // 2: cairn.v1.ChainKind
+	(MessageKind)(0),          // 3: cairn.v1.MessageKind
+	(*Operation)(nil),         // 4: cairn.v1.Operation
+	(*Quota)(nil),             // 5: cairn.v1.Quota
+	(*Leg)(nil),               // 6: cairn.v1.Leg
+	(*Message)(nil),           // 7: cairn.v1.Message
+	(*ExecutedOperation)(nil), // 8: cairn.v1.ExecutedOperation
+	(*Block)(nil),             // 9: cairn.v1.Block
+	(*Checkpoint)(nil),        // 10: cairn.v1.Checkpoint
+	(*Ack)(nil),               // 11: cairn.v1.Ack
+	(*Batch)(nil),             // 12: cairn.v1.Batch
+	(*Chain)(nil),             // 13: cairn.v1.Chain
+	(*OutboxEntry)(nil),       // 14: cairn.v1.OutboxEntry
 }
 var file_cairn_v1_ledger_proto_depIdxs = []int32{
-	0,  // 0: cairn.v1.Operation.kind:type_name -> cairn.v1.OperationKind
-	4,  // 1: cairn.v1.Operation.legs:type_name -> cairn.v1.Leg
-	1,  // 2: cairn.v1.Operation.chain_kind:type_name -> cairn.v1.ChainKind
-	2,  // 3: cairn.v1.Message.kind:type_name -> cairn.v1.MessageKind
-	3,  // 4: cairn.v1.ExecutedOperation.operation:type_name -> cairn.v1.Operation
-	5,  // 5: cairn.v1.Block.consumed:type_name -> cairn.v1.Message
-	6,  // 6: cairn.v1.Block.operations:type_name -> cairn.v1.ExecutedOperation
-	5,  // 7: cairn.v1.Block.outgoing:type_name -> cairn.v1.Message
-	8,  // 8: cairn.v1.Block.checkpoint:type_name -> cairn.v1.Checkpoint
-	9,  // 9: cairn.v1.Batch.incoming_acks:type_name -> cairn.v1.Ack
-	7,  // 10: cairn.v1.Batch.blocks:type_name -> cairn.v1.Block
-	9,  // 11: cairn.v1.Batch.emitted_acks:type_name -> cairn.v1.Ack
-	1,  // 12: cairn.v1.Chain.kind:type_name -> cairn.v1.ChainKind
-	5,  // 13: cairn.v1.OutboxEntry.message:type_name -> cairn.v1.Message
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	1,  // 0: cairn.v1.Operation.kind:type_name -> cairn.v1.OperationKind
+	6,  // 1: cairn.v1.Operation.legs:type_name -> cairn.v1.Leg
+	2,  // 2: cairn.v1.Operation.chain_kind:type_name -> cairn.v1.ChainKind
+	5,  // 3: cairn.v1.Operation.quota:type_name -> cairn.v1.Quota
+	0,  // 4: cairn.v1.Operation.subscription_policy:type_name -> cairn.v1.SubscriptionPolicy
+	3,  // 5: cairn.v1.Message.kind:type_name -> cairn.v1.MessageKind
+	4,  // 6: cairn.v1.ExecutedOperation.operation:type_name -> cairn.v1.Operation
+	7,  // 7: cairn.v1.Block.consumed:type_name -> cairn.v1.Message
+	8,  // 8: cairn.v1.Block.operations:type_name -> cairn.v1.ExecutedOperation
+	7,  // 9: cairn.v1.Block.outgoing:type_name -> cairn.v1.Message
+	10, // 10: cairn.v1.Block.checkpoint:type_name -> cairn.v1.Checkpoint
+	11, // 11: cairn.v1.Batch.incoming_acks:type_name -> cairn.v1.Ack
+	9,  // 12: cairn.v1.Batch.blocks:type_name -> cairn.v1.Block
+	11, // 13: cairn.v1.Batch.emitted_acks:type_name -> cairn.v1.Ack
+	2,  // 14: cairn.v1.Chain.kind:type_name -> cairn.v1.ChainKind
+	5,  // 15: cairn.v1.Chain.quota:type_name -> cairn.v1.Quota
+	0,  // 16: cairn.v1.Chain.subscription_policy:type_name -> cairn.v1.SubscriptionPolicy
+	7,  // 17: cairn.v1.OutboxEntry.message:type_name -> cairn.v1.Message
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_ledger_proto_init() }
@@ -1319,15 +1514,15 @@ func file_cairn_v1_ledger_proto_init() {
 	if File_cairn_v1_ledger_proto != nil {
 		return
 	}
-	file_cairn_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
 	file_cairn_v1_ledger_proto_msgTypes[2].OneofWrappers = []any{}
+	file_cairn_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_ledger_proto_rawDesc), len(file_cairn_v1_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   10,
+			NumEnums:      4,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -93,7 +93,7 @@ type Payment struct {
 	BatchHeight   uint64        `protobuf:"varint,6,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
 	TimestampMs   int64         `protobuf:"varint,7,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	Legs          []*PaymentLeg `protobuf:"bytes,8,rep,name=legs,proto3" json:"legs,omitempty"`
-	// The operation's signed digest.
+	// The operation's signed digest. A receipt for one of several legs omits it.
 	Digest        string `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -201,7 +201,9 @@ type PaymentLeg struct {
 	Reference []byte                 `protobuf:"bytes,4,opt,name=reference,proto3" json:"reference,omitempty"`
 	Status    Status                 `protobuf:"varint,5,opt,name=status,proto3,enum=cairn.v1.Status" json:"status,omitempty"`
 	// The blocks that have consumed the leg's money, in order.
-	Steps         []*PaymentStep `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	Steps []*PaymentStep `protobuf:"bytes,6,rep,name=steps,proto3" json:"steps,omitempty"`
+	// The index of the leg in its transfer, from 0.
+	Index         uint32 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *PaymentLeg) GetSteps() []*PaymentStep {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *PaymentLeg) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 // PaymentStep is a block that consumed a leg's credit or refund.
@@ -359,15 +368,17 @@ func (x *PaymentStep) GetTimestampMs() int64 {
 // Receipt proves a Payment to anyone who has the trust root.
 type Receipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The format version, 1.
+	// The format version: 2 for one leg, with entries, or 1 for whole blocks.
 	Version   uint32 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	NetworkId string `protobuf:"bytes,2,opt,name=network_id,json=networkId,proto3" json:"network_id,omitempty"`
 	Sender    uint64 `protobuf:"varint,3,opt,name=sender,proto3" json:"sender,omitempty"`
 	Id        string `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
-	// Block proofs in canonical encoding.
+	// Block proofs in canonical encoding. They reveal every payment in their blocks.
 	Blocks [][]byte `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The committee changes up to the blocks' epochs, in canonical encoding.
-	EpochChanges  [][]byte `protobuf:"bytes,6,rep,name=epoch_changes,json=epochChanges,proto3" json:"epoch_changes,omitempty"`
+	EpochChanges [][]byte `protobuf:"bytes,6,rep,name=epoch_changes,json=epochChanges,proto3" json:"epoch_changes,omitempty"`
+	// Entry proofs in canonical encoding: the execution of the leg, then each step.
+	Entries       [][]byte `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,13 +455,28 @@ func (x *Receipt) GetEpochChanges() [][]byte {
 	return nil
 }
 
+func (x *Receipt) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
 type GetPaymentRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Sender         uint64                 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Id             string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	IncludeReceipt bool                   `protobuf:"varint,3,opt,name=include_receipt,json=includeReceipt,proto3" json:"include_receipt,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Sender uint64                 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Asks for a receipt that proves one leg and reveals no other payment.
+	IncludeReceipt bool `protobuf:"varint,3,opt,name=include_receipt,json=includeReceipt,proto3" json:"include_receipt,omitempty"`
 	// The min_batch_height of ReadOptions for each partition, from partition 0. It may end early.
 	MinBatchHeights []uint64 `protobuf:"varint,4,rep,packed,name=min_batch_heights,json=minBatchHeights,proto3" json:"min_batch_heights,omitempty"`
+	// Limits the answer to the leg with this index. A receipt needs it if the transfer has several.
+	Leg *uint32 `protobuf:"varint,5,opt,name=leg,proto3,oneof" json:"leg,omitempty"`
+	// Makes the receipt hold whole blocks, which reveal other payments. Only such a receipt
+	// proves all legs at once, an operation other than a transfer, or a batch of protocol version 1.
+	DiscloseBlocks bool `protobuf:"varint,6,opt,name=disclose_blocks,json=discloseBlocks,proto3" json:"disclose_blocks,omitempty"`
+	// The earliest trust root from which the receipt must verify. 0 is genesis.
+	FirstEpoch uint64 `protobuf:"varint,7,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	// Applies to the search for each block.
 	Routing       Routing `protobuf:"varint,10,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -513,6 +539,27 @@ func (x *GetPaymentRequest) GetMinBatchHeights() []uint64 {
 		return x.MinBatchHeights
 	}
 	return nil
+}
+
+func (x *GetPaymentRequest) GetLeg() uint32 {
+	if x != nil && x.Leg != nil {
+		return *x.Leg
+	}
+	return 0
+}
+
+func (x *GetPaymentRequest) GetDiscloseBlocks() bool {
+	if x != nil {
+		return x.DiscloseBlocks
+	}
+	return false
+}
+
+func (x *GetPaymentRequest) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
 }
 
 func (x *GetPaymentRequest) GetRouting() Routing {
@@ -587,8 +634,10 @@ type FindBlockRequest struct {
 	Routing  Routing `protobuf:"varint,6,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
 	// As in ReadOptions.
 	MinBatchHeight uint64 `protobuf:"varint,7,opt,name=min_batch_height,json=minBatchHeight,proto3" json:"min_batch_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the answer is the proof of what the block did with this leg.
+	Entry         *LegSelector `protobuf:"bytes,8,opt,name=entry,proto3" json:"entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindBlockRequest) Reset() {
@@ -670,9 +719,78 @@ func (x *FindBlockRequest) GetMinBatchHeight() uint64 {
 	return 0
 }
 
+func (x *FindBlockRequest) GetEntry() *LegSelector {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+// LegSelector names one leg of a transfer.
+type LegSelector struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Payer uint64                 `protobuf:"varint,1,opt,name=payer,proto3" json:"payer,omitempty"`
+	// The 16 bytes of the transfer's ID.
+	OperationId   []byte `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Index         uint32 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegSelector) Reset() {
+	*x = LegSelector{}
+	mi := &file_cairn_v1_payment_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegSelector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegSelector) ProtoMessage() {}
+
+func (x *LegSelector) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_payment_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegSelector.ProtoReflect.Descriptor instead.
+func (*LegSelector) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LegSelector) GetPayer() uint64 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
+}
+
+func (x *LegSelector) GetOperationId() []byte {
+	if x != nil {
+		return x.OperationId
+	}
+	return nil
+}
+
+func (x *LegSelector) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type FindBlockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The block proof in canonical encoding. It is empty if there is no such block yet.
+	// The block proof, or the entry proof, in canonical encoding. It is empty if there is no such block yet.
 	Proof         []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -680,7 +798,7 @@ type FindBlockResponse struct {
 
 func (x *FindBlockResponse) Reset() {
 	*x = FindBlockResponse{}
-	mi := &file_cairn_v1_payment_proto_msgTypes[7]
+	mi := &file_cairn_v1_payment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +810,7 @@ func (x *FindBlockResponse) String() string {
 func (*FindBlockResponse) ProtoMessage() {}
 
 func (x *FindBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_payment_proto_msgTypes[7]
+	mi := &file_cairn_v1_payment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +823,7 @@ func (x *FindBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBlockResponse.ProtoReflect.Descriptor instead.
 func (*FindBlockResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FindBlockResponse) GetProof() []byte {
@@ -731,7 +849,7 @@ type StreamStatementRequest struct {
 
 func (x *StreamStatementRequest) Reset() {
 	*x = StreamStatementRequest{}
-	mi := &file_cairn_v1_payment_proto_msgTypes[8]
+	mi := &file_cairn_v1_payment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +861,7 @@ func (x *StreamStatementRequest) String() string {
 func (*StreamStatementRequest) ProtoMessage() {}
 
 func (x *StreamStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_payment_proto_msgTypes[8]
+	mi := &file_cairn_v1_payment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +874,7 @@ func (x *StreamStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatementRequest.ProtoReflect.Descriptor instead.
 func (*StreamStatementRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamStatementRequest) GetChain() uint64 {
@@ -816,7 +934,7 @@ type StatementRow struct {
 
 func (x *StatementRow) Reset() {
 	*x = StatementRow{}
-	mi := &file_cairn_v1_payment_proto_msgTypes[9]
+	mi := &file_cairn_v1_payment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +946,7 @@ func (x *StatementRow) String() string {
 func (*StatementRow) ProtoMessage() {}
 
 func (x *StatementRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_payment_proto_msgTypes[9]
+	mi := &file_cairn_v1_payment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +959,7 @@ func (x *StatementRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRow.ProtoReflect.Descriptor instead.
 func (*StatementRow) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StatementRow) GetTimestampMs() int64 {
@@ -925,7 +1043,7 @@ type StatementPeriod struct {
 
 func (x *StatementPeriod) Reset() {
 	*x = StatementPeriod{}
-	mi := &file_cairn_v1_payment_proto_msgTypes[10]
+	mi := &file_cairn_v1_payment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1055,7 @@ func (x *StatementPeriod) String() string {
 func (*StatementPeriod) ProtoMessage() {}
 
 func (x *StatementPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_payment_proto_msgTypes[10]
+	mi := &file_cairn_v1_payment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1068,7 @@ func (x *StatementPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementPeriod.ProtoReflect.Descriptor instead.
 func (*StatementPeriod) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatementPeriod) GetToMs() int64 {
@@ -978,7 +1096,7 @@ type StreamStatementResponse struct {
 
 func (x *StreamStatementResponse) Reset() {
 	*x = StreamStatementResponse{}
-	mi := &file_cairn_v1_payment_proto_msgTypes[11]
+	mi := &file_cairn_v1_payment_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1108,7 @@ func (x *StreamStatementResponse) String() string {
 func (*StreamStatementResponse) ProtoMessage() {}
 
 func (x *StreamStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_payment_proto_msgTypes[11]
+	mi := &file_cairn_v1_payment_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1121,7 @@ func (x *StreamStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamStatementResponse.ProtoReflect.Descriptor instead.
 func (*StreamStatementResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_payment_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamStatementResponse) GetPeriod() *StatementPeriod {
@@ -1034,7 +1152,7 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\fbatch_height\x18\x06 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\ftimestamp_ms\x18\a \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x04legs\x18\b \x03(\v2\x14.cairn.v1.PaymentLegR\x04legs\x12\x16\n" +
-	"\x06digest\x18\t \x01(\tR\x06digest\"\xd6\x01\n" +
+	"\x06digest\x18\t \x01(\tR\x06digest\"\xec\x01\n" +
 	"\n" +
 	"PaymentLeg\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\x04R\trecipient\x12\x16\n" +
@@ -1042,14 +1160,15 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x03via\x18\x03 \x01(\x04H\x00R\x03via\x88\x01\x01\x12\x1c\n" +
 	"\treference\x18\x04 \x01(\fR\treference\x12(\n" +
 	"\x06status\x18\x05 \x01(\x0e2\x10.cairn.v1.StatusR\x06status\x12+\n" +
-	"\x05steps\x18\x06 \x03(\v2\x15.cairn.v1.PaymentStepR\x05stepsB\x06\n" +
+	"\x05steps\x18\x06 \x03(\v2\x15.cairn.v1.PaymentStepR\x05steps\x12\x14\n" +
+	"\x05index\x18\a \x01(\rR\x05indexB\x06\n" +
 	"\x04_via\"\xb5\x01\n" +
 	"\vPaymentStep\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.EntryKindR\x04kind\x12!\n" +
 	"\fblock_height\x18\x03 \x01(\x04R\vblockHeight\x12!\n" +
 	"\fbatch_height\x18\x04 \x01(\x04R\vbatchHeight\x12!\n" +
-	"\ftimestamp_ms\x18\x05 \x01(\x03R\vtimestampMs\"\xa7\x01\n" +
+	"\ftimestamp_ms\x18\x05 \x01(\x03R\vtimestampMs\"\xc1\x01\n" +
 	"\aReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1057,17 +1176,23 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x06sender\x18\x03 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\fR\x06blocks\x12#\n" +
-	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\"\xbd\x01\n" +
+	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\x12\x18\n" +
+	"\aentries\x18\a \x03(\fR\aentries\"\xa6\x02\n" +
 	"\x11GetPaymentRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
 	"\x0finclude_receipt\x18\x03 \x01(\bR\x0eincludeReceipt\x12*\n" +
-	"\x11min_batch_heights\x18\x04 \x03(\x04R\x0fminBatchHeights\x12+\n" +
+	"\x11min_batch_heights\x18\x04 \x03(\x04R\x0fminBatchHeights\x12\x15\n" +
+	"\x03leg\x18\x05 \x01(\rH\x00R\x03leg\x88\x01\x01\x12'\n" +
+	"\x0fdisclose_blocks\x18\x06 \x01(\bR\x0ediscloseBlocks\x12\x1f\n" +
+	"\vfirst_epoch\x18\a \x01(\x04R\n" +
+	"firstEpoch\x12+\n" +
 	"\arouting\x18\n" +
-	" \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"n\n" +
+	" \x01(\x0e2\x11.cairn.v1.RoutingR\aroutingB\x06\n" +
+	"\x04_leg\"n\n" +
 	"\x12GetPaymentResponse\x12+\n" +
 	"\apayment\x18\x01 \x01(\v2\x11.cairn.v1.PaymentR\apayment\x12+\n" +
-	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\xef\x01\n" +
+	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\x9c\x02\n" +
 	"\x10FindBlockRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12\x16\n" +
@@ -1075,7 +1200,12 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x17\n" +
 	"\asent_ms\x18\x05 \x01(\x03R\x06sentMs\x12+\n" +
 	"\arouting\x18\x06 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12(\n" +
-	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\")\n" +
+	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\x12+\n" +
+	"\x05entry\x18\b \x01(\v2\x15.cairn.v1.LegSelectorR\x05entry\"\\\n" +
+	"\vLegSelector\x12\x14\n" +
+	"\x05payer\x18\x01 \x01(\x04R\x05payer\x12!\n" +
+	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\")\n" +
 	"\x11FindBlockResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xa6\x01\n" +
 	"\x16StreamStatementRequest\x12\x14\n" +
@@ -1124,7 +1254,7 @@ func file_cairn_v1_payment_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_payment_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_payment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cairn_v1_payment_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cairn_v1_payment_proto_goTypes = []any{
 	(EntryKind)(0),                  // 0: cairn.v1.EntryKind
 	(*Payment)(nil),                 // 1: cairn.v1.Payment
@@ -1134,33 +1264,35 @@ var file_cairn_v1_payment_proto_goTypes = []any{
 	(*GetPaymentRequest)(nil),       // 5: cairn.v1.GetPaymentRequest
 	(*GetPaymentResponse)(nil),      // 6: cairn.v1.GetPaymentResponse
 	(*FindBlockRequest)(nil),        // 7: cairn.v1.FindBlockRequest
-	(*FindBlockResponse)(nil),       // 8: cairn.v1.FindBlockResponse
-	(*StreamStatementRequest)(nil),  // 9: cairn.v1.StreamStatementRequest
-	(*StatementRow)(nil),            // 10: cairn.v1.StatementRow
-	(*StatementPeriod)(nil),         // 11: cairn.v1.StatementPeriod
-	(*StreamStatementResponse)(nil), // 12: cairn.v1.StreamStatementResponse
-	(Status)(0),                     // 13: cairn.v1.Status
-	(Routing)(0),                    // 14: cairn.v1.Routing
+	(*LegSelector)(nil),             // 8: cairn.v1.LegSelector
+	(*FindBlockResponse)(nil),       // 9: cairn.v1.FindBlockResponse
+	(*StreamStatementRequest)(nil),  // 10: cairn.v1.StreamStatementRequest
+	(*StatementRow)(nil),            // 11: cairn.v1.StatementRow
+	(*StatementPeriod)(nil),         // 12: cairn.v1.StatementPeriod
+	(*StreamStatementResponse)(nil), // 13: cairn.v1.StreamStatementResponse
+	(Status)(0),                     // 14: cairn.v1.Status
+	(Routing)(0),                    // 15: cairn.v1.Routing
 }
 var file_cairn_v1_payment_proto_depIdxs = []int32{
-	13, // 0: cairn.v1.Payment.status:type_name -> cairn.v1.Status
+	14, // 0: cairn.v1.Payment.status:type_name -> cairn.v1.Status
 	2,  // 1: cairn.v1.Payment.legs:type_name -> cairn.v1.PaymentLeg
-	13, // 2: cairn.v1.PaymentLeg.status:type_name -> cairn.v1.Status
+	14, // 2: cairn.v1.PaymentLeg.status:type_name -> cairn.v1.Status
 	3,  // 3: cairn.v1.PaymentLeg.steps:type_name -> cairn.v1.PaymentStep
 	0,  // 4: cairn.v1.PaymentStep.kind:type_name -> cairn.v1.EntryKind
-	14, // 5: cairn.v1.GetPaymentRequest.routing:type_name -> cairn.v1.Routing
+	15, // 5: cairn.v1.GetPaymentRequest.routing:type_name -> cairn.v1.Routing
 	1,  // 6: cairn.v1.GetPaymentResponse.payment:type_name -> cairn.v1.Payment
 	4,  // 7: cairn.v1.GetPaymentResponse.receipt:type_name -> cairn.v1.Receipt
-	14, // 8: cairn.v1.FindBlockRequest.routing:type_name -> cairn.v1.Routing
-	14, // 9: cairn.v1.StreamStatementRequest.routing:type_name -> cairn.v1.Routing
-	0,  // 10: cairn.v1.StatementRow.kind:type_name -> cairn.v1.EntryKind
-	11, // 11: cairn.v1.StreamStatementResponse.period:type_name -> cairn.v1.StatementPeriod
-	10, // 12: cairn.v1.StreamStatementResponse.rows:type_name -> cairn.v1.StatementRow
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	15, // 8: cairn.v1.FindBlockRequest.routing:type_name -> cairn.v1.Routing
+	8,  // 9: cairn.v1.FindBlockRequest.entry:type_name -> cairn.v1.LegSelector
+	15, // 10: cairn.v1.StreamStatementRequest.routing:type_name -> cairn.v1.Routing
+	0,  // 11: cairn.v1.StatementRow.kind:type_name -> cairn.v1.EntryKind
+	12, // 12: cairn.v1.StreamStatementResponse.period:type_name -> cairn.v1.StatementPeriod
+	11, // 13: cairn.v1.StreamStatementResponse.rows:type_name -> cairn.v1.StatementRow
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_payment_proto_init() }
@@ -1171,14 +1303,15 @@ func file_cairn_v1_payment_proto_init() {
 	file_cairn_v1_common_proto_init()
 	file_cairn_v1_submit_proto_init()
 	file_cairn_v1_payment_proto_msgTypes[1].OneofWrappers = []any{}
-	file_cairn_v1_payment_proto_msgTypes[9].OneofWrappers = []any{}
+	file_cairn_v1_payment_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cairn_v1_payment_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_payment_proto_rawDesc), len(file_cairn_v1_payment_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
