@@ -64,9 +64,11 @@ linters:
             - pkg: net
               desc: pure state machines do no I/O
         operator-formats:
-          files: ["**/internal/{lab/fault,lab/loadhistory,node/admin,node/config,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
+          files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/access$
+            - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/config$
             - github.com/corvane-pay/cairn/internal/lab/fault$
             - github.com/corvane-pay/cairn/internal/protocol$
@@ -121,6 +123,7 @@ linters:
           files: ["**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go", "**/client/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
@@ -136,6 +139,7 @@ linters:
           files: ["**/internal/{ops/governance,ops/netclient,ops/netstatus,ops/web}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/client$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
@@ -150,6 +154,9 @@ linters:
           files: ["**/internal/node/api/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/access$
+            - github.com/corvane-pay/cairn/internal/clientlib/apitls$
+            - github.com/corvane-pay/cairn/internal/node/budget$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
@@ -171,6 +178,9 @@ linters:
           files: ["**/internal/{node,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/access$
+            - github.com/corvane-pay/cairn/internal/clientlib/apitls$
+            - github.com/corvane-pay/cairn/internal/node/budget$
             - github.com/corvane-pay/cairn/client$
             - github.com/corvane-pay/cairn/internal/node/admin$
             - github.com/corvane-pay/cairn/internal/node/api$
@@ -248,7 +258,7 @@ linters:
             - "!**/internal/{async,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
             - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
-            - "!**/internal/{lab/fault,lab/loadhistory,node/admin,node/config,node/trace,ops/netdir,ops/table}/*.go"
+            - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/statesync}/*.go"
             - "!**/internal/replica/*.go"

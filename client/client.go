@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -33,7 +34,10 @@ type Config struct {
 	Addresses []string
 	// DisableDiscovery limits the client to Nodes and Addresses.
 	DisableDiscovery bool
-	// TLS applies to https addresses. Nil trusts the system roots.
+	// Token is the secret from "cairn credential issue". Nodes beyond loopback require it.
+	Token string
+	// TLS has the roots for Addresses, and for a node that does not prove its own key, such as one
+	// behind a proxy. Nil trusts the system roots.
 	TLS *tls.Config
 
 	// TrustNodes accepts every answer without verification. It saves two round trips
@@ -80,7 +84,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Nodes)+len(config.Addresses) == 0 {
 		return nil, errors.New("client configuration needs Nodes or Addresses")
 	}
-	c := &Client{config: config, pool: nodepool.New(config.TLS, nil)}
+	c := &Client{config: config, pool: nodepool.New(&apitls.Credentials{Token: config.Token, TLS: config.TLS}, nil)}
 	if err := c.joinNetwork(ctx); err != nil {
 		c.pool.Close()
 		return nil, err

@@ -3,6 +3,8 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"sync"
 
@@ -32,6 +34,7 @@ func (p *pipeline) openNearestStream(ctx context.Context, tasks *sync.WaitGroup,
 		streamContext, cancel := context.WithCancel(ctx)
 		stopCancellation := context.AfterFunc(attemptContext, cancel)
 		stream, err := p.openStream(streamContext, tasks, endpoint)
+		recordCredentialAnswer(endpoint, err)
 		if err == nil {
 			stopCancellation()
 			return stream, nil
@@ -53,7 +56,8 @@ func (p *pipeline) openStream(ctx context.Context, tasks *sync.WaitGroup, endpoi
 		<-ctx.Done()
 		_, _ = stream.CloseRequest(), stream.CloseResponse()
 	})
-	if err := stream.Send(&cairnv1.SubmitStreamRequest{MonitoredPartition: new(uint32(p.partition))}); err != nil {
+	// After io.EOF, Receive returns why the node has ended the call.
+	if err := stream.Send(&cairnv1.SubmitStreamRequest{MonitoredPartition: new(uint32(p.partition))}); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	response, err := stream.Receive()

@@ -102,7 +102,11 @@ func (p *pipeline) runSessions(ctx context.Context) {
 			err = p.runSession(ctx, candidates)
 		}
 		p.reportFailure()
-		if p.endSession(err) >= len(candidates) {
+		failedSessions := p.endSession(err)
+		if isCredentialRefused(err, candidates) {
+			p.abandonRequests(func(*request) error { return err })
+		}
+		if failedSessions >= len(candidates) {
 			async.Sleep(ctx, reconnectDelay)
 		}
 	}

@@ -82,7 +82,7 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 				PreferArchives(candidates[started:])
 				continue
 			}
-			if !cause.Retryable || ctx.Err() != nil {
+			if !allowsFailover(cause) || ctx.Err() != nil {
 				return zero, failure
 			}
 			if endpoint.MarkFailed(); endpoint.Archive {

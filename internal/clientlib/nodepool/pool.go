@@ -1,23 +1,21 @@
 // Package nodepool chooses the node that receives a client API call, and fails
 // over to the next one. The public client and the API server's forwarding share
-// it. It may import protocol and the generated API code.
+// it. It may import apitls, protocol and the generated API code.
 package nodepool
 
 import (
 	"cmp"
-	"crypto/tls"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"reflect"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -40,7 +38,8 @@ type Node struct {
 	// such as a load balancer's, that does not stand for one known node.
 	Name string
 	Key  protocol.PublicKey
-	// Address is the client API address: host:port, or https://host:port with TLS.
+	// Address is the client API address: host:port, which implies TLS unless it is on loopback,
+	// or the same after https:// or http://.
 	Address string
 	// Partitions lists the hosted partitions. Empty means all.
 	Partitions []protocol.PartitionID
@@ -67,6 +66,8 @@ type Endpoint struct {
 	Service cairnv1.CairnServiceClient
 	// failedAt is the time of the latest failure in Unix nanoseconds.
 	failedAt atomic.Int64
+	// RefusesCredential reports that the node refused the credential of the latest SubmitStream.
+	RefusesCredential atomic.Bool
 	// logStarts maps a protocol.PartitionID to its logStart.
 	logStarts sync.Map
 }
@@ -79,10 +80,10 @@ func (e *Endpoint) HasRecentFailure() bool {
 	return time.Since(time.Unix(0, e.failedAt.Load())) < failurePenalty
 }
 
-// Pool holds the known nodes and one HTTP/2 transport to them. It is safe for
+// Pool holds the known nodes and an HTTP/2 transport to each. It is safe for
 // concurrent use.
 type Pool struct {
-	httpClient *http.Client
+	transports transportSet
 	preferred  *protocol.PublicKey
 
 	mutex     sync.Mutex
@@ -91,37 +92,20 @@ type Pool struct {
 	hosts     map[protocol.PartitionID][]*Endpoint
 }
 
-// New returns an empty Pool that ranks the nodes with the key preferred first.
-// tlsConfig applies to https addresses. Both may be nil.
-func New(tlsConfig *tls.Config, preferred *protocol.PublicKey) *Pool {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
+// New returns an empty Pool that presents credentials and ranks the nodes with the
+// key preferred first. Both may be nil.
+func New(credentials *apitls.Credentials, preferred *protocol.PublicKey) *Pool {
 	return &Pool{
-		preferred: preferred,
-		hosts:     map[protocol.PartitionID][]*Endpoint{},
-		httpClient: &http.Client{
-			Transport: &http.Transport{
-				Protocols:           &protocols,
-				DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-				TLSClientConfig:     tlsConfig.Clone(),
-				TLSHandshakeTimeout: dialTimeout,
-				DisableCompression:  true,
-				HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
-			},
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		preferred:  preferred,
+		hosts:      map[protocol.PartitionID][]*Endpoint{},
+		transports: transportSet{credentials: *cmp.Or(credentials, &apitls.Credentials{}), clients: map[server]*http.Client{}},
 	}
 }
 
 // NewEndpoint returns an endpoint on the pool's transport without adding it to the pool.
 func (p *Pool) NewEndpoint(node Node) *Endpoint {
-	url := node.Address
-	if !strings.Contains(url, "://") {
-		url = "http://" + url
-	}
 	// Hashes and signatures do not compress, so gzip would only cost CPU.
-	return &Endpoint{Node: node, Service: cairnv1.NewCairnServiceClient(p.httpClient, url,
+	return &Endpoint{Node: node, Service: cairnv1.NewCairnServiceClient(p.transports.getClient(node), apitls.FormatURL(node.Address),
 		connect.WithGRPC(), connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseBytes))}
 }
 
@@ -133,6 +117,7 @@ func (p *Pool) SetNodes(nodes []Node) {
 		return
 	}
 	p.nodes = slices.Clone(nodes)
+	p.transports.keepOnly(nodes)
 	p.endpoints = make([]*Endpoint, len(nodes))
 	for index, node := range nodes {
 		p.endpoints[index] = p.NewEndpoint(node)
@@ -200,4 +185,4 @@ func (p *Pool) computeRank(endpoint *Endpoint) int {
 }
 
 // Close closes the connections that no call is using.
-func (p *Pool) Close() { p.httpClient.CloseIdleConnections() }
+func (p *Pool) Close() { p.transports.keepOnly(nil) }

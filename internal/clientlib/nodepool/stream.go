@@ -35,7 +35,7 @@ func (s Stream[T]) Receive(ctx context.Context, candidates []*Endpoint) error {
 		case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
 			pruned = endpoint.WrapError(cause)
 			PreferArchives(candidates[index+1:])
-		case !cause.Retryable || ctx.Err() != nil:
+		case !allowsFailover(cause) || ctx.Err() != nil:
 			return endpoint.WrapError(cause)
 		default:
 			endpoint.MarkFailed()

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -15,6 +17,9 @@ var errorReasons = []struct {
 	reason cairnv1.ErrorReason
 }{
 	{replica.ErrOverloaded, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED},
+	{budget.ErrExhausted, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED},
+	{access.ErrUnauthenticated, cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED},
+	{access.ErrPermissionDenied, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED},
 	{replica.ErrBackpressure, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE},
 	{replica.ErrExpired, cairnv1.ErrorReason_ERROR_REASON_EXPIRED},
 	{replica.ErrConflict, cairnv1.ErrorReason_ERROR_REASON_CONFLICT},

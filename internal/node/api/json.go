@@ -17,5 +17,8 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 }
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
+	if err := checkJSONElements(data); err != nil {
+		return err
+	}
 	return protojson.Unmarshal(data, message.(proto.Message))
 }

@@ -7,8 +7,12 @@ import (
 
 // Limits on one request or response.
 const (
+	// The limit on a request message is between these two, depending on the node's memory.
+	minRequestBytes = 4 << 20
 	maxRequestBytes = 16 << 20
-	maxHeaderBytes  = 16 << 10
+	// maxRequestElements bounds the nested messages and list entries of a request, and also its legs.
+	maxRequestElements = 300_000
+	maxHeaderBytes     = 16 << 10
 	// maxRequestItems bounds the submissions and queries in one message.
 	maxRequestItems = 10_000
 	// maxRequestLegs bounds the legs whose credits one message waits for.
@@ -27,6 +31,9 @@ const (
 
 // Limits on the server's memory.
 const (
+	// maxFrameBytes and maxUnreadBytes bound the HTTP/2 buffers of a connection and of a call.
+	maxFrameBytes    = 16 << 10
+	maxUnreadBytes   = 256 << 10
 	maxCreditWaiters = 1 << 20
 	// maxForwardedCalls bounds the submissions and credit queries, in groups, that wait on other nodes.
 	maxForwardedCalls = 2048
@@ -47,6 +54,15 @@ const (
 // Timeouts and intervals.
 const (
 	headerTimeout = 10 * time.Second
+	// messageTimeout bounds the arrival of one request message.
+	messageTimeout = 30 * time.Second
+	// writeTimeout is how long a client may take to read writeChunkBytes of a response.
+	writeTimeout    = 10 * time.Second
+	writeChunkBytes = 256 << 10
+	// budgetTimeout is how long a message waits for memory. streamBudgetTimeout applies
+	// on a SubmitStream, whose client would have to repeat everything unanswered.
+	budgetTimeout       = time.Second
+	streamBudgetTimeout = 10 * time.Second
 	// idleTimeout closes an unused connection, and probes a silent one.
 	idleTimeout = time.Minute
 	// callTimeout bounds a unary call.
@@ -73,6 +89,8 @@ const (
 // Limits are the operator's limits on clients. A client is an IPv4 address or an
 // IPv6 /64 prefix. Zero disables a limit.
 type Limits struct {
+	// MemoryBytes and OpenFiles are the limits of the process, from which the budgets derive.
+	MemoryBytes, OpenFiles int64
 	// RequestsPerSecond limits a client's calls.
 	RequestsPerSecond int
 	// OperationsPerSecond limits a client's submissions and credit queries.

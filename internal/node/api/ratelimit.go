@@ -9,10 +9,9 @@ import (
 	"golang.org/x/time/rate"
 
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
-)
 
-// ipv6ClientBits is the prefix length that one IPv6 host commonly controls.
-const ipv6ClientBits = 64
+	"github.com/corvane-pay/cairn/internal/node/budget"
+)
 
 // rateLimiter keeps token buckets per client. A bucket holds one second's
 // allowance, and at least one request of the largest size.
@@ -48,12 +47,10 @@ func (l *rateLimiter) admitOperations(address string, now time.Time, count int) 
 
 // findBuckets returns nil for an exempt client and for a call from this process.
 func (l *rateLimiter) findBuckets(address string) *clientBuckets {
-	addressPort, err := netip.ParseAddrPort(address)
-	ip := addressPort.Addr().Unmap().WithZone("")
-	if err != nil || slices.ContainsFunc(l.limits.Exempt, func(prefix netip.Prefix) bool { return prefix.Contains(ip) }) {
+	key, ip := budget.IdentifyHost(address)
+	if !ip.IsValid() || slices.ContainsFunc(l.limits.Exempt, func(prefix netip.Prefix) bool { return prefix.Contains(ip) }) {
 		return nil
 	}
-	key := netip.PrefixFrom(ip, min(ip.BitLen(), ipv6ClientBits)).Masked()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	buckets := l.clients[key]

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -17,7 +16,10 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -43,9 +45,11 @@ type Config struct {
 	Limits       Limits
 	// TLS, if not nil, holds the server's certificate.
 	TLS *tls.Config
-	// ForwardTLS applies to calls to other nodes' https addresses. Nil trusts the system roots.
-	ForwardTLS *tls.Config
-	Logger     *slog.Logger
+	// Authenticate identifies each caller. Nil admits everyone with the full scope.
+	Authenticate access.Authenticator
+	// ForwardCredentials identify this node to the others.
+	ForwardCredentials apitls.Credentials
+	Logger             *slog.Logger
 }
 
 // Server implements cairnv1.CairnServiceHandler. Its methods may also be called
@@ -57,6 +61,8 @@ type Server struct {
 	partitions   map[protocol.PartitionID]*partition
 	pool         *nodepool.Pool
 	limiter      *rateLimiter
+	budgets      *budgets
+	listener     atomic.Pointer[budget.Listener]
 	recipients   *recipientCache
 	httpServer   *http.Server
 	forwardCount atomic.Int64
@@ -75,8 +81,9 @@ func NewServer(config Config) *Server {
 		network:    config.Verifier.Network(),
 		startedAt:  time.Now(),
 		partitions: map[protocol.PartitionID]*partition{},
-		pool:       nodepool.New(config.ForwardTLS, &config.Self.Key),
+		pool:       nodepool.New(&config.ForwardCredentials, &config.Self.Key),
 		limiter:    newRateLimiter(config.Limits),
+		budgets:    newBudgets(config.Limits),
 		recipients: newRecipientCache(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -106,14 +113,19 @@ func NewServer(config Config) *Server {
 
 func (s *Server) newHTTPServer() *http.Server {
 	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCompressMinBytes(math.MaxInt),
-		connect.WithInterceptors(interceptor{s.limiter}),
+		connect.WithReadMaxBytes(int(s.budgets.maxMessageBytes)),
+		// Signatures and hashes do not compress, and the size of a compressed request does not bound its memory.
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithInterceptors(interceptor{}),
+		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
+	authenticate := s.config.Authenticate
+	if authenticate == nil {
+		authenticate = access.AdmitEveryone
+	}
 	reflector := grpcreflect.NewStaticReflector(cairnv1.CairnServiceName)
 	mux := http.NewServeMux()
-	mux.Handle(cairnv1.NewCairnServiceHandler(s, options,
-		connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8"))))
+	mux.Handle(cairnv1.NewCairnServiceHandler(s, options))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
 
@@ -122,20 +134,26 @@ func (s *Server) newHTTPServer() *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:           mux,
-		Protocols:         &protocols,
-		TLSConfig:         s.config.TLS.Clone(),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxCallsPerConnection, SendPingTimeout: idleTimeout},
+		Handler:   newGate(authenticate, s.limiter, s.budgets, mux),
+		ConnState: budget.TrackState,
+		Protocols: &protocols,
+		TLSConfig: s.config.TLS.Clone(),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxCallsPerConnection, SendPingTimeout: idleTimeout, WriteByteTimeout: writeTimeout,
+			MaxReadFrameSize: maxFrameBytes, MaxReceiveBufferPerStream: maxUnreadBytes,
+		},
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
-		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug), // Any client can cause these messages.
 	}
 }
 
 // Serve accepts connections until Close, and then returns nil.
-func (s *Server) Serve(listener net.Listener) error {
+func (s *Server) Serve(socket net.Listener) error {
+	listener := budget.NewListener(socket, s.budgets.maxConnections)
+	s.listener.Store(listener)
 	var err error
 	if s.config.TLS != nil {
 		err = s.httpServer.ServeTLS(listener, "", "")

@@ -22,6 +22,8 @@ type submitStream = connect.BidiStream[cairnv1.SubmitStreamRequest, cairnv1.Subm
 type responseQueue struct {
 	// capacity counts the items that have been received and not yet answered.
 	capacity *semaphore.Weighted
+	maxItems int64
+	memory   streamMemory
 	notify   chan struct{}
 
 	mutex     sync.Mutex
@@ -36,12 +38,14 @@ func (s *Server) SubmitStream(ctx context.Context, stream *submitStream) error {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	queue := &responseQueue{capacity: semaphore.NewWeighted(maxStreamItems), notify: make(chan struct{}, 1)}
+	maxItems := s.budgets.maxStreamItems
+	queue := &responseQueue{capacity: semaphore.NewWeighted(maxItems), maxItems: maxItems, notify: make(chan struct{}, 1)}
+	defer queue.memory.releaseAll()
 	sender.Go(func() { cancel(queue.sendResponses(ctx, stream)) })
 	for {
 		request, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
-			return queue.capacity.Acquire(ctx, maxStreamItems)
+			return queue.capacity.Acquire(ctx, maxItems)
 		}
 		if err == nil {
 			err = s.handleStreamRequest(ctx, stream.Peer().Addr, request, queue)
@@ -68,26 +72,31 @@ func (s *Server) handleStreamRequest(ctx context.Context, address string, reques
 	if err := queue.capacity.Acquire(ctx, int64(count)); err != nil {
 		return err
 	}
+	countResult := queue.memory.addMessage(getCall(ctx).body.takeReservation(), count)
+	addResult := func(_ int, result *cairnv1.SubmitResult) {
+		queue.update(func() {
+			queue.results = append(queue.results, result)
+			countResult()
+		})
+	}
+	addCredit := func(_ int, credit *cairnv1.CreditResult) {
+		queue.update(func() {
+			queue.credits = append(queue.credits, credit)
+			countResult()
+		})
+	}
 	if failure := s.limiter.admitOperations(address, time.Now(), count); failure != nil {
 		for index, refused := range request.Submissions {
-			queue.addResult(index, &cairnv1.SubmitResult{Tag: refused.Tag, Error: failure})
+			addResult(index, &cairnv1.SubmitResult{Tag: refused.Tag, Error: failure})
 		}
 		for index, refused := range request.CreditQueries {
-			queue.addCredit(index, &cairnv1.CreditResult{Tag: refused.Tag, Error: failure})
+			addCredit(index, &cairnv1.CreditResult{Tag: refused.Tag, Error: failure})
 		}
 		return nil
 	}
-	s.startCreditQueries(ctx, request.CreditQueries, request.Routing, queue.addCredit)
-	s.startSubmissions(ctx, request.Submissions, request.Routing, queue.addResult)
+	s.startCreditQueries(ctx, request.CreditQueries, request.Routing, addCredit)
+	s.startSubmissions(ctx, request.Submissions, request.Routing, addResult)
 	return nil
-}
-
-func (q *responseQueue) addResult(_ int, result *cairnv1.SubmitResult) {
-	q.update(func() { q.results = append(q.results, result) })
-}
-
-func (q *responseQueue) addCredit(_ int, credit *cairnv1.CreditResult) {
-	q.update(func() { q.credits = append(q.credits, credit) })
 }
 
 // update applies change under the mutex and causes a response.
@@ -106,32 +115,36 @@ func (q *responseQueue) sendResponses(ctx context.Context, stream *submitStream)
 			return nil
 		case <-q.notify:
 		case <-heartbeats:
-			if idle := q.capacity.TryAcquire(maxStreamItems); idle {
-				q.capacity.Release(maxStreamItems)
+			if idle := q.capacity.TryAcquire(q.maxItems); idle {
+				q.capacity.Release(q.maxItems)
 				continue
 			}
 		}
-		response := q.takeResponse()
+		response, answeredCount := q.takeResponse()
 		if err := stream.Send(response); err != nil {
 			return err
 		}
 		q.capacity.Release(int64(len(response.Results) + len(response.Credits)))
+		q.memory.releaseAnswered(answeredCount)
 		time.Sleep(flushInterval)
 	}
 }
 
-func (q *responseQueue) takeResponse() *cairnv1.SubmitStreamResponse {
+// takeResponse also returns the number of request messages that have no result left after response.
+func (q *responseQueue) takeResponse() (response *cairnv1.SubmitStreamResponse, answeredCount int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	response := &cairnv1.SubmitStreamResponse{Results: takeItems(&q.results), Credits: takeItems(&q.credits)}
+	response = &cairnv1.SubmitStreamResponse{Results: takeItems(&q.results), Credits: takeItems(&q.credits)}
 	if len(q.results)+len(q.credits) > 0 {
 		async.SendSignal(q.notify)
+	} else {
+		answeredCount = q.memory.countAnswered()
 	}
 	if q.monitored != nil {
 		response.IdleMs = uint32(min(q.monitored.measureIdleTime().Milliseconds(), math.MaxUint32))
 		response.NotServing = !q.monitored.replica.Status().Serving
 	}
-	return response
+	return response, answeredCount
 }
 
 // takeItems removes and returns the first maxRequestItems of queue.

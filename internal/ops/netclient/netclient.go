@@ -16,7 +16,9 @@ func Connect(ctx context.Context, directory *netdir.Directory) (*client.Client, 
 
 // BuildConfig returns the configuration of a verifying client for directory.
 func BuildConfig(directory *netdir.Directory) client.Config {
-	config := client.Config{Genesis: directory.Genesis, TrustedEpoch: directory.TrustedEpoch}
+	config := client.Config{
+		Genesis: directory.Genesis, TrustedEpoch: directory.TrustedEpoch, Token: directory.Credentials.Token, TLS: directory.Credentials.TLS,
+	}
 	for _, node := range directory.Nodes {
 		config.Nodes = append(config.Nodes, ConvertNode(node))
 	}

@@ -1,6 +1,6 @@
 // Package netdir reads and writes a network directory: the genesis file, the
 // node addresses and the keyring with which commands reach a network. It also
-// owns the format of key files. It may import config and protocol.
+// owns the format of key files. It may import apitls, config and protocol.
 package netdir
 
 import (
@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -21,18 +22,22 @@ const (
 	AccountsFile     = "accounts.bin"
 	KeyringFile      = "keyring.toml"
 	OwnerKeysFile    = "owner-keys.csv"
+	// CredentialsFile lists what nodes accept, and TokenFile holds what commands present.
+	CredentialsFile = "credentials.toml"
+	TokenFile       = "api.token"
 )
 
-// Directory is the public content of a network directory.
+// Directory is what a client needs from a network directory.
 type Directory struct {
 	Path    string
 	Genesis *protocol.Genesis
 	Nodes   []Node
 	// TrustedEpoch, if not nil, replaces the genesis committee as the trust root.
 	TrustedEpoch *protocol.EpochRecord
+	Credentials  apitls.Credentials
 }
 
-// Open reads the public files of the directory at path.
+// Open reads the directory at path, apart from its keys.
 func Open(path string) (*Directory, error) {
 	genesis, err := ReadGenesis(filepath.Join(path, GenesisFile))
 	if err != nil {
@@ -44,6 +49,9 @@ func Open(path string) (*Directory, error) {
 	}
 	directory := &Directory{Path: path, Genesis: genesis, Nodes: nodes}
 	if directory.TrustedEpoch, err = ReadTrustedEpoch(path); err != nil {
+		return nil, err
+	}
+	if directory.Credentials.Token, err = FindToken(path); err != nil {
 		return nil, err
 	}
 	return directory, nil

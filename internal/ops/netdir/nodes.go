@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -22,7 +22,7 @@ type Node struct {
 	Partitions []protocol.PartitionID `toml:"partitions,omitempty"`
 	// PeerAddress is host:port. A file that only clients read may omit it.
 	PeerAddress string `toml:"peer_address,omitempty"`
-	// APIAddress is host:port, or https://host:port if the node serves TLS.
+	// APIAddress is host:port, which implies TLS unless it is on loopback, or the same after https:// or http://.
 	APIAddress string `toml:"api_address"`
 }
 
@@ -105,7 +105,7 @@ func (n *Node) normalize(partitionCount int) (err error) {
 			return err
 		}
 	}
-	return config.ValidateAddress("api_address", strings.TrimPrefix(n.APIAddress, "https://"))
+	return config.ValidateAddress("api_address", apitls.TrimScheme(n.APIAddress))
 }
 
 // ResolvePartitions returns a configured list in ascending order. An empty list

@@ -1,0 +1,96 @@
+package access
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// The two ways in which a request is refused.
+var (
+	ErrUnauthenticated  = errors.New("not authenticated")
+	ErrPermissionDenied = errors.New("permission denied")
+)
+
+// Caller is the authenticated origin of a request.
+type Caller struct {
+	// Name identifies a credential or a node. It is empty on a listener without authentication.
+	Name  string
+	Scope Scope
+	// IsNode reports that the caller has proven a node key instead of a token.
+	IsNode bool
+
+	// validity ends when the credential is revoked or its scope changes. It may be nil.
+	validity context.Context
+	revoke   context.CancelFunc
+}
+
+func newRevocableCaller(name string, scope Scope, isNode bool) *Caller {
+	caller := &Caller{Name: name, Scope: scope, IsNode: isNode}
+	caller.validity, caller.revoke = context.WithCancel(context.Background())
+	return caller
+}
+
+// WatchRevocation arranges a call to notify, in its own goroutine, once the caller's
+// credential is revoked or changed. Calling stop cancels that.
+func (c *Caller) WatchRevocation(notify func(cause error)) (stop func() bool) {
+	if c.validity == nil {
+		return func() bool { return true }
+	}
+	return context.AfterFunc(c.validity, func() {
+		notify(fmt.Errorf("%w: credential %q has been revoked or changed", ErrUnauthenticated, c.Name))
+	})
+}
+
+// requirePermission returns nil if isGranted, and otherwise an error that names the missing permission.
+func (c *Caller) requirePermission(isGranted bool, permission string) error {
+	if isGranted {
+		return nil
+	}
+	return fmt.Errorf("%w: credential %q lacks the permission %s", ErrPermissionDenied, c.Name, permission)
+}
+
+// RequireSubmit refuses a caller that may not submit operations.
+func (c *Caller) RequireSubmit() error { return c.requirePermission(c.Scope.Submit, PermissionSubmit) }
+
+// RequireReadAll refuses a caller that may not read every chain.
+func (c *Caller) RequireReadAll() error {
+	return c.requirePermission(c.Scope.ReadAll, PermissionReadAll)
+}
+
+// RequireOperate refuses a caller that may not operate the node.
+func (c *Caller) RequireOperate() error {
+	return c.requirePermission(c.Scope.Operate, PermissionOperate)
+}
+
+// RequireStatus refuses a caller that may not read a node's status, which can name any chain.
+func (c *Caller) RequireStatus() error {
+	return c.requirePermission(c.Scope.ReadAll || c.Scope.Operate, PermissionReadAll+" or "+PermissionOperate)
+}
+
+// RequireChains refuses a caller that may not read each of chains.
+func (c *Caller) RequireChains(chains ...uint64) error {
+	for _, chain := range chains {
+		if !c.Scope.CanRead(protocol.ChainID(chain)) {
+			return c.requirePermission(false, formatChainPermission(protocol.ChainID(chain)))
+		}
+	}
+	return nil
+}
+
+type callerKey struct{}
+
+// WithCaller returns a context that carries caller.
+func WithCaller(ctx context.Context, caller *Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, caller)
+}
+
+// GetCaller returns the caller that ctx carries or, if there is none, one without any permission.
+func GetCaller(ctx context.Context) *Caller {
+	if caller, isSet := ctx.Value(callerKey{}).(*Caller); isSet {
+		return caller
+	}
+	return &Caller{}
+}

@@ -1,0 +1,112 @@
+package access
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// tokenPrefix lets secret scanners recognize a token.
+const tokenPrefix = "cairn_"
+
+var namePattern = regexp.MustCompile(`^[\w.@-]{1,64}$`)
+
+// Credential is one entry of a credentials file. It holds no secret.
+type Credential struct {
+	Name  string `json:"name"  toml:"name"`
+	Scope Scope  `json:"scope" toml:"scope"`
+	// TokenHash needs no salt, because a token has at least 128 random bits.
+	TokenHash protocol.Hash `json:"token_sha256" toml:"token_sha256"`
+}
+
+type credentialsDocument struct {
+	Credentials []Credential `toml:"credential" comment:"The credentials that a node accepts. Change them with \"cairn credential\"."`
+}
+
+// GenerateToken returns a new secret token.
+func GenerateToken() string { return tokenPrefix + rand.Text() }
+
+func hashToken(token string) protocol.Hash { return sha256.Sum256([]byte(token)) }
+
+// ReadCredentials returns the entries of the credentials file at path. A missing file has none.
+func ReadCredentials(path string) ([]Credential, error) {
+	var document credentialsDocument
+	if err := config.ReadTOML(path, &document); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := validateCredentials(document.Credentials); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return document.Credentials, nil
+}
+
+func validateCredentials(credentials []Credential) error {
+	names, hashes := map[string]bool{}, map[protocol.Hash]bool{{}: true}
+	for _, credential := range credentials {
+		switch {
+		case !namePattern.MatchString(credential.Name):
+			return fmt.Errorf("credential name is %q, expected 1 to 64 letters, digits or characters of _.@-", credential.Name)
+		case names[credential.Name]:
+			return fmt.Errorf("a credential named %q already exists", credential.Name)
+		case hashes[credential.TokenHash]:
+			return fmt.Errorf("token_sha256 of credential %q is missing or repeated", credential.Name)
+		case credential.Scope.String() == "":
+			return fmt.Errorf("credential %q has no scope", credential.Name)
+		}
+		names[credential.Name], hashes[credential.TokenHash] = true, true
+	}
+	return nil
+}
+
+// AddCredential makes the credentials file at path, which it creates if necessary, accept token.
+func AddCredential(path, name string, scope Scope, token string) error {
+	return updateCredentials(path, func(credentials []Credential) ([]Credential, error) {
+		credentials = append(credentials, Credential{Name: name, Scope: scope, TokenHash: hashToken(token)})
+		return credentials, validateCredentials(credentials)
+	})
+}
+
+// RemoveCredential deletes the credential called name from the credentials file at path.
+func RemoveCredential(path, name string) error {
+	return updateCredentials(path, func(credentials []Credential) ([]Credential, error) {
+		index := slices.IndexFunc(credentials, func(credential Credential) bool { return credential.Name == name })
+		if index < 0 {
+			return nil, fmt.Errorf("%s has no credential named %q", path, name)
+		}
+		return slices.Delete(credentials, index, index+1), nil
+	})
+}
+
+// updateCredentials locks the file's directory, so that a concurrent command cannot undo a revocation.
+func updateCredentials(path string, update func([]Credential) ([]Credential, error)) error {
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", directory.Name(), err)
+	}
+	credentials, err := ReadCredentials(path)
+	if err != nil {
+		return err
+	}
+	if credentials, err = update(credentials); err != nil {
+		return err
+	}
+	if err := config.WriteTOML(path, credentialsDocument{credentials}, config.PublicFileMode); err != nil {
+		return err
+	}
+	return directory.Sync()
+}

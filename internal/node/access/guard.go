@@ -1,0 +1,140 @@
+package access
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"reflect"
+	"strings"
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Files names the files of a Guard.
+type Files struct {
+	Credentials string
+	// Certificate and Key are optional PEM files, for clients that do not know the node's key.
+	Certificate, Key string
+}
+
+// Authenticator returns the caller of a request, or an error that wraps ErrUnauthenticated.
+type Authenticator func(*http.Request) (*Caller, error)
+
+// AdmitEveryone is the Authenticator of a listener without authentication.
+func AdmitEveryone(*http.Request) (*Caller, error) { return &Caller{Scope: FullScope()}, nil }
+
+// Guard holds the credentials and the certificates of a process's listeners, and
+// follows changes to their files. It is safe for concurrent use.
+type Guard struct {
+	files           Files
+	nodeCertificate *tls.Certificate
+
+	credentialsWatch, certificateWatch *fileWatch
+
+	mutex sync.RWMutex
+	// The maps are replaced, never modified.
+	tokenCallers map[protocol.Hash]*Caller
+	nodeCallers  map[protocol.PublicKey]*Caller
+	// certificate is nil without Files.Certificate.
+	certificate *tls.Certificate
+}
+
+// NewGuard reads files. nodeCertificate may be nil if they include a certificate.
+func NewGuard(files Files, nodeCertificate *tls.Certificate) (*Guard, error) {
+	g := &Guard{files: files, nodeCertificate: nodeCertificate}
+	g.credentialsWatch = newFileWatch(g.loadCredentials, files.Credentials)
+	g.certificateWatch = newFileWatch(g.loadCertificate, files.Certificate, files.Key)
+	return g, cmp.Or(g.credentialsWatch.reloadIfChanged(), g.certificateWatch.reloadIfChanged())
+}
+
+// ReloadCredentials rereads the credentials file if it has changed. While the file is
+// invalid, it returns the cause, and the previous credentials stay in use.
+func (g *Guard) ReloadCredentials() error {
+	if err := g.credentialsWatch.reloadIfChanged(); err != nil {
+		return fmt.Errorf("the previous credentials stay in use: %w", err)
+	}
+	return nil
+}
+
+func (g *Guard) loadCredentials() error {
+	credentials, err := ReadCredentials(g.files.Credentials)
+	if err != nil {
+		return fmt.Errorf("read the credentials file: %w", err)
+	}
+	callers := make(map[protocol.Hash]*Caller, len(credentials))
+	for _, credential := range credentials {
+		callers[credential.TokenHash] = newRevocableCaller(credential.Name, credential.Scope, false)
+	}
+	replaceCallers(&g.mutex, &g.tokenCallers, callers)
+	return nil
+}
+
+// SetNodeKeys replaces the keys that AuthenticateClientOrNode accepts. A node has the full
+// scope: it stores every chain anyway, and checks its own callers before it forwards their requests.
+func (g *Guard) SetNodeKeys(keys []protocol.PublicKey) {
+	callers := map[protocol.PublicKey]*Caller{}
+	for _, key := range keys {
+		if callers[key] == nil {
+			callers[key] = newRevocableCaller("node "+key.String(), FullScope(), true)
+		}
+	}
+	replaceCallers(&g.mutex, &g.nodeCallers, callers)
+}
+
+// replaceCallers stores next in current. It keeps the unchanged callers and revokes the others.
+func replaceCallers[Key comparable](mutex sync.Locker, current *map[Key]*Caller, next map[Key]*Caller) {
+	mutex.Lock()
+	defer mutex.Unlock()
+	for key, previous := range *current {
+		if caller := next[key]; caller != nil && caller.Name == previous.Name && reflect.DeepEqual(caller.Scope, previous.Scope) {
+			next[key] = previous
+		} else {
+			previous.revoke()
+		}
+	}
+	*current = next
+}
+
+// AuthenticateClientOrNode is AuthenticateClient, except that it also accepts the client certificate of a node.
+func (g *Guard) AuthenticateClientOrNode(request *http.Request) (*Caller, error) {
+	if key := apitls.ExtractPeerKey(request.TLS); !key.IsZero() {
+		g.mutex.RLock()
+		caller := g.nodeCallers[key]
+		g.mutex.RUnlock()
+		if caller != nil {
+			return caller, nil
+		}
+	}
+	return g.AuthenticateClient(request)
+}
+
+// AuthenticateClient is an Authenticator that requires TLS and the token of a credential.
+func (g *Guard) AuthenticateClient(request *http.Request) (*Caller, error) {
+	if request.TLS == nil {
+		return nil, fmt.Errorf("%w: this listener requires https", ErrUnauthenticated)
+	}
+	token := extractToken(request)
+	if token == "" {
+		return nil, fmt.Errorf("%w: the request has no token; \"cairn credential issue\" creates one", ErrUnauthenticated)
+	}
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	// The time of this lookup depends only on hashes, so it reveals nothing about a token.
+	caller := g.tokenCallers[hashToken(token)]
+	if caller == nil {
+		return nil, fmt.Errorf("%w: the token is revoked or is not in the credentials file", ErrUnauthenticated)
+	}
+	return caller, nil
+}
+
+// extractToken returns a bearer token, or the password with which a browser sends one.
+func extractToken(request *http.Request) string {
+	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	_, password, _ := request.BasicAuth()
+	return strings.TrimSpace(password)
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/corvane-pay/cairn/internal/node/budget"
+)
+
+// The fractions of the node's limits that clients may occupy.
+const (
+	openFileDivisor = 4
+	// requestMemoryDivisor applies to the requests from their arrival until their answer.
+	requestMemoryDivisor = 8
+	// memoryDivisor applies to each of: connections, calls, the two kinds of stream, and responses.
+	memoryDivisor = 16
+	// minSlotCount keeps a node with little memory reachable for the other nodes.
+	minSlotCount = 256
+)
+
+// What each of these occupies, apart from its messages.
+const (
+	connectionBytes = 64 << 10
+	callBytes       = 16 << 10
+	streamBytes     = 128 << 10
+)
+
+// budgets holds what the clients of a Server share.
+type budgets struct {
+	maxConnections int64
+	// maxMessageBytes bounds a request message, and maxStreamItems the unanswered items of a SubmitStream.
+	maxMessageBytes, maxStreamItems int64
+
+	// refusals counts the calls that are being told that they were not admitted.
+	calls, submitStreams, historyStreams, refusals *budget.Budget
+	requestBytes, responseBytes                    *budget.Budget
+}
+
+func newBudgets(limits Limits) *budgets {
+	limits.MemoryBytes, limits.OpenFiles = cmp.Or(limits.MemoryBytes, math.MaxInt64), cmp.Or(limits.OpenFiles, math.MaxInt32)
+	countSlots := func(slotBytes int64) int64 { return max(limits.MemoryBytes/memoryDivisor/slotBytes, minSlotCount) }
+	maxConnections := min(limits.OpenFiles/openFileDivisor, countSlots(connectionBytes))
+	// Streams cannot occupy all connections, even if each has its own.
+	maxStreams := min(maxConnections/2, countSlots(streamBytes))
+	requestBytes := limits.MemoryBytes / requestMemoryDivisor
+	return &budgets{
+		maxConnections:  maxConnections,
+		maxMessageBytes: min(maxRequestBytes, max(requestBytes/decodedBytesPerByte, minRequestBytes)),
+		// A stream to a partition without a quorum leaves most of its client's share to other streams.
+		maxStreamItems: min(maxStreamItems, max(requestBytes/4/itemBytes, maxRequestItems)),
+		calls:          budget.New("calls", countSlots(callBytes)),
+		submitStreams:  budget.New("submit_streams", maxStreams),
+		historyStreams: budget.New("history_streams", maxStreams),
+		refusals:       budget.New("refusals", countSlots(connectionBytes)),
+		requestBytes:   budget.New("request_bytes", requestBytes),
+		responseBytes:  budget.New("response_bytes", limits.MemoryBytes/memoryDivisor),
+	}
+}
+
+// ListBudgetUsage returns the current use of each budget.
+func (s *Server) ListBudgetUsage() (usages []budget.Usage) {
+	b := s.budgets
+	for _, shared := range []*budget.Budget{b.calls, b.submitStreams, b.historyStreams, b.requestBytes, b.responseBytes} {
+		usages = append(usages, shared.GetUsage())
+	}
+	if listener := s.listener.Load(); listener != nil {
+		usages = append(usages, listener.GetUsage())
+	}
+	return usages
+}

@@ -1,0 +1,143 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// Estimates of the memory that a message occupies. Its size alone says little: two
+// bytes on the wire can be a nested message of a hundred.
+const (
+	// decodedBytesPerByte covers a growing buffer and the decoded copy of its strings.
+	decodedBytesPerByte = 4
+	// An element is a nested message or an entry of a list.
+	elementBytes        = 100
+	minElementWireBytes = 2
+	// itemBytes covers a submission or a credit query with its result, and legBytes a leg with its lookups.
+	itemBytes = 512
+	legBytes  = 256
+	// responseBytesPerByte covers a response, its encoding, and the blocks that it refers to.
+	responseBytesPerByte = 6
+	// pageBytes is reserved before a response that can be large is built.
+	pageBytes = 512 << 10
+)
+
+var errTooManyElements = fmt.Errorf("request has more than the limit of %d nested messages and list entries", maxRequestElements)
+
+// estimateDecodingBytes returns the most memory that decoding a request of wireBytes takes.
+func estimateDecodingBytes(wireBytes int64) int64 {
+	return wireBytes*decodedBytesPerByte + min(wireBytes/minElementWireBytes, maxRequestElements)*elementBytes
+}
+
+// estimateRequestBytes returns the memory that a decoded request occupies until it is
+// answered. It refuses a request with too many legs, before its operations are decoded.
+func estimateRequestBytes(request any, wireBytes int64) (int64, error) {
+	var submissions []*cairnv1.Submission
+	queryCount := 0
+	switch request := request.(type) {
+	case *cairnv1.SubmitRequest:
+		submissions = request.Submissions
+	case *cairnv1.SubmitStreamRequest:
+		submissions, queryCount = request.Submissions, len(request.CreditQueries)
+	case *cairnv1.WaitCreditsRequest:
+		queryCount = len(request.Queries)
+	default:
+		return estimateDecodingBytes(wireBytes), nil
+	}
+	legCount := 0
+	for _, entry := range submissions {
+		legCount += len(entry.Operation.GetLegs()) + countEncodedLegs(entry.EncodedOperation)
+	}
+	if legCount > maxRequestElements {
+		return 0, newRequestError("request has %d legs, more than the limit of %d", legCount, maxRequestElements)
+	}
+	return wireBytes + int64((len(submissions)+queryCount)*itemBytes+legCount*legBytes), nil
+}
+
+// countEncodedLegs reads only the start of an operation in canonical encoding.
+func countEncodedLegs(operation []byte) int {
+	if len(operation) == 0 {
+		return 0
+	}
+	reader := codec.NewReader(operation)
+	reader.ReadUvarint()
+	reader.ReadRaw(len(protocol.OperationID{}))
+	if protocol.OperationKind(reader.ReadUint8()) != protocol.OperationTransfer {
+		return 0
+	}
+	return reader.ReadCount(protocol.MaxLegs)
+}
+
+// estimatePageBytes returns what to reserve before the response to request is built.
+func estimatePageBytes(request any) int64 {
+	switch request.(type) {
+	case *cairnv1.GetChainsRequest, *cairnv1.ListChainsRequest, *cairnv1.ListRecordsRequest, *cairnv1.ListOutboxRequest, *cairnv1.GetPaymentRequest:
+		return pageBytes
+	default:
+		return 0
+	}
+}
+
+func estimateResponseBytes(response any) int64 {
+	return int64(proto.Size(response.(proto.Message))) * responseBytesPerByte
+}
+
+// binaryCodec is a connect.Codec that counts a request's elements before it allocates any.
+type binaryCodec struct{}
+
+func (binaryCodec) Name() string { return "proto" }
+
+func (c binaryCodec) Marshal(message any) ([]byte, error) { return c.MarshalAppend(nil, message) }
+
+// MarshalAppend lets connect reuse its buffers.
+func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(buffer, message.(proto.Message))
+}
+
+func (binaryCodec) Unmarshal(data []byte, message any) error {
+	target := message.(proto.Message)
+	if len(data) > maxRequestElements && countElements(data, target.ProtoReflect().Descriptor()) > maxRequestElements {
+		return errTooManyElements
+	}
+	return proto.Unmarshal(data, target)
+}
+
+// countElements returns an upper bound on the elements in data, up to the first malformed
+// field. No request type contains itself, so descriptor bounds the recursion.
+func countElements(data []byte, descriptor protoreflect.MessageDescriptor) (count int) {
+	for len(data) > 0 && count <= maxRequestElements {
+		number, wireType, size := protowire.ConsumeField(data)
+		if size < 0 {
+			break
+		}
+		switch field := descriptor.Fields().ByNumber(number); {
+		case field == nil:
+		case field.Message() != nil && wireType == protowire.BytesType:
+			_, _, tagSize := protowire.ConsumeTag(data)
+			nested, _ := protowire.ConsumeBytes(data[tagSize:])
+			count += 1 + countElements(nested, field.Message())
+		case field.IsList():
+			count += size
+		}
+		data = data[size:]
+	}
+	return count
+}
+
+// checkJSONElements is the counterpart of countElements. A nested message starts with a
+// brace, and a comma precedes each further field or list entry.
+func checkJSONElements(data []byte) error {
+	const commasPerElement = 4
+	if bytes.Count(data, []byte("{")) > maxRequestElements || bytes.Count(data, []byte(",")) > commasPerElement*maxRequestElements {
+		return errTooManyElements
+	}
+	return nil
+}

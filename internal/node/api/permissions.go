@@ -1,0 +1,96 @@
+package api
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// authorizeRequest refuses a request that the caller's scope does not cover, and one of
+// a type that is not listed here. It runs before routing, so forwarding cannot widen a scope.
+func authorizeRequest(caller *access.Caller, request any) error {
+	switch request := request.(type) {
+	case *cairnv1.GetNetworkRequest, *cairnv1.ListEpochChangesRequest:
+		return nil
+	case *cairnv1.SubmitRequest, *cairnv1.SubmitStreamRequest, *cairnv1.WaitCreditsRequest:
+		return caller.RequireSubmit()
+	case *cairnv1.GetChainRequest, *cairnv1.GetRecordRequest, *cairnv1.ListRecordsRequest, *cairnv1.ListOutboxRequest,
+		*cairnv1.GetBlockRequest, *cairnv1.FindBlockRequest, *cairnv1.WatchChainRequest, *cairnv1.StreamStatementRequest:
+		return caller.RequireChains(request.(interface{ GetChain() uint64 }).GetChain())
+	case *cairnv1.GetChainsRequest:
+		if len(request.Chains) == 0 {
+			return caller.RequireReadAll()
+		}
+		return caller.RequireChains(request.Chains...)
+	case *cairnv1.GetChannelsRequest:
+		chains := make([]uint64, len(request.Queries))
+		for index, query := range request.Queries {
+			chains[index] = query.Chain
+		}
+		return authorizeRequest(caller, &cairnv1.GetChainsRequest{Chains: chains})
+	case *cairnv1.GetPaymentRequest:
+		return caller.RequireChains(request.Sender)
+	case *cairnv1.ListChainsRequest, *cairnv1.StreamBatchesRequest:
+		return caller.RequireReadAll()
+	case *cairnv1.GetStatusRequest:
+		return caller.RequireStatus()
+	case *cairnv1.CheckpointChainRequest, *cairnv1.CheckpointPartitionRequest:
+		return caller.RequireOperate()
+	default:
+		return fmt.Errorf("%w: no permission covers %T", access.ErrPermissionDenied, request)
+	}
+}
+
+// restrictResponse removes from the response to an authorized request the proofs that
+// show chains outside the caller's scope. It refuses a response that is useless without them.
+func restrictResponse(caller *access.Caller, response any) error {
+	if caller.Scope.ReadAll {
+		return nil
+	}
+	switch response := response.(type) {
+	case *cairnv1.SubmitResponse:
+		for _, result := range response.Results {
+			restrictBlockProof(caller, &result.Proof)
+			for _, credit := range result.Credits {
+				restrictBlockProof(caller, &credit.Proof)
+			}
+		}
+	case *cairnv1.GetChainResponse:
+		removeManifestProof(response.Proof)
+	case *cairnv1.GetChainsResponse:
+		for _, proven := range response.Chains {
+			removeManifestProof(proven.Proof)
+		}
+	case *cairnv1.GetPaymentResponse:
+		for _, encoded := range response.Receipt.GetBlocks() {
+			if err := authorizeBlockProof(caller, encoded); err != nil {
+				return fmt.Errorf("the receipt consists of whole blocks: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// removeManifestProof removes the manifest pages, which list the checkpoints of neighbouring chains.
+func removeManifestProof(proof *cairnv1.ChainProof) {
+	if proof != nil {
+		proof.ManifestProof = nil
+	}
+}
+
+func restrictBlockProof(caller *access.Caller, encoded *[]byte) {
+	if len(*encoded) > 0 && authorizeBlockProof(caller, *encoded) != nil {
+		*encoded = nil
+	}
+}
+
+func authorizeBlockProof(caller *access.Caller, encoded []byte) error {
+	proof, err := codec.Decode[protocol.BlockProof](encoded)
+	if err != nil {
+		return err
+	}
+	return caller.RequireChains(uint64(proof.Block.Chain))
+}
