@@ -132,11 +132,12 @@ func TestTuningRanges(t *testing.T) {
 		"replica.consensus.margin_wait=0s":         "",
 		"replica.proposals.split_min_operations=0": "",
 		"replica.maintenance_interval=0s":          "replica.maintenance_interval is 0s, expected at least 1ms",
-		"replica.consensus.term=500us":             "replica.consensus.term is 500µs, expected at least 1ms",
+		"replica.consensus.term=30s":               "committee propose --leader-term",
+		"replica.consensus.report_interval=500us":  "replica.consensus.report_interval is 500µs, expected at least 1ms",
 		"runtime.download_slots=0":                 "runtime.download_slots is 0, expected at least 1",
 		"replica.max_channel_backlog=0":            "replica.max_channel_backlog is 0, expected at least 1",
 		"replica.max_pending_operations=1":         "replica.max_pending_operations is 1, expected at least 2",
-		"replica.idle_interval=1h":                 "replica.idle_interval is 1h0m0s, expected less than replica.consensus.max_idle",
+		"replica.idle_interval=1h":                 "replica.idle_interval is 1h0m0s, expected less than the time that voters wait for a proposal",
 		"replica.consensus.round_timeout=1h":       "expected less than replica.consensus.max_round_timeout",
 	} {
 		configuration := config.DefaultNode()

@@ -102,6 +102,9 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
 	tuning.Replica.StateSync.BusyServeBytesPerSecond = coreCount * busyServeBytesPerCore
+	if err := configuration.Tuning.CheckRemovedKeys(removedTuningKeys); err != nil {
+		return Tuning{}, err
+	}
 	if err := configuration.Tuning.ApplyTo(&tuning); err != nil {
 		return Tuning{}, err
 	}

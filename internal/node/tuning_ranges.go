@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // tuningMinimums holds the keys whose lowest value is not 1 or, for a duration, 1 ms.
@@ -33,13 +34,19 @@ var tuningMinimums = map[string]int64{
 	"replica.state_sync.busy_serve_bytes_per_second": 0,
 }
 
+// removedTuningKeys maps each key of an earlier release to what replaces it.
+var removedTuningKeys = map[string]string{
+	"replica.consensus.term":     "set it for all members with `cairn committee propose --leader-term`",
+	"replica.consensus.max_idle": "every member waits " + consensus.MaxIdle.String(),
+}
+
 // validate reports every setting that is below its minimum or contradicts another.
 func (t *Tuning) validate() error {
 	options, timing := &t.Replica, &t.Replica.Consensus
 	err := errors.Join(
 		config.CheckTuningMinimums(*t, tuningMinimums),
-		checkShorter("replica.batch_interval", options.BatchInterval, "replica.consensus.max_idle", timing.MaxIdle),
-		checkShorter("replica.idle_interval", options.IdleInterval, "replica.consensus.max_idle", timing.MaxIdle),
+		checkShorter("replica.batch_interval", options.BatchInterval, "the time that voters wait for a proposal", consensus.MaxIdle),
+		checkShorter("replica.idle_interval", options.IdleInterval, "the time that voters wait for a proposal", consensus.MaxIdle),
 		checkShorter("replica.consensus.heartbeat_interval", timing.HeartbeatInterval, "replica.consensus.round_timeout", timing.RoundTimeout),
 		checkShorter("replica.consensus.round_timeout", timing.RoundTimeout, "replica.consensus.max_round_timeout", timing.MaxRoundTimeout),
 		checkShorter("replica.state_sync.offer_interval", options.StateSync.OfferInterval, "replica.state_sync.lease_duration", options.StateSync.LeaseDuration),

@@ -46,6 +46,9 @@ func (v *Vote) AppendTo(buffer []byte) []byte {
 // Decode reads a value written by AppendTo.
 func (v *Vote) Decode(reader *codec.Reader) {
 	v.Member = codec.ReadUnsigned[MemberIndex](reader)
+	if v.Member >= MaxMembers {
+		reader.Failf("voter index is %d, expected less than %d", v.Member, MaxMembers)
+	}
 	v.Excluded = codec.ReadUvarints[ChainID](reader, MaxExcludedChains)
 	for index := 1; index < len(v.Excluded); index++ {
 		if v.Excluded[index-1] >= v.Excluded[index] {

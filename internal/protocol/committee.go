@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -36,6 +38,26 @@ type EpochRecord struct {
 	GovernanceThreshold int         `json:"governance_threshold"`
 	RegistrarKey        PublicKey   `json:"registrar_key"`
 	ProtocolVersion     uint32      `json:"protocol_version"`
+	// LeaderTerm is the period of the leader schedule, or 0 for DefaultLeaderTerm. Version 1 has only 0.
+	LeaderTerm time.Duration `json:"leader_term_ns,omitempty"`
+}
+
+// The default and the range of EpochRecord.LeaderTerm.
+const (
+	DefaultLeaderTerm = 10 * time.Second
+	minLeaderTerm     = 100 * time.Millisecond
+	maxLeaderTerm     = time.Hour
+)
+
+// GetLeaderTerm returns the period of the leader schedule.
+func (r *EpochRecord) GetLeaderTerm() time.Duration { return cmp.Or(r.LeaderTerm, DefaultLeaderTerm) }
+
+// CheckSuccessor reports why next cannot follow r.
+func (r *EpochRecord) CheckSuccessor(next *EpochRecord) error {
+	if next.ProtocolVersion < r.ProtocolVersion {
+		return fmt.Errorf("protocol version is %d, expected at least the current version %d", next.ProtocolVersion, r.ProtocolVersion)
+	}
+	return next.Validate()
 }
 
 // FaultLimit returns f, the number of faulty members that the committee tolerates.
@@ -66,6 +88,10 @@ func (r *EpochRecord) Validate() error {
 		return errors.New("registrar key is missing")
 	case r.ProtocolVersion == 0:
 		return errors.New("protocol version is 0, expected at least 1")
+	case r.LeaderTerm != 0 && !r.HasVersion(Version2):
+		return fmt.Errorf("a leader term needs protocol version %d, but the version is %d", Version2, r.ProtocolVersion)
+	case r.GetLeaderTerm() < minLeaderTerm || r.GetLeaderTerm() > maxLeaderTerm:
+		return fmt.Errorf("leader term is %s, expected %s to %s", r.LeaderTerm, minLeaderTerm, maxLeaderTerm)
 	}
 	for index, member := range r.Members {
 		if err := checkLength("name", len(member.Name), 1, MaxNameBytes); err != nil {
@@ -113,7 +139,11 @@ func (r *EpochRecord) VerifyGovernanceSignatures(scheme Scheme, digest Hash, sig
 func (r *EpochRecord) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendList(codec.AppendUvarint(buffer, r.Epoch), r.Members)
 	buffer = codec.AppendCount(codec.AppendArrays(buffer, r.GovernanceKeys), r.GovernanceThreshold)
-	return codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.ProtocolVersion)
+	buffer = codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.ProtocolVersion)
+	if r.HasVersion(Version2) {
+		buffer = codec.AppendInt64(buffer, r.LeaderTerm)
+	}
+	return buffer
 }
 
 // Decode reads a value written by AppendTo.
@@ -124,6 +154,9 @@ func (r *EpochRecord) Decode(reader *codec.Reader) {
 	r.GovernanceThreshold = int(codec.ReadUnsigned[uint8](reader))
 	reader.ReadFixed(r.RegistrarKey[:])
 	r.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
+	if r.HasVersion(Version2) {
+		r.LeaderTerm = time.Duration(reader.ReadInt64())
+	}
 }
 
 // GovernanceSignature is one governance key's approval.

@@ -20,7 +20,13 @@ func GetOperationHalf(operationDigest Hash) Half { return Half(operationDigest[0
 // A prepare vote of round 0 for a header with SplitsChecks covers only half of the
 // owner signatures. That lock also needs f+1 votes from each half, for every chain,
 // so that a correct member has checked each signature.
+//
+// From version 2, excluded chains matter only in a lock of round 0: a correct member's
+// other votes exclude a chain only after it has verified a lock of the same header.
 func (c *Certificate) HasEnoughVotes(committee *EpochRecord) bool {
+	if committee.HasVersion(Version2) && (c.Round > 0 || c.Phase != PhasePrepare) {
+		return len(c.Votes) >= committee.Quorum()
+	}
 	if !HasQuorum(c.Votes, committee.Quorum()) {
 		return false
 	}

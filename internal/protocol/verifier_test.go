@@ -55,18 +55,26 @@ func TestVerifyCertificateRejectsAlterationsOfACachedCertificate(t *testing.T) {
 }
 
 func TestEachChainNeedsItsOwnQuorum(t *testing.T) {
-	committee := protocoltest.NewCommittee(4, 1)
-	verifyExclusions := func(excluded ...[]protocol.ChainID) error {
-		certificate := committee.CertifyHeader(protocol.Header{Height: 1}, protocol.PhaseCommit)
-		certificate.Votes = nil
-		for member, chains := range excluded {
-			certificate.Votes = append(certificate.Votes, committee.SignVote(certificate, member, chains...))
+	for _, version := range []uint32{protocol.Version1, protocol.Version2} {
+		committee := protocoltest.NewCommittee(4, 1).Record
+		committee.ProtocolVersion = version
+		for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
+			for round := range protocol.Round(2) {
+				hasEnoughVotes := func(excluded ...[]protocol.ChainID) bool {
+					certificate := protocol.Certificate{Phase: phase, Round: round}
+					for member, chains := range excluded {
+						certificate.Votes = append(certificate.Votes, protocol.Vote{Member: protocol.MemberIndex(member), Excluded: chains})
+					}
+					return certificate.HasEnoughVotes(&committee)
+				}
+				followsLock := version >= protocol.Version2 && (round > 0 || phase == protocol.PhaseCommit)
+				require.True(t, hasEnoughVotes([]protocol.ChainID{1}, []protocol.ChainID{2, 3}, nil, nil))
+				require.Equal(t, followsLock, hasEnoughVotes([]protocol.ChainID{3}, []protocol.ChainID{2, 3}, nil, nil))
+				require.Equal(t, followsLock, hasEnoughVotes([]protocol.ChainID{1}, nil, nil))
+				require.False(t, hasEnoughVotes(nil, nil))
+			}
 		}
-		return committee.NewVerifier(t).VerifyCertificate(certificate)
 	}
-	require.NoError(t, verifyExclusions([]protocol.ChainID{1}, []protocol.ChainID{2, 3}, nil, nil))
-	require.Error(t, verifyExclusions([]protocol.ChainID{3}, []protocol.ChainID{2, 3}, nil, nil))
-	require.Error(t, verifyExclusions([]protocol.ChainID{1}, nil, nil))
 }
 
 func TestLockNeverCertifies(t *testing.T) {

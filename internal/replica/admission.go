@@ -103,6 +103,8 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 		err = ErrOutcomeUnknown
 	case header.Timestamp > operation.ID.Timestamp().Add(r.network.OperationTTL):
 		err = ErrExpired
+	case operation.Change != nil && operation.Change.Record.Epoch <= sender.State().Epoch:
+		err = fmt.Errorf("%w: the committee of epoch %d is already decided", ErrInvalidOperation, operation.Change.Record.Epoch)
 	case !hasKey:
 		err = fmt.Errorf("%w: chain %d is not open", ledger.ErrUnknownChain, operation.Chain)
 	case !request.Key.IsZero() && request.Key != key:

@@ -147,10 +147,9 @@ func (r *Replica) failCheckpointRequests(cause error) {
 
 // checkCheckpointAge suspects a leader that withholds checkpoints.
 func (r *Replica) checkCheckpointAge() {
-	now := r.config.Loop.Now()
 	oldest, found := r.ledger.FindOldestUncovered(r.machine.IsChainBlocked)
 	limit := r.network.CheckpointInterval + r.network.CheckpointInterval/2 + r.options.CensorshipTimeout
-	if found && r.follower.applied.Header.Timestamp.Sub(oldest) > limit && now.Sub(r.proposer.leaderTime) > r.options.CensorshipTimeout {
-		r.machine.SuspectLeader(now)
+	if found && r.follower.applied.Header.Timestamp.Sub(oldest) > limit {
+		r.suspectLeaderOfDelay(r.proposer.leaderTime)
 	}
 }

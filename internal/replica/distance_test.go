@@ -13,9 +13,8 @@ import (
 func launchDistantCluster(t *testing.T, term time.Duration) *testCluster {
 	const roundTrip = 80 * time.Millisecond
 	c := launchCluster(t, func(config *Config) {
-		config.Options.Consensus.Term = term
 		config.GetRoundTrip = func(protocol.PublicKey) time.Duration { return roundTrip }
-	})
+	}, withLeaderTerm(term))
 	c.oneWayDelay = roundTrip / 2
 	return c
 }

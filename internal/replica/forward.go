@@ -51,7 +51,7 @@ func (r *Replica) sweepMempool() {
 	if len(overdue) == 0 || now.Sub(overdue[0].checkTime) < timeout || now.Sub(r.proposer.leaderTime) < timeout {
 		return
 	}
-	r.machine.SuspectLeader(now)
+	r.suspectLeaderOfDelay(overdue[0].checkTime)
 	for _, member := range r.config.Verifier.LatestEpoch().Members {
 		r.forwardOperations(overdue[:min(len(overdue), maxCensoredOperations)], member.Key)
 	}

@@ -59,12 +59,21 @@ type testNode struct {
 	sendDelay time.Duration
 }
 
-// launchCluster returns a ready cluster of four validators. configure, if set, alters each Config.
-func launchCluster(t *testing.T, configure func(*Config)) *testCluster {
-	return launchCommittee(t, 4, configure)
+// genesisOption alters the genesis document or the accounts of a cluster before its launch.
+type genesisOption func(*testCluster)
+
+func withLeaderTerm(term time.Duration) genesisOption {
+	return func(c *testCluster) {
+		c.committee.Record.LeaderTerm, c.committee.Genesis.Committee.LeaderTerm = term, term
+	}
 }
 
-func launchCommittee(t *testing.T, memberCount int, configure func(*Config)) *testCluster {
+// launchCluster returns a ready cluster of four validators. configure, if set, alters each Config.
+func launchCluster(t *testing.T, configure func(*Config), options ...genesisOption) *testCluster {
+	return launchCommittee(t, 4, configure, options...)
+}
+
+func launchCommittee(t *testing.T, memberCount int, configure func(*Config), options ...genesisOption) *testCluster {
 	t.Parallel()
 	c := &testCluster{
 		Scheduler: eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()), t: t,
@@ -76,6 +85,9 @@ func launchCommittee(t *testing.T, memberCount int, configure func(*Config)) *te
 	document.CheckpointInterval, document.SavepointInterval = 2*time.Second, time.Second
 	for id := range protocol.ChainID(testChainCount) {
 		c.accounts = append(c.accounts, genesis.Account{ID: id, Owner: ownerSigner.PublicKey(), Kind: protocol.ChainAccount, Balance: 1000})
+	}
+	for _, applyOption := range options {
+		applyOption(c)
 	}
 	require.NoError(t, genesis.CommitAccounts(document, genesis.IterateSlice(c.accounts)))
 	c.committee.Network = document.Network()

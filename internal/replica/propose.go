@@ -42,7 +42,7 @@ type proposer struct {
 	// handoverEnd is the earliest time of the leader's first proposal in round 0.
 	handoverEnd time.Time
 	// leaderTime is when the leader last changed, or certified a full batch or the oldest
-	// waiting operation. An operation's wait counts as censorship only from then.
+	// waiting operation, or when this node last lagged. An operation's wait counts as censorship only from then.
 	leaderTime        time.Time
 	equivocationCount uint64
 }
@@ -117,7 +117,7 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	}
 	// A leader that cannot serve a chain with waiting work ends its term.
 	skipChain := func(id protocol.ChainID) bool {
-		isBlocked, isRunning := r.machine.IsChainBlocked(id), r.ledger.IsRunning(id)
+		isBlocked, isRunning := r.machine.MustSkipChain(id), r.ledger.IsRunning(id)
 		if !isBlocked && !isRunning {
 			r.machine.ResignLeadership()
 		}
@@ -138,6 +138,7 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 		MaxCheckpoints: costLimit / checkpointShareDivisor,
 		Skip:           skipChain,
 	}
+	input.Operations = slices.DeleteFunc(input.Operations, func(request chain.Request) bool { return changesOtherEpoch(request.Operation, epoch.Epoch) })
 	if changes := r.config.Verifier.ListEpochChanges(epoch.Epoch); len(changes) > 0 {
 		input.EpochChange = changes[0]
 	}
@@ -171,6 +172,9 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 	if proposer.lastApplyTime = now; proposer.sizer.recordBatch(cost, totalDuration, r.options) {
 		proposer.leaderTime = now
 	}
+	if r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp) > r.options.CensorshipTimeout/2 {
+		proposer.leaderTime = now
+	}
 	r.throttleServingIfLate(totalDuration)
 	expectedDuration := max(proposer.typicalDuration, r.options.BatchInterval, expectedRoundTrips*r.machine.MarginRoundTrip())
 	if cost > max(2*proposer.typicalCost, minBatchCost) {
@@ -181,6 +185,15 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 		proposer.typicalCost += (cost - proposer.typicalCost) / smoothingFactor
 	} else if duration > slownessFactor*expectedDuration {
 		r.machine.ResignLeadership()
+	}
+}
+
+// suspectLeaderOfDelay suspects a leader whose batches have omitted work for the censorship timeout
+// since waitStart. Time in which the node was cut off or lagging is no evidence of that.
+func (r *Replica) suspectLeaderOfDelay(waitStart time.Time) {
+	applyTime := r.proposer.lastApplyTime
+	if min(applyTime.Sub(waitStart), applyTime.Sub(r.proposer.leaderTime)) >= r.options.CensorshipTimeout {
+		r.machine.SuspectLeader(r.config.Loop.Now())
 	}
 }
 

@@ -13,8 +13,8 @@ func TestOnlyASlowLeaderResigns(t *testing.T) {
 	for sendDelay, expectsResignation := range map[time.Duration]bool{batchInterval: false, 4 * batchInterval: true} {
 		t.Run(sendDelay.String(), func(t *testing.T) {
 			c := launchCluster(t, func(config *Config) {
-				config.Options.BatchInterval, config.Options.Consensus.Term = batchInterval, time.Hour
-			})
+				config.Options.BatchInterval = batchInterval
+			}, withLeaderTerm(time.Hour))
 			submitTransfers := func() {
 				for range 4 {
 					require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)

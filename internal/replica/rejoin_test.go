@@ -30,8 +30,7 @@ func (c *testCluster) findFollowersInHalf(half protocol.Half) []*testNode {
 func launchWithJoiner(t *testing.T) (c *testCluster, joiner *testNode) {
 	c = launchCommittee(t, 7, func(config *Config) {
 		config.Options.Proposals.SplitMinOperations, config.Options.Proposals.SplitSpareVoters = 1, 0
-		config.Options.Consensus.Term = time.Hour
-	})
+	}, withLeaderTerm(time.Hour))
 	joiner = c.findFollowersInHalf(1)[0]
 	joiner.loop.Stop()
 	c.RunFor(5 * time.Second)

@@ -113,6 +113,11 @@ func (r *Replica) validateProposal(proposal consensus.Validation) (missingSource
 		return nil, err
 	}
 	if !proposal.Prepared {
+		for _, request := range execution.Authorizations {
+			if changesOtherEpoch(request.Operation, proposal.Header.Epoch) {
+				return nil, fmt.Errorf("committee change starts epoch %d, expected %d", request.Operation.Change.Record.Epoch, proposal.Header.Epoch+1)
+			}
+		}
 		unverified := slices.DeleteFunc(slices.Clone(execution.Authorizations), func(request chain.Request) bool {
 			isAssigned := request.Operation.Kind == protocol.OperationChangeCommittee || proposal.MustCheckSignature(request.Digest)
 			return !isAssigned || r.mempool.isVerified(request)
@@ -125,6 +130,12 @@ func (r *Replica) validateProposal(proposal consensus.Validation) (missingSource
 	}
 	r.proposer.candidates[proposal.HeaderHash] = &candidate{execution: execution, awaitsSources: len(missingSources) > 0}
 	return missingSources, nil
+}
+
+// changesOtherEpoch reports a committee change that does not end epoch. A batch of epoch must not
+// have one: whether a voter could check its signatures would depend on that voter's trust root.
+func changesOtherEpoch(operation *protocol.Operation, epoch protocol.Epoch) bool {
+	return operation.Change != nil && operation.Change.Record.Epoch != epoch+1
 }
 
 // verifyAuthorizations returns, for each request, nil or why it is not

@@ -14,6 +14,7 @@ type scenario struct {
 	validatorCount, partitionCount, byzantineCount int
 	hasArchive                                     bool
 	options                                        replica.Options
+	leaderTerm                                     time.Duration
 	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.
 	onlyForgesSignatures bool
 	// forgesWithoutSplit clears SplitsChecks in a batch with a forged owner signature, instead of setting it.
@@ -48,12 +49,13 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 func drawScenario(random *rand.Rand) scenario {
 	drawn := scenario{
 		validatorCount: drawElement(random, 4, 4, 4, 4, 5, 7), partitionCount: drawElement(random, 1, 2, 2),
-		hasArchive: random.IntN(4) == 0, options: drawOptions(random),
-		maxNetworkDelay:    drawElement(random, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond),
-		maxDiskDelay:       drawElement(random, time.Millisecond, 5*time.Millisecond, 25*time.Millisecond),
-		refusalProbability: drawElement(random, 0, 0.3, 1),
-		loadDuration:       12 * time.Second, maxFaultGap: drawElement(random, 600*time.Millisecond, 2*time.Second, 4*time.Second),
+		hasArchive: random.IntN(4) == 0, loadDuration: 12 * time.Second,
 	}
+	drawn.options, drawn.leaderTerm = drawOptions(random)
+	drawn.maxNetworkDelay = drawElement(random, time.Millisecond, 10*time.Millisecond, 60*time.Millisecond)
+	drawn.maxDiskDelay = drawElement(random, time.Millisecond, 5*time.Millisecond, 25*time.Millisecond)
+	drawn.refusalProbability = drawElement(random, 0, 0.3, 1)
+	drawn.maxFaultGap = drawElement(random, 600*time.Millisecond, 2*time.Second, 4*time.Second)
 	if random.IntN(3) == 0 {
 		drawn.byzantineCount = 1 + random.IntN((drawn.validatorCount-1)/3)
 	}
@@ -76,18 +78,18 @@ func newParameters(partitionCount int) protocol.Parameters {
 	}
 }
 
-func drawOptions(random *rand.Rand) replica.Options {
-	options := replica.DefaultOptions()
+func drawOptions(random *rand.Rand) (options replica.Options, leaderTerm time.Duration) {
+	options = replica.DefaultOptions()
 	options.BatchInterval = 100 * time.Millisecond
 	options.CensorshipTimeout = 1500 * time.Millisecond
 	options.MaxBatchMessages = drawElement(random, 16, options.MaxBatchMessages)
 	options.FetchBytes = drawElement(random, 4<<10, options.FetchBytes)
-	options.Consensus.Term = drawElement(random, time.Second, 3*time.Second, 10*time.Second)
+	leaderTerm = drawElement(random, time.Second, 3*time.Second, 10*time.Second)
 	options.Consensus.LongFenceGrace = 2 * time.Second
 	options.Ledger.CacheBytes = drawElement(random, 0, options.Ledger.CacheBytes)
 	options.StateSync.ChunkBytes = drawElement(random, 2<<10, 256<<10)
 	options.StateSync.LeaseDuration = 2 * time.Second
 	options.Proposals.SplitMinOperations, options.Proposals.SplitSpareVoters = drawElement(random, 0, 1, 1), 0
 	options.Proposals.RelayMinTotalBytes = drawElement(random, 0, 1, 2<<10)
-	return options
+	return options, leaderTerm
 }

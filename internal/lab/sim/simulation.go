@@ -130,7 +130,7 @@ func (s *simulation) createNetwork() error {
 		Timestamp: genesisTime, LaunchDeadline: genesisTime.Add(time.Minute),
 		Committee: protocol.EpochRecord{
 			GovernanceKeys: []protocol.PublicKey{governanceSigner.PublicKey()}, GovernanceThreshold: 1,
-			RegistrarKey: registrarSigner.PublicKey(), ProtocolVersion: protocol.Version,
+			RegistrarKey: registrarSigner.PublicKey(), ProtocolVersion: protocol.Version, LeaderTerm: s.scenario.leaderTerm,
 		},
 	}
 	for range s.scenario.validatorCount {

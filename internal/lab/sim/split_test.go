@@ -15,7 +15,7 @@ func runForgeryScenario(t *testing.T, seed uint64, validatorCount int, configure
 	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
 	chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount = validatorCount, 1, (validatorCount-1)/3
 	chosen.faults, chosen.onlyForgesSignatures, chosen.loadDuration = nil, true, 8*time.Second
-	chosen.options.Consensus.Term = 500 * time.Millisecond
+	chosen.leaderTerm = 500 * time.Millisecond
 	configure(&chosen)
 	report, err := newSimulation(seed, chosen, nil).runScenario()
 	require.NoError(t, err, "%d validators, seed %d", validatorCount, seed)

@@ -31,6 +31,7 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 			GovernanceThreshold: governanceThreshold,
 			RegistrarKey:        secrets.RegistrarKey.NewSigner().PublicKey(),
 			ProtocolVersion:     protocol.Version,
+			LeaderTerm:          s.LeaderTerm,
 		},
 	}
 	committee := &document.Committee

@@ -43,6 +43,7 @@ type Spec struct {
 	// These are the genesis parameters of the same names. Zero selects the default.
 	CheckpointInterval time.Duration
 	SavepointInterval  time.Duration
+	LeaderTerm         time.Duration
 	OperationTTL       time.Duration
 	OutcomeRetention   time.Duration
 	EpochGrace         time.Duration

@@ -3,7 +3,9 @@ package config
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,6 +44,24 @@ func (t Tuning) Set(key, value string) {
 		t[name] = table
 	}
 	Tuning(table).Set(remainder, value)
+}
+
+// CheckRemovedKeys reports each dotted key of replacements that t sets, with its replacement.
+func (t Tuning) CheckRemovedKeys(replacements map[string]string) (err error) {
+	for _, key := range slices.Sorted(maps.Keys(replacements)) {
+		if t.hasKey(key) {
+			err = errors.Join(err, fmt.Errorf("tuning: %s was removed: %s", key, replacements[key]))
+		}
+	}
+	return err
+}
+
+func (t Tuning) hasKey(key string) bool {
+	name, remainder, isNested := strings.Cut(key, ".")
+	if table, isTable := t[name].(map[string]any); isTable && isNested {
+		return Tuning(table).hasKey(remainder)
+	}
+	return !isNested && t[name] != nil
 }
 
 // ApplyTo overwrites the fields that t names in the struct that options points

@@ -73,6 +73,7 @@ func newCommitteeProposeCommand() *cobra.Command {
 	flags.StringArrayVar(&change.RemoveMembers, "remove", nil, "remove the member with this `name`")
 	addGovernanceFlags(command, &change.GovernanceKeys, &change.GovernanceThreshold, &change.RegistrarKey)
 	flags.Uint32Var(&change.ProtocolVersion, "protocol-version", 0, "activate this protocol `version`")
+	flags.DurationVar(&change.LeaderTerm, "leader-term", 0, "time for which one member leads a partition")
 	outputPath := addProposalOutputFlag(command)
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, _ []string) error {
 		current, err := governance.SyncCommittee(ctx, network.Client)

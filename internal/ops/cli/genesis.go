@@ -55,6 +55,7 @@ func newGenesisCommand() *cobra.Command {
 	flags.DurationVar(&document.CheckpointInterval, "checkpoint-interval", document.CheckpointInterval, "time within which a changed chain is checkpointed")
 	flags.DurationVar(&document.OperationTTL, "operation-ttl", document.OperationTTL, "time within which an operation can execute")
 	flags.DurationVar(&document.OutcomeRetention, "outcome-retention", document.OutcomeRetention, "time for which a chain keeps the outcome of an operation")
+	flags.DurationVar(&committee.LeaderTerm, "leader-term", protocol.DefaultLeaderTerm, "time for which one member leads a partition")
 	requireFlags(command, "name", "currency", "accounts", "total", "governance-keys", "governance-threshold", "registrar-key")
 	command.MarkFlagsOneRequired("output", "dry-run")
 	addJSONFlag(command)

@@ -39,6 +39,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	}{
 		{"checkpoint-interval", "time within which a changed chain is checkpointed", &spec.CheckpointInterval},
 		{"savepoint-interval", "time between the versions that a node can restore from", &spec.SavepointInterval},
+		{"leader-term", "time for which one member leads a partition", &spec.LeaderTerm},
 		{"operation-ttl", "time within which an operation can execute", &spec.OperationTTL},
 		{"outcome-retention", "time for which a chain keeps the outcome of an operation", &spec.OutcomeRetention},
 		{"epoch-grace", "time for which the previous committee's message proofs stay valid", &spec.EpochGrace},

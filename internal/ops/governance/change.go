@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -22,6 +23,7 @@ type Change struct {
 	GovernanceThreshold int
 	RegistrarKey        protocol.PublicKey
 	ProtocolVersion     uint32
+	LeaderTerm          time.Duration
 }
 
 // ApplyTo returns the record of the epoch that follows current.
@@ -32,6 +34,7 @@ func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, 
 		GovernanceThreshold: cmp.Or(c.GovernanceThreshold, current.GovernanceThreshold),
 		RegistrarKey:        cmp.Or(c.RegistrarKey, current.RegistrarKey),
 		ProtocolVersion:     cmp.Or(c.ProtocolVersion, current.ProtocolVersion),
+		LeaderTerm:          cmp.Or(c.LeaderTerm, current.LeaderTerm),
 	}
 	if len(c.GovernanceKeys) > 0 {
 		next.GovernanceKeys = c.GovernanceKeys
@@ -53,7 +56,7 @@ func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, 
 		}
 	}
 	next.Members = append(next.Members, c.AddMembers...)
-	if err := next.Validate(); err != nil {
+	if err := current.CheckSuccessor(next); err != nil {
 		return nil, err
 	}
 	if len(ListDifferences(current, next)) == 0 {
@@ -93,5 +96,6 @@ func ListDifferences(current, next *protocol.EpochRecord) (lines []string) {
 		"change the governance threshold from %d to %d", current.GovernanceThreshold, next.GovernanceThreshold)
 	addLine(current.RegistrarKey != next.RegistrarKey, "change the registrar key to %s", next.RegistrarKey)
 	addLine(current.ProtocolVersion != next.ProtocolVersion, "activate protocol version %d", next.ProtocolVersion)
+	addLine(current.GetLeaderTerm() != next.GetLeaderTerm(), "change the leader term from %s to %s", current.GetLeaderTerm(), next.GetLeaderTerm())
 	return lines
 }

@@ -35,7 +35,7 @@ func (m *Machine) finishCollection(
 	c *collector, withMargin bool, areEnough func([]protocol.Vote) bool, computeDigest func(*protocol.Vote) protocol.Hash,
 ) []protocol.Vote {
 	record := m.committee.record
-	for !c.complete && protocol.HasQuorum(c.votes, record.Quorum()) {
+	for !c.complete && len(c.votes) >= record.Quorum() {
 		if c.quorumTime.IsZero() {
 			c.quorumTime = m.now
 		}

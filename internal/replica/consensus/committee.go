@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -151,22 +150,4 @@ func (m *Machine) countMembers(condition func(protocol.MemberIndex) bool) (count
 		}
 	}
 	return count
-}
-
-// IsChainBlocked reports whether too few voting members run chain for a quorum,
-// so that a leader must leave it out of its batches.
-func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool {
-	if !m.reports.anyUnavailable {
-		return false
-	}
-	runningCount, reported := 0, false
-	for member := range protocol.MemberIndex(len(m.committee.keys)) {
-		_, unavailable := slices.BinarySearch(m.committee.members[member].report.unavailable, chain)
-		if unavailable {
-			reported = true
-		} else if m.isVoting(member) {
-			runningCount++
-		}
-	}
-	return reported && runningCount < m.committee.record.Quorum()
 }

@@ -35,8 +35,12 @@ type Config struct {
 	ObserveVotes bool
 }
 
+// MaxIdle is how long heartbeats extend a round that has no proposal. It must exceed the
+// interval at which any member's driver proposes empty batches, so it is no setting.
+const MaxIdle = 1500 * time.Millisecond
+
 // Timing holds every interval of the protocol. Safety within the fault model
-// depends on none of them.
+// depends on none of them, and they may differ between members.
 type Timing struct {
 	// RoundTimeout is the shortest time without progress that ends a round. The
 	// timeout in use grows with observed delays, up to MaxRoundTimeout.
@@ -44,9 +48,8 @@ type Timing struct {
 	MaxRoundTimeout time.Duration
 	// HeartbeatInterval is the period of a leader's heartbeats until it proposes.
 	HeartbeatInterval time.Duration
-	// MaxIdle is how long heartbeats extend a round that has no proposal. It must
-	// exceed the interval at which the driver proposes empty batches.
-	MaxIdle time.Duration
+	// maxIdle is MaxIdle outside tests.
+	maxIdle time.Duration
 	// RetransmitInterval is the time without progress after which messages are
 	// sent again. It grows slowly with the round timeout.
 	RetransmitInterval time.Duration
@@ -59,9 +62,6 @@ type Timing struct {
 	// ReportInterval is the period at which a member repeats its unavailable
 	// chains and its suspicion of the leader.
 	ReportInterval time.Duration
-	// Term is the period of the leader schedule. Voters check the schedule, so
-	// Term must be equal on all members.
-	Term time.Duration
 	// ShortFenceGrace is the wait for the remaining fence answers once a
 	// sufficient set exists. LongFenceGrace replaces it if a member has not
 	// answered and at most f answerers have passed their own fence.
@@ -75,12 +75,11 @@ func DefaultTiming() Timing {
 		RoundTimeout:       500 * time.Millisecond,
 		MaxRoundTimeout:    16 * time.Second,
 		HeartbeatInterval:  150 * time.Millisecond,
-		MaxIdle:            1500 * time.Millisecond,
+		maxIdle:            MaxIdle,
 		RetransmitInterval: 220 * time.Millisecond,
 		MarginWait:         80 * time.Millisecond,
 		ActivityWindow:     time.Second,
 		ReportInterval:     time.Second,
-		Term:               10 * time.Second,
 		ShortFenceGrace:    200 * time.Millisecond,
 		LongFenceGrace:     30 * time.Second,
 	}

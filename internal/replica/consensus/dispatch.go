@@ -10,15 +10,16 @@ import (
 // deferredMessage is a message for a height that the tip has not reached. The
 // next proposal usually arrives while the driver is still applying a batch.
 type deferredMessage struct {
-	from        protocol.PublicKey
-	message     roundMessage
-	receiveTime time.Time
+	from         protocol.PublicKey
+	message      roundMessage
+	receiveTime  time.Time
+	payloadBytes int
 }
 
-func (m *Machine) dispatchMessage(from protocol.PublicKey, received message) error {
+func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, payloadBytes int) error {
 	switch message := received.(type) {
 	case *voteMessage:
-		return m.handleVote(from, message)
+		return m.handleVote(from, message, payloadBytes)
 	case *commitMessage:
 		if m.isCommitSkippable(&message.Header) {
 			return nil
@@ -38,15 +39,16 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message) err
 		m.handleBodyResponse(from, message)
 	case *proposalMessage:
 		m.forwardProposal(from, message)
-		return m.routeRoundMessage(from, message, m.now)
+		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	case roundMessage:
-		return m.routeRoundMessage(from, message, m.now)
+		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	}
 	return nil
 }
 
-// routeRoundMessage handles, defers or discards message, according to its height.
-func (m *Machine) routeRoundMessage(from protocol.PublicKey, message roundMessage, receiveTime time.Time) error {
+// routeRoundMessage handles, defers or discards received, according to its height.
+func (m *Machine) routeRoundMessage(received deferredMessage) error {
+	from, message := received.from, received.message
 	position := message.getPosition()
 	var err error
 	switch {
@@ -56,25 +58,32 @@ func (m *Machine) routeRoundMessage(from protocol.PublicKey, message roundMessag
 		}
 		return nil
 	case position.Height == m.position.Height:
-		err = m.handleRoundMessage(from, message, receiveTime)
+		err = m.handleRoundMessage(from, message, received.receiveTime)
 	default:
-		m.deferMessage(from, message, receiveTime)
+		m.deferMessage(received)
 	}
 	m.requestPositionProof(from, position)
 	return err
 }
 
-// deferMessage buffers message, which is above the node's position, unless its
+// deferMessage buffers received, which is above the node's position, unless its
 // height is already certified or more than maxDeferredHeights ahead.
-func (m *Machine) deferMessage(from protocol.PublicKey, message roundMessage, receiveTime time.Time) {
+func (m *Machine) deferMessage(received deferredMessage) {
+	from, message := received.from, received.message
 	height := message.getPosition().Height
-	if height <= m.highest.Header.Height || height > m.highest.Header.Height+maxDeferredHeights {
+	if height <= m.highest.Header.Height || height > m.highest.Header.Height+maxDeferredHeights || !m.mayRetainMessage(from, received.payloadBytes) {
 		return
 	}
 	m.deferred = slices.DeleteFunc(m.deferred, func(d deferredMessage) bool {
 		return d.from == from && d.message.getKind() == message.getKind() && d.message.getPosition().Height == height
 	})
-	m.deferred = append(m.deferred, deferredMessage{from: from, message: message, receiveTime: receiveTime})
+	m.deferred = append(m.deferred, received)
+}
+
+// mayRetainMessage reports whether the node keeps a message of payloadBytes that it cannot
+// check yet. Like a lost message, a discarded one is requested when it is needed.
+func (m *Machine) mayRetainMessage(from protocol.PublicKey, payloadBytes int) bool {
+	return payloadBytes <= max(maxRetainedBytes/m.network.PartitionCount, minRetainedBytes) || from == m.Leader()
 }
 
 func (m *Machine) handleRoundMessage(from protocol.PublicKey, received roundMessage, receiveTime time.Time) error {
@@ -106,7 +115,7 @@ func (m *Machine) replayDeferredMessages() {
 	deferred := m.deferred
 	m.deferred = nil
 	for _, d := range deferred {
-		if m.routeRoundMessage(d.from, d.message, d.receiveTime) != nil {
+		if m.routeRoundMessage(d) != nil {
 			m.counters.InvalidMessages++
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // names the leader of round 0 at the next height, the time at which that leader's
 // term began, and the members that the proposer saw voting.
 //
-// Time is divided into slots of Timing.Term. The first batch of a slot names the
+// Time is divided into slots of the epoch's leader term. The first batch of a slot names the
 // member that the schedule gives for the slot and the partition, or in a large
 // committee one of the next few (see chooseLeader). The schedule is
 // a function of time, not of the previous leader, so the leaders of different
@@ -131,7 +131,7 @@ func (m *Machine) computeTerm(
 ) ([]protocol.MemberIndex, protocol.Timestamp) {
 	parent := &m.tip.Header
 	order := newRotation(len(next.Members))
-	slotLength := protocol.Timestamp(m.config.Timing.Term.Milliseconds())
+	slotLength := protocol.Timestamp(next.GetLeaderTerm().Milliseconds())
 	slot := header.Timestamp / slotLength
 	proposer := m.committee.findLeader(parent, round)
 	choiceCount := 1

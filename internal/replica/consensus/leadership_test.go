@@ -80,7 +80,7 @@ func TestHandoversCostNoTimeoutAndSkipDeadMember(t *testing.T) {
 	c.runFor(5 * time.Second)
 	timeoutCount, leaders := c.countTimeouts(), map[int]bool{}
 	for range 4 {
-		c.runFor(c.timing.Term)
+		c.runFor(protocol.DefaultLeaderTerm)
 		leaders[c.findLeader().index] = true
 	}
 	require.Equal(t, map[int]bool{0: true, 1: true, 2: true}, leaders)
@@ -109,7 +109,7 @@ func TestSlowMembersOfLargeCommitteeDoNotLead(t *testing.T) {
 	}
 	header, leaders := certificate.Header, map[protocol.MemberIndex]bool{}
 	for range 40 {
-		header.Timestamp = header.Timestamp.Add(c.timing.Term)
+		header.Timestamp = header.Timestamp.Add(protocol.DefaultLeaderTerm)
 		choices, termStart := m.computeTerm(&header, m.committee.record, 0, false)
 		leader := m.chooseLeader(choices)
 		require.False(t, isSlow(leader) || leader == m.committee.self, "member %d", leader)
@@ -156,7 +156,7 @@ func TestLeaderThatOnlySendsHeartbeatsIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
 	leader := c.findLeader()
-	leader.proposalScheduled, leader.machine.config.Timing.MaxIdle = true, time.Hour
+	leader.proposalScheduled, leader.machine.config.Timing.maxIdle = true, time.Hour
 	c.afterInput = func(*node) { leader.proposalScheduled = true }
 	require.True(t, c.runBatches(2, 3*time.Second))
 	require.NotSame(t, leader, c.findLeader())

@@ -9,6 +9,10 @@ const (
 	// maxDeferredHeights bounds how far above the highest certificate a buffered
 	// message may be. One message per peer, kind and height is buffered.
 	maxDeferredHeights = 2
+	// maxRetainedBytes, divided among the partitions, bounds a buffered message or an unannounced
+	// relayed copy from a peer that does not lead. No share is below minRetainedBytes.
+	maxRetainedBytes = 12 << 20
+	minRetainedBytes = 256 << 10
 	// activityHeights is the number of heights for which a member counts as
 	// voting after its last vote, if they last longer than Timing.ActivityWindow.
 	activityHeights = 2
@@ -42,7 +46,7 @@ const (
 	// timeoutToStepRatio sets the timeout from the slowest observed protocol step.
 	timeoutToStepRatio = 3
 	// decayPeriodTimeouts is the period, in timeouts, at which the timeout halves.
-	// The period is at most Timing.Term.
+	// The period is at most maxDecayPeriod.
 	decayPeriodTimeouts = 4
 	// minDecayBatches is the number of batches whose steps alone can set the timeout.
 	minDecayBatches = 8

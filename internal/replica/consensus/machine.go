@@ -144,7 +144,7 @@ func (m *Machine) HandleMessage(now time.Time, from protocol.PublicKey, payload 
 	defer m.applyRules()
 	decoded, err := decodeMessage(payload)
 	if err == nil {
-		err = m.dispatchMessage(from, decoded)
+		err = m.dispatchMessage(from, decoded, len(payload))
 	}
 	if err != nil {
 		m.counters.InvalidMessages++

@@ -110,7 +110,7 @@ func (m *Machine) remindVoters() {
 
 // recordHeartbeat counts a heartbeat as progress, for at most MaxIdle per round.
 func (m *Machine) recordHeartbeat() {
-	if m.now.Sub(m.timer.roundStart) <= m.config.Timing.MaxIdle {
+	if m.now.Sub(m.timer.roundStart) <= m.config.Timing.maxIdle {
 		m.timer.recordProgress(m.now)
 	}
 }

@@ -110,6 +110,10 @@ func (m *Machine) handleRelayNotice(member protocol.MemberIndex, notice *relayNo
 
 func (m *Machine) handleRelayedCopy(member protocol.MemberIndex, message *proposalMessage) error {
 	leaf := &m.round.leaf
+	isAnnounced := leaf.notice != nil && leaf.notice.relay == member
+	if !isAnnounced && !m.mayRetainMessage(m.committee.keys[member], len(message.payload)) {
+		return nil
+	}
 	if leaf.copies == nil {
 		leaf.copies = map[protocol.MemberIndex]*proposalMessage{}
 	}

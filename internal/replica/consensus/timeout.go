@@ -37,7 +37,7 @@ func (m *Machine) checkRoundTimeout() {
 	case m.needsAdoption():
 		// Another round would need the same timeouts as this one.
 		return
-	case m.position.Round > 0 && !timer.hasProgress() && m.height.timeouts[m.round.leader] == nil:
+	case m.isLeaderAbsent():
 		if !m.isDue(m.height.silenceDeadline) {
 			return
 		}
@@ -73,8 +73,24 @@ func (m *Machine) findTimeoutReason() string {
 		return "leader timed out"
 	case len(timeouts.votes) > m.committee.record.FaultLimit():
 		return "f+1 members timed out"
+	case len(timeouts.votes) > 0 && !m.isLeaderAbsent() && m.countMembers(m.mayStillCommit) < m.committee.record.Quorum():
+		return "less than a quorum can still vote"
 	}
 	return ""
+}
+
+// isLeaderAbsent reports whether the leader of a later round has sent nothing at this height.
+func (m *Machine) isLeaderAbsent() bool {
+	return m.position.Round > 0 && !m.timer.hasProgress() && m.height.timeouts[m.round.leader] == nil
+}
+
+// mayStillCommit reports whether the round can expect a commit vote from member. A timeout of
+// an earlier round shows that the member runs, whatever the last proposer claimed.
+func (m *Machine) mayStillCommit(member protocol.MemberIndex) bool {
+	if m.round.timeouts.senders.Contains(member) {
+		return m.round.commits.senders.Contains(member)
+	}
+	return member == m.committee.self || m.isVoting(member) || m.height.timeouts[member] != nil
 }
 
 // sendTimeout sends the node's timeout for the current round if it has timed
@@ -103,7 +119,12 @@ func (m *Machine) handleTimeout(member protocol.MemberIndex, message *timeoutMes
 		return err
 	}
 	if m.height.timeouts[member] == nil || m.coversPreviousRound(message) {
-		m.height.timeouts[member] = message
+		retained := *message
+		if message.lock != nil {
+			// Adoption needs only the round, and these votes may be large and unverified.
+			retained.lock = &protocol.Certificate{Round: message.lock.Round}
+		}
+		m.height.timeouts[member] = &retained
 	}
 	m.countTimeout(member, message)
 	return nil

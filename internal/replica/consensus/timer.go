@@ -2,6 +2,8 @@ package consensus
 
 import "time"
 
+const maxDecayPeriod = 10 * time.Second
+
 // roundTimer adapts the round timeout to the delays that the node observes. The
 // timeout runs from the last progress in a round, not from its start, so it has
 // to cover only one protocol step.
@@ -43,7 +45,7 @@ func (t *roundTimer) decayTimeout(now time.Time) {
 	switch elapsed := now.Sub(t.changeTime); {
 	case t.batchCount >= minDecayBatches && elapsed >= decayPeriodTimeouts*t.timing.RoundTimeout:
 		t.setTimeout(now, timeoutToStepRatio*t.slowestStep)
-	case elapsed >= min(decayPeriodTimeouts*t.timeout, t.timing.Term):
+	case elapsed >= min(decayPeriodTimeouts*t.timeout, maxDecayPeriod):
 		t.setTimeout(now, max(t.timeout/2, timeoutToStepRatio*t.slowestStep))
 	}
 }

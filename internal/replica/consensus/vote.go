@@ -28,7 +28,7 @@ func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash) {
 		return
 	}
 	excluded := m.config.ListExcluded(headerHash)
-	if len(excluded) > protocol.MaxExcludedChains {
+	if len(excluded) > protocol.MaxExcludedChains || len(excluded) > 0 && !m.mayVoteWithExclusions(headerHash) {
 		return
 	}
 	message := &voteMessage{
@@ -65,7 +65,7 @@ func (m *Machine) computeVoteDigest(phase protocol.Phase, headerHash protocol.Ha
 		m.position.Height, m.position.Round, phase, headerHash, excluded)
 }
 
-func (m *Machine) handleVote(from protocol.PublicKey, message *voteMessage) error {
+func (m *Machine) handleVote(from protocol.PublicKey, message *voteMessage, payloadBytes int) error {
 	if m.config.ObserveVotes {
 		m.output.ObservedVotes = append(m.output.ObservedVotes, ObservedVote{
 			Voter: from, Position: message.position, Phase: message.phase, HeaderHash: message.headerHash, Vote: message.vote,
@@ -76,7 +76,7 @@ func (m *Machine) handleVote(from protocol.PublicKey, message *voteMessage) erro
 		return nil
 	}
 	if message.position.Height > m.position.Height {
-		m.deferMessage(from, message, m.now)
+		m.deferMessage(deferredMessage{from, message, m.now, payloadBytes})
 		return nil
 	}
 	return m.recordVote(member, message)

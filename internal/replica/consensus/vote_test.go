@@ -157,9 +157,17 @@ func TestEquivocationIsReported(t *testing.T) {
 func TestEachChainNeedsQuorumThatDoesNotExcludeIt(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
+	firstLocks := map[protocol.Header][]protocol.Vote{}
+	c.filter = func(_, _ *node, sent message) bool {
+		if lock, isLock := sent.(*lockMessage); isLock && firstLocks[lock.Header] == nil {
+			firstLocks[lock.Header] = lock.Votes
+			require.True(t, protocol.HasQuorum(lock.Votes, 3))
+		}
+		return true
+	}
 	c.nodes[0].excluded, c.nodes[1].excluded = []protocol.ChainID{7}, []protocol.ChainID{8}
 	require.True(t, c.runBatches(3, time.Second))
-	require.Len(t, c.certified[c.certifiedHeight].Votes, 4)
+	require.Len(t, firstLocks[c.certified[c.certifiedHeight].Header], 4)
 
 	c.nodes[1].excluded = []protocol.ChainID{7, 8}
 	require.False(t, c.runBatches(1, 5*time.Second))

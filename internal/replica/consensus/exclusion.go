@@ -1,0 +1,49 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// From protocol version 2, only a lock of round 0 needs a quorum for each chain. In a later
+// round, a member that excludes a chain prepares only a batch that already has a lock. The
+// first lock of every batch therefore shows that a quorum executed each of its chains, and a
+// chain that stops afterwards cannot keep the batch from being certified.
+
+// mayVoteWithExclusions reports whether a vote for headerHash may exclude chains.
+func (m *Machine) mayVoteWithExclusions(headerHash protocol.Hash) bool {
+	return !m.committee.record.HasVersion(protocol.Version2) || m.position.Round == 0 || m.IsPrepared(headerHash)
+}
+
+// MustSkipChain reports whether a leader must leave chain out of a fresh batch. Above
+// round 0 that includes every chain that would cost the batch a member's vote.
+func (m *Machine) MustSkipChain(chain protocol.ChainID) bool {
+	if m.position.Round == 0 || !m.reports.anyUnavailable {
+		return m.IsChainBlocked(chain)
+	}
+	for index := range m.committee.members {
+		if _, isReported := slices.BinarySearch(m.committee.members[index].report.unavailable, chain); isReported {
+			return true
+		}
+	}
+	return false
+}
+
+// IsChainBlocked reports whether too few voting members run chain for a quorum,
+// so that a leader must leave it out of its batches.
+func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool {
+	if !m.reports.anyUnavailable {
+		return false
+	}
+	runningCount, reported := 0, false
+	for member := range protocol.MemberIndex(len(m.committee.keys)) {
+		_, unavailable := slices.BinarySearch(m.committee.members[member].report.unavailable, chain)
+		if unavailable {
+			reported = true
+		} else if m.isVoting(member) {
+			runningCount++
+		}
+	}
+	return reported && runningCount < m.committee.record.Quorum()
+}
