@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net"
 	"path/filepath"
@@ -27,7 +26,9 @@ func (n *node) startAPI() error {
 		Genesis: n.genesis, Verifier: n.verifier, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
 		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndex: n.historyIndex,
 		Version: version.Get(), ListWarnings: n.warnings.listWarnings, Logger: n.logger,
+		ForwardCredentials: n.credentials,
 		Limits: api.Limits{
+			MemoryBytes: int64(n.config.MemoryLimit), OpenFiles: getOpenFileLimit(),
 			RequestsPerSecond: settings.RequestsPerSecond, OperationsPerSecond: settings.OperationsPerSecond,
 			Exempt: settings.ExemptClients, RelayBacklog: n.tuning.Replica.MaxChannelBacklog,
 		},
@@ -35,18 +36,18 @@ func (n *node) startAPI() error {
 	for index, hosted := range n.listPartitions() {
 		serverConfig.Replicas[n.partitionIDs[index]] = hosted.replica
 	}
-	if settings.TLSCertificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
-		if err != nil {
-			return fmt.Errorf("load api.tls_certificate_file and api.tls_key_file: %w", err)
-		}
-		serverConfig.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	if n.servesAPIWithTLS() {
+		serverConfig.TLS = n.guard.NewTLSConfig("h2", "http/1.1")
+	}
+	if settings.Authentication.IsRequired(settings.Listen) {
+		serverConfig.Authenticate = n.guard.AuthenticateClientOrNode
 	}
 	listener, err := net.Listen("tcp", settings.Listen)
 	if err != nil {
 		return fmt.Errorf("api.listen: %w", err)
 	}
 	server := api.NewServer(serverConfig)
+	n.apiServer.Store(server)
 	n.addCloser(server.Close)
 	n.tasks.Go(func() error { return server.Serve(listener) })
 	return nil

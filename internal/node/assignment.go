@@ -43,7 +43,7 @@ func (n *node) checkAssignment(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.tuning.Runtime.SiblingTimeout)
 	defer cancel()
-	network, err := client.New(ctx, client.Config{Genesis: n.genesis, Nodes: siblings, DisableDiscovery: true})
+	network, err := client.New(ctx, client.Config{Genesis: n.genesis, Nodes: siblings, DisableDiscovery: true, TLS: n.credentials.TLS})
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	sink.add("margin_members", "Votes that the durability margin needs.", float64(committee.Margin()))
 	sink.addFlag("archives_configured", "Whether the nodes file lists an archive.",
 		slices.ContainsFunc(n.addresses.listNodes(), func(entry netdir.Node) bool { return entry.Archive }))
+	n.collectAccess(sink)
 	set := n.replicas.Load()
 	if set == nil {
 		return

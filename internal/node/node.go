@@ -9,8 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,8 +17,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/node/admin"
+	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/node/api"
 	"github.com/corvane-pay/cairn/internal/node/clock"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/node/trace"
@@ -35,8 +35,7 @@ const (
 	// shutdownTimeout bounds a clean shutdown. Exiting without one loses nothing that was confirmed.
 	shutdownTimeout = 5 * time.Second
 	// loopTimeout is how long an admin request waits for a partition's event loop.
-	loopTimeout        = 10 * time.Second
-	adminHeaderTimeout = 10 * time.Second
+	loopTimeout = 10 * time.Second
 )
 
 type node struct {
@@ -53,6 +52,11 @@ type node struct {
 	faults      *fault.Injector
 	faultMutex  sync.Mutex
 	traceWriter *trace.Writer
+
+	// guard protects the listeners, and credentials identify the node to other nodes' APIs.
+	guard       *access.Guard
+	credentials apitls.Credentials
+	apiServer   atomic.Pointer[api.Server]
 
 	addresses addressBook
 	warnings  warningSet
@@ -136,6 +140,9 @@ func (n *node) startServices(ctx context.Context) error {
 	n.logger.Info("starting", "version", version.Get(), "name", n.findOwnEntry().Name, "key", n.signer.PublicKey(),
 		"network", n.verifier.Network().ID, "partitions", n.partitionIDs,
 		"peer", n.config.Peer.Listen, "api", n.config.API.Listen, "admin", n.config.Admin.Listen)
+	if err := n.loadAccess(); err != nil {
+		return err
+	}
 	if err := n.startAdmin(); err != nil {
 		return err
 	}
@@ -212,22 +219,6 @@ func (n *node) addStopper(stopService func()) {
 	})
 }
 
-func (n *node) startAdmin() error {
-	listener, err := net.Listen("tcp", n.config.Admin.Listen)
-	if err != nil {
-		return fmt.Errorf("admin.listen: %w", err)
-	}
-	server := &http.Server{Handler: admin.NewHandler(n, n.newMetricsHandler(), n.newWebHandler()), ReadHeaderTimeout: adminHeaderTimeout}
-	n.addCloser(server.Close)
-	n.tasks.Go(func() error {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			return fmt.Errorf("serve the admin listener: %w", err)
-		}
-		return nil
-	})
-	return nil
-}
-
 func (n *node) runMaintenance(ctx context.Context) error {
 	for async.Sleep(ctx, maintenanceInterval) == nil {
 		if err := n.reloadNodesIfChanged(); err != nil {
@@ -240,6 +231,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		if set := n.replicas.Load(); set != nil {
 			n.tuning.Runtime.setGoMemoryLimit(set.directory.Store.PageCache.MeasureBytes())
 		}
+		n.refreshAccess()
 		n.updateWarnings()
 	}
 	return nil

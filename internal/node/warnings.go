@@ -23,13 +23,15 @@ const (
 	warningClockStep
 	warningCertifiedTime
 	warningNodesFile
+	warningCredentials
+	warningTLS
 	warningHistoryIndex
 	warningTrace
 	warningUnhostedData
 	warningKindCount
 )
 
-var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "history_index", "trace", "unhosted_data"}
+var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "credentials_file", "tls", "history_index", "trace", "unhosted_data"}
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
 type warningSet struct {

@@ -10,7 +10,7 @@ import (
 func (n *node) newWebHandler() http.Handler {
 	trustRoot := n.verifier.LatestEpoch() // The node has not loaded any committee change yet.
 	server := web.NewServer(func() client.Config {
-		return client.Config{Genesis: n.genesis, TrustedEpoch: trustRoot, Nodes: n.listPoolNodes()}
+		return client.Config{Genesis: n.genesis, TrustedEpoch: trustRoot, Nodes: n.listPoolNodes(), TLS: n.credentials.TLS}
 	})
 	n.addStopper(server.Close)
 	return server

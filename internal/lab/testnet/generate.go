@@ -161,6 +161,7 @@ func WriteNodeConfig(networkDirectory string, node Node, template config.Node) e
 	template.GenesisFile = filepath.Join("..", "..", netdir.GenesisFile)
 	template.AccountsFile = filepath.Join("..", "..", netdir.AccountsFile)
 	template.NodesFile = filepath.Join("..", "..", netdir.NodesFile)
+	template.CredentialsFile = filepath.Join("..", "..", netdir.CredentialsFile)
 	template.Testing.FaultFile = FaultFile
 	template.Partitions = node.Partitions
 	template.Archive = node.Archive

@@ -19,16 +19,14 @@ type Caller struct {
 	// Name identifies a credential or a node. It is empty on a listener without authentication.
 	Name  string
 	Scope Scope
-	// IsNode reports that the caller has proven a node key instead of a token.
-	IsNode bool
 
 	// validity ends when the credential is revoked or its scope changes. It may be nil.
 	validity context.Context
 	revoke   context.CancelFunc
 }
 
-func newRevocableCaller(name string, scope Scope, isNode bool) *Caller {
-	caller := &Caller{Name: name, Scope: scope, IsNode: isNode}
+func newRevocableCaller(name string, scope Scope) *Caller {
+	caller := &Caller{Name: name, Scope: scope}
 	caller.validity, caller.revoke = context.WithCancel(context.Background())
 	return caller
 }

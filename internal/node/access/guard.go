@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
+	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -18,6 +19,11 @@ type Files struct {
 	Credentials string
 	// Certificate and Key are optional PEM files, for clients that do not know the node's key.
 	Certificate, Key string
+}
+
+// ListNodeFiles returns the Files that a node's configuration names.
+func ListNodeFiles(node *config.Node) Files {
+	return Files{Credentials: node.CredentialsFile, Certificate: node.API.TLSCertificateFile, Key: node.API.TLSKeyFile}
 }
 
 // Authenticator returns the caller of a request, or an error that wraps ErrUnauthenticated.
@@ -66,7 +72,7 @@ func (g *Guard) loadCredentials() error {
 	}
 	callers := make(map[protocol.Hash]*Caller, len(credentials))
 	for _, credential := range credentials {
-		callers[credential.TokenHash] = newRevocableCaller(credential.Name, credential.Scope, false)
+		callers[credential.TokenHash] = newRevocableCaller(credential.Name, credential.Scope)
 	}
 	replaceCallers(&g.mutex, &g.tokenCallers, callers)
 	return nil
@@ -78,7 +84,7 @@ func (g *Guard) SetNodeKeys(keys []protocol.PublicKey) {
 	callers := map[protocol.PublicKey]*Caller{}
 	for _, key := range keys {
 		if callers[key] == nil {
-			callers[key] = newRevocableCaller("node "+key.String(), FullScope(), true)
+			callers[key] = newRevocableCaller("node "+key.String(), FullScope())
 		}
 	}
 	replaceCallers(&g.mutex, &g.nodeCallers, callers)

@@ -31,6 +31,7 @@ type Node struct {
 	GenesisFile      string                 `toml:"genesis_file" comment:"The genesis file, which defines the network and is the default trust root."`
 	AccountsFile     string                 `toml:"accounts_file" comment:"The genesis accounts. Only the first launch of a network and a new archive read this file."`
 	NodesFile        string                 `toml:"nodes_file" comment:"The addresses of the network's nodes. Changes take effect without a restart."`
+	CredentialsFile  string                 `toml:"credentials_file" comment:"The credentials that the listeners accept, from \"cairn credential\". Changes take effect without a restart."`
 	TrustedEpochFile string                 `toml:"trusted_epoch_file" comment:"Optional: a recent epoch record to trust instead of the genesis committee."`
 	Partitions       []protocol.PartitionID `toml:"partitions" comment:"The partitions that this node hosts. An empty list means all of them."`
 	Archive          bool                   `toml:"archive" comment:"An archive re-executes every batch from genesis, keeps all history and does not vote."`
@@ -39,7 +40,7 @@ type Node struct {
 
 	Peer    Peer    `toml:"peer" comment:"Connections from other nodes, with mutual TLS."`
 	API     API     `toml:"api" comment:"The client API: gRPC, and JSON over HTTP."`
-	Admin   Admin   `toml:"admin" comment:"Health checks, metrics, profiles and operator actions. There is no authentication."`
+	Admin   Admin   `toml:"admin" comment:"Health checks, metrics, profiles and operator actions."`
 	History History `toml:"history" comment:"When a validator may delete batches that checkpoints cover."`
 	Testing Testing `toml:"testing" comment:"For test networks only."`
 	Tuning  Tuning  `toml:"tuning" comment:"Overrides of internal intervals and limits. \"cairn node tuning\" lists the keys and their defaults."`
@@ -53,7 +54,8 @@ type Peer struct {
 // API configures the listener for clients.
 type API struct {
 	Listen              string         `toml:"listen"`
-	TLSCertificateFile  string         `toml:"tls_certificate_file" comment:"Set both PEM files to serve TLS."`
+	Authentication      Authentication `toml:"authentication" comment:"When TLS and a credential are required: \"auto\" unless listen is on loopback, \"required\" always, \"none\" never."`
+	TLSCertificateFile  string         `toml:"tls_certificate_file" comment:"Optional: PEM files for browsers and other clients that do not know the node's key. Changes take effect without a restart."`
 	TLSKeyFile          string         `toml:"tls_key_file"`
 	RequestsPerSecond   int            `toml:"requests_per_second" comment:"Limits per client address. 0 means no limit."`
 	OperationsPerSecond int            `toml:"operations_per_second"`
@@ -62,7 +64,8 @@ type API struct {
 
 // Admin configures the listener for operators.
 type Admin struct {
-	Listen string `toml:"listen"`
+	Listen         string         `toml:"listen"`
+	Authentication Authentication `toml:"authentication" comment:"As for the API. Health checks and metrics never need TLS or a credential."`
 }
 
 // History configures pruning.
@@ -81,19 +84,20 @@ type Testing struct {
 // DefaultNode returns the value of every key that a file omits.
 func DefaultNode() Node {
 	return Node{
-		KeyFile:       "node.key",
-		DataDirectory: "data",
-		GenesisFile:   "genesis.json",
-		AccountsFile:  "accounts.bin",
-		NodesFile:     "nodes.toml",
-		MemoryLimit:   4 << 30,
-		LogLevel:      slog.LevelInfo,
-		Peer:          Peer{Listen: FormatLoopbackAddress(DefaultPeerPort)},
-		API:           API{Listen: FormatLoopbackAddress(DefaultAPIPort), RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000},
-		Admin:         Admin{Listen: FormatLoopbackAddress(DefaultAdminPort)},
-		History:       History{ArchiveQuorum: 1},
-		Testing:       Testing{FaultFile: "faults.json"},
-		Tuning:        Tuning{},
+		KeyFile:         "node.key",
+		DataDirectory:   "data",
+		GenesisFile:     "genesis.json",
+		AccountsFile:    "accounts.bin",
+		NodesFile:       "nodes.toml",
+		CredentialsFile: "credentials.toml",
+		MemoryLimit:     4 << 30,
+		LogLevel:        slog.LevelInfo,
+		Peer:            Peer{Listen: FormatLoopbackAddress(DefaultPeerPort)},
+		API:             API{Listen: FormatLoopbackAddress(DefaultAPIPort), Authentication: AuthenticationAuto, RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000},
+		Admin:           Admin{Listen: FormatLoopbackAddress(DefaultAdminPort), Authentication: AuthenticationAuto},
+		History:         History{ArchiveQuorum: 1},
+		Testing:         Testing{FaultFile: "faults.json"},
+		Tuning:          Tuning{},
 	}
 }
 
@@ -134,6 +138,7 @@ func (n *Node) listFiles() []fileSetting {
 		{"genesis_file", &n.GenesisFile, true},
 		{"accounts_file", &n.AccountsFile, false},
 		{"nodes_file", &n.NodesFile, true},
+		{"credentials_file", &n.CredentialsFile, false},
 		{"trusted_epoch_file", &n.TrustedEpochFile, false},
 		{"api.tls_certificate_file", &n.API.TLSCertificateFile, n.API.TLSKeyFile != ""},
 		{"api.tls_key_file", &n.API.TLSKeyFile, n.API.TLSCertificateFile != ""},
@@ -170,6 +175,8 @@ func (n *Node) Validate() error {
 		ValidateAddress("peer.listen", n.Peer.Listen),
 		ValidateAddress("api.listen", n.API.Listen),
 		ValidateAddress("admin.listen", n.Admin.Listen),
+		n.API.Authentication.validate("api.authentication"),
+		n.Admin.Authentication.validate("admin.authentication"),
 	)
 }
 

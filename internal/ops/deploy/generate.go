@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
@@ -68,7 +69,19 @@ func generateTestNetwork(directory string, options Options) ([]testnet.Node, err
 	if err != nil {
 		return nil, err
 	}
+	if err := issueTestCredential(directory); err != nil {
+		return nil, err
+	}
 	return nodes, config.WriteJSON(filepath.Join(directory, ControlFile), settings, config.PrivateFileMode)
+}
+
+// issueTestCredential gives every command that uses directory the full scope.
+func issueTestCredential(directory string) error {
+	token := access.GenerateToken()
+	if err := netdir.WriteTokenFile(filepath.Join(directory, netdir.TokenFile), token); err != nil {
+		return err
+	}
+	return access.AddCredential(filepath.Join(directory, netdir.CredentialsFile), "test-network", access.FullScope(), token)
 }
 
 func readLayout(directory string) (nodes []testnet.Node, err error) {

@@ -128,6 +128,9 @@ func (r *Report) checkReachability(result *probe) {
 	case errors.Is(result.statusErr, client.ErrInvalidProof):
 		r.addProblem("genesis", LevelError, fmt.Errorf("%s: %w", result.label, result.statusErr),
 			"give every node the same genesis.json, and the nodes file the right key and address")
+	case errors.Is(result.statusErr, client.ErrUnauthenticated) || errors.Is(result.statusErr, client.ErrPermissionDenied):
+		r.addProblem("reachability", LevelWarning, fmt.Errorf("%s: %w", result.label, result.statusErr),
+			"use a token with read-all or operate, and give that node the current credentials.toml and nodes.toml")
 	case result.statusErr != nil:
 		r.addProblem("reachability", LevelWarning, fmt.Errorf("%s: %w", result.label, result.statusErr),
 			"start the node, or correct its api_address, api.listen or firewall")

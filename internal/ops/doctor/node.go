@@ -8,13 +8,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node"
+	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -39,6 +42,8 @@ func CheckNode(ctx context.Context, path string) *Report {
 		return r
 	}
 	key, directory := privateKey.NewSigner().PublicKey(), &netdir.Directory{}
+	directory.Credentials, err = apitls.NewNodeCredentials(privateKey)
+	r.addProblem("key", LevelError, err, "put the node's private key at key_file")
 	r.addSuccess("key", "%s", key)
 	directory.Genesis, err = netdir.ReadGenesis(configuration.GenesisFile)
 	if r.addProblem("genesis", LevelError, err, "copy the network's genesis.json to genesis_file") {
@@ -61,8 +66,23 @@ func CheckNode(ctx context.Context, path string) *Report {
 	r.checkAccounts(&configuration, directory.Genesis)
 	r.checkDisk(configuration.DataDirectory, tuning.Runtime.MinFreeDiskBytes)
 	r.checkListeners(ctx, &configuration, key)
+	r.checkAccess(&configuration)
 	r.checkNetwork(ctx, directory)
 	return r
+}
+
+func (r *Report) checkAccess(configuration *config.Node) {
+	guard, err := access.NewGuard(access.ListNodeFiles(configuration), nil)
+	if r.addProblem("access", LevelError, err, "correct credentials_file, api.tls_certificate_file or api.tls_key_file") {
+		return
+	}
+	r.addProblem("access", LevelWarning, guard.ReloadCertificate(time.Now()), "replace both PEM files; the node needs no restart")
+	credentials, _ := access.ReadCredentials(configuration.CredentialsFile) // NewGuard has read it.
+	if len(credentials) == 0 && configuration.API.Authentication.IsRequired(configuration.API.Listen) {
+		r.addProblem("access", LevelWarning, fmt.Errorf("%s has no credential, so the API refuses every client", configuration.CredentialsFile),
+			"run \"cairn credential issue\", or copy the network's credentials.toml")
+	}
+	r.addSuccess("access", "%d credentials", len(credentials))
 }
 
 func (r *Report) checkAccounts(configuration *config.Node, expected *protocol.Genesis) {

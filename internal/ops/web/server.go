@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 )
 
@@ -46,7 +47,7 @@ var staticFiles embed.FS
 
 var errInvalidParameter = errors.New("invalid parameter")
 
-// Server is the page's http.Handler.
+// Server is the page's http.Handler. It shows no data unless access.RequireCaller wraps it.
 type Server struct {
 	getConfig func() client.Config
 	mux       *http.ServeMux
@@ -71,9 +72,9 @@ func NewServer(getConfig func() client.Config) *Server {
 		http.ServeFileFS(writer, request, staticFiles, "static/index.html")
 	})
 	s.mux.Handle("GET /static/{file}", http.FileServerFS(staticFiles))
-	s.addDocument("overview", s.readOverview)
-	s.addDocument("chains/{chain}", readChain)
-	s.addDocument("chains/{chain}/delivery", s.explainOldestMessage)
+	s.addDocument("overview", authorizeStatus, s.readOverview)
+	s.addDocument("chains/{chain}", authorizeChain, readChain)
+	s.addDocument("chains/{chain}/delivery", authorizeAllChains, s.explainOldestMessage)
 	return s
 }
 
@@ -105,8 +106,25 @@ func (s *Server) connectNetwork(ctx context.Context) (_ *client.Client, err erro
 	return s.network, err
 }
 
-// addDocument serves the result of read as JSON under /data/.
-func (s *Server) addDocument(pattern string, read func(context.Context, *client.Client, *http.Request) (any, error)) {
+func authorizeStatus(request *http.Request) error {
+	return access.GetCaller(request.Context()).RequireStatus()
+}
+
+func authorizeAllChains(request *http.Request) error {
+	return access.GetCaller(request.Context()).RequireReadAll()
+}
+
+func authorizeChain(request *http.Request) error {
+	id, err := parseInteger("chain", request.PathValue("chain"))
+	if err != nil {
+		return err
+	}
+	return access.GetCaller(request.Context()).RequireChains(id)
+}
+
+// addDocument serves the result of read as JSON under /data/. The server reads with its own
+// credentials, so authorize must check the scope of the request's caller.
+func (s *Server) addDocument(pattern string, authorize func(*http.Request) error, read func(context.Context, *client.Client, *http.Request) (any, error)) {
 	s.mux.HandleFunc("GET /data/"+pattern, func(writer http.ResponseWriter, request *http.Request) {
 		select {
 		case s.activeRequests <- struct{}{}:
@@ -118,11 +136,17 @@ func (s *Server) addDocument(pattern string, read func(context.Context, *client.
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
 		var document any
-		network, err := s.connectNetwork(ctx)
+		var network *client.Client
+		err := authorize(request)
+		if err == nil {
+			network, err = s.connectNetwork(ctx)
+		}
 		if err == nil {
 			document, err = read(ctx, network, request)
 		}
 		switch {
+		case errors.Is(err, access.ErrPermissionDenied):
+			http.Error(writer, err.Error(), http.StatusForbidden)
 		case errors.Is(err, errInvalidParameter):
 			http.Error(writer, err.Error(), http.StatusBadRequest)
 		case err != nil:
