@@ -2,6 +2,7 @@ package client
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
@@ -67,7 +68,12 @@ func NewSigner(key ed25519.PrivateKey) Signer { return protocol.NewSigner([32]by
 func NewOperationID() OperationID { return protocol.NewOperationID(time.Now()) }
 
 // NewTransfer returns an unsigned operation that pays all of legs from chain, or none.
+// A leg whose Via is not 0 goes through that relay. Only relay 0 needs HasVia.
 func NewTransfer(chain ChainID, legs ...Leg) *Operation {
+	legs = slices.Clone(legs)
+	for index, leg := range legs {
+		legs[index].HasVia = leg.HasVia || leg.Via != 0
+	}
 	return &Operation{Chain: chain, ID: NewOperationID(), Kind: protocol.OperationTransfer, Legs: legs}
 }
 

@@ -249,6 +249,8 @@ func validateLegs(legs []Leg) error {
 			return fmt.Errorf("leg %d has amount 0, expected at least 1", index)
 		case carry != 0:
 			return fmt.Errorf("the total of legs 0 to %d exceeds 64 bits", index)
+		case leg.Via != 0 && !leg.HasVia:
+			return fmt.Errorf("leg %d has Via %d, but HasVia is false", index, leg.Via)
 		case leg.Recipient == AdminChain || leg.FirstHop() == AdminChain:
 			return fmt.Errorf("leg %d pays the admin chain", index)
 		case len(leg.Reference) > MaxReferenceBytes:

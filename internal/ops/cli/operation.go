@@ -43,19 +43,28 @@ func addOperationIDFlag(command *cobra.Command) {
 
 // submitAsOwner is submitOperation with the keyring's key for the operation's chain.
 func (c *connection) submitAsOwner(ctx context.Context, operation *client.Operation, options client.SubmitOptions) error {
+	key, err := c.findOwnerKey(ctx, operation.Chain)
+	if err != nil {
+		return err
+	}
+	return c.submitOperation(ctx, operation, key, options)
+}
+
+// findOwnerKey returns the keyring's key for chain.
+func (c *connection) findOwnerKey(ctx context.Context, chain client.ChainID) (netdir.PrivateKey, error) {
 	keyring, err := netdir.OpenKeyring(c.directory.Path)
 	if err != nil {
-		return err
+		return netdir.PrivateKey{}, err
 	}
-	key, err := keyring.FindOwnerKey(operation.Chain)
+	key, err := keyring.FindOwnerKey(chain)
 	if err != nil {
-		return err
+		return netdir.PrivateKey{}, err
 	}
 	// The newest key is not the owner if the change to it failed.
-	if keys := keyring.ListOwnerKeys(operation.Chain); len(keys) > 1 {
-		state, err := c.GetChain(ctx, operation.Chain, client.ReadOptions{})
+	if keys := keyring.ListOwnerKeys(chain); len(keys) > 1 {
+		state, err := c.GetChain(ctx, chain, client.ReadOptions{})
 		if err != nil {
-			return fmt.Errorf("find the owner of chain %d: %w", operation.Chain, err)
+			return key, fmt.Errorf("find the owner of chain %d: %w", chain, err)
 		}
 		for _, candidate := range keys {
 			if candidate.NewSigner().PublicKey().String() == state.Chain.Owner {
@@ -63,16 +72,24 @@ func (c *connection) submitAsOwner(ctx context.Context, operation *client.Operat
 			}
 		}
 	}
-	return c.submitOperation(ctx, operation, key, options)
+	return key, nil
+}
+
+// applyOperationID gives operation the value of --id, if that flag is set.
+func (c *connection) applyOperationID(operation *client.Operation) error {
+	if flag := c.command.Flag(operationIDFlag); flag.Changed {
+		if err := operation.ID.UnmarshalText([]byte(flag.Value.String())); err != nil {
+			return fmt.Errorf("--id: %w", err)
+		}
+	}
+	return nil
 }
 
 // submitOperation signs and submits operation, and prints the result. It returns an
 // error unless the operation had its full effect.
 func (c *connection) submitOperation(ctx context.Context, operation *client.Operation, key netdir.PrivateKey, options client.SubmitOptions) error {
-	if flag := c.command.Flag(operationIDFlag); flag.Changed {
-		if err := operation.ID.UnmarshalText([]byte(flag.Value.String())); err != nil {
-			return fmt.Errorf("--id: %w", err)
-		}
+	if err := c.applyOperationID(operation); err != nil {
+		return err
 	}
 	c.SignOperation(operation, key.NewSigner())
 	result, err := c.Submit(ctx, operation, options)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +13,12 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-var payrollColumns = []table.Column{
-	{Name: "recipient", Aliases: []string{"to", "chain", "chain_id", "account"}},
-	{Name: "amount"},
-	{Name: "reference", Optional: true},
-	{Name: "via", Aliases: []string{"relay"}, Optional: true},
+// payroll is the content of a payroll file.
+type payroll struct {
+	legs []client.Leg
+	// lines holds the line number of each leg.
+	lines []int
+	total uint64
 }
 
 func newPayrollCommand() *cobra.Command {
@@ -33,7 +33,7 @@ func newPayrollCommand() *cobra.Command {
 	sender := addDecimalFlag(command, "from", "`ID` of the paying chain")
 	isDecimal := command.Flags().Bool("decimal", false, "amounts are in the currency's main unit, such as 12.50, instead of its smallest")
 	totalText := command.Flags().String("total", "", "pay nothing unless the rows add up to this `amount`, in the same unit")
-	isDryRun := command.Flags().Bool("dry-run", false, "check the file and print its total without paying")
+	isDryRun := command.Flags().Bool("dry-run", false, "check the file, the key, the balance and the recipients without paying")
 	waitName := command.Flags().String("wait", "credited", "return once the payments are sent or credited")
 	addOperationIDFlag(command)
 	requireFlags(command, "from")
@@ -46,28 +46,42 @@ func newPayrollCommand() *cobra.Command {
 		if *isDecimal {
 			scale = network.Genesis().Scale
 		}
-		legs, total, err := readPayroll(command, arguments[0], scale)
+		rows, err := readPayroll(command, arguments[0], network.Genesis().Currency, scale)
 		if err != nil {
 			return err
 		}
 		if command.Flags().Changed("total") {
-			if expected, err := parseDecimal(*totalText, scale); err != nil || expected != total {
-				return fmt.Errorf("the rows add up to %s, but --total is %q; nothing was paid", formatDecimal(total, scale), *totalText)
+			if expected, err := parseDecimal(*totalText, scale); err != nil || expected != rows.total {
+				return fmt.Errorf("the rows add up to %s, but --total is %q; nothing was paid", formatDecimal(rows.total, scale), *totalText)
 			}
 		}
-		summary := fmt.Sprintf("%d payments of %s in all", len(legs), formatAmount(network.Genesis(), total))
-		if *isDryRun {
-			return printResult(command, map[string]any{"payments": len(legs), "total": client.Amount(total)}, func(output io.Writer) { fmt.Fprintln(output, summary) })
+		transfer := client.NewTransfer(client.ChainID(*sender), rows.legs...)
+		if err := errors.Join(network.applyOperationID(transfer), transfer.Validate()); err != nil {
+			return fmt.Errorf("%s is not a valid transfer: %w; nothing was paid", arguments[0], err)
 		}
-		transfer := client.NewTransfer(client.ChainID(*sender), legs...)
-		printProgress(command, "Sending %s with --id %s.", summary, cmp.Or(command.Flag(operationIDFlag).Value.String(), transfer.ID.String()))
+		summary := fmt.Sprintf("%d payments of %s in all", len(rows.legs), formatAmount(network.Genesis(), rows.total))
+		if *isDryRun {
+			if err := network.checkPayroll(ctx, transfer, rows); err != nil {
+				return err
+			}
+			result := map[string]any{"payments": len(rows.legs), "total": client.Amount(rows.total)}
+			return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, summary) })
+		}
+		printProgress(command, "Sending %s with --id %v.", summary, transfer.ID)
 		return network.submitAsOwner(ctx, transfer, client.SubmitOptions{Wait: wait})
 	})
 }
 
-// readPayroll reads amounts with scale decimals, and returns the legs and their sum.
-func readPayroll(command *cobra.Command, path string, scale uint8) (legs []client.Leg, total uint64, err error) {
-	err = readTable(command, path, payrollColumns, func(row *table.Row) error {
+// readPayroll reads amounts of currency with scale decimals.
+func readPayroll(command *cobra.Command, path, currency string, scale uint8) (*payroll, error) {
+	columns := []table.Column{
+		{Name: "recipient", Aliases: []string{"to", "chain", "chain_id", "account"}},
+		{Name: "amount", Currency: currency, AllowsSeparators: true, Scale: scale},
+		{Name: "reference", Optional: true},
+		{Name: "via", Aliases: []string{"relay"}, Optional: true},
+	}
+	rows := &payroll{}
+	err := readTable(command, path, columns, func(row *table.Row) error {
 		leg := client.Leg{Recipient: client.ChainID(row.ParseUint("recipient")), Reference: []byte(row.GetText("reference"))}
 		if leg.HasVia = row.GetText("via") != ""; leg.HasVia {
 			leg.Via = client.ChainID(row.ParseUint("via"))
@@ -78,19 +92,20 @@ func readPayroll(command *cobra.Command, path string, scale uint8) (legs []clien
 			return fmt.Errorf("amount: %w (see --decimal)", err)
 		case err != nil:
 			return fmt.Errorf("amount: %w", err)
-		case amount == 0 || total+amount < total:
+		case amount == 0 || rows.total+amount < rows.total:
 			return errors.New("amount is 0, or makes the total exceed 64 bits")
 		case len(leg.Reference) > protocol.MaxReferenceBytes:
 			return fmt.Errorf("reference has %d bytes, more than the limit of %d", len(leg.Reference), protocol.MaxReferenceBytes)
-		case len(legs) == protocol.MaxLegs:
+		case len(rows.legs) == protocol.MaxLegs:
 			return fmt.Errorf("one transfer has at most %d payments", protocol.MaxLegs)
 		}
 		leg.Amount = client.Amount(amount)
-		legs, total = append(legs, leg), total+amount
+		rows.legs, rows.lines = append(rows.legs, leg), append(rows.lines, row.Line)
+		rows.total += amount
 		return nil
 	})
-	if err == nil && len(legs) == 0 {
+	if err == nil && len(rows.legs) == 0 {
 		err = fmt.Errorf("%s has no payments", path)
 	}
-	return legs, total, err
+	return rows, err
 }

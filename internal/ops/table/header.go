@@ -3,6 +3,7 @@ package table
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -16,9 +17,14 @@ type header struct {
 	line       int
 	separator  rune
 	fieldCount int
+	// requiredFieldCount is the number of fields up to the last required column.
+	requiredFieldCount int
+	columns            []Column
 	// indexes maps a Column's Name to its field index.
 	indexes map[string]int
-	ignored []string
+	unknown []*unknownColumn
+	// currency is that of the amount column, and statedCurrency the one in its header, if any.
+	currency, statedCurrency string
 	// missing lists the required columns that the line lacks, and repeated those that it names twice.
 	missing, repeated []string
 }
@@ -26,6 +32,7 @@ type header struct {
 // findHeader consumes text up to the first line that names every required column.
 func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 	closest := matchHeader(nil, columns)
+	var titleErr error
 	for line, atEnd := 1, false; line <= maxHeaderLine && !atEnd; line++ {
 		content, err := text.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -45,10 +52,13 @@ func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 			case len(candidate.missing) == 0 && len(candidate.repeated) > 0:
 				return nil, fmt.Errorf("line %d: more than one column means %s", line, strings.Join(candidate.repeated, ", "))
 			case len(candidate.missing) == 0:
-				return candidate, nil
+				return candidate, cmp.Or(titleErr, candidate.checkStatedCurrency())
 			case len(candidate.missing) < len(closest.missing):
 				closest = candidate
 			}
+		}
+		if err := checkTitleCurrency(string(content), closest.currency); err != nil {
+			titleErr = fmt.Errorf("line %d: %w", line, err)
 		}
 	}
 	missing := strings.Join(closest.missing, ", ")
@@ -59,28 +69,75 @@ func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 }
 
 func matchHeader(fields []string, columns []Column) *header {
-	matched := &header{fieldCount: countFields(fields), indexes: map[string]int{}}
-	for index, field := range fields {
-		matches := func(name string) bool { return normalizeName(name) == normalizeName(field) }
-		found := slices.IndexFunc(columns, func(column Column) bool { return matches(column.Name) || slices.ContainsFunc(column.Aliases, matches) })
-		if found < 0 {
-			if strings.TrimSpace(field) != "" {
-				matched.ignored = append(matched.ignored, field)
-			}
-			continue
-		}
-		name := columns[found].Name
-		if _, ok := matched.indexes[name]; ok {
-			matched.repeated = append(matched.repeated, name)
-		}
-		matched.indexes[name] = index
-	}
+	matched := &header{fieldCount: countFields(fields), columns: columns, indexes: map[string]int{}}
+	isKnown := map[int]bool{}
 	for _, column := range columns {
-		if _, ok := matched.indexes[column.Name]; !ok && !column.Optional {
+		indexes, statedCurrency := column.findFields(fields)
+		matched.currency = cmp.Or(matched.currency, column.Currency)
+		matched.statedCurrency = cmp.Or(matched.statedCurrency, statedCurrency)
+		if len(indexes) == 0 && !column.Optional {
 			matched.missing = append(matched.missing, column.Name)
+		}
+		if len(indexes) > 1 {
+			matched.repeated = append(matched.repeated, column.Name)
+		}
+		for _, index := range indexes {
+			matched.indexes[column.Name], isKnown[index] = index, true
+			if !column.Optional {
+				matched.requiredFieldCount = max(matched.requiredFieldCount, index+1)
+			}
+		}
+	}
+	for index, field := range fields[:matched.fieldCount] {
+		if !isKnown[index] {
+			matched.unknown = append(matched.unknown, &unknownColumn{index: index, name: field})
 		}
 	}
 	return matched
+}
+
+// findFields returns the indexes of the header fields that name c. If there are
+// none, it returns those that name c together with a currency, and that currency.
+func (c Column) findFields(fields []string) (indexes []int, statedCurrency string) {
+	var indexesWithCurrency []int
+	for index, field := range fields {
+		name, unit := field, ""
+		if c.Currency != "" {
+			name, unit = splitHeaderCurrency(field, c.Currency)
+		}
+		matches := func(candidate string) bool { return normalizeName(candidate) == normalizeName(name) }
+		switch {
+		case !matches(c.Name) && !slices.ContainsFunc(c.Aliases, matches):
+		case unit == "":
+			indexes = append(indexes, index)
+		default:
+			indexesWithCurrency, statedCurrency = append(indexesWithCurrency, index), unit
+		}
+	}
+	if len(indexes) > 0 {
+		return indexes, ""
+	}
+	return indexesWithCurrency, statedCurrency
+}
+
+func (h *header) checkStatedCurrency() error {
+	if err := checkCurrency(cmp.Or(h.statedCurrency, h.currency), h.currency); err != nil {
+		return fmt.Errorf("line %d: %w", h.line, err)
+	}
+	return nil
+}
+
+// classifyUnknownColumns returns, after the last row, the names of the columns that were
+// ignored, and an error for each column of currency codes that has a foreign one.
+func (h *header) classifyUnknownColumns() (ignored []string, err error) {
+	for _, column := range h.unknown {
+		if column.foreignCurrency != nil {
+			err = errors.Join(err, column.foreignCurrency)
+		} else if strings.TrimSpace(column.name) != "" && (h.currency == "" || !column.isNamedCurrency()) {
+			ignored = append(ignored, column.name)
+		}
+	}
+	return ignored, err
 }
 
 // normalizeName keeps only the letters and digits of name, in lower case.

@@ -2,15 +2,16 @@ package table
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/corvane-pay/cairn/internal/node/config"
@@ -31,12 +32,26 @@ const (
 	numberSeparators = ".,' \u00a0\u202f"
 )
 
+var (
+	// splitAtThousands matches the first two groups of a number such as 1,250.00.
+	splitAtThousands = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?$`)
+	// splitAtDecimals matches a number with a decimal comma.
+	splitAtDecimals = regexp.MustCompile(`^\d+([.'’\p{Zs}]\d{3})*,\d+$`)
+)
+
 // Column describes one column. Headers match whatever their letter case, spaces and punctuation.
 type Column struct {
 	Name    string
 	Aliases []string
 	// Optional columns may be absent, and then read as empty.
 	Optional bool
+	// Currency, if not empty, marks the table's column of amounts. A table that states
+	// another currency in its title, its header or an unknown column is refused.
+	Currency string
+	// AllowsSeparators marks numbers that may have thousands separators and up to Scale decimals.
+	// A row is refused if such a number could continue beyond the comma that ends its field.
+	AllowsSeparators bool
+	Scale            uint8
 }
 
 // Row is one data row. It is valid only during the call that receives it.
@@ -45,6 +60,8 @@ type Row struct {
 	Line   int
 	header *header
 	fields []string
+	// source is the text of the row, with its quotes.
+	source []byte
 	err    error
 }
 
@@ -62,15 +79,19 @@ func Read(source io.Reader, columns []Column, visit func(*Row) error) (ignored [
 	if err != nil {
 		return nil, err
 	}
-	reader, row := newFieldReader(text, header.separator), &Row{header: header}
+	var unparsed bytes.Buffer
+	reader, row := newFieldReader(io.TeeReader(text, &unparsed), header.separator), &Row{header: header}
 	var failures []error
 	for len(failures) < maxReportedErrors {
+		startOffset := reader.InputOffset()
 		row.fields, err = reader.Read()
+		row.source = unparsed.Next(int(reader.InputOffset() - startOffset))
 		if limited.N == 0 {
 			return nil, fmt.Errorf("file is larger than the limit of %d bytes", int64(MaxFileBytes))
 		}
 		if errors.Is(err, io.EOF) {
-			return header.ignored, errors.Join(failures...)
+			ignored, err = header.classifyUnknownColumns()
+			return ignored, errors.Join(append(failures, err)...)
 		}
 		if invalid, ok := errors.AsType[*csv.ParseError](err); ok {
 			row.Line, err = header.line+invalid.StartLine, invalid.Err
@@ -116,8 +137,42 @@ func (r *Row) visitIfNotEmpty(visit func(*Row) error) error {
 	case count > r.header.fieldCount:
 		return fmt.Errorf("row has %d fields but the header has %d; a value contains an unquoted %q", count, r.header.fieldCount, r.header.separator)
 	}
+	for _, column := range r.header.columns {
+		if err := r.checkSplitNumber(column); err != nil {
+			return err
+		}
+	}
+	for _, column := range r.header.unknown {
+		if err := column.checkRow(r, r.header.currency); err != nil {
+			return err
+		}
+	}
 	err := visit(r)
 	return cmp.Or(r.err, err)
+}
+
+// checkSplitNumber returns an error if the row is also complete when the value
+// in column, the comma and the next field are read as one number.
+func (r *Row) checkSplitNumber(column Column) error {
+	index, isPresent := r.header.indexes[column.Name]
+	if !isPresent || !column.AllowsSeparators || r.header.separator != ',' || countFields(r.fields) <= r.header.requiredFieldCount {
+		return nil
+	}
+	value, next := r.getField(index), r.getField(index+1)
+	joined := value + "," + next
+	isNumber := splitAtThousands.MatchString(joined) || len(next) <= int(column.Scale) && splitAtDecimals.MatchString(joined)
+	if isNumber && bytes.Contains(r.source, []byte(joined)) {
+		return fmt.Errorf("%s could be %s or %s; put it in double quotes, or separate the fields with semicolons", column.Name, value, joined)
+	}
+	return nil
+}
+
+// getField returns the field at index without surrounding space. A row may omit its last fields.
+func (r *Row) getField(index int) string {
+	if index >= len(r.fields) {
+		return ""
+	}
+	return strings.TrimSpace(r.fields[index])
 }
 
 // countFields returns the number of fields up to the last one that is not blank.
@@ -132,13 +187,14 @@ func countFields(fields []string) int {
 // GetText returns the value in column without surrounding space. Invalid UTF-8 fails the row.
 func (r *Row) GetText(column string) string {
 	index, ok := r.header.indexes[column]
-	if !ok || index >= len(r.fields) {
+	if !ok {
 		return ""
 	}
-	if !utf8.ValidString(r.fields[index]) {
+	text := r.getField(index)
+	if !utf8.ValidString(text) {
 		r.err = cmp.Or(r.err, fmt.Errorf("%s is not valid UTF-8; save the file as \"CSV UTF-8\"", column))
 	}
-	return strings.TrimSpace(r.fields[index])
+	return text
 }
 
 // ParseUint returns the whole number in column, which may end in ".0" as data frame
@@ -168,18 +224,4 @@ func (r *Row) ParseUint(column string) uint64 {
 	}
 	r.err = cmp.Or(r.err, fmt.Errorf("%s %.40q %s", column, text, cause))
 	return 0
-}
-
-// EscapeText returns user-supplied bytes as a field that a spreadsheet shows as
-// text: a leading apostrophe disables a formula, and bytes that are not printable
-// text become a quoted string with escape sequences.
-func EscapeText(data []byte) string {
-	text := string(data)
-	if !utf8.Valid(data) || strings.ContainsFunc(text, unicode.IsControl) {
-		return strconv.Quote(text)
-	}
-	if strings.IndexAny(strings.TrimSpace(text), "=+-@'") == 0 {
-		return "'" + text
-	}
-	return text
 }

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/client"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// checkPayroll returns the reason for which the network would refuse or decline transfer,
+// which pays rows, in its current state. It signs and submits nothing.
+func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operation, rows *payroll) error {
+	key, err := c.findOwnerKey(ctx, transfer.Chain)
+	if err != nil {
+		return err
+	}
+	if c.command.Flag(operationIDFlag).Changed {
+		if isExecuted, err := c.checkOperationID(ctx, transfer); isExecuted || err != nil {
+			return err
+		}
+	}
+	sender, err := c.GetChain(ctx, transfer.Chain, client.ReadOptions{})
+	switch {
+	case err != nil:
+		return err
+	case sender.Chain.Owner != key.NewSigner().PublicKey().String():
+		return fmt.Errorf("the signature would be invalid: the keyring lacks key %s, which owns chain %d", sender.Chain.Owner, transfer.Chain)
+	case sender.Chain.Balance < rows.total:
+		return fmt.Errorf("insufficient funds: chain %d has %s, and the rows add up to %s",
+			transfer.Chain, formatAmount(c.Genesis(), sender.Chain.Balance), formatAmount(c.Genesis(), rows.total))
+	}
+	return c.checkRecipients(ctx, rows)
+}
+
+// checkOperationID reports whether transfer has already executed, and returns an error if its ID rules out a success.
+func (c *connection) checkOperationID(ctx context.Context, transfer *client.Operation) (isExecuted bool, err error) {
+	response, err := c.GetPayment(ctx, transfer.Chain, transfer.ID)
+	if err != nil {
+		if age := time.Since(transfer.ID.Timestamp().Time()); age.Abs() > c.Genesis().OperationTTL {
+			return false, fmt.Errorf("--id %v has expired or is in the future: %w", transfer.ID, err)
+		}
+		return false, nil
+	}
+	switch payment := response.Payment; {
+	case payment.Digest != transfer.ComputeDigest(c.Network().ID).String():
+		return true, fmt.Errorf("--id %v was used with other fields", transfer.ID)
+	case payment.Status == cairnv1.Status_STATUS_DECLINED:
+		return true, fmt.Errorf("operation %v was declined: %s", transfer.ID, payment.DeclineReason)
+	}
+	printProgress(c.command, "This payroll has already been sent with --id %v.", transfer.ID)
+	return true, nil
+}
+
+func (c *connection) checkRecipients(ctx context.Context, rows *payroll) error {
+	var ids []client.ChainID
+	for _, leg := range rows.legs {
+		ids = append(ids, leg.Recipient, leg.FirstHop())
+	}
+	kinds, err := c.readChainKinds(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for index, leg := range rows.legs {
+		if kinds[leg.Recipient] == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER {
+			return fmt.Errorf("line %d: recipient chain %d has not been opened", rows.lines[index], leg.Recipient)
+		}
+		if leg.HasVia && kinds[leg.Via] != cairnv1.ChainKind_CHAIN_KIND_RELAY {
+			return fmt.Errorf("line %d: via chain %d is not a relay", rows.lines[index], leg.Via)
+		}
+	}
+	return nil
+}
+
+// readChainKinds returns the kind of each of ids, from unproven answers.
+func (c *connection) readChainKinds(ctx context.Context, ids []client.ChainID) (map[client.ChainID]cairnv1.ChainKind, error) {
+	partitions := map[client.PartitionID][]*cairnv1.ChannelQuery{}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		partition := c.Network().PartitionOf(id)
+		partitions[partition] = append(partitions[partition], &cairnv1.ChannelQuery{Chain: uint64(id)})
+	}
+	kinds := map[client.ChainID]cairnv1.ChainKind{}
+	for partition, partitionQueries := range partitions {
+		for queries := range slices.Chunk(partitionQueries, cairnv1.MaxReadItems) {
+			response, err := c.GetChannels(ctx, partition, queries, client.ReadOptions{})
+			if err != nil {
+				return nil, err
+			}
+			for index, state := range response.States[:min(len(queries), len(response.States))] {
+				if state.Error != nil {
+					return nil, fmt.Errorf("read chain %d: %w", queries[index].Chain, state.Error)
+				}
+				kinds[client.ChainID(queries[index].Chain)] = state.Kind
+			}
+		}
+	}
+	return kinds, nil
+}

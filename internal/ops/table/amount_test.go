@@ -1,0 +1,50 @@
+package table
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func readAmounts(text string, scale uint8) error {
+	columns := []Column{{Name: "to"}, {Name: "amount", Currency: "EUR", AllowsSeparators: true, Scale: scale}, {Name: "reference", Optional: true}}
+	_, err := Read(strings.NewReader(text), columns, func(*Row) error { return nil })
+	return err
+}
+
+func TestForeignCurrencyIsRefusedWhereverItIsStated(t *testing.T) {
+	for text, expected := range map[string]string{
+		"to,amount,currency\n1,5,EUR\n2,5,usd\n": `line 3: the currency is "usd"`,
+		"to,amount,Currency code\n1,5,\n":        `line 2: the currency is ""`,
+		"to;Währung;amount\n1;EUR;5\n2;CHF;5\n":  `line 3: the currency is "CHF"`,
+		"to,,amount\n1,USD,5\n":                  `line 2: the currency is "USD"`,
+		"to,Amount (USD)\n1,5\n":                 `line 1: the currency is "USD"`,
+		"to,Amount $\n1,5\n":                     `line 1: the currency is "$"`,
+		"May\nAmounts in GBP\nto,amount\n1,5\n":  `line 2: the currency is "GBP"`,
+	} {
+		require.ErrorContains(t, readAmounts(text, 2), expected)
+	}
+}
+
+func TestAmountThatCouldContinueInTheNextFieldIsRefused(t *testing.T) {
+	for row, scale := range map[string]uint8{"2,1,250.00": 2, "2,1,250": 0, "2,12,50": 2, "2,1250,5": 2, "2,1 250,50": 2} {
+		require.ErrorContains(t, readAmounts("to,amount,reference\n"+row, scale), "line 2: amount could be", row)
+	}
+	require.ErrorContains(t, readAmounts("amount,to,note\n1,250,7\n", 0), "could be 1 or 1,250")
+}
+
+func TestUnambiguousAmountsAreAccepted(t *testing.T) {
+	for _, text := range []string{
+		"to,amount,reference\n2,\"1\",250.00\n2,1,\"250\"\n2,1.00,250\n2,1.00,25\n2, 1, 250\n2,1,2500\n2,1000,250\n2,\"1,250.00\",7\n2,5,USD\n",
+		"to;amount;reference\n2;1;250\n",
+		"amount,to\n1,250\n",
+		"ALL STAFF in EUR\nto,Amount (€),currency\n1,5,eur\n2,5,€\n",
+		"to,amount_eur,name\n1,5,BOB\n2,5,ADA\n",
+		"to,amount,amount_net\n1,5.00,4.00\n",
+		"to,amount,Amount (USD)\n1,5.00,6.00\n",
+	} {
+		require.NoError(t, readAmounts(text, 2), text)
+	}
+	require.NoError(t, readAmounts("to,amount,reference\n2,12,50\n", 0))
+}

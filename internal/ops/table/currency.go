@@ -1,0 +1,78 @@
+package table
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"golang.org/x/text/currency"
+)
+
+var (
+	// titleCurrency matches "Amounts in USD", "Currency: USD" and "(USD)".
+	titleCurrency = regexp.MustCompile(`(?:\b(?i:in|currency)\W+|\()([A-Z]{3})\b`)
+	// headerCurrency matches the code or symbol in "Amount (USD)", "amount_usd" and "Amount $".
+	headerCurrency = regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[\s)\]]*$|(\p{Sc})`)
+)
+
+func isCurrencyCode(text string) bool {
+	unit, err := currency.ParseISO(text)
+	return err == nil && unit.String() == text
+}
+
+// checkCurrency returns an error unless text is the code expected, or its symbol.
+func checkCurrency(text, expected string) error {
+	if strings.EqualFold(text, expected) {
+		return nil
+	}
+	if unit, err := currency.ParseISO(expected); err == nil && text == fmt.Sprint(currency.NarrowSymbol(unit)) {
+		return nil
+	}
+	return fmt.Errorf("the currency is %.40q, expected the network's %s", text, expected)
+}
+
+// checkTitleCurrency returns an error if a line above the header names a currency other than expected.
+func checkTitleCurrency(title, expected string) error {
+	if match := titleCurrency.FindStringSubmatch(title); match != nil && expected != "" && isCurrencyCode(match[1]) {
+		return checkCurrency(match[1], expected)
+	}
+	return nil
+}
+
+// splitHeaderCurrency separates the name of an amount column from its currency, if it has one.
+func splitHeaderCurrency(field, expected string) (name, unit string) {
+	match := headerCurrency.FindStringSubmatch(field)
+	if match == nil || match[2] == "" && !strings.EqualFold(match[1], expected) && !isCurrencyCode(strings.ToUpper(match[1])) {
+		return field, ""
+	}
+	return strings.Replace(field, match[0], "", 1), match[1] + match[2]
+}
+
+// unknownColumn is a column that the caller does not read. It states the currency of each
+// row if its name says so or, whatever its name, if it holds only ISO 4217 codes.
+type unknownColumn struct {
+	index int
+	name  string
+	// hasOtherValues reports a value that is no currency code.
+	hasOtherValues bool
+	// foreignCurrency is the error of the first row with another code than the expected one.
+	foreignCurrency error
+}
+
+func (c *unknownColumn) isNamedCurrency() bool {
+	return strings.Contains(strings.ToLower(c.name), "currency")
+}
+
+func (c *unknownColumn) checkRow(row *Row, expected string) error {
+	switch text := row.getField(c.index); {
+	case expected == "" || c.hasOtherValues:
+	case c.isNamedCurrency():
+		return checkCurrency(text, expected)
+	case text == "" || strings.EqualFold(text, expected):
+	case !isCurrencyCode(text):
+		c.hasOtherValues, c.foreignCurrency = true, nil
+	case c.foreignCurrency == nil:
+		c.foreignCurrency = fmt.Errorf("line %d: %w; delete column %q if it is not a currency", row.Line, checkCurrency(text, expected), c.name)
+	}
+	return nil
+}
