@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -57,13 +56,8 @@ func (n *node) explainUnready(status *replica.Status) string {
 	case status.Err != nil:
 		return status.Err.Error()
 	case status.Phase != replica.PhaseReady && len(status.Consensus.WaitingFor) > 0:
-		var names []string
-		for _, info := range n.replicas.Load().transport.ListPeers() {
-			if slices.Contains(status.Consensus.WaitingFor, info.Key) {
-				names = append(names, info.Name)
-			}
-		}
-		return fmt.Sprintf("partition %d is %s and has no answer from %s", status.Partition, status.Phase, strings.Join(names, ", "))
+		return fmt.Sprintf("partition %d is %s and has %s",
+			status.Partition, status.Phase, replica.DescribeFenceWait(&status.Consensus, n.replicas.Load().transport))
 	case status.Phase != replica.PhaseReady:
 		return fmt.Sprintf("partition %d is %s at batch height %d of %d",
 			status.Partition, status.Phase, status.AppliedHeight, status.Consensus.CertifiedHeight)
@@ -85,12 +79,20 @@ func (n *node) CheckLiveness(ctx context.Context) error {
 
 // AddLostDiskStatement implements admin.Backend.
 func (n *node) AddLostDiskStatement(statement *protocol.LostDiskStatement) error {
-	if <-n.started; n.replicas.Load() == nil {
+	return n.callStartedPartitions(func(hosted hostedPartition, done func(error)) { hosted.replica.AddLostDiskStatement(statement, done) })
+}
+
+// AddResumeStatement implements admin.Backend.
+func (n *node) AddResumeStatement(statement *protocol.ResumeStatement) error {
+	return n.callStartedPartitions(func(hosted hostedPartition, done func(error)) { hosted.replica.AddResumeStatement(statement, done) })
+}
+
+func (n *node) callStartedPartitions(call func(hosted hostedPartition, done func(error))) error {
+	<-n.started
+	if n.replicas.Load() == nil {
 		return errors.New("the node could not open its data_directory")
 	}
-	return n.callPartitions(context.Background(), func(hosted hostedPartition, done func(error)) {
-		hosted.replica.AddLostDiskStatement(statement, done)
-	})
+	return n.callPartitions(context.Background(), call)
 }
 
 // callPartitions makes an asynchronous call on each partition in turn and returns the first error.

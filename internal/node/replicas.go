@@ -110,6 +110,7 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 		Loop: loop, Sender: set.transport, Store: store, Log: log, Recovered: recovered, RestoreBudget: set.budget,
 		Archive: n.config.Archive, ListArchives: func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) },
 		ArchiveQuorum: n.config.History.ArchiveQuorum, PruneWithoutArchive: n.config.History.PruneWithoutArchive,
+		HasLaunched: n.hasLaunchRecord(partition), RecordLaunch: func() { n.writeLaunchRecord(partition) },
 		ImportGenesis: func() error {
 			return genesis.ImportPartition(n.genesis, partition, genesis.IterateFile(n.config.AccountsFile), store)
 		},

@@ -99,6 +99,10 @@ type Config struct {
 	ArchiveQuorum       int
 	PruneWithoutArchive bool
 
+	// RecordLaunch, if set, records outside the data directory that the partition has run.
+	// It runs outside the loop. HasLaunched reports that an earlier process did so.
+	RecordLaunch func()
+	HasLaunched  bool
 	// ImportGenesis stores the partition's savepoint at height 0. It runs outside the loop.
 	ImportGenesis func() error
 	// CheckResources, if set, returns an error while the node is short of disk

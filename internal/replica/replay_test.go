@@ -75,8 +75,10 @@ func TestReplayWaitsUntilAPeerSuppliesTheEpochOfTheTail(t *testing.T) {
 	require.Equal(t, pivot.ReplayFrom-1, c.nodes[0].Status().AppliedHeight)
 
 	for _, n := range c.nodes[1:] {
+		c.configure = func(config *Config) {
+			require.NoError(t, storage.NewStore(n.engine, n.faults).LoadEpochChanges(config.Verifier))
+		}
 		n.restartProcess()
-		require.NoError(t, storage.NewStore(n.engine, n.faults).LoadEpochChanges(n.config.Verifier))
 	}
 	c.waitUntilReady()
 }

@@ -140,16 +140,6 @@ func (r *Replica) HandleUnreachable(key protocol.PublicKey) {
 	})
 }
 
-// AddLostDiskStatement lets the signing fence proceed without the member that
-// statement names. done receives the result of its verification.
-func (r *Replica) AddLostDiskStatement(statement *protocol.LostDiskStatement, done func(error)) {
-	r.config.Loop.Post(func() {
-		err := r.failure
-		r.runTask(func() { err = r.machine.AddLostDiskStatement(r.config.Loop.Now(), statement) })
-		done(err)
-	})
-}
-
 func (r *Replica) postTask(task func()) { r.config.Loop.Post(func() { r.runTask(task) }) }
 
 func (r *Replica) offloadTask(work, done func()) {
@@ -173,6 +163,7 @@ func (r *Replica) runTask(task func()) {
 			r.config.SetUrgent(r.proposer.leader == r.self || !r.isParticipating())
 		}
 		r.continueStartup()
+		r.reportFence()
 		r.fetchMissingBatches()
 		r.flushLog()
 		r.scheduleWake()

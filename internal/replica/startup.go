@@ -25,6 +25,7 @@ type startupState struct {
 	hasTriedGenesis bool
 	pendingResets   int
 	storeLoop       countingLoop
+	fenceReporter   fenceReporter
 }
 
 // recoverLog initializes the follower and the consensus machine from the disk.
@@ -61,13 +62,18 @@ func (r *Replica) recoverLog() error {
 	}
 	follower.machineTip = selectHighest(known...)
 
+	launchDeadline := config.Genesis.LaunchDeadline
+	if config.HasLaunched && protocol.NewTimestamp(config.Loop.Now()) <= launchDeadline {
+		launchDeadline = 0
+	}
 	var nonce consensus.Nonce
 	binary.BigEndian.PutUint64(nonce[:], config.Rand.Uint64())
 	binary.BigEndian.PutUint64(nonce[8:], config.Rand.Uint64())
 	var err error
 	r.machine, err = consensus.New(consensus.Config{
 		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, ListArchives: config.ListArchives,
-		LaunchDeadline: config.Genesis.LaunchDeadline, Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
+		LaunchDeadline: launchDeadline,
+		Nonce:          nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		ListExcluded: r.listExcluded, GetRoundTrip: config.GetRoundTrip, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{
 		Tip: follower.machineTip, VotingState: r.writer.state.machineState, Bodies: config.Recovered.Bodies,

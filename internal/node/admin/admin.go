@@ -1,5 +1,5 @@
 // Package admin implements both ends of a node's administrative HTTP interface:
-// health checks, metrics, the web page, profiles, fault injection and lost-disk
+// health checks, metrics, the web page, profiles, fault injection and governance
 // statements. It may import fault and protocol.
 package admin
 
@@ -18,6 +18,7 @@ const (
 	statusPath   = "/status"
 	faultsPath   = "/faults"
 	lostDiskPath = "/lost-disk"
+	resumePath   = "/resume"
 	reloadPath   = "/reload"
 )
 
@@ -32,6 +33,7 @@ type Backend interface {
 	GetFaults() (fault.Settings, error)
 	SetFaults(settings fault.Settings) error
 	AddLostDiskStatement(statement *protocol.LostDiskStatement) error
+	AddResumeStatement(statement *protocol.ResumeStatement) error
 	// ReloadNodes rereads the node addresses.
 	ReloadNodes() error
 }

@@ -23,6 +23,7 @@ type fakeBackend struct {
 func (b *fakeBackend) CheckLiveness(context.Context) error                    { return b.err }
 func (b *fakeBackend) GetStatus() Status                                      { return b.status }
 func (b *fakeBackend) GetFaults() (fault.Settings, error)                     { return b.faults, b.err }
+func (b *fakeBackend) AddResumeStatement(*protocol.ResumeStatement) error     { return b.err }
 func (b *fakeBackend) AddLostDiskStatement(*protocol.LostDiskStatement) error { return b.err }
 func (b *fakeBackend) ReloadNodes() error                                     { return b.err }
 

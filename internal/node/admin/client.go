@@ -43,6 +43,11 @@ func (c Client) AddLostDiskStatement(ctx context.Context, statement *protocol.Lo
 	return c.sendRequest(ctx, http.MethodPost, lostDiskPath, statement, &struct{}{})
 }
 
+// AddResumeStatement gives statement to every partition that the node hosts.
+func (c Client) AddResumeStatement(ctx context.Context, statement *protocol.ResumeStatement) error {
+	return c.sendRequest(ctx, http.MethodPost, resumePath, statement, &struct{}{})
+}
+
 // ReloadNodes makes the node reread its nodes file now.
 func (c Client) ReloadNodes(ctx context.Context) error {
 	return c.sendRequest(ctx, http.MethodPost, reloadPath, nil, &struct{}{})

@@ -38,6 +38,7 @@ func NewHandler(backend Backend, metrics, webPage http.Handler) http.Handler {
 	})
 	mux.Handle("PUT "+faultsPath, newActionHandler(backend.SetFaults))
 	mux.Handle("POST "+lostDiskPath, newActionHandler(backend.AddLostDiskStatement))
+	mux.Handle("POST "+resumePath, newActionHandler(backend.AddResumeStatement))
 	mux.Handle("GET /metrics", metrics)
 	mux.Handle("GET /", webPage)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)

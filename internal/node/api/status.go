@@ -73,7 +73,7 @@ func explainPhase(status *replica.Status) string {
 	case status.Phase == replica.PhaseReplaying:
 		return fmt.Sprintf("replaying batch %d of %d", status.AppliedHeight, voting.CertifiedHeight)
 	case voting.Fence == consensus.FenceQuerying:
-		return fmt.Sprintf("querying the signing fence: %d peers have not answered", len(voting.WaitingFor))
+		return fmt.Sprintf("querying the signing fence: %d peers have not answered: %s", len(voting.WaitingFor), voting.WaitCause)
 	case status.Phase == replica.PhaseFenced:
 		return fmt.Sprintf("waiting to pass the signing fence at batch %d", voting.FencePosition.Height)
 	default:

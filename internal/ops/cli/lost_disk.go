@@ -17,54 +17,74 @@ import (
 )
 
 func newLostDiskCommand() *cobra.Command {
-	return newCommandGroup("lost-disk", "Let a mass recovery proceed without a validator that will not return",
-		newLostDiskProposeCommand(), newProposalSignCommand(), newLostDiskSubmitCommand())
+	submit := withStatementSubmission(&cobra.Command{
+		Use:   "submit PROPOSAL...",
+		Short: "Give a signed statement to nodes",
+		Long:  "Give a signed statement to nodes through their admin listeners. Every waiting node needs it, and needs it again after a restart.",
+	}, governance.KindLostDisk, func(ctx context.Context, node admin.Client, proposal *governance.Proposal) error {
+		return node.AddLostDiskStatement(ctx, proposal.BuildStatement())
+	})
+	return newCommandGroup("lost-disk", "Let a recovery proceed without a validator or archive that will not return",
+		newLostDiskProposeCommand(), newProposalSignCommand(), submit)
 }
 
 func newLostDiskProposeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "propose",
-		Short: "Write an unsigned statement that a validator's disk is lost",
-		Long: "Write an unsigned statement that a validator has lost its disk and will not run while the statement is valid.\n" +
-			"A false statement can lose confirmed payments. The network needs no quorum for this command.",
-		Args: cobra.NoArgs,
+		Short: "Write an unsigned statement that the disk of a validator or archive is lost",
+		Long: "Write an unsigned statement that a validator or archive has lost its disk and will not run while the statement\n" +
+			"is valid. A false statement can lose confirmed payments. The network needs no quorum for this command.",
 	}
-	name := command.Flags().String("validator", "", "`name` of the member")
+	memberName := command.Flags().String("validator", "", "`name` of the member")
+	archiveName := command.Flags().String("archive", "", "`name` of the archive")
+	command.MarkFlagsOneRequired("validator", "archive")
+	command.MarkFlagsMutuallyExclusive("validator", "archive")
+	return withStatementProposal(command, func(survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
+		var lost protocol.Member
+		var err error
+		if command.Flags().Changed("archive") {
+			lost.Key, err = survey.FindArchiveKey(*archiveName)
+		} else {
+			lost, err = governance.FindMember(survey.Committee, *memberName)
+		}
+		return &governance.Proposal{LostDisk: &governance.LostDisk{Member: lost.Key, NotBefore: notBefore, NotAfter: notAfter}}, err
+	})
+}
+
+// withStatementProposal makes command write the statement that build derives from a survey.
+func withStatementProposal(command *cobra.Command,
+	build func(survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error),
+) *cobra.Command {
+	command.Args = cobra.NoArgs
 	validity := command.Flags().Duration("valid-for", time.Hour, "how long the statement is valid, from now")
 	outputPath := addProposalOutputFlag(command)
-	requireFlags(command, "validator")
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, _ []string) error {
 		// A wiped node may know no committee change, so every node is asked for its epoch.
 		survey, err := netstatus.CollectSurvey(ctx, network.Client, nodeStatusTimeout)
 		if err != nil {
 			return err
 		}
-		current, err := network.SyncEpochs(ctx, uint64(survey.Committee.Epoch))
-		if err != nil {
-			return err
-		}
-		member, err := governance.FindMember(current, *name)
-		if err != nil {
+		if survey.Committee, err = network.SyncEpochs(ctx, uint64(survey.Committee.Epoch)); err != nil {
 			return err
 		}
 		now := protocol.NewTimestamp(time.Now())
-		proposal := &governance.Proposal{
-			Network: network.Network().ID, LostDisk: &governance.LostDisk{Member: member.Key, NotBefore: now, NotAfter: now.Add(*validity)},
+		proposal, err := build(survey, now, now.Add(*validity))
+		if err != nil {
+			return err
 		}
+		proposal.Network = network.Network().ID
 		if err := proposal.Save(*outputPath); err != nil {
 			return err
 		}
-		return printProposal(command, proposal, current)
+		return printProposal(command, proposal, survey.Committee)
 	})
 }
 
-func newLostDiskSubmitCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "submit PROPOSAL...",
-		Short: "Give a signed statement to nodes",
-		Long:  "Give a signed statement to nodes through their admin listeners. Every waiting node needs it, and needs it again after a restart.",
-		Args:  cobra.MinimumNArgs(1),
-	}
+// withStatementSubmission makes command read a proposal of the given kind, and call send for each address in --admin.
+func withStatementSubmission(command *cobra.Command, kind governance.Kind,
+	send func(ctx context.Context, node admin.Client, proposal *governance.Proposal) error,
+) *cobra.Command {
+	command.Args = cobra.MinimumNArgs(1)
 	addresses := command.Flags().StringSlice("admin", []string{config.FormatLoopbackAddress(config.DefaultAdminPort)},
 		"`addresses` of the admin listeners")
 	addJSONFlag(command)
@@ -73,13 +93,13 @@ func newLostDiskSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if proposal.LostDisk == nil {
-			return errors.New("the proposal is a committee change: use \"cairn committee submit\"")
+		if err := proposal.CheckKind(kind); err != nil {
+			return err
 		}
 		accepted := []string{}
 		for _, address := range *addresses {
 			ctx, cancel := context.WithTimeout(command.Context(), readTimeout)
-			if failure := (admin.Client{Address: address}).AddLostDiskStatement(ctx, proposal.BuildStatement()); failure != nil {
+			if failure := send(ctx, admin.Client{Address: address}, proposal); failure != nil {
 				err = errors.Join(err, failure)
 			} else {
 				accepted = append(accepted, address)

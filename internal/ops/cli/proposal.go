@@ -64,6 +64,8 @@ func printProposal(command *cobra.Command, proposal *governance.Proposal, curren
 		if lost := proposal.LostDisk; lost != nil {
 			fmt.Fprintf(output, "lost disk\tmember %s\nvalid\tfrom %s to %s\n",
 				lost.Member, formatTimestamp(int64(lost.NotBefore)), formatTimestamp(int64(lost.NotAfter)))
+		} else if proposal.Resume != nil {
+			printResumeStatement(output, proposal.Resume)
 		} else {
 			printEpochRecord(output, proposal.Committee)
 		}

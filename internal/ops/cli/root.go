@@ -55,6 +55,7 @@ func listCommandConstructors() map[string]func() *cobra.Command {
 		"payroll":   newPayrollCommand,
 		"prune":     newPruneCommand,
 		"receipt":   newReceiptCommand,
+		"resume":    newResumeCommand,
 		"snapshot":  newSnapshotCommand,
 		"statement": newStatementCommand,
 		"status":    newStatusCommand,

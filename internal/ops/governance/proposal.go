@@ -1,5 +1,5 @@
 // Package governance prepares, signs and submits the decisions that need a
-// threshold of governance keys: committee changes and lost-disk statements. A
+// threshold of governance keys: committee changes, lost-disk and resume statements. A
 // proposal is a file of public data, so each key can sign on an offline machine.
 // The package may import client, netstatus, config, protocol and async.
 package governance
@@ -13,11 +13,12 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// Proposal is a decision and its signatures so far. Exactly one of Committee and LostDisk is set.
+// Proposal is a decision and its signatures so far. Exactly one of Committee, LostDisk and Resume is set.
 type Proposal struct {
 	Network    protocol.Hash                  `json:"network"`
 	Committee  *protocol.EpochRecord          `json:"committee,omitempty"`
 	LostDisk   *LostDisk                      `json:"lost_disk,omitempty"`
+	Resume     *Resume                        `json:"resume,omitempty"`
 	Signatures []protocol.GovernanceSignature `json:"signatures,omitempty"`
 }
 
@@ -40,7 +41,7 @@ func ReadProposal(paths ...string) (*Proposal, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		if merged == nil {
-			merged = &Proposal{Network: proposal.Network, Committee: proposal.Committee, LostDisk: proposal.LostDisk}
+			merged = &Proposal{Network: proposal.Network, Committee: proposal.Committee, LostDisk: proposal.LostDisk, Resume: proposal.Resume}
 		} else if merged.ComputeDigest() != proposal.ComputeDigest() {
 			return nil, fmt.Errorf("%s and %s are different proposals", paths[0], path)
 		}
@@ -75,6 +76,9 @@ func (p *Proposal) ComputeDigest() protocol.Hash {
 	if p.Committee != nil {
 		return p.Committee.ComputeDigest(p.Network)
 	}
+	if p.Resume != nil {
+		return p.BuildResumeStatement().ComputeDigest(p.Network)
+	}
 	return p.BuildStatement().ComputeDigest(p.Network)
 }
 
@@ -98,8 +102,12 @@ func (p *Proposal) addSignature(added protocol.GovernanceSignature) {
 
 func (p *Proposal) validate() error {
 	switch {
-	case (p.Committee == nil) == (p.LostDisk == nil):
-		return errors.New("expected exactly one of the fields committee and lost_disk")
+	case len(p.listKinds()) != 1:
+		return errors.New("expected exactly one of the fields committee, lost_disk and resume")
+	case p.Resume != nil:
+		if err := p.Resume.validate(); err != nil {
+			return err
+		}
 	case p.LostDisk != nil && p.LostDisk.NotAfter <= p.LostDisk.NotBefore:
 		return errors.New("the validity period of the lost-disk statement is empty")
 	case p.Committee != nil:

@@ -22,18 +22,20 @@ type fence struct {
 	// answers is used only in FenceQuerying.
 	answers    map[protocol.PublicKey]peerAnswer
 	statements map[protocol.PublicKey]*protocol.LostDiskStatement
+	guard      resumeGuard
 
 	queryTime, broadcastTime time.Time
 	// sufficientTime is when the answers became sufficient, or zero.
 	sufficientTime time.Time
 	firstLaunch    bool
-	launchErr      error
+	// err is why sufficient answers do not establish the fence.
+	err error
 	// awaitedHeight is the highest height that a peer needs certified to pass its fence.
 	awaitedHeight protocol.BatchHeight
 }
 
 // peerAnswer is what a peer says of itself in a fence answer or a timeout.
-type peerAnswer struct{ received, intact, passed bool }
+type peerAnswer struct{ received, intact, passed, authorized bool }
 
 // answerSummary summarizes the answers of one committee.
 type answerSummary struct {
@@ -42,7 +44,23 @@ type answerSummary struct {
 	confirmed bool
 	// fewIntact reports that at most f of the members that answered are intact.
 	fewIntact bool
-	missing   []protocol.PublicKey
+	// anyIntact, anyPassed and anyAuthorized report that some member answered so.
+	anyIntact, anyPassed, anyAuthorized bool
+	missing                             []protocol.PublicKey
+}
+
+// describeWait says why the missing answers are needed.
+func (s *answerSummary) describeWait() string {
+	switch {
+	case s.sufficient:
+		return "the node proceeds without them when the fence grace period ends"
+	case s.fewIntact:
+		return "at most f of the members that answered are intact, so every member and archive must answer"
+	case !s.anyPassed:
+		return "no member has stayed up, so a quorum and every archive must answer"
+	default:
+		return "a quorum of members must answer"
+	}
 }
 
 func newFence() fence {
@@ -72,11 +90,11 @@ func (m *Machine) awaitsBatch() bool {
 	return m.fence.state == FenceWaiting && m.highest.Header.Height <= m.fence.position.Height
 }
 
-// AddLostDiskStatement verifies statement. While it is valid, it counts as its
-// member's non-intact fence answer and timeout.
+// AddLostDiskStatement verifies statement. While it is valid, it counts as the
+// non-intact fence answer and timeout of the member or archive that it names.
 func (m *Machine) AddLostDiskStatement(now time.Time, statement *protocol.LostDiskStatement) error {
 	if err := m.config.Verifier.VerifyLostDiskStatement(statement, protocol.NewTimestamp(now)); err != nil {
-		return fmt.Errorf("lost-disk statement for member %s: %w", statement.Member, err)
+		return fmt.Errorf("lost-disk statement for key %s: %w", statement.Member, err)
 	}
 	m.now = now
 	m.fence.statements[statement.Member] = statement
@@ -84,10 +102,10 @@ func (m *Machine) AddLostDiskStatement(now time.Time, statement *protocol.LostDi
 	return nil
 }
 
-// isDiskLost reports whether a valid statement replaces the answer of member. A
-// first launch needs every member, whatever statements exist.
-func (m *Machine) isDiskLost(member protocol.PublicKey) bool {
-	statement := m.fence.statements[member]
+// isDiskLost reports whether a valid statement replaces the answer of peer. A
+// first launch needs every member and archive, whatever statements exist.
+func (m *Machine) isDiskLost(peer protocol.PublicKey) bool {
+	statement := m.fence.statements[peer]
 	return statement != nil && protocol.NewTimestamp(m.now) <= statement.NotAfter && m.highest.Header.Height > 0
 }
 
@@ -111,11 +129,13 @@ func (m *Machine) summarizeAnswers(record *protocol.EpochRecord, getAnswer func(
 		if answer.passed {
 			passedCount++
 		}
+		summary.anyAuthorized = summary.anyAuthorized || answer.authorized
 	}
 	faultLimit := record.FaultLimit()
 	summary.sufficient = len(summary.missing) == 0 || len(summary.missing) <= faultLimit && intactCount > faultLimit
 	summary.confirmed = len(summary.missing) == 0 || passedCount > faultLimit
 	summary.fewIntact = intactCount <= faultLimit
+	summary.anyIntact, summary.anyPassed = intactCount > 0, passedCount > 0
 	return summary
 }
 
@@ -141,16 +161,22 @@ func (m *Machine) summarizeFenceAnswers() answerSummary {
 		total.sufficient = total.sufficient && summary.sufficient
 		total.confirmed = total.confirmed && summary.confirmed
 		total.fewIntact = total.fewIntact || summary.fewIntact
+		total.anyIntact = total.anyIntact || summary.anyIntact
+		total.anyPassed = total.anyPassed || summary.anyPassed
+		total.anyAuthorized = total.anyAuthorized || summary.anyAuthorized
 		for _, key := range summary.missing {
 			if !slices.Contains(total.missing, key) {
 				total.missing = append(total.missing, key)
 			}
 		}
 	}
+	// A restored backup counts as intact, so unless a member has stayed up, only an
+	// archive can show that the members are behind.
+	needsArchives := total.fewIntact || !total.anyPassed
 	for _, archive := range m.config.ListArchives() {
-		if archive != m.key && !m.fence.answers[archive].received {
+		if archive != m.key && !m.fence.answers[archive].received && !m.isDiskLost(archive) {
 			total.missing = append(total.missing, archive)
-			total.sufficient = total.sufficient && !total.fewIntact
+			total.sufficient = total.sufficient && !needsArchives
 		}
 	}
 	return total
@@ -169,11 +195,11 @@ func (m *Machine) establishFence() {
 	fence, timing := &m.fence, &m.config.Timing
 	summary := m.summarizeFenceAnswers()
 	firstLaunch := m.highest.Header.Height == 0
-	fence.launchErr = nil
-	if summary.sufficient && firstLaunch && protocol.NewTimestamp(m.now) > m.config.LaunchDeadline {
-		fence.launchErr = fmt.Errorf("partition %d: no member has a certified batch: %w", m.config.Partition, ErrLaunchWindowClosed)
+	fence.err = nil
+	if summary.sufficient && (firstLaunch || !summary.anyIntact) {
+		fence.err = fence.guard.checkAuthorization(&m.highest.Header, m.now, summary.anyAuthorized)
 	}
-	if !summary.sufficient || fence.launchErr != nil {
+	if !summary.sufficient || fence.err != nil {
 		fence.sufficientTime = time.Time{}
 	} else if fence.sufficientTime.IsZero() {
 		fence.sufficientTime = m.now
@@ -197,6 +223,9 @@ func (m *Machine) establishFence() {
 	// A higher position can only have come from a retired committee's certificate,
 	// which a certificate of a later epoch has replaced since.
 	fence.position.Height = min(fence.position.Height, m.highest.Header.Height+2)
+	if !summary.anyIntact {
+		fence.guard.authorizedHeight = fence.position.Height
+	}
 	fence.state, fence.firstLaunch, fence.answers = FenceWaiting, firstLaunch, nil
 	m.timer.startRound(m.now)
 	if m.awaitsBatch() {
@@ -239,6 +268,7 @@ func (m *Machine) handleFenceQuery(from protocol.PublicKey, query *fenceQuery) {
 	}
 	answer := &fenceAnswer{
 		nonce: query.nonce, intact: m.intact, passed: m.fence.state == FencePassed,
+		authorized:  m.fence.guard.isAuthorized(&m.highest.Header, m.now),
 		latestEpoch: m.getLatestEpoch(), certificate: *m.highest.Certificate,
 	}
 	if m.isCurrent() {
@@ -280,7 +310,7 @@ func (m *Machine) handleFenceAnswer(from protocol.PublicKey, answer *fenceAnswer
 	m.fence.raisePosition(position)
 	previous := m.fence.answers[from]
 	m.fence.answers[from] = peerAnswer{
-		received: true, intact: previous.intact || answer.intact, passed: previous.passed || answer.passed,
+		received: true, intact: previous.intact || answer.intact, passed: previous.passed || answer.passed, authorized: answer.authorized,
 	}
 	return nil
 }

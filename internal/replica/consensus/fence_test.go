@@ -94,6 +94,9 @@ func TestMassRecoveryWaitsForArchives(t *testing.T) {
 	require.Equal(t, c.archives, c.nodes[0].machine.Status().WaitingFor)
 
 	archive.startProcess()
+	lastBatch := c.requireWaitForResumeStatement(t, c.nodes)
+
+	require.NoError(t, c.nodes[0].machine.AddResumeStatement(c.now, c.signResumeStatement(lastBatch)))
 	require.NoError(t, c.runUntilVoting(5*time.Second))
 	require.False(t, c.nodes[0].machine.Status().FirstLaunch)
 }

@@ -319,6 +319,8 @@ func (q *fenceQuery) Decode(reader *codec.Reader) { reader.ReadFixed(q.nonce[:])
 type fenceAnswer struct {
 	nonce          Nonce
 	intact, passed bool
+	// authorized reports that the sender may continue after certificate although no member is intact.
+	authorized bool
 	// latestEpoch reveals a committee change to which the partition may have switched.
 	latestEpoch        protocol.Epoch
 	certificate        protocol.Certificate
@@ -329,13 +331,14 @@ func (*fenceAnswer) getKind() messageKind { return kindFenceAnswer }
 
 func (a *fenceAnswer) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(append(buffer, a.nonce[:]...), a.intact), a.passed)
+	buffer = codec.AppendBool(buffer, a.authorized)
 	buffer = a.certificate.AppendTo(codec.AppendUvarint(buffer, a.latestEpoch))
 	return codec.AppendOptional(buffer, a.timeoutCertificate)
 }
 
 func (a *fenceAnswer) Decode(reader *codec.Reader) {
 	reader.ReadFixed(a.nonce[:])
-	a.intact, a.passed = reader.ReadBool(), reader.ReadBool()
+	a.intact, a.passed, a.authorized = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	a.latestEpoch = codec.ReadUnsigned[protocol.Epoch](reader)
 	a.certificate.Decode(reader)
 	a.timeoutCertificate = readTimeoutCertificate(reader, a.certificate.Header.Height+1)

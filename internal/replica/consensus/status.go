@@ -7,14 +7,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-var (
-	// ErrConflictingCertificates halts a partition whose committee certified two
-	// different histories.
-	ErrConflictingCertificates = errors.New("conflicting certificates")
-	// ErrLaunchWindowClosed reports that no member has any certified batch and
-	// that the time for a first launch has passed.
-	ErrLaunchWindowClosed = errors.New("refusing to start from genesis after the launch window")
-)
+// ErrConflictingCertificates halts a partition whose committee certified two
+// different histories.
+var ErrConflictingCertificates = errors.New("conflicting certificates")
 
 // FenceState is a node's progress through its signing fence.
 type FenceState string
@@ -51,6 +46,8 @@ type Status struct {
 	// WaitingFor lists the peers whose fence answer or timeout the node lacks
 	// while that keeps it from voting.
 	WaitingFor []protocol.PublicKey
+	// WaitCause says why the node needs the peers in WaitingFor.
+	WaitCause string
 
 	// ActiveMembers lists the members that the tip's header records as voting.
 	ActiveMembers []protocol.PublicKey
@@ -62,8 +59,9 @@ type Status struct {
 	TimeoutReason string
 	Counters      Counters
 
-	// Err wraps ErrConflictingCertificates, which is permanent, or
-	// ErrLaunchWindowClosed, which ends if a peer returns with a certificate.
+	// Err wraps ErrConflictingCertificates, which is permanent, or one of
+	// ErrLaunchWindowClosed, ErrAlreadyLaunched and ErrResumeStatementRequired,
+	// which end if an intact member returns.
 	Err error
 }
 
@@ -98,7 +96,7 @@ func (m *Machine) Err() error {
 	if m.haltErr != nil {
 		return m.haltErr
 	}
-	return m.fence.launchErr
+	return m.fence.err
 }
 
 // Status returns a snapshot of the Machine.
@@ -124,9 +122,10 @@ func (m *Machine) Status() Status {
 		Err:           m.Err(),
 	}
 	if m.fence.state == FenceQuerying {
-		status.WaitingFor = m.summarizeFenceAnswers().missing
+		summary := m.summarizeFenceAnswers()
+		status.WaitingFor, status.WaitCause = summary.missing, summary.describeWait()
 	} else if m.canSign() && m.needsAdoption() {
-		status.WaitingFor = m.summarizeTimeouts().missing
+		status.WaitingFor, status.WaitCause = m.summarizeTimeouts().missing, "their timeouts may carry a lock that the node must adopt"
 	}
 	return status
 }

@@ -46,6 +46,7 @@ func (m *Machine) encodeVotingState() []byte {
 }
 
 func (m *Machine) restoreVotingState(recovered Recovered) error {
+	m.fence.guard = newResumeGuard(&m.config, &recovered)
 	if len(recovered.VotingState) == 0 {
 		return nil
 	}

@@ -1,0 +1,60 @@
+package netstatus
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// ListResumeBatches returns the last known batch of each partition in which no member
+// is intact. It fails if there is no such partition, or if one of those batches is in doubt.
+func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
+	var batches []protocol.KnownBatch
+	for partition := range s.PartitionCount {
+		if s.hasIntactMember(partition) {
+			continue
+		}
+		batch, err := s.findLastBatch(partition)
+		if err != nil {
+			return nil, fmt.Errorf(`the last batch of partition %d is not known: %w; see "cairn status"`, partition, err)
+		}
+		batches = append(batches, batch)
+	}
+	if len(batches) == 0 {
+		return nil, errors.New("every partition has an intact member, so no node waits for a resume statement")
+	}
+	return batches, nil
+}
+
+func (s *Survey) hasIntactMember(partition int) bool {
+	for report, status := range s.iterateReplicas(partition) {
+		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetIntact() {
+			return true
+		}
+	}
+	return false
+}
+
+// findLastBatch returns the batch of the highest certificate that any node knows. Some
+// node must have applied it, and some node must have every fence answer.
+func (s *Survey) findLastBatch(partition int) (protocol.KnownBatch, error) {
+	applied := protocol.KnownBatch{Partition: protocol.PartitionID(partition)}
+	certifiedHeight, hasEveryAnswer := uint64(0), false
+	for _, status := range s.iterateReplicas(partition) {
+		certifiedHeight = max(certifiedHeight, status.Consensus.GetCertifiedHeight())
+		hasEveryAnswer = hasEveryAnswer || status.Failure != "" && len(status.Consensus.GetWaitingFor()) == 0
+		if status.BatchHeight > uint64(applied.Height) && status.BatchTimestampMs != 0 {
+			applied.Height, applied.Timestamp = protocol.BatchHeight(status.BatchHeight), protocol.Timestamp(status.BatchTimestampMs)
+		}
+	}
+	switch {
+	case !hasEveryAnswer:
+		return applied, errors.New("a member or an archive has not answered")
+	case certifiedHeight == 0:
+		return applied, errors.New("no node has any batch")
+	case uint64(applied.Height) < certifiedHeight:
+		return applied, fmt.Errorf("batch %d is certified, but no node has applied it yet", certifiedHeight)
+	}
+	return applied, nil
+}

@@ -1,0 +1,167 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func (c *cluster) signResumeStatement(batches ...protocol.KnownBatch) *protocol.ResumeStatement {
+	now := protocol.NewTimestamp(c.now)
+	statement := &protocol.ResumeStatement{Batches: batches, NotBefore: now, NotAfter: now.Add(time.Hour)}
+	statement.Signatures = signAsGovernance(statement.ComputeDigest(c.genesis.Network().ID))
+	return statement
+}
+
+// requireWaitForResumeStatement requires nodes to sign and serve nothing for longer than
+// any grace period, and to name the last certified batch, which it returns.
+func (c *cluster) requireWaitForResumeStatement(t *testing.T, nodes []*node) protocol.KnownBatch {
+	t.Helper()
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	expected := protocol.NewKnownBatch(&c.certified[c.certifiedHeight].Header)
+	for _, n := range nodes {
+		require.ErrorIs(t, n.machine.Err(), ErrResumeStatementRequired)
+		require.ErrorContains(t, n.machine.Err(), "batch is "+expected.String())
+		require.False(t, n.machine.canSign() || n.machine.CanServeReads())
+	}
+	return expected
+}
+
+// launchClusterWithArchive returns four members and their archive.
+func launchClusterWithArchive(t *testing.T) (c *cluster, members []*node, archive *node) {
+	c = launchCluster(t, 1, 4, 1)
+	c.archives = []protocol.PublicKey{c.nodes[4].signer.PublicKey()}
+	return c, c.nodes[:4], c.nodes[4]
+}
+
+func (c *cluster) killAllNodes() {
+	for _, n := range c.nodes {
+		n.killProcess()
+	}
+}
+
+func (c *cluster) waitUntilStored(t *testing.T, n *node) {
+	t.Helper()
+	require.True(t, c.runUntil(time.Second, func() bool { return n.disk.getHeight() == c.certifiedHeight }))
+}
+
+func TestMembersRestoredFromBackupsWaitForTheArchive(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	var backups []disk
+	for _, n := range members {
+		backups = append(backups, n.disk.createBackup())
+	}
+	require.True(t, c.runBatches(20, 5*time.Second))
+	c.waitUntilStored(t, archive)
+	c.killAllNodes()
+	for index, n := range members {
+		n.restartWithDisk(backups[index])
+	}
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	require.Equal(t, c.archives, members[0].machine.Status().WaitingFor)
+
+	archive.startProcess()
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+func TestMemberThatStayedUpMakesTheArchiveUnnecessary(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	archive.killProcess()
+	for _, n := range members[1:] {
+		n.restartWithDisk(n.disk)
+	}
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+func TestLostDiskStatementReplacesArchive(t *testing.T) {
+	t.Parallel()
+	c, members, _ := launchClusterWithArchive(t)
+	c.killAllNodes()
+	for _, n := range members {
+		n.startProcess()
+	}
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+
+	for _, n := range members {
+		require.NoError(t, n.machine.AddLostDiskStatement(c.now, c.signLostDiskStatement(c.archives[0], c.now)))
+	}
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+func TestPowerLossAtAnyInstantOfTheLaunchNeedsNoStatement(t *testing.T) {
+	t.Parallel()
+	runsWithoutIntactMember := 0
+	for uptime := time.Duration(0); uptime < 400*time.Millisecond; uptime += 2 * time.Millisecond {
+		c := newCluster(1, 4, 0)
+		c.startStoppedNodes()
+		c.runFor(uptime)
+		c.killAllNodes()
+		c.startStoppedNodes()
+		hasBatch, hasIntactMember := false, false
+		for _, n := range c.nodes {
+			hasBatch, hasIntactMember = hasBatch || n.disk.getHeight() > 0, hasIntactMember || n.machine.intact
+		}
+		if hasBatch && !hasIntactMember {
+			runsWithoutIntactMember++
+		}
+		require.NoError(t, c.runUntilVoting(10*time.Second), "power loss after %s", uptime)
+	}
+	require.Positive(t, runsWithoutIntactMember)
+}
+
+func TestResumeStatementMustNameTheLastKnownBatch(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	c.waitUntilStored(t, archive)
+	wipeNodes(members)
+	lastBatch := c.requireWaitForResumeStatement(t, members)
+	machine := members[0].machine
+
+	for _, change := range []func(*protocol.KnownBatch){
+		func(batch *protocol.KnownBatch) { batch.Height-- },
+		func(batch *protocol.KnownBatch) { batch.Height++ },
+		func(batch *protocol.KnownBatch) { batch.Timestamp++ },
+		func(batch *protocol.KnownBatch) { batch.Partition++ },
+	} {
+		otherBatch := lastBatch
+		change(&otherBatch)
+		statement := c.signResumeStatement(otherBatch)
+		require.ErrorContains(t, machine.AddResumeStatement(c.now, statement), lastBatch.String())
+		statement.Batches[0] = lastBatch
+		require.ErrorIs(t, machine.AddResumeStatement(c.now, statement), protocol.ErrUnauthorized)
+	}
+	statement := c.signResumeStatement(lastBatch)
+	require.ErrorContains(t, machine.AddResumeStatement(c.now.Add(2*time.Hour), statement), "is valid from")
+	c.requireWaitForResumeStatement(t, members)
+
+	require.NoError(t, machine.AddResumeStatement(c.now, statement))
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+	require.NoError(t, machine.AddResumeStatement(c.now, statement), "a repeated submission")
+
+	require.True(t, c.runBatches(5, time.Second))
+	c.waitUntilStored(t, archive)
+	wipeNodes(members)
+	c.requireWaitForResumeStatement(t, members)
+	require.Error(t, members[0].machine.AddResumeStatement(c.now, statement), "a second loss needs a new statement")
+}
+
+func TestReturningDiskMakesTheResumeStatementUnnecessary(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	archive.killProcess()
+	require.True(t, c.runBatches(20, 5*time.Second))
+	c.killAllNodes()
+	backup := members[0].disk.createBackup()
+	wipeNodes(members)
+	archive.startProcess()
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	require.ErrorIs(t, members[1].machine.Err(), ErrResumeStatementRequired)
+
+	members[0].restartWithDisk(backup)
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
