@@ -52,16 +52,11 @@ func newStatusCommand() *cobra.Command {
 			"can be wiped now without losing the quorum, the durability margin or history that no other node holds.",
 		Args: cobra.NoArgs,
 	}
-	wiped := command.Flags().StringSlice("can-wipe", nil, "fail unless the validators with these `indexes` or names can be wiped together")
+	wiped := command.Flags().StringSlice("can-wipe", nil, "fail unless the validators or archives with these `names`, keys or indexes can be wiped together")
 	nodeTimeout := command.Flags().Duration("node-timeout", nodeStatusTimeout, "how long to wait for each node")
 	return withConnection(command, 0, func(ctx context.Context, network *connection, _ []string) error {
-		var wipedKeys []protocol.PublicKey
-		for _, name := range *wiped {
-			if key, err := network.findValidatorKey(name); err != nil {
-				return err
-			} else if key != nil {
-				wipedKeys = append(wipedKeys, *key)
-			}
+		if command.Flags().Changed("can-wipe") && len(*wiped) == 0 {
+			return errors.New("--can-wipe names no validator or archive")
 		}
 		survey, err := netstatus.CollectSurvey(ctx, network.Client, *nodeTimeout)
 		if err != nil {
@@ -69,6 +64,12 @@ func newStatusCommand() *cobra.Command {
 		}
 		if !slices.ContainsFunc(survey.Nodes, func(node netstatus.NodeReport) bool { return node.Err == nil }) {
 			return fmt.Errorf("none of the %d nodes answered; %s: %w", len(survey.Nodes), survey.Nodes[0].Node.Name, survey.Nodes[0].Err)
+		}
+		wipedKeys := make([]protocol.PublicKey, len(*wiped))
+		for index, name := range *wiped {
+			if wipedKeys[index], err = survey.ResolveKey(name); err != nil {
+				return fmt.Errorf("--can-wipe: %w", err)
+			}
 		}
 		report := buildStatusReport(network, survey)
 		if len(wipedKeys) > 0 {

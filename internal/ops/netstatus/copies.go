@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -21,12 +22,12 @@ func (s *Survey) CountVotersAtHeight(partition protocol.PartitionID, height prot
 }
 
 // FindArchivedHeight returns the last batch of partition that archiveQuorum archives, and
-// at least one, hold together with all earlier batches. It fails if too few answered.
+// at least one, have verified together with all earlier batches. It fails if too few answered.
 func (s *Survey) FindArchivedHeight(partition protocol.PartitionID, archiveQuorum int) (protocol.BatchHeight, error) {
 	heights := map[protocol.PublicKey]protocol.BatchHeight{}
 	for report, status := range s.iterateReplicas(int(partition)) {
-		if report.Node.Archive && status.GetLog().GetFirstBatchHeight() == 1 {
-			heights[report.Node.Key] = protocol.BatchHeight(status.Log.LastBatchHeight)
+		if intact := apiconv.ParseBatchRanges(status.Log.GetIntactRanges()); report.Node.Archive && intact.Contains(1) {
+			heights[report.Node.Key] = intact.FindFirstAbsent(1) - 1
 		}
 	}
 	if archiveQuorum = max(archiveQuorum, 1); len(heights) >= archiveQuorum {

@@ -3,36 +3,58 @@ package netstatus
 import (
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // FindArchiveKey returns the key of the only archive called name.
 func (s *Survey) FindArchiveKey(name string) (protocol.PublicKey, error) {
-	index := slices.IndexFunc(s.Nodes, func(report NodeReport) bool { return report.Node.Archive && report.Node.Name == name })
-	if index < 0 {
-		return protocol.PublicKey{}, fmt.Errorf("no archive is called %q", name)
+	key, err := s.ResolveKey(name)
+	if err == nil && !slices.ContainsFunc(s.Nodes, func(report NodeReport) bool { return report.Node.Archive && report.Node.Key == key }) {
+		err = fmt.Errorf("no archive is called %q", name)
 	}
-	key := s.Nodes[index].Node.Key
-	return key, s.CheckNameIsUnique(name, key)
+	return key, err
 }
 
-// CheckNameIsUnique returns an error if a member or a node with a key other than key is called name.
-func (s *Survey) CheckNameIsUnique(name string, key protocol.PublicKey) error {
-	candidates := slices.Clone(s.Committee.Members)
+// ResolveKey returns the key of the validator or archive that text identifies by key,
+// by name or by index among the validators. It fails if text could mean two keys, as
+// the name or index of a replaced member does while its successor has the same name.
+func (s *Survey) ResolveKey(text string) (protocol.PublicKey, error) {
+	known, names := slices.Clone(s.Committee.Members), []string{text}
+	var validatorKeys []protocol.PublicKey
 	for _, report := range s.Nodes {
-		candidates = append(candidates, protocol.Member{Name: report.Node.Name, Key: report.Node.Key})
+		known = append(known, protocol.Member{Name: report.Node.Name, Key: report.Node.Key})
+		if report.Node.Archive || slices.Contains(validatorKeys, report.Node.Key) {
+			continue
+		}
+		if text == strconv.Itoa(len(validatorKeys)) {
+			names = append(names, report.Node.Name)
+		}
+		validatorKeys = append(validatorKeys, report.Node.Key)
 	}
-	for _, other := range candidates {
-		if other.Name == name && other.Key != key {
-			return fmt.Errorf("the name %q is ambiguous: it belongs to %s and to %s", name, s.describeKey(key), s.describeKey(other.Key))
+	var matches []protocol.PublicKey
+	for _, entry := range known {
+		if (entry.Key.String() == text || slices.Contains(names, entry.Name)) && !slices.Contains(matches, entry.Key) {
+			matches = append(matches, entry.Key)
 		}
 	}
-	return nil
+	switch len(matches) {
+	case 0:
+		return protocol.PublicKey{}, fmt.Errorf("%q is not the name or key of a validator or archive, nor an index from 0 to %d", text, len(validatorKeys)-1)
+	case 1:
+		return matches[0], nil
+	}
+	return protocol.PublicKey{}, fmt.Errorf("%q is ambiguous: give %s or %s instead", text, s.describeKey(matches[0]), s.describeKey(matches[1]))
+}
+
+func (s *Survey) isMember(key protocol.PublicKey) bool {
+	_, found := s.Committee.FindMember(key)
+	return found
 }
 
 func (s *Survey) describeKey(key protocol.PublicKey) string {
-	if _, isMember := s.Committee.FindMember(key); isMember {
+	if s.isMember(key) {
 		return fmt.Sprintf("key %s (a member)", key)
 	}
 	return fmt.Sprintf("key %s (not a member)", key)

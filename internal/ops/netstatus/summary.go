@@ -40,12 +40,29 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 		ledger := latest.GetLedger()
 		summaries[partition] = PartitionSummary{
 			Partition: partition, BatchHeight: latest.GetBatchHeight(), Leader: s.findName(latest.GetConsensus().GetLeader()),
-			VoterCount: voterCount, HasQuorum: voterCount >= s.Committee.Quorum(), HasMargin: voterCount >= s.Committee.Margin(),
+			VoterCount: voterCount, HasQuorum: voterCount >= s.Committee.Quorum(),
+			HasMargin:  voterCount >= s.Committee.Margin() && !s.isMarginMissed(partition),
 			ChainCount: ledger.GetChainCount(), OutboxMessages: ledger.GetOutboxMessages(),
 			OldestUndeliveredMs: ledger.GetOldestUndeliveredMs(), OldestUncoveredMs: ledger.GetOldestUncoveredMs(),
 		}
 	}
 	return summaries
+}
+
+// isMarginMissed reports whether most voters of partition see certificates without the
+// durability margin. Members that vote late cause that, however many of them vote.
+func (s *Survey) isMarginMissed(partition int) bool {
+	voterCount, missCount := 0, 0
+	for report, status := range s.iterateReplicas(partition) {
+		if !s.IsVoter(report, status) {
+			continue
+		}
+		voterCount++
+		if status.Consensus.GetMarginMissed() {
+			missCount++
+		}
+	}
+	return 2*missCount > voterCount
 }
 
 // ValidatorSummary adds up the nodes of one validator or archive.

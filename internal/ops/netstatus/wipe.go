@@ -1,23 +1,29 @@
 package netstatus
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
+// minCurrentArchives is the number of archives, if the network has that many, that must be
+// current for the wipe of a member. Wipes that were approved one by one can coincide,
+// and then only archives hold the latest batches.
+const minCurrentArchives = 2
+
 // WipeAssessment says what the network would keep if some validators lost their
-// disks now. An unreachable node counts as holding nothing.
+// disks now. A node that gave no status counts as holding nothing if it is kept,
+// and as holding every batch if it is wiped.
 type WipeAssessment struct {
 	// Safe requires all three properties, except the margin in a committee so small
 	// that the margin needs every member.
 	Safe        bool `json:"safe"`
 	KeepsQuorum bool `json:"keeps_quorum"`
 	KeepsMargin bool `json:"keeps_margin"`
-	// KeepsHistory reports that archives or other validators hold every batch that the wiped ones hold.
+	// KeepsHistory reports that archives or other validators have verified every batch that
+	// the wiped ones may hold and, if one of those is a member, that archives are current.
 	KeepsHistory bool `json:"keeps_history"`
 	// Reasons names the first partition in which each property fails.
 	Reasons []string `json:"reasons"`
@@ -40,8 +46,16 @@ func (s *Survey) AssessWipe(wiped ...protocol.PublicKey) WipeAssessment {
 		if voterCount < margin {
 			refute(&assessment.KeepsMargin, "partition %d would have %d voters for some chain, and the durability margin is %d", partition, voterCount, margin)
 		}
-		if height, found := s.findLostBatch(partition, wiped, voterCount >= quorum); found {
-			refute(&assessment.KeepsHistory, "no archive or other validator reports holding batch %d of partition %d", height, partition)
+		if s.isMarginMissed(partition) {
+			refute(&assessment.KeepsMargin, "certificates of partition %d already lack the durability margin", partition)
+		}
+		for _, key := range wiped {
+			if err := s.checkOtherCopies(partition, key, wiped, voterCount >= quorum); err != nil {
+				refute(&assessment.KeepsHistory, "%v", err)
+			}
+		}
+		if err := s.checkArchivesAreCurrent(partition, wiped); err != nil && slices.ContainsFunc(wiped, s.isMember) {
+			refute(&assessment.KeepsHistory, "%v", err)
 		}
 	}
 	assessment.Safe = assessment.KeepsQuorum && assessment.KeepsHistory && (assessment.KeepsMargin || margin >= len(s.Committee.Members))
@@ -67,32 +81,57 @@ func (s *Survey) countRemainingVoters(partition int, wiped []protocol.PublicKey)
 	return len(voters) - mostExclusions
 }
 
-// findLostBatch returns the lowest batch that only wiped validators hold. Nodes are
-// not asked at one instant, so with othersAreCurrent set, batches above the others'
-// logs are taken to have reached them since.
-func (s *Survey) findLostBatch(partition int, wiped []protocol.PublicKey, othersAreCurrent bool) (uint64, bool) {
-	var lost, kept []*cairnv1.LogStatus
-	var highestKept uint64
+// checkOtherCopies returns an error unless the nodes outside wiped have verified every
+// batch that key may hold. Nodes are not asked at one instant, so with othersAreCurrent
+// set, batches above the others' logs are taken to have reached them since.
+func (s *Survey) checkOtherCopies(partition int, key protocol.PublicKey, wiped []protocol.PublicKey, othersAreCurrent bool) error {
+	wipesArchive := slices.ContainsFunc(s.Nodes, func(report NodeReport) bool { return report.Node.Archive && slices.Contains(wiped, report.Node.Key) })
+	var held, kept protocol.BatchRanges
+	var highestKept protocol.BatchHeight
+	hasStatus := false
 	for report, status := range s.iterateReplicas(partition) {
-		if slices.Contains(wiped, report.Node.Key) {
-			lost = append(lost, status.Log)
-		} else {
-			kept, highestKept = append(kept, status.Log), max(highestKept, status.Log.GetLastBatchHeight())
-		}
-	}
-	slices.SortFunc(kept, func(a, b *cairnv1.LogStatus) int {
-		return cmp.Compare(a.GetFirstBatchHeight(), b.GetFirstBatchHeight())
-	})
-	for _, log := range lost {
-		uncovered := max(log.GetFirstBatchHeight(), 1)
-		for _, other := range kept {
-			if other.GetFirstBatchHeight() <= uncovered {
-				uncovered = max(uncovered, other.GetLastBatchHeight()+1)
+		log := status.Log
+		first, last := protocol.BatchHeight(log.GetFirstBatchHeight()), protocol.BatchHeight(log.GetLastBatchHeight())
+		intact := apiconv.ParseBatchRanges(log.GetIntactRanges())
+		switch {
+		case report.Node.Key == key:
+			stored := protocol.NewBatchRanges(max(first, 1), last).Subtract(apiconv.ParseBatchRanges(log.GetMissingRanges()))
+			held, hasStatus = held.Union(stored).Union(intact), true
+		case !slices.Contains(wiped, report.Node.Key):
+			if wipesArchive && !report.Node.Archive {
+				// The validator may prune these batches at any time, because of the wiped archive's copy.
+				intact = intact.Subtract(protocol.NewBatchRanges(1, protocol.BatchHeight(log.GetArchivedBatchHeight())))
 			}
-		}
-		if uncovered <= log.GetLastBatchHeight() && (uncovered <= highestKept || !othersAreCurrent) {
-			return uncovered, true
+			kept, highestKept = kept.Union(intact), max(highestKept, last)
 		}
 	}
-	return 0, false
+	reached := protocol.NewBatchRanges(1, max(highestKept, 1))
+	claim := "holds"
+	if !hasStatus {
+		held, claim = reached, "gave no status and may hold"
+	} else if othersAreCurrent {
+		held = held.Intersect(reached)
+	}
+	if lost := held.Subtract(kept); len(lost) > 0 {
+		return fmt.Errorf("%s %s batches %s of partition %d, of which no other node keeps a verified copy", s.findName(key.String()), claim, lost, partition)
+	}
+	return nil
+}
+
+func (s *Survey) checkArchivesAreCurrent(partition int, wiped []protocol.PublicKey) error {
+	configured, current := map[protocol.PublicKey]bool{}, map[protocol.PublicKey]bool{}
+	for _, report := range s.Nodes {
+		if report.Node.Archive && report.Node.HostsPartition(protocol.PartitionID(partition)) {
+			configured[report.Node.Key] = true
+		}
+	}
+	for report, status := range s.iterateReplicas(partition) {
+		if report.Node.Archive && !slices.Contains(wiped, report.Node.Key) && status.Ready && measureBatchAge(report, status) <= maxBatchAge {
+			current[report.Node.Key] = true
+		}
+	}
+	if expected := min(len(configured), minCurrentArchives); len(current) < expected {
+		return fmt.Errorf("partition %d would have %d current archives, expected %d", partition, len(current), expected)
+	}
+	return nil
 }

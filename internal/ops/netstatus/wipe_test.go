@@ -21,17 +21,23 @@ func newHealthySurvey(memberCount int) *Survey {
 	for index := range memberCount + 1 {
 		node := client.Node{Name: fmt.Sprint("node-", index), Key: protocol.PublicKey{byte(index + 1)}, Archive: index == memberCount}
 		status := &cairnv1.PartitionStatus{
-			Ready: true, BatchHeight: 100, BatchTimestampMs: testTimeMs, Log: &cairnv1.LogStatus{FirstBatchHeight: 1, LastBatchHeight: 100},
+			Ready: true, BatchHeight: 100, BatchTimestampMs: testTimeMs, Log: newIntactLog(1, 100),
 			Consensus: &cairnv1.ConsensusStatus{Voting: !node.Archive, Intact: true},
 		}
 		if !node.Archive {
-			status.Log.FirstBatchHeight = 50
+			status.Log = newIntactLog(50, 100)
 			survey.Committee.Members = append(survey.Committee.Members, protocol.Member{Name: node.Name, Key: node.Key})
 		}
 		survey.Nodes = append(survey.Nodes,
 			NodeReport{Node: node, Status: &cairnv1.NodeStatus{TimeMs: testTimeMs, Partitions: []*cairnv1.PartitionStatus{status}}})
 	}
 	return survey
+}
+
+func newIntactLog(first, last uint64) *cairnv1.LogStatus {
+	return &cairnv1.LogStatus{
+		FirstBatchHeight: first, LastBatchHeight: last, IntactRanges: []*cairnv1.BatchRange{{FirstBatchHeight: first, LastBatchHeight: last}},
+	}
 }
 
 func getPartition(survey *Survey, nodeIndex int) *cairnv1.PartitionStatus {
@@ -61,9 +67,24 @@ func TestAssessWipe(t *testing.T) {
 		"two others stopped the same chain":   {func(s *Survey) { stopChain(s, 1, 9); stopChain(s, 2, 9) }, losesQuorum},
 		"longest log is archived":             {func(s *Survey) { getPartition(s, 0).Log.FirstBatchHeight = 10 }, safe},
 		"longest log has one unarchived batch": {func(s *Survey) {
-			getPartition(s, 0).Log.FirstBatchHeight, getPartition(s, archiveIndex).Log.LastBatchHeight = 10, 48
+			getPartition(s, 0).Log.FirstBatchHeight, getPartition(s, archiveIndex).Log = 10, newIntactLog(1, 48)
 		}, losesHistory},
-		"longest log and no archive": {func(s *Survey) { getPartition(s, 0).Log.FirstBatchHeight, s.Nodes[archiveIndex].Status = 10, nil }, losesHistory},
+		"longest log and an unverified archive": {func(s *Survey) {
+			getPartition(s, 0).Log.FirstBatchHeight, getPartition(s, archiveIndex).Log.IntactRanges[0].FirstBatchHeight = 10, 11
+		}, losesHistory},
+		"stopped": {func(s *Survey) { s.Nodes[0].Status = nil }, safe},
+		"stopped and the archive has a gap": {func(s *Survey) {
+			s.Nodes[0].Status, getPartition(s, archiveIndex).Log.IntactRanges[0].FirstBatchHeight = nil, 2
+		}, losesHistory},
+		"the archive is stopped": {func(s *Survey) { s.Nodes[archiveIndex].Status = nil }, losesHistory},
+		"the archive is cut off": {func(s *Survey) { s.Nodes[archiveIndex].Status.TimeMs *= 2 }, losesHistory},
+		"votes are late": {func(s *Survey) {
+			for index := range archiveIndex {
+				getPartition(s, index).Consensus.MarginMissed = true
+			}
+		}, losesMargin},
+		"one member claims late votes": {func(s *Survey) { getPartition(s, 1).Consensus.MarginMissed = true }, safe},
+		"longest log and no archive":   {func(s *Survey) { getPartition(s, 0).Log.FirstBatchHeight, s.Nodes[archiveIndex].Status = 10, nil }, losesHistory},
 	} {
 		t.Run(name, func(t *testing.T) {
 			survey := newHealthySurvey(archiveIndex)
@@ -74,6 +95,22 @@ func TestAssessWipe(t *testing.T) {
 			require.Equal(t, test.expected, actual)
 		})
 	}
+}
+
+func TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune(t *testing.T) {
+	survey := newHealthySurvey(4)
+	getPartition(survey, 0).Log = newIntactLog(1, 100)
+	require.True(t, survey.AssessWipe(survey.Nodes[4].Node.Key).Safe)
+	getPartition(survey, 0).Log.ArchivedBatchHeight = 20
+	require.Contains(t, survey.AssessWipe(survey.Nodes[4].Node.Key).Reasons[0], "node-4 holds batches 1-20")
+}
+
+func TestArchivedHeightEndsAtTheFirstUnverifiedBatch(t *testing.T) {
+	survey := newHealthySurvey(4)
+	getPartition(survey, 4).Log.IntactRanges = append(newIntactLog(1, 30).IntactRanges, newIntactLog(40, 100).IntactRanges...)
+	height, err := survey.FindArchivedHeight(0, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 30, height)
 }
 
 func TestOneOfFourCanBeWipedButNotTwo(t *testing.T) {
