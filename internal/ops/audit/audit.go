@@ -57,7 +57,8 @@ type Options struct {
 	ClockSkew time.Duration
 	// NodeTimeout is the wait for a node's status, after which the node stays unchecked.
 	NodeTimeout time.Duration
-	// At, if not zero, is the time of Report.Ledger. It needs history from genesis.
+	// At, if not zero, is the time of Report.Ledger, and like the end of a statement it
+	// excludes batches with that timestamp. It needs history from genesis.
 	At time.Time
 	// StateOnly starts from the listed state even if the nodes hold every batch.
 	StateOnly bool

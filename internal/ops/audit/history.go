@@ -24,12 +24,15 @@ type historyFile struct {
 	mutex                sync.Mutex
 	startCount, endCount int
 	answers              map[answerScope][]answer
+	// keysByName holds the keys that were read under each name. A key rotation gives a name several.
+	keysByName map[string][]protocol.PublicKey
 }
 
 // answerScope groups the answers whose batch heights must not decrease.
 type answerScope struct {
-	// run is empty for a payment's result, whose record names no run.
+	// run and key are empty for a payment's result, whose record has only the validator's name.
 	run, validator string
+	key            protocol.PublicKey
 	partition      protocol.PartitionID
 }
 
@@ -41,7 +44,7 @@ type answer struct {
 
 func (a *auditor) readHistories(ctx context.Context) error {
 	for _, path := range a.options.HistoryFiles {
-		file := &historyFile{answers: map[answerScope][]answer{}}
+		file := &historyFile{answers: map[answerScope][]answer{}, keysByName: map[string][]protocol.PublicKey{}}
 		if err := readChunks(ctx, path, func(chunk []byte) error { return a.readHistoryChunk(file, chunk) }); err != nil {
 			// Only a sequential read knows the line number.
 			return cmp.Or(ctx.Err(), loadhistory.ReadFile(path, a.validateRecord), err)
@@ -109,6 +112,9 @@ func (a *auditor) readHistoryChunk(file *historyFile, chunk []byte) error {
 		}
 		file.mutex.Lock()
 		defer file.mutex.Unlock()
+		if read := record.Read; read != nil && !slices.Contains(file.keysByName[read.ValidatorName], read.Validator) {
+			file.keysByName[read.ValidatorName] = append(file.keysByName[read.ValidatorName], read.Validator)
+		}
 		switch {
 		case record.Start != nil:
 			file.startCount++
@@ -149,7 +155,7 @@ func (p *partition) addClientResults(payments []*loadhistory.Payment) {
 // addClientRead records a successful read. The caller must hold file.mutex.
 func (p *partition) addClientRead(file *historyFile, read *loadhistory.ChainRead) error {
 	p.report.Counts.ClientReads++
-	scope := answerScope{read.Run, read.ValidatorName, p.id}
+	scope := answerScope{read.Run, read.ValidatorName, read.Validator, p.id}
 	file.answers[scope] = append(file.answers[scope], answer{read.StartedAt, read.CompletedAt, read.BatchHeight})
 	p.checkOutageRead(read)
 	state := chainState{height: read.BlockHeight, balance: read.Balance, outboxSize: unknownOutboxSize}
@@ -184,8 +190,10 @@ func (a *auditor) checkMonotonicReads(file *historyFile) {
 			continue
 		}
 		earlier := slices.Clone(reads)
-		if file.startCount == 1 {
-			earlier = append(earlier, file.answers[answerScope{"", scope.validator, scope.partition}]...)
+		if len(file.keysByName[scope.validator]) > 1 {
+			a.addLimitation(CheckMonotonicReads, StatusPartial, "%s had several keys, so its reads were not compared with payment results", scope.validator)
+		} else if file.startCount == 1 {
+			earlier = append(earlier, file.answers[answerScope{validator: scope.validator, partition: scope.partition}]...)
 		}
 		slices.SortFunc(reads, func(x, y answer) int { return cmp.Compare(x.startedAt, y.startedAt) })
 		slices.SortFunc(earlier, func(x, y answer) int { return cmp.Compare(x.completedAt, y.completedAt) })

@@ -17,19 +17,27 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 	end := a.findLatestTimestamp()
 	ledgerTimestamp := end
 	if !a.options.At.IsZero() {
-		if ledgerTimestamp = protocol.NewTimestamp(a.options.At); ledgerTimestamp > end.Add(cutTimeout/2) {
-			return fmt.Errorf("time %s is after the latest batch, at %s", ledgerTimestamp.Time(), end.Time())
+		ledgerTimestamp = protocol.NewTimestamp(a.options.At) - 1
+		if ledgerTimestamp > end.Add(cutTimeout/2) {
+			return fmt.Errorf("time %s is after the latest batch, at %s", a.options.At.UTC(), end.Time())
 		}
 		end = max(end, ledgerTimestamp)
 	}
-	_ = a.forEachPartition(func(p *partition) error {
-		p.end = p.waitForCut(ctx, end)
+	err := a.forEachPartition(func(p *partition) error {
+		var latest protocol.Timestamp
+		p.end, latest = p.waitForCut(ctx, end)
+		if !a.options.At.IsZero() && max(latest, p.latestTimestamp) <= ledgerTimestamp {
+			return fmt.Errorf("no batch is certified at or after %s, so the balances at that time can still change", a.options.At.UTC())
+		}
 		if a.fromGenesis {
 			p.startFeed(ctx, client.StreamOptions{Last: p.end.height, PreferArchives: true}, prefetchBatchCount)
 			p.compareWithReplay(0)
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
 	if err := a.replayUntil(ledgerTimestamp); err != nil {
 		return err
 	}
@@ -132,7 +140,7 @@ func (p *partition) matchMessages() {
 // captureLedger returns the current model. Its balances lack the start balances,
 // which may not be known yet.
 func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
-	ledger := &Ledger{Time: timestamp.Time(), Supply: a.genesis.Supply, InFlight: []Payment{}}
+	ledger := &Ledger{Time: (timestamp + 1).Time(), Supply: a.genesis.Supply, InFlight: []Payment{}}
 	for _, p := range a.partitions {
 		for id := range p.observations {
 			p.getChain(id)

@@ -88,7 +88,7 @@ type Counts struct {
 	Votes            int `json:"votes"`
 }
 
-// Ledger is the distribution of the supply after every batch with a timestamp up to Time.
+// Ledger is the distribution of the supply after every batch with a timestamp before Time.
 type Ledger struct {
 	Time          time.Time       `json:"time"`
 	Supply        protocol.Amount `json:"supply,string"`

@@ -37,7 +37,7 @@ func (a *auditor) startFromState(ctx context.Context) error {
 	err := a.forEachPartition(func(p *partition) error {
 		// The nodes may prune these batches before the listing ends.
 		p.startFeed(ctx, client.StreamOptions{After: protocol.BatchHeight(p.hosts[0].status.BatchHeight), Follow: true}, tailBatchCount)
-		p.start = p.waitForCut(ctx, timestamp)
+		p.start, _ = p.waitForCut(ctx, timestamp)
 		var senders []protocol.ChainID
 		err := p.listAllChains(ctx, func(id protocol.ChainID, state chainState) {
 			*p.getChain(id) = chainModel{startHeight: state.height, height: state.height, startBalance: state.balance, hasStartBalance: true}

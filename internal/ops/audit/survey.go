@@ -128,20 +128,22 @@ func (a *auditor) findLatestTimestamp() (latest protocol.Timestamp) {
 }
 
 // waitForCut polls the hosts until one has a batch after timestamp, or for cutTimeout.
-func (p *partition) waitForCut(ctx context.Context, timestamp protocol.Timestamp) cut {
+// It also returns the highest batch timestamp in their answers.
+func (p *partition) waitForCut(ctx context.Context, timestamp protocol.Timestamp) (result cut, latest protocol.Timestamp) {
 	ctx, cancel := context.WithTimeout(ctx, cutTimeout)
 	defer cancel()
-	result := cut{timestamp, max(p.start.height, protocol.BatchHeight(p.hosts[0].status.BatchHeight))}
+	result = cut{timestamp, max(p.start.height, protocol.BatchHeight(p.hosts[0].status.BatchHeight))}
 	for attempt := 0; ctx.Err() == nil; attempt++ {
 		position, _ := nodepool.Call(ctx, p.listCandidates(attempt), nodepool.ReadHedgeDelay, p.readPosition)
 		result.height = max(result.height, protocol.BatchHeight(position.GetBatchHeight()))
-		if position.GetTimestampMs() > int64(timestamp) {
-			return result
+		latest = max(latest, protocol.Timestamp(position.GetTimestampMs()))
+		if latest > timestamp {
+			return result, latest
 		}
 		time.Sleep(pollInterval)
 	}
 	p.addLimitation(CheckConservation, StatusPartial, "partition %d certified nothing for %s, and was audited up to batch %d", p.id, cutTimeout, result.height)
-	return result
+	return result, latest
 }
 
 // listCandidates returns the hosts, rotated by offset.

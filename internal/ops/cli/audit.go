@@ -37,8 +37,8 @@ func newAuditCommand() *cobra.Command {
 	flags.DurationVar(&options.NodeTimeout, "node-timeout", audit.DefaultNodeTimeout, "how long to wait for each node's status")
 	flags.DurationVar(&options.ClockSkew, "clock-skew", defaultAuditClockSkew, "largest difference between the clocks that wrote histories and traces")
 	flags.BoolVar(&options.StateOnly, "state-only", false, "start from the current state even if a node has every batch")
-	balancesPath := flags.String("balances", "", "write each chain's balance to this CSV `file`")
-	at := flags.String("at", "", "report balances and payments in flight at this `time`; a date means its end, in UTC")
+	balancesPath := flags.String("balances", "", "write each chain's balance to this CSV `file`, if the audit passes")
+	at := flags.String("at", "", "report balances and payments in flight just before this `time`; a date means its end, in UTC")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) > 0 && len(options.HistoryFiles) == 0 {
 			return fmt.Errorf("unexpected argument %q; history files follow --history", arguments[0])
@@ -48,7 +48,7 @@ func newAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if options.At, err = parseTime("--at", *at, 24*time.Hour-time.Millisecond); err != nil {
+		if options.At, err = parseTime("--at", *at, 24*time.Hour); err != nil {
 			return err
 		}
 		if len(options.TraceFiles) == 0 {
@@ -59,7 +59,7 @@ func newAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *balancesPath != "" {
+		if *balancesPath != "" && report.OK {
 			if err := writeBalances(*balancesPath, report.Ledger.Balances); err != nil {
 				return err
 			}
@@ -87,7 +87,7 @@ func writeBalances(filePath string, balances []audit.Balance) error {
 	for _, balance := range balances {
 		content = fmt.Appendf(content, "%d,%d\n", balance.Chain, balance.Amount)
 	}
-	return os.WriteFile(filePath, content, config.PublicFileMode)
+	return config.WriteFile(filePath, content, config.PublicFileMode)
 }
 
 func printAudit(output io.Writer, genesis *protocol.Genesis, report *audit.Report, listInFlight bool) {
