@@ -11,8 +11,10 @@ import hashlib
 import http.client
 import json
 import os
+import ssl
 import sys
 import time
+import urllib.error
 import urllib.request
 import uuid
 from pathlib import Path
@@ -23,6 +25,7 @@ DIGEST_PREFIX = bytes([2, 1])  # The operation domain and the format version.
 KIND_TRANSFER = 1
 REQUEST_TIMEOUT_SECONDS = 10
 RETRY_DURATION_SECONDS = 90
+CREDENTIAL_STATUS_CODES = (401, 403)
 
 
 def encode_uvarint(value):
@@ -55,26 +58,38 @@ def sign_transfer(operation, network_id, private_key):
     return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key)).sign(digest).hex()
 
 
-def call_method(url, method, body):
-    """Return the response of one unary API method."""
-    request = urllib.request.Request(
-        f"{url}/cairn.v1.CairnService/{method}", json.dumps(body).encode(), {"Content-Type": "application/json"}
-    )
-    with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
-        return json.load(response)
+class Node:
+    """The JSON API of one node."""
+
+    def __init__(self, url, token, ca_file):
+        self.url = url
+        self.token = token
+        self.tls_context = ssl.create_default_context(cafile=ca_file)
+
+    def call_method(self, method, body):
+        """Return the response of one unary API method."""
+        request = urllib.request.Request(
+            f"{self.url}/cairn.v1.CairnService/{method}", json.dumps(body).encode(), {"Content-Type": "application/json"}
+        )
+        if self.token:
+            request.add_unredirected_header("Authorization", f"Bearer {self.token}")
+        with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS, context=self.tls_context) as response:
+            return json.load(response)
 
 
-def submit_operation(url, operation):
+def submit_operation(node, operation):
     """Return the result of a signed operation. Retrying with one ID never pays twice."""
     deadline = time.monotonic() + RETRY_DURATION_SECONDS
     while time.monotonic() < deadline:
         try:
-            response = call_method(url, "Submit", {"submissions": [{"operation": operation, "wait": "WAIT_CREDITED"}]})
+            response = node.call_method("Submit", {"submissions": [{"operation": operation, "wait": "WAIT_CREDITED"}]})
             result = response["results"][0]
             if not result.get("error", {}).get("retryable"):
                 return result
             cause = result["error"]["message"]
         except (OSError, http.client.HTTPException) as error:
+            if isinstance(error, urllib.error.HTTPError) and error.code in CREDENTIAL_STATUS_CODES:
+                sys.exit(f"{error.read().decode()}\nretry only with --id {operation['id']}")
             cause = error
         print(f"retrying: {cause}", file=sys.stderr)
         time.sleep(1)
@@ -83,7 +98,9 @@ def submit_operation(url, operation):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--url", required=True, help="a node's API address, as http://host:port")
+    parser.add_argument("--url", required=True, help="a node's API address, as https://host:port, or http:// on loopback")
+    parser.add_argument("--token-file", type=Path, help="a token with the submit permission, from: cairn credential issue")
+    parser.add_argument("--ca-file", help="the node's certificate, from: cairn credential certificate")
     parser.add_argument("--key-file", required=True, type=Path, help="the owner's 32-byte private key in hexadecimal")
     parser.add_argument("--sender", required=True, type=int)
     parser.add_argument("--recipient", required=True, type=int)
@@ -91,6 +108,9 @@ def main():
     parser.add_argument("--reference", default="")
     parser.add_argument("--id", type=uuid.UUID, default=generate_operation_id(), help="repeat it to retry safely")
     arguments = parser.parse_args()
+    if arguments.token_file and not arguments.url.startswith("https://"):
+        parser.error("--token-file needs an https:// URL")
+    node = Node(arguments.url, arguments.token_file and arguments.token_file.read_text().strip(), arguments.ca_file)
 
     reference = base64.b64encode(arguments.reference.encode()).decode()
     operation = {
@@ -99,9 +119,12 @@ def main():
         "kind": "OPERATION_KIND_TRANSFER",
         "legs": [{"recipient": str(arguments.recipient), "amount": str(arguments.amount), "reference": reference}],
     }
-    network_id = call_method(arguments.url, "GetNetwork", {})["networkId"]
+    try:
+        network_id = node.call_method("GetNetwork", {})["networkId"]
+    except OSError as error:
+        sys.exit(f"{arguments.url}: {error}")
     operation["signature"] = sign_transfer(operation, network_id, arguments.key_file.read_text().strip())
-    result = submit_operation(arguments.url, operation)
+    result = submit_operation(node, operation)
     print(operation["id"], result["status"], result["declineReason"] or result.get("error", ""))
     sys.exit(result["status"] != "STATUS_CREDITED")
 

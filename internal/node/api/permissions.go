@@ -21,16 +21,13 @@ func authorizeRequest(caller *access.Caller, request any) error {
 		*cairnv1.GetBlockRequest, *cairnv1.FindBlockRequest, *cairnv1.WatchChainRequest, *cairnv1.StreamStatementRequest:
 		return caller.RequireChains(request.(interface{ GetChain() uint64 }).GetChain())
 	case *cairnv1.GetChainsRequest:
-		if len(request.Chains) == 0 {
-			return caller.RequireReadAll()
-		}
 		return caller.RequireChains(request.Chains...)
 	case *cairnv1.GetChannelsRequest:
 		chains := make([]uint64, len(request.Queries))
 		for index, query := range request.Queries {
 			chains[index] = query.Chain
 		}
-		return authorizeRequest(caller, &cairnv1.GetChainsRequest{Chains: chains})
+		return caller.RequireChains(chains...)
 	case *cairnv1.GetPaymentRequest:
 		return caller.RequireChains(request.Sender)
 	case *cairnv1.ListChainsRequest, *cairnv1.StreamBatchesRequest:
