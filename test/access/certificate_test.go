@@ -29,7 +29,7 @@ const day = 24 * time.Hour
 func writeCertificate(t *testing.T, path string, expiry time.Time) string {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	require.NoError(t, err)
-	template := &x509.Certificate{NotBefore: expiry.Add(-90 * day), NotAfter: expiry, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	template := &x509.Certificate{NotBefore: expiry.Add(-90 * day), NotAfter: expiry, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv4(127, 0, 0, 2)}}
 	encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	require.NoError(t, err)
 	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)

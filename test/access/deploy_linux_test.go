@@ -27,9 +27,11 @@ func TestDeployedTestNetworkNeedsNoExtraStep(t *testing.T) {
 	n := &testNetwork{Network: &localnet.Network{Path: t.TempDir()}, t: t, ctx: t.Context()}
 	hostsPath, historyPath := filepath.Join(n.Path, "hosts.txt"), filepath.Join(n.Path, "history.jsonl")
 	require.NoError(t, config.WriteFile(hostsPath, []byte(host), config.PublicFileMode))
-	// These ports are below those of localnet. The process ID keeps concurrent tests apart.
-	firstPort := 8000 + 16*(os.Getpid()%100)
-	n.requireCommand(fmt.Sprintf("deploy generate --test-network --validators 4 --memory-limit 512MiB --hosts %s --first-port %d", hostsPath, firstPort))
+	// The addresses of five nodes are one block of ports, which also covers the supervisor's.
+	reserved, err := localnet.ReserveAddresses(t.TempDir(), 5)
+	require.NoError(t, err)
+	_, firstPort, _ := strings.Cut(reserved[0].Peer, ":")
+	n.requireCommand(fmt.Sprintf("deploy generate --test-network --validators 4 --memory-limit 512MiB --hosts %s --first-port %s", hostsPath, firstPort))
 	supervisor := exec.CommandContext(t.Context(), os.Args[0], "deploy", "run", "--network", n.Path, "--host", host)
 	supervisor.Cancel = func() error { return supervisor.Process.Signal(syscall.SIGTERM) }
 	require.NoError(t, supervisor.Start())

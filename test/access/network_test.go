@@ -68,10 +68,15 @@ func startExposedNetwork(t *testing.T, adjust func(*localnet.Options)) *testNetw
 
 func useOneValidator(options *localnet.Options) { options.Spec.Validators = 1 }
 
+func exposeAddress(address string) string {
+	_, port, _ := strings.Cut(address, ":")
+	return "0.0.0.0:" + port
+}
+
 func (n *testNetwork) exposeListeners() {
 	n.editConfigurations(func(node *config.Node) {
-		node.API.Listen = strings.Replace(node.API.Listen, "127.0.0.1", "0.0.0.0", 1)
-		node.Admin.Listen = strings.Replace(node.Admin.Listen, "127.0.0.1", "0.0.0.0", 1)
+		node.API.Listen = exposeAddress(node.API.Listen)
+		node.Admin.Listen = exposeAddress(node.Admin.Listen)
 	})
 	for index := range n.directory.Nodes {
 		entry := &n.directory.Nodes[index]
