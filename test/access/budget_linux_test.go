@@ -27,7 +27,7 @@ func (n *testNetwork) readBudget(node localnet.Node, metric, name string) float6
 func (n *testNetwork) measurePeakMemory(node localnet.Node) uint64 {
 	processID, err := node.FindProcessID(n.ctx)
 	require.NoError(n.t, err)
-	return deploy.MeasureUsage(processID).PeakResidentBytes
+	return deploy.MeasureUsage(processID).PeakMemoryBytes
 }
 
 func TestConnectionsCannotExhaustOpenFiles(t *testing.T) {

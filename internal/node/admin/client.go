@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -15,8 +16,11 @@ import (
 // Client calls the admin listener of one node. A failure to reach the node is a
 // *url.Error, and a refusal by the node is not.
 type Client struct {
-	// Address is the listener's host:port.
+	// Address is the listener's host:port, which implies TLS unless it is on loopback, or its URL.
 	Address string
+	// Key, if not zero, is the node's key, which then replaces a trusted certificate.
+	Key         protocol.PublicKey
+	Credentials apitls.Credentials
 }
 
 // GetStatus returns the node's readiness and heights.
@@ -60,11 +64,11 @@ func (c Client) sendRequest(ctx context.Context, method, path string, input, out
 			return err
 		}
 	}
-	request, err := http.NewRequestWithContext(ctx, method, "http://"+c.Address+path, &requestBody)
+	request, err := http.NewRequestWithContext(ctx, method, apitls.FormatURL(c.Address)+path, &requestBody)
 	if err != nil {
 		return err
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := c.Credentials.NewHTTPClient(&http.Transport{DisableKeepAlives: true}, c.Address, c.Key).Do(request)
 	if err != nil {
 		return err
 	}

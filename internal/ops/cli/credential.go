@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
@@ -131,4 +133,20 @@ func fetchNodeCertificate(ctx context.Context, node netdir.Node) ([]byte, error)
 	}
 	defer socket.Close()
 	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: socket.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw}), nil
+}
+
+// readAdminCredentials returns the token of the environment, and the roots in the PEM file at rootsPath unless that is empty.
+func readAdminCredentials(rootsPath string) (credentials apitls.Credentials, err error) {
+	if credentials.Token, err = netdir.FindToken(os.Getenv(networkVariable)); err != nil || rootsPath == "" {
+		return credentials, err
+	}
+	roots, err := config.ReadText(rootsPath)
+	if err != nil {
+		return credentials, err
+	}
+	credentials.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+	if !credentials.TLS.RootCAs.AppendCertsFromPEM(roots) {
+		return credentials, fmt.Errorf("--ca-file %s has no PEM certificate", rootsPath)
+	}
+	return credentials, nil
 }

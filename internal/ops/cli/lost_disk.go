@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/governance"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -86,7 +87,8 @@ func withStatementSubmission(command *cobra.Command, kind governance.Kind,
 ) *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	addresses := command.Flags().StringSlice("admin", []string{config.FormatLoopbackAddress(config.DefaultAdminPort)},
-		"`addresses` of the admin listeners")
+		"`addresses` of the admin listeners; beyond loopback, set "+netdir.TokenVariable+" to a token that may operate")
+	rootsPath := command.Flags().String("ca-file", "", "PEM `file` with the certificates of listeners beyond loopback (default: the system roots)")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		proposal, err := governance.ReadProposal(paths...)
@@ -96,10 +98,14 @@ func withStatementSubmission(command *cobra.Command, kind governance.Kind,
 		if err := proposal.CheckKind(kind); err != nil {
 			return err
 		}
+		credentials, err := readAdminCredentials(*rootsPath)
+		if err != nil {
+			return err
+		}
 		accepted := []string{}
 		for _, address := range *addresses {
 			ctx, cancel := context.WithTimeout(command.Context(), readTimeout)
-			if failure := send(ctx, admin.Client{Address: address}, proposal); failure != nil {
+			if failure := send(ctx, admin.Client{Address: address, Credentials: credentials}, proposal); failure != nil {
 				err = errors.Join(err, failure)
 			} else {
 				accepted = append(accepted, address)

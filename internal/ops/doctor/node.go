@@ -65,7 +65,7 @@ func CheckNode(ctx context.Context, path string) *Report {
 	r.addProblem("coverage", LevelError, err, "give the node the same partitions in its configuration and in nodes_file")
 	r.checkAccounts(&configuration, directory.Genesis)
 	r.checkDisk(configuration.DataDirectory, tuning.Runtime.MinFreeDiskBytes)
-	r.checkListeners(ctx, &configuration, key)
+	r.checkListeners(ctx, &configuration, admin.Client{Address: configuration.Admin.Listen, Key: key, Credentials: directory.Credentials})
 	r.checkAccess(&configuration)
 	r.checkNetwork(ctx, directory)
 	return r
@@ -116,10 +116,10 @@ func (r *Report) checkDisk(path string, minFreeBytes uint64) {
 	r.addSuccess("disk", "%s free in %s", humanize.IBytes(usage.AvailBytes), path)
 }
 
-func (r *Report) checkListeners(ctx context.Context, configuration *config.Node, key protocol.PublicKey) {
+func (r *Report) checkListeners(ctx context.Context, configuration *config.Node, adminClient admin.Client) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if status, err := (admin.Client{Address: configuration.Admin.Listen}).GetStatus(ctx); err == nil && status.Key == key {
+	if status, err := adminClient.GetStatus(ctx); err == nil && status.Key == adminClient.Key {
 		r.addSuccess("listeners", "the node is running")
 		return
 	}
