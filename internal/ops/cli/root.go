@@ -74,6 +74,8 @@ func newRootCommand(name string) *cobra.Command {
 		Version:       version.Get(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: checkOutputFlags,
 	}
 	constructors := listCommandConstructors()
 	if constructor, isKnown := constructors[name]; isKnown {

@@ -21,6 +21,7 @@ func newSnapshotCommand() *cobra.Command {
 	group := newCommandGroup("snapshot", "Move certified state between nodes as a file",
 		withNodeFiles(&cobra.Command{
 			Use: "export FILE", Short: "Write the latest savepoints of a stopped node to a file", Args: cobra.ExactArgs(1),
+			PreRunE: func(_ *cobra.Command, paths []string) error { return checkOutputPath(paths[0], snapshotKind) },
 		}, exportSnapshot),
 		newSnapshotReadCommand("verify FILE", "Check a snapshot file against a node's trust root",
 			func(command *cobra.Command, node *offline.Node, file *os.File) ([]offline.SnapshotPartition, error) {
