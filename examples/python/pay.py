@@ -55,7 +55,7 @@ def sign_transfer(operation, network_id, private_key):
         fields += b"\1" + encode_uvarint(int(leg["via"])) if "via" in leg else b"\0"
         fields += encode_uvarint(len(reference)) + reference
     digest = hashlib.sha256(DIGEST_PREFIX + bytes.fromhex(network_id) + fields).digest()
-    return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key)).sign(digest).hex()
+    return Ed25519PrivateKey.from_private_bytes(bytes.fromhex(private_key.removeprefix("cairn-private-key:"))).sign(digest).hex()
 
 
 class Node:
@@ -101,7 +101,7 @@ def main():
     parser.add_argument("--url", required=True, help="a node's API address, as https://host:port, or http:// on loopback")
     parser.add_argument("--token-file", type=Path, help="a token with the submit permission, from: cairn credential issue")
     parser.add_argument("--ca-file", help="the node's certificate, from: cairn credential certificate")
-    parser.add_argument("--key-file", required=True, type=Path, help="the owner's 32-byte private key in hexadecimal")
+    parser.add_argument("--key-file", required=True, type=Path, help="the owner's private key file, as cairn keygen writes it")
     parser.add_argument("--sender", required=True, type=int)
     parser.add_argument("--recipient", required=True, type=int)
     parser.add_argument("--amount", required=True, type=int, help="in the currency's smallest unit")

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
@@ -101,7 +102,12 @@ func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
 // UnmarshalText decodes 64 hexadecimal digits.
-func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public key", k[:], text) }
+func (k *PublicKey) UnmarshalText(text []byte) error {
+	if bytes.Contains(text, []byte(PrivateKeyPrefix)) {
+		return ErrPrivateKey
+	}
+	return decodeHex("public key", k[:], text)
+}
 
 func (s Signature) String() string { return hex.EncodeToString(s[:]) }
 

@@ -33,7 +33,7 @@ func newLaunchFixture(t *testing.T) *launchFixture {
 	var err error
 	f.addresses, err = localnet.ReserveAddresses(f.root, 4)
 	require.NoError(t, err)
-	f.ownerKey = requireSuccess(t, "keygen", filepath.Join(f.root, "owner.key"))
+	f.ownerKey, _, _ = strings.Cut(requireSuccess(t, "keygen", filepath.Join(f.root, "owner.key")), ".")
 	f.arguments = []string{
 		"--name", "corvane", "--currency", "EUR", "--partitions", "2", "--decimal", "--accounts", filepath.Join(f.root, "accounts.csv"),
 		"--governance-threshold", "1", "--governance-keys", requireSuccess(t, "keygen", filepath.Join(f.root, "governance.key")),
@@ -98,6 +98,9 @@ func TestNetworkLaunchesFromSeparateDirectories(t *testing.T) {
 	writeUTF16(t, filepath.Join(network, netdir.OwnerKeysFile), "250000,"+string(privateKey))
 	requireSuccess(t, "pay --from 250000 --to 1 --amount 250 --wait credited --network", network)
 	waitUntil(t, func() bool { return readBalance(t, network, "1") == "1500" })
+
+	writeUTF16(t, filepath.Join(network, netdir.KeyringFile), "registrar_key = '"+readTrimmedFile(t, filepath.Join(f.root, "registrar.key"))+"'")
+	requireSuccess(t, "chain open 250001 --network", network, "--owner", requireSuccess(t, "keygen", filepath.Join(f.root, "customer.key")))
 }
 
 func TestGenesisNamesBadInputAndWritesNothing(t *testing.T) {

@@ -109,24 +109,28 @@ func addOwnerFlags(command *cobra.Command) *string {
 	return command.Flags().String("owner", "", "the owner's public `key` (default: generate a key and add it to the keyring)")
 }
 
-// resolveNewOwner parses a chain ID and its new owner. If ownerText is empty, it
+// resolveNewOwner parses a chain ID and its new owner. Without --owner, it
 // generates a key and makes it durable in the keyring before it returns.
 func (c *connection) resolveNewOwner(idText, ownerText string) (id client.ChainID, owner client.PublicKey, err error) {
 	if id, err = parseChainID(idText); err != nil {
 		return id, owner, err
 	}
-	if ownerText != "" {
-		if err := owner.UnmarshalText([]byte(ownerText)); err != nil {
+	keyring, err := netdir.OpenKeyring(c.directory.Path)
+	if err != nil {
+		return id, owner, err
+	}
+	if c.command.Flags().Changed("owner") {
+		proven, err := protocol.ParseProvenKey(ownerText)
+		if err == nil && keyring.ContainsKey(netdir.PrivateKey(proven.Key)) {
+			err = protocol.ErrPrivateKey
+		}
+		if err != nil {
 			return id, owner, fmt.Errorf("--owner: %w", err)
 		}
-		return id, owner, nil
+		return id, proven.Key, nil
 	}
-	keyring, err := netdir.OpenKeyring(c.directory.Path)
 	key := netdir.GenerateKey()
-	if err == nil {
-		err = keyring.AddOwnerKeys(netdir.OwnerKey{Chain: id, Key: key})
-	}
-	if err != nil {
+	if err := keyring.AddOwnerKeys(netdir.OwnerKey{Chain: id, Key: key}); err != nil {
 		return id, owner, err
 	}
 	owner = key.NewSigner().PublicKey()

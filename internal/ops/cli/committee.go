@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/governance"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -40,7 +42,7 @@ func newCommitteeShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := proposal.CheckNetwork(network.Network().ID); err != nil {
+		if err := cmp.Or(proposal.CheckNetwork(network.Network().ID), proposal.CheckUnsignedFields(current)); err != nil {
 			return err
 		}
 		return printProposal(command, proposal, current)
@@ -56,32 +58,27 @@ func newCommitteeProposeCommand() *cobra.Command {
 	}
 	change := governance.Change{ReplaceMembers: map[string]protocol.Member{}}
 	flags := command.Flags()
-	flags.Func("add", "add the member `NAME=KEY`", func(text string) error {
-		member, err := parseMember(text)
-		change.AddMembers = append(change.AddMembers, member)
-		return err
-	})
-	flags.Func("replace", "give a member a new key and optionally a new name: `NAME[:NEW_NAME]=KEY`", func(text string) error {
-		member, err := parseMember(text)
-		oldName, newName, isRenamed := strings.Cut(member.Name, ":")
-		if isRenamed {
-			member.Name = newName
-		}
-		change.ReplaceMembers[oldName] = member
-		return err
-	})
+	added := flags.StringArray("add", nil, "add the member `NAME=KEY`")
+	replaced := flags.StringArray("replace", nil, "give a member a new key and optionally a new name: `NAME[:NEW_NAME]=KEY`")
 	flags.StringArrayVar(&change.RemoveMembers, "remove", nil, "remove the member with this `name`")
-	addGovernanceFlags(command, &change.GovernanceKeys, &change.GovernanceThreshold, &change.RegistrarKey)
+	keyFlags := addGovernanceFlags(command, &change.GovernanceThreshold)
 	flags.Uint32Var(&change.ProtocolVersion, "protocol-version", 0, "activate this protocol `version`")
 	flags.DurationVar(&change.LeaderTerm, "leader-term", 0, "time for which one member leads a partition")
 	outputPath := addProposalOutputFlag(command)
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, _ []string) error {
+		proofs, err := keyFlags.parseKeys(command, &change.GovernanceKeys, &change.RegistrarKey)
+		if err := errors.Join(err, parseMemberChanges(&change, *added, *replaced, network.directory.Nodes)); err != nil {
+			return err
+		}
 		current, err := governance.SyncCommittee(ctx, network.Client)
 		if err != nil {
 			return err
 		}
-		proposal := &governance.Proposal{Network: network.Network().ID}
+		proposal := &governance.Proposal{Network: network.Network().ID, Previous: current, KeyProofs: proofs}
 		if proposal.Committee, err = change.ApplyTo(current); err != nil {
+			return err
+		}
+		if err := proposal.CheckUnsignedFields(current); err != nil {
 			return err
 		}
 		if err := proposal.Save(*outputPath); err != nil {
@@ -99,7 +96,8 @@ func newCommitteeSubmitCommand() *cobra.Command {
 			"Once the command succeeds, removed members may be stopped. Repeating it is safe.",
 		Args: cobra.MinimumNArgs(1),
 	}
-	skipChecks := command.Flags().Bool("force", false, "submit although a new member is not ready or the network could halt")
+	skipChecks := command.Flags().Bool("force", false, "submit although a new member is not ready, fault tolerance decreases or the network could halt")
+	allowReduction := command.Flags().Bool("reduce-fault-tolerance", false, "submit although the new committee tolerates fewer faulty members")
 	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, paths []string) error {
 		proposal, err := governance.ReadProposal(paths...)
 		if err != nil {
@@ -109,8 +107,8 @@ func newCommitteeSubmitCommand() *cobra.Command {
 			return errors.New("the proposal is a lost-disk statement: use \"cairn lost-disk submit\"")
 		}
 		if !*skipChecks {
-			if err := governance.CheckSuccessor(ctx, network.Client, proposal.Committee); err != nil {
-				return fmt.Errorf("%w; nothing was submitted (see --force)", err)
+			if err := checkSuccessor(ctx, network, proposal.Committee, *allowReduction); err != nil {
+				return fmt.Errorf("%w; nothing was submitted", err)
 			}
 		}
 		if err := governance.SubmitChange(ctx, network.Client, proposal); err != nil {
@@ -122,28 +120,41 @@ func newCommitteeSubmitCommand() *cobra.Command {
 	})
 }
 
-func addGovernanceFlags(command *cobra.Command, keys *[]protocol.PublicKey, threshold *int, registrar *protocol.PublicKey) {
-	flags := command.Flags()
-	flags.Func("governance-keys", "the public `keys`, separated by commas, that authorize committee changes", func(list string) error {
-		for text := range strings.SplitSeq(list, ",") {
-			var key protocol.PublicKey
-			if err := key.UnmarshalText([]byte(strings.TrimSpace(text))); err != nil {
-				return err
-			}
-			*keys = append(*keys, key)
-		}
-		return nil
-	})
-	flags.IntVar(threshold, "governance-threshold", 0, "how many governance keys must sign")
-	flags.Func("registrar-key", "the public `key` that opens chains", func(text string) error { return registrar.UnmarshalText([]byte(text)) })
+// checkSuccessor returns every objection to next, so that --force overrides none that the user has not seen.
+func checkSuccessor(ctx context.Context, network *connection, next *protocol.EpochRecord, allowReduction bool) error {
+	current, err := governance.SyncCommittee(ctx, network.Client)
+	if err != nil {
+		return err
+	}
+	var objections []error
+	if err := governance.CheckSuccessor(ctx, network.Client, next); err != nil {
+		objections = append(objections, fmt.Errorf("%w (see --force)", err))
+	}
+	if err := governance.CheckFaultTolerance(current, next); err != nil && !allowReduction {
+		objections = append(objections, fmt.Errorf("%w (see --reduce-fault-tolerance)", err))
+	}
+	return errors.Join(objections...)
 }
 
-func parseMember(text string) (protocol.Member, error) {
-	name, key, found := strings.Cut(text, "=")
-	if !found {
-		return protocol.Member{}, errors.New("expected NAME=PUBLIC_KEY")
+// parseMemberChanges stores the values of --add and --replace in change.
+func parseMemberChanges(change *governance.Change, added, replaced []string, nodes []netdir.Node) error {
+	for _, text := range added {
+		member, err := parseMember(text, nodes)
+		if err != nil {
+			return fmt.Errorf("--add: %w", err)
+		}
+		change.AddMembers = append(change.AddMembers, member)
 	}
-	member := protocol.Member{Name: name}
-	err := member.Key.UnmarshalText([]byte(key))
-	return member, err
+	for _, text := range replaced {
+		member, err := parseMember(text, nodes)
+		if err != nil {
+			return fmt.Errorf("--replace: %w", err)
+		}
+		oldName, newName, isRenamed := strings.Cut(member.Name, ":")
+		if isRenamed {
+			member.Name = newName
+		}
+		change.ReplaceMembers[oldName] = member
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,6 +14,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/deploy"
+	"github.com/corvane-pay/cairn/internal/ops/governance"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 func newDeployCommand() *cobra.Command {
@@ -23,7 +28,7 @@ func newDeployGenerateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "generate",
 		Short: "Write the configuration of every node for a list of hosts",
-		Long: "Write the configuration of every node of the genesis committee, and the nodes file, to the network directory.\n" +
+		Long: "Write the configuration of every node of the current committee, and the nodes file, to the network directory.\n" +
 			"With --test-network, also create the genesis file, the accounts and all keys from a seed.",
 		Example: "  cairn deploy generate --network net --hosts hosts.txt --nodes-per-validator 4",
 		Args:    cobra.NoArgs,
@@ -51,6 +56,9 @@ func newDeployGenerateCommand() *cobra.Command {
 			return err
 		}
 		options.Spec.Config.DataDirectory = *dataRoot
+		if !options.IsTestNetwork {
+			options.Committee = findCurrentCommittee(command.Context(), *path)
+		}
 		report, err := deploy.Generate(*path, options)
 		if err != nil {
 			return err
@@ -65,6 +73,23 @@ func newDeployGenerateCommand() *cobra.Command {
 		})
 	}
 	return command
+}
+
+// findCurrentCommittee returns nil if the network directory at path lists no node that answers, as before a launch.
+func findCurrentCommittee(ctx context.Context, path string) *protocol.EpochRecord {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	directory, err := netdir.Open(path)
+	if err != nil {
+		return nil
+	}
+	network, err := netclient.Connect(ctx, directory)
+	if err != nil {
+		return nil
+	}
+	defer network.Close()
+	committee, _ := governance.SyncCommittee(ctx, network)
+	return committee
 }
 
 func newDeployRunCommand() *cobra.Command {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/ops/table"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -21,6 +22,7 @@ import (
 
 type genesisOptions struct {
 	document        protocol.Genesis
+	keyFlags        *governanceFlags
 	accountsPath    string
 	totalText       string
 	isDecimal       bool
@@ -49,7 +51,7 @@ func newGenesisCommand() *cobra.Command {
 	flags.StringVar(&options.accountsPath, "accounts", "", "CSV `file` of the accounts")
 	flags.StringVar(&options.totalText, "total", "", "`amount` that the balances must add up to; it becomes the fixed supply")
 	flags.BoolVar(&options.isDecimal, "decimal", false, "balances and --total are in the currency's main unit, such as 12.50, instead of its smallest")
-	addGovernanceFlags(command, &committee.GovernanceKeys, &committee.GovernanceThreshold, &committee.RegistrarKey)
+	options.keyFlags = addGovernanceFlags(command, &committee.GovernanceThreshold)
 	flags.IntVar(&document.PartitionCount, "partitions", document.PartitionCount, "number of partitions, and so the most nodes that a validator can have")
 	flags.DurationVar(&options.launchWindow, "launch-window", 24*time.Hour, "time from now within which the network may start from genesis")
 	flags.DurationVar(&document.CheckpointInterval, "checkpoint-interval", document.CheckpointInterval, "time within which a changed chain is checkpointed")
@@ -66,6 +68,16 @@ func newGenesisCommand() *cobra.Command {
 func (o *genesisOptions) createNetwork(command *cobra.Command, entryPaths []string) error {
 	document := &o.document
 	if err := document.Parameters.Validate(); err != nil {
+		return err
+	}
+	if err := o.checkOutputDirectory(); err != nil {
+		return err
+	}
+	proofs, err := o.keyFlags.parseKeys(command, &document.Committee.GovernanceKeys, &document.Committee.RegistrarKey)
+	if err != nil {
+		return err
+	}
+	if err := governance.CheckPossession(&protocol.EpochRecord{}, &document.Committee, proofs); err != nil {
 		return err
 	}
 	nodes, err := netdir.MergeNodes(entryPaths, document.PartitionCount)
@@ -121,7 +133,9 @@ func (o *genesisOptions) readAccounts(command *cobra.Command) (accounts []genesi
 	}
 	var total uint64
 	lines := map[protocol.ChainID]int{}
-	columns := append(slices.Clone(chainColumns), table.Column{Name: "balance", Aliases: []string{"amount"}})
+	columns := append(slices.Clone(chainColumns), table.Column{
+		Name: "balance", Aliases: []string{"amount"}, Currency: o.document.Currency, AllowsSeparators: true, Scale: scale,
+	})
 	err = readTable(command, o.accountsPath, columns, func(row *table.Row) error {
 		parsed, err := parseChainRow(row, lines)
 		if err != nil {
@@ -144,11 +158,20 @@ func (o *genesisOptions) readAccounts(command *cobra.Command) (accounts []genesi
 	return accounts, err
 }
 
-func (o *genesisOptions) writeFiles(nodes []netdir.Node, accounts []genesis.Account) error {
-	genesisPath := filepath.Join(o.outputDirectory, netdir.GenesisFile)
-	if _, err := os.Stat(genesisPath); err == nil {
-		return fmt.Errorf("%s already exists, and a new one would define another network: use another --output", genesisPath)
+func (o *genesisOptions) checkOutputDirectory() error {
+	if o.isDryRun && o.outputDirectory == "" {
+		return nil
 	}
+	for _, name := range []string{netdir.GenesisFile, netdir.AccountsFile, netdir.NodesFile} {
+		path := filepath.Join(o.outputDirectory, name)
+		if _, err := os.Stat(path); err == nil {
+			return fmt.Errorf("%s already exists, and a new one would belong to another network: use another --output", path)
+		}
+	}
+	return nil
+}
+
+func (o *genesisOptions) writeFiles(nodes []netdir.Node, accounts []genesis.Account) error {
 	err := errors.Join(
 		config.WriteFile(filepath.Join(o.outputDirectory, netdir.AccountsFile), genesis.EncodeAccounts(accounts), config.PublicFileMode),
 		netdir.WriteNodes(filepath.Join(o.outputDirectory, netdir.NodesFile), nodes),
@@ -156,5 +179,5 @@ func (o *genesisOptions) writeFiles(nodes []netdir.Node, accounts []genesis.Acco
 	if err != nil {
 		return err
 	}
-	return netdir.WriteGenesis(genesisPath, &o.document)
+	return netdir.WriteGenesis(filepath.Join(o.outputDirectory, netdir.GenesisFile), &o.document)
 }

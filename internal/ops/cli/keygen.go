@@ -7,14 +7,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 func newKeygenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "keygen FILE",
 		Short: "Write a new private key to a file and print its public key",
-		Long:  "Write a new Ed25519 private key to FILE, with mode 0600, and print its public key. An existing file is never replaced.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Write a new Ed25519 private key to FILE, with mode 0600, and print its public key. An existing file is never replaced.\n" +
+			"The output is the key, a full stop and a proof of possession, which governance and registrar keys need.",
+		Args: cobra.ExactArgs(1),
 	}
 	showOnly := command.Flags().Bool("show", false, "print the public key of an existing file instead")
 	addJSONFlag(command)
@@ -28,8 +30,9 @@ func newKeygenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		publicKey := key.NewSigner().PublicKey()
-		return printResult(command, map[string]any{"public_key": publicKey}, func(output io.Writer) { fmt.Fprintln(output, publicKey) })
+		proven := protocol.ProvePossession(key.NewSigner())
+		result := map[string]any{"public_key": proven.Key, "public_key_with_proof": proven.String()}
+		return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, proven) })
 	}
 	return command
 }

@@ -27,17 +27,19 @@ func newProposalSignCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !*isDryRun {
-			key, err := netdir.ReadKeyFile(*keyPath)
-			if err != nil {
+		var key netdir.PrivateKey
+		if command.Flags().Changed("key") || !*isDryRun {
+			if key, err = netdir.ReadKeyFile(*keyPath); err != nil {
 				return err
 			}
+		}
+		if !*isDryRun {
 			proposal.Sign(key.NewSigner())
 			if err := proposal.Save(paths[0]); err != nil {
 				return err
 			}
 		}
-		return printProposal(command, proposal, nil)
+		return printProposal(command, proposal, proposal.Previous)
 	}
 	return command
 }

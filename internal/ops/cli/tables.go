@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/ops/table"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // readTable is table.ReadFile with a warning about unknown columns.
@@ -37,9 +38,11 @@ type chainRow struct {
 // parseChainRow reads chainColumns. lines holds the line of each chain so far.
 func parseChainRow(row *table.Row, lines map[client.ChainID]int) (parsed chainRow, err error) {
 	parsed = chainRow{line: row.Line, id: client.ChainID(row.ParseUint("id"))}
-	if err := parsed.owner.UnmarshalText([]byte(row.GetText("owner"))); err != nil {
+	owner, err := protocol.ParseProvenKey(row.GetText("owner"))
+	if err != nil {
 		return parsed, fmt.Errorf("owner: %w", err)
 	}
+	parsed.owner = owner.Key
 	if parsed.kind, err = parseChainKind(row.GetText("kind")); err != nil {
 		return parsed, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // LayoutFile is the file in a network directory that lists every node with its addresses.
@@ -25,6 +26,8 @@ type Options struct {
 	// IsTestNetwork also creates genesis, accounts and keys from Spec. Otherwise the
 	// directory must hold a genesis file, and each operator adds the node's key file.
 	IsTestNetwork bool
+	// Committee is the epoch that the running network reports, or nil if no node answers.
+	Committee *protocol.EpochRecord
 }
 
 // Report summarizes a layout.
@@ -46,13 +49,15 @@ func Generate(directory string, options Options) (Report, error) {
 	if err != nil {
 		return Report{}, err
 	}
-	written, err := netdir.Open(directory)
-	if err != nil {
-		return Report{}, err
+	var committee protocol.EpochRecord
+	for _, node := range nodes {
+		if !node.Archive && node.NodeIndex == 0 {
+			committee.Members = append(committee.Members, protocol.Member{Name: node.Name, Key: node.Key})
+		}
 	}
 	return Report{
 		Hosts: min(len(options.Hosts), len(nodes)), Nodes: len(nodes), MaxNodesPerHost: countNodesPerHost(len(nodes), len(options.Hosts)),
-		ToleratedHostFailures: CountToleratedFailures(nodes, written.Genesis.Committee.FaultLimit()),
+		ToleratedHostFailures: CountToleratedFailures(nodes, committee.FaultLimit()),
 	}, config.WriteJSON(filepath.Join(directory, LayoutFile), nodes, config.PublicFileMode)
 }
 
@@ -94,8 +99,17 @@ func generateForGenesis(directory string, options Options) ([]testnet.Node, erro
 	if err != nil {
 		return nil, fmt.Errorf("%w; create it with \"cairn genesis\", or pass --test-network", err)
 	}
+	nodesPath := filepath.Join(directory, netdir.NodesFile)
+	entries, err := netdir.ReadNodes(nodesPath, genesis.PartitionCount)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	committee, err := selectCommittee(directory, genesis, entries, options.Committee)
+	if err != nil {
+		return nil, err
+	}
 	spec := options.Spec
-	spec.Validators, spec.Partitions, spec.Archives = len(genesis.Committee.Members), genesis.PartitionCount, 0
+	spec.Validators, spec.Partitions, spec.Archives = len(committee.Members), genesis.PartitionCount, 0
 	spec.Config.Testing.FaultInjection = false
 	if err := spec.Validate(); err != nil {
 		return nil, err
@@ -108,15 +122,10 @@ func generateForGenesis(directory string, options Options) ([]testnet.Node, erro
 	if err != nil {
 		return nil, err
 	}
-	// Archives are not part of genesis, so those in an existing nodes file stay.
-	nodesPath := filepath.Join(directory, netdir.NodesFile)
-	entries, err := netdir.ReadNodes(nodesPath, genesis.PartitionCount)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
+	// Archives are not part of the committee, so those in an existing nodes file stay.
 	entries = slices.DeleteFunc(entries, func(entry netdir.Node) bool { return !entry.Archive })
 	for index := range nodes {
-		node, member := &nodes[index], genesis.Committee.Members[nodes[index].Index]
+		node, member := &nodes[index], committee.Members[nodes[index].Index]
 		node.Name, node.Key, node.Addresses = member.Name, member.Key, addresses[index]
 		entries = append(entries, node.BuildEntry())
 		if err := testnet.WriteNodeConfig(directory, *node, spec.Config); err != nil {

@@ -92,6 +92,7 @@ func ListDifferences(current, next *protocol.EpochRecord) (lines []string) {
 	addMissing("remove", current, next)
 	addMissing("add", next, current)
 	addLine(current.Quorum() != next.Quorum(), "change the quorum from %d to %d", current.Quorum(), next.Quorum())
+	addLine(current.FaultLimit() != next.FaultLimit(), "change the tolerated faults from %d to %d", current.FaultLimit(), next.FaultLimit())
 	addLine(current.GovernanceThreshold != next.GovernanceThreshold,
 		"change the governance threshold from %d to %d", current.GovernanceThreshold, next.GovernanceThreshold)
 	addLine(current.RegistrarKey != next.RegistrarKey, "change the registrar key to %s", next.RegistrarKey)

@@ -5,6 +5,7 @@
 package governance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,12 @@ type Proposal struct {
 	LostDisk   *LostDisk                      `json:"lost_disk,omitempty"`
 	Resume     *Resume                        `json:"resume,omitempty"`
 	Signatures []protocol.GovernanceSignature `json:"signatures,omitempty"`
+
+	// Previous is the record that Committee replaces, from which an offline signer derives the effects.
+	// Signatures do not cover it or KeyProofs: see CheckUnsignedFields.
+	Previous *protocol.EpochRecord `json:"previous,omitempty"`
+	// KeyProofs proves possession of the new governance and registrar keys.
+	KeyProofs []protocol.ProvenKey `json:"key_proofs,omitempty"`
 }
 
 // LostDisk holds the signed fields of a protocol.LostDiskStatement.
@@ -44,6 +51,15 @@ func ReadProposal(paths ...string) (*Proposal, error) {
 			merged = &Proposal{Network: proposal.Network, Committee: proposal.Committee, LostDisk: proposal.LostDisk, Resume: proposal.Resume}
 		} else if merged.ComputeDigest() != proposal.ComputeDigest() {
 			return nil, fmt.Errorf("%s and %s are different proposals", paths[0], path)
+		}
+		merged.Previous = cmp.Or(merged.Previous, proposal.Previous)
+		if proposal.Previous != nil && proposal.Previous.ComputeDigest(merged.Network) != merged.Previous.ComputeDigest(merged.Network) {
+			return nil, fmt.Errorf("%s states another previous epoch than the copies before it", path)
+		}
+		for _, proven := range proposal.KeyProofs {
+			if !slices.Contains(merged.KeyProofs, proven) {
+				merged.KeyProofs = append(merged.KeyProofs, proven)
+			}
 		}
 		for _, signature := range proposal.Signatures {
 			merged.addSignature(signature)

@@ -91,6 +91,9 @@ func submitOperation(ctx context.Context, network *client.Client, current *proto
 	if proposal.Committee.Epoch != current.Epoch+1 {
 		return fmt.Errorf("the proposal is for epoch %d, but the next epoch is %d", proposal.Committee.Epoch, current.Epoch+1)
 	}
+	if err := proposal.CheckUnsignedFields(current); err != nil {
+		return err
+	}
 	if err := current.VerifyGovernanceSignatures(protocol.Ed25519, proposal.ComputeDigest(), proposal.Signatures); err != nil {
 		return err
 	}

@@ -17,9 +17,12 @@ import (
 )
 
 // errInvalidPrivateKey omits the text, which may be most of a secret.
-var errInvalidPrivateKey = errors.New("invalid private key, expected 64 hexadecimal digits")
+var errInvalidPrivateKey = errors.New("invalid private key, expected " + protocol.PrivateKeyPrefix + " and 64 hexadecimal digits")
 
-// PrivateKey is an Ed25519 seed. Its text form is hexadecimal.
+var errPublicKey = errors.New("the value is a public key, expected a private key")
+
+// PrivateKey is an Ed25519 seed. Its text form is hexadecimal. In a key file, protocol.PrivateKeyPrefix
+// precedes it. The prefix is optional wherever a private key is read.
 type PrivateKey [32]byte
 
 // GenerateKey returns a key from the operating system's random source.
@@ -49,7 +52,10 @@ func (k PrivateKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil,
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *PrivateKey) UnmarshalText(text []byte) error {
-	decoded, err := hex.AppendDecode(nil, bytes.TrimSpace(text))
+	if proven, err := protocol.ParseProvenKey(string(text)); err == nil && proven.Proof != (protocol.Signature{}) {
+		return errPublicKey
+	}
+	decoded, err := hex.AppendDecode(nil, bytes.TrimPrefix(bytes.TrimSpace(text), []byte(protocol.PrivateKeyPrefix)))
 	if err != nil || len(decoded) != len(k) {
 		return errInvalidPrivateKey
 	}
@@ -60,19 +66,23 @@ func (k *PrivateKey) UnmarshalText(text []byte) error {
 // ReadKeyFile reads the private key at path. It refuses a file that other users can access.
 func ReadKeyFile(path string) (PrivateKey, error) {
 	var key PrivateKey
-	text, err := readPrivateText(path)
+	text, err := config.ReadText(path)
 	if err != nil {
 		return key, err
 	}
 	if err := key.UnmarshalText(text); err != nil {
 		return key, fmt.Errorf("%s: %w", path, err)
 	}
-	return key, nil
+	// Without a prefix or a proof, only the file's name tells the two kinds apart.
+	if filepath.Ext(path) == ".pub" && !bytes.Contains(text, []byte(protocol.PrivateKeyPrefix)) {
+		return key, fmt.Errorf("%s: %w", path, errPublicKey)
+	}
+	return key, checkPrivateMode(path)
 }
 
 // WriteKeyFile durably creates a key file with mode 0600. It never replaces an existing file.
 func WriteKeyFile(path string, key PrivateKey) error {
-	return writePrivateFile(path, os.O_EXCL, append(hex.AppendEncode(nil, key[:]), '\n'))
+	return writePrivateFile(path, os.O_EXCL, append(hex.AppendEncode([]byte(protocol.PrivateKeyPrefix), key[:]), '\n'))
 }
 
 func checkPrivateMode(path string) error {

@@ -85,6 +85,18 @@ func (k *Keyring) ListOwnerKeys(chain protocol.ChainID) []PrivateKey {
 	return keys
 }
 
+// ContainsKey reports whether key is in one of the keyring's files.
+func (k *Keyring) ContainsKey(key PrivateKey) bool {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	for _, keys := range k.ownerKeys {
+		if slices.Contains(keys, key) {
+			return true
+		}
+	}
+	return slices.Contains(k.GovernanceKeys, key) || k.RegistrarKey != nil && *k.RegistrarKey == key
+}
+
 // FindRegistrarKey returns the key that opens chains.
 func (k *Keyring) FindRegistrarKey() (PrivateKey, error) {
 	if k.RegistrarKey == nil {
@@ -133,9 +145,12 @@ func (k *Keyring) readOwnerKeys() error {
 		}
 		chainText, keyText, _ := strings.Cut(line, ",")
 		chain, err := strconv.ParseUint(strings.TrimSpace(chainText), 10, 64)
+		if err != nil {
+			return fmt.Errorf("%s: line %d: expected a chain ID, a comma and a private key", path, index+1)
+		}
 		var key PrivateKey
-		if err != nil || key.UnmarshalText([]byte(keyText)) != nil {
-			return fmt.Errorf("%s: line %d: expected a chain ID, a comma and 64 hexadecimal digits", path, index+1)
+		if err := key.UnmarshalText([]byte(keyText)); err != nil {
+			return fmt.Errorf("%s: line %d: %w", path, index+1, err)
 		}
 		k.ownerKeys[protocol.ChainID(chain)] = append(k.ownerKeys[protocol.ChainID(chain)], key)
 	}

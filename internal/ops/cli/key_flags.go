@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// governanceFlags holds the flags that name governance and registrar keys. Flags with keys are
+// parsed when the command runs, because pflag's errors quote the value, which may be a private key.
+type governanceFlags struct {
+	keyLists     []string
+	registrarKey string
+}
+
+func addGovernanceFlags(command *cobra.Command, threshold *int) *governanceFlags {
+	values, flags := &governanceFlags{}, command.Flags()
+	flags.StringArrayVar(&values.keyLists, "governance-keys", nil, "the public `keys`, as keygen prints them and separated by commas, that authorize committee changes")
+	flags.IntVar(threshold, "governance-threshold", 0, "how many governance keys must sign")
+	flags.StringVar(&values.registrarKey, "registrar-key", "", "the public `key`, as keygen prints it, that opens chains")
+	return values
+}
+
+// parseKeys stores the given keys in governanceKeys and registrarKey, and returns them with their proofs.
+func (f *governanceFlags) parseKeys(command *cobra.Command, governanceKeys *[]protocol.PublicKey, registrarKey *protocol.PublicKey) ([]protocol.ProvenKey, error) {
+	var proofs []protocol.ProvenKey
+	for _, list := range f.keyLists {
+		for text := range strings.SplitSeq(list, ",") {
+			proven, err := protocol.ParseProvenKey(text)
+			if err != nil {
+				return nil, fmt.Errorf("key %d of --governance-keys: %w", len(proofs)+1, err)
+			}
+			*governanceKeys, proofs = append(*governanceKeys, proven.Key), append(proofs, proven)
+		}
+	}
+	if command.Flags().Changed("registrar-key") {
+		proven, err := protocol.ParseProvenKey(f.registrarKey)
+		if err != nil {
+			return nil, fmt.Errorf("--registrar-key: %w", err)
+		}
+		*registrarKey, proofs = proven.Key, append(proofs, proven)
+	}
+	return slices.DeleteFunc(proofs, func(proven protocol.ProvenKey) bool { return !proven.HasValidProof() }), nil
+}
+
+// parseMember parses NAME=KEY. It recognizes the private keys of nodes even without their prefix.
+func parseMember(text string, nodes []netdir.Node) (protocol.Member, error) {
+	name, keyText, found := strings.Cut(text, "=")
+	if !found {
+		return protocol.Member{}, errors.New("expected NAME=PUBLIC_KEY")
+	}
+	proven, err := protocol.ParseProvenKey(keyText)
+	derivedKey := protocol.NewSigner(proven.Key).PublicKey()
+	if err == nil && slices.ContainsFunc(nodes, func(node netdir.Node) bool { return node.Key == derivedKey }) {
+		err = protocol.ErrPrivateKey
+	}
+	return protocol.Member{Name: name, Key: proven.Key}, err
+}
