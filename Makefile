@@ -6,8 +6,9 @@ GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 # Each package of process tests runs several networks, so it gets ten cores.
 PROCESS_TEST_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 20 ? 1 : cores / 10)))
+FUZZ_TIME ?= 5000x
 
-.PHONY: build release test test-unit test-process lint model generate clean
+.PHONY: build release test test-unit test-process lint fuzz model generate clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags "-X github.com/corvane-pay/cairn/internal/version.release=$(VERSION)" -o "$(BINARY)" ./cmd/cairn
@@ -33,9 +34,13 @@ lint: $(GOLANGCI_LINT)
 $(GOLANGCI_LINT):
 	GOBIN=$(abspath $(dir $@)) $(GO) install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-# Needs Spin and a C compiler.
+# Every fuzzer, for FUZZ_TIME each.
+fuzz:
+	GO=$(GO) test/fuzz.sh $(FUZZ_TIME)
+
+# Needs Spin and a C compiler. MODEL_CASES is a regular expression that selects cases.
 model:
-	model/check.sh
+	model/check.sh "$(MODEL_CASES)"
 
 generate:
 	proto/generate.sh

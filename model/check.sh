@@ -2,6 +2,7 @@
 # Checks consensus.pml exhaustively under each fault, and confirms that Spin
 # finds a violation when a rule is removed. Needs spin and a C compiler.
 # Four searches run at a time, each within 2 GB.
+# Usage: check.sh [PATTERN], where PATTERN is a regular expression that selects cases.
 set -euo pipefail
 
 model_path="$(cd "$(dirname "$0")" && pwd)/consensus.pml"
@@ -9,7 +10,7 @@ build_directory="$(mktemp -d)"
 trap 'rm -rf "$build_directory"' EXIT
 
 # check_model EXPECTED DEFINITION... fails unless the search ends with EXPECTED:
-# "safe", "double-vote" or "fork".
+# "safe", "double-vote", "fork" or "unexecuted".
 check_model() {
 	local expected="$1" actual="incomplete"
 	shift
@@ -22,6 +23,8 @@ check_model() {
 		actual="double-vote"
 	elif grep -q 'assertion violated.*certified_value' report.txt; then
 		actual="fork"
+	elif grep -q 'assertion violated.*executing_signers' report.txt; then
+		actual="unexecuted"
 	elif grep -q 'errors: 0' report.txt && ! grep -Eq 'Search not completed|depth too small' report.txt; then
 		actual="safe"
 	fi
@@ -36,7 +39,7 @@ check_model() {
 export -f check_model
 export model_path build_directory
 
-xargs -L 1 -P 4 bash -euc 'check_model "$@"' check_model <<'CASES'
+grep -E "${1:-.}" <<'CASES' | xargs -L 1 -P 4 bash -euc 'check_model "$@"' check_model
 safe HEIGHTS=2 ROUNDS=2 WIPE=3
 safe HEIGHTS=2 ROUNDS=2 WIPE=1 NO_MARGIN
 safe HEIGHTS=2 ROUNDS=2 ROLLBACK NO_MARGIN
@@ -50,6 +53,8 @@ safe HEIGHTS=3 ROUNDS=1 WIPE=3
 safe HEIGHTS=3 ROUNDS=1 WIPE=2 NO_MARGIN
 safe HEIGHTS=3 ROUNDS=1 ROLLBACK NO_MARGIN
 safe HEIGHTS=3 ROUNDS=1 BYZANTINE NO_MARGIN
+safe HEIGHTS=1 ROUNDS=3 BYZANTINE NO_MARGIN STOPPED_CHAIN
+unexecuted HEIGHTS=1 ROUNDS=3 BYZANTINE NO_MARGIN STOPPED_CHAIN NO_EXCLUSION_RULE
 double-vote HEIGHTS=1 ROUNDS=3 WIPE=1 NO_FENCE
 fork HEIGHTS=1 ROUNDS=2 WIPE=3 NO_FENCE FORK_ONLY
 fork HEIGHTS=1 ROUNDS=3 WIPE=3 NO_ADOPTION

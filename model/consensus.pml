@@ -7,7 +7,8 @@
  *   ROLLBACK   member 0 restarts from an old disk, so it claims to be intact
  *   BYZANTINE  member 3 signs everything and reveals no position and no lock,
  *              and member 0 restarts with a current disk
- * Define NO_FENCE, NO_ADOPTION or NO_MARGIN to remove a rule, and FORK_ONLY to
+ * With STOPPED_CHAIN, no member restarts, and a chain of every batch can stop on any member at any time.
+ * Define NO_FENCE, NO_ADOPTION, NO_MARGIN or NO_EXCLUSION_RULE to remove a rule, and FORK_ONLY to
  * search for a fork without stopping at the first double vote. HEIGHTS and ROUNDS
  * (at most 4) bound the search.
  */
@@ -76,6 +77,13 @@ byte certified_value[HEIGHTS];
 /* The two values are symmetric, so the first vote at a height is for value 1. */
 bool value_used[HEIGHTS];
 
+/* The members on which the chain has stopped and, for each position and value, the prepare
+ * signers that did not exclude it. */
+byte stopped_members;
+#ifdef STOPPED_CHAIN
+byte executing_signers[POSITIONS * 2];
+#endif
+
 hidden byte entry, other, remaining, lowest, highest, intact_count;
 
 #define is_running(member) (position[member] < POSITIONS && fence_state[member] != QUERYING)
@@ -87,7 +95,20 @@ hidden byte entry, other, remaining, lowest, highest, intact_count;
 /* A member prepares the value of its lock, or of any higher lock. */
 #define is_justified(member, value, offset) \
 	(get_round(lock[member] - 1) + offset < ROUNDS && prepared_value[lock[member] - 1 + offset] == value)
-#define may_prepare(member, value) (may_vote(member) && signed_last[member] == NOTHING && (lock[member] == 0 || \
+#define is_locked_in(member, value, round) \
+	(round < ROUNDS && prepared_value[get_height(position[member]) * ROUNDS + round] == value)
+#define has_lock(member, value) (is_locked_in(member, value, 0) || is_locked_in(member, value, 1) || \
+	is_locked_in(member, value, 2) || is_locked_in(member, value, 3))
+/* A prepare vote that excludes the chain does not count in round 0, and needs a lock later.
+ * A commit vote counts whatever it excludes. */
+#ifdef NO_EXCLUSION_RULE
+#define may_exclude(member, value) (get_round(position[member]) > 0)
+#else
+#define may_exclude(member, value) (get_round(position[member]) > 0 && has_lock(member, value))
+#endif
+#define is_stopped(member) (stopped_members & get_bit(member))
+#define may_prepare(member, value) (may_vote(member) && (!is_stopped(member) || may_exclude(member, value)) && \
+	signed_last[member] == NOTHING && (lock[member] == 0 || \
 	is_justified(member, value, 0) || is_justified(member, value, 1) || is_justified(member, value, 2) || \
 	is_justified(member, value, 3)))
 /* A timeout certificate may exist as soon as enough members have reached its round. */
@@ -142,6 +163,11 @@ inline send_prepare(member, value) {
 	value_used[get_height(position[member])] = true;
 	entry = position[member] * 2 + value - 1;
 	prepare_signers[entry] = prepare_signers[entry] | get_bit(member);
+#ifdef STOPPED_CHAIN
+	executing_signers[entry] = executing_signers[entry] | (is_stopped(member) || has_lock(member, value) -> 0 : get_bit(member));
+	remaining = count_signers(prepare_signers[entry]) < QUORUM || has_lock(member, value);
+	assert(count_signers(executing_signers[entry]) >= QUORUM || remaining); /* a quorum executed the chain */
+#endif
 	if
 	:: count_signers(prepare_signers[entry]) >= QUORUM && prepared_value[position[member]] != value ->
 #ifndef FORK_ONLY
@@ -291,6 +317,10 @@ end:
 	:: d_step { may_adopt(_pid) -> adopt_lock(_pid, 2) }
 	:: d_step { may_adopt(_pid) -> adopt_lock(_pid, 4) }
 	:: d_step { may_adopt(_pid) -> adopt_lock(_pid, 8) }
+#ifdef STOPPED_CHAIN
+	:: d_step { !is_stopped(_pid) -> stopped_members = stopped_members | get_bit(_pid) }
+#else
 	:: d_step { _pid == 0 && !restarted -> restart_members() }
+#endif
 	od
 }
