@@ -55,9 +55,8 @@ func DefaultSpec() testnet.Spec {
 	return spec
 }
 
-// Launch starts the network of spec and returns when it is ready. If the test fails,
-// the network's directory and logs are kept.
-func Launch(t testing.TB, spec testnet.Spec) *Network {
+// CreateDirectory returns a directory for a network. If the test fails, it is kept with its logs.
+func CreateDirectory(t testing.TB) string {
 	t.Helper()
 	path, err := os.MkdirTemp("", "cairn-test-")
 	require.NoError(t, err)
@@ -68,13 +67,28 @@ func Launch(t testing.TB, spec testnet.Spec) *Network {
 		}
 		require.NoError(t, os.RemoveAll(path))
 	})
-	n := &Network{Spec: spec, t: t}
-	n.Network, err = localnet.Launch(n.NewContext(), path, localnet.Options{Spec: spec})
+	return path
+}
+
+// Launch starts the network of spec and returns when it is ready.
+func Launch(t testing.TB, spec testnet.Spec) *Network {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	network, err := localnet.Launch(ctx, CreateDirectory(t), localnet.Options{Spec: spec})
 	require.NoError(t, err)
+	return Attach(t, network, spec)
+}
+
+// Attach makes the running network of spec end with the test.
+func Attach(t testing.TB, network *localnet.Network, spec testnet.Spec) *Network {
+	t.Helper()
+	n := &Network{Network: network, Spec: spec, t: t}
 	t.Cleanup(func() { require.NoError(t, n.Close()) })
-	n.Directory, err = netdir.Open(path)
+	var err error
+	n.Directory, err = netdir.Open(n.Path)
 	require.NoError(t, err)
-	n.Keyring, err = netdir.OpenKeyring(path)
+	n.Keyring, err = netdir.OpenKeyring(n.Path)
 	require.NoError(t, err)
 	return n
 }
