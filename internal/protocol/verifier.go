@@ -221,7 +221,7 @@ func (v *Verifier) verifyAuthorization(change *CommitteeChange) error {
 	if !known {
 		return fmt.Errorf("%w before proposed epoch %d", ErrUnknownEpoch, change.Record.Epoch)
 	}
-	if err := change.Record.Validate(); err != nil {
+	if err := previous.CheckSuccessor(&change.Record); err != nil {
 		return err
 	}
 	return previous.VerifyGovernanceSignatures(v.scheme, change.Record.ComputeDigest(v.network.ID), change.GovernanceSignatures)
