@@ -87,9 +87,27 @@ func (p *partition) recordSettlement(credit *protocol.Message, block *protocol.B
 	}
 }
 
-// checkClientResults reports the confirmed payments that a replay from genesis did not find.
+// checkInFlightResults reports the credits to this partition that a client saw settled
+// and that are still in flight. The histories precede the end cut.
+func (p *partition) checkInFlightResults() {
+	for _, credit := range p.inFlight {
+		if credit.Kind != protocol.MessageCredit {
+			continue
+		}
+		for result := p.getPartition(credit.Payer).clientResults[operationKey{credit.Payer, credit.OperationID}]; result != nil; result = result.previous {
+			if result.status >= statusCredited {
+				p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s, but is still in flight from chain %d to chain %d",
+					credit.OperationID, credit.Payer, result.status, credit.Sender, credit.Recipient)
+			}
+		}
+	}
+}
+
+// checkClientResults reports the confirmed payments that a replay from genesis did not
+// find or, in an audit from state, that have not arrived.
 func (p *partition) checkClientResults() {
 	if !p.fromGenesis {
+		p.checkInFlightResults()
 		return
 	}
 	for key, result := range p.clientResults {
