@@ -58,19 +58,31 @@ func (r *Run) submitAttempt(payment *Payment, onSent func(client.Result), done f
 	options := client.SubmitOptions{
 		Wait: r.options.Wait, OnSent: markSent, FailOnOverload: r.options.FailOnOverload, SkipRecipientCheck: payment.RecipientIsOpen,
 	}
+	if r.options.Observer != nil {
+		r.options.Observer.ObserveSubmission(payment)
+	}
 	network.SubmitAsync(r.getAttemptContext(submittedAt), operation, options, func(answer client.Result, err error) {
 		if answer.Status == client.StatusSent && r.options.Wait == client.WaitSent {
 			markSent(answer)
 		}
 		result := attemptResult{answer, cmp.Or(formatReason(err), answer.DeclineReason)}
-		if r.options.History != nil {
+		if r.options.History != nil || r.options.Observer != nil {
 			record := describeAttempt(payment, operation.ID, result)
 			record.ScheduledAt, record.SubmittedAt = r.convertOffset(payment.Offset), r.convertOffset(submittedAt)
 			record.SentAt, record.CompletedAt = sentAt, r.convertOffset(r.getOffset())
-			r.options.History.Append(loadhistory.Record{Payment: record})
+			r.publishAttempt(record)
 		}
 		done(result)
 	})
+}
+
+func (r *Run) publishAttempt(record *loadhistory.Payment) {
+	if r.options.History != nil {
+		r.options.History.Append(loadhistory.Record{Payment: record})
+	}
+	if r.options.Observer != nil {
+		r.options.Observer.ObserveResult(record)
+	}
 }
 
 // finishPayment records result as the final one of payment.

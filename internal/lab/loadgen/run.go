@@ -45,6 +45,15 @@ type Options struct {
 	// ReadInterval, if positive, is the time between two reads from each validator
 	// for History.
 	ReadInterval time.Duration
+	// Observer, if not nil, receives every attempt.
+	Observer Observer
+}
+
+// Observer follows the attempts of a Run. Its methods are called concurrently and must not block.
+type Observer interface {
+	ObserveSubmission(payment *Payment)
+	// ObserveResult may retain attempt, but must not modify it.
+	ObserveResult(attempt *loadhistory.Payment)
 }
 
 // Workload is a schedule of payments: a *Synthetic or a Trace.
@@ -52,13 +61,16 @@ type Workload interface {
 	// schedulePayments returns when every payment has been counted with
 	// beginPayment, or when waitUntil has reported the end of the schedule.
 	schedulePayments(run *Run)
+	// countDuePayments returns a lower bound on the payments that are scheduled up to offset.
+	countDuePayments(offset time.Duration) int
 }
 
 // Run is one execution of a Workload. It is safe for concurrent use.
 type Run struct {
-	target  *Target
-	options Options
-	id      string
+	target   *Target
+	workload Workload
+	options  Options
+	id       string
 	// start has a monotonic clock reading, from which all recorded times derive.
 	start    time.Time
 	recorder *recorder
@@ -67,6 +79,8 @@ type Run struct {
 	cancel       context.CancelFunc
 	schedule     context.Context
 	stopSchedule context.CancelFunc
+	// getStopOffset returns the offset of its first call, which is when schedule ends.
+	getStopOffset func() time.Duration
 	// pending counts the payments without a final result and the goroutines that submit them.
 	pending sync.WaitGroup
 	done    chan struct{}
@@ -91,13 +105,15 @@ func Start(ctx context.Context, target *Target, workload Workload, options Optio
 	if synthetic, ok := workload.(*Synthetic); ok && synthetic.CountPayments() > len(synthetic.senders) {
 		target.expandKeys(synthetic.listShardSenders())
 	}
-	r := &Run{target: target, options: options, id: rand.Text(), start: time.Now(), done: make(chan struct{})}
+	r := &Run{target: target, workload: workload, options: options, id: rand.Text(), start: time.Now(), done: make(chan struct{})}
 	if !options.StartAt.IsZero() {
 		r.start = r.start.Add(options.StartAt.Sub(r.start))
 	}
 	r.recorder = newRecorder(r.start)
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.schedule, r.stopSchedule = context.WithCancel(r.ctx)
+	r.getStopOffset = sync.OnceValue(r.getOffset)
+	context.AfterFunc(r.schedule, func() { r.getStopOffset() })
 	go r.executeWorkload(workload)
 	return r
 }
@@ -133,8 +149,17 @@ func (r *Run) Wait() *Report {
 	return r.report
 }
 
-// GetProgress returns the counts so far.
-func (r *Run) GetProgress() Counts { return r.recorder.getCounts() }
+// GetProgress returns the counts so far. Pending includes the payments that are due and
+// that a blocked or slow generator has not submitted yet.
+func (r *Run) GetProgress() Counts {
+	offset := r.getOffset()
+	if r.schedule.Err() != nil {
+		offset = r.getStopOffset()
+	}
+	counts := r.recorder.getCounts()
+	counts.Pending += max(int64(r.workload.countDuePayments(offset))-counts.Submitted, 0)
+	return counts
+}
 
 // getOffset returns the time since the start of the schedule.
 func (r *Run) getOffset() time.Duration { return time.Since(r.start) }
@@ -142,12 +167,12 @@ func (r *Run) getOffset() time.Duration { return time.Since(r.start) }
 // convertOffset returns offset as a time in the history.
 func (r *Run) convertOffset(offset time.Duration) int64 { return r.start.Add(offset).UnixMicro() }
 
-// waitUntil returns true at offset, or false if the schedule has ended.
+// waitUntil returns true at offset, or false if the schedule has ended before offset.
 func (r *Run) waitUntil(offset time.Duration) bool {
 	if delay := offset - r.getOffset(); delay > 0 {
-		return async.Sleep(r.schedule, max(delay, minSleep)) == nil
+		async.Sleep(r.schedule, max(delay, minSleep))
 	}
-	return r.schedule.Err() == nil
+	return r.schedule.Err() == nil || offset <= r.getStopOffset()
 }
 
 // getAttemptContext returns a context that ends about Options.Timeout after the offset now.

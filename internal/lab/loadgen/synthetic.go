@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -38,6 +39,8 @@ type Profile struct {
 	Duration time.Duration
 	// Seed determines the merchants and every payment.
 	Seed uint64
+	// MerchantSeed, if not 0, determines the merchants instead of Seed.
+	MerchantSeed uint64
 	// Stream selects one of many independent sequences of payments to the merchants of Seed.
 	Stream uint64
 	// MerchantCount is the number of recipients. Zero selects a tenth of the
@@ -113,7 +116,7 @@ func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
 	if merchantCount >= len(candidates) {
 		return nil, fmt.Errorf("the network has %d chains that are not relays, expected more than the merchant count %d", len(candidates), merchantCount)
 	}
-	rand.New(rand.NewPCG(profile.Seed, math.MaxUint64)).Shuffle(len(candidates), func(i, j int) {
+	rand.New(rand.NewPCG(cmp.Or(profile.MerchantSeed, profile.Seed), math.MaxUint64)).Shuffle(len(candidates), func(i, j int) {
 		candidates[i], candidates[j] = candidates[j], candidates[i]
 	})
 	var totalWeight, totalBalance float64
@@ -147,12 +150,24 @@ func (s *Synthetic) CountPayments() int {
 	return max(int(math.Round(s.profile.Rate*s.profile.Duration.Seconds())), 1)
 }
 
+// countDuePayments returns 0 for one of several shards, whose share of the payments is random.
+func (s *Synthetic) countDuePayments(offset time.Duration) int {
+	if s.profile.ShardCount > 1 {
+		return 0
+	}
+	return sort.Search(s.CountPayments(), func(index int) bool { return s.computeOffset(index) > offset })
+}
+
+func (s *Synthetic) computeOffset(index int) time.Duration {
+	return time.Duration(float64(index) / s.profile.Rate * float64(time.Second))
+}
+
 // GeneratePayment returns the payment at index. It depends only on the profile, the
 // accounts and index, so any number of goroutines and shards produce the same workload.
 func (s *Synthetic) GeneratePayment(index int) *Payment {
 	senderIndex, random := s.drawSender(index)
 	payment := &Payment{
-		Offset: time.Duration(float64(index) / s.profile.Rate * float64(time.Second)),
+		Offset: s.computeOffset(index),
 		Sender: s.senders[senderIndex],
 		Leg: client.Leg{
 			Recipient: s.merchants[s.drawMerchantRank(random)],

@@ -25,6 +25,7 @@ type networkClient interface {
 	Network() *client.Network
 	ListNodes() []client.Node
 	SignOperation(operation *client.Operation, signer client.Signer)
+	Submit(ctx context.Context, operation *client.Operation, options client.SubmitOptions) (client.Result, error)
 	SubmitAsync(ctx context.Context, operation *client.Operation, options client.SubmitOptions, done func(client.Result, error))
 	GetChain(ctx context.Context, id client.ChainID, options client.ReadOptions) (*cairnv1.GetChainResponse, error)
 	ListChains(ctx context.Context, partition client.PartitionID, options client.ReadOptions, visit func(*cairnv1.ListChainsResponse) error) error

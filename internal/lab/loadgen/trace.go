@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -69,6 +70,10 @@ func (t Trace) schedulePayments(run *Run) {
 		run.beginPayment(payment)
 		sender.enqueuePayment(payment)
 	}
+}
+
+func (t Trace) countDuePayments(offset time.Duration) int {
+	return sort.Search(len(t), func(index int) bool { return t[index].Offset > offset })
 }
 
 // traceSender submits one sender's payments in order. Pending operations may execute
