@@ -51,6 +51,7 @@ type Capacity struct {
 	PaymentsPerSecond float64 `json:"payments_per_second"`
 	PerCore           float64 `json:"payments_per_second_per_core,omitempty"`
 	Trials            []Trial `json:"trials"`
+	Verdict
 }
 
 // Trial is one load at a constant rate.
@@ -64,21 +65,34 @@ type Trial struct {
 }
 
 // MeasureCapacity finds the highest rate that the network holds for options.Duration
-// with no failed payment and every window's p99 within the latency limit.
+// with no failed payment and every window's p99 within the latency limit, while every
+// validator stays current. With an error, result holds the trials until then.
 func (s *Session) MeasureCapacity(ctx context.Context, options CapacityOptions) (result Capacity, err error) {
+	result.Trials = []Trial{}
+	if err = s.beginMeasurement(ctx); err == nil {
+		err = s.searchCapacity(ctx, options, &result)
+	}
+	if err == nil && result.PaymentsPerSecond == 0 {
+		result.Violations = []string{"no rate was held: " + result.Trials[len(result.Trials)-1].Violation}
+	}
+	result.Verdict, err = s.endMeasurement(ctx, result.Violations, err)
+	return result, err
+}
+
+func (s *Session) searchCapacity(ctx context.Context, options CapacityOptions, result *Capacity) (err error) {
 	result.PaymentsPerSecond, err = searchRate(s.config.Profile.Rate, options, func(rate float64, duration time.Duration) (bool, error) {
 		trial, err := s.runTrial(ctx, rate, duration)
-		if err != nil {
+		if trial.Load == nil {
 			return false, err
 		}
 		s.printStep("%.0f payments/s for %s: p50 %.0f ms, p99 %.0f ms: %s", rate, duration, trial.Load.P50, trial.Load.P99, cmp.Or(trial.Violation, "held"))
 		result.Trials = append(result.Trials, trial)
-		return trial.Violation == "", nil
+		return trial.Violation == "", err
 	})
 	if options.CoresPerNode > 0 {
 		result.PerCore = result.PaymentsPerSecond / float64(options.CoresPerNode*len(s.listValidators()[0]))
 	}
-	return result, err
+	return err
 }
 
 // searchRate doubles or halves the rate, bisects with short trials, and then lowers the
@@ -113,21 +127,24 @@ func searchRate(firstRate float64, options CapacityOptions, isHeld func(rate flo
 
 func (s *Session) runTrial(ctx context.Context, rate float64, duration time.Duration) (Trial, error) {
 	startCPU := s.measureValidatorCPU(ctx)
-	run, err := s.startLoad(ctx, rate, duration)
+	run, err := s.startLoad(ctx, rate, duration, true)
 	if err != nil {
 		return Trial{}, err
 	}
 	backlogError := stopAtBacklog(run, int64(rate*s.config.LatencyLimit.Seconds()*maxBacklogFactor)+1)
 	trial := Trial{Rate: rate, Load: run.Wait()}
-	violation := cmp.Or(backlogError, trial.Load.CheckFailures(), s.checkLatency(trial.Load))
-	if trial.Load.Credited == 0 {
-		return trial, cmp.Or(ctx.Err(), fmt.Errorf("no payment settled at %.0f payments/s: %w", rate, violation))
-	}
+	cpuSeconds := s.measureValidatorCPU(ctx) - startCPU
+	// The next trial must not inherit a backlog.
+	err = s.waitUntilIdle(ctx)
+	violation := cmp.Or(backlogError, trial.Load.CheckFailures(), s.checkLatency(trial.Load), s.monitor.takeLapses(), err)
 	if violation != nil {
 		trial.Violation = violation.Error()
 	}
-	trial.ValidatorCPU = (s.measureValidatorCPU(ctx) - startCPU) * 1e6 / float64(trial.Load.Credited)
-	return trial, ctx.Err()
+	if trial.Load.Credited == 0 {
+		return trial, cmp.Or(ctx.Err(), fmt.Errorf("no payment settled at %.0f payments/s: %w", rate, violation))
+	}
+	trial.ValidatorCPU = cpuSeconds * 1e6 / float64(trial.Load.Credited)
+	return trial, cmp.Or(ctx.Err(), err)
 }
 
 // stopAtBacklog returns nil when run is done, unless more than maxPending payments

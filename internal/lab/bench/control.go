@@ -21,6 +21,7 @@ type nodeController interface {
 	Start(ctx context.Context, node netdir.Node) error
 	MeasureUsage(ctx context.Context, node netdir.Node) (deploy.Usage, error)
 	MeasurePlainCopy(ctx context.Context, node netdir.Node, byteCount int64) (time.Duration, error)
+	CaptureProfiles(ctx context.Context, node netdir.Node) (map[string][]byte, error)
 }
 
 // localController is the nodeController of a network on this machine.
@@ -50,6 +51,14 @@ func (c localController) MeasureUsage(ctx context.Context, node netdir.Node) (us
 // MeasurePlainCopy copies from memory, so no copy to that disk is faster.
 func (c localController) MeasurePlainCopy(_ context.Context, _ netdir.Node, byteCount int64) (time.Duration, error) {
 	return deploy.MeasurePlainCopy(c.network.Path, func(output io.Writer) error { return deploy.WriteRandomBytes(output, byteCount) })
+}
+
+func (c localController) CaptureProfiles(ctx context.Context, node netdir.Node) (map[string][]byte, error) {
+	selected := c.selectNode(node)
+	if len(selected) == 0 {
+		return nil, fmt.Errorf("the local network has no node with the API address %s", node.APIAddress)
+	}
+	return selected[0].Admin().CaptureProfiles(ctx)
 }
 
 func (c localController) selectNode(node netdir.Node) []localnet.Node {

@@ -27,6 +27,9 @@ const (
 // WritePlots writes to directory the rate and latency through the wipes and, if replays
 // from genesis were measured, their times beside the rejoin times.
 func (r *Rejoin) WritePlots(directory string) error {
+	if len(r.Wipes) == 0 {
+		return nil
+	}
 	err := writeCharts(filepath.Join(directory, TimelinePlotFile), r.buildTimelineCharts()...)
 	if r.Wipes[0].ReplaySeconds > 0 {
 		err = errors.Join(err, writeCharts(filepath.Join(directory, HistoryPlotFile), r.buildHistoryChart()))

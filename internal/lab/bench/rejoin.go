@@ -33,8 +33,6 @@ type RejoinOptions struct {
 	WipeAfter []time.Duration
 	// MeasureReplay wipes an archive after each rejoin and times its replay from genesis.
 	MeasureReplay bool
-	// Timeout bounds each rejoin and each replay.
-	Timeout time.Duration
 }
 
 // Validate reports the first option that is out of range for a network of the given size.
@@ -44,8 +42,6 @@ func (o *RejoinOptions) Validate(validatorCount, localArchiveCount int) error {
 		return fmt.Errorf("joiner count is %d, expected at least 1 and less than the validator count %d", o.JoinerCount, validatorCount)
 	case len(o.WipeAfter) == 0 || slices.Min(o.WipeAfter) < 0:
 		return fmt.Errorf("wipe times are %v, expected one or more durations of at least 0", o.WipeAfter)
-	case o.Timeout <= 0:
-		return fmt.Errorf("rejoin timeout is %s, expected a positive duration", o.Timeout)
 	case o.MeasureReplay && localArchiveCount < 2:
 		return fmt.Errorf("a replay from genesis needs 2 local archives, one to wipe and one to serve it, and the network has %d", localArchiveCount)
 	}
@@ -60,13 +56,14 @@ type Rejoin struct {
 	Wipes   []Wipe  `json:"wipes"`
 	// VotingProven reports that payments settled while every certificate needed a joiner.
 	VotingProven bool `json:"voting_proven"`
-	// Violations says why the load was not held. The times count only if it is empty.
-	Violations []string        `json:"violations"`
-	Load       *loadgen.Report `json:"load"`
+	// Load is nil if the run failed before the load began.
+	Load *loadgen.Report `json:"load"`
+	Verdict
 }
 
 // MeasureRejoin wipes validators under load and times their return. On a network that
 // is neither local nor a deployed test network, it waits for the operator to wipe them.
+// With an error, result holds what was measured until then.
 func (s *Session) MeasureRejoin(ctx context.Context, options RejoinOptions) (result Rejoin, err error) {
 	localArchiveCount := 0
 	if s.config.Local != nil {
@@ -75,81 +72,94 @@ func (s *Session) MeasureRejoin(ctx context.Context, options RejoinOptions) (res
 	if err := options.Validate(len(s.listValidators()), localArchiveCount); err != nil {
 		return result, err
 	}
-	result = Rejoin{Rate: s.config.Profile.Rate, Violations: []string{}}
-	if result.Wipes, result.Load, err = s.wipeUnderLoad(ctx, options); err != nil {
-		return result, err
+	result = Rejoin{Rate: s.config.Profile.Rate, Wipes: []Wipe{}}
+	if err = s.beginMeasurement(ctx); err == nil {
+		err = s.runRejoin(ctx, options, &result)
 	}
+	result.Verdict, err = s.endMeasurement(ctx, result.Violations, err)
+	return result, err
+}
+
+func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *Rejoin) error {
+	// Without a quorum, payments wait for the joiners, and Wipe.DrainedSeconds applies instead.
+	hasLatencyLimit := options.JoinerCount <= s.client.LatestEpoch().FaultLimit()
+	maxDuration := cooldown
+	for _, delay := range options.WipeAfter {
+		maxDuration += delay + s.directory.Genesis.SavepointInterval + 2*s.config.Timeout
+	}
+	run, err := s.startLoad(ctx, s.config.Profile.Rate, maxDuration, hasLatencyLimit)
+	if err != nil {
+		return err
+	}
+	if result.Wipes, err = s.wipeUnderLoad(ctx, run, options); err != nil {
+		s.diagnosis.captureFailure(ctx)
+	}
+	run.Stop()
+	result.Load = run.Wait()
 	for index := range result.Wipes {
 		wipe := &result.Wipes[index]
 		wipe.addLoadReport(result.Load)
 		result.Seconds = max(result.Seconds, wipe.Seconds)
 	}
-	if err := result.Load.CheckFailures(); err != nil {
-		result.Violations = append(result.Violations, err.Error())
+	result.Violations = formatErrors(result.Load.CheckFailures())
+	if hasLatencyLimit {
+		result.Violations = append(result.Violations, formatErrors(s.checkLatency(result.Load))...)
 	}
-	// Without a quorum, payments wait for the joiners, and Wipe.DrainedSeconds applies instead.
-	if err := s.checkLatency(result.Load); err != nil && options.JoinerCount <= s.client.LatestEpoch().FaultLimit() {
-		result.Violations = append(result.Violations, err.Error())
+	if err != nil {
+		return err
+	}
+	err = s.waitUntilIdle(ctx)
+	result.Violations = append(result.Violations, formatErrors(s.monitor.takeLapses())...)
+	if err != nil {
+		return err
 	}
 	if s.controller == nil {
 		result.Violations = append(result.Violations, "the joiners' votes are not proven, because the benchmark cannot stop this network's validators")
-		return result, nil
+		return nil
+	}
+	// The plain copies follow the load, whose fsyncs they would delay.
+	for index := 0; index < len(result.Wipes) && !options.KeepData; index++ {
+		if err := s.measurePlainCopy(ctx, &result.Wipes[index], options); err != nil {
+			return err
+		}
 	}
 	err = s.proveVoting(ctx, options)
 	result.VotingProven = err == nil
-	return result, err
+	return err
 }
 
-func (s *Session) wipeUnderLoad(ctx context.Context, options RejoinOptions) ([]Wipe, *loadgen.Report, error) {
-	maxJitter := s.directory.Genesis.SavepointInterval
-	maxDuration := cooldown
-	for _, delay := range options.WipeAfter {
-		maxDuration += delay + maxJitter + 2*options.Timeout
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	run, err := s.startLoad(ctx, s.config.Profile.Rate, maxDuration)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer run.Wait()
-	defer cancel()
-
+// wipeUnderLoad returns the wipes that it has completed, also with an error.
+func (s *Session) wipeUnderLoad(ctx context.Context, run *loadgen.Run, options RejoinOptions) ([]Wipe, error) {
 	random := rand.New(rand.NewPCG(s.config.Profile.Seed, 0))
-	wipes := make([]Wipe, len(options.WipeAfter))
+	wipes := []Wipe{}
 	for index, delay := range options.WipeAfter {
 		s.printStep("Running %.0f payments/s for %s", s.config.Profile.Rate, delay)
-		if err := async.Sleep(ctx, delay+time.Duration(random.Int64N(int64(maxJitter)))); err != nil {
-			return nil, nil, err
+		if err := async.Sleep(ctx, delay+time.Duration(random.Int64N(int64(s.directory.Genesis.SavepointInterval)))); err != nil {
+			return wipes, err
 		}
-		if wipes[index], err = s.measureWipe(ctx, run, options); err != nil {
-			return nil, nil, fmt.Errorf("rejoin: %w", err)
+		wipe, err := s.measureWipe(ctx, run, options)
+		if err != nil {
+			return wipes, fmt.Errorf("rejoin: %w", err)
 		}
+		wipes = append(wipes, wipe)
 		if options.MeasureReplay {
-			if wipes[index].ReplaySeconds, err = s.measureReplay(ctx, options.Timeout); err != nil {
-				return nil, nil, fmt.Errorf("replay from genesis: %w", err)
+			if wipes[index].ReplaySeconds, err = s.measureReplay(ctx); err != nil {
+				return wipes, fmt.Errorf("replay from genesis: %w", err)
 			}
 		}
 	}
-	err = async.Sleep(ctx, cooldown)
-	run.Stop()
-	report := run.Wait()
-	// The plain copies follow the load, whose fsyncs they would delay.
-	for index := 0; index < len(wipes) && err == nil && s.controller != nil && !options.KeepData; index++ {
-		err = s.measurePlainCopy(ctx, &wipes[index], options)
-	}
-	return wipes, report, err
+	return wipes, async.Sleep(ctx, cooldown)
 }
 
 // proveVoting settles payments while f validators that were not wiped are stopped.
 func (s *Session) proveVoting(ctx context.Context, options RejoinOptions) error {
-	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
 	validators := s.listValidators()
 	stoppedCount := min(s.client.LatestEpoch().FaultLimit(), len(validators)-options.JoinerCount)
 	s.printStep("Stopping %d of the other validators, so that every certificate needs a joiner", stoppedCount)
 	_, err := s.runWhileStopped(ctx, slices.Concat(validators[:stoppedCount]...), func() error {
-		run, err := s.startLoad(ctx, proofRate, proofDuration)
+		run, err := s.startLoad(ctx, proofRate, proofDuration, false)
 		if err == nil {
 			err = run.Wait().CheckFailures()
 		}

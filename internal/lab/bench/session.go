@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
@@ -22,7 +24,7 @@ import (
 // DefaultLatencyLimit is the settlement p99 that no 10 s window of a valid run exceeds.
 const DefaultLatencyLimit = 500 * time.Millisecond
 
-// pollInterval is the resolution of the measured times.
+// pollInterval is the period at which the progress of the local generator is read.
 const pollInterval = 25 * time.Millisecond
 
 // Config describes the network and the load of a benchmark.
@@ -35,13 +37,17 @@ type Config struct {
 	Profile      loadgen.Profile
 	ClientCount  int
 	LatencyLimit time.Duration
+	// Timeout bounds each rejoin, each replay and each wait for the network to be idle.
+	Timeout time.Duration
+	// Age, if positive, is the duration of load whose state the network is given before the measurement.
+	Age time.Duration
 	// HistoryPath, if set, is the file that receives the history of all load.
 	HistoryPath string
 	// Progress receives one line per step.
 	Progress io.Writer
 }
 
-// Session runs benchmarks on one network, one at a time.
+// Session runs one benchmark on a network.
 type Session struct {
 	config    Config
 	directory *netdir.Directory
@@ -51,6 +57,19 @@ type Session struct {
 	target     *loadgen.Target
 	accounts   []loadgen.Account
 	history    *loadhistory.Writer
+
+	monitor   *monitor
+	diagnosis *diagnosis
+	// balances is nil until the measurement begins.
+	balances  balanceModel
+	credits   creditSampler
+	forgeries forger
+	records   *recordSampler
+	// tasks observe the network, and loadTasks the current load. stopTasks ends taskContext, in which both make their calls.
+	tasks, loadTasks sync.WaitGroup
+	taskContext      context.Context
+	stopTasks        context.CancelFunc
+
 	// runCount is the number of loads that the session has started.
 	runCount uint64
 	// observedUntil is the time after which a restart of a remote node is a new wipe.
@@ -59,7 +78,7 @@ type Session struct {
 
 // Open connects to the network of config. The caller must close the Session.
 func Open(ctx context.Context, config Config) (*Session, error) {
-	s := &Session{config: config, observedUntil: time.Now()}
+	s := &Session{config: config, observedUntil: time.Now(), stopTasks: func() {}}
 	if err := s.openResources(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -86,6 +105,13 @@ func (s *Session) openResources(ctx context.Context) (err error) {
 	if s.accounts, err = s.target.ListAccounts(ctx); err != nil {
 		return err
 	}
+	partitionCount := s.directory.Genesis.PartitionCount
+	s.monitor = newMonitor(slices.Concat(s.listValidators()...), partitionCount, baseLagLimit+s.config.LatencyLimit, s.fetchStatus)
+	s.diagnosis = newDiagnosis(s.monitor, s.controller, &s.directory.Genesis.Parameters)
+	s.credits.fetchPayment, s.credits.getClockLead = s.fetchProvenPayment, s.monitor.getClockLead
+	s.credits.lookups.SetLimit(maxPendingReceipts)
+	s.forgeries.target = s.target
+	s.records = newRecordSampler(s.client, s.directory)
 	if s.config.HistoryPath != "" {
 		s.history, err = loadhistory.OpenWriter(s.config.HistoryPath)
 	}
@@ -94,6 +120,8 @@ func (s *Session) openResources(ctx context.Context) (err error) {
 
 // Close closes the connections and completes the history file.
 func (s *Session) Close() error {
+	s.stopTasks()
+	s.tasks.Wait()
 	if s.client != nil {
 		s.client.Close()
 	}
@@ -132,20 +160,6 @@ func (s *Session) listValidators() [][]netdir.Node {
 		}
 	}
 	return validators
-}
-
-// startLoad starts payments that differ from those of the session's earlier loads, and
-// of "cairn load", to the same merchants.
-func (s *Session) startLoad(ctx context.Context, rate float64, duration time.Duration) (*loadgen.Run, error) {
-	profile := s.config.Profile
-	s.runCount++
-	profile.Rate, profile.Duration, profile.Stream = rate, duration, s.runCount
-	workload, err := loadgen.NewSynthetic(profile, s.accounts)
-	if err != nil {
-		return nil, err
-	}
-	options := loadgen.Options{Wait: client.WaitCredited, History: s.history, ReadInterval: loadgen.DefaultReadInterval}
-	return loadgen.Start(ctx, s.target, workload, options), nil
 }
 
 func (s *Session) printStep(format string, arguments ...any) {

@@ -16,8 +16,15 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// statusTimeout bounds one status request.
-const statusTimeout = 5 * time.Second
+const (
+	// statusTimeout bounds one status request.
+	statusTimeout = 5 * time.Second
+	// statusInterval is the least time between two requests to a node that is awaited.
+	// A measured time is late by up to one interval, and never early.
+	statusInterval = 200 * time.Millisecond
+	// maxStartupPollRate bounds the requests per second to all starting nodes together.
+	maxStartupPollRate = 1000
+)
 
 // startup is what was observed of one start of a node.
 type startup struct {
@@ -32,10 +39,11 @@ type startup struct {
 // session started them or, if the operator starts them, a time before that.
 func (s *Session) observeStartups(ctx context.Context, nodes []netdir.Node, since time.Time) ([]startup, error) {
 	startups := make([]startup, len(nodes))
+	interval := max(statusInterval, time.Duration(len(nodes))*time.Second/maxStartupPollRate)
 	group, ctx := errgroup.WithContext(ctx)
 	for index, node := range nodes {
 		group.Go(func() error {
-			if err := s.observeStartup(ctx, node, since, &startups[index]); err != nil {
+			if err := s.observeStartup(ctx, node, since, interval, &startups[index]); err != nil {
 				return fmt.Errorf("%s at %s: %w", node.Name, node.APIAddress, err)
 			}
 			return nil
@@ -44,13 +52,11 @@ func (s *Session) observeStartups(ctx context.Context, nodes []netdir.Node, sinc
 	return startups, group.Wait()
 }
 
-func (s *Session) observeStartup(ctx context.Context, node netdir.Node, since time.Time, observed *startup) error {
+func (s *Session) observeStartup(ctx context.Context, node netdir.Node, since time.Time, interval time.Duration, observed *startup) error {
 	lastReason := errors.New("no status received")
-	for async.Sleep(ctx, pollInterval) == nil {
-		requestContext, cancel := context.WithTimeout(ctx, statusTimeout)
+	for async.Sleep(ctx, interval) == nil {
 		requestedAt := time.Now()
-		status, err := s.client.GetNodeStatus(requestContext, netclient.ConvertNode(node))
-		cancel()
+		status, err := s.fetchStatus(ctx, node)
 		if err == nil {
 			if s.controller != nil {
 				observed.startedAt = since // A node's own start time omits the loading of its executable.
@@ -73,13 +79,16 @@ func (s *Session) observeStartup(ctx context.Context, node netdir.Node, since ti
 	return fmt.Errorf("%w: %w", ctx.Err(), lastReason)
 }
 
+func (s *Session) fetchStatus(ctx context.Context, node netdir.Node) (*cairnv1.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return s.client.GetNodeStatus(ctx, netclient.ConvertNode(node))
+}
+
 var errPartitionStopped = errors.New("has stopped")
 
 // recordStatus returns nil if status shows that the startup is complete, and otherwise why not.
-func (o *startup) recordStatus(status *cairnv1.NodeStatus, isArchive bool, now time.Time) (reason error) {
-	if !status.Ready || len(status.Partitions) == 0 {
-		reason = fmt.Errorf("not ready: %q", status.Warnings)
-	}
+func (o *startup) recordStatus(status *cairnv1.NodeStatus, isArchive bool, now time.Time) error {
 	isRestored := len(status.Partitions) > 0
 	o.downloadedBytes, o.rebuiltOutboxMessages = 0, 0
 	if len(o.stages) != len(status.Partitions) {
@@ -91,22 +100,43 @@ func (o *startup) recordStatus(status *cairnv1.NodeStatus, isArchive bool, now t
 		o.rebuiltOutboxMessages += partition.GetLedger().GetRebuiltOutboxMessages()
 		phase := replica.Phase(partition.Phase)
 		isRestored = isRestored && phase != replica.PhaseStarting && phase != replica.PhaseRestoring
-		switch unavailableCount := partition.GetLedger().GetUnavailableChainCount(); {
-		case partition.Failure != "":
-			return fmt.Errorf("partition %d %w: %s", partition.Partition, errPartitionStopped, partition.Failure)
-		case !partition.Ready:
-			reason = fmt.Errorf("partition %d is %s: %q", partition.Partition, phase, partition.Reasons)
-		case unavailableCount > 0:
-			reason = fmt.Errorf("partition %d has %d unavailable chains", partition.Partition, unavailableCount)
-		case !isArchive && !partition.GetConsensus().GetVoting():
-			reason = fmt.Errorf("partition %d is not voting", partition.Partition)
-		}
 	}
 	if isRestored && o.restoredAt.IsZero() {
 		o.restoredAt = now
 	}
 	o.readyAt = now
+	return checkReady(status, isArchive)
+}
+
+// checkReady returns nil if every partition is ready, serves every chain and, on a validator, votes.
+func checkReady(status *cairnv1.NodeStatus, isArchive bool) (reason error) {
+	if !status.Ready || len(status.Partitions) == 0 {
+		reason = fmt.Errorf("not ready: %q", status.Warnings)
+	}
+	for _, partition := range status.Partitions {
+		switch err := checkChains(partition); {
+		case errors.Is(err, errPartitionStopped):
+			return err
+		case !partition.Ready:
+			reason = fmt.Errorf("partition %d is %s: %q", partition.Partition, partition.Phase, partition.Reasons)
+		case err != nil:
+			reason = err
+		case !isArchive && !partition.GetConsensus().GetVoting():
+			reason = fmt.Errorf("partition %d is not voting", partition.Partition)
+		}
+	}
 	return reason
+}
+
+// checkChains returns an error if partition, or one of its chains, has stopped.
+func checkChains(partition *cairnv1.PartitionStatus) error {
+	if partition.Failure != "" {
+		return fmt.Errorf("partition %d %w: %s", partition.Partition, errPartitionStopped, partition.Failure)
+	}
+	if count := partition.GetLedger().GetUnavailableChainCount(); count > 0 {
+		return fmt.Errorf("partition %d has %d unavailable chains", partition.Partition, count)
+	}
+	return nil
 }
 
 func selectLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -66,7 +68,7 @@ func (s *Session) listJoiners(options RejoinOptions) (joiners []netdir.Node) {
 }
 
 func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions) (Wipe, error) {
-	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
 	joiners := s.listJoiners(options)
 	wipe := Wipe{HistoryPayments: run.GetProgress().Sent, bytesByAddress: map[string]uint64{}}
@@ -92,14 +94,21 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 	wipe.PeakMemoryBytes, wipe.CPUSeconds = usage.PeakMemoryBytes, usage.CPUSeconds/float64(len(joiners))
 	s.printStep("Rejoined in %.2f s", wipe.Seconds)
 
+	var recordReads errgroup.Group
+	recordReads.Go(func() error { return s.records.readSamples(ctx, joiners, s.listValidators()[0]) })
+	err = s.waitUntilDrained(ctx, run)
+	wipe.DrainedSeconds = time.Since(wipe.startedAt).Seconds()
+	return wipe, errors.Join(err, recordReads.Wait())
+}
+
+func (s *Session) waitUntilDrained(ctx context.Context, run *loadgen.Run) error {
 	maxPending := int64(s.config.Profile.Rate*s.config.LatencyLimit.Seconds()) + 1
 	for run.GetProgress().Pending > maxPending {
 		if err := async.Sleep(ctx, pollInterval); err != nil {
-			return wipe, fmt.Errorf("%d payments are pending, expected at most %d: %w", run.GetProgress().Pending, maxPending, err)
+			return fmt.Errorf("%d payments are pending, expected at most %d: %w", run.GetProgress().Pending, maxPending, err)
 		}
 	}
-	wipe.DrainedSeconds = time.Since(wipe.startedAt).Seconds()
-	return wipe, nil
+	return nil
 }
 
 // addLoadReport sets the fields that need the final report of the load.
@@ -111,8 +120,8 @@ func (w *Wipe) addLoadReport(report *loadgen.Report) {
 }
 
 // measureReplay wipes the last archive and returns the seconds until it is ready.
-func (s *Session) measureReplay(ctx context.Context, timeout time.Duration) (float64, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+func (s *Session) measureReplay(ctx context.Context) (float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
 	archives := s.config.Local.ListArchiveNodes()
 	startups, err := s.restartNodes(ctx, []netdir.Node{archives[len(archives)-1].BuildEntry()}, false)
@@ -137,6 +146,8 @@ func (s *Session) restartNodes(ctx context.Context, nodes []netdir.Node, keepDat
 		step, request = "Restarting", "restart"
 	}
 	if s.controller == nil {
+		s.monitor.setStopped(nodes, true)
+		defer s.monitor.setStopped(nodes, false)
 		s.printStep("Waiting for you to %s %v", request, names)
 		startups, err := s.observeStartups(ctx, nodes, s.observedUntil)
 		s.observedUntil = time.Now()
@@ -154,6 +165,8 @@ func (s *Session) restartNodes(ctx context.Context, nodes []netdir.Node, keepDat
 // runWhileStopped kills nodes, calls action, starts them and observes their
 // startups. It starts them even after a failure or a cancellation.
 func (s *Session) runWhileStopped(ctx context.Context, nodes []netdir.Node, action func() error) ([]startup, error) {
+	s.monitor.setStopped(nodes, true)
+	defer s.monitor.setStopped(nodes, false)
 	err := applyToNodes(ctx, nodes, s.controller.Kill)
 	if err == nil {
 		err = action()
@@ -169,7 +182,7 @@ func (s *Session) runWhileStopped(ctx context.Context, nodes []netdir.Node, acti
 
 // measurePlainCopy copies to the disks of all wiped nodes at once as many bytes as each downloaded.
 func (s *Session) measurePlainCopy(ctx context.Context, wipe *Wipe, options RejoinOptions) error {
-	ctx, cancel := context.WithTimeout(ctx, options.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
 	times, err := collectFromNodes(ctx, s.listJoiners(options), func(ctx context.Context, node netdir.Node) (time.Duration, error) {
 		return s.controller.MeasurePlainCopy(ctx, node, int64(wipe.bytesByAddress[node.APIAddress]))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/internal/lab/bench"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/node/config"
 )
 
@@ -34,7 +36,6 @@ func newBenchRejoinCommand() *cobra.Command {
 	flags.BoolVar(&options.KeepData, "keep-data", false, "kill and restart the joiners without wiping their disks")
 	flags.DurationSliceVar(&options.WipeAfter, "wipe-after", []time.Duration{45 * time.Second}, "`durations` of the load before each wipe")
 	flags.BoolVar(&options.MeasureReplay, "genesis-replay", false, "after each rejoin, time a wiped archive's replay from genesis; needs --archives 2")
-	flags.DurationVar(&options.Timeout, "timeout", 5*time.Minute, "limit on each rejoin")
 	plotDirectory := flags.String("plots", "", "`directory` for SVG plots")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := benchmark.parseFlags(); err != nil {
@@ -50,31 +51,31 @@ func newBenchRejoinCommand() *cobra.Command {
 				return err
 			}
 		}
-		var result struct {
-			benchSummary
-			bench.Rejoin
-		}
-		return benchmark.runBenchmark(&result.benchSummary, func(session *bench.Session) (err error) {
-			if result.Rejoin, err = session.MeasureRejoin(command.Context(), options); err != nil {
-				return err
-			}
+		var result rejoinResult
+		return benchmark.runBenchmark(&result, func(session *bench.Session) (verdict bench.Verdict, err error) {
+			result.Rejoin, err = session.MeasureRejoin(command.Context(), options)
 			if *plotDirectory != "" {
-				err = result.WritePlots(*plotDirectory)
+				err = errors.Join(err, result.WritePlots(*plotDirectory))
 			}
-			result.Valid = len(result.Violations) == 0
-			benchmark.trimReport(result.Load)
-			return err
-		}, func() error {
-			return printResult(command, result, func(output io.Writer) {
-				writeRejoin(output, result.Rejoin)
-				result.writeSummary(output)
-			})
+			return result.Verdict, err
 		})
 	}
 	return command
 }
 
-func writeRejoin(output io.Writer, result bench.Rejoin) {
+type rejoinResult struct {
+	benchSummary
+	bench.Rejoin
+}
+
+func (result *rejoinResult) listLoads() []*loadgen.Report {
+	if result.Load == nil {
+		return nil
+	}
+	return []*loadgen.Report{result.Load}
+}
+
+func (result *rejoinResult) writeFigures(output io.Writer) {
 	for _, wipe := range result.Wipes {
 		fmt.Fprintf(output, "rejoin\t%.2f s, after %d payments\n", wipe.Seconds, wipe.HistoryPayments)
 		fmt.Fprintf(output, "  download\t%.2f s, %.0f MB, %d outbox messages rebuilt\n", wipe.RestoreSeconds, float64(wipe.DownloadedBytes)/1e6, wipe.RebuiltOutboxMessages)
@@ -93,11 +94,10 @@ func writeRejoin(output io.Writer, result bench.Rejoin) {
 			fmt.Fprintf(output, "  genesis replay\t%.2f s\n", wipe.ReplaySeconds)
 		}
 	}
-	writeLoadReport(output, result.Load)
-	fmt.Fprintf(output, "voting proven\t%t\n", result.VotingProven)
-	for _, violation := range result.Violations {
-		fmt.Fprintf(output, "violation\t%s\n", violation)
+	if result.Load != nil {
+		writeLoadReport(output, result.Load)
 	}
+	fmt.Fprintf(output, "voting proven\t%t\n", result.VotingProven)
 }
 
 func newBenchCapacityCommand() *cobra.Command {
@@ -120,31 +120,34 @@ func newBenchCapacityCommand() *cobra.Command {
 			return err
 		}
 		options.CoresPerNode = benchmark.localnet.CoresPerNode
-		var result struct {
-			benchSummary
-			bench.Capacity
-		}
-		return benchmark.runBenchmark(&result.benchSummary, func(session *bench.Session) (err error) {
+		var result capacityResult
+		return benchmark.runBenchmark(&result, func(session *bench.Session) (verdict bench.Verdict, err error) {
 			result.Capacity, err = session.MeasureCapacity(command.Context(), options)
-			result.Valid = result.PaymentsPerSecond > 0
-			for _, trial := range result.Trials {
-				benchmark.trimReport(trial.Load)
-			}
-			return err
-		}, func() error {
-			return printResult(command, result, func(output io.Writer) {
-				writeCapacity(output, result.Capacity)
-				result.writeSummary(output)
-			})
+			return result.Verdict, err
 		})
 	}
 	return command
 }
 
-func writeCapacity(output io.Writer, result bench.Capacity) {
+type capacityResult struct {
+	benchSummary
+	bench.Capacity
+}
+
+func (result *capacityResult) listLoads() (loads []*loadgen.Report) {
+	for _, trial := range result.Trials {
+		loads = append(loads, trial.Load)
+	}
+	return loads
+}
+
+func (result *capacityResult) writeFigures(output io.Writer) {
 	fmt.Fprintf(output, "capacity\t%.0f payments/s\n", result.PaymentsPerSecond)
 	if result.PerCore > 0 {
 		fmt.Fprintf(output, "per core\t%.0f payments/s\n", result.PerCore)
+	}
+	if len(result.Trials) == 0 {
+		return
 	}
 	last := result.Trials[len(result.Trials)-1]
 	if last.ValidatorCPU > 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +16,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -36,22 +36,8 @@ type benchFlags struct {
 	buildSpec                func() (testnet.Spec, error)
 	localnet                 localnet.Options
 	config                   bench.Config
+	reportDirectory          string
 	skipAudit, includeSeries bool
-}
-
-// benchSummary is the part of the output that all benchmarks share.
-type benchSummary struct {
-	// Valid reports that the load was held within the latency limit and the audit passed.
-	Valid bool `json:"valid"`
-	// Audit is "passed", "failed", "interrupted" or "skipped".
-	Audit string `json:"audit"`
-	Seed  uint64 `json:"seed,string"`
-	bench.NetworkSize
-}
-
-func (s *benchSummary) writeSummary(output io.Writer) {
-	fmt.Fprintf(output, "network\t%d validators, %d nodes, %d partitions, %d chains, seed %d\n", s.Validators, s.Nodes, s.Partitions, s.Chains, s.Seed)
-	fmt.Fprintf(output, "audit\t%s\nvalid\t%t\n", s.Audit, s.Valid)
 }
 
 func addBenchFlags(command *cobra.Command) *benchFlags {
@@ -75,6 +61,9 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.IntVar(&b.config.ClientCount, "clients", 1, clientsUsage)
 	flags.DurationVar(&b.config.LatencyLimit, "latency-limit", bench.DefaultLatencyLimit, "limit on the settlement p99 of every 10 s window")
 	flags.StringVar(&b.config.HistoryPath, "history", "", "`file` that keeps the history of the load (default a temporary one)")
+	flags.DurationVar(&b.config.Timeout, "timeout", 5*time.Minute, "limit on each rejoin, and on each wait for all validators to be current and idle")
+	flags.DurationVar(&b.config.Age, "age", 0, "first give the network the channels and outcomes of this much load at --rate")
+	flags.StringVar(&b.reportDirectory, "report", "", "`directory` for the full report and profiles (default a temporary one, if the run fails)")
 	flags.BoolVar(&b.skipAudit, "skip-audit", false, "do not audit; the result is then not valid")
 	flags.BoolVar(&b.includeSeries, "series", false, seriesUsage)
 	addJSONFlag(command)
@@ -89,21 +78,24 @@ func (b *benchFlags) parseFlags() (err error) {
 	if b.config.LatencyLimit <= 0 {
 		return fmt.Errorf("--latency-limit is %s, expected a positive duration", b.config.LatencyLimit)
 	}
+	if b.config.Timeout <= 0 {
+		return fmt.Errorf("--timeout is %s, expected a positive duration", b.config.Timeout)
+	}
+	if b.config.Age < 0 {
+		return fmt.Errorf("--age is %s, expected at least 0", b.config.Age)
+	}
 	b.config.Profile.Seed, b.config.Progress = b.localnet.Spec.Seed, b.command.ErrOrStderr()
 	profile := b.config.Profile
-	profile.Duration = time.Second
-	return profile.Validate()
-}
-
-func (b *benchFlags) trimReport(report *loadgen.Report) {
-	if !b.includeSeries {
-		report.Seconds = nil
+	profile.Duration = max(b.config.Age, time.Second)
+	if err := profile.Validate(); err != nil || b.reportDirectory == "" {
+		return err
 	}
+	return os.MkdirAll(b.reportDirectory, config.DirectoryMode)
 }
 
-// runBenchmark calls measure on the selected network, audits it, completes summary
-// and calls printOutput. After a failure it keeps the nodes' files and the history.
-func (b *benchFlags) runBenchmark(summary *benchSummary, measure func(*bench.Session) error, printOutput func() error) (err error) {
+// runBenchmark calls measure on the selected network, and then reports and audits,
+// whatever its outcome. After an error it keeps the nodes' files and the history.
+func (b *benchFlags) runBenchmark(result benchResult, measure func(*bench.Session) (bench.Verdict, error)) (err error) {
 	workDirectory, err := os.MkdirTemp("", "cairn-bench-")
 	if err != nil {
 		return err
@@ -127,13 +119,20 @@ func (b *benchFlags) runBenchmark(summary *benchSummary, measure func(*bench.Ses
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(measure(session), session.Close()); err != nil {
+	verdict, err := measure(session)
+	err = errors.Join(err, session.Close())
+	if verdict.Violations == nil { // The options do not fit the network, so no run began.
 		return err
 	}
-	summary.Seed, summary.NetworkSize = b.config.Profile.Seed, session.DescribeNetwork()
-	summary.Audit, err = b.auditNetwork()
-	summary.Valid = summary.Valid && err == nil && !b.skipAudit
-	return errors.Join(err, printOutput())
+	summary := result.getSummary()
+	summary.Seed, summary.NetworkSize, summary.Audit = b.config.Profile.Seed, session.DescribeNetwork(), "pending"
+	hasFailed := err != nil || len(verdict.Violations) > 0
+	// The audit of a failed network can take long, so the report does not wait for it.
+	err = errors.Join(err, b.writeReport(result, &verdict.Diagnostics, hasFailed))
+	outcome, auditErr := b.auditNetwork()
+	hasFailed = hasFailed || auditErr != nil
+	summary.Audit, summary.Valid = outcome, !hasFailed && !b.skipAudit
+	return errors.Join(err, auditErr, b.writeReport(result, &verdict.Diagnostics, hasFailed), b.printResult(result, &verdict))
 }
 
 // openNetwork opens --network, or launches a network in workDirectory.

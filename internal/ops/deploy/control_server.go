@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/node/config"
 )
 
@@ -104,6 +105,9 @@ func (s *controlServer) runOperation(ctx context.Context, name, operation string
 		return MeasureUsage(int(process.processID.Load())), nil
 	case operationPlainCopy:
 		return MeasurePlainCopy(dataDirectory, s.listCopyStreams(ctx, byteCount)...)
+	case operationProfile:
+		index := slices.IndexFunc(s.controller.layout, func(node testnet.Node) bool { return node.String() == name })
+		return admin.Client{Address: s.controller.layout[index].Addresses.Admin}.CaptureProfiles(ctx)
 	default:
 		return nil, fmt.Errorf("unknown operation %q", operation)
 	}

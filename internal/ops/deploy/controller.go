@@ -31,6 +31,7 @@ const (
 	operationUsage      = "usage"
 	operationPlainCopy  = "plain-copy"
 	operationCopySource = "copy-source"
+	operationProfile    = "profile"
 )
 
 const (
@@ -107,6 +108,12 @@ func (c *Controller) MeasureUsage(ctx context.Context, node netdir.Node) (usage 
 func (c *Controller) MeasurePlainCopy(ctx context.Context, node netdir.Node, byteCount int64) (elapsed time.Duration, err error) {
 	err = c.callOperation(ctx, node, operationPlainCopy, byteCount, &elapsed)
 	return elapsed, err
+}
+
+// CaptureProfiles returns the result of admin.Client.CaptureProfiles for node.
+func (c *Controller) CaptureProfiles(ctx context.Context, node netdir.Node) (profiles map[string][]byte, err error) {
+	err = c.callOperation(ctx, node, operationProfile, 0, &profiles)
+	return profiles, err
 }
 
 func (c *Controller) callOperation(ctx context.Context, node netdir.Node, operation string, byteCount int64, result any) error {
