@@ -46,7 +46,15 @@ func createNetwork(t testing.TB, adjust func(*localnet.Options)) *testNetwork {
 	}
 	created, err := localnet.Create(t.TempDir(), options)
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, created.Close()) })
+	t.Cleanup(func() {
+		require.NoError(t, created.Close())
+		if t.Failed() {
+			for _, node := range created.ListNodes() {
+				log, _ := os.ReadFile(node.GetPath(localnet.LogFile)) // A node that never started has none.
+				t.Logf("the log of %s starts with:\n%.8000s", node, log)
+			}
+		}
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	t.Cleanup(cancel)
 	n := &testNetwork{Network: created, t: t, ctx: ctx}
