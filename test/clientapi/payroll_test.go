@@ -43,6 +43,7 @@ func TestPayrollAndItsDryRunRefuseTheSameInput(t *testing.T) {
 			assert.Contains(t, stderr, test.expectedCause, mode)
 		}
 	}
+	n.requireFailure("load --trace "+writeFile(t, "offset_ms,from,to,amount,currency\n0,1,2,5,USD\n"), `line 2: the currency is "USD"`)
 	require.Equal(t, initialBalance, n.getBalance(1))
 }
 

@@ -45,9 +45,10 @@ type TargetOptions struct {
 
 // Target is a network with the keys of its senders. It is safe for concurrent use.
 type Target struct {
-	path    string
-	clients []networkClient
-	keyring *netdir.Keyring
+	currency string
+	path     string
+	clients  []networkClient
+	keyring  *netdir.Keyring
 	// signers caches a client.Signer per chain, because expanding a key costs as much as signing.
 	signers sync.Map
 }
@@ -58,7 +59,7 @@ func OpenTarget(ctx context.Context, path string, options TargetOptions) (*Targe
 	if err != nil {
 		return nil, err
 	}
-	target := &Target{path: path}
+	target := &Target{path: path, currency: directory.Genesis.Currency}
 	if target.keyring, err = netdir.OpenKeyring(path); err != nil {
 		return nil, err
 	}

@@ -19,11 +19,6 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 )
 
-var traceColumns = []table.Column{
-	{Name: "offset_ms"}, {Name: "sender", Aliases: []string{"from"}}, {Name: "recipient", Aliases: []string{"to"}},
-	{Name: "amount"}, {Name: "via", Optional: true},
-}
-
 // Trace is a Workload of recorded payments, in order of Offset. A declined or expired
 // payment is retried under a new ID, and its sender's later payments wait until it is sent.
 type Trace []Payment
@@ -31,7 +26,11 @@ type Trace []Payment
 // ReadTrace reads the CSV file at path, and checks that the keyring has each sender's
 // key. It also returns the names of the columns that it ignored.
 func (t *Target) ReadTrace(path string) (trace Trace, ignoredColumns []string, err error) {
-	ignoredColumns, err = table.ReadFile(path, traceColumns, func(row *table.Row) error {
+	columns := []table.Column{
+		{Name: "offset_ms"}, {Name: "sender", Aliases: []string{"from"}}, {Name: "recipient", Aliases: []string{"to"}},
+		{Name: "amount", Currency: t.currency}, {Name: "via", Aliases: []string{"relay"}, Optional: true},
+	}
+	ignoredColumns, err = table.ReadFile(path, columns, func(row *table.Row) error {
 		offset := row.ParseUint("offset_ms")
 		if limit := uint64(maxDuration.Milliseconds()); offset > limit {
 			return fmt.Errorf("offset_ms is %d, expected at most %d from the start of the trace", offset, limit)

@@ -60,5 +60,5 @@ func parseMember(text string, nodes []netdir.Node) (protocol.Member, error) {
 	if err == nil && slices.ContainsFunc(nodes, func(node netdir.Node) bool { return node.Key == derivedKey }) {
 		err = protocol.ErrPrivateKey
 	}
-	return protocol.Member{Name: name, Key: proven.Key}, err
+	return protocol.Member{Name: strings.TrimSpace(name), Key: proven.Key}, err
 }

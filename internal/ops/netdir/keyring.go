@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unicode"
 
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -140,16 +141,19 @@ func (k *Keyring) readOwnerKeys() error {
 		return err
 	}
 	for index, line := range strings.Split(string(text), "\n") {
-		if strings.TrimSpace(line) == "" {
+		// Each line is split by itself, because AddOwnerKeys appends commas to a file with any separator.
+		fields := strings.FieldsFunc(line, func(character rune) bool {
+			return unicode.IsSpace(character) || strings.ContainsRune(`,;|"`, character)
+		})
+		if len(fields) == 0 {
 			continue
 		}
-		chainText, keyText, _ := strings.Cut(line, ",")
-		chain, err := strconv.ParseUint(strings.TrimSpace(chainText), 10, 64)
-		if err != nil {
+		chain, err := strconv.ParseUint(fields[0], 10, 64)
+		if err != nil || len(fields) != 2 {
 			return fmt.Errorf("%s: line %d: expected a chain ID, a comma and a private key", path, index+1)
 		}
 		var key PrivateKey
-		if err := key.UnmarshalText([]byte(keyText)); err != nil {
+		if err := key.UnmarshalText([]byte(fields[1])); err != nil {
 			return fmt.Errorf("%s: line %d: %w", path, index+1, err)
 		}
 		k.ownerKeys[protocol.ChainID(chain)] = append(k.ownerKeys[protocol.ChainID(chain)], key)
