@@ -28,10 +28,24 @@ func CheckOwnEntries(nodes []netdir.Node, key protocol.PublicKey, partitions []p
 	return nil
 }
 
+// CheckOwnRole returns an error if nodes lists key with another role than the archive setting selects.
+func CheckOwnRole(nodes []netdir.Node, key protocol.PublicKey, isArchive bool) error {
+	for _, entry := range nodes {
+		if entry.Key == key && entry.Archive != isArchive {
+			return fmt.Errorf("archive is %t, but nodes_file lists %q with archive = %t: make them agree, then start the node",
+				isArchive, entry.Name, entry.Archive)
+		}
+	}
+	return nil
+}
+
 // checkAssignment refuses to start beside a reachable node of the same validator
 // that still hosts one of this node's partitions.
 func (n *node) checkAssignment(ctx context.Context) error {
 	key := n.signer.PublicKey()
+	if err := CheckOwnRole(n.addresses.listNodes(), key, n.config.Archive); err != nil {
+		return err
+	}
 	if err := CheckOwnEntries(n.addresses.listNodes(), key, n.partitionIDs); err != nil {
 		return err
 	}

@@ -63,7 +63,8 @@ func (s *replicaSet) HandleUnreachable(key protocol.PublicKey, partition protoco
 }
 
 func (n *node) openReplicas() (*replicaSet, error) {
-	directory, err := storage.OpenDirectory(vfs.Default, n.config.DataDirectory, n.verifier.Network().ID, n.tuning.Storage, n.faults, n.logger)
+	identity := storage.Identity{Network: n.verifier.Network().ID, Archive: n.config.Archive}
+	directory, err := storage.OpenDirectory(vfs.Default, n.config.DataDirectory, identity, n.tuning.Storage, n.faults, n.logger)
 	if err != nil {
 		return nil, err
 	}

@@ -17,15 +17,20 @@ import (
 
 // The entries of a data directory.
 const (
-	lockName      = "LOCK"
-	identityName  = "IDENTITY"
-	reserveName   = "RESERVE"
-	storeName     = "store"
-	logNameFormat = "log-%d"
+	lockName         = "LOCK"
+	identityName     = "IDENTITY"
+	reserveName      = "RESERVE"
+	storeName        = "store"
+	historyIndexName = "history"
+	logNameFormat    = "log-%d"
 )
 
-// formatVersion covers every file of a data directory.
-const formatVersion = 2
+const (
+	// formatVersion covers the batch logs and the store.
+	formatVersion = 2
+	// HistoryIndexVersion covers the history index of an archive.
+	HistoryIndexVersion = 2
+)
 
 // Options holds the sizes of a Directory.
 type Options struct {
@@ -44,31 +49,29 @@ func DefaultOptions() Options { return Options{SegmentBytes: 16 << 20, ReserveBy
 type Directory struct {
 	Store *Store
 
-	files   vfs.FS
-	path    string
-	options Options
-	closers []io.Closer
+	files    vfs.FS
+	path     string
+	identity Identity
+	options  Options
+	closers  []io.Closer
 
 	hasWriteError atomic.Bool
 }
 
-// OpenDirectory locks or creates the data directory of network at path, releases
-// its reserve and opens its store. faults may be nil.
+// OpenDirectory locks or creates the data directory at path, releases its reserve and opens
+// its store. It returns ErrIncompatible for data of another identity. faults may be nil.
 func OpenDirectory(
-	files vfs.FS, path string, network protocol.Hash, options Options, faults *fault.Injector, logger *slog.Logger,
+	files vfs.FS, path string, identity Identity, options Options, faults *fault.Injector, logger *slog.Logger,
 ) (*Directory, error) {
 	if err := createDirectory(files, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	d := &Directory{path: path, options: options}
+	d := &Directory{path: path, identity: identity, options: options}
 	d.files = &interceptedFS{files, faults, func(error) { d.hasWriteError.Store(true) }}
 	if err := d.acquireLock(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(files.RemoveAll(files.PathJoin(path, reserveName)), d.ensureIdentity(network)); err != nil {
-		return nil, errors.Join(err, d.Close())
-	}
-	engine, err := OpenPebbleEngine(d.files, files.PathJoin(path, storeName), logger)
+	engine, err := d.openStoreEngine(logger)
 	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -76,6 +79,35 @@ func OpenDirectory(
 	d.Store.PageCache = NewPageCache(options.PageCacheBytes)
 	d.closers = append(d.closers, d.Store.PageCache, engine)
 	return d, nil
+}
+
+func (d *Directory) openStoreEngine(logger *slog.Logger) (Engine, error) {
+	hasIdentityFile, err := d.checkIdentity()
+	if err == nil {
+		err = d.files.RemoveAll(d.files.PathJoin(d.path, reserveName))
+	}
+	if err == nil && !hasIdentityFile {
+		err = d.writeFile(d.files.PathJoin(d.path, identityName), []byte(formatIdentity(d.identity.Network)))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.openEngine(storeName, logger)
+}
+
+func (d *Directory) openEngine(part string, logger *slog.Logger) (Engine, error) {
+	path, err := d.preparePart(part)
+	if err != nil {
+		return nil, err
+	}
+	return OpenPebbleEngine(d.files, path, logger)
+}
+
+// OpenHistoryIndex opens the engine of an archive's history index, which the caller
+// closes. No chain depends on it, so its failures do not count for HasFailedWrite.
+func (d *Directory) OpenHistoryIndex(logger *slog.Logger) (Engine, error) {
+	untracked := Directory{files: InjectFaults(d.files.Unwrap(), d.Store.faults), path: d.path, identity: d.identity}
+	return untracked.openEngine(historyIndexName, logger)
 }
 
 func (d *Directory) acquireLock() error {
@@ -91,20 +123,27 @@ func formatIdentity(network protocol.Hash) string {
 	return fmt.Sprintf("cairn format %d network %s\n", formatVersion, network)
 }
 
-func (d *Directory) checkIdentity(network protocol.Hash) error {
-	path := d.files.PathJoin(d.path, identityName)
-	stored, err := readFile(d.files, path)
-	if expected := formatIdentity(network); err == nil && string(stored) != expected {
-		return fmt.Errorf("%w: %s holds %q, expected %q", ErrIncompatible, path, stored, expected)
-	}
+// CheckIdentity returns ErrIncompatible if OpenDirectory would refuse the data at path. It writes nothing.
+func CheckIdentity(files vfs.FS, path string, identity Identity) error {
+	_, err := (&Directory{files: files, path: path, identity: identity}).checkIdentity()
 	return err
 }
 
-func (d *Directory) ensureIdentity(network protocol.Hash) error {
-	if err := d.checkIdentity(network); !errors.Is(err, fs.ErrNotExist) {
-		return err
+func (d *Directory) checkIdentity() (hasIdentityFile bool, err error) {
+	path, expected := d.files.PathJoin(d.path, identityName), formatIdentity(d.identity.Network)
+	switch stored, err := readFile(d.files, path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, d.checkLabels()
+	case err != nil:
+		return false, err
+	case string(stored) != expected:
+		return true, fmt.Errorf("%w: %s holds %q, expected %q", ErrIncompatible, path, stored, expected)
 	}
-	file, err := replaceFile(d.files, d.files.PathJoin(d.path, identityName), []byte(formatIdentity(network)))
+	return true, d.checkLabels()
+}
+
+func (d *Directory) writeFile(path string, content []byte) error {
+	file, err := replaceFile(d.files, path, content)
 	if err != nil {
 		return err
 	}
@@ -113,6 +152,9 @@ func (d *Directory) ensureIdentity(network protocol.Hash) error {
 
 // OpenLog opens the batch log of partition. Close closes it. It is not safe for concurrent use.
 func (d *Directory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, error) {
+	if _, err := d.preparePart(fmt.Sprintf(logNameFormat, partition)); err != nil {
+		return nil, Recovered{}, err
+	}
 	log, recovered, err := OpenLog(d.files, d.getLogPath(partition), d.options.SegmentBytes, d.Store.faults)
 	if err == nil {
 		d.closers = append(d.closers, log)
@@ -124,13 +166,18 @@ func (d *Directory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, er
 func (d *Directory) ListPartitions() (partitions []protocol.PartitionID, err error) {
 	names, err := d.files.List(d.path)
 	for _, name := range names {
-		var partition uint16
-		if _, parseErr := fmt.Sscanf(name, logNameFormat+"\n", &partition); parseErr == nil {
-			partitions = append(partitions, protocol.PartitionID(partition))
+		if partition, isLog := parseLogName(name); isLog {
+			partitions = append(partitions, partition)
 		}
 	}
 	slices.Sort(partitions)
 	return partitions, err
+}
+
+func parseLogName(name string) (partition protocol.PartitionID, isLog bool) {
+	var number uint16
+	_, err := fmt.Sscanf(name, logNameFormat+"\n", &number)
+	return protocol.PartitionID(number), err == nil
 }
 
 func (d *Directory) getLogPath(partition protocol.PartitionID) string {

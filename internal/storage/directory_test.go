@@ -13,7 +13,7 @@ import (
 )
 
 func openTestDirectory(files vfs.FS, network byte, faults *fault.Injector) (*Directory, error) {
-	return OpenDirectory(files, "/node/data", protocol.Hash{network}, DefaultOptions(), faults, discardLogger)
+	return OpenDirectory(files, "/node/data", Identity{Network: protocol.Hash{network}}, DefaultOptions(), faults, discardLogger)
 }
 
 func TestDirectoryRefusesSecondProcessAndOtherNetwork(t *testing.T) {

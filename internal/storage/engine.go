@@ -4,7 +4,7 @@ package storage
 type Mutation struct{ Key, Value []byte }
 
 // Engine is an ordered key-value store. After a crash it holds a prefix of its
-// writes that includes every write before the last successful Sync.
+// writes and ingestions that includes every write before the last successful Sync.
 type Engine interface {
 	// Get returns a value that the caller may retain but not modify, or ErrNotFound.
 	Get(key []byte) ([]byte, error)

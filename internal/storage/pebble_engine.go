@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,12 +17,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 const (
 	// stagingName is the directory for tables that wait for ingestion.
 	stagingName = "staging"
-	// corruptionMarkerName is a file whose presence makes the next open discard the store.
+	// corruptionMarkerName is a file whose presence makes the next open set the store aside.
 	corruptionMarkerName = "CORRUPT"
 	// batchEntryOverheadBytes bounds the header of a Pebble batch, and the framing of one entry.
 	batchEntryOverheadBytes = 12
@@ -31,72 +34,109 @@ const (
 //
 // Pebble cannot return write errors: it retries them forever or ends the
 // process. So the first one cancels failure and parks the goroutine that met
-// it, and callers wait for Pebble only until then.
+// it, and callers wait for Pebble only until then. Only file system calls park.
+// Pebble's event and log callbacks can run under DB.mu, which readers also take.
 type pebbleEngine struct {
 	database *pebble.DB
 	options  *pebble.Options
-	path     string
-	failure  context.Context
-	fail     context.CancelCauseFunc
+	// files is the file system below options.FS. Its calls never park.
+	files   vfs.FS
+	path    string
+	failure context.Context
+	fail    context.CancelCauseFunc
 	// closeMutex is held for reading during each call into Pebble.
 	closeMutex sync.RWMutex
 	tableCount atomic.Uint64
+	// writeCount counts the completed writes. At least the first syncedCount are durable.
+	writeCount, syncedCount atomic.Uint64
 	// openFiles has a key for each *trackedFile.
 	openFiles sync.Map
 }
 
-// OpenPebbleEngine opens or creates the engine at path. It replaces a corrupt
-// one with an empty one, which the node then fills from its peers. The caller
-// must hold the lock of the enclosing Directory.
+// OpenPebbleEngine opens or creates the engine at path. It sets a corrupt one
+// aside and creates an empty one, which the node then fills from its peers. The
+// caller must hold the lock of the enclosing Directory.
 func OpenPebbleEngine(files vfs.FS, path string, logger *slog.Logger) (Engine, error) {
-	if _, err := files.Stat(files.PathJoin(path, corruptionMarkerName)); errors.Is(err, fs.ErrNotExist) {
-		engine, err := openPebble(files, path, newPebbleOptions(), logger)
-		if !errors.Is(err, ErrCorrupt) {
-			return engine, err
-		}
-		logger.Error("the checkpoint store cannot be opened", "error", err)
-	} else if err != nil {
-		return nil, fmt.Errorf("open checkpoint store: %w", err)
+	engine, cause := openPebble(files, path, newPebbleOptions(), logger)
+	if !errors.Is(cause, ErrCorrupt) {
+		return engine, cause
 	}
-	logger.Error("discarding the corrupt checkpoint store", "path", path)
-	if err := files.RemoveAll(path); err != nil {
-		return nil, fmt.Errorf("discard checkpoint store: %w", err)
+	target, err := setStoreAside(files, path)
+	if err != nil {
+		return nil, fmt.Errorf("set aside the corrupt store %s: %w", path, err)
 	}
+	logger.Error("discarding the corrupt checkpoint store", "path", path, "files_kept_in", target, "error", cause)
 	return openPebble(files, path, newPebbleOptions(), logger)
 }
 
 func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog.Logger) (Engine, error) {
-	e := &pebbleEngine{path: path, options: options}
+	e := &pebbleEngine{files: files, path: path, options: options}
 	e.failure, e.fail = context.WithCancelCause(context.Background())
 	options.FS = &pebbleFS{interceptedFS{FS: files, onWriteError: e.failAndPark}, e}
 	options.Logger = pebbleLogger{logger, e}
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: e.handleBackgroundError,
-		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			if e.Err() == nil { // After a failure, path may already hold a new store.
-				e.fail(errors.Join(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details), markCorrupt(files, path)))
-			}
-		},
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
 	}
 	options.EnsureDefaults()
 	err := e.runUntilFailure(func() (err error) {
+		if err := e.checkExistingFiles(); err != nil {
+			return err
+		}
 		if !options.ReadOnly {
 			staging := files.PathJoin(path, stagingName)
 			if err := errors.Join(createDirectory(files, path), files.RemoveAll(staging), files.MkdirAll(staging, directoryMode)); err != nil {
 				return err
 			}
 		}
-		// Write errors never return, so an error that no system call explains describes the content.
 		e.database, err = pebble.Open(path, options)
-		if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
-			err = errors.Join(ErrCorrupt, err)
-		}
-		return err
+		return classifyOpenError(err)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open checkpoint store %s: %w", path, err)
 	}
 	return e, nil
+}
+
+// checkExistingFiles returns an error for a store that pebble.Open must not see.
+func (e *pebbleEngine) checkExistingFiles() error {
+	names, err := listIfExists(e.files, e.path)
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	format, formatErr := atomicfs.ReadMarker(e.files, e.path, "format-version")
+	manifest, manifestErr := atomicfs.ReadMarker(e.files, e.path, "manifest")
+	if err := errors.Join(formatErr, manifestErr); err != nil {
+		return classifyOpenError(err)
+	}
+	switch version, err := strconv.ParseUint(format, 10, 64); {
+	case err == nil && version > uint64(pebble.FormatNewest):
+		return fmt.Errorf("%w: %s has Pebble format %d, expected at most %d: run the version of cairn that wrote it",
+			ErrIncompatible, e.path, version, pebble.FormatNewest)
+	case e.options.ReadOnly:
+	case slices.Contains(names, corruptionMarkerName):
+		return fmt.Errorf("%w: it has the file %s", ErrCorrupt, corruptionMarkerName)
+	case manifest == "" && slices.ContainsFunc(names, isTable):
+		// Pebble would create a new store and delete the tables as obsolete.
+		return fmt.Errorf("%w: it has tables, but no manifest marker", ErrCorrupt)
+	}
+	return nil
+}
+
+// classifyOpenError adds ErrCorrupt to an error that describes the content of
+// a store: a missing file, or one that no system call explains.
+func classifyOpenError(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
+		return errors.Join(ErrCorrupt, err)
+	}
+	return err
+}
+
+// reportCorruption fails the engine, and makes the next open set its files aside.
+func (e *pebbleEngine) reportCorruption(filePath string, cause error) {
+	if e.Err() == nil { // After a failure, e.path may already hold a new store.
+		e.fail(errors.Join(fmt.Errorf("%w: %s: %w", ErrCorrupt, filePath, cause), markCorrupt(e.files, e.path)))
+	}
 }
 
 func markCorrupt(files vfs.FS, path string) error {
@@ -107,12 +147,12 @@ func markCorrupt(files vfs.FS, path string) error {
 	return errors.Join(marker.Close(), syncDirectory(files, path))
 }
 
-// handleBackgroundError ends a flush or compaction that cannot read its input,
-// which Pebble would otherwise retry in a busy loop.
+// handleBackgroundError fails the engine if a compaction cannot read its input.
+// It runs under DB.mu, so it must not block.
 func (e *pebbleEngine) handleBackgroundError(err error) {
 	switch {
 	case e.Err() != nil || errors.Is(err, syscall.EIO):
-		e.failAndPark(err)
+		e.fail(err)
 	case !errors.Is(err, pebble.ErrCancelledCompaction):
 		e.options.Logger.Errorf("checkpoint store background error: %v", err)
 	}
@@ -125,25 +165,32 @@ func (e *pebbleEngine) failAndPark(err error) {
 
 // runUntilFailure waits until write returns or the engine fails. An error of write fails the engine.
 func (e *pebbleEngine) runUntilFailure(write func() error) error {
-	done := make(chan struct{})
+	result := make(chan error, 1)
 	go func() {
-		defer close(done)
-		if err := e.runIfUsable(write); err != nil {
-			e.fail(err)
-		}
+		result <- e.runIfUsable(func() error {
+			err := write()
+			if err != nil {
+				e.fail(err)
+			}
+			return err
+		})
 	}()
 	select {
-	case <-done:
+	case err := <-result:
+		return err
 	case <-e.failure.Done():
+		return e.Err()
 	}
-	return e.Err()
 }
 
 func (e *pebbleEngine) runIfUsable(call func() error) error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	e.closeMutex.RLock()
+	// A Close that waits for a parked call never releases the lock.
+	if !e.closeMutex.TryRLock() {
+		return fs.ErrClosed
+	}
 	defer e.closeMutex.RUnlock()
 	if err := e.Err(); err != nil {
 		return err
@@ -203,11 +250,18 @@ func (e *pebbleEngine) Write(mutations []Mutation) error {
 				return err
 			}
 		}
+		defer e.writeCount.Add(1)
 		return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
 	})
 }
 
+// Ingest syncs the earlier writes first, because an ingested table is durable at once.
 func (e *pebbleEngine) Ingest(mutations []Mutation) error {
+	if e.syncedCount.Load() < e.writeCount.Load() {
+		if err := e.Sync(); err != nil {
+			return err
+		}
+	}
 	return e.runUntilFailure(func() error {
 		path := e.options.FS.PathJoin(e.path, stagingName, fmt.Sprintf("%d.sst", e.tableCount.Add(1)))
 		category := vfs.WriteCategoryUnspecified
@@ -231,10 +285,17 @@ func (e *pebbleEngine) Ingest(mutations []Mutation) error {
 	})
 }
 
-func (e *pebbleEngine) Sync() error { return e.runUntilFailure(e.database.Flush) }
+func (e *pebbleEngine) Sync() error {
+	writeCount := e.writeCount.Load()
+	if err := e.runUntilFailure(e.database.Flush); err != nil {
+		return err
+	}
+	e.syncedCount.Store(writeCount)
+	return nil
+}
 
 // Close abandons a failed engine, whose parked goroutines would block it. It
-// closes the tables, so that discarding the store frees their disk space.
+// closes the tables, so that deleting them frees their disk space.
 func (e *pebbleEngine) Close() error {
 	if e.Err() != nil {
 		for file := range e.openFiles.Range {
@@ -269,6 +330,8 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error(fmt.Sprintf(format, arguments...))
 }
 
+// Fatalf must not return. Ending the goroutine runs Pebble's deferred calls, which release DB.mu.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.engine.failAndPark(fmt.Errorf(format, arguments...))
+	l.engine.fail(fmt.Errorf(format, arguments...))
+	runtime.Goexit()
 }

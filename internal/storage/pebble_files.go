@@ -3,10 +3,12 @@ package storage
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -18,6 +20,8 @@ const (
 	tableWriteBytes = 256 << 10
 	// coldWrites marks a table that is unlikely to be read soon.
 	coldWrites vfs.DiskWriteCategory = "cold"
+	// failedReadDelay paces the compactions of a failed engine, which Pebble retries without a backoff.
+	failedReadDelay = 250 * time.Millisecond
 )
 
 // pebbleFS is the file system of one pebbleEngine. It keeps a failed engine,
@@ -31,6 +35,15 @@ func (f *pebbleFS) parkIfFailed() {
 	if err := f.engine.Err(); err != nil {
 		f.engine.failAndPark(err)
 	}
+}
+
+// checkReadable returns the error of a failed engine after failedReadDelay.
+func (e *pebbleEngine) checkReadable() error {
+	err := e.Err()
+	if err != nil {
+		time.Sleep(failedReadDelay)
+	}
+	return err
 }
 
 func (f *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -55,12 +68,15 @@ func (f *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 }
 
 func (f *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if err := f.engine.checkReadable(); err != nil {
+		return nil, err
+	}
 	file, err := f.interceptedFS.Open(path, options...)
 	if err != nil || !isTable(path) {
 		return file, err
 	}
-	tracked := &trackedFile{File: file, openFiles: &f.engine.openFiles}
-	tracked.openFiles.Store(tracked, nil)
+	tracked := &trackedFile{File: file, engine: f.engine, path: path}
+	f.engine.openFiles.Store(tracked, nil)
 	return tracked, nil
 }
 
@@ -84,9 +100,10 @@ func isTable(path string) bool {
 // trackedFile is a read-only table that a failed engine may close while Pebble still reads it.
 type trackedFile struct {
 	vfs.File
-	openFiles *sync.Map
-	mutex     sync.RWMutex
-	isClosed  bool
+	engine   *pebbleEngine
+	path     string
+	mutex    sync.RWMutex
+	isClosed bool
 }
 
 func (f *trackedFile) runIfOpen(call func() error) error {
@@ -99,10 +116,18 @@ func (f *trackedFile) runIfOpen(call func() error) error {
 }
 
 func (f *trackedFile) ReadAt(data []byte, offset int64) (count int, err error) {
+	if err := f.engine.checkReadable(); err != nil {
+		return 0, err
+	}
 	err = f.runIfOpen(func() error {
 		count, err = f.File.ReadAt(data, offset)
 		return err
 	})
+	// Pebble reads only within the size of a table, but does not count EOF as corruption.
+	if count < len(data) && errors.Is(err, io.EOF) {
+		f.engine.reportCorruption(f.path, fmt.Errorf("the table is truncated: read %d bytes at offset %d, expected %d", count, offset, len(data)))
+		return count, f.engine.Err()
+	}
 	return count, err
 }
 
@@ -125,7 +150,7 @@ func (f *trackedFile) Close() error {
 		return nil
 	}
 	f.isClosed = true
-	f.openFiles.Delete(f)
+	f.engine.openFiles.Delete(f)
 	return f.File.Close()
 }
 

@@ -17,11 +17,15 @@ var errReadOnly = errors.New("the batch log is open for reading only")
 // written to, so it is usable on a full disk.
 type ReadOnlyDirectory struct{ directory Directory }
 
-// OpenReadOnlyDirectory checks that path is a data directory of network. It takes
+// OpenReadOnlyDirectory checks that path is a data directory of identity. It takes
 // no lock: the logs of a running node can be read until it prunes them.
-func OpenReadOnlyDirectory(files vfs.FS, path string, network protocol.Hash) (*ReadOnlyDirectory, error) {
-	r := &ReadOnlyDirectory{Directory{files: files, path: path}}
-	if err := r.directory.checkIdentity(network); err != nil {
+func OpenReadOnlyDirectory(files vfs.FS, path string, identity Identity) (*ReadOnlyDirectory, error) {
+	r := &ReadOnlyDirectory{Directory{files: files, path: path, identity: identity}}
+	hasIdentityFile, err := r.directory.checkIdentity()
+	if err == nil && !hasIdentityFile {
+		err = fmt.Errorf("%s: %w", files.PathJoin(path, identityName), fs.ErrNotExist)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open data directory: %w", err)
 	}
 	return r, nil

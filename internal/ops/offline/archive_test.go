@@ -61,7 +61,7 @@ func TestVerifyArchiveRefusesBatchWithValidChecksums(t *testing.T) {
 				test.alter(&header, committee)
 			}
 			batch := committee.CertifyBatch(header, body)
-			directory, err := storage.OpenDirectory(node.Files, node.Config.DataDirectory, committee.Network.ID, storage.DefaultOptions(), nil, slog.Default())
+			directory, err := storage.OpenDirectory(node.Files, node.Config.DataDirectory, node.getIdentity(), storage.DefaultOptions(), nil, slog.Default())
 			require.NoError(t, err)
 			target, err := openImportTarget(directory, header.Partition)
 			require.NoError(t, err)

@@ -48,12 +48,16 @@ func LoadNode(path string) (n *Node, err error) {
 	return n, err
 }
 
+func (n *Node) getIdentity() storage.Identity {
+	return storage.Identity{Network: n.Verifier.Network().ID, Archive: n.Config.Archive}
+}
+
 func (n *Node) openDirectory() (*storage.ReadOnlyDirectory, error) {
-	return storage.OpenReadOnlyDirectory(n.Files, n.Config.DataDirectory, n.Verifier.Network().ID)
+	return storage.OpenReadOnlyDirectory(n.Files, n.Config.DataDirectory, n.getIdentity())
 }
 
 func (n *Node) openWritableDirectory() (*storage.Directory, error) {
-	return storage.OpenDirectory(n.Files, n.Config.DataDirectory, n.Verifier.Network().ID, storage.DefaultOptions(), nil, slog.Default())
+	return storage.OpenDirectory(n.Files, n.Config.DataDirectory, n.getIdentity(), storage.DefaultOptions(), nil, slog.Default())
 }
 
 // collectSurvey asks the nodes in nodes_file, and no others, for their status. It

@@ -29,7 +29,7 @@ func importGenesis(t testing.TB, spec testnet.Spec) *Node {
 	node, err := LoadNode(filepath.Join(path, nodes[0].Directory, testnet.ConfigFile))
 	require.NoError(t, err)
 	node.Files = vfs.NewMem()
-	directory, err := storage.OpenDirectory(node.Files, node.Config.DataDirectory, node.Verifier.Network().ID, storage.DefaultOptions(), nil, slog.Default())
+	directory, err := storage.OpenDirectory(node.Files, node.Config.DataDirectory, node.getIdentity(), storage.DefaultOptions(), nil, slog.Default())
 	require.NoError(t, err)
 	for _, partition := range node.Partitions {
 		target, err := openImportTarget(directory, partition)

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// formatVersion starts every key, so an index of another version reads as empty.
-	formatVersion = 2
+	// formatVersion starts every key.
+	formatVersion = storage.HistoryIndexVersion
 	// A window ends at either limit. They bound the memory of Index.AddBatch and the
 	// batches that a Reader takes from the log.
 	maxWindowBytes   = 8 << 20

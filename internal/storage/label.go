@@ -1,0 +1,118 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// labelName is the file that says what a part of a data directory is. Each part has
+	// its own, because operators mount, link and copy parts separately.
+	labelName          = "LABEL"
+	checksumLineFormat = "checksum %08x\n"
+	checksumLineBytes  = len("checksum 00000000\n")
+)
+
+// Identity is what a data directory and each of its parts are bound to.
+type Identity struct {
+	Network protocol.Hash
+	// Archive selects the role of an archive instead of that of a validator.
+	Archive bool
+}
+
+type labelField struct{ key, value string }
+
+// listLabelFields returns the label of part, in the order in which it is compared.
+func (i Identity) listLabelFields(part string) []labelField {
+	role, version := "validator", formatVersion
+	if i.Archive {
+		role = "archive"
+	}
+	if part == historyIndexName {
+		version = HistoryIndexVersion
+	}
+	return []labelField{{"part", part}, {"format", strconv.Itoa(version)}, {"network", i.Network.String()}, {"role", role}}
+}
+
+func formatChecksum(text string) string {
+	return fmt.Sprintf(checksumLineFormat, crc32.ChecksumIEEE([]byte(text)))
+}
+
+func encodeLabel(fields []labelField) (content []byte) {
+	for _, field := range fields {
+		content = fmt.Appendln(content, field.key, field.value)
+	}
+	return append(content, formatChecksum(string(content))...)
+}
+
+// readLabel returns the fields of the label of part, or nil if it is missing or fails its checksum.
+func (d *Directory) readLabel(part string) (map[string]string, error) {
+	content, err := readFile(d.files, d.files.PathJoin(d.path, part, labelName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var fields map[string]string
+	if text := string(content[:max(len(content)-checksumLineBytes, 0)]); string(content) == text+formatChecksum(text) {
+		fields = map[string]string{}
+		for line := range strings.Lines(text) {
+			key, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+			fields[key] = value
+		}
+	}
+	return fields, nil
+}
+
+// listParts returns, in order, the names of the logs, the store and the history index that exist.
+func (d *Directory) listParts() ([]string, error) {
+	names, err := listIfExists(d.files, d.path)
+	slices.Sort(names)
+	return slices.DeleteFunc(names, func(name string) bool {
+		_, isLog := parseLogName(name)
+		return !isLog && name != storeName && name != historyIndexName
+	}), err
+}
+
+// checkLabels returns ErrIncompatible if a part belongs to another identity.
+func (d *Directory) checkLabels() error {
+	parts, err := d.listParts()
+	if err != nil {
+		return err
+	}
+	for _, part := range parts {
+		stored, err := d.readLabel(part)
+		if err != nil {
+			return err
+		}
+		for _, expected := range d.identity.listLabelFields(part) {
+			if stored != nil && stored[expected.key] != expected.value {
+				return fmt.Errorf("%w: the label of %s has %s %s, expected %s",
+					ErrIncompatible, d.files.PathJoin(d.path, part), expected.key, stored[expected.key], expected.value)
+			}
+		}
+	}
+	// The first release wrote no labels, but only its archives created this part.
+	if !d.identity.Archive && slices.Contains(parts, historyIndexName) {
+		return fmt.Errorf("%w: %s holds a history index, so it belongs to an archive, but archive is false", ErrIncompatible, d.path)
+	}
+	return nil
+}
+
+// preparePart creates part and its label if they are missing, and returns its
+// path. OpenDirectory has already compared every valid label.
+func (d *Directory) preparePart(part string) (string, error) {
+	path := d.files.PathJoin(d.path, part)
+	if stored, err := d.readLabel(part); err != nil || stored != nil {
+		return path, err
+	}
+	if err := createDirectory(d.files, path); err != nil {
+		return "", err
+	}
+	return path, d.writeFile(d.files.PathJoin(path, labelName), encodeLabel(d.identity.listLabelFields(part)))
+}
