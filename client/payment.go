@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,12 +16,28 @@ import (
 )
 
 // GetPayment returns the status of operation id of chain sender through relays and
-// refunds, with a receipt that proves it. It returns ErrNotFound if the operation has
+// refunds, after verifying it. It returns ErrNotFound if the operation has
 // not executed but still can, ErrExpired if it never will, and ErrPruned if no node
 // has the blocks. These errors, and a leg's StatusSent, have no proof, so a verifying client
 // needs ErrExpired from f+1 nodes. The answer reflects every batch that the client has seen.
+//
+// The response has a Receipt only if one proves the whole payment and reveals no other: that of
+// a transfer with one leg, from protocol version 2 on. GetReceipt covers the other cases.
 func (c *Client) GetPayment(ctx context.Context, sender ChainID, id OperationID) (*cairnv1.GetPaymentResponse, error) {
-	request := &cairnv1.GetPaymentRequest{Sender: uint64(sender), Id: id.String(), IncludeReceipt: true}
+	response, err := c.GetReceipt(ctx, sender, id, ReceiptOptions{})
+	if errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrPruned) && c.LatestEpoch().Epoch > 0 {
+		return c.getPaymentStatus(ctx, sender, id)
+	}
+	return response, err
+}
+
+// GetReceipt is GetPayment with the receipt that options select. It returns
+// ErrInvalidRequest if the payment has no such receipt.
+func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID, options ReceiptOptions) (*cairnv1.GetPaymentResponse, error) {
+	request := &cairnv1.GetPaymentRequest{
+		Sender: uint64(sender), Id: id.String(), IncludeReceipt: true,
+		Leg: options.Leg, DiscloseBlocks: options.DiscloseBlocks, FirstEpoch: options.FirstEpoch,
+	}
 	for partition := range c.heights {
 		request.MinBatchHeights = append(request.MinBatchHeights, c.heights[partition].Load())
 	}
@@ -62,6 +79,9 @@ func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint,
 	}
 	if response.Payment.Sender != request.Sender || response.Payment.Id != request.Id {
 		return lookupAnswer{}, newProofError("receipt is for operation %s of chain %d", response.Payment.Id, response.Payment.Sender)
+	}
+	if err := checkReceiptScope(request, response); err != nil {
+		return lookupAnswer{}, err
 	}
 	return lookupAnswer{response: response}, nil
 }

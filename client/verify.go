@@ -79,7 +79,7 @@ func (s *submission) lookUpAnswer() *cairnv1.SubmitResult {
 	return s.convertPayment(response.Payment)
 }
 
-// fetchPayment is GetPayment for the operation. A pruned block can still come from an archive that only the
+// fetchPayment is getPaymentStatus for the operation. A pruned block can still come from an archive that only the
 // nodes know. But each node asks all others for it, so one failure stands for the rest of a backlog.
 func (s *submission) fetchPayment(ctx context.Context) (*cairnv1.GetPaymentResponse, error) {
 	failedAt, isPruned := &s.client.prunedLookupFailedAt[s.client.network.PartitionOf(s.operation.Chain)], s.isBlockPruned()
@@ -88,7 +88,7 @@ func (s *submission) fetchPayment(ctx context.Context) (*cairnv1.GetPaymentRespo
 	}
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout/2)
 	defer cancel()
-	response, err := s.client.GetPayment(ctx, s.operation.Chain, s.operation.ID)
+	response, err := s.client.getPaymentStatus(ctx, s.operation.Chain, s.operation.ID)
 	if err != nil && isPruned {
 		failedAt.Store(time.Now().UnixNano())
 	}

@@ -110,7 +110,7 @@ func (l *Ledger) newContext(header *protocol.Header) (*chain.Context, error) {
 	epoch, found := l.config.Verifier.FindEpoch(header.Epoch)
 	if l.config.Verifier.IsBeforeTrustRoot(header.Epoch) {
 		// Such a batch is only replayed. Its signatures are not checked, so it needs no keys.
-		epoch = &protocol.EpochRecord{Epoch: header.Epoch}
+		epoch = &protocol.EpochRecord{Epoch: header.Epoch, ProtocolVersion: header.GetVersion()}
 	} else if !found {
 		return nil, fmt.Errorf("%w %d in batch %d", protocol.ErrUnknownEpoch, header.Epoch, header.Height)
 	}
@@ -189,6 +189,10 @@ func (l *Ledger) checkExecution(execution *Execution, header *protocol.Header) e
 		return err
 	}
 	switch {
+	case header.GetVersion() != execution.context.Epoch.ProtocolVersion:
+		return fmt.Errorf("protocol version is %d, expected %d", header.GetVersion(), execution.context.Epoch.ProtocolVersion)
+	case header.HasVersion(protocol.Version2) && !execution.context.TrustsSequences && header.PaymentsRoot != execution.Body.ComputePaymentsRoot(header.Nonce):
+		return fmt.Errorf("payments root %v is not that of the blocks", header.PaymentsRoot)
 	case execution.ManifestRoot != header.ManifestRoot:
 		return fmt.Errorf("manifest root is %v, expected %v", header.ManifestRoot, execution.ManifestRoot)
 	case execution.ReplayFrom != header.ReplayFrom:

@@ -271,12 +271,14 @@ func (n *testNetwork) buildBatch(leader *testNode, elapsed time.Duration) (*Exec
 	require.NoError(n.t, err)
 	body, summary, err := protocol.DecodeBody(n.verifier.Network(), 0, built.Summary.Encoded)
 	require.NoError(n.t, err)
-	return built, &protocol.CertifiedBatch{Body: body, Summary: summary, Certificate: &protocol.Certificate{
+	batch := &protocol.CertifiedBatch{Body: body, Summary: summary, Certificate: &protocol.Certificate{
 		Phase: protocol.PhaseCommit, Header: protocol.Header{
 			Height: leader.NextHeight(), Timestamp: n.next.Timestamp, BodyHash: summary.BodyHash,
 			ManifestRoot: built.ManifestRoot, ReplayFrom: built.ReplayFrom,
 		},
 	}}
+	batch.Certificate.Header.SetVersionFields(n.next.Epoch, body, protocol.Salt{})
+	return built, batch
 }
 
 // certifyBatch builds a batch on leader and commits it on both nodes. The subject

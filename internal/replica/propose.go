@@ -152,6 +152,7 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: summary.SwitchesEpoch,
 		SplitsChecks: r.options.Proposals.ShouldSplitChecks(len(execution.Authorizations)),
 	}
+	header.SetVersionFields(epoch, execution.Body, protocol.DrawNonce(r.config.Rand))
 	// Propose votes, and so lists the excluded chains, before it returns the header's hash.
 	built := &candidate{execution: execution, selection: selection}
 	r.proposer.candidates[protocol.Hash{}] = built

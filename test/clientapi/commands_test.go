@@ -81,7 +81,8 @@ func TestPayrollReceiptAndStatement(t *testing.T) {
 	receipt := writeFile(t, "")
 	n.requireReport("receipt --from 1 --id "+refundedID, 0, `{"status": "refunded"}`)
 	n.requireFailure("receipt --from 2 --id "+id, "can execute until")
-	online := n.requireReport("receipt --from 1 --output "+receipt+" --id "+id, 0, `{"status": "credited"}`)
+	n.requireFailure("receipt --from 1 --output "+receipt+" --id "+id, "--leg")
+	online := n.requireReport("receipt --from 1 --leg 1 --output "+receipt+" --id "+id, 0, `{"status": "credited"}`)
 
 	stdout, stderr, _ := n.runCommand("statement 1")
 	records, err := csv.NewReader(strings.NewReader(stdout)).ReadAll()

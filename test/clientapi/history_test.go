@@ -131,7 +131,7 @@ func TestTamperingIsDetected(t *testing.T) {
 	err = deceived.WatchChain(n.ctx, 1, client.StreamOptions{Validator: &honest.Key}, func(client.ChainUpdate) error { return nil })
 	require.ErrorIs(t, err, client.ErrInvalidProof)
 
-	found, err := n.client.GetPayment(n.ctx, 1, transfer.ID)
+	found, err := n.client.GetReceipt(n.ctx, 1, transfer.ID, client.ReceiptOptions{DiscloseBlocks: true})
 	require.NoError(t, err)
 	require.Equal(t, cairnv1.Status_STATUS_CREDITED, found.Payment.Status)
 	for index, block := range found.Receipt.Blocks {

@@ -5,13 +5,15 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // ErrNoOperation reports evidence without the block that executed the operation.
 var ErrNoOperation = errors.New("no block contains the operation")
+
+// ErrNoLeg reports a leg index that the operation does not have.
+var ErrNoLeg = errors.New("there is no leg")
 
 // Hop identifies a credit or refund by its position on its channel.
 type Hop struct {
@@ -105,27 +107,25 @@ func getOptionalHop(message *protocol.Message) *Hop {
 }
 
 // DerivePayment returns what the blocks prove, and the messages whose fate they do not show.
-func (e *Evidence) DerivePayment() (*cairnv1.Payment, []PendingHop, error) {
+// onlyLeg, unless it is nil, limits both results to the leg with that index.
+func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHop, error) {
 	if e.origin == nil {
 		return nil, nil, fmt.Errorf("%w %v of chain %d", ErrNoOperation, e.id, e.sender)
 	}
 	header, operation := &e.origin.Certificate.Header, &e.executed.Operation
-	payment := &cairnv1.Payment{
-		Sender: uint64(e.sender), Id: e.id.String(), Status: cairnv1.Status_STATUS_SENT, DeclineReason: apiconv.FormatDeclineReason(e.executed.Result),
-		BlockHeight: uint64(e.origin.Block.Height), BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
-		Digest: operation.ComputeDigest(header.Network).String(),
-	}
-	if payment.DeclineReason != "" {
-		payment.Status = cairnv1.Status_STATUS_DECLINED
+	payment := describePayment(operation, e.executed.Result)
+	payment.BlockHeight, payment.BatchHeight, payment.TimestampMs = uint64(e.origin.Block.Height), uint64(header.Height), int64(header.Timestamp)
+	payment.Digest = operation.ComputeDigest(header.Network).String()
+	if onlyLeg != nil {
+		if uint64(*onlyLeg) >= uint64(len(payment.Legs)) {
+			return nil, nil, fmt.Errorf("%w %d: operation %v has %d legs, numbered from 0", ErrNoLeg, *onlyLeg, e.id, len(payment.Legs))
+		}
+		payment.Legs = payment.Legs[*onlyLeg:][:1]
 	}
 	var pending []PendingHop
 	statusCounts := map[cairnv1.Status]int{}
-	for index, described := range apiconv.DescribeOperation(operation).Legs {
-		leg := &cairnv1.PaymentLeg{
-			Recipient: described.Recipient, Amount: described.Amount, Via: described.Via, Reference: described.Reference, Status: payment.Status,
-		}
-		pending = append(pending, e.followLeg(leg, getOptionalHop(e.credits[uint16(index)]))...)
-		payment.Legs = append(payment.Legs, leg)
+	for _, leg := range payment.Legs {
+		pending = append(pending, e.followLeg(leg, getOptionalHop(e.credits[uint16(leg.Index)]))...)
 		statusCounts[leg.Status]++
 	}
 	switch {
@@ -145,13 +145,8 @@ func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, hop *Hop) []PendingHop {
 		if !ok || len(leg.Steps) == maxSteps {
 			return []PendingHop{{*hop, sentAt}}
 		}
-		step := consumed.step
-		sentAt, hop, leg.Steps = protocol.Timestamp(step.TimestampMs), consumed.next, append(leg.Steps, step)
-		if step.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
-			leg.Status = cairnv1.Status_STATUS_CREDITED
-		} else if step.Kind != cairnv1.EntryKind_ENTRY_KIND_FORWARDED {
-			leg.Status = cairnv1.Status_STATUS_REFUNDED
-		}
+		sentAt, hop = protocol.Timestamp(consumed.step.TimestampMs), consumed.next
+		addStep(leg, consumed.step)
 	}
 	return nil
 }

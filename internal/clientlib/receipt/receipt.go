@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// Version is the format version of the receipts that this package accepts.
-	Version = 1
+	// VersionBlocks is the format of a receipt with whole blocks, which reveal other payments.
+	VersionBlocks = 1
+	// VersionEntries is the format of a receipt that proves one leg and reveals no other payment.
+	VersionEntries = 2
 	// MaxBytes bounds the proofs in one receipt.
 	MaxBytes = 192 << 20
 	// maxSteps is the longest route of a leg: relay, refunding recipient, payer.
@@ -21,8 +23,11 @@ const (
 // trust root of verifier, which it extends, and returns the payment that they prove.
 // A leg with STATUS_SENT may have been credited or refunded since.
 func Verify(verifier *protocol.Verifier, receipt *cairnv1.Receipt) (*cairnv1.Payment, error) {
-	if receipt.GetVersion() != Version {
-		return nil, fmt.Errorf("receipt has version %d, expected %d", receipt.GetVersion(), Version)
+	if version := receipt.GetVersion(); version != VersionBlocks && version != VersionEntries {
+		return nil, fmt.Errorf("receipt has version %d, expected %d or %d", version, VersionBlocks, VersionEntries)
+	}
+	if len(receipt.Blocks) > 0 && len(receipt.Entries) > 0 {
+		return nil, fmt.Errorf("receipt has both %d blocks and %d entries", len(receipt.Blocks), len(receipt.Entries))
 	}
 	if expected := verifier.Network().ID.String(); receipt.NetworkId != expected {
 		return nil, fmt.Errorf("receipt is from network %.64q, expected %s", receipt.NetworkId, expected)
@@ -41,6 +46,9 @@ func Verify(verifier *protocol.Verifier, receipt *cairnv1.Receipt) (*cairnv1.Pay
 			return nil, fmt.Errorf("committee change %d: %w", index, err)
 		}
 	}
+	if receipt.Version == VersionEntries {
+		return verifyEntries(verifier, protocol.ChainID(receipt.Sender), id, receipt.Entries)
+	}
 	evidence := NewEvidence(protocol.ChainID(receipt.Sender), id)
 	for index, encoded := range receipt.Blocks {
 		proof, err := codec.Decode[protocol.BlockProof](encoded)
@@ -52,6 +60,6 @@ func Verify(verifier *protocol.Verifier, receipt *cairnv1.Receipt) (*cairnv1.Pay
 		}
 		evidence.AddBlock(proof)
 	}
-	payment, _, err := evidence.DerivePayment()
+	payment, _, err := evidence.DerivePayment(nil)
 	return payment, err
 }

@@ -36,14 +36,14 @@ func FuzzReceipt(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		for _, changes := range [][][]byte{nil, {encoded}} {
 			_, err := Verify(verifier, &cairnv1.Receipt{
-				Version: Version, NetworkId: verifier.Network().ID.String(), Id: id.String(), Blocks: [][]byte{encoded}, EpochChanges: changes,
+				Version: VersionBlocks, NetworkId: verifier.Network().ID.String(), Id: id.String(), Blocks: [][]byte{encoded}, EpochChanges: changes,
 			})
 			require.Error(t, err)
 		}
 		if proof, err := codec.Decode[protocol.BlockProof](encoded); err == nil {
 			evidence := NewEvidence(0, id)
 			evidence.AddBlock(proof)
-			_, _, _ = evidence.DerivePayment()
+			_, _, _ = evidence.DerivePayment(nil)
 		}
 	})
 }

@@ -195,6 +195,7 @@ func (a *adversary) rewriteProposal(message envelope, alterBatch func(*proposal,
 	summary := body.Summarize(a.simulation.network)
 	p.lock, p.body = nil, summary.Encoded
 	p.header.BodyHash, p.header.BlocksRoot, p.header.MessagesRoot = summary.BodyHash, summary.BlocksRoot, summary.MessagesRoot
+	p.header.SetVersionFields(a.simulation.findEpoch(p.header.Epoch), body, p.header.Nonce)
 	return encodeConsensusMessage(wireProposal, p)
 }
 

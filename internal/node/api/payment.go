@@ -3,15 +3,16 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -29,41 +30,50 @@ func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequ
 		return nil, newRequestError("id %.64q is not a UUIDv7", request.Id)
 	}
 	response := &cairnv1.GetPaymentResponse{}
-	if request.IncludeReceipt {
-		response.Receipt = &cairnv1.Receipt{Version: receipt.Version, NetworkId: s.network.ID.String(), Sender: request.Sender, Id: id.String()}
-	}
 	collector := &proofCollector{
-		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id), receipt: response.Receipt, searched: map[receipt.Hop]bool{},
+		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id), searched: map[receipt.Hop]bool{},
+		keepsBlocks:     request.IncludeReceipt && request.DiscloseBlocks,
 		minBatchHeights: request.MinBatchHeights,
 	}
 	for searches := []*cairnv1.FindBlockRequest{{Chain: request.Sender, OperationId: id[:]}}; len(searches) > 0; {
 		if err := collector.runSearches(ctx, s, searches); err != nil {
 			return nil, err
 		}
-		payment, pending, err := collector.evidence.DerivePayment()
+		payment, pending, err := collector.evidence.DerivePayment(request.Leg)
+		if errors.Is(err, receipt.ErrNoLeg) {
+			return nil, newRequestError("%v", err)
+		}
 		if err != nil {
 			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "%v yet; it can execute until %v", err, id.Timestamp().Add(s.network.OperationTTL).Time())
 		}
 		response.Payment, searches = payment, collector.planSearches(pending)
 	}
-	if request.IncludeReceipt {
-		for _, change := range s.config.Verifier.ListEpochChanges(0) {
-			if change.Certificate.Header.Epoch < collector.latestEpoch {
-				response.Receipt.EpochChanges = append(response.Receipt.EpochChanges, codec.Encode(change))
-			}
-		}
+	if !request.IncludeReceipt {
+		return response, nil
 	}
-	return response, nil
+	var err error
+	response.Receipt = &cairnv1.Receipt{Version: receipt.VersionEntries, NetworkId: s.network.ID.String(), Sender: request.Sender, Id: id.String()}
+	if request.DiscloseBlocks {
+		response.Receipt.Version, response.Receipt.Blocks = receipt.VersionBlocks, collector.blocks
+	} else {
+		response.Receipt.Entries, err = collector.proveLeg(ctx, s, response.Payment)
+	}
+	if err == nil {
+		response.Receipt.EpochChanges, err = s.encodeEpochChanges(ctx, protocol.Epoch(request.FirstEpoch), collector.latestEpoch)
+	}
+	return response, err
 }
 
 // proofCollector gathers the blocks of one payment.
 type proofCollector struct {
 	searched        map[receipt.Hop]bool
 	minBatchHeights []uint64 // by partition
+	keepsBlocks     bool
 
 	mutex       sync.Mutex
 	evidence    *receipt.Evidence
-	receipt     *cairnv1.Receipt // nil unless the client asked for one
+	answered    []*cairnv1.FindBlockRequest // the searches that found a block
+	blocks      [][]byte                    // their encoded proofs, if keepsBlocks
 	byteCount   int
 	latestEpoch protocol.Epoch
 }
@@ -102,18 +112,21 @@ func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairn
 	if partition := int(s.network.PartitionOf(protocol.ChainID(search.Chain))); partition < len(c.minBatchHeights) {
 		search.MinBatchHeight = c.minBatchHeights[partition]
 	}
-	proof, encoded, err := s.fetchBlock(ctx, search, c.receipt != nil)
+	proof, encoded, err := s.fetchBlock(ctx, proto.CloneOf(search), c.keepsBlocks) // It overwrites the routing option.
 	if err != nil || proof == nil {
 		return err
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.evidence.AddBlock(proof); c.receipt == nil {
+	c.evidence.AddBlock(proof)
+	search.MinBatchHeight = uint64(proof.Certificate.Header.Height)
+	c.answered, c.latestEpoch = append(c.answered, search), max(c.latestEpoch, proof.Certificate.Header.Epoch)
+	if !c.keepsBlocks {
 		return nil
 	}
 	if c.byteCount += len(encoded); c.byteCount > receipt.MaxBytes {
-		return newRequestError("the payment's blocks exceed the limit of %d bytes; use FindBlock for single legs", receipt.MaxBytes)
+		return newRequestError("the payment's blocks exceed the limit of %d bytes; ask for one leg at a time", receipt.MaxBytes)
 	}
-	c.receipt.Blocks, c.latestEpoch = append(c.receipt.Blocks, encoded), max(c.latestEpoch, proof.Certificate.Header.Epoch)
+	c.blocks = append(c.blocks, encoded)
 	return nil
 }

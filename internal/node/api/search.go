@@ -28,7 +28,11 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
 	response := &cairnv1.FindBlockResponse{}
 	proof, err := p.searchBlock(ctx, request)
-	if err == nil && proof != nil {
+	switch {
+	case err != nil || proof == nil:
+	case request.Entry != nil:
+		response.Proof, err = p.encodeEntryProof(proof, request.Entry)
+	default:
 		response.Proof, err = p.encodeBlockProof(proof)
 	}
 	return response, err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,6 +35,12 @@ func newReceiptCommand() *cobra.Command {
 	sender := addDecimalFlag(command, "from", "`ID` of the paying chain")
 	idText := command.Flags().String(operationIDFlag, "", "the payment's `UUID`")
 	outputPath := command.Flags().String("output", "", "write the receipt to this `file`")
+	var options client.ReceiptOptions
+	leg := addDecimalFlag(command, "leg", "prove only the leg with this `index`, from 0; --output needs it if the payment has several")
+	firstEpoch := addDecimalFlag(command, "first-epoch", "omit the committee changes before this `epoch`, which the holder must then trust")
+	command.Flags().BoolVar(&options.DiscloseBlocks, "disclose-blocks", false,
+		"prove the payment by whole blocks, which reveal other payments; a batch of protocol version 1 needs this")
+	command.MarkFlagsMutuallyExclusive("leg", "disclose-blocks")
 	requireFlags(command, "from", operationIDFlag)
 	command.AddCommand(newReceiptVerifyCommand())
 	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, _ []string) error {
@@ -41,7 +48,17 @@ func newReceiptCommand() *cobra.Command {
 		if err := id.UnmarshalText([]byte(*idText)); err != nil {
 			return fmt.Errorf("--id: %w", err)
 		}
-		response, err := network.GetPayment(ctx, client.ChainID(*sender), id)
+		if command.Flags().Changed("leg") {
+			options.Leg = new(uint32(min(*leg, math.MaxUint32)))
+		}
+		options.FirstEpoch = uint64(*firstEpoch)
+		var response *cairnv1.GetPaymentResponse
+		var err error
+		if *outputPath == "" && options.Leg == nil {
+			response, err = network.GetPayment(ctx, client.ChainID(*sender), id)
+		} else {
+			response, err = network.GetReceipt(ctx, client.ChainID(*sender), id, options)
+		}
 		if err == nil && *outputPath != "" {
 			err = config.WriteJSON(*outputPath, apiconv.MessageJSON{Message: response.Receipt}, config.PublicFileMode)
 		}
@@ -113,6 +130,7 @@ type paymentReport struct {
 }
 
 type legReport struct {
+	Index     uint32          `json:"index"`
 	Recipient client.ChainID  `json:"recipient"`
 	Amount    client.Amount   `json:"amount"`
 	Via       *client.ChainID `json:"via,omitempty"`
@@ -141,14 +159,16 @@ func printPayment(command *cobra.Command, genesis *client.Genesis, payment *cair
 			})
 		}
 		report.Legs = append(report.Legs, legReport{
-			client.ChainID(leg.Recipient), client.Amount(leg.Amount), (*client.ChainID)(leg.Via), leg.Reference, apiconv.FormatEnum(leg.Status, "STATUS_"), steps,
+			leg.Index, client.ChainID(leg.Recipient), client.Amount(leg.Amount), (*client.ChainID)(leg.Via), leg.Reference,
+			apiconv.FormatEnum(leg.Status, "STATUS_"), steps,
 		})
 	}
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "id\t%s\nstatus\t%s\n", report.ID, strings.TrimSuffix(report.Status+": "+report.DeclineReason, ": "))
 		fmt.Fprintf(output, "executed\t%s on chain %d at height %d\n", report.Time, report.Sender, report.Height)
-		for index, leg := range report.Legs {
-			fmt.Fprintf(output, "leg %d\t%s to chain %d, reference %q: %s\n", index, formatAmount(genesis, uint64(leg.Amount)), leg.Recipient, leg.Reference, leg.Status)
+		for _, leg := range report.Legs {
+			fmt.Fprintf(output, "leg %d\t%s to chain %d, reference %q: %s\n",
+				leg.Index, formatAmount(genesis, uint64(leg.Amount)), leg.Recipient, leg.Reference, leg.Status)
 			for _, step := range leg.Steps {
 				fmt.Fprintf(output, "  %s\t%s on chain %d at height %d\n", step.Kind, step.Time, step.Chain, step.Height)
 			}

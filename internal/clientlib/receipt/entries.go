@@ -1,0 +1,112 @@
+package receipt
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+var stepKinds = map[protocol.EntryKind]cairnv1.EntryKind{
+	protocol.EntryReceived:       cairnv1.EntryKind_ENTRY_KIND_RECEIVED,
+	protocol.EntryForwarded:      cairnv1.EntryKind_ENTRY_KIND_FORWARDED,
+	protocol.EntryRefundSent:     cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT,
+	protocol.EntryRefundReceived: cairnv1.EntryKind_ENTRY_KIND_REFUND_RECEIVED,
+}
+
+// verifyEntries returns the one leg of operation id of chain sender that entries prove.
+func verifyEntries(verifier *protocol.Verifier, sender protocol.ChainID, id protocol.OperationID, entries [][]byte) (*cairnv1.Payment, error) {
+	if len(entries) == 0 || len(entries) > 1+maxSteps {
+		return nil, fmt.Errorf("receipt has %d entries, expected 1 to %d", len(entries), 1+maxSteps)
+	}
+	proofs := make([]*protocol.EntryProof, len(entries))
+	for index, encoded := range entries {
+		proof, err := codec.Decode[protocol.EntryProof](encoded)
+		if err == nil {
+			err = verifier.VerifyEntryProof(proof)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("entry proof %d: %w", index, err)
+		}
+		proofs[index] = proof
+	}
+	origin := &proofs[0].Entry
+	if origin.Kind != protocol.EntryExecuted || origin.Chain != sender || origin.LegID.OperationID != id {
+		return nil, fmt.Errorf("%w %v of chain %d", ErrNoOperation, id, sender)
+	}
+	payment := describeExecution(proofs[0])
+	for index, proof := range proofs[1:] {
+		entry := &proof.Entry
+		if next, isInFlight := findNextChain(origin, &proofs[index].Entry); !isInFlight || entry.Chain != next ||
+			entry.LegID != origin.LegID || !canFollow(entry, &proofs[index].Entry) {
+			return nil, fmt.Errorf("entry %d (%v on chain %d) is not the next step of leg %d", index+1, entry.Kind, entry.Chain, origin.LegID.Index)
+		}
+		addStep(payment.Legs[0], &cairnv1.PaymentStep{
+			Chain: uint64(entry.Chain), Kind: stepKinds[entry.Kind],
+			BlockHeight: uint64(entry.Height), BatchHeight: uint64(proof.Header.Height), TimestampMs: int64(proof.Header.Timestamp),
+		})
+	}
+	payment.Status = payment.Legs[0].Status
+	return payment, nil
+}
+
+// describeExecution returns the payment, with one leg and no steps, that proof shows.
+func describeExecution(proof *protocol.EntryProof) *cairnv1.Payment {
+	entry := &proof.Entry
+	operation := &protocol.Operation{Chain: entry.Chain, ID: entry.LegID.OperationID, Kind: protocol.OperationTransfer, Legs: []protocol.Leg{*entry.Leg}}
+	payment := describePayment(operation, entry.Result)
+	payment.BlockHeight, payment.BatchHeight, payment.TimestampMs = uint64(entry.Height), uint64(proof.Header.Height), int64(proof.Header.Timestamp)
+	payment.Legs[0].Index = uint32(entry.LegID.Index)
+	if entry.IsOnlyLeg {
+		payment.Digest = operation.ComputeDigest(proof.Header.Network).String()
+	}
+	return payment
+}
+
+// describePayment returns the status and the legs of operation just after its execution.
+func describePayment(operation *protocol.Operation, result protocol.Result) *cairnv1.Payment {
+	payment := &cairnv1.Payment{
+		Sender: uint64(operation.Chain), Id: operation.ID.String(), Status: cairnv1.Status_STATUS_SENT, DeclineReason: apiconv.FormatDeclineReason(result),
+	}
+	if payment.DeclineReason != "" {
+		payment.Status = cairnv1.Status_STATUS_DECLINED
+	}
+	for index, leg := range apiconv.DescribeOperation(operation).Legs {
+		payment.Legs = append(payment.Legs, &cairnv1.PaymentLeg{
+			Index: uint32(index), Recipient: leg.Recipient, Amount: leg.Amount, Via: leg.Via, Reference: leg.Reference, Status: payment.Status,
+		})
+	}
+	return payment
+}
+
+// findNextChain returns the chain to which the money of origin's leg travels after previous.
+func findNextChain(origin, previous *protocol.PaymentEntry) (next protocol.ChainID, isInFlight bool) {
+	switch previous.Kind {
+	case protocol.EntryExecuted:
+		return origin.Leg.FirstHop(), origin.Result == protocol.ResultApplied
+	case protocol.EntryForwarded:
+		return origin.Leg.Recipient, true
+	case protocol.EntryRefundSent:
+		return origin.Chain, true
+	default:
+		return 0, false
+	}
+}
+
+// canFollow refuses a repeated or omitted step on a route that visits one chain twice.
+func canFollow(entry, previous *protocol.PaymentEntry) bool {
+	return entry.Kind != protocol.EntryExecuted && entry.Kind != previous.Kind &&
+		(entry.Kind == protocol.EntryRefundReceived) == (previous.Kind == protocol.EntryRefundSent)
+}
+
+// addStep appends step to leg and updates the leg's status.
+func addStep(leg *cairnv1.PaymentLeg, step *cairnv1.PaymentStep) {
+	leg.Steps = append(leg.Steps, step)
+	if step.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
+		leg.Status = cairnv1.Status_STATUS_CREDITED
+	} else if step.Kind != cairnv1.EntryKind_ENTRY_KIND_FORWARDED {
+		leg.Status = cairnv1.Status_STATUS_REFUNDED
+	}
+}
