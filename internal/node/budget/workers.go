@@ -26,6 +26,9 @@ func NewWorkers(countPerClient int) *Workers {
 
 // Acquire waits until client may start a task. The task ends at the first call to release.
 func (w *Workers) Acquire(ctx context.Context, client string) (release func(), err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	running := w.addTasks(client, 1)
 	select {
 	case running <- struct{}{}:

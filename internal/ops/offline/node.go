@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -67,7 +68,15 @@ func (n *Node) collectSurvey(ctx context.Context) (*netstatus.Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	clientConfig := netclient.BuildConfig(&netdir.Directory{Genesis: n.Genesis, Nodes: nodes, TrustedEpoch: n.Verifier.LatestEpoch()})
+	key, err := netdir.ReadKeyFile(n.Config.KeyFile)
+	if err != nil {
+		return nil, fmt.Errorf("read key_file, with which the node asks the others: %w", err)
+	}
+	credentials, err := apitls.NewNodeCredentials(key)
+	if err != nil {
+		return nil, err
+	}
+	clientConfig := netclient.BuildConfig(&netdir.Directory{Genesis: n.Genesis, Nodes: nodes, TrustedEpoch: n.Verifier.LatestEpoch(), Credentials: credentials})
 	clientConfig.DisableDiscovery = true
 	network, err := client.New(ctx, clientConfig)
 	if err != nil {
