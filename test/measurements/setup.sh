@@ -18,7 +18,7 @@ time_readiness() {
 time_command keygen keygen authority.key
 key=$(<output.txt)
 for index in 0 1 2 3 4; do time_command init init "v$index" --name "v$index" --port $((first_port + 3 * index)); done
-{ echo id,owner,balance && seq -f "%.0f,$key,100" "$chain_count"; } >accounts.csv
+{ echo id,owner,balance && seq -f "%.0f,${key%.*},100" "$chain_count"; } >accounts.csv
 time_command genesis genesis --output network --name measurement --currency EUR --accounts accounts.csv --total $((100 * chain_count)) \
 	--governance-keys "$key" --governance-threshold 1 --registrar-key "$key" v{0,1,2,3}/entry.toml
 cp network/{genesis.json,accounts.bin,nodes.toml} v0/
