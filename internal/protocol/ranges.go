@@ -3,14 +3,31 @@ package protocol
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // BatchRange is the batch heights from First to Last inclusive. It is empty if Last is below First.
 type BatchRange struct {
 	First BatchHeight `json:"first_batch_height"`
 	Last  BatchHeight `json:"last_batch_height"`
+}
+
+// AppendTo implements codec.Encoder.
+func (r *BatchRange) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, r.First), r.Last)
+}
+
+// Decode reads what AppendTo wrote.
+func (r *BatchRange) Decode(reader *codec.Reader) {
+	r.First = codec.ReadUnsigned[BatchHeight](reader)
+	r.Last = codec.ReadUnsigned[BatchHeight](reader)
+	if r.Last > math.MaxInt64 {
+		reader.Failf("a batch range ends at %d, expected at most %d", r.Last, int64(math.MaxInt64))
+	}
 }
 
 // BatchRanges is an immutable set of batch heights. Its ranges are in ascending

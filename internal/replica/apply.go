@@ -1,9 +1,7 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -13,7 +11,7 @@ const (
 	// maxQueuedSaves is the backlog of checkpoint saves at which the ledger waits for the store.
 	maxQueuedSaves   = 1 << 16
 	saveBacklogDelay = 10 * time.Millisecond
-	// readRetryDelay follows a read that lacked file descriptors or memory.
+	// readRetryDelay follows a failed read of the log.
 	readRetryDelay = time.Second
 )
 
@@ -99,17 +97,12 @@ func (r *Replica) readForLedger(isReading *bool, first, last protocol.BatchHeigh
 			return
 		}
 		*isReading = false
-		switch errno, _ := errors.AsType[syscall.Errno](err); {
-		case errno.Temporary() || errno == syscall.ENOMEM:
-			// The log is intact, and may hold batches that no archive has.
-			r.config.Logger.Warn("cannot read the batch log; retrying", "error", err)
-			r.scheduleApply(readRetryDelay)
-		case err != nil:
-			r.discardLog(err)
-		default:
-			onSuccess()
-			r.applyNextBatch()
+		if err != nil {
+			r.handleFailedReplayRead(first, err)
+			return
 		}
+		onSuccess()
+		r.applyNextBatch()
 	})
 }
 

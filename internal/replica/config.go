@@ -40,6 +40,10 @@ type Options struct {
 	FetchTimeout time.Duration
 	// FetchBytes is the size at which a response with batches ends.
 	FetchBytes int
+	// LogScrubInterval is the shortest time between the starts of two verifications
+	// of the whole log, and LogScrubBytesPerSecond the rate at which they read.
+	LogScrubInterval       time.Duration
+	LogScrubBytesPerSecond int
 
 	Consensus consensus.Timing
 	Proposals consensus.ProposalOptions
@@ -62,11 +66,15 @@ func DefaultOptions() Options {
 		CensorshipTimeout:    3 * time.Second,
 		FetchTimeout:         time.Second,
 		FetchBytes:           4 << 20,
-		Consensus:            consensus.DefaultTiming(),
-		Proposals:            consensus.DefaultProposalOptions(),
-		Ledger:               ledger.DefaultOptions(),
-		Delivery:             delivery.DefaultOptions(),
-		StateSync:            statesync.DefaultOptions(),
+
+		LogScrubInterval:       time.Minute,
+		LogScrubBytesPerSecond: 2 << 20,
+
+		Consensus: consensus.DefaultTiming(),
+		Proposals: consensus.DefaultProposalOptions(),
+		Ledger:    ledger.DefaultOptions(),
+		Delivery:  delivery.DefaultOptions(),
+		StateSync: statesync.DefaultOptions(),
 	}
 }
 

@@ -74,8 +74,8 @@ func TestUnsolicitedResponsesDoNotPostponeFetchTimeout(t *testing.T) {
 	require.Greater(t, lagging.follower.nextHeight, missingHeight)
 }
 
-func TestReplayDiscardsLogOnlyIfReadErrorIsPermanent(t *testing.T) {
-	for cause, expectsRestore := range map[syscall.Errno]bool{syscall.EMFILE: false, syscall.EIO: true} {
+func TestReplayKeepsLogAfterAReadError(t *testing.T) {
+	for _, cause := range []syscall.Errno{syscall.EMFILE, syscall.EIO} {
 		t.Run(cause.Error(), func(t *testing.T) {
 			c := launchCluster(t, nil)
 			n := c.nodes[0]
@@ -85,12 +85,19 @@ func TestReplayDiscardsLogOnlyIfReadErrorIsPermanent(t *testing.T) {
 				if call.Kind != errorfs.OpOpen {
 					return nil
 				}
-				n.interceptFileCall = nil
 				return cause
 			}
+			for _, other := range c.nodes[1:] {
+				other.dropsBatches = true
+			}
+			c.RunFor(3 * time.Second)
+			require.Equal(t, PhaseReplaying, n.Status().Phase)
+			n.interceptFileCall = nil
+			for _, other := range c.nodes[1:] {
+				other.dropsBatches = false
+			}
 			c.waitUntilReady()
-			require.Nil(t, n.interceptFileCall)
-			require.Equal(t, expectsRestore, !n.Status().Restore.StartTime.IsZero())
+			require.Zero(t, n.Status().Restore.StartTime)
 		})
 	}
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // ReadBatch reads a durable batch from the log. It blocks, and its error may
-// wrap storage.ErrPruned or storage.ErrNotFound.
+// wrap storage.ErrPruned, storage.ErrCorrupt or storage.ErrNotFound.
 func (r *Replica) ReadBatch(height protocol.BatchHeight) (batch *protocol.CertifiedBatch, err error) {
 	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
 		batch, err = r.decodeBatch(certificate, body)

@@ -43,7 +43,7 @@ func TestLogWriterRunsCallbacksInOrderAfterTheirWrites(t *testing.T) {
 	n.writer.runWhenDurable(recordBounds)
 	require.Empty(t, observedBounds)
 	c.waitUntil("callbacks", func() bool { return len(observedBounds) == 2 })
-	require.Equal(t, [][2]protocol.BatchHeight{{100, 99}, {100, 100}}, observedBounds)
+	require.Equal(t, [][2]protocol.BatchHeight{{1, 99}, {1, 100}}, observedBounds)
 	require.Zero(t, n.writer.queuedBytes)
 }
 

@@ -31,6 +31,7 @@ type Replica struct {
 	startup     startupState
 	follower    follower
 	fetcher     fetcher
+	refiller    logRefiller
 	server      batchServer
 	proposer    proposer
 	mempool     mempool
@@ -68,6 +69,7 @@ func New(config Config) (*Replica, error) {
 	r.proposer.candidates = map[protocol.Hash]*candidate{}
 	r.destinations, r.queue.peerBytes = make([]destinationLoad, r.network.PartitionCount), map[protocol.PublicKey]int{}
 	r.fetcher.requested = map[protocol.PublicKey]bool{}
+	r.refiller = newLogRefiller(r)
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}
 	r.stateSync = statesync.New(statesync.Config{
 		Partition: config.Partition, Verifier: config.Verifier, Loop: &r.startup.storeLoop, Store: config.Store,
@@ -84,6 +86,7 @@ func New(config Config) (*Replica, error) {
 // Start begins the signing fence and the restore.
 func (r *Replica) Start() {
 	r.postTask(func() {
+		startLogScrubber(&r.config)
 		r.openLocalSavepoint()
 		r.runMaintenance()
 	})
@@ -125,6 +128,10 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.handleEpochRequest(from, content)
 	case *epochResponse:
 		r.handleEpochResponse(from, content)
+	case *rangeRequest:
+		r.handleRangeRequest(from, content.heights)
+	case *rangeResponse:
+		r.refiller.handleResponse(peerSource{r, from}, content.last, content.batches)
 	case *archivedNotice:
 		r.handleArchivedNotice(from, content)
 	}
@@ -196,8 +203,9 @@ func (r *Replica) runMaintenance() {
 		return
 	}
 	r.pollEpochs()
-	r.announceArchivedHeight()
+	r.announceIntactRanges()
 	r.expireArchiveReports()
+	r.refiller.continueRefill()
 	if r.isParticipating() {
 		r.sweepMempool()
 		r.refuseBlockedCheckpointRequests()

@@ -20,8 +20,9 @@ const (
 	archiveReportIntervals = 20
 )
 
+// archiveReport lists the batches that another holder of history has intact.
 type archiveReport struct {
-	height protocol.BatchHeight
+	ranges protocol.BatchRanges
 	expiry time.Time
 }
 
@@ -33,15 +34,17 @@ type retentionState struct {
 	isPruning       bool
 }
 
-func (r *Replica) announceArchivedHeight() {
-	if r.config.Archive && r.follower.firstHeight == 1 {
-		r.broadcastMessage(peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{r.follower.durableHeight}))
+func (r *Replica) announceIntactRanges() {
+	if !r.config.Archive {
+		return
 	}
+	intact := r.config.Log.GetIntegrity().Intact
+	r.broadcastMessage(peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{intact[max(0, len(intact)-maxReportedRanges):]}))
 }
 
 func (r *Replica) handleArchivedNotice(from protocol.PublicKey, notice *archivedNotice) {
 	if slices.Contains(r.config.ListArchives(), from) {
-		r.retention.reports[from] = archiveReport{notice.height, r.config.Loop.Now().Add(archiveReportIntervals * r.options.MaintenanceInterval)}
+		r.retention.reports[from] = archiveReport{notice.ranges, r.config.Loop.Now().Add(archiveReportIntervals * r.options.MaintenanceInterval)}
 	}
 }
 
@@ -51,7 +54,8 @@ func (r *Replica) expireArchiveReports() {
 	})
 }
 
-// findArchivedHeight returns the height up to which this log is not needed as history.
+// findArchivedHeight returns the height up to which this log is not needed as history:
+// each batch from its first to that height is intact on ArchiveQuorum other holders.
 func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 	quorum := r.config.ArchiveQuorum
 	switch {
@@ -62,12 +66,16 @@ func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 	case quorum < 1 || quorum > len(r.retention.reports):
 		return 0
 	}
-	heights := make([]protocol.BatchHeight, 0, len(r.retention.reports))
+	holders := make([]protocol.BatchRanges, 0, len(r.retention.reports))
 	for _, report := range r.retention.reports {
-		heights = append(heights, report.height)
+		holders = append(holders, report.ranges)
 	}
-	slices.Sort(heights)
-	return heights[len(heights)-quorum]
+	first, _ := r.config.Log.Bounds()
+	copied := protocol.FindCopiedRanges(holders, quorum)
+	if height := copied.FindFirstAbsent(first) - 1; copied.Contains(height) {
+		return height
+	}
+	return 0
 }
 
 // findOldestRetainedSavepoint returns the oldest savepoint that a restart or a joiner may need.

@@ -11,7 +11,7 @@ import (
 )
 
 func (n *testNode) reportArchivedHeight(archive protocol.PublicKey, height protocol.BatchHeight) {
-	n.HandleMessage(archive, peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{height}))
+	n.HandleMessage(archive, peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(1, height)}))
 	n.cluster.RunFor(3 * n.options.MaintenanceInterval)
 }
 

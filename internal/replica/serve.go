@@ -33,14 +33,20 @@ func (r *Replica) serveWaitingRequests() {
 		if r.follower.durableHeight < request.from && request.from < r.follower.nextHeight || slices.Contains(server.reading, request.peer) {
 			return false
 		}
-		server.reading = append(server.reading, request.peer)
-		var payload []byte
-		r.offloadTask(func() { payload = r.encodeBatchResponse(request.from) }, func() {
-			server.reading = slices.DeleteFunc(server.reading, func(key protocol.PublicKey) bool { return key == request.peer })
-			r.sendMessage(request.peer, peer.LaneBatches, payload)
-			r.serveWaitingRequests()
-		})
+		r.serveBatches(request.peer, func() []byte { return r.encodeBatchResponse(request.from) })
 		return true
+	})
+}
+
+// serveBatches sends requester the payload that readPayload builds outside the loop.
+func (r *Replica) serveBatches(requester protocol.PublicKey, readPayload func() []byte) {
+	server := &r.server
+	server.reading = append(server.reading, requester)
+	var payload []byte
+	r.offloadTask(func() { payload = readPayload() }, func() {
+		server.reading = slices.DeleteFunc(server.reading, func(key protocol.PublicKey) bool { return key == requester })
+		r.sendMessage(requester, peer.LaneBatches, payload)
+		r.serveWaitingRequests()
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // startupState is the progress toward an open ledger. Every start takes one
@@ -34,7 +35,7 @@ func (r *Replica) recoverLog() error {
 	first, last := config.Log.Bounds()
 	*follower = newFollower(first, last)
 	if config.Recovered.Damaged {
-		config.Logger.Error("the batch log is damaged; fetching the lost batches from peers", "last_valid_height", last)
+		config.Logger.Error("the batch log is damaged; fetching the lost batches from peers", "last_height", last)
 	}
 	if encoded := config.Recovered.VotingState; encoded != nil {
 		state, err := codec.Decode[durableState](encoded)
@@ -48,12 +49,16 @@ func (r *Replica) recoverLog() error {
 		known = append(known, savepoint.Certificate)
 	}
 	if last >= first {
-		batch, err := r.ReadBatch(last)
-		if err != nil {
+		switch batch, err := r.ReadBatch(last); {
+		case errors.Is(err, storage.ErrCorrupt):
+			// With a floor, a restore has skipped the batch, and the log has lost nothing.
+			config.Recovered.Damaged = config.Recovered.Damaged || r.writer.state.floor == nil
+		case err != nil:
 			return err
+		default:
+			known = append(known, batch.Certificate)
+			r.learnEpochs(batch)
 		}
-		known = append(known, batch.Certificate)
-		r.learnEpochs(batch)
 	}
 	for _, certificate := range known {
 		if certificate != nil && certificate.Header.Height == last {
@@ -90,8 +95,9 @@ func newFollower(first, last protocol.BatchHeight) follower {
 }
 
 // canLogReplay reports whether the log holds, or continues with, the first batch that pivot needs.
+// An archive refills the batches below its first.
 func (r *Replica) canLogReplay(pivot *protocol.Certificate) bool {
-	return r.follower.firstHeight <= pivot.Header.ReplayFrom && pivot.Header.ReplayFrom <= r.follower.nextHeight
+	return (r.config.Archive || r.follower.firstHeight <= pivot.Header.ReplayFrom) && pivot.Header.ReplayFrom <= r.follower.nextHeight
 }
 
 // continueStartup chooses where a replica without a ledger gets its savepoint.
@@ -192,13 +198,13 @@ func (r *Replica) isPivotAcceptable(pivot *protocol.Certificate) bool {
 	}
 }
 
-// discardLog replaces an unreadable or forged log with the batches of peers.
+// discardLog replaces forged batches, and all others from the pivot's ReplayFrom, with those of peers.
 func (r *Replica) discardLog(cause error) {
 	if r.config.Archive {
 		r.stopPartition(cause)
 		return
 	}
-	r.config.Logger.Error("discarding the batch log; fetching it from peers", "error", cause)
+	r.config.Logger.Error("discarding the tail of the batch log; fetching it from peers", "error", cause)
 	r.resetLog()
 	if r.ledger != nil {
 		r.closeLedger(ErrNotReady)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -13,6 +15,7 @@ const (
 	maxFetchedBatches      = 1024
 	maxFetchedItemBytes    = 64 << 20
 	maxEpochChanges        = 16
+	maxReportedRanges      = 1024
 )
 
 // messageKind is the first byte of a payload on LaneReplica and LaneBatches.
@@ -26,6 +29,8 @@ const (
 	kindEpochRequest
 	kindEpochResponse
 	kindArchived
+	kindRangeRequest
+	kindRangeResponse
 )
 
 type message interface {
@@ -55,6 +60,10 @@ func decodeMessage(payload []byte) (message, error) {
 		content = &epochResponse{}
 	case kindArchived:
 		content = &archivedNotice{}
+	case kindRangeRequest:
+		content = &rangeRequest{}
+	case kindRangeResponse:
+		content = &rangeResponse{}
 	default:
 		reader.Failf("unknown replica message kind %d", kind)
 		return nil, reader.Err()
@@ -164,13 +173,16 @@ func (m *epochResponse) Decode(reader *codec.Reader) {
 	m.changes = codec.ReadList[protocol.EpochChange](reader, maxEpochChanges)
 }
 
-// archivedNotice states that an archive durably holds every batch up to height.
+// archivedNotice states which batches an archive holds intact.
 type archivedNotice struct {
-	height protocol.BatchHeight
+	ranges protocol.BatchRanges
 }
 
-func (m *archivedNotice) AppendTo(buffer []byte) []byte { return codec.AppendUvarint(buffer, m.height) }
+func (m *archivedNotice) AppendTo(buffer []byte) []byte { return codec.AppendList(buffer, m.ranges) }
 
 func (m *archivedNotice) Decode(reader *codec.Reader) {
-	m.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	m.ranges = codec.ReadList[protocol.BatchRange](reader, maxReportedRanges)
+	if !slices.Equal(m.ranges, protocol.MergeBatchRanges(m.ranges...)) {
+		reader.Failf("the archived ranges are not ascending and disjoint")
+	}
 }

@@ -24,7 +24,9 @@ func addMessageSeeds(f *testing.F) {
 		f.Add(encodeMessage(kindBatchRequest, &batchRequest{height}))
 		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, pruned: true}))
 		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, batches: []encodedBatch{{codec.Encode(batch.Certificate), batch.Summary.Encoded}}}))
-		f.Add(encodeMessage(kindArchived, &archivedNotice{height}))
+		f.Add(encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(1, height)}))
+		f.Add(encodeMessage(kindRangeRequest, &rangeRequest{protocol.BatchRange{Last: height}}))
+		f.Add(encodeMessage(kindRangeResponse, &rangeResponse{height, make([]encodedBatch, 1)}))
 	}
 	f.Add(encodeMessage(kindEpochRequest, &epochRequest{^protocol.Epoch(0), ^protocol.PartitionID(0)}))
 	f.Add(encodeMessage(kindEpochResponse, &epochResponse{[]protocol.EpochChange{*committee.CertifyChange(change, protocol.ResultApplied)}}))

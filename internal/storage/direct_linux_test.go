@@ -46,3 +46,54 @@ func TestDirectFileMatchesWrittenBytes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+// syncTrackingFS counts the writes to real files that no fsync has followed.
+type syncTrackingFS struct {
+	vfs.FS
+	writeCount, unsyncedWriteCount int
+}
+
+type syncTrackingFile struct {
+	vfs.File
+	files *syncTrackingFS
+}
+
+func (f *syncTrackingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	return &syncTrackingFile{file, f}, err
+}
+
+func (f *syncTrackingFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.files.writeCount++
+	f.files.unsyncedWriteCount++
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *syncTrackingFile) Sync() error {
+	f.files.unsyncedWriteCount = 0
+	return f.File.Sync()
+}
+
+func (f *syncTrackingFile) SyncData() error {
+	f.files.unsyncedWriteCount = 0
+	return f.File.SyncData()
+}
+
+// A direct write is readable at once, but can stay in the volatile cache of the device.
+func TestDirectLogFileIsSyncedAfterItsLastWrite(t *testing.T) {
+	files := &syncTrackingFS{FS: vfs.Default}
+	log, _, err := OpenLog(files, t.TempDir(), testSegmentBytes, nil)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, log.Close()) }()
+	if _, isDirect := log.file.(*directFile); !isDirect {
+		t.Skip("the file system has no direct I/O")
+	}
+	for range 12 {
+		previousCount := files.writeCount
+		appendBatches(t, log, 1)
+		require.Greater(t, files.writeCount, previousCount)
+		require.Zero(t, files.unsyncedWriteCount)
+	}
+	require.NoError(t, log.Reset(100))
+	require.Zero(t, files.unsyncedWriteCount)
+}

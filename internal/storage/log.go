@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// segmentNameFormat holds the generation, which Reset increments, and the first height.
+	// segmentNameFormat holds the generation and the first height. Only the latest generation counts.
 	segmentNameFormat = "%08d-%020d.log"
 	cachedIndexCount  = 64
 	// appendBufferBytes is the size at which Append passes encoded entries to the file.
@@ -40,7 +41,21 @@ func (v *logView) getLastSegment() segmentID {
 	return segmentID{v.generation, v.firsts[len(v.firsts)-1]}
 }
 
-// Log is the append-only batch log of one partition.
+// findSegment returns the last segment that starts at or below height, and the heights that are read from it.
+func (v *logView) findSegment(height protocol.BatchHeight) (id segmentID, heights protocol.BatchRange, found bool) {
+	count, _ := slices.BinarySearch(v.firsts, height+1)
+	if count == 0 {
+		return segmentID{}, protocol.BatchRange{}, false
+	}
+	first := v.firsts[count-1]
+	next := first + protocol.BatchHeight(len(v.batches))
+	if count < len(v.firsts) {
+		next = v.firsts[count]
+	}
+	return segmentID{v.generation, first}, protocol.BatchRange{First: first, Last: next - 1}, true
+}
+
+// Log is the batch log of one partition. Batches are appended at its end, and refilled where they are missing.
 type Log struct {
 	files        vfs.FS
 	directory    string
@@ -48,6 +63,10 @@ type Log struct {
 	faults       *fault.Injector
 	view         atomic.Pointer[logView]
 	indexes      *lru.Cache[segmentID, []batchExtents]
+	integrity    integrityState
+
+	// layoutMutex keeps the closed segments unchanged, and does not block Append. It is taken before writeMutex.
+	layoutMutex sync.Mutex
 
 	writeMutex sync.Mutex
 	file       vfs.File
@@ -67,7 +86,7 @@ func (l *Log) startSegment(view logView, entries []Entry) error {
 	for _, entry := range entries {
 		size += recordHeaderBytes + len(entry.Data)
 	}
-	content, err := l.encodeEntries(make([]byte, 0, size), entries)
+	content, err := l.active.encodeEntries(make([]byte, 0, size), entries)
 	if err != nil {
 		return err
 	}
@@ -83,38 +102,13 @@ func (l *Log) startSegment(view logView, entries []Entry) error {
 	return err
 }
 
-func (l *Log) encodeEntries(buffer []byte, entries []Entry) ([]byte, error) {
-	for _, entry := range entries {
-		if entry.Kind == entryMarker {
-			entry.Height = protocol.BatchHeight(l.active.size)
-		}
-		if err := l.active.addEntry(entry); err != nil {
-			return nil, err
-		}
-		buffer = appendRecord(buffer, entry)
-	}
-	return buffer, nil
-}
-
-// listCarriedEntries returns what a new segment must repeat.
-func (l *Log) listCarriedEntries() []Entry {
-	var entries []Entry
-	for _, body := range l.active.uncertified {
-		entries = append(entries, body.entry)
-	}
-	if l.active.votingState != nil {
-		entries = append(entries, Entry{Kind: EntryVotingState, Data: l.active.votingState})
-	}
-	return entries
-}
-
 func (l *Log) rotateSegment() error {
 	view := *l.view.Load()
 	if len(view.batches) > 0 {
 		l.indexes.Add(segmentID{view.generation, l.active.first}, view.batches)
 		view.firsts = append(view.firsts, l.active.getNextHeight())
 	}
-	return l.startSegment(view, l.listCarriedEntries())
+	return l.startSegment(view, l.active.listCarriedEntries())
 }
 
 // runWrite runs write unless an earlier one failed, and makes its failure permanent.
@@ -154,7 +148,7 @@ func (l *Log) Append(entries []Entry) error {
 
 func (l *Log) writeEntries(entries []Entry) (err error) {
 	for index := range entries {
-		if l.buffer, err = l.encodeEntries(l.buffer, entries[index:index+1]); err != nil {
+		if l.buffer, err = l.active.encodeEntries(l.buffer, entries[index:index+1]); err != nil {
 			return err
 		}
 		if len(l.buffer) >= appendBufferBytes || index == len(entries)-1 {
@@ -167,21 +161,11 @@ func (l *Log) writeEntries(entries []Entry) (err error) {
 	return nil
 }
 
-// Reset discards every certified batch, so that the next one has height next.
-func (l *Log) Reset(next protocol.BatchHeight) error {
-	return l.runWrite(func() error {
-		view := logView{generation: l.view.Load().generation + 1, firsts: []protocol.BatchHeight{next}}
-		if err := l.startSegment(view, l.listCarriedEntries()); err != nil {
-			return err
-		}
-		_, obsolete, err := l.listSegments()
-		return errors.Join(err, l.removeSegments(obsolete))
-	})
-}
-
 // Prune deletes the segments that hold only batches below height, except the
 // last batch. It closes a segment that holds some, so that a later call can.
 func (l *Log) Prune(height protocol.BatchHeight) error {
+	l.layoutMutex.Lock()
+	defer l.layoutMutex.Unlock()
 	var obsolete []segmentID
 	err := l.runWrite(func() error {
 		height = min(height, l.active.getNextHeight()-1)
@@ -194,7 +178,7 @@ func (l *Log) Prune(height protocol.BatchHeight) error {
 		return nil
 	})
 	// Deleting can be slow, so it does not block Append.
-	return errors.Join(err, l.removeSegments(obsolete))
+	return errors.Join(err, l.removePrunedFiles(obsolete))
 }
 
 // DeleteSegments is Prune without closing a segment. It writes nothing, so it
@@ -203,7 +187,7 @@ func (l *Log) DeleteSegments(height protocol.BatchHeight) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	_, last := l.Bounds()
-	return l.removeSegments(l.detachSegments(min(height, last)))
+	return l.removePrunedFiles(l.detachSegments(min(height, last)))
 }
 
 // detachSegments hides from readers, and returns, the segments that hold only batches below height.
@@ -214,6 +198,15 @@ func (l *Log) detachSegments(height protocol.BatchHeight) (obsolete []segmentID)
 	}
 	l.view.Store(&view)
 	return obsolete
+}
+
+// removePrunedFiles deletes the detached segments ids, and the remnants below the log's first batch.
+func (l *Log) removePrunedFiles(ids []segmentID) error {
+	if err := l.removeSegments(ids); err != nil || len(ids) == 0 {
+		return err
+	}
+	first, _ := l.Bounds()
+	return l.removeRemnants(first)
 }
 
 // removeSegments stops at the first error, so that the remaining heights have no gap.

@@ -63,10 +63,10 @@ func TestLogRecoversFromFailureOfEachCall(t *testing.T) {
 	}, func(files vfs.FS) {
 		log, recovered := openTestLog(t, files)
 		require.False(t, recovered.Damaged)
-		first, last := requireReadable(t, log)
+		first, last := requireReadableExcept(t, log, protocol.NewBatchRanges(9, resetHeight-1))
 		require.GreaterOrEqual(t, last, acknowledged)
 		if acknowledged > 0 {
-			require.Contains(t, []protocol.BatchHeight{1, 6, resetHeight}, first)
+			require.Contains(t, []protocol.BatchHeight{1, 6}, first)
 			var votedHeight uint64
 			_, err := fmt.Sscanf(string(recovered.VotingState), "vote at height %d.", &votedHeight)
 			require.NoError(t, err)
@@ -121,7 +121,7 @@ func TestDamageBeforeLastWriteDurablyDropsVotingState(t *testing.T) {
 		files, log, recovered := openSegment(t, flipBit(segment, offset))
 		require.True(t, recovered.Damaged, "offset %d", offset)
 		require.Nil(t, recovered.VotingState)
-		requireReadable(t, log)
+		requireBatch(t, log, 3)
 		_, recovered = openTestLog(t, cloneAfterCrash(files, 0, 0))
 		require.Nil(t, recovered.VotingState)
 	}
@@ -238,11 +238,11 @@ func FuzzOpenLog(f *testing.F) {
 		_, last := log.Bounds()
 		for height := range last {
 			_, _, err := log.ReadBatch(height + 1)
-			require.NoError(t, err)
+			require.Equal(t, log.GetIntegrity().Missing.Contains(height+1), err != nil)
 		}
 		located, err := locateBatches(1, bytes.NewReader(segment), len(segment))
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, len(located), int(last))
+		require.True(t, recovered.Damaged || len(located) >= int(last))
 		_, recoveredAgain := openTestLog(t, files)
 		recovered.Damaged = false
 		require.Equal(t, recovered, recoveredAgain)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,15 +16,17 @@ func (l *Log) MeasureSize() (size uint64, err error) {
 	view := l.view.Load()
 	for _, first := range view.firsts {
 		info, err := l.files.Stat(l.getPath(segmentID{view.generation, first}))
-		if err != nil {
+		if err == nil {
+			size += uint64(info.Size())
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return 0, err
 		}
-		size += uint64(info.Size())
 	}
 	return size, nil
 }
 
 // Bounds returns the first and last durable heights. An empty log has last = first - 1.
+// GetIntegrity tells which of the batches between them are readable.
 func (l *Log) Bounds() (first, last protocol.BatchHeight) {
 	view := l.view.Load()
 	return view.firsts[0], view.firsts[len(view.firsts)-1] + protocol.BatchHeight(len(view.batches)) - 1
@@ -35,7 +36,7 @@ func (l *Log) Bounds() (first, last protocol.BatchHeight) {
 type LoggedBatch struct{ Certificate, Body []byte }
 
 // ReadBatch returns the encoded certificate and body at height. The error wraps
-// ErrPruned, ErrNotFound or ErrCorrupt, unless the file system fails.
+// ErrPruned, ErrNotFound or ErrCorrupt, unless IsTransient accepts it.
 func (l *Log) ReadBatch(height protocol.BatchHeight) (certificate, body []byte, err error) {
 	err = l.useSegment(height, func(file io.ReaderAt, batches []batchExtents) error {
 		batch, err := batches[0].parseBatch(height, func(record extent) ([]byte, error) { return record.readContent(file, nil) })
@@ -75,50 +76,51 @@ func (l *Log) readBatchesInto(buffer []byte, height protocol.BatchHeight, maxCou
 type segmentReader func(file io.ReaderAt, batches []batchExtents) error
 
 func (l *Log) useSegment(height protocol.BatchHeight, read segmentReader) error {
-	err := l.useSegmentInView(l.view.Load(), height, read)
-	if err == nil {
-		return nil
+	view := l.view.Load()
+	id, heights, found := view.findSegment(height)
+	err := ErrNotFound
+	if found && height <= heights.Last {
+		err = l.readSegment(view, heights, height, read)
 	}
-	if first, _ := l.Bounds(); height < first {
+	switch first, _ := l.Bounds(); {
+	case err == nil:
+		return nil
+	case height < max(first, view.firsts[0]):
 		err = ErrPruned
-	} else if errors.Is(err, fs.ErrNotExist) {
-		err = errors.Join(ErrCorrupt, err)
+	case !errors.Is(err, ErrNotFound) && !IsTransient(err):
+		if isKnownMissing := l.integrity.recordFailedRead(height); !isKnownMissing {
+			l.indexes.Remove(id) // A transient read error may have produced the index.
+		}
+		if !errors.Is(err, ErrCorrupt) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 	}
 	return fmt.Errorf("read batch %d of %s: %w", height, l.files.PathBase(l.directory), err)
 }
 
-func (l *Log) useSegmentInView(view *logView, height protocol.BatchHeight, read segmentReader) (err error) {
-	segmentCount, _ := slices.BinarySearch(view.firsts, height+1)
-	if segmentCount == 0 {
-		return ErrNotFound
-	}
-	id, batches := segmentID{view.generation, view.firsts[segmentCount-1]}, view.batches
-	isClosed := segmentCount < len(view.firsts)
-	if !isClosed && height-id.first >= protocol.BatchHeight(len(batches)) {
-		return ErrNotFound
-	}
+// readSegment calls read for height, which is one of the heights of a segment of view.
+func (l *Log) readSegment(view *logView, heights protocol.BatchRange, height protocol.BatchHeight, read segmentReader) (err error) {
+	id, batches := segmentID{view.generation, heights.First}, view.batches
 	file, err := l.files.Open(l.getPath(id))
 	if err != nil {
 		return err
 	}
-	defer func() {
-		if err = errors.Join(err, file.Close()); err != nil {
-			l.indexes.Remove(id) // A transient read error may have produced the index.
-		}
-	}()
-	if isClosed {
-		if batches, err = l.loadIndex(id, file); err != nil {
+	defer func() { err = errors.Join(err, file.Close()) }()
+	index, batchCount := int(height-id.first), int(heights.Last-id.first+1)
+	if id != view.getLastSegment() {
+		if batches, err = l.loadIndex(id, file, batchCount); err != nil {
 			return err
 		}
 	}
-	if height-id.first >= protocol.BatchHeight(len(batches)) {
+	if index >= len(batches) || batches[index].isMissing() {
 		return ErrCorrupt
 	}
 	// The many small reads that build an index use the page cache; the batches do not.
-	return read(bypassCache(file), batches[height-id.first:])
+	return read(bypassCache(file), batches[index:min(len(batches), batchCount)])
 }
 
-func (l *Log) loadIndex(id segmentID, file vfs.File) ([]batchExtents, error) {
+// loadIndex scans the whole segment only if its record headers locate fewer than batchCount batches.
+func (l *Log) loadIndex(id segmentID, file vfs.File, batchCount int) ([]batchExtents, error) {
 	if batches, found := l.indexes.Get(id); found {
 		return batches, nil
 	}
@@ -127,8 +129,13 @@ func (l *Log) loadIndex(id segmentID, file vfs.File) ([]batchExtents, error) {
 		return nil, err
 	}
 	batches, err := locateBatches(id.first, file, int(info.Size()))
-	if err == nil {
-		l.indexes.Add(id, batches)
+	if err != nil || len(batches) < batchCount {
+		scan, _, err := scanFile(id.first, file)
+		if err != nil {
+			return nil, err
+		}
+		batches = scan.batches
 	}
-	return batches, err
+	l.indexes.Add(id, batches)
+	return batches, nil
 }

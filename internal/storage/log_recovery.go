@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,6 +25,7 @@ type Recovered struct {
 
 // OpenLog opens or creates the log in directory. It rewrites the valid part of
 // the last segment, because the page cache can hold bytes whose fsync failed.
+// It discards no bytes: it closes a damaged segment unchanged, and moves a torn tail to a remnant.
 func OpenLog(files vfs.FS, directory string, segmentBytes int, faults *fault.Injector) (*Log, Recovered, error) {
 	log, err := newLog(files, directory)
 	if err != nil {
@@ -53,25 +55,81 @@ func (l *Log) recoverSegments() (Recovered, error) {
 	if len(view.firsts) == 0 {
 		return Recovered{Empty: true}, l.startSegment(logView{firsts: []protocol.BatchHeight{1}}, nil)
 	}
-	last := view.getLastSegment()
-	content, err := readFile(l.files, l.getPath(last))
+	content, scan, err := l.loadSegment(view.getLastSegment())
 	if err != nil {
 		return Recovered{}, err
 	}
-	validBytes := indexSegment(last.first, content).size
-	isDamaged := hasMarkerAfter(content, validBytes)
-	var entries []Entry
-	for offset := 0; offset < validBytes; {
-		entry, _ := parseRecord(content[offset:])
-		offset += recordHeaderBytes + len(entry.Data)
-		if !isDamaged || entry.Kind != EntryVotingState {
-			entries = append(entries, entry)
+	entries := scan.listRecoveredEntries(content)
+	if scan.isDamaged && len(scan.batches) > 0 {
+		view.firsts = append(view.firsts, scan.getNextHeight())
+	} else if tail := content[scan.validBytes:]; len(bytes.TrimRight(tail, "\x00")) > 0 {
+		if err := l.writeRemnant(tail, max(scan.maxHeight+1, scan.getNextHeight())); err != nil {
+			return Recovered{}, err
 		}
 	}
 	if err := l.startSegment(view, entries); err != nil {
 		return Recovered{}, err
 	}
-	return l.active.copyRecovered(isDamaged), nil
+	l.initializeIntegrity(scan, l.active.getNextHeight()-1)
+	return l.active.copyRecovered(scan.isDamaged), nil
+}
+
+func (l *Log) loadSegment(id segmentID) ([]byte, segmentScan, error) {
+	content, err := readFile(l.files, l.getPath(id))
+	if err != nil {
+		return nil, segmentScan{}, err
+	}
+	scan, err := scanSegment(id.first, bytes.NewReader(content), len(content))
+	return content, scan, err
+}
+
+// listRecoveredEntries returns the entries with which the log continues after the segment
+// content, which they alias: its valid prefix, or only its uncertified bodies if it is damaged.
+func (s *segmentScan) listRecoveredEntries(content []byte) (entries []Entry) {
+	if s.isDamaged {
+		for _, body := range s.uncertified {
+			entry, _ := parseRecord(content[body.extent.offset:])
+			entries = append(entries, entry)
+		}
+		return entries
+	}
+	for offset := 0; offset < s.validBytes; {
+		entry, _ := parseRecord(content[offset:])
+		entries, offset = append(entries, entry), offset+recordHeaderBytes+len(entry.Data)
+	}
+	return entries
+}
+
+// initializeIntegrity takes the scan of the segment that was last when the log was opened, and the log's last height.
+func (l *Log) initializeIntegrity(scan segmentScan, last protocol.BatchHeight) {
+	l.integrity.unverified = protocol.NewBatchRanges(1, last)
+	l.integrity.recordResult(protocol.NewBatchRanges(scan.first, last), scan.listIntactRanges())
+}
+
+// readLiveSegment reads the last segment while another process may append to it. One read can
+// miss a write and see a later one, so damage counts only if a second read finds it at the same offset.
+func (l *Log) readLiveSegment(id segmentID) ([]batchExtents, Recovered, error) {
+	for previousBytes := -1; ; {
+		content, scan, err := l.loadSegment(id)
+		if err != nil {
+			return nil, Recovered{}, err
+		}
+		if scan.isDamaged && scan.validBytes != previousBytes {
+			previousBytes = scan.validBytes
+			continue
+		}
+		index := segmentIndex{first: scan.first}
+		for _, entry := range scan.listRecoveredEntries(content) {
+			if err := index.addEntry(entry); err != nil {
+				return nil, Recovered{}, err
+			}
+		}
+		if scan.isDamaged {
+			index.batches = scan.batches
+		}
+		l.initializeIntegrity(scan, index.getNextHeight()-1)
+		return index.batches, index.copyRecovered(scan.isDamaged), nil
+	}
 }
 
 func (s *segmentIndex) copyRecovered(isDamaged bool) Recovered {

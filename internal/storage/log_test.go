@@ -61,11 +61,25 @@ func requireBatch(t require.TestingT, log *Log, height protocol.BatchHeight) {
 
 // requireReadable checks every batch within the bounds of log, and both heights outside them.
 func requireReadable(t require.TestingT, log *Log) (first, last protocol.BatchHeight) {
+	return requireReadableExcept(t, log, nil)
+}
+
+// requireReadableExcept also checks that a scrub reports exactly the unreadable batches.
+func requireReadableExcept(t require.TestingT, log *Log, missing protocol.BatchRanges) (first, last protocol.BatchHeight) {
 	first, last = log.Bounds()
+	stored := protocol.NewBatchRanges(first, last)
+	integrity, err := log.ScrubUnverified()
+	require.NoError(t, err)
+	require.Equal(t, Integrity{Intact: stored.Subtract(missing), Missing: stored.Intersect(missing)}, integrity)
 	for height := first; height <= last; height++ {
-		requireBatch(t, log, height)
+		if missing.Contains(height) {
+			_, _, err := log.ReadBatch(height)
+			require.ErrorIs(t, err, ErrCorrupt)
+		} else {
+			requireBatch(t, log, height)
+		}
 	}
-	_, _, err := log.ReadBatch(first - 1)
+	_, _, err = log.ReadBatch(first - 1)
 	require.ErrorIs(t, err, ErrPruned)
 	_, _, err = log.ReadBatch(last + 1)
 	require.ErrorIs(t, err, ErrNotFound)
@@ -90,6 +104,7 @@ func TestLogKeepsAcknowledgedWritesAcrossCrashes(t *testing.T) {
 		require.Equal(t, Recovered{Empty: true}, recovered)
 		retainedFrom, next := protocol.BatchHeight(1), protocol.BatchHeight(1)
 		var votingState []byte
+		var skipped protocol.BatchRanges
 		hasVoted := false
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
@@ -111,7 +126,11 @@ func TestLogKeepsAcknowledgedWritesAcrossCrashes(t *testing.T) {
 			"reset": func(t *rapid.T) {
 				height := protocol.BatchHeight(rapid.IntRange(1, int(next)+3).Draw(t, "height"))
 				require.NoError(t, log.Reset(height))
-				retainedFrom, next, hasVoted = height, height, hasVoted && height == next
+				skipped = skipped.Union(protocol.NewBatchRanges(next, height-1)).Intersect(protocol.NewBatchRanges(1, height-1))
+				if retainedFrom == next || height < retainedFrom {
+					retainedFrom = height
+				}
+				next, hasVoted = height, hasVoted && height == next
 			},
 			"crash": func(t *rapid.T) {
 				files = cloneAfterCrash(files, 0, 0)
@@ -123,7 +142,7 @@ func TestLogKeepsAcknowledgedWritesAcrossCrashes(t *testing.T) {
 				}
 			},
 			"": func(t *rapid.T) {
-				first, last := requireReadable(t, log)
+				first, last := requireReadableExcept(t, log, skipped)
 				require.LessOrEqual(t, first, retainedFrom)
 				require.Equal(t, next-1, last)
 			},
@@ -131,7 +150,7 @@ func TestLogKeepsAcknowledgedWritesAcrossCrashes(t *testing.T) {
 	})
 }
 
-func TestPruneAndResetDeleteSegments(t *testing.T) {
+func TestPruneDeletesEarlierSegmentsAndResetOnlyLaterOnes(t *testing.T) {
 	files := vfs.NewMem()
 	log, _ := openTestLog(t, files)
 	countFiles := func() int {
@@ -144,6 +163,9 @@ func TestPruneAndResetDeleteSegments(t *testing.T) {
 	require.NoError(t, log.Prune(41))
 	require.Equal(t, 2, countFiles())
 	require.NoError(t, log.Reset(100))
+	require.Equal(t, 3, countFiles())
+	requireReadableExcept(t, log, protocol.NewBatchRanges(51, 99))
+	require.NoError(t, log.Reset(41))
 	require.Equal(t, 1, countFiles())
 }
 

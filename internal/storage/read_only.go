@@ -70,22 +70,5 @@ func (r *ReadOnlyDirectory) OpenLog(partition protocol.PartitionID) (*Log, Recov
 	return log, recovered, nil
 }
 
-// readLiveSegment reads a segment that another process may append to. One read
-// can miss a write and see a later one, so damage counts only if a second read
-// finds it at the same offset.
-func (l *Log) readLiveSegment(id segmentID) ([]batchExtents, Recovered, error) {
-	for previousSize := -1; ; {
-		content, err := readFile(l.files, l.getPath(id))
-		if err != nil {
-			return nil, Recovered{}, err
-		}
-		index := indexSegment(id.first, content)
-		if isDamaged := hasMarkerAfter(content, index.size); !isDamaged || index.size == previousSize {
-			return index.batches, index.copyRecovered(isDamaged), nil
-		}
-		previousSize = index.size
-	}
-}
-
 // Close closes the store and releases the lock.
 func (r *ReadOnlyDirectory) Close() error { return r.directory.Close() }

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -76,24 +75,6 @@ func parseRecordHeader(header []byte) (entry Entry, recordBytes int) {
 	return entry, recordHeaderBytes + int(binary.BigEndian.Uint32(header[checksumBytes:]))
 }
 
-// hasMarkerAfter reports whether a write started after offset. Each write waits
-// for the fsync of the previous one, so an invalid record at offset is then
-// damage and not a torn tail.
-func hasMarkerAfter(segment []byte, offset int) bool {
-	lengthAndKind := []byte{0, 0, 0, 0, byte(entryMarker)}
-	for offset++; offset+recordHeaderBytes <= len(segment); offset++ {
-		distance := bytes.Index(segment[offset+checksumBytes:], lengthAndKind)
-		if distance < 0 {
-			break
-		}
-		offset += distance
-		if entry, isValid := parseRecord(segment[offset:]); isValid && entry.Height == protocol.BatchHeight(offset) {
-			return true
-		}
-	}
-	return false
-}
-
 // extent is the position of a record in its segment.
 type extent struct{ offset, length int }
 
@@ -113,6 +94,8 @@ func (e extent) readContent(file io.ReaderAt, buffer []byte) ([]byte, error) {
 }
 
 type batchExtents struct{ certificate, body extent }
+
+func (b batchExtents) isMissing() bool { return b.body.length == 0 }
 
 // parseBatch verifies the two records of the batch at height, which getRecord supplies.
 func (b batchExtents) parseBatch(height protocol.BatchHeight, getRecord func(extent) ([]byte, error)) (LoggedBatch, error) {
@@ -137,7 +120,7 @@ func readExtents(file io.ReaderAt, height protocol.BatchHeight, batches []batchE
 	span := batches[0].body
 	for index, batch := range batches {
 		extended := span.computeUnion(batch.body).computeUnion(batch.certificate)
-		if index > 0 && extended.length > maxBytes {
+		if index > 0 && (batch.isMissing() || extended.length > maxBytes) {
 			batches = batches[:index]
 			break
 		}
@@ -222,14 +205,30 @@ func (s *segmentIndex) addCertificate(certificate Entry, position extent) error 
 	return nil
 }
 
-// indexSegment indexes the longest valid prefix of segment, which the result aliases.
-func indexSegment(first protocol.BatchHeight, segment []byte) segmentIndex {
-	index := segmentIndex{first: first}
-	for {
-		if entry, isValid := parseRecord(segment[index.size:]); !isValid || index.addEntry(entry) != nil {
-			return index
+// encodeEntries indexes entries and appends their records to buffer.
+func (s *segmentIndex) encodeEntries(buffer []byte, entries []Entry) ([]byte, error) {
+	for _, entry := range entries {
+		if entry.Kind == entryMarker {
+			entry.Height = protocol.BatchHeight(s.size)
 		}
+		if err := s.addEntry(entry); err != nil {
+			return nil, err
+		}
+		buffer = appendRecord(buffer, entry)
 	}
+	return buffer, nil
+}
+
+// listCarriedEntries returns what a new segment must repeat.
+func (s *segmentIndex) listCarriedEntries() []Entry {
+	var entries []Entry
+	for _, body := range s.uncertified {
+		entries = append(entries, body.entry)
+	}
+	if s.votingState != nil {
+		entries = append(entries, Entry{Kind: EntryVotingState, Data: s.votingState})
+	}
+	return entries
 }
 
 // locateBatches indexes a closed segment from its record headers. It verifies no

@@ -18,7 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
-// launchFixture follows docs/operating/launch.md for four operators.
+// launchFixture follows docs/operating/launch.md for four validators and two archives.
 type launchFixture struct {
 	root        string
 	directories []string
@@ -31,7 +31,7 @@ type launchFixture struct {
 func newLaunchFixture(t *testing.T) *launchFixture {
 	f := &launchFixture{root: t.TempDir()}
 	var err error
-	f.addresses, err = localnet.ReserveAddresses(f.root, 4)
+	f.addresses, err = localnet.ReserveAddresses(f.root, 6)
 	require.NoError(t, err)
 	f.ownerKey, _, _ = strings.Cut(requireSuccess(t, "keygen", filepath.Join(f.root, "owner.key")), ".")
 	f.arguments = []string{
@@ -39,9 +39,9 @@ func newLaunchFixture(t *testing.T) *launchFixture {
 		"--governance-threshold", "1", "--governance-keys", requireSuccess(t, "keygen", filepath.Join(f.root, "governance.key")),
 		"--registrar-key", requireSuccess(t, "keygen", filepath.Join(f.root, "registrar.key")),
 	}
-	for index, name := range []string{"alpha", "beta", "gamma", "delta"} {
+	for index, name := range []string{"alpha", "beta", "gamma", "delta", "archive-1", "archive-2"} {
 		directory, addresses := filepath.Join(f.root, name), f.addresses[index]
-		requireSuccess(t, "init --name "+name, directory)
+		requireSuccess(t, "init --name "+name, directory, fmt.Sprint("--archive=", strings.HasPrefix(name, "archive")))
 		editor := strings.NewReplacer("\n", "\r\n", "127.0.0.1:7400", addresses.Peer, "127.0.0.1:7401", addresses.API, "127.0.0.1:7402", addresses.Admin)
 		for _, file := range []string{"config.toml", "entry.toml"} {
 			text, err := os.ReadFile(filepath.Join(directory, file))

@@ -68,7 +68,7 @@ func TestSecondLiveProcessWithTheSameKeyIsReported(t *testing.T) {
 	require.NoError(t, err)
 	duplicates := []localnet.Node{original}
 	duplicates[0].Directory, duplicates[0].Addresses = original.Directory+"-duplicate", addresses[0]
-	require.NoError(t, testnet.WriteNode("", duplicates[0].Node, key, s.Spec.Config))
+	require.NoError(t, testnet.WriteNode("", duplicates[0].Node, key, s.Spec.BuildNodeConfig()))
 
 	s.applyAction(s.Start, duplicates)
 	t.Cleanup(func() { require.NoError(t, s.Kill(context.Background(), duplicates)) })

@@ -133,7 +133,7 @@ func Generate(directory string, spec Spec, addresses []Addresses) ([]Node, error
 		node := &nodes[index]
 		node.Addresses = addresses[index]
 		entries[index] = node.BuildEntry()
-		group.Go(func() error { return WriteNode(directory, *node, spec.deriveKey(node.Name, 0), spec.Config) })
+		group.Go(func() error { return WriteNode(directory, *node, spec.deriveKey(node.Name, 0), spec.BuildNodeConfig()) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err

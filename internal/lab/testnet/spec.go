@@ -60,6 +60,7 @@ func DefaultSpec() Spec {
 	template := config.DefaultNode()
 	template.MemoryLimit = 1 << 30
 	template.Testing.FaultInjection = true
+	template.History.ArchiveQuorum = 0
 	return Spec{
 		Validators:        4,
 		NodesPerValidator: 1,
@@ -68,6 +69,18 @@ func DefaultSpec() Spec {
 		LaunchWindow:      10 * time.Minute,
 		Config:            template,
 	}
+}
+
+// BuildNodeConfig returns Config. An ArchiveQuorum of 0 becomes the default, or 1 in a network with one archive.
+func (s *Spec) BuildNodeConfig() config.Node {
+	template := s.Config
+	if template.History.ArchiveQuorum == 0 {
+		template.History.ArchiveQuorum = config.DefaultArchiveQuorum
+		if s.Archives == 1 {
+			template.History.ArchiveQuorum = 1
+		}
+	}
+	return template
 }
 
 // CountNodes returns the number of processes in the network.

@@ -34,6 +34,7 @@ var errorReasons = []struct {
 	{ledger.ErrChainRefused, cairnv1.ErrorReason_ERROR_REASON_CHAIN_REFUSED},
 	{ledger.ErrChainRestoring, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
 	{storage.ErrPruned, cairnv1.ErrorReason_ERROR_REASON_PRUNED},
+	{storage.ErrCorrupt, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE},
 }
 
 // errOverloaded is shared, so that refusing an operation formats no message.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/history"
@@ -29,6 +30,10 @@ func (p *partition) maintainIndex(ctx context.Context, engine storage.Engine) er
 			continue
 		}
 		batch, err := p.readBatch(index.NextHeight())
+		if err != nil && (storage.IsTransient(err) || isNodeFailure(convertError(err))) {
+			_ = async.Sleep(ctx, cursorInterval) // The replica refills the batch, and reports it until then.
+			continue
+		}
 		if err == nil {
 			err = index.AddBatch(batch)
 		}

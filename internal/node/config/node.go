@@ -68,9 +68,12 @@ type Admin struct {
 	Authentication Authentication `toml:"authentication" comment:"As for the API. Health checks and metrics never need TLS or a credential."`
 }
 
+// DefaultArchiveQuorum leaves pruned history with a copy from which a damaged one can be refilled.
+const DefaultArchiveQuorum = 2
+
 // History configures pruning.
 type History struct {
-	ArchiveQuorum       int  `toml:"archive_quorum" comment:"How many of the archives in nodes_file must have stored a batch before it is deleted."`
+	ArchiveQuorum       int  `toml:"archive_quorum" comment:"How many of the archives in nodes_file must hold a batch intact before it is deleted."`
 	PruneWithoutArchive bool `toml:"prune_without_archive" comment:"Delete batches that no archive has stored. That history is lost for ever."`
 }
 
@@ -95,7 +98,7 @@ func DefaultNode() Node {
 		Peer:            Peer{Listen: FormatLoopbackAddress(DefaultPeerPort)},
 		API:             API{Listen: FormatLoopbackAddress(DefaultAPIPort), Authentication: AuthenticationAuto, RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000},
 		Admin:           Admin{Listen: FormatLoopbackAddress(DefaultAdminPort), Authentication: AuthenticationAuto},
-		History:         History{ArchiveQuorum: 1},
+		History:         History{ArchiveQuorum: DefaultArchiveQuorum},
 		Testing:         Testing{FaultFile: "faults.json"},
 		Tuning:          Tuning{},
 	}

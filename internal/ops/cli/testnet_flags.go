@@ -25,7 +25,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	flags.IntVar(&spec.NodesPerValidator, "nodes-per-validator", spec.NodesPerValidator, "processes per validator")
 	flags.IntVar(&spec.Archives, "archives", spec.Archives, "number of archives")
 	flags.IntVar(&spec.Config.History.ArchiveQuorum, "archive-quorum", spec.Config.History.ArchiveQuorum,
-		"archives that must have stored a batch before it is pruned")
+		"archives that must hold a batch intact before it is pruned (0: two, or one with --archives 1)")
 	flags.BoolVar(&spec.Config.History.PruneWithoutArchive, "prune", spec.Config.History.PruneWithoutArchive,
 		"prune all that checkpoints cover, without an archive")
 	relayChains := flags.UintSlice("relay-chains", nil, "`IDs` of the chains that are relays")

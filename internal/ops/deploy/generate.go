@@ -128,7 +128,7 @@ func generateForGenesis(directory string, options Options) ([]testnet.Node, erro
 		node, member := &nodes[index], committee.Members[nodes[index].Index]
 		node.Name, node.Key, node.Addresses = member.Name, member.Key, addresses[index]
 		entries = append(entries, node.BuildEntry())
-		if err := testnet.WriteNodeConfig(directory, *node, spec.Config); err != nil {
+		if err := testnet.WriteNodeConfig(directory, *node, spec.BuildNodeConfig()); err != nil {
 			return nil, err
 		}
 	}

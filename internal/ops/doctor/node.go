@@ -64,6 +64,9 @@ func CheckNode(ctx context.Context, path string) *Report {
 	}
 	r.addProblem("coverage", LevelError, err, "give the node the same partitions in its configuration and in nodes_file")
 	r.checkAccounts(&configuration, directory.Genesis)
+	if !configuration.Archive {
+		r.checkHistory(configuration.History, directory, partitions)
+	}
 	r.checkDisk(configuration.DataDirectory, tuning.Runtime.MinFreeDiskBytes)
 	r.checkListeners(ctx, &configuration, admin.Client{Address: configuration.Admin.Listen, Key: key, Credentials: directory.Credentials})
 	r.checkAccess(&configuration)

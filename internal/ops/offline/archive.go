@@ -63,6 +63,9 @@ func (n *Node) VerifyArchive(
 				}
 				reportProgress(replay.ReplayedPartition)
 			}
+			if replay != nil && errors.Is(err, storage.ErrCorrupt) {
+				err = errors.Join(err, checkLogComplete(replay.log))
+			}
 			if err != nil {
 				return fmt.Errorf("partition %d: %w", partition, err)
 			}
@@ -73,10 +76,20 @@ func (n *Node) VerifyArchive(
 	return results, group.Wait()
 }
 
+// checkLogComplete returns an error that names every missing batch of log.
+func checkLogComplete(log *storage.Log) error {
+	integrity, err := log.ScrubUnverified()
+	if err == nil && len(integrity.Missing) > 0 {
+		err = fmt.Errorf("batches %s are damaged or absent; the running archive refills them from its peers", integrity.Missing)
+	}
+	return err
+}
+
 // partitionReplay executes the log of one partition on the calling goroutine.
 type partitionReplay struct {
 	ReplayedPartition
-	log *storage.Log
+	log   *storage.Log
+	store *storage.PartitionStore
 	// verifier starts at genesis, whatever the node's trust root.
 	verifier  *protocol.Verifier
 	scheduler *eventloop.Scheduler
@@ -85,16 +98,13 @@ type partitionReplay struct {
 }
 
 func (n *Node) startReplay(directory *storage.ReadOnlyDirectory, scratch *storage.Store, partition protocol.PartitionID) (*partitionReplay, error) {
-	log, recovered, err := directory.OpenLog(partition)
+	log, _, err := directory.OpenLog(partition)
 	if err != nil {
 		return nil, err
 	}
 	first, last := log.Bounds()
-	switch {
-	case first != 1:
+	if first != 1 {
 		return nil, fmt.Errorf("the log starts at batch %d, expected 1", first)
-	case recovered.Damaged:
-		return nil, fmt.Errorf("%w: the log is damaged after batch %d", storage.ErrCorrupt, last)
 	}
 	r := &partitionReplay{log: log, scheduler: eventloop.NewScheduler(0, time.Now()), parent: &n.Genesis.Certificate(partition).Header}
 	r.Partition, r.LastBatchHeight = partition, last
@@ -108,6 +118,7 @@ func (n *Node) startReplay(directory *storage.ReadOnlyDirectory, scratch *storag
 	if err := genesis.ImportPartition(n.Genesis, partition, genesis.IterateFile(n.Config.AccountsFile), store); err != nil {
 		return nil, err
 	}
+	r.store = store
 	r.ledger, err = ledger.Open(ledger.Config{
 		Options: ledger.DefaultOptions(), Network: r.verifier.Network(), Verifier: r.verifier, Partition: partition,
 		Loop: r.scheduler.NewLoop(), Store: store, Logger: slog.Default(),
@@ -144,8 +155,16 @@ func (r *partitionReplay) applyNextBatch() error {
 	r.parent, r.BatchHeight, r.HeaderHash, r.Time = header, header.Height, header.ComputeHash(), header.Timestamp.Time()
 	r.BlockCount += len(batch.Body.Blocks) + len(batch.Body.Checkpoints)
 	r.OperationCount += len(execution.Authorizations)
+	return r.saveState()
+}
+
+// saveState completes the ledger's saves, and deletes the versions that its latest savepoint does not need.
+func (r *partitionReplay) saveState() error {
 	r.scheduler.RunFor(saveDuration)
-	return r.ledger.Err()
+	if err := r.ledger.Err(); err != nil || len(r.store.ListSavepoints()) == 1 {
+		return err
+	}
+	return r.store.CollectGarbage(r.ledger.Status().SavepointHeight)
 }
 
 // verifySignatures skips committee changes, which addEpochChange verifies.

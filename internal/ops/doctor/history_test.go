@@ -1,0 +1,34 @@
+package doctor
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func TestHistoryCheckRequiresTwoArchivesForEachPartition(t *testing.T) {
+	whole, partial := netdir.Node{Archive: true}, netdir.Node{Archive: true, Partitions: []protocol.PartitionID{0}}
+	genesis := &protocol.Genesis{}
+	genesis.PartitionCount = 2
+	defaults := config.DefaultNode().History
+	for expected, test := range map[string]struct {
+		history config.History
+		nodes   []netdir.Node
+		level   Level
+	}{
+		"when 2 archives hold":       {defaults, []netdir.Node{whole, whole}, LevelOK},
+		"1 archives for partition 1": {defaults, []netdir.Node{whole, partial, {}}, LevelWarning},
+		"only one other copy":        {config.History{ArchiveQuorum: 1}, []netdir.Node{whole, whole}, LevelWarning},
+		"no archive holds":           {config.History{ArchiveQuorum: 2, PruneWithoutArchive: true}, []netdir.Node{whole, whole}, LevelWarning},
+	} {
+		report := &Report{}
+		report.checkHistory(test.history, &netdir.Directory{Genesis: genesis, Nodes: test.nodes}, []protocol.PartitionID{0, 1})
+		require.Contains(t, fmt.Sprint(report.Findings), expected)
+		require.Equal(t, test.level, report.Findings[0].Level)
+	}
+}

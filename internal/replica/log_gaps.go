@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+func newLogRefiller(r *Replica) logRefiller {
+	return logRefiller{
+		config: &r.config, getHighestCertificate: r.getTargetCertificate, requested: map[rangeSource]bool{},
+		listMissing: func() protocol.BatchRanges {
+			if r.ledger == nil || r.startup.pendingResets > 0 {
+				return nil // A restore goes first, and may make the batches unnecessary.
+			}
+			_, missing := r.listLogRanges()
+			return missing
+		},
+		listSources: func() (sources []rangeSource) {
+			for _, key := range r.listPeerKeys() {
+				sources = append(sources, peerSource{r, key})
+			}
+			return sources
+		},
+		onStored: func(err error) {
+			if err != nil {
+				r.stopPartition(err)
+			}
+			r.runTask(r.applyNextBatch)
+		},
+	}
+}
+
+// listLogRanges returns the batches that count as a copy, and those that the log must have and cannot read.
+// An archive must have every batch. A validator must have those from its first that it may not prune.
+func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
+	integrity := r.config.Log.GetIntegrity()
+	switch first, _ := r.config.Log.Bounds(); {
+	case r.config.Archive:
+		missing = integrity.Missing.Union(protocol.NewBatchRanges(1, first-1))
+	case len(integrity.Missing) > 0:
+		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), r.follower.firstHeight-1)))
+	}
+	return integrity.Intact, missing
+}
+
+// handleFailedReplayRead waits for the scrub and the refill of the batch at height. A validator restores a
+// later savepoint instead if no peer has the batch, or if it starts a long gap of archived batches. The log is kept.
+func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause error) {
+	isMissing := errors.Is(cause, storage.ErrCorrupt) || r.config.Archive && errors.Is(cause, storage.ErrPruned)
+	if !isMissing && !storage.IsTransient(cause) {
+		r.discardLog(cause)
+		return
+	}
+	gapEnd := r.config.Log.GetIntegrity().Missing.FindFirstAbsent(height)
+	isLongArchivedGap := gapEnd-height > maxFetchedBatches && gapEnd-1 <= r.findArchivedHeight()
+	if !r.config.Archive && (isLongArchivedGap || r.refiller.unavailable.Contains(height)) {
+		r.config.Logger.Error("cannot replay the batch log; restoring a later savepoint", "error", cause)
+		r.closeLedger(ErrNotReady)
+		return
+	}
+	r.config.Logger.Warn("cannot read the batch log; retrying", "error", cause)
+	r.scheduleApply(readRetryDelay)
+}
+
+// checkNextBatchAvailable returns an error if the ledger waits for a missing batch that no source has supplied.
+func (r *Replica) checkNextBatchAvailable() error {
+	if r.ledger == nil || !r.refiller.unavailable.Contains(r.ledger.NextHeight()) {
+		return nil
+	}
+	return fmt.Errorf("partition %d is halted: batches %s are missing from the log, and no reachable peer has them", r.config.Partition, r.refiller.unavailable)
+}

@@ -1,0 +1,132 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// rangeSource supplies batches for a refill. It is not trusted. Its values must be comparable.
+type rangeSource interface {
+	// requestRange asks for consecutive batches that end at heights.Last. The source
+	// answers, if at all, by calling logRefiller.handleResponse on the loop.
+	requestRange(heights protocol.BatchRange)
+}
+
+// logRefiller fetches the batches that the log is missing. It fills each gap from its end, so that
+// the parent hash of a stored batch authenticates each fetched one. Votes alone would not,
+// because a retired committee can sign anything.
+type logRefiller struct {
+	config *Config
+	// listMissing returns the heights to refill.
+	listMissing func() protocol.BatchRanges
+	listSources func() []rangeSource
+	// getHighestCertificate authenticates the end of a gap that no stored batch follows.
+	getHighestCertificate func() *protocol.Certificate
+	// onStored follows each write to the log. An error is a failed write.
+	onStored func(error)
+
+	// gap is the range that is being requested. untried lists the sources that have not been asked for it.
+	gap     protocol.BatchRange
+	untried []rangeSource
+	// source is the source that was asked last, and deadline the time of the next request.
+	source   rangeSource
+	deadline time.Time
+	// requested holds the sources whose next response may be verified, even if it is late.
+	requested map[rangeSource]bool
+	isStoring bool
+	// sawRefusal reports that a source has answered that it lacks the end of gap.
+	sawRefusal bool
+	// unavailable holds the gaps for which every source was asked, and at least one answered, without success.
+	unavailable protocol.BatchRanges
+}
+
+// continueRefill sends the next request if one is due.
+func (f *logRefiller) continueRefill() {
+	now := f.config.Loop.Now()
+	if f.isStoring || now.Before(f.deadline) {
+		return
+	}
+	missing := f.listMissing()
+	if len(f.untried) == 0 && f.sawRefusal {
+		f.unavailable, f.sawRefusal = f.unavailable.Union(protocol.BatchRanges{f.gap}), false
+	}
+	f.unavailable = f.unavailable.Intersect(missing)
+	if len(missing) == 0 {
+		return
+	}
+	if len(f.untried) == 0 || !missing.Contains(f.gap.Last) || missing.Contains(f.gap.Last+1) {
+		f.selectNextGap(missing)
+	}
+	if len(f.untried) > 0 {
+		f.source, f.untried = f.untried[0], f.untried[1:]
+		f.deadline, f.requested[f.source] = now.Add(f.config.Options.FetchTimeout), true
+		f.source.requestRange(f.gap)
+	}
+}
+
+// selectNextGap takes the gaps in turn, so that one which no source has does not block the others.
+func (f *logRefiller) selectNextGap(missing protocol.BatchRanges) {
+	index := slices.IndexFunc(missing, func(gap protocol.BatchRange) bool { return gap.Last > f.gap.Last })
+	f.gap, f.untried, f.sawRefusal = missing[max(index, 0)], f.listSources(), false
+	f.config.Rand.Shuffle(len(f.untried), func(i, j int) { f.untried[i], f.untried[j] = f.untried[j], f.untried[i] })
+}
+
+// handleResponse takes the consecutive batches that end at last. Without any, source lacks that batch.
+func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeight, batches []encodedBatch) {
+	if !f.requested[source] || f.isStoring || last != f.gap.Last || f.gap.First+protocol.BatchHeight(len(batches)) > last+1 {
+		return
+	}
+	delete(f.requested, source)
+	if len(batches) == 0 {
+		f.abandonSource(source)
+		return
+	}
+	f.isStoring = true
+	highest := f.getHighestCertificate()
+	var verifyErr, storeErr error
+	f.config.Loop.Offload(func() {
+		var entries []storage.Entry
+		if entries, verifyErr = authenticateRange(f.config, highest, last, batches); verifyErr == nil {
+			storeErr = f.config.Log.Refill(entries)
+		}
+	}, func() {
+		f.isStoring = false
+		switch {
+		case verifyErr != nil || isLogReadError(storeErr):
+			f.config.Logger.Warn("cannot refill the batch log with a response", "last_height", last, "error", errors.Join(verifyErr, storeErr))
+			f.abandonSource(source)
+		case storeErr != nil:
+			f.onStored(storeErr)
+		default:
+			f.recordProgress(source, len(batches))
+		}
+	})
+}
+
+// abandonSource asks the next source at once. After the last one, the deadline is the pause before the next pass.
+func (f *logRefiller) abandonSource(source rangeSource) {
+	f.sawRefusal = true
+	if source == f.source && len(f.untried) > 0 {
+		f.deadline = time.Time{}
+		f.continueRefill()
+	}
+}
+
+// recordProgress asks source, and then every source, for the rest of the gap.
+func (f *logRefiller) recordProgress(source rangeSource, batchCount int) {
+	first := f.gap.Last + 1 - protocol.BatchHeight(batchCount)
+	f.config.Logger.Info("refilled the batch log", "first_height", first, "last_height", f.gap.Last)
+	f.gap.Last, f.deadline, f.sawRefusal = first-1, time.Time{}, false
+	f.untried = append([]rangeSource{source}, f.listSources()...)
+	f.onStored(nil)
+	f.continueRefill()
+}
+
+// isLogReadError reports whether err is a failure to read the log, after which the log stays usable.
+func isLogReadError(err error) bool {
+	return storage.IsTransient(err) || errors.Is(err, storage.ErrCorrupt) || errors.Is(err, storage.ErrPruned) || errors.Is(err, storage.ErrNotFound)
+}

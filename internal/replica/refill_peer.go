@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// rangeRequest asks for as many of the last batches of heights as one response holds.
+type rangeRequest struct {
+	heights protocol.BatchRange
+}
+
+func (m *rangeRequest) AppendTo(buffer []byte) []byte { return m.heights.AppendTo(buffer) }
+
+func (m *rangeRequest) Decode(reader *codec.Reader) { m.heights.Decode(reader) }
+
+// rangeResponse answers a rangeRequest with consecutive batches that end at last, or with none.
+type rangeResponse struct {
+	last    protocol.BatchHeight
+	batches []encodedBatch
+}
+
+func (m *rangeResponse) AppendTo(buffer []byte) []byte {
+	return codec.AppendList(codec.AppendUvarint(buffer, m.last), m.batches)
+}
+
+func (m *rangeResponse) Decode(reader *codec.Reader) {
+	m.last = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	m.batches = codec.ReadList[encodedBatch](reader, maxFetchedBatches)
+}
+
+// peerSource is the log of a validator or an archive as a rangeSource.
+type peerSource struct {
+	replica *Replica
+	key     protocol.PublicKey
+}
+
+func (s peerSource) requestRange(heights protocol.BatchRange) {
+	s.replica.sendMessage(s.key, peer.LaneReplica, encodeMessage(kindRangeRequest, &rangeRequest{heights}))
+}
+
+// handleRangeRequest ignores a request that arrives while another of the same peer is being read.
+func (r *Replica) handleRangeRequest(requester protocol.PublicKey, heights protocol.BatchRange) {
+	if slices.Contains(r.server.reading, requester) {
+		return
+	}
+	r.serveBatches(requester, func() []byte {
+		response, size := &rangeResponse{last: heights.Last}, 0
+		for height := heights.Last; height >= heights.First && size < r.options.FetchBytes && len(response.batches) < maxFetchedBatches; height-- {
+			certificate, body, err := r.config.Log.ReadBatch(height)
+			if err != nil {
+				break
+			}
+			response.batches, size = append(response.batches, encodedBatch{certificate, body}), size+len(certificate)+len(body)
+		}
+		slices.Reverse(response.batches)
+		return encodeMessage(kindRangeResponse, response)
+	})
+}

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// authenticateRange returns the log entries of consecutive batches that end at last. It requires one
+// hash chain through the stored batches on both sides, and valid votes, because each certificate is
+// served as a proof. highest is the highest verified certificate. It blocks.
+func authenticateRange(config *Config, highest *protocol.Certificate, last protocol.BatchHeight, batches []encodedBatch) ([]storage.Entry, error) {
+	expectedHash := highest.Header.ComputeHash()
+	if highest.Header.Height != last {
+		child, err := readLoggedHeader(config.Log, last+1)
+		if err != nil {
+			return nil, err
+		}
+		expectedHash = child.Parent
+	}
+	first, entries := last+1-protocol.BatchHeight(len(batches)), make([]storage.Entry, 2*len(batches))
+	for index, batch := range slices.Backward(batches) {
+		certificate, err := codec.Decode[protocol.Certificate](batch.certificate)
+		if err != nil {
+			return nil, err
+		}
+		header, height := &certificate.Header, first+protocol.BatchHeight(index)
+		if header.ComputeHash() != expectedHash || header.BodyHash != protocol.ComputeBodyHash(batch.body) {
+			return nil, fmt.Errorf("%w: fetched batch %d is not the parent of batch %d", protocol.ErrInvalidCertificate, height, height+1)
+		}
+		if !config.Verifier.IsBeforeTrustRoot(header.Epoch) {
+			if err := config.Verifier.VerifyCertificate(certificate); err != nil {
+				return nil, err
+			}
+		}
+		entries[2*index] = storage.Entry{Kind: storage.EntryBody, Height: height, HeaderHash: expectedHash, Data: batch.body}
+		entries[2*index+1] = storage.Entry{Kind: storage.EntryCertificate, Height: height, HeaderHash: expectedHash, Data: batch.certificate}
+		expectedHash = header.Parent
+	}
+	if parent, err := readLoggedHeader(config.Log, first-1); err == nil && parent.ComputeHash() != expectedHash {
+		return nil, fmt.Errorf("%w: fetched batch %d does not extend the stored batch %d", protocol.ErrInvalidCertificate, first, first-1)
+	}
+	return entries, nil
+}
+
+func readLoggedHeader(log *storage.Log, height protocol.BatchHeight) (*protocol.Header, error) {
+	encoded, _, err := log.ReadBatch(height)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &certificate.Header, nil
+}

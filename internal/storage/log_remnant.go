@@ -1,0 +1,57 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// remnantNameFormat holds a batch height and a sequence number. A remnant is a file with
+// bytes that the log cannot use, but that may be the only copy of batches up to that height.
+const remnantNameFormat = "remnant-%020d-%d"
+
+// findRemnantPath returns an unused path for a remnant of the batches up to last.
+func (l *Log) findRemnantPath(last protocol.BatchHeight) (string, error) {
+	for sequence := 0; ; sequence++ {
+		path := l.files.PathJoin(l.directory, fmt.Sprintf(remnantNameFormat, last, sequence))
+		if _, err := l.files.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			return path, nil
+		} else if err != nil {
+			return "", err
+		}
+	}
+}
+
+func (l *Log) writeRemnant(content []byte, last protocol.BatchHeight) error {
+	path, err := l.findRemnantPath(last)
+	if err != nil {
+		return err
+	}
+	file, err := replaceFile(l.files, path, content)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func (l *Log) renameToRemnant(segmentPath string, last protocol.BatchHeight) error {
+	path, err := l.findRemnantPath(last)
+	if err != nil {
+		return err
+	}
+	return l.files.Rename(segmentPath, path)
+}
+
+// removeRemnants deletes the remnants that hold only batches below height.
+func (l *Log) removeRemnants(height protocol.BatchHeight) error {
+	names, err := l.files.List(l.directory)
+	for _, name := range names {
+		var last protocol.BatchHeight
+		if _, parseErr := fmt.Sscanf(name, remnantNameFormat, &last, new(int)); parseErr == nil && last < height {
+			err = errors.Join(err, l.files.Remove(l.files.PathJoin(l.directory, name)))
+		}
+	}
+	return err
+}
