@@ -3,6 +3,7 @@ package operations
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -66,13 +68,14 @@ func TestGovernanceRotatesKeysAndActivatesAVersion(t *testing.T) {
 	requireSuccess(t, "pay --from 1 --to 2 --amount 1 --wait credited")
 	requireFailure(t, "signature", "chain open 500")
 
-	requireSuccess(t, "committee propose --protocol-version 2 --output", proposal)
+	unknownVersion := strconv.Itoa(int(protocol.Version) + 1)
+	requireSuccess(t, "committee propose --output", proposal, "--protocol-version", unknownVersion)
 	requireSuccess(t, "committee sign", proposal, "--key", oldKeys[0])
 	requireFailure(t, "threshold not met", "committee submit --force", proposal)
 	requireSuccess(t, "committee sign", proposal, "--key", newKey)
 	requireFailure(t, "upgrade every node", "committee submit", proposal)
 	requireFailure(t, "", "committee submit --force --timeout 5s", proposal)
-	waitForReason(t, network.ListValidatorNodes(0)[0], "activates protocol version 2")
+	waitForReason(t, network.ListValidatorNodes(0)[0], "activates protocol version "+unknownVersion)
 }
 
 func TestLostDiskStatementCompletesAMassRecovery(t *testing.T) {
