@@ -66,6 +66,7 @@ type node struct {
 	historyIndex storage.Engine
 	// repairCount is the number of times that this process has restarted its services.
 	repairCount int
+	storeScrub  storeScrubCounters
 
 	// started is closed when the attempt to start the services has ended.
 	started chan struct{}
@@ -109,14 +110,26 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 func (n *node) runServices(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	n.tasks, ctx = errgroup.WithContext(ctx)
-	err := n.startServices(ctx)
-	close(n.started)
-	if err == nil {
-		<-ctx.Done()
-		n.logger.Info("shutting down")
+	defer cancel()
+	result := make(chan error, 1)
+	// A hung disk can block the start as well as the stop, so shutdownTimeout covers both.
+	go func() {
+		err := n.startServices(ctx)
+		close(n.started)
+		if err == nil {
+			<-ctx.Done()
+			n.logger.Info("shutting down")
+		}
+		cancel()
+		result <- errors.Join(err, n.stopServices())
+	}()
+	<-ctx.Done()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(shutdownTimeout):
+		return fmt.Errorf("shutdown did not finish within %s; the next start recovers from the batch log", shutdownTimeout)
 	}
-	cancel()
-	return errors.Join(err, n.stopServices())
 }
 
 func (n *node) loadFiles() (err error) {
@@ -161,6 +174,8 @@ func (n *node) startServices(ctx context.Context) error {
 		return err
 	}
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
+	n.tasks.Go(func() error { return n.scrubStores(ctx) })
+	n.tasks.Go(func() error { return n.watchSetAside(ctx) })
 	n.tasks.Go(func() error { return n.watchClock(ctx) })
 	return nil
 }
@@ -186,19 +201,10 @@ func (n *node) startPartitions() error {
 }
 
 func (n *node) stopServices() error {
-	result := make(chan error, 1)
-	go func() {
-		if err := n.closeServices(0); err != nil {
-			n.logger.Warn("shutdown was not clean; the next start recovers from the batch log", "error", err)
-		}
-		result <- n.tasks.Wait()
-	}()
-	select {
-	case err := <-result:
-		return err
-	case <-time.After(shutdownTimeout):
-		return fmt.Errorf("shutdown did not finish within %s; the next start recovers from the batch log", shutdownTimeout)
+	if err := n.closeServices(0); err != nil {
+		n.logger.Warn("shutdown was not clean; the next start recovers from the batch log", "error", err)
 	}
+	return n.tasks.Wait()
 }
 
 // closeServices closes all but the first keptCount services, in reverse order.

@@ -74,6 +74,9 @@ type RuntimeOptions struct {
 	// DownloadSlots and UploadSlots bound the snapshot chunks that all partitions hold in memory.
 	DownloadSlots int
 	UploadSlots   int
+	// StoreScrubInterval is the pause between two scrubs of the store, which read StoreScrubBytesPerSecond.
+	StoreScrubInterval       time.Duration
+	StoreScrubBytesPerSecond int
 }
 
 // ResolveTuning returns the defaults for a node with the given configuration and
@@ -94,6 +97,9 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			RestoreSlots:     max(partitionCount/4, coreCount/2) + 1,
 			DownloadSlots:    24,
 			UploadSlots:      2,
+
+			StoreScrubInterval:       time.Hour,
+			StoreScrubBytesPerSecond: 4 << 20,
 		},
 		Storage: storage.DefaultOptions(),
 		Peer:    peer.DefaultOptions(),

@@ -28,10 +28,11 @@ const (
 	warningHistoryIndex
 	warningTrace
 	warningUnhostedData
+	warningSetAside
 	warningKindCount
 )
 
-var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "credentials_file", "tls", "history_index", "trace", "unhosted_data"}
+var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "credentials_file", "tls", "history_index", "trace", "unhosted_data", "set_aside"}
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
 type warningSet struct {

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxUnwrittenResponses bounds the fetched bytes that wait for the log, in units of FetchBytes.
+	// maxUnwrittenResponses bounds the certified batches that wait for the log, in units of FetchBytes.
 	maxUnwrittenResponses = 2
 	// maxLagIntervals is the lag, in checkpoint intervals, beyond which a restore
 	// replays fewer batches than catching up does.
@@ -63,7 +63,7 @@ func (r *Replica) fetchMissingBatches() {
 	if !fetcher.deadline.IsZero() {
 		r.abandonFetchSource(fetcher.source)
 	}
-	if !fetcher.deadline.IsZero() || fetcher.isVerifying || r.writer.queuedBytes > maxUnwrittenResponses*r.options.FetchBytes {
+	if !fetcher.deadline.IsZero() || fetcher.isVerifying || r.isLogQueueFull() {
 		return
 	}
 	if r.isRestoreBetter() {

@@ -57,7 +57,7 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 }
 
 func (r *Replica) appendBufferedBatches() {
-	for follower := &r.follower; r.startup.pivot != nil; {
+	for follower := &r.follower; r.startup.pivot != nil && !r.isLogQueueFull(); {
 		certified, found := follower.ahead[follower.nextHeight]
 		if !found {
 			return

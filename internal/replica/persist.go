@@ -67,6 +67,12 @@ func (w *logWriter) runWhenDurable(callback func()) {
 	write.callbacks = append(write.callbacks, callback)
 }
 
+// isLogQueueFull reports that no more certified batches may wait for the disk.
+// The replica fetches those that it misses meanwhile once the queue has drained.
+func (r *Replica) isLogQueueFull() bool {
+	return r.writer.queuedBytes > maxUnwrittenResponses*r.options.FetchBytes
+}
+
 func (r *Replica) flushLog() {
 	writer := &r.writer
 	if writer.isWriting || len(writer.queue) == 0 {
@@ -96,5 +102,8 @@ func (r *Replica) flushLog() {
 			}
 		}
 		writer.isWriting = false
+		if r.failure == nil {
+			r.appendBufferedBatches()
+		}
 	})
 }

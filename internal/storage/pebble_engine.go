@@ -90,7 +90,7 @@ func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog
 			}
 		}
 		e.database, err = pebble.Open(path, options)
-		return classifyOpenError(err)
+		return classifyReadError(err)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open checkpoint store %s: %w", path, err)
@@ -107,7 +107,7 @@ func (e *pebbleEngine) checkExistingFiles() error {
 	format, formatErr := atomicfs.ReadMarker(e.files, e.path, "format-version")
 	manifest, manifestErr := atomicfs.ReadMarker(e.files, e.path, "manifest")
 	if err := errors.Join(formatErr, manifestErr); err != nil {
-		return classifyOpenError(err)
+		return classifyReadError(err)
 	}
 	switch version, err := strconv.ParseUint(format, 10, 64); {
 	case err == nil && version > uint64(pebble.FormatNewest):
@@ -123,9 +123,9 @@ func (e *pebbleEngine) checkExistingFiles() error {
 	return nil
 }
 
-// classifyOpenError adds ErrCorrupt to an error that describes the content of
+// classifyReadError adds ErrCorrupt to an error that describes the content of
 // a store: a missing file, or one that no system call explains.
-func classifyOpenError(err error) error {
+func classifyReadError(err error) error {
 	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
 		return errors.Join(ErrCorrupt, err)
 	}

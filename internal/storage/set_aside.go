@@ -72,13 +72,9 @@ func moveFiles(files vfs.FS, names []string, source, target string) error {
 	return syncDirectory(files, source)
 }
 
-// ListSetAside returns, in order, the paths of the unusable data in the parts of the directory.
+// ListSetAside returns, in order, the paths of the stores and history indexes that were set aside.
 func (d *Directory) ListSetAside() (paths []string, err error) {
-	parts, err := d.listParts()
-	if err != nil {
-		return nil, err
-	}
-	for _, part := range parts {
+	for _, part := range []string{storeName, historyIndexName} {
 		names, err := listIfExists(d.files, d.files.PathJoin(d.path, part))
 		if err != nil {
 			return nil, err

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+const (
+	// maxFirstScrubDelay lets a node that restarts often still scrub its store.
+	maxFirstScrubDelay = time.Minute
+	// setAsidePollInterval is how soon the warning ends after an operator has deleted the files.
+	setAsidePollInterval = 10 * time.Second
+)
+
+// storeScrubCounters holds the metrics of scrubStores.
+type storeScrubCounters struct{ byteCount, passCount atomic.Uint64 }
+
+// scrubStores verifies the checkpoint store and the history index in paced passes, until ctx ends.
+// Corruption fails the engine that has it, which findRepairableCorruption then reports.
+func (n *node) scrubStores(ctx context.Context) error {
+	set, options := n.replicas.Load(), &n.tuning.Runtime
+	limiter := rate.NewLimiter(rate.Limit(options.StoreScrubBytesPerSecond), storage.ScrubReadBytes)
+	waitForRead := func(byteCount int) error {
+		n.storeScrub.byteCount.Add(uint64(byteCount))
+		return limiter.WaitN(ctx, byteCount)
+	}
+	for delay := min(options.StoreScrubInterval, maxFirstScrubDelay); set != nil && async.Sleep(ctx, delay) == nil; delay = options.StoreScrubInterval {
+		err := set.directory.Store.Scrub(ctx, waitForRead)
+		if err == nil && n.historyIndex != nil {
+			err = storage.ScrubEngine(ctx, n.historyIndex, waitForRead)
+		}
+		if err == nil {
+			n.storeScrub.passCount.Add(1)
+		} else if ctx.Err() == nil {
+			n.logger.Error("the store scrub failed", "error", err)
+		}
+	}
+	return nil
+}
+
+// watchSetAside keeps warningSetAside current until ctx ends.
+func (n *node) watchSetAside(ctx context.Context) error {
+	set := n.replicas.Load()
+	for delay := time.Duration(0); set != nil && async.Sleep(ctx, delay) == nil; delay = setAsidePollInterval {
+		paths, err := set.directory.ListSetAside()
+		if len(paths) > 0 {
+			err = fmt.Errorf("a corrupt store was set aside in %s: check the disk, and delete those files once the node is ready", strings.Join(paths, ", "))
+		}
+		n.warnings.setWarning(warningSetAside, err)
+	}
+	return nil
+}
