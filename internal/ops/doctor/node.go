@@ -22,6 +22,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // CheckNode checks the node of the configuration file at path, running or not,
@@ -63,6 +64,11 @@ func CheckNode(ctx context.Context, path string) *Report {
 		err = node.CheckOwnEntries(directory.Nodes, key, partitions)
 	}
 	r.addProblem("coverage", LevelError, err, "give the node the same partitions in its configuration and in nodes_file")
+	r.addProblem("coverage", LevelError, node.CheckOwnRole(directory.Nodes, key, configuration.Archive),
+		"give the node the same archive setting in its configuration and in nodes_file")
+	identity := storage.Identity{Network: verifier.Network().ID, Archive: configuration.Archive}
+	r.addProblem("disk", LevelError, storage.CheckIdentity(vfs.Default, configuration.DataDirectory, identity),
+		"correct archive, genesis_file or data_directory")
 	r.checkAccounts(&configuration, directory.Genesis)
 	if !configuration.Archive {
 		r.checkHistory(configuration.History, directory, partitions)
