@@ -39,6 +39,7 @@ func (n *node) scrubStores(ctx context.Context) error {
 		}
 		if err == nil {
 			n.storeScrub.passCount.Add(1)
+			n.logger.Info("scrubbed the store")
 		} else if ctx.Err() == nil {
 			n.logger.Error("the store scrub failed", "error", err)
 		}

@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"fmt"
 	"os"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -19,7 +19,9 @@ func TestStoreScrubFindsPersistentDamageBehindTheBlockCache(t *testing.T) {
 		failedReadCount int64
 		expected        error
 	}{
-		"flipped bit":       {damageTable: func(path string, content []byte) error { return os.WriteFile(path, flipBit(content, len(content)/2), 0o600) }, expected: ErrCorrupt},
+		"flipped bit": {damageTable: func(path string, content []byte) error {
+			return os.WriteFile(path, flipBit(content, len(content)/2), 0o600)
+		}, expected: ErrCorrupt},
 		"truncated":         {damageTable: func(path string, _ []byte) error { return os.Truncate(path, 100) }, expected: ErrCorrupt},
 		"deleted":           {damageTable: func(path string, _ []byte) error { return os.Remove(path) }, expected: ErrCorrupt},
 		"unreadable sector": {readError: syscall.EIO, failedReadCount: 100, expected: ErrCorrupt},
@@ -37,8 +39,11 @@ func TestStoreScrubFindsPersistentDamageBehindTheBlockCache(t *testing.T) {
 				return nil
 			})), directory, options, discardLogger)
 			require.NoError(t, err)
-			require.NoError(t, writeTable(engine, "key", strings.Repeat("value", ScrubReadBytes)))
-			_, err = engine.Get([]byte("key"))
+			for index := range 4 * ScrubReadBytes / tableBlockBytes {
+				require.NoError(t, engine.Write([]Mutation{{fmt.Append(nil, "key", index), make([]byte, tableBlockBytes)}}))
+			}
+			require.NoError(t, engine.Sync())
+			_, err = listEntries(engine, "") // Fills the block cache.
 			require.NoError(t, err)
 			path, pacedBytes := listTablePaths(t, vfs.Default, directory)[0], 0
 			content, err := os.ReadFile(path)

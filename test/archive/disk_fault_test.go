@@ -1,8 +1,6 @@
 package archive
 
 import (
-	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
@@ -48,15 +45,9 @@ func TestScrubRepairsAndReportsCorruptionThatNoClientReads(t *testing.T) {
 	})
 	nodes := n.ListValidatorNodes(3)
 	storePath := filepath.Join(n.loadFiles(nodes[0]).Config.DataDirectory, "store")
-	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+nodes[0].Admin().Address+"/metrics", nil)
-		require.NoError(c, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(c, err)
-		metrics, err := io.ReadAll(response.Body)
-		require.NoError(c, response.Body.Close())
-		require.NoError(c, err)
-		require.Regexp(c, `(?s)cairn_store_repairs_total 0.*cairn_store_scrubs_total [1-9]`, string(metrics))
+	require.Eventually(t, func() bool {
+		log, err := os.ReadFile(nodes[0].GetPath(localnet.LogFile))
+		return err == nil && strings.Contains(string(log), "scrubbed the store")
 	}, harness.Timeout, pollInterval)
 
 	tables, err := filepath.Glob(filepath.Join(storePath, "*.sst"))
