@@ -30,7 +30,8 @@ func (c *Client) ConfirmSubscription(ctx context.Context, subscriber, publisher 
 		return fmt.Errorf("read the subscribers of chain %d: %w", publisher, err)
 	}
 	if subscribers := state.GetChain().GetSubscribers(); !slices.Contains(subscribers, uint64(subscriber)) {
-		return fmt.Errorf("chain %d is %w to chain %d, which has %d subscribers: a publisher must be open and have fewer than %d",
+		return fmt.Errorf("chain %d is %w to chain %d, which has %d subscribers: a publisher must be open, have fewer than %d, "+
+			"and have approved the subscriber if it is a relay or its policy requires that",
 			subscriber, ErrNotSubscribed, publisher, len(subscribers), protocol.MaxSubscribers)
 	}
 	return nil

@@ -14,9 +14,10 @@ const (
 	ResultInsufficientFunds
 	ResultAlreadyOpen
 	ResultEpochMismatch
+	ResultQuotaExceeded
 )
 
-var resultNames = []string{"", "applied", "insufficient_funds", "already_open", "epoch_mismatch"}
+var resultNames = []string{"", "applied", "insufficient_funds", "already_open", "epoch_mismatch", "quota_exceeded"}
 
 func (r Result) String() string { return formatEnum(resultNames, r) }
 

@@ -34,6 +34,10 @@ func newSampleOperations() []*protocol.Operation {
 		{ID: sampleID, Kind: protocol.OperationChangeOwner, Owner: protocoltest.DeriveKey(9)},
 		{Chain: large, ID: sampleID, Kind: protocol.OperationOpenChain, Owner: protocoltest.DeriveKey(9), ChainKind: protocol.ChainRelay},
 		{Chain: protocol.AdminChain, ID: sampleID, Kind: protocol.OperationChangeCommittee, Change: change},
+		{ID: sampleID, Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{RecordBytes: large, UnpaidBytesPerHour: large, PlaceholdersPerHour: large}},
+		{ID: sampleID, Kind: protocol.OperationApproveSubscriber, Target: 5},
+		{ID: sampleID, Kind: protocol.OperationRemoveSubscriber, Target: 5},
+		{ID: sampleID, Kind: protocol.OperationSetSubscriptionPolicy, Policy: protocol.SubscriptionsOpen},
 	}
 }
 
@@ -111,7 +115,7 @@ func TestHashesCoverEveryField(t *testing.T) {
 	require.Empty(t, listUnhashedFields(genesis, func() protocol.Hash { return genesis.Network().ID }))
 
 	transfer := newSampleOperations()[0]
-	require.ElementsMatch(t, []string{".ChainKind", ".Target", ".Owner", ".Signature"},
+	require.ElementsMatch(t, []string{".ChainKind", ".Policy", ".Target", ".Owner", ".Signature"},
 		listUnhashedFields(transfer, func() protocol.Hash { return transfer.ComputeDigest(protocol.Hash{}) }))
 	require.NotEqual(t, transfer.ComputeDigest(protocol.Hash{1}), transfer.ComputeDigest(protocol.Hash{2}))
 }

@@ -28,20 +28,25 @@ type OperationKind uint8
 
 // The kinds of operation.
 const (
-	OperationTransfer        OperationKind = iota + 1 // Legs
-	OperationSetRecord                                // Key, Value
-	OperationDeleteRecord                             // Key
-	OperationPublish                                  // Value
-	OperationSubscribe                                // Target
-	OperationUnsubscribe                              // Target
-	OperationChangeOwner                              // Owner
-	OperationOpenChain                                // Owner, ChainKind; the registrar signs
-	OperationChangeCommittee                          // Change; governance keys sign the record instead
+	OperationTransfer              OperationKind = iota + 1 // Legs
+	OperationSetRecord                                      // Key, Value
+	OperationDeleteRecord                                   // Key
+	OperationPublish                                        // Value
+	OperationSubscribe                                      // Target
+	OperationUnsubscribe                                    // Target
+	OperationChangeOwner                                    // Owner
+	OperationOpenChain                                      // Owner, ChainKind; the registrar signs
+	OperationChangeCommittee                                // Change; governance keys sign the record instead
+	OperationSetQuota                                       // Quota; the registrar signs
+	OperationApproveSubscriber                              // Target
+	OperationRemoveSubscriber                               // Target
+	OperationSetSubscriptionPolicy                          // Policy
 )
 
 var operationKindNames = []string{
 	"", "transfer", "set_record", "delete_record", "publish", "subscribe", "unsubscribe",
 	"change_owner", "open_chain", "change_committee",
+	"set_quota", "approve_subscriber", "remove_subscriber", "set_subscription_policy",
 }
 
 func (k OperationKind) String() string { return formatEnum(operationKindNames, k) }
@@ -89,6 +94,8 @@ type Operation struct {
 	ID        OperationID
 	Kind      OperationKind
 	ChainKind ChainKind
+	Policy    SubscriptionPolicy
+	Quota     *Quota
 	Legs      []Leg
 	Key       []byte
 	Value     []byte
@@ -120,7 +127,11 @@ func (o *Operation) appendSignedFields(buffer []byte) []byte {
 		buffer = codec.AppendBytes(buffer, o.Key)
 	case OperationPublish:
 		buffer = codec.AppendBytes(buffer, o.Value)
-	case OperationSubscribe, OperationUnsubscribe:
+	case OperationSetQuota:
+		buffer = o.Quota.AppendTo(buffer)
+	case OperationSetSubscriptionPolicy:
+		buffer = append(buffer, byte(o.Policy))
+	case OperationSubscribe, OperationUnsubscribe, OperationApproveSubscriber, OperationRemoveSubscriber:
 		buffer = codec.AppendUvarint(buffer, o.Target)
 	case OperationChangeOwner:
 		buffer = append(buffer, o.Owner[:]...)
@@ -157,7 +168,11 @@ func (o *Operation) decodeWithArena(reader *codec.Reader, legs *codec.Arena[Leg]
 		o.Key = reader.ReadBytes(MaxRecordKeyBytes)
 	case OperationPublish:
 		o.Value = reader.ReadBytes(MaxEventBytes)
-	case OperationSubscribe, OperationUnsubscribe:
+	case OperationSetQuota:
+		o.Quota = new(ReadQuota(reader))
+	case OperationSetSubscriptionPolicy:
+		o.Policy = readEnum[SubscriptionPolicy](reader, subscriptionPolicyNames)
+	case OperationSubscribe, OperationUnsubscribe, OperationApproveSubscriber, OperationRemoveSubscriber:
 		o.Target = ChainID(reader.ReadUvarint())
 	case OperationChangeOwner:
 		reader.ReadFixed(o.Owner[:])
@@ -190,6 +205,9 @@ func (o *Operation) Validate() error { return o.ValidateForVersion(Version) }
 
 // ValidateForVersion is Validate for execution under the rules of a protocol version.
 func (o *Operation) ValidateForVersion(version uint32) error {
+	if first := o.Kind.GetFirstVersion(); first > max(version, Version1) {
+		return fmt.Errorf("a %s operation needs protocol version %d, but the version is %d", o.Kind, first, version)
+	}
 	if err := o.validateFields(); err != nil || version < Version2 {
 		return err
 	}
@@ -217,6 +235,15 @@ func (o *Operation) validateFields() error {
 	case OperationSubscribe, OperationUnsubscribe:
 		if o.Target == AdminChain {
 			return errors.New("the admin chain has no subscribers")
+		}
+	case OperationApproveSubscriber, OperationRemoveSubscriber:
+	case OperationSetQuota:
+		if o.Quota == nil || *o.Quota == (Quota{}) {
+			return errors.New("quota sets no limit")
+		}
+	case OperationSetSubscriptionPolicy:
+		if o.Policy != SubscriptionsOpen && o.Policy != SubscriptionsApproved {
+			return fmt.Errorf("subscription policy is %s, expected open or approved", o.Policy)
 		}
 	case OperationChangeOwner, OperationOpenChain:
 		if o.Kind == OperationOpenChain && o.ChainKind != ChainAccount && o.ChainKind != ChainRelay {

@@ -91,7 +91,8 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 		return nil, Result{Err: err}, true
 	}
 	outcome, hasOutcome, err := sender.FindOutcome(operation.ID)
-	key, hasKey := sender.FindSigningKey(operation, r.config.Verifier.LatestEpoch())
+	epoch := r.config.Verifier.LatestEpoch()
+	key, hasKey := sender.FindSigningKey(operation, epoch)
 	switch {
 	case err != nil:
 		err = fmt.Errorf("%w: chain %d: %w", ledger.ErrChainRefused, operation.Chain, err)
@@ -109,11 +110,28 @@ func (r *Replica) findResult(request *chain.Request) (sender *chain.Chain, resul
 		err = fmt.Errorf("%w: chain %d is not open", ledger.ErrUnknownChain, operation.Chain)
 	case !request.Key.IsZero() && request.Key != key:
 		err = fmt.Errorf("%w: chain %d now requires key %s", ErrInvalidSignature, operation.Chain, key)
+	case operation.Kind.GetFirstVersion() > epoch.ProtocolVersion:
+		err = fmt.Errorf("%w: a %s operation needs protocol version %d", ErrInvalidOperation, operation.Kind, operation.Kind.GetFirstVersion())
 	default:
+		if err = checkQuota(sender, operation, header); err != nil {
+			break
+		}
 		request.Key = key
 		return sender, Result{}, false
 	}
 	return nil, Result{Err: err}, true
+}
+
+// checkQuota is chain.Chain.CheckQuota, with an unreadable page reported as a fault of this node.
+func checkQuota(sender *chain.Chain, operation *protocol.Operation, header *protocol.Header) error {
+	switch err := sender.CheckQuota(operation, header); {
+	case err == nil || errors.Is(err, chain.ErrQuotaExceeded):
+		return err
+	case errors.Is(err, chain.ErrAwaitingRefunds):
+		return fmt.Errorf("%w: %w", ErrBackpressure, err)
+	default:
+		return fmt.Errorf("%w: chain %d: %w", ledger.ErrChainRefused, operation.Chain, err)
+	}
 }
 
 // checkCapacity limits clients to half of the mempool, so that a leader can take all that they submit to one node.

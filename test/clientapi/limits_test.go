@@ -83,6 +83,7 @@ func TestRequestAboveSizeLimitIsRefused(t *testing.T) {
 func TestPageEndsAtItemAndByteLimits(t *testing.T) {
 	const valueBytes = 32 << 10
 	n := startNetwork(t, useOnePartition)
+	n.requireReport("chain quota 2 --record-bytes 64MiB --unpaid-bytes-per-hour 64MiB", 0, `{"status": "sent"}`)
 	for id, page := range map[client.ChainID]struct{ valueBytes, recordCount int }{1: {1, maxPageItems}, 2: {valueBytes, maxPageBytes / valueBytes}} {
 		var submissions errgroup.Group
 		for index := range page.recordCount + 1 {

@@ -33,6 +33,8 @@ func (w *workload) startSubscribers() {
 	var watchers sync.WaitGroup
 	w.t.Cleanup(watchers.Wait)
 	for _, subscriber := range subscriberChains {
+		_, err := w.clients[0].Submit(w.NewContext(), w.SignAsOwner(client.NewApproveSubscriber(relayChain, subscriber)), client.SubmitOptions{})
+		require.NoError(w.t, err)
 		for _, publisher := range []client.ChainID{publisherChain, relayChain} {
 			result, err := w.clients[0].Submit(w.NewContext(), w.SignAsOwner(client.NewSubscribe(subscriber, publisher)), client.SubmitOptions{})
 			require.NoError(w.t, err)

@@ -16,6 +16,7 @@ func TestRelayWithPendingEventsCheckpointsAndDeliversThemAcrossRestore(t *testin
 	s := startIdleScenario(t, newSpec())
 	subscribers := []client.ChainID{s.listQuietChains(0)[0], s.listQuietChains(1)[0], s.listQuietChains(1)[1]}
 	for _, subscriber := range subscribers {
+		s.submitOperation(client.NewApproveSubscriber(relayChain, subscriber), client.WaitSent)
 		s.submitOperation(client.NewSubscribe(subscriber, relayChain), client.WaitSent)
 	}
 	s.WaitUntilDrained(s.ListNodes())

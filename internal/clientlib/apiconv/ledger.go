@@ -26,13 +26,18 @@ func DescribeChainKind(kind protocol.ChainKind) cairnv1.ChainKind { return chain
 
 // DescribeState returns the fields of a Chain that its state hash covers.
 func DescribeState(id protocol.ChainID, state chain.State, stateHash protocol.Hash) *cairnv1.Chain {
+	describeID := func(id *protocol.ChainID) uint64 { return uint64(*id) }
 	return &cairnv1.Chain{
 		Id:          uint64(id),
 		Kind:        chainKinds[state.Kind],
 		Owner:       state.Owner.String(),
 		Balance:     uint64(state.Balance),
 		StateHash:   stateHash.String(),
-		Subscribers: describeAll(state.Subscribers, func(id *protocol.ChainID) uint64 { return uint64(*id) }),
+		Subscribers: describeAll(state.Subscribers, describeID),
+
+		Quota:               describeQuota(state.Controls.Quota.FillDefaults()),
+		SubscriptionPolicy:  subscriptionPolicies[state.GetSubscriptionPolicy()],
+		ApprovedSubscribers: describeAll(state.Controls.ApprovedSubscribers, describeID),
 	}
 }
 

@@ -20,6 +20,20 @@ var operationKinds = map[protocol.OperationKind]cairnv1.OperationKind{
 	protocol.OperationChangeOwner:     cairnv1.OperationKind_OPERATION_KIND_CHANGE_OWNER,
 	protocol.OperationOpenChain:       cairnv1.OperationKind_OPERATION_KIND_OPEN_CHAIN,
 	protocol.OperationChangeCommittee: cairnv1.OperationKind_OPERATION_KIND_CHANGE_COMMITTEE,
+
+	protocol.OperationSetQuota:              cairnv1.OperationKind_OPERATION_KIND_SET_QUOTA,
+	protocol.OperationApproveSubscriber:     cairnv1.OperationKind_OPERATION_KIND_APPROVE_SUBSCRIBER,
+	protocol.OperationRemoveSubscriber:      cairnv1.OperationKind_OPERATION_KIND_REMOVE_SUBSCRIBER,
+	protocol.OperationSetSubscriptionPolicy: cairnv1.OperationKind_OPERATION_KIND_SET_SUBSCRIPTION_POLICY,
+}
+
+var subscriptionPolicies = map[protocol.SubscriptionPolicy]cairnv1.SubscriptionPolicy{
+	protocol.SubscriptionsOpen:     cairnv1.SubscriptionPolicy_SUBSCRIPTION_POLICY_OPEN,
+	protocol.SubscriptionsApproved: cairnv1.SubscriptionPolicy_SUBSCRIPTION_POLICY_APPROVED,
+}
+
+func describeQuota(quota protocol.Quota) *cairnv1.Quota {
+	return &cairnv1.Quota{RecordBytes: quota.RecordBytes, UnpaidBytesPerHour: quota.UnpaidBytesPerHour, PlaceholdersPerHour: quota.PlaceholdersPerHour}
 }
 
 // findKey returns the key that has value in table, or the zero key.
@@ -55,6 +69,10 @@ func DescribeOperation(operation *protocol.Operation) *cairnv1.Operation {
 	if operation.ChainKind != protocol.ChainPlaceholder {
 		described.ChainKind = chainKinds[operation.ChainKind]
 	}
+	described.SubscriptionPolicy = subscriptionPolicies[operation.Policy]
+	if operation.Quota != nil {
+		described.Quota = describeQuota(*operation.Quota)
+	}
 	if operation.Change != nil {
 		described.CommitteeChange = codec.Encode(operation.Change)
 	}
@@ -70,6 +88,12 @@ func ParseOperation(described *cairnv1.Operation) (*protocol.Operation, error) {
 		Value:     described.Value,
 		Target:    protocol.ChainID(described.Target),
 		ChainKind: findKey(chainKinds, described.ChainKind),
+		Policy:    findKey(subscriptionPolicies, described.SubscriptionPolicy),
+	}
+	if quota := described.Quota; quota != nil {
+		operation.Quota = &protocol.Quota{
+			RecordBytes: quota.RecordBytes, UnpaidBytesPerHour: quota.UnpaidBytesPerHour, PlaceholdersPerHour: quota.PlaceholdersPerHour,
+		}
 	}
 	if described.Kind == cairnv1.OperationKind_OPERATION_KIND_UNSPECIFIED || operationKinds[operation.Kind] != described.Kind {
 		return nil, fmt.Errorf("kind %v is not an operation kind", described.Kind)

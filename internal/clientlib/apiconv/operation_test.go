@@ -23,6 +23,10 @@ func listSampleOperations() []*protocol.Operation {
 		{Kind: protocol.OperationUnsubscribe, Target: 7},
 		{Kind: protocol.OperationChangeOwner, Owner: protocoltest.DeriveKey(1)},
 		{Kind: protocol.OperationOpenChain, Owner: protocoltest.DeriveKey(1), ChainKind: protocol.ChainRelay},
+		{Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{RecordBytes: 1 << 30, PlaceholdersPerHour: 500}},
+		{Kind: protocol.OperationApproveSubscriber, Target: 7},
+		{Kind: protocol.OperationRemoveSubscriber, Target: 7},
+		{Kind: protocol.OperationSetSubscriptionPolicy, Policy: protocol.SubscriptionsApproved},
 	}
 	for _, operation := range operations {
 		operation.Chain, operation.ID, operation.Signature = 1, protocol.ComposeOperationID(1000, [16]byte{}), protocol.Signature{9}

@@ -35,7 +35,7 @@ func (s *simulation) startCommitteeChange(n *node) bool {
 		record.Members = slices.Insert(record.Members, s.random.IntN(len(record.Members)+1), member)
 		s.startNode(s.nodesByKey[member.Key])
 	}
-	s.proposedEpoch = &record
+	s.proposeEpoch(record)
 	return true
 }
 

@@ -114,6 +114,9 @@ func (s *simulation) runScenario() (report Report, err error) {
 	}
 	s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)
 	s.repeatUntilHealed(maxReadGap, s.readRandomChain)
+	if s.scenario.switchesVersion {
+		s.repeatUntilHealed(4*maxOperationGap, s.exerciseVersions)
+	}
 	if len(s.scenario.faults) > 0 {
 		s.repeatUntilHealed(s.scenario.maxFaultGap, s.injectRandomFault)
 	}
@@ -132,6 +135,9 @@ func (s *simulation) createNetwork() error {
 			GovernanceKeys: []protocol.PublicKey{governanceSigner.PublicKey()}, GovernanceThreshold: 1,
 			RegistrarKey: registrarSigner.PublicKey(), ProtocolVersion: protocol.Version, LeaderTerm: s.scenario.leaderTerm,
 		},
+	}
+	if s.scenario.switchesVersion {
+		s.genesis.Committee.ProtocolVersion, s.genesis.Committee.LeaderTerm = protocol.Version1, 0
 	}
 	for range s.scenario.validatorCount {
 		s.genesis.Committee.Members = append(s.genesis.Committee.Members, s.addValidator())

@@ -64,7 +64,7 @@ func computeSignature(operation *protocol.Operation, network *protocol.Network) 
 	switch operation.Kind {
 	case protocol.OperationChangeCommittee:
 		return protocol.Signature{}
-	case protocol.OperationOpenChain:
+	case protocol.OperationOpenChain, protocol.OperationSetQuota:
 		return registrarSigner.Sign(operation.ComputeDigest(network.ID))
 	default:
 		return ownerSigner.Sign(operation.ComputeDigest(network.ID))

@@ -41,12 +41,14 @@ type Account struct {
 	Owner   protocol.PublicKey
 	Kind    protocol.ChainKind
 	Balance protocol.Amount
+	Quota   protocol.Quota
 }
 
 // NewGenesis returns a chain at height 0 and its checkpoint block. recordsRoot
 // is zero, or the root of a records map whose pages the caller stores.
 func NewGenesis(account Account, recordsRoot merkle.Ref, source PageSource) (*Chain, *protocol.Block) {
 	c := &Chain{source: source, id: account.ID, state: State{Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}}
+	c.state.Controls.Quota = account.Quota
 	c.roots[MapRecords] = merkle.EmbedStoredRoot(recordsRoot)
 	block := &protocol.Block{Chain: c.id, StateHash: c.ComputeStateHash(), Checkpoint: c.describeCheckpoint()}
 	c.blockHash = block.ComputeHash()

@@ -29,6 +29,10 @@ type executor struct {
 	results     []protocol.Result // parallel to executed
 	outgoing    []protocol.Message
 	recordEdits merkle.Batch
+	// recordSizes holds the current entry size of records that the block has touched,
+	// and recordGrowth the change of their total. Only the quota rules use them.
+	recordSizes  map[merkle.Hash]int
+	recordGrowth int
 
 	// A Replayer keeps the channels from block to block.
 	channels []pendingChannel
@@ -55,7 +59,7 @@ func (e *executor) startBlock(context *Context) {
 func (e *executor) resetBlock() {
 	e.requests, e.executed, e.results = resetSlice(e.requests), resetSlice(e.executed), e.results[:0]
 	e.consumed, e.outgoing = resetSlice(e.consumed), resetSlice(e.outgoing)
-	e.trusted = nil
+	e.trusted, e.recordSizes, e.recordGrowth = nil, nil, 0
 	e.executedIDs.reset()
 	e.recordEdits.Reset()
 	e.batch.Reset()

@@ -62,7 +62,7 @@ type testLedger struct {
 func newTestLedger(t require.TestingT) *testLedger {
 	return &testLedger{t: t, chains: map[protocol.ChainID]*testChain{}, context: Context{
 		Network: &protocol.Network{Parameters: protocol.DefaultParameters()},
-		Epoch:   &protocol.EpochRecord{RegistrarKey: registrarKey}, Timestamp: 1_800_000_000_000,
+		Epoch:   &protocol.EpochRecord{RegistrarKey: registrarKey, ProtocolVersion: protocol.Version1}, Timestamp: 1_800_000_000_000,
 	}}
 }
 

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"math"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -44,6 +43,9 @@ func (e *executor) consumeMessage(message *protocol.Message) error {
 	switch action {
 	case actionDeposit:
 		e.state.Balance += message.Amount
+		if message.Kind == protocol.MessageRefund && e.context.Epoch.HasVersion(protocol.Version2) {
+			e.chargeFirstMessage(message)
+		}
 	case actionRefund:
 		channel.recent.RefundedAt = e.context.Timestamp
 	case actionUpdateSubscribers:
@@ -112,13 +114,11 @@ func (e *executor) appendEvents(event protocol.Message) {
 }
 
 // updateSubscribers applies a subscription change. A subscription beyond
-// protocol.MaxSubscribers has no effect.
+// protocol.MaxSubscribers, or against the policy, has no effect.
 func (e *executor) updateSubscribers(message *protocol.Message) {
-	subscribers := e.state.Subscribers
-	switch index, found := slices.BinarySearch(subscribers, message.Sender); {
-	case message.Kind == protocol.MessageSubscribe && !found && len(subscribers) < protocol.MaxSubscribers:
-		e.state.Subscribers = slices.Concat(subscribers[:index], []protocol.ChainID{message.Sender}, subscribers[index:])
-	case message.Kind == protocol.MessageUnsubscribe && found:
-		e.state.Subscribers = slices.Concat(subscribers[:index], subscribers[index+1:])
+	if message.Kind == protocol.MessageUnsubscribe {
+		e.state.Subscribers = removeSubscriber(e.state.Subscribers, message.Sender)
+	} else if e.acceptsSubscriber(message.Sender) {
+		e.state.Subscribers = insertSubscriber(e.state.Subscribers, message.Sender)
 	}
 }

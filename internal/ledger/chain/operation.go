@@ -1,6 +1,9 @@
 package chain
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -13,6 +16,8 @@ func (c *Chain) FindSigningKey(operation *protocol.Operation, epoch *protocol.Ep
 
 func (s *State) findSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (protocol.PublicKey, bool) {
 	switch operation.Kind {
+	case protocol.OperationSetQuota:
+		return epoch.RegistrarKey, s.hasOwner()
 	case protocol.OperationOpenChain:
 		return epoch.RegistrarKey, s.Kind != protocol.ChainAdmin
 	case protocol.OperationChangeCommittee:
@@ -35,7 +40,12 @@ func (e *executor) executeRequest(request Request) error {
 	if isExecutable, err := e.isExecutable(operation); !isExecutable {
 		return err
 	}
-	result := e.evaluateOperation(operation)
+	result, unpaidBytes, err := e.decideOperation(operation)
+	if errors.Is(err, ErrQuotaExceeded) || errors.Is(err, ErrAwaitingRefunds) {
+		return nil
+	} else if err != nil {
+		return err
+	}
 	if result == protocol.ResultApplied {
 		e.appendOperationMessages(operation)
 	}
@@ -45,6 +55,7 @@ func (e *executor) executeRequest(request Request) error {
 	if result == protocol.ResultApplied {
 		e.applyOperation(operation)
 	}
+	e.state.Controls.unpaidBytes = unpaidBytes
 	if isIDAfter(operation.ID, e.state.HighestExecutedID) {
 		e.state.HighestExecutedID = operation.ID
 	}
@@ -72,13 +83,33 @@ func (e *executor) isInTimeWindow(id protocol.OperationID) bool {
 	return id.Timestamp().Add(-ttl) <= now && now <= id.Timestamp().Add(ttl)
 }
 
-// evaluateOperation returns the result of a valid operation, without applying it.
+// decideOperation returns the result of a valid operation and the chain's usage after it, without applying it.
+func (e *executor) decideOperation(operation *protocol.Operation) (result protocol.Result, unpaidBytes hourlyUsage, err error) {
+	result = e.evaluateOperation(operation)
+	if !e.context.Epoch.HasVersion(protocol.Version2) {
+		return result, hourlyUsage{}, nil
+	}
+	if result, err = e.applyQuotaRules(operation, result); err == nil {
+		unpaidBytes, err = e.meterUnpaidBytes(operation, result)
+	}
+	return result, unpaidBytes, err
+}
+
+// canReopen lets the registrar replace an owner key that only protocol version 1 accepted.
+func (e *executor) canReopen(operation *protocol.Operation) bool {
+	return e.context.Epoch.HasVersion(protocol.Version2) && operation.ChainKind == e.state.Kind && e.state.Owner.Validate() != nil
+}
+
+// evaluateOperation returns the result of a valid operation, apart from the quotas.
 func (e *executor) evaluateOperation(operation *protocol.Operation) protocol.Result {
 	switch kind := operation.Kind; {
 	case kind == protocol.OperationTransfer && sumLegs(operation.Legs) > e.state.Balance:
 		return protocol.ResultInsufficientFunds
-	case kind == protocol.OperationOpenChain && e.state.Kind != protocol.ChainPlaceholder:
+	case kind == protocol.OperationOpenChain && e.state.Kind != protocol.ChainPlaceholder && !e.canReopen(operation):
 		return protocol.ResultAlreadyOpen
+	case kind == protocol.OperationApproveSubscriber &&
+		!slices.Contains(insertSubscriber(e.state.Controls.ApprovedSubscribers, operation.Target), operation.Target):
+		return protocol.ResultQuotaExceeded
 	case kind == protocol.OperationChangeCommittee &&
 		(e.context.Epoch.Epoch != e.state.Epoch || operation.Change.Record.Epoch != e.state.Epoch+1):
 		// Only the committee of the latest epoch may certify its successor.
@@ -122,7 +153,20 @@ func (e *executor) appendOperationMessages(operation *protocol.Operation) {
 }
 
 func (e *executor) applyOperation(operation *protocol.Operation) {
+	if e.context.Epoch.HasVersion(protocol.Version2) {
+		e.chargeOperation(operation)
+	}
+	controls := &e.state.Controls
 	switch operation.Kind {
+	case protocol.OperationSetQuota:
+		controls.Quota = operation.Quota.FillFrom(controls.Quota)
+	case protocol.OperationSetSubscriptionPolicy:
+		controls.subscriptionPolicy = operation.Policy
+	case protocol.OperationApproveSubscriber:
+		controls.ApprovedSubscribers = insertSubscriber(controls.ApprovedSubscribers, operation.Target)
+	case protocol.OperationRemoveSubscriber:
+		controls.ApprovedSubscribers = removeSubscriber(controls.ApprovedSubscribers, operation.Target)
+		e.state.Subscribers = removeSubscriber(e.state.Subscribers, operation.Target)
 	case protocol.OperationTransfer:
 		e.state.Balance -= sumLegs(operation.Legs)
 	case protocol.OperationSetRecord:

@@ -28,6 +28,8 @@ type State struct {
 	NextMovedPeer protocol.ChainID
 	// Epoch is the latest epoch that the admin chain has decided; zero elsewhere.
 	Epoch protocol.Epoch
+	// Controls is zero before protocol.Version2.
+	Controls Controls
 }
 
 func (s *State) hasOwner() bool {
@@ -36,18 +38,27 @@ func (s *State) hasOwner() bool {
 
 func (s *State) appendTo(buffer []byte) []byte {
 	buffer = append(buffer, s.Owner[:]...)
-	buffer = codec.AppendUvarint(buffer, s.Kind)
+	kind, hasControls := s.Kind, !s.Controls.isZero()
+	if hasControls {
+		kind |= flagControls
+	}
+	buffer = codec.AppendUvarint(buffer, kind)
 	buffer = codec.AppendUvarint(buffer, s.Balance)
 	buffer = codec.AppendUvarints(buffer, s.Subscribers)
 	buffer = append(buffer, s.HighestExecutedID[:]...)
 	buffer = append(buffer, s.HighestDroppedID[:]...)
 	buffer = codec.AppendUvarint(buffer, s.NextMovedPeer)
-	return codec.AppendUvarint(buffer, s.Epoch)
+	buffer = codec.AppendUvarint(buffer, s.Epoch)
+	if hasControls {
+		return s.Controls.appendTo(buffer)
+	}
+	return buffer
 }
 
 func (s *State) decode(reader *codec.Reader) {
 	reader.ReadFixed(s.Owner[:])
-	s.Kind = codec.ReadUnsigned[protocol.ChainKind](reader)
+	kind := codec.ReadUnsigned[protocol.ChainKind](reader)
+	s.Kind, s.Controls = kind&^flagControls, Controls{}
 	if s.Kind > protocol.ChainAdmin {
 		reader.Failf("unknown chain kind %d", s.Kind)
 	}
@@ -57,6 +68,9 @@ func (s *State) decode(reader *codec.Reader) {
 	reader.ReadFixed(s.HighestDroppedID[:])
 	s.NextMovedPeer = codec.ReadUnsigned[protocol.ChainID](reader)
 	s.Epoch = codec.ReadUnsigned[protocol.Epoch](reader)
+	if kind&flagControls != 0 {
+		s.Controls.decode(reader)
+	}
 }
 
 // stateCommitment is everything that a state hash covers.

@@ -41,7 +41,7 @@ func CommitAccounts(document *protocol.Genesis, accounts Accounts) (err error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range document.ManifestRoots {
 		group.Go(func() (err error) {
-			document.ManifestRoots[index], err = buildPartition(&document.Parameters, protocol.PartitionID(index), accounts, discardWriter{})
+			document.ManifestRoots[index], err = buildPartition(document, protocol.PartitionID(index), accounts, discardWriter{})
 			return err
 		})
 	}
@@ -69,17 +69,17 @@ func sumAccounts(accounts Accounts) (count uint64, supply protocol.Amount, err e
 
 // buildPartition passes the state of partition to writer and returns its manifest root.
 func buildPartition(
-	parameters *protocol.Parameters, partition protocol.PartitionID, accounts Accounts, writer stateWriter,
+	document *protocol.Genesis, partition protocol.PartitionID, accounts Accounts, writer stateWriter,
 ) (merkle.Ref, error) {
 	manifest := merkle.NewBuilder(protocol.ManifestLayout, writer.writeManifestPage)
 	for account, err := range accounts {
 		if err != nil {
 			return merkle.Ref{}, err
 		}
-		if parameters.PartitionOf(account.ID) != partition {
+		if document.PartitionOf(account.ID) != partition {
 			continue
 		}
-		entry, err := buildChain(&account, writer)
+		entry, err := buildChain(&account, &document.Committee, writer)
 		if err == nil {
 			err = manifest.Add(protocol.EncodeManifestKey(account.ID), codec.Encode(&entry))
 		}
@@ -90,7 +90,7 @@ func buildPartition(
 	return manifest.Finish()
 }
 
-func buildChain(account *Account, writer stateWriter) (protocol.ManifestEntry, error) {
+func buildChain(account *Account, committee *protocol.EpochRecord, writer stateWriter) (protocol.ManifestEntry, error) {
 	if err := account.Validate(); err != nil {
 		return protocol.ManifestEntry{}, err
 	}
@@ -98,8 +98,11 @@ func buildChain(account *Account, writer stateWriter) (protocol.ManifestEntry, e
 	if err != nil {
 		return protocol.ManifestEntry{}, err
 	}
-	initial, checkpoint := chain.NewGenesis(
-		chain.Account{ID: account.ID, Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}, recordsRoot, nil)
+	opened := chain.Account{ID: account.ID, Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}
+	if committee.HasVersion(protocol.Version2) && recordsRoot.Bytes > protocol.DefaultRecordBytes/2 {
+		opened.Quota.RecordBytes = recordsRoot.Bytes + protocol.DefaultRecordBytes
+	}
+	initial, checkpoint := chain.NewGenesis(opened, recordsRoot, nil)
 	head, err := initial.EncodeHead(checkpoint)
 	if err != nil {
 		return protocol.ManifestEntry{}, err

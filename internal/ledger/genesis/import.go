@@ -16,7 +16,7 @@ const importGroupBytes = 8 << 20
 // savepoint of store. It commits nothing unless accounts match document.
 func ImportPartition(document *protocol.Genesis, partition protocol.PartitionID, accounts Accounts, store *storage.PartitionStore) error {
 	writer := &storeWriter{store: store}
-	root, err := buildPartition(&document.Parameters, partition, accounts, writer)
+	root, err := buildPartition(document, partition, accounts, writer)
 	if err != nil {
 		return err
 	}

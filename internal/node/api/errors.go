@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -21,6 +22,7 @@ var errorReasons = []struct {
 	{access.ErrUnauthenticated, cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED},
 	{access.ErrPermissionDenied, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED},
 	{replica.ErrBackpressure, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE},
+	{chain.ErrQuotaExceeded, cairnv1.ErrorReason_ERROR_REASON_QUOTA_EXCEEDED},
 	{replica.ErrExpired, cairnv1.ErrorReason_ERROR_REASON_EXPIRED},
 	{replica.ErrConflict, cairnv1.ErrorReason_ERROR_REASON_CONFLICT},
 	{replica.ErrOutcomeUnknown, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN},

@@ -69,6 +69,7 @@ func (n *fakeNetwork) certifyBodies() {
 			latest[block.Chain] = *block
 		}
 		header := protocol.Header{Height: protocol.BatchHeight(index + 1), Timestamp: protocol.Timestamp(index+1) * 1000, Parent: parent}
+		header.SetVersionFields(&n.genesis.Committee, body, protocol.Salt{})
 		n.batches = append(n.batches, &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body, Summary: body.Summarize(n.genesis.Network())})
 		parent = header.ComputeHash()
 	}

@@ -58,6 +58,7 @@ type chainModel struct {
 	// The hashes are zero until a block has been replayed.
 	blockHash, stateHash protocol.Hash
 	outboxSize           uint64
+	unpaid               *unpaidModel
 }
 
 type channel struct{ sender, recipient protocol.ChainID }

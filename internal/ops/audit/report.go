@@ -25,11 +25,12 @@ const (
 	CheckMonotonicReads   Check = "monotonic_reads"
 	CheckConflictingVotes Check = "conflicting_votes"
 	CheckFailStop         Check = "fail_stop"
+	CheckLedgerRules      Check = "ledger_rules"
 )
 
 var allChecks = []Check{
 	CheckExactlyOnce, CheckOrder, CheckConservation, CheckEqualHashes, CheckOutboxes,
-	CheckClientResults, CheckMonotonicReads, CheckConflictingVotes, CheckFailStop,
+	CheckClientResults, CheckMonotonicReads, CheckConflictingVotes, CheckFailStop, CheckLedgerRules,
 }
 
 // The values of CheckResult.Status.

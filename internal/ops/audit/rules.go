@@ -14,6 +14,7 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 		return
 	}
 	p.counts.Batches++
+	p.checkVersionRules(batch)
 	if p.fromGenesis {
 		for _, ack := range batch.Body.IncomingAcks {
 			p.applyIncomingAck(ack)

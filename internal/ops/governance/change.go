@@ -56,7 +56,7 @@ func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, 
 		}
 	}
 	next.Members = append(next.Members, c.AddMembers...)
-	if err := current.CheckSuccessor(next); err != nil {
+	if err := cmp.Or(current.CheckSuccessor(next), next.ValidateKeys()); err != nil {
 		return nil, err
 	}
 	if len(ListDifferences(current, next)) == 0 {

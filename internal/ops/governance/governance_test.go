@@ -8,16 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
 func newMember(name byte) protocol.Member {
-	return protocol.Member{Name: string(name), Key: protocol.PublicKey{name}}
+	return protocol.Member{Name: string(name), Key: protocoltest.DeriveKey(int(name))}
 }
 
 func newRecord() *protocol.EpochRecord {
 	return &protocol.EpochRecord{
 		Members:        []protocol.Member{newMember('a'), newMember('b'), newMember('c')},
-		GovernanceKeys: []protocol.PublicKey{{1}}, GovernanceThreshold: 1, RegistrarKey: protocol.PublicKey{2}, ProtocolVersion: 1,
+		GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(1)}, GovernanceThreshold: 1, RegistrarKey: protocoltest.DeriveKey(2), ProtocolVersion: 1,
 	}
 }
 

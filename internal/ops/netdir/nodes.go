@@ -97,6 +97,9 @@ func (n *Node) normalize(partitionCount int) (err error) {
 	case n.Key == protocol.PublicKey{}:
 		return errors.New("key is missing")
 	}
+	if err := n.Key.Validate(); err != nil {
+		return err
+	}
 	if n.Partitions, err = ResolvePartitions(n.Partitions, partitionCount); err != nil {
 		return err
 	}

@@ -1,0 +1,25 @@
+package sim
+
+import "github.com/corvane-pay/cairn/internal/protocol"
+
+// exerciseVersions proposes protocol version 2 after a third of the load, and submits
+// an operation of that version, which nodes must refuse until the switch.
+func (s *simulation) exerciseVersions() {
+	if record := *s.getLatestEpoch(); !record.HasVersion(protocol.Version2) && s.proposedEpoch == nil && s.getElapsed() > s.scenario.loadDuration/3 {
+		record.Epoch++
+		s.proposeEpoch(record)
+	}
+	operation := drawElement(s.random,
+		protocol.Operation{Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{RecordBytes: 400, PlaceholdersPerHour: 1}, Chain: s.drawChain()},
+		protocol.Operation{Kind: protocol.OperationApproveSubscriber, Target: s.drawChain()},
+		protocol.Operation{Kind: protocol.OperationRemoveSubscriber, Target: s.drawChain()},
+		protocol.Operation{Kind: protocol.OperationSetSubscriptionPolicy, Policy: drawElement(s.random, protocol.SubscriptionsOpen, protocol.SubscriptionsApproved)},
+	)
+	s.submitOperation(s.signOperation(operation), func() {})
+}
+
+// proposeEpoch starts a committee change to record, at the latest protocol version.
+func (s *simulation) proposeEpoch(record protocol.EpochRecord) {
+	record.ProtocolVersion, record.LeaderTerm = protocol.Version, s.scenario.leaderTerm
+	s.proposedEpoch = &record
+}

@@ -1,0 +1,26 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func TestSwitchFromVersion1UnderFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+			drawn.switchesVersion = true
+			s := newSimulation(seed, drawn, nil)
+			_, err := s.runScenario()
+			require.NoError(t, err)
+			require.EqualValues(t, protocol.Version1, s.epochs[0].ProtocolVersion)
+			require.EqualValues(t, protocol.Version2, s.getLatestEpoch().ProtocolVersion)
+		})
+	}
+}

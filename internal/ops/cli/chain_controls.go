@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+)
+
+type quotaReport struct {
+	RecordBytes         uint64 `json:"record_bytes,string"`
+	UnpaidBytesPerHour  uint64 `json:"unpaid_bytes_per_hour,string"`
+	PlaceholdersPerHour uint64 `json:"placeholders_per_hour,string"`
+}
+
+func newChainQuotaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "quota ID",
+		Short: "Change a chain's quotas with the keyring's registrar key; omitted ones stay as they are",
+		Args:  cobra.ExactArgs(1),
+	}
+	var recordBytes, unpaidBytes config.ByteSize
+	command.Flags().TextVar(&recordBytes, "record-bytes", recordBytes, "total `bytes` of the chain's records, such as 64MiB")
+	command.Flags().TextVar(&unpaidBytes, "unpaid-bytes-per-hour", unpaidBytes, "`bytes` of large record writes and declined transfers")
+	placeholders := addDecimalFlag(command, "placeholders-per-hour", "`number` of unopened chains paid and new publishers contacted")
+	command.MarkFlagsOneRequired("record-bytes", "unpaid-bytes-per-hour", "placeholders-per-hour")
+	addOperationIDFlag(command)
+	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
+		id, err := parseChainID(arguments[0])
+		if err != nil {
+			return err
+		}
+		quota := client.Quota{RecordBytes: uint64(recordBytes), UnpaidBytesPerHour: uint64(unpaidBytes), PlaceholdersPerHour: uint64(*placeholders)}
+		for name, limit := range map[string]uint64{
+			"record-bytes": quota.RecordBytes, "unpaid-bytes-per-hour": quota.UnpaidBytesPerHour, "placeholders-per-hour": quota.PlaceholdersPerHour,
+		} {
+			if command.Flags().Changed(name) && limit == 0 {
+				return fmt.Errorf("--%s is 0, expected at least 1", name)
+			}
+		}
+		registrar, err := network.findRegistrarKey()
+		if err != nil {
+			return err
+		}
+		return network.submitOperation(ctx, client.NewSetQuota(id, quota), registrar, client.SubmitOptions{})
+	})
+}
+
+func (c *connection) findRegistrarKey() (netdir.PrivateKey, error) {
+	keyring, err := netdir.OpenKeyring(c.directory.Path)
+	if err != nil {
+		return netdir.PrivateKey{}, err
+	}
+	return keyring.FindRegistrarKey()
+}
+
+func newChainSubscribersCommand() *cobra.Command {
+	return newCommandGroup("subscribers", "Choose who receives a chain's events",
+		newSubscriptionCommand("approve ID SUBSCRIBER", "Let a chain subscribe", client.NewApproveSubscriber),
+		newSubscriptionCommand("remove ID SUBSCRIBER", "End a chain's subscription and its approval", client.NewRemoveSubscriber),
+		newOwnerCommand("policy ID open|approved", "Accept every new subscriber, or only approved ones",
+			func(id client.ChainID, arguments []string) (*client.Operation, error) {
+				for _, policy := range []client.SubscriptionPolicy{client.SubscriptionsOpen, client.SubscriptionsApproved} {
+					if arguments[1] == policy.String() {
+						return client.NewSetSubscriptionPolicy(id, policy), nil
+					}
+				}
+				return nil, fmt.Errorf("policy is %q, expected open or approved", arguments[1])
+			}),
+	)
+}

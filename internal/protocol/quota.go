@@ -1,0 +1,71 @@
+package protocol
+
+import (
+	"cmp"
+
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// The default Quota. These values are rules of Version2.
+const (
+	DefaultRecordBytes         = 1 << 20
+	DefaultUnpaidBytesPerHour  = 8 << 20
+	DefaultPlaceholdersPerHour = 100
+	// MaxUnmeteredBytes is the largest Operation.EncodedSize that UnpaidBytesPerHour ignores.
+	MaxUnmeteredBytes = 2 << 10
+)
+
+// Quota limits what a chain can make every validator store without moving money. A field that is 0 is unset.
+type Quota struct {
+	// RecordBytes bounds the growth of the chain's records.
+	RecordBytes uint64
+	// UnpaidBytesPerHour bounds the size of large record writes and declined transfers.
+	UnpaidBytesPerHour uint64
+	// PlaceholdersPerHour bounds the unopened chains that it pays and the new publishers that it contacts.
+	PlaceholdersPerHour uint64
+}
+
+// FillFrom returns q with each unset field taken from other.
+func (q Quota) FillFrom(other Quota) Quota {
+	return Quota{
+		cmp.Or(q.RecordBytes, other.RecordBytes),
+		cmp.Or(q.UnpaidBytesPerHour, other.UnpaidBytesPerHour),
+		cmp.Or(q.PlaceholdersPerHour, other.PlaceholdersPerHour),
+	}
+}
+
+// FillDefaults returns q with the default in each unset field.
+func (q Quota) FillDefaults() Quota {
+	return q.FillFrom(Quota{DefaultRecordBytes, DefaultUnpaidBytesPerHour, DefaultPlaceholdersPerHour})
+}
+
+// AppendTo implements codec.Encoder.
+func (q Quota) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, q.RecordBytes), q.UnpaidBytesPerHour), q.PlaceholdersPerHour)
+}
+
+// ReadQuota reads a value written by AppendTo.
+func ReadQuota(reader *codec.Reader) Quota {
+	return Quota{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
+}
+
+// SubscriptionPolicy selects the chains that may subscribe to a publisher.
+type SubscriptionPolicy uint8
+
+// The subscription policies.
+const (
+	SubscriptionsOpen SubscriptionPolicy = iota + 1
+	SubscriptionsApproved
+)
+
+var subscriptionPolicyNames = []string{"", "open", "approved"}
+
+func (p SubscriptionPolicy) String() string { return formatEnum(subscriptionPolicyNames, p) }
+
+// GetFirstVersion returns the protocol version that introduced k.
+func (k OperationKind) GetFirstVersion() uint32 {
+	if k >= OperationSetQuota {
+		return Version2
+	}
+	return Version1
+}
