@@ -42,9 +42,9 @@ func TestRecordQuotaAppliesUntilTheRegistrarRaisesIt(t *testing.T) {
 	}
 	require.Equal(t, 15, n.submitUntilLimited(20, newRecord))
 	n.requireStatus(client.StatusSent, newRecord(0))
-	n.requireReport("chain quota 1 --record-bytes 2MiB", 0, `{"status": "sent"}`)
-	n.requireReport("chain show 1 --min-height 18", 0,
-		`{"quota": {"record_bytes": "2097152", "unpaid_bytes_per_hour": "8388608", "placeholders_per_hour": "100"}}`)
+	batchHeight := n.requireReport("chain quota 1 --record-bytes 2MiB", 0, `{"status": "sent"}`)["batch_height"]
+	n.requireReport(fmt.Sprint("chain controls 1 --min-batch-height ", batchHeight), 0,
+		`{"record_bytes": "2097152", "unpaid_bytes_per_hour": "8388608", "placeholders_per_hour": "100", "subscription_policy": "open"}`)
 	require.Equal(t, 31, n.submitUntilLimited(40, newRecord))
 	n.requireReport("chain quota 1 --record-bytes 1KiB", 0, `{"status": "sent"}`)
 	n.requireStatus(client.StatusSent, newRecord(30))
@@ -83,7 +83,7 @@ func TestAPublisherRefusesAndRemovesSubscribers(t *testing.T) {
 	n.requireReport("chain subscribers approve 3 2", 0, sent)
 	n.requireReport("chain subscribe 2 3", 0, sent)
 	height := n.requireReport("chain subscribers remove 3 2", 0, sent)["height"]
-	require.NotContains(t, n.requireReport(fmt.Sprint("chain show 3 --min-height ", height), 0, `{"subscription_policy": "approved"}`), "subscribers")
+	require.NotContains(t, n.requireReport(fmt.Sprint("chain show 3 --min-height ", height), 0, `{}`), "subscribers")
 	n.requireFailure("chain subscribe 2 3", refused)
 	n.requireReport("chain subscribers policy 3 open", 0, sent)
 	n.requireReport("chain subscribe 2 3", 0, sent)

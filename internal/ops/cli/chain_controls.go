@@ -3,18 +3,51 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
-type quotaReport struct {
-	RecordBytes         uint64 `json:"record_bytes,string"`
-	UnpaidBytesPerHour  uint64 `json:"unpaid_bytes_per_hour,string"`
-	PlaceholdersPerHour uint64 `json:"placeholders_per_hour,string"`
+func newChainCommandWithControls() *cobra.Command {
+	group := newChainCommand()
+	group.AddCommand(newChainQuotaCommand(), newChainSubscribersCommand(), newChainControlsCommand())
+	return group
+}
+
+type controlsReport struct {
+	RecordBytes         uint64           `json:"record_bytes,string"`
+	UnpaidBytesPerHour  uint64           `json:"unpaid_bytes_per_hour,string"`
+	PlaceholdersPerHour uint64           `json:"placeholders_per_hour,string"`
+	SubscriptionPolicy  string           `json:"subscription_policy"`
+	ApprovedSubscribers []client.ChainID `json:"approved_subscribers,omitempty"`
+}
+
+func newChainControlsCommand() *cobra.Command {
+	command := &cobra.Command{Use: "controls ID", Short: "Show a chain's quotas, subscription policy and approved subscribers", Args: cobra.ExactArgs(1)}
+	return withChainRead(command, func(ctx context.Context, read chainRead, _ []string) error {
+		response, err := read.GetChain(ctx, read.id, read.options)
+		if err != nil {
+			return err
+		}
+		quota := response.Chain.GetQuota()
+		report := controlsReport{
+			RecordBytes: quota.GetRecordBytes(), UnpaidBytesPerHour: quota.GetUnpaidBytesPerHour(), PlaceholdersPerHour: quota.GetPlaceholdersPerHour(),
+			SubscriptionPolicy: apiconv.FormatEnum(response.Chain.SubscriptionPolicy, "SUBSCRIPTION_POLICY_"),
+		}
+		for _, approved := range response.Chain.ApprovedSubscribers {
+			report.ApprovedSubscribers = append(report.ApprovedSubscribers, client.ChainID(approved))
+		}
+		return printResult(command, report, func(output io.Writer) {
+			fmt.Fprintf(output, "record bytes\t%d\nunpaid bytes per hour\t%d\n", report.RecordBytes, report.UnpaidBytesPerHour)
+			fmt.Fprintf(output, "placeholders per hour\t%d\n", report.PlaceholdersPerHour)
+			fmt.Fprintf(output, "subscription policy\t%s\napproved subscribers\t%v\n", report.SubscriptionPolicy, report.ApprovedSubscribers)
+		})
+	})
 }
 
 func newChainQuotaCommand() *cobra.Command {
@@ -60,8 +93,8 @@ func (c *connection) findRegistrarKey() (netdir.PrivateKey, error) {
 
 func newChainSubscribersCommand() *cobra.Command {
 	return newCommandGroup("subscribers", "Choose who receives a chain's events",
-		newSubscriptionCommand("approve ID SUBSCRIBER", "Let a chain subscribe", client.NewApproveSubscriber),
-		newSubscriptionCommand("remove ID SUBSCRIBER", "End a chain's subscription and its approval", client.NewRemoveSubscriber),
+		newTargetCommand("approve ID SUBSCRIBER", "Let a chain subscribe", client.NewApproveSubscriber),
+		newTargetCommand("remove ID SUBSCRIBER", "End a chain's subscription and its approval", client.NewRemoveSubscriber),
 		newOwnerCommand("policy ID open|approved", "Accept every new subscriber, or only approved ones",
 			func(id client.ChainID, arguments []string) (*client.Operation, error) {
 				for _, policy := range []client.SubscriptionPolicy{client.SubscriptionsOpen, client.SubscriptionsApproved} {

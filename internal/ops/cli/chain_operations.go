@@ -42,9 +42,14 @@ func newChainPublishCommand() *cobra.Command {
 }
 
 func newSubscriptionCommand(name, summary string, build func(chain, publisher client.ChainID) *client.Operation) *cobra.Command {
-	return newOwnerCommand(name+" ID PUBLISHER", summary, func(id client.ChainID, arguments []string) (*client.Operation, error) {
-		publisher, err := parseChainID(arguments[1])
-		return build(id, publisher), err
+	return newTargetCommand(name+" ID PUBLISHER", summary, build)
+}
+
+// newTargetCommand is newOwnerCommand for an operation whose second argument is another chain.
+func newTargetCommand(usage, summary string, build func(chain, target client.ChainID) *client.Operation) *cobra.Command {
+	return newOwnerCommand(usage, summary, func(id client.ChainID, arguments []string) (*client.Operation, error) {
+		target, err := parseChainID(arguments[1])
+		return build(id, target), err
 	})
 }
 
@@ -68,11 +73,7 @@ func newChainOpenCommand() *cobra.Command {
 		if *concurrency == 0 {
 			return errors.New("--concurrency is 0, expected at least 1")
 		}
-		keyring, err := netdir.OpenKeyring(network.directory.Path)
-		if err != nil {
-			return err
-		}
-		registrar, err := keyring.FindRegistrarKey()
+		registrar, err := network.findRegistrarKey()
 		if err != nil {
 			return err
 		}
