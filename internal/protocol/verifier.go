@@ -250,8 +250,8 @@ func (v *Verifier) VerifyCommitteeChange(change *CommitteeChange) error {
 
 // VerifyLostDiskStatement checks statement against the latest governance keys at time now.
 func (v *Verifier) VerifyLostDiskStatement(statement *LostDiskStatement, now Timestamp) error {
-	if now.Add(v.network.MaxClockSkew) < statement.NotBefore || now > statement.NotAfter {
-		return fmt.Errorf("statement is valid from %s to %s, not at %s", statement.NotBefore.Time(), statement.NotAfter.Time(), now.Time())
+	if err := v.checkValidityPeriod(statement.NotBefore, statement.NotAfter, now); err != nil {
+		return err
 	}
 	return v.LatestEpoch().VerifyGovernanceSignatures(v.scheme, statement.ComputeDigest(v.network.ID), statement.Signatures)
 }

@@ -18,7 +18,7 @@ groups:
           runbook: docs/operating/runbook.md#cairnpartitionstalled
 
       - alert: CairnDurabilityMarginLost
-        expr: min by (job, partition) (cairn_margin_missed and cairn_voting == 1) == 1
+        expr: quantile by (job, partition) (0.5, avg_over_time(cairn_margin_missed[2m]) and cairn_voting == 1) > 0.2
         for: 2m
         labels: {severity: warning}
         annotations:

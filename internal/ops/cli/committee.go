@@ -103,8 +103,8 @@ func newCommitteeSubmitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if proposal.Committee == nil {
-			return errors.New("the proposal is a lost-disk statement: use \"cairn lost-disk submit\"")
+		if err := proposal.CheckKind(governance.KindCommittee); err != nil {
+			return err
 		}
 		if !*skipChecks {
 			if err := checkSuccessor(ctx, network, proposal.Committee, *allowReduction); err != nil {

@@ -15,9 +15,10 @@ type Config struct {
 	Signer    protocol.Signer
 	Verifier  *protocol.Verifier
 	// ListArchives returns the archives that are configured now. They must all
-	// answer the fence query when too few members are intact.
+	// answer the fence query when too few members are intact, or none has stayed up.
 	ListArchives func() []protocol.PublicKey
 	// LaunchDeadline is the last time at which a start from genesis is accepted.
+	// It is 0 if the node has recorded, outside its log, that the partition has run.
 	LaunchDeadline protocol.Timestamp
 	// Nonce must be drawn at random for every Machine.
 	Nonce     Nonce

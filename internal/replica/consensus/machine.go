@@ -60,9 +60,7 @@ type Machine struct {
 	roundChangeTime time.Time
 	// forwardedHeight is the last height at which the node acted as a relay.
 	forwardedHeight protocol.BatchHeight
-	// marginMissHeight is the last height certified here without the margin.
-	marginMissHeight protocol.BatchHeight
-	marginRoundTrip  time.Duration
+	marginRoundTrip time.Duration
 }
 
 // heightState is the state that is discarded when the tip advances.

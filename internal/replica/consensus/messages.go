@@ -378,12 +378,15 @@ type reportMessage struct {
 	suspects  bool
 	leader    protocol.MemberIndex
 	termStart protocol.Timestamp
+	// marginMissed reports that the sender collects certificates without the durability margin.
+	marginMissed bool
 }
 
 func (*reportMessage) getKind() messageKind { return kindReport }
 
 func (r *reportMessage) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendUvarints(buffer, r.unavailable), r.suspects)
+	buffer = codec.AppendBool(buffer, r.marginMissed)
 	return codec.AppendInt64(codec.AppendUvarint(buffer, r.leader), r.termStart)
 }
 
@@ -393,6 +396,7 @@ func (r *reportMessage) Decode(reader *codec.Reader) {
 		reader.Failf("unavailable chains are not in ascending order")
 	}
 	r.suspects = reader.ReadBool()
+	r.marginMissed = reader.ReadBool()
 	r.leader = codec.ReadUnsigned[protocol.MemberIndex](reader)
 	r.termStart = protocol.Timestamp(reader.ReadInt64())
 }

@@ -8,13 +8,19 @@ import (
 )
 
 // reportState holds what this node tells the committee outside the voting
-// protocol: the chains that it cannot sign for, and the term that it suspects.
+// protocol: the chains that it cannot sign for, the term that it suspects, and
+// whether its certificates lack the durability margin.
 type reportState struct {
 	own      reportMessage
 	changed  bool
 	sendTime time.Time
 	// anyUnavailable is set while some member's report lists a chain.
 	anyUnavailable bool
+	margin         marginHistory
+}
+
+func (m *Machine) getReportLifetime() time.Duration {
+	return reportLifetimeIntervals * m.config.Timing.ReportInterval
 }
 
 // SetUnavailableChains announces to the committee, until the next call, the
@@ -69,12 +75,15 @@ func (m *Machine) handleReport(from protocol.PublicKey, report *reportMessage) {
 // updateReports expires the members' reports and sends this node's when it is due.
 func (m *Machine) updateReports() {
 	reports, timing := &m.reports, &m.config.Timing
-	expiry := m.now.Add(-reportLifetimeIntervals * timing.ReportInterval)
+	if isMissed := reports.margin.isMarginMissed(m.now); isMissed != reports.own.marginMissed {
+		reports.own.marginMissed, reports.changed = isMissed, true
+	}
+	expiry := m.now.Add(-m.getReportLifetime())
 	reports.anyUnavailable = false
 	for index := range m.committee.members {
 		state := &m.committee.members[index]
-		if len(state.report.unavailable) > 0 && state.reportTime.Before(expiry) {
-			state.report.unavailable = nil
+		if (len(state.report.unavailable) > 0 || state.report.marginMissed) && state.reportTime.Before(expiry) {
+			state.report.unavailable, state.report.marginMissed = nil, false
 		}
 		reports.anyUnavailable = reports.anyUnavailable || len(state.report.unavailable) > 0
 	}
@@ -82,7 +91,7 @@ func (m *Machine) updateReports() {
 	interval := timing.ReportInterval
 	if reports.changed {
 		interval = timing.HeartbeatInterval
-	} else if len(reports.own.unavailable) == 0 && !m.suspectsTerm(&reports.own) {
+	} else if len(reports.own.unavailable) == 0 && !reports.own.marginMissed && !m.suspectsTerm(&reports.own) {
 		return
 	}
 	if m.committee.isMember && m.startInterval(&reports.sendTime, interval) {

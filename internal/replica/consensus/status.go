@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -52,7 +53,7 @@ type Status struct {
 	// ActiveMembers lists the members that the tip's header records as voting.
 	ActiveMembers []protocol.PublicKey
 	// MarginMissed reports that fewer members than the durability margin are
-	// voting, or that this node collected the tip's certificate without it.
+	// voting, or that a member reports that its recent certificates lack it.
 	MarginMissed bool
 	RoundTimeout time.Duration
 	// TimeoutReason is the cause of this node's latest timeout.
@@ -115,7 +116,7 @@ func (m *Machine) Status() Status {
 		FirstLaunch:     m.fence.firstLaunch,
 		ActiveMembers:   active,
 		MarginMissed: len(active) < m.committee.record.Margin() ||
-			m.marginMissHeight > 0 && m.marginMissHeight == m.tip.Header.Height,
+			slices.ContainsFunc(m.committee.members, func(member memberState) bool { return member.report.marginMissed }),
 		RoundTimeout:  m.timer.timeout,
 		TimeoutReason: m.timeoutReason,
 		Counters:      m.counters,

@@ -154,9 +154,7 @@ func (m *Machine) collectVotes() {
 		}
 	}
 	if certificate := m.buildCertificate(&m.round.commits, protocol.PhaseCommit, proposal); certificate != nil {
-		if len(m.round.commits.votes) < m.committee.record.Margin() {
-			m.marginMissHeight = m.position.Height
-		}
+		m.reports.margin.recordCertificate(len(m.round.commits.votes) >= m.committee.record.Margin(), m.now, m.getReportLifetime())
 		m.config.Verifier.MarkVerified(certificate.Certificate)
 		if m.isLeader() {
 			m.broadcastImmediately(&commitMessage{*certificate.Certificate})
