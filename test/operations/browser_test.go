@@ -31,7 +31,7 @@ func openBrowser(t *testing.T) browserPage {
 		// Chromium's sandbox refuses to start as root.
 		arguments = append(arguments, "--no-sandbox")
 	}
-	address := startServer(t, `DevTools listening on (\S+)`, findProgram(t, "chromium"), arguments...)
+	address := startServer(t, `DevTools listening on (\S+)`, harness.FindProgram(t, "chromium"), arguments...)
 	browser := rod.New().ControlURL(address).Context(t.Context()).Timeout(3 * harness.Timeout).WithPanic(func(cause any) { t.Fatal(cause) })
 	page := browser.MustConnect().MustPage().MustSetViewport(viewportWidth, viewportHeight, 1, false)
 	page.MustEvalOnNewDocument(`window.pageErrors = [];

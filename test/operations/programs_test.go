@@ -23,17 +23,6 @@ const (
 	pollInterval   = 200 * time.Millisecond
 )
 
-// findProgram skips the test if the program is not installed, or fails it in CI.
-func findProgram(t *testing.T, name string) string {
-	t.Helper()
-	path, err := exec.LookPath(name)
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skipf("this test needs %s in PATH", name)
-	}
-	require.NoError(t, err, "CI is set, so %s is required", name)
-	return path
-}
-
 // startServer runs a program until the test ends. It waits until the output matches
 // addressPattern, and returns the first group.
 func startServer(t *testing.T, addressPattern, program string, arguments ...string) (address string) {

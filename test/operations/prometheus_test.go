@@ -64,7 +64,7 @@ func waitForAlerts(t *testing.T, server prometheusv1.API, expected ...string) {
 
 func TestHeldDeliveryFiresItsAlertUntilRelease(t *testing.T) {
 	t.Parallel()
-	program, network := findProgram(t, "prometheus"), harness.Launch(t, harness.DefaultSpec())
+	program, network := harness.FindProgram(t, "prometheus"), harness.Launch(t, harness.DefaultSpec())
 	server := startPrometheus(t, program, network)
 
 	setDeliveryHeld(t, network, true)
@@ -77,7 +77,7 @@ func TestHeldDeliveryFiresItsAlertUntilRelease(t *testing.T) {
 
 func TestFullDiskFiresItsAlertUntilRestart(t *testing.T) {
 	t.Parallel()
-	program, network := findProgram(t, "prometheus"), harness.Launch(t, harness.DefaultSpec())
+	program, network := harness.FindProgram(t, "prometheus"), harness.Launch(t, harness.DefaultSpec())
 	server, nodes := startPrometheus(t, program, network), network.ListValidatorNodes(3)
 
 	require.NoError(t, network.UpdateFaults(network.NewContext(), nodes, func(s *fault.Settings) { s.DiskFull = true }))
@@ -92,7 +92,7 @@ func TestFullDiskFiresItsAlertUntilRestart(t *testing.T) {
 
 func TestDashboardRulesAndDocumentationMatchTheExportedMetrics(t *testing.T) {
 	t.Parallel()
-	program, network := findProgram(t, "prometheus"), harness.Launch(t, harness.DefaultSpec())
+	program, network := harness.FindProgram(t, "prometheus"), harness.Launch(t, harness.DefaultSpec())
 	server := startPrometheus(t, program, network)
 
 	var dashboard struct {
@@ -139,6 +139,6 @@ func TestEveryAlertHasARunbookEntryAndARuleTest(t *testing.T) {
 }
 
 func TestEveryAlertFiresOnSyntheticSeries(t *testing.T) {
-	output, err := exec.Command(findProgram(t, "promtool"), "test", "rules", "testdata/alerts_test.yml").CombinedOutput()
+	output, err := exec.Command(harness.FindProgram(t, "promtool"), "test", "rules", "testdata/alerts_test.yml").CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"context"
 	"strings"
 	"testing"
 
@@ -9,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
-	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -62,16 +59,7 @@ func (s *scenario) waitForFirstRead(node localnet.Node) (response *cairnv1.GetCh
 func TestSecondLiveProcessWithTheSameKeyIsReported(t *testing.T) {
 	s := startScenario(t, newSpec())
 	original := s.ListValidatorNodes(3)[0]
-	key, err := netdir.ReadKeyFile(original.GetPath(testnet.KeyFile))
-	require.NoError(t, err)
-	addresses, err := localnet.ReserveAddresses(t.TempDir(), 1)
-	require.NoError(t, err)
-	duplicates := []localnet.Node{original}
-	duplicates[0].Directory, duplicates[0].Addresses = original.Directory+"-duplicate", addresses[0]
-	require.NoError(t, testnet.WriteNode("", duplicates[0].Node, key, s.Spec.BuildNodeConfig()))
-
-	s.applyAction(s.Start, duplicates)
-	t.Cleanup(func() { require.NoError(t, s.Kill(context.Background(), duplicates)) })
+	duplicates := s.StartDuplicate(original)
 
 	for _, peer := range s.ListValidatorNodes(0, 1, 2) {
 		s.waitUntil(peer.String()+" reports the key", func(c *assert.CollectT) {
