@@ -12,6 +12,9 @@ import (
 // different histories.
 var ErrConflictingCertificates = errors.New("conflicting certificates")
 
+// maxActivityAge is how long a header shows who is voting. Idle partitions certify one batch per second.
+const maxActivityAge = 4 * time.Second
+
 // FenceState is a node's progress through its signing fence.
 type FenceState string
 
@@ -50,7 +53,8 @@ type Status struct {
 	// WaitCause says why the node needs the peers in WaitingFor.
 	WaitCause string
 
-	// ActiveMembers lists the members that the tip's header records as voting.
+	// ActiveMembers lists the members that the tip's header records as voting. It is
+	// empty if the node is not ready, or has seen no new certificate for maxActivityAge.
 	ActiveMembers []protocol.PublicKey
 	// MarginMissed reports that fewer members than the durability margin are
 	// voting, or that a member reports that its recent certificates lack it.
@@ -121,6 +125,9 @@ func (m *Machine) Status() Status {
 		TimeoutReason: m.timeoutReason,
 		Counters:      m.counters,
 		Err:           m.Err(),
+	}
+	if !m.ready || m.now.Sub(m.highestTime) > maxActivityAge {
+		status.ActiveMembers = nil
 	}
 	if m.fence.state == FenceQuerying {
 		summary := m.summarizeFenceAnswers()
