@@ -9,6 +9,9 @@ import (
 // must lack the durability margin before it tells the committee.
 const minReportedMarginMisses = 3
 
+// marginRecoveryCertificates is the number of consecutive certificates with the margin that end the report.
+const marginRecoveryCertificates = 2
+
 // marginHistory records which of the commit certificates that this node collected lack
 // the durability margin. A certificate is trimmed to a quorum, so only its collector knows.
 type marginHistory struct {
@@ -29,5 +32,6 @@ func (h *marginHistory) recordCertificate(hasMargin bool, now time.Time, lifetim
 }
 
 func (h *marginHistory) isMarginMissed(now time.Time) bool {
-	return bits.OnesCount8(h.misses) >= minReportedMarginMisses && now.Before(h.expiry)
+	hasRecovered := bits.TrailingZeros8(h.misses) >= marginRecoveryCertificates
+	return bits.OnesCount8(h.misses) >= minReportedMarginMisses && !hasRecovered && now.Before(h.expiry)
 }
