@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
@@ -19,7 +20,9 @@ func (n *Network) StartDuplicate(original localnet.Node) []localnet.Node {
 	require.NoError(n.t, err)
 	duplicates := []localnet.Node{original}
 	duplicates[0].Directory, duplicates[0].Addresses = original.Directory+"-duplicate", addresses[0]
-	require.NoError(n.t, testnet.WriteNode("", duplicates[0].Node, key, n.Spec.Config))
+	template := config.DefaultNode()
+	require.NoError(n.t, config.ReadTOML(original.GetPath(testnet.ConfigFile), &template))
+	require.NoError(n.t, testnet.WriteNode("", duplicates[0].Node, key, template))
 	require.NoError(n.t, n.Start(n.NewContext(), duplicates))
 	n.t.Cleanup(func() { require.NoError(n.t, n.Kill(context.Background(), duplicates)) })
 	return duplicates
