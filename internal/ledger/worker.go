@@ -61,8 +61,13 @@ func (w *worker) checkRunning() error {
 	if w.state == StateRunning {
 		return nil
 	}
-	sentinel := [...]error{StateRestoring: ErrChainRestoring, StateRefused: ErrChainRefused, StateStopped: ErrChainStopped}[w.state]
-	return fmt.Errorf("%w: chain %d: %w", sentinel, w.id, w.cause)
+	return UnavailableChain{w.id, w.state, w.cause}.BuildError()
+}
+
+// BuildError returns the error with which the chain refuses requests.
+func (c UnavailableChain) BuildError() error {
+	sentinel := [...]error{StateRestoring: ErrChainRestoring, StateRefused: ErrChainRefused, StateStopped: ErrChainStopped}[c.State]
+	return fmt.Errorf("%w: chain %d: %w", sentinel, c.Chain, c.Cause)
 }
 
 // setCurrent replaces the version of registered worker w and maintains the ledger's totals.

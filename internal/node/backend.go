@@ -55,6 +55,8 @@ func (n *node) explainUnready(status *replica.Status) string {
 	switch {
 	case status.Err != nil:
 		return status.Err.Error()
+	case status.Phase == replica.PhaseStale:
+		return fmt.Sprintf("partition %d is stale: %v", status.Partition, status.Staleness)
 	case status.Phase != replica.PhaseReady && len(status.Consensus.WaitingFor) > 0:
 		return fmt.Sprintf("partition %d is %s and has %s",
 			status.Partition, status.Phase, replica.DescribeFenceWait(&status.Consensus, n.replicas.Load().transport))

@@ -103,7 +103,7 @@ func collectTransport(sink metricSink, status peer.Status) {
 
 func collectReplica(sink metricSink, status *replica.Status) {
 	for _, phase := range []replica.Phase{
-		replica.PhaseStarting, replica.PhaseRestoring, replica.PhaseReplaying, replica.PhaseFenced, replica.PhaseReady, replica.PhaseStopped,
+		replica.PhaseStarting, replica.PhaseRestoring, replica.PhaseReplaying, replica.PhaseFenced, replica.PhaseReady, replica.PhaseStale, replica.PhaseStopped,
 	} {
 		sink.withLabel("phase", string(phase)).addFlag("partition_phase", "Whether the partition is in this phase.", status.Phase == phase)
 	}

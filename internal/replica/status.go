@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -28,7 +29,9 @@ const (
 	PhaseReplaying Phase = "replaying"
 	PhaseFenced    Phase = "fenced"
 	PhaseReady     Phase = "ready"
-	PhaseStopped   Phase = "stopped"
+	// PhaseStale replaces PhaseReady while Status.Staleness is set.
+	PhaseStale   Phase = "stale"
+	PhaseStopped Phase = "stopped"
 )
 
 // Status is a snapshot of a Replica, taken after each batch and each MaintenanceInterval.
@@ -38,7 +41,12 @@ type Status struct {
 	// Serving reports that the replica answers reads.
 	Serving bool
 	// Applied is the certificate of the ledger's latest batch, or nil before the pivot.
-	Applied *protocol.Certificate
+	Applied     *protocol.Certificate
+	appliedTime time.Time
+	// Lag is the certified time from Applied to the highest known certificate. It is 0 outside PhaseReplaying.
+	Lag time.Duration
+	// Staleness, if not nil, says why a serving replica's state is not current.
+	Staleness error
 	// AppliedHeight also advances during the replay below the pivot.
 	AppliedHeight protocol.BatchHeight
 	// FirstLogHeight and LastLogHeight bound the batches on disk.
@@ -63,8 +71,23 @@ type Status struct {
 	Err error
 }
 
-// Status returns the latest snapshot, which the caller must not modify.
-func (r *Replica) Status() *Status { return r.status.Load() }
+// Status returns the latest snapshot, with the Staleness at the time of the call. The caller must not modify it.
+func (r *Replica) Status() *Status {
+	status := r.status.Load()
+	if !status.Serving {
+		return status
+	}
+	err := r.checkFreshness(status)
+	if err == nil {
+		return status
+	}
+	stale := *status
+	stale.Staleness = err
+	if stale.Phase == PhaseReady {
+		stale.Phase = PhaseStale
+	}
+	return &stale
+}
 
 func (r *Replica) getPhase() Phase {
 	applied := r.follower.applied
@@ -103,5 +126,6 @@ func (r *Replica) publishStatus() {
 	if status.Err == nil && r.fetcher.failedPasses >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.follower.nextHeight)
 	}
+	r.recordProgress(status, r.status.Load())
 	r.status.Store(status)
 }

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// staleMargin is the age beyond Options.IdleInterval at which a replica's state is stale.
+// It covers two consecutive leader changes. See journal/stale-nodes.md.
+const staleMargin = 3 * time.Second
+
+// recordProgress sets the fields of status from which its age follows. previous may be nil.
+func (r *Replica) recordProgress(status, previous *Status) {
+	if status.Applied == nil {
+		return
+	}
+	status.appliedTime = r.config.Loop.Now()
+	if previous != nil && previous.Applied == status.Applied {
+		status.appliedTime = previous.appliedTime
+	}
+	if status.Phase == PhaseReplaying {
+		status.Lag = max(r.getTargetCertificate().Header.Timestamp.Sub(status.Applied.Header.Timestamp), 0)
+	}
+}
+
+// checkFreshness returns why the state of a serving replica must not be presented as current, or nil.
+// It runs outside the loop, which may be blocked. Only its last case depends on the wall clock.
+func (r *Replica) checkFreshness(status *Status) error {
+	now, limit := r.config.Loop.Now(), r.options.IdleInterval+staleMargin
+	idleTime, age := now.Sub(status.appliedTime), now.Sub(status.Applied.Header.Timestamp.Time())
+	switch {
+	case status.Lag > limit:
+		return fmt.Errorf("batch %d is %v behind the latest certified batch", status.AppliedHeight, status.Lag.Round(time.Second))
+	case idleTime > limit:
+		return fmt.Errorf("the node has applied no batch for %v", idleTime.Round(time.Second))
+	case age > limit+r.network.MaxClockSkew:
+		// After a pause, a node applies the batches in its socket buffers before it learns of later ones.
+		return fmt.Errorf("batch %d is %v old by the node's clock", status.AppliedHeight, age.Round(time.Second))
+	}
+	return nil
+}
+
+// MeasureAge estimates the time since certificate, which has been applied, was certified.
+func (r *Replica) MeasureAge(certificate *protocol.Certificate) time.Duration {
+	now, status := r.config.Loop.Now(), r.status.Load()
+	age := max(now.Sub(certificate.Header.Timestamp.Time()), status.Lag)
+	if status.Applied != nil {
+		age = max(age, now.Sub(status.appliedTime))
+	}
+	return age
+}
+
+// CheckChain returns the refusal of a chain that is stopped, refused or being restored (P2, P3).
+func (r *Replica) CheckChain(id protocol.ChainID) error {
+	unavailable := r.status.Load().UnavailableChains
+	index, found := slices.BinarySearchFunc(unavailable, id, func(each ledger.UnavailableChain, id protocol.ChainID) int {
+		return cmp.Compare(each.Chain, id)
+	})
+	if !found {
+		return nil
+	}
+	return unavailable[index].BuildError()
+}
