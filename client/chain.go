@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -15,22 +16,26 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// GetChain returns the state of chain id. The proof shows that the chain had this
-// state at this height. It does not cover CheckpointHeight and OutboxMessages.
+// GetChain returns the state of chain id. The proof shows that the chain had this state at this height,
+// and f+1 members attest that they know of no later one. Neither covers CheckpointHeight and OutboxMessages.
 func (c *Client) GetChain(ctx context.Context, id ChainID, options ReadOptions) (*cairnv1.GetChainResponse, error) {
-	return readState(ctx, c, c.network.PartitionOf(id), options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChainResponse, error) {
-			return service.GetChain(ctx, &cairnv1.GetChainRequest{Chain: uint64(id), MinHeight: uint64(options.MinHeight), Options: common})
-		},
-		func(ctx context.Context, response *cairnv1.GetChainResponse, certificate *protocol.Certificate) error {
-			if err := c.verifyChains(ctx, []ChainID{id}, []*cairnv1.ProvenChain{{Chain: response.Chain, Proof: response.Proof}}, certificate); err != nil {
-				return err
+	page, err := c.readChains(ctx, c.network.PartitionOf(id), []ChainID{id}, options,
+		func(ctx context.Context, endpoint *nodepool.Endpoint, common *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, bool, error) {
+			request := &cairnv1.GetChainRequest{Chain: uint64(id), MinHeight: uint64(options.MinHeight), Options: common}
+			response, isAuthentic, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChain)
+			if err != nil {
+				return nil, isAuthentic, err
 			}
-			if response.Chain.Height < uint64(options.MinHeight) {
-				return newProofError("chain %d is at height %d, below the minimum %d", id, response.Chain.Height, options.MinHeight)
+			if height := response.Chain.GetHeight(); height < request.MinHeight {
+				return nil, false, newProofError("chain %d is at height %d, below the minimum %d", id, height, request.MinHeight)
 			}
-			return nil
+			proven := &cairnv1.ProvenChain{Chain: response.Chain, Proof: response.Proof}
+			return &cairnv1.GetChainsResponse{Position: response.Position, Chains: []*cairnv1.ProvenChain{proven}}, isAuthentic, nil
 		})
+	if err != nil {
+		return nil, err
+	}
+	return &cairnv1.GetChainResponse{Position: page.Position, Chain: page.Chains[0].Chain, Proof: page.Chains[0].Proof}, nil
 }
 
 // GetChains returns the states of ids, which must all be in partition, in their order
@@ -55,22 +60,36 @@ func (c *Client) fetchChainPage(ctx context.Context, partition PartitionID, ids 
 	for index, id := range ids {
 		requested[index] = uint64(id)
 	}
-	return readState(ctx, c, partition, options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, error) {
-			response, err := service.GetChains(ctx, &cairnv1.GetChainsRequest{Partition: uint32(partition), Chains: requested, Options: common})
-			if count := len(response.GetChains()); err == nil && (count == 0 || count > len(ids)) {
-				return nil, newProofError("node returned %d chains, expected 1 to %d", count, len(ids))
-			}
-			return response, err
-		},
-		func(ctx context.Context, response *cairnv1.GetChainsResponse, certificate *protocol.Certificate) error {
-			return c.verifyChains(ctx, ids, response.Chains, certificate)
+	return c.readChains(ctx, partition, ids, options,
+		func(ctx context.Context, endpoint *nodepool.Endpoint, common *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, bool, error) {
+			request := &cairnv1.GetChainsRequest{Partition: uint32(partition), Chains: requested, Options: common}
+			return callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChains)
 		})
 }
 
-// verifyChains checks that chains are the states of a prefix of ids.
-func (c *Client) verifyChains(ctx context.Context, ids []ChainID, chains []*cairnv1.ProvenChain, certificate *protocol.Certificate) error {
-	for index, proven := range chains {
+// hasCertificateProof reports false for a checkpoint block without the manifest pages, which
+// a node withholds from a caller that may not read the neighbouring chains.
+func hasCertificateProof(proof *cairnv1.ChainProof) bool {
+	return len(proof.GetBlockProof())+len(proof.GetManifestProof()) > 0
+}
+
+// verifyChainPage checks that page holds the states of a prefix of ids. isAttested
+// reports that the caller uses attestations for the states without hasCertificateProof.
+func (c *Client) verifyChainPage(ctx context.Context, partition PartitionID, ids []ChainID, options ReadOptions, page *cairnv1.GetChainsResponse, isAttested bool) error {
+	if count := len(page.Chains); count == 0 || count > len(ids) {
+		return newProofError("node returned %d chains, expected 1 to %d", count, len(ids))
+	}
+	if c.config.TrustNodes {
+		return nil
+	}
+	certificate, err := c.verifyPosition(ctx, page.Position, partition, uint64(options.MinBatchHeight))
+	if err != nil {
+		return err
+	}
+	for index, proven := range page.Chains {
+		if !isAttested && !hasCertificateProof(proven.Proof) {
+			return newProofError("state of chain %d has no proof: reading it from a single node needs a credential for all chains", ids[index])
+		}
 		if err := c.verifyChain(ctx, ids[index], proven, certificate); err != nil {
 			return newProofError("state of chain %d: %v", ids[index], err)
 		}
@@ -97,7 +116,7 @@ func (c *Client) verifyChain(ctx context.Context, id ChainID, response *cairnv1.
 	return nil
 }
 
-// verifyLatestBlock returns the block that a ChainProof certifies, and its batch height.
+// verifyLatestBlock returns the block of a ChainProof and its batch height. Both are certified if hasCertificateProof.
 func (c *Client) verifyLatestBlock(ctx context.Context, id ChainID, response *cairnv1.ProvenChain, certificate *protocol.Certificate,
 ) (*protocol.Block, BatchHeight, error) {
 	if encoded := response.Proof.GetBlockProof(); len(encoded) > 0 {
@@ -114,6 +133,9 @@ func (c *Client) verifyLatestBlock(ctx context.Context, id ChainID, response *ca
 	block, err := codec.Decode[protocol.Block](response.Proof.GetCheckpointBlock())
 	if err != nil {
 		return nil, 0, err
+	}
+	if !hasCertificateProof(response.Proof) {
+		return block, BatchHeight(response.Chain.GetBatchHeight()), nil
 	}
 	pages, err := codec.Decode[merkle.MapProof](response.Proof.GetManifestProof())
 	if err != nil {

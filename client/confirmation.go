@@ -18,19 +18,20 @@ var errNoAgreement = errors.New("too few of the known committee members agree")
 // confirmation counts the members' answers to one repeated submission.
 type confirmation struct {
 	submission *cairnv1.Submission
-	counts     map[answerSummary]int
+	counts     map[nodepool.ResultSummary]int
 	// answer is nil until f+1 members, and so at least one honest one, agree on it.
 	answer *cairnv1.SubmitResult
 }
 
 // countAnswer ignores a refusal, and an answer that does not come from the member's own state.
 func (c *confirmation) countAnswer(answer *cairnv1.SubmitResult, faultLimit int) {
-	if answer.Error.GetRetryable() || slices.ContainsFunc(answer.Credits, (*cairnv1.CreditResult).GetIndirect) {
+	summary := nodepool.SummarizeResult(answer)
+	if answer.Error.GetRetryable() || summary.IsIndirect || c.answer != nil {
 		return
 	}
-	summary := summarizeAnswer(answer)
-	if c.counts[summary]++; c.counts[summary] > faultLimit {
-		c.answer = summary.buildAnswer(answer.Error.GetMessage())
+	c.counts[summary]++
+	if c.counts[summary] > faultLimit {
+		c.answer = buildAgreedAnswer(summary, answer.Error.GetMessage())
 	}
 }
 
@@ -51,10 +52,10 @@ type openGroup struct {
 
 // confirmAnswer returns what f+1 validators agree on.
 func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, error) {
-	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil
+	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil && !s.answer.Error.Is(ErrOutcomeUnknown)
 	own := &confirmation{
 		submission: &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck},
-		counts:     map[answerSummary]int{},
+		counts:     map[nodepool.ResultSummary]int{},
 	}
 	if s.waitsForCredits() && !creditsFailed {
 		own.submission.Wait = cairnv1.Wait_WAIT_CREDITED
@@ -69,6 +70,9 @@ func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, erro
 		return nil, err
 	}
 	own.answer.Repeated = s.answer.Repeated
+	if s.answer.Error.GetEffect() == EffectNotApplied && own.answer.Error != nil && own.answer.Error.Is(s.answer.Error) {
+		own.answer.Error = cairnv1.NewError(s.answer.Error.Reason, "%v", s.answer.Error) // No attempt has an unknown effect.
+	}
 	if creditsFailed && own.answer.Status == cairnv1.Status_STATUS_SENT {
 		own.answer.Error = s.answer.Error
 	}
@@ -119,31 +123,28 @@ func (c *Client) confirmSubmissions(ctx context.Context, partition PartitionID, 
 	return c.runInSlot(ctx, c.confirmationSlots, func(ctx context.Context) error { return c.collectConfirmations(ctx, partition, confirmations) })
 }
 
-// collectConfirmations repeats the submissions of unanswered, which it modifies, on one
-// committee member after another. It returns nil once each has its answer.
-func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID, unanswered []*confirmation) error {
+// collectConfirmations repeats the submissions of confirmations on f+1 committee
+// members, and on more while they disagree. It returns nil once each has its answer.
+func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID, confirmations []*confirmation) error {
 	committee, err := c.SyncEpochs(ctx, 0)
 	if err != nil {
 		return err
 	}
-	members := slices.DeleteFunc(c.pool.ListCandidates(partition), func(e *nodepool.Endpoint) bool {
-		_, isMember := committee.FindMember(e.Key)
-		return !isMember
-	})
+	members := slices.DeleteFunc(c.pool.ListCandidates(partition), func(e *nodepool.Endpoint) bool { return !c.isMember(e.Key) })
 	if len(members) == 0 {
 		return errNoAgreement
 	}
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
-		return repeatSubmissions(ctx, endpoint, unanswered)
+		return c.repeatSubmissions(ctx, endpoint, confirmations)
 	}
-	for answer := range nodepool.CallEachKey(ctx, members, nodepool.ReadHedgeDelay, invoke) {
+	for answer := range nodepool.CallKeys(ctx, members, committee.FaultLimit()+1, nodepool.ReadHedgeDelay, invoke) {
 		if answer.Err != nil {
 			return answer.Err
 		}
 		for index, result := range answer.Value {
-			unanswered[index].countAnswer(result, committee.FaultLimit())
+			confirmations[index].countAnswer(result, committee.FaultLimit())
 		}
-		if unanswered = slices.DeleteFunc(unanswered, func(other *confirmation) bool { return other.answer != nil }); len(unanswered) == 0 {
+		if !slices.ContainsFunc(confirmations, func(each *confirmation) bool { return each.answer == nil }) {
 			return nil
 		}
 	}
@@ -151,15 +152,17 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 }
 
 // repeatSubmissions returns the result of endpoint for each of confirmations, or an error if it refuses all.
-func repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpoint, confirmations []*confirmation) ([]*cairnv1.SubmitResult, error) {
+func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpoint, confirmations []*confirmation) ([]*cairnv1.SubmitResult, error) {
 	request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
 	for _, repeated := range confirmations {
 		request.Submissions = append(request.Submissions, repeated.submission)
 	}
-	response, err := endpoint.Service.Submit(ctx, request)
+	response, isAuthentic, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.Submit)
 	switch {
 	case err != nil:
 		return nil, err
+	case !isAuthentic:
+		return nil, newProofError("the answer is not signed with key %v", endpoint.Key)
 	case len(response.Results) != len(confirmations):
 		return nil, newProofError("node returned %d results for %d submissions", len(response.Results), len(confirmations))
 	case !slices.ContainsFunc(response.Results, func(result *cairnv1.SubmitResult) bool { return !result.Error.GetRetryable() }):
@@ -168,34 +171,15 @@ func repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpoint, confirm
 	return response.Results, nil
 }
 
-// answerSummary is the part of an answer on which honest validators agree.
-type answerSummary struct {
-	status                   cairnv1.Status
-	declineReason            string
-	blockHeight, batchHeight uint64
-	reason                   cairnv1.ErrorReason
-	// legStatuses has one byte per credit.
-	legStatuses string
-}
-
-func summarizeAnswer(answer *cairnv1.SubmitResult) answerSummary {
-	legStatuses := make([]byte, len(answer.Credits))
-	for leg, credit := range answer.Credits {
-		legStatuses[leg] = byte(credit.Status)
-	}
-	return answerSummary{answer.Status, answer.DeclineReason, answer.BlockHeight, answer.BatchHeight, answer.Error.GetReason(), string(legStatuses)}
-}
-
-// buildAnswer returns an answer with no field that only one validator vouches for,
-// except errorMessage.
-func (v answerSummary) buildAnswer(errorMessage string) *cairnv1.SubmitResult {
+// buildAgreedAnswer returns an answer with no field that only one validator vouches for, except errorMessage.
+func buildAgreedAnswer(summary nodepool.ResultSummary, errorMessage string) *cairnv1.SubmitResult {
 	answer := &cairnv1.SubmitResult{
-		Status: v.status, DeclineReason: v.declineReason, BlockHeight: v.blockHeight, BatchHeight: v.batchHeight,
+		Status: summary.Status, DeclineReason: summary.DeclineReason, BlockHeight: summary.BlockHeight, BatchHeight: summary.BatchHeight,
 	}
-	if v.reason != cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
-		answer.Error = cairnv1.NewError(v.reason, "%s", errorMessage).AssumeEarlierAttempt()
+	if summary.Reason != cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+		answer.Error = cairnv1.NewError(summary.Reason, "%s", errorMessage).AssumeEarlierAttempt()
 	}
-	for _, status := range []byte(v.legStatuses) {
+	for _, status := range []byte(summary.LegStatuses) {
 		answer.Credits = append(answer.Credits, &cairnv1.CreditResult{Status: cairnv1.Status(status)})
 	}
 	return answer

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -180,8 +181,8 @@ func (n *disagreeingNode) Submit(ctx context.Context, request *cairnv1.SubmitReq
 
 func TestEachSubmissionOfAGroupNeedsItsOwnAgreement(t *testing.T) {
 	repeated := &cairnv1.Submission{EncodedOperation: codec.Encode(newTestTransfer())}
-	disputed := &confirmation{submission: repeated, counts: map[answerSummary]int{}}
-	agreed := &confirmation{submission: repeated, counts: map[answerSummary]int{}}
+	disputed := &confirmation{submission: repeated, counts: map[nodepool.ResultSummary]int{}}
+	agreed := &confirmation{submission: repeated, counts: map[nodepool.ResultSummary]int{}}
 	require.Error(t, newConfirmingClient(t, &disagreeingNode{}).confirmSubmissions(t.Context(), 0, disputed, agreed))
 	require.Nil(t, disputed.answer)
 	require.NotNil(t, agreed.answer)

@@ -54,13 +54,23 @@ func (c *Client) fetchGenesis(ctx context.Context) (*Genesis, error) {
 	})
 }
 
-// callAnyNode makes a call that does not depend on a partition.
+// callAnyNode makes a call that does not depend on a partition. It asks the configured nodes first:
+// a discovered one could replace the list of nodes with its own addresses.
 func callAnyNode[T any](ctx context.Context, c *Client, invoke func(context.Context, *nodepool.Endpoint) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	endpoints := c.pool.ListEndpoints()
 	rand.Shuffle(len(endpoints), reflect.Swapper(endpoints))
-	return nodepool.Call(ctx, endpoints, nodepool.ReadHedgeDelay, invoke)
+	var configured, discovered []*nodepool.Endpoint
+	for _, endpoint := range endpoints {
+		hasAddress := func(node Node) bool { return node.Address == endpoint.Address }
+		if slices.Contains(c.config.Addresses, endpoint.Address) || slices.ContainsFunc(c.config.Nodes, hasAddress) {
+			configured = append(configured, endpoint)
+		} else {
+			discovered = append(discovered, endpoint)
+		}
+	}
+	return nodepool.Call(ctx, append(configured, discovered...), nodepool.ReadHedgeDelay, invoke)
 }
 
 // DiscoverNodes replaces the discovered nodes with those that a random node lists.

@@ -18,8 +18,8 @@
 // state than an earlier read or result.
 //
 // By default it trusts no single node: results, chain states and blocks are checked
-// against certificates of the committee, which it follows from its trust root. A
-// final result that has no proof must be confirmed by f+1 validators.
+// against certificates of the committee, which it follows from its trust root. What
+// has no proof, such as a refusal or that a state is the latest, needs the signatures of f+1 members.
 //
 // The package may import apiconv, nodepool and everything below them.
 package client

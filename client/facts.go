@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
@@ -61,6 +62,8 @@ func indexBlocks(blocks ...protocol.Block) *blockFacts {
 type factCache struct {
 	mutex   sync.Mutex
 	entries [cachedBatchCount]factCacheEntry
+	// deniedAt is when a node last refused a block to the client's credential, in Unix nanoseconds.
+	deniedAt atomic.Int64
 }
 
 type factCacheEntry struct {

@@ -62,6 +62,8 @@ func (c *Client) decodeBlockProof(ctx context.Context, encoded []byte, id ChainI
 type StreamOptions struct {
 	// After is the cursor: the stream starts in the next batch. 0 is genesis.
 	After BatchHeight
+	// ResumeToken replaces After with a stored cursor, which is refused in another network, chain or partition.
+	ResumeToken string
 	// Last, if positive, is the last batch that StreamBatches returns.
 	Last BatchHeight
 	// Follow waits for new batches, and retries through outages, until the context
@@ -73,11 +75,26 @@ type StreamOptions struct {
 	PreferArchives bool
 }
 
+func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) error {
+	height, err := scope.ResolveCursor(uint64(o.After), o.ResumeToken)
+	o.After = BatchHeight(height)
+	return err
+}
+
+// FormatResumeToken returns the StreamOptions.ResumeToken with which StreamBatches continues after batch.
+func FormatResumeToken(batch *CertifiedBatch) string {
+	header := &batch.Certificate.Header
+	return apiconv.NewPartitionScope(header.Network, header.Partition).FormatToken(uint64(header.Height))
+}
+
 // StreamBatches calls visit for each batch of partition, in order and without gaps,
 // changing nodes as needed. It returns ErrPruned if no node has the next batch, and
 // the error of visit if that fails.
 func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, options StreamOptions, visit func(*CertifiedBatch) error) error {
 	if err := c.checkPartition(partition); err != nil {
+		return err
+	}
+	if err := options.resolveCursor(apiconv.NewPartitionScope(c.network.ID, partition)); err != nil {
 		return err
 	}
 	err := receiveStream(ctx, c, partition, options, visit,
@@ -126,6 +143,8 @@ func (c *Client) decodeBatch(ctx context.Context, response *cairnv1.StreamBatche
 type ChainUpdate struct {
 	// Cursor is the value of StreamOptions.After that resumes after this update.
 	Cursor BatchHeight
+	// ResumeToken is Cursor with its network and chain. Store it for StreamOptions.ResumeToken.
+	ResumeToken string
 	// Blocks is empty if the update only advances the cursor. Payments and events
 	// that arrived are in Consumed, and those that left are in Outgoing.
 	Blocks []*cairnv1.Block
@@ -139,6 +158,10 @@ type ChainUpdate struct {
 // chain has no new block has no proof, so only with Config.TrustNodes does an update
 // without blocks advance the cursor.
 func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptions, visit func(ChainUpdate) error) error {
+	scope := apiconv.NewChainScope(c.network.ID, id)
+	if err := options.resolveCursor(scope); err != nil {
+		return err
+	}
 	cursor := options.After
 	return receiveStream(ctx, c, c.network.PartitionOf(id), options, visit,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.WatchChainResponse], error) {
@@ -164,7 +187,7 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 			if c.config.TrustNodes {
 				update.Cursor = height
 			}
-			cursor = update.Cursor
+			cursor, update.ResumeToken = update.Cursor, scope.FormatToken(uint64(update.Cursor))
 			return update, nil
 		})
 }

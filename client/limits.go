@@ -17,6 +17,9 @@ const (
 const (
 	minWindow = 64
 	maxWindow = 1 << 14
+	// restartWindow bounds the window after a change of nodes, so that the unanswered
+	// submissions are repeated only as fast as the new node answers them.
+	restartWindow = 4096
 	// windowIncrement is the growth per result, and so about the share of submissions
 	// that an overloaded node must refuse.
 	windowIncrement = 1.0 / 4
@@ -33,6 +36,10 @@ const (
 	targetGroupBytes = 48 << 10
 	// prunedLookupInterval is how long a failed lookup of a pruned block suspends those of its partition.
 	prunedLookupInterval = 10 * time.Second
+	// deniedProofInterval is how long a refusal of the credential suspends the requests for a partition's blocks.
+	deniedProofInterval = 10 * time.Second
+	// maxCreditConfirmations bounds the retries of the confirmation of a credit whose block no node has.
+	maxCreditConfirmations = 4
 )
 
 // Failover and retries.
@@ -57,9 +64,6 @@ const (
 	// resultTimeout detects a node that drops single operations.
 	resultTimeout       = 10 * time.Second
 	maxTimeoutDoublings = 3
-	// Each unanswered request beyond promptFailoverRequests delays a failover, by resultTimeout at most.
-	promptFailoverRequests  = 4096
-	failoverDelayPerRequest = 500 * time.Microsecond
 	// reconnectDelay separates attempts once every node has failed.
 	reconnectDelay    = 100 * time.Millisecond
 	minRetryDelay     = 50 * time.Millisecond

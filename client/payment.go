@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,7 +20,7 @@ import (
 // refunds, after verifying it. It returns ErrNotFound if the operation has
 // not executed but still can, ErrExpired if it never will, and ErrPruned if no node
 // has the blocks. These errors, and a leg's StatusSent, have no proof, so a verifying client
-// needs ErrExpired from f+1 nodes. The answer reflects every batch that the client has seen.
+// needs the first two from f+1 members. The answer reflects every batch that the client has seen.
 //
 // The response has a Receipt only if one proves the whole payment and reveals no other: that of
 // a transfer with one leg, from protocol version 2 on. GetReceipt covers the other cases.
@@ -44,32 +45,49 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
 		return c.lookUpPayment(ctx, endpoint, request)
 	}
-	expiryCount := 0
-	for answer := range nodepool.CallEachKey(ctx, c.pool.ListCandidates(c.network.PartitionOf(sender)), nodepool.WaitHedgeDelay, invoke) {
-		if answer.Value.expiry == nil {
+	var notFound error
+	absenceCount, expiryCount := 0, 0
+	syncEpochs := sync.OnceFunc(func() { _, _ = c.SyncEpochs(ctx, 0) }) // After a failure, the known members still count.
+	for answer := range nodepool.CallKeys(ctx, c.pool.ListCandidates(c.network.PartitionOf(sender)), 1, nodepool.WaitHedgeDelay, invoke) {
+		absence := answer.Value.absence
+		if absence == nil || c.config.TrustNodes {
 			c.observePayment(answer.Value.response.GetPayment())
-			return answer.Value.response, answer.Err
+			return answer.Value.response, cmp.Or(answer.Err, absence)
 		}
-		if !answer.Key.IsZero() { // A load balancer can lead to a node that is also counted by its key.
-			expiryCount++
+		syncEpochs()
+		isExpiry := errors.Is(absence, ErrExpired)
+		if !isExpiry {
+			notFound = absence
 		}
-		if c.config.TrustNodes || expiryCount > c.LatestEpoch().FaultLimit() {
-			return nil, answer.Value.expiry
+		if answer.Value.isAuthentic && c.isMember(answer.Key) {
+			absenceCount++
+			if isExpiry {
+				expiryCount++
+			}
+		}
+		if expiryCount > c.LatestEpoch().FaultLimit() {
+			return nil, absence
+		}
+		if notFound != nil && absenceCount >= c.countRequiredAttestations() {
+			return nil, notFound
 		}
 	}
-	return nil, newProofError("the expiry of operation %v is confirmed by %d known nodes, expected f+1", id, expiryCount)
+	return nil, newProofError("%d committee members attest that operation %v has not executed, expected f+1", absenceCount, id)
 }
 
-// lookupAnswer is one node's response to a lookup, or its report that the operation has expired.
+// lookupAnswer is one node's response to a lookup, or its report that the operation has not executed.
 type lookupAnswer struct {
 	response *cairnv1.GetPaymentResponse
-	expiry   error
+	// absence wraps ErrExpired or ErrNotFound.
+	absence     error
+	isAuthentic bool
 }
 
 func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.GetPaymentRequest) (lookupAnswer, error) {
-	response, err := endpoint.Service.GetPayment(ctx, request)
-	if cairnv1.ConvertError(err).Is(ErrExpired) {
-		return lookupAnswer{expiry: endpoint.WrapError(err)}, nil
+	response, isAuthentic, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetPayment)
+	if failure := cairnv1.ConvertError(err); failure.Is(ErrExpired) || failure.Is(ErrNotFound) {
+		// The attestation covers the reason, from which the effect follows.
+		return lookupAnswer{absence: endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure)), isAuthentic: isAuthentic}, nil
 	}
 	if err != nil || c.config.TrustNodes {
 		return lookupAnswer{response: response}, err

@@ -36,8 +36,9 @@ type pipeline struct {
 	submissionCount int
 	inFlight        map[uint64]*request
 	delayed         []*request
-	lastTag         uint64
-	session         *session
+	// No submission in inFlight has a tag below oldestTag.
+	oldestTag, lastTag uint64
+	session            *session
 	// failedSessions counts the sessions that have ended since the latest result.
 	failedSessions int
 	// sessionError is why the latest of them ended.
@@ -129,6 +130,7 @@ func (p *pipeline) endSession(cause error) int {
 		p.appendToQueue(request)
 	}
 	clear(p.inFlight)
+	p.window = min(p.window, restartWindow)
 	p.session, p.sessionError = nil, cause
 	p.failedSessions++
 	if len(unanswered)+len(p.submissions) > 0 {
@@ -149,17 +151,28 @@ func (p *pipeline) checkTimers(now time.Time) {
 		}
 		return due
 	})
-	// Another node would get every unanswered request again, which a backlogged partition cannot afford often.
-	now = now.Add(-min(time.Duration(max(len(p.inFlight)-promptFailoverRequests, 0))*failoverDelayPerRequest, resultTimeout))
-	if p.session != nil && p.session.isRefusing {
-		p.leaveSlowNode(now)
+	if p.session == nil {
+		return
 	}
-	if p.session != nil && (len(p.inFlight) > 0 || !p.session.established) {
+	isWaiting := len(p.inFlight) > 0 || !p.session.established
+	if isWaiting {
 		if err := p.session.detectStall(now, p.failedSessions); err != nil {
 			p.session.cancel(err)
 		}
+	}
+	if isWaiting || p.session.isRefusing {
 		p.leaveSlowNode(now)
 	}
+}
+
+// measureOldestWait returns the time for which the oldest submission in flight has had no result.
+func (p *pipeline) measureOldestWait(now time.Time) time.Duration {
+	for ; p.oldestTag <= p.lastTag; p.oldestTag++ {
+		if request := p.inFlight[p.oldestTag]; request != nil && request.leg == wholeOperation {
+			return now.Sub(request.sentAt)
+		}
+	}
+	return 0
 }
 
 func (p *pipeline) recordLatency(latency time.Duration) {
@@ -172,7 +185,12 @@ func (p *pipeline) recordLatency(latency time.Duration) {
 func (p *pipeline) leaveSlowNode(now time.Time) {
 	elapsed, interval := now.Sub(p.lastSlowNodeAt), minSlowNodeInterval<<p.slowNodeCount
 	slowLatency := max(slowResultLatency, slowLatencyFactor*p.typicalLatency)
-	if p.session.latency < slowLatency && !p.session.isRefusing || elapsed < interval {
+	latency := p.session.latency
+	// A shorter wait may be a leader change, during which no other node would do better.
+	if wait := p.measureOldestWait(now); wait > progressTimeout {
+		latency = max(latency, wait)
+	}
+	if latency < slowLatency && !p.session.isRefusing || elapsed < interval {
 		return
 	}
 	if p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings); elapsed > 2*interval {
@@ -183,7 +201,7 @@ func (p *pipeline) leaveSlowNode(now time.Time) {
 		p.session.cancel(ErrOverloaded)
 		return
 	}
-	p.session.cancel(fmt.Errorf("a result took %v", p.session.latency.Round(time.Millisecond)))
+	p.session.cancel(fmt.Errorf("a result took %v", latency.Round(time.Millisecond)))
 }
 
 // checkDeadlines completes the requests whose context has ended, and ends a

@@ -19,6 +19,9 @@ type ReadOptions struct {
 	// Validator, if not nil, is the only validator or archive that is asked. The read
 	// then shows that validator's state, even if the client has seen a later one.
 	Validator *PublicKey
+	// AllowStale accepts the state of a single node that is cut off or behind, if the read fails
+	// otherwise. The response's Position says whether that happened, and has the state's age.
+	AllowStale bool
 }
 
 // listCandidates returns the nodes that may answer for partition.
@@ -36,33 +39,45 @@ func (c *Client) checkPartition(partition PartitionID) error {
 type positionedResponse interface{ GetPosition() *cairnv1.Position }
 
 // readState calls invoke on nodes until one returns a response whose position is
-// certified and recent enough, and that verify, if not nil, accepts.
+// certified and recent enough.
 func readState[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions,
 	invoke func(context.Context, cairnv1.CairnServiceClient, *cairnv1.ReadOptions) (T, error),
-	verify func(context.Context, T, *protocol.Certificate) error,
 ) (response T, err error) {
+	return runRead(c, partition, options, func(options ReadOptions) (T, error) {
+		return nodepool.Call(ctx, c.listCandidates(partition, options.Validator), nodepool.ReadHedgeDelay,
+			func(ctx context.Context, endpoint *nodepool.Endpoint) (T, error) {
+				response, err := invoke(ctx, endpoint.Service, c.buildReadOptions(endpoint, options))
+				if err == nil && !c.config.TrustNodes {
+					_, err = c.verifyPosition(ctx, response.GetPosition(), partition, uint64(options.MinBatchHeight))
+				}
+				return response, err
+			})
+	})
+}
+
+// runRead calls read with options whose MinBatchHeight keeps the client's reads monotonic.
+// It passes AllowStale only after a read without it has failed.
+func runRead[T positionedResponse](c *Client, partition PartitionID, options ReadOptions, read func(ReadOptions) (T, error)) (response T, err error) {
 	if err := c.checkPartition(partition); err != nil {
 		return response, err
 	}
-	minimum := uint64(options.MinBatchHeight)
 	if options.Validator == nil {
-		minimum = max(minimum, c.heights[partition].Load())
+		options.MinBatchHeight = max(options.MinBatchHeight, BatchHeight(c.heights[partition].Load()))
 	}
-	response, err = nodepool.Call(ctx, c.listCandidates(partition, options.Validator), nodepool.ReadHedgeDelay,
-		func(ctx context.Context, endpoint *nodepool.Endpoint) (T, error) {
-			response, err := invoke(ctx, endpoint.Service,
-				&cairnv1.ReadOptions{MinBatchHeight: minimum, Routing: endpoint.SelectRouting(), IncludeProof: !c.config.TrustNodes})
-			if err != nil || c.config.TrustNodes {
-				return response, err
-			}
-			certificate, err := c.verifyPosition(ctx, response.GetPosition(), partition, minimum)
-			if err == nil && verify != nil {
-				err = verify(ctx, response, certificate)
-			}
-			return response, err
-		})
+	current := options
+	current.AllowStale = false
+	response, err = read(current)
+	if options.AllowStale && cairnv1.ConvertError(err).GetRetryable() {
+		response, err = read(options)
+	}
 	c.observeHeight(partition, response.GetPosition().GetBatchHeight())
 	return response, err
+}
+
+func (c *Client) buildReadOptions(endpoint *nodepool.Endpoint, options ReadOptions) *cairnv1.ReadOptions {
+	return &cairnv1.ReadOptions{
+		MinBatchHeight: uint64(options.MinBatchHeight), Routing: endpoint.SelectRouting(), IncludeProof: !c.config.TrustNodes, AllowStale: options.AllowStale,
+	}
 }
 
 func (c *Client) verifyPosition(ctx context.Context, position *cairnv1.Position, partition PartitionID, minimum uint64) (*protocol.Certificate, error) {
@@ -102,7 +117,7 @@ func (c *Client) GetChannels(ctx context.Context, partition PartitionID, queries
 	return readState(ctx, c, partition, options,
 		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChannelsResponse, error) {
 			return service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(partition), Queries: queries, Options: common})
-		}, nil)
+		})
 }
 
 // ListChains calls visit for each page of the chains of partition, in ID order. Pages
@@ -112,7 +127,7 @@ func (c *Client) ListChains(ctx context.Context, partition PartitionID, options 
 		page, err := readState(ctx, c, partition, options,
 			func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListChainsResponse, error) {
 				return service.ListChains(ctx, &cairnv1.ListChainsRequest{Partition: uint32(partition), StartChain: *start, Options: common})
-			}, nil)
+			})
 		if err == nil {
 			err = visit(page)
 		}
@@ -129,7 +144,7 @@ func (c *Client) GetRecord(ctx context.Context, id ChainID, key []byte, options 
 	return readState(ctx, c, c.network.PartitionOf(id), options,
 		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetRecordResponse, error) {
 			return service.GetRecord(ctx, &cairnv1.GetRecordRequest{Chain: uint64(id), Key: key, Options: common})
-		}, nil)
+		})
 }
 
 // ListRecords returns the page of records at pageToken, which is nil for the first.
@@ -138,7 +153,7 @@ func (c *Client) ListRecords(ctx context.Context, id ChainID, pageToken []byte, 
 	return readState(ctx, c, c.network.PartitionOf(id), options,
 		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListRecordsResponse, error) {
 			return service.ListRecords(ctx, &cairnv1.ListRecordsRequest{Chain: uint64(id), PageToken: pageToken, Options: common})
-		}, nil)
+		})
 }
 
 // ListOutbox returns the page of outbox entries that follows the message after,
@@ -149,7 +164,7 @@ func (c *Client) ListOutbox(ctx context.Context, id ChainID, after *cairnv1.Mess
 			return service.ListOutbox(ctx, &cairnv1.ListOutboxRequest{
 				Chain: uint64(id), StartRecipient: after.GetRecipient(), StartSequence: after.GetSequence() + 1, Options: common,
 			})
-		}, nil)
+		})
 }
 
 // GetCertificate returns the certificate of a recent batch of partition.
@@ -158,7 +173,7 @@ func (c *Client) GetCertificate(ctx context.Context, partition PartitionID, opti
 		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChannelsResponse, error) {
 			common.IncludeProof = true
 			return service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: common})
-		}, nil)
+		})
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func (r *request) abandon(cause, sessionError error) {
 		failure.Message += "; last error: " + sessionError.Error()
 	}
 	failure.Effect = EffectNotApplied
-	if r.ambiguous {
+	if r.ambiguous || !r.sentAt.IsZero() && !r.submission.client.config.TrustNodes {
 		failure.Effect = EffectUnknown
 	}
 	r.fail(failure)

@@ -145,7 +145,8 @@ func (s *submission) handleResult(validator string, answer *cairnv1.SubmitResult
 	case answer.Status != cairnv1.Status_STATUS_SENT && answer.Status != cairnv1.Status_STATUS_DECLINED || len(answer.Credits) > 0:
 		answer = &cairnv1.SubmitResult{Error: newProofError("%s reported the unexpected status %v", validator, answer.Status)}
 	}
-	if ambiguous {
+	// A faulty node can refuse an operation for overload and still submit it.
+	if ambiguous || validator != "" && answer.Error.GetRetryable() && !s.client.config.TrustNodes {
 		answer.Error = answer.Error.AssumeEarlierAttempt()
 	}
 	s.validator, s.answer = validator, answer
@@ -176,9 +177,14 @@ func (s *submission) handleCredit(leg int, credit *cairnv1.CreditResult) {
 	}
 }
 
+// isRejection reports whether a node has answered that the operation had no effect.
+func (s *submission) isRejection() bool {
+	return s.validator != "" && s.answer.Error.GetEffect() == EffectNotApplied
+}
+
 // finish reports the answer, after verifying it or consulting history if it needs that.
 func (s *submission) finish() {
-	claimsOutcome := s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED || s.answer.Error.Effect == EffectFinal
+	claimsOutcome := s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED || s.answer.Error.Effect == EffectFinal || s.isRejection()
 	if (s.client.config.TrustNodes || !claimsOutcome) && !s.answer.Error.Is(ErrOutcomeUnknown) {
 		s.reportResult()
 		return

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -110,8 +111,13 @@ func newScriptedConfig(t *testing.T, node cairnv1.CairnServiceHandler) Config {
 	}
 	genesis.ManifestRoots = make([]merkle.Ref, genesis.PartitionCount)
 	config := Config{Genesis: genesis, TrustNodes: true, DisableDiscovery: true}
-	_, handler := cairnv1.NewCairnServiceHandler(node)
 	for index := range 3 {
+		signer := protocoltest.NewSigner(fmt.Sprint("validator-", index))
+		// A test may still add members, which changes the network ID.
+		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_, service := cairnv1.NewCairnServiceHandler(node, connect.WithInterceptors(nodepool.NewAttester(genesis.Network().ID, signer)))
+			service.ServeHTTP(writer, request)
+		})
 		server := httptest.NewUnstartedServer(handler)
 		server.Config.Protocols = new(http.Protocols)
 		server.Config.Protocols.SetUnencryptedHTTP2(true)
@@ -120,7 +126,7 @@ func newScriptedConfig(t *testing.T, node cairnv1.CairnServiceHandler) Config {
 		}
 		server.Start()
 		t.Cleanup(server.Close)
-		member := protocol.Member{Name: fmt.Sprint("validator-", index), Key: protocoltest.DeriveKey(index + 1)}
+		member := protocol.Member{Name: fmt.Sprint("validator-", index), Key: signer.PublicKey()}
 		genesis.Committee.Members = append(genesis.Committee.Members, member)
 		config.Nodes = append(config.Nodes, Node{Name: member.Name, Key: member.Key, Address: server.URL})
 	}

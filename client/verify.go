@@ -23,6 +23,9 @@ func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 		if err == nil {
 			return answer
 		}
+		if s.isRejection() {
+			return &cairnv1.SubmitResult{Error: s.answer.Error.AssumeEarlierAttempt()}
+		}
 		// An error has no block proof that a later attempt could fetch.
 		if !errors.Is(err, errNoAgreement) || s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
 			select {
@@ -44,21 +47,45 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 		s.answer.Credits = nil
 	}
 	isUnknown := s.answer.Error.Is(ErrOutcomeUnknown)
-	isAcceptable := isUnknown && s.answer.Error.Effect != EffectFinal
+	// A group waits for its slowest answer, which may never come. So every second attempt is made alone.
+	mayJoinGroup := retryCount%2 == 0
+	if isUnknown && s.answer.Status == cairnv1.Status_STATUS_SENT {
+		// No node has the block of a credit. Given the operation, a validator can tell from its channels.
+		if confirmed, err := s.confirmAnswer(mayJoinGroup); err == nil || s.ctx.Err() == nil && retryCount < maxCreditConfirmations {
+			return confirmed, err
+		}
+	}
+	deniedAt := &s.client.facts[s.client.network.PartitionOf(s.operation.Chain)].deniedAt
+	if !isUnknown && time.Since(time.Unix(0, deniedAt.Load())) < deniedProofInterval {
+		return s.confirmAnswer(mayJoinGroup)
+	}
+	isAcceptable := isUnknown && s.answer.Error.Effect == EffectUnknown
 	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
-		isAcceptable = s.client.config.TrustNodes || s.client.runInSlot(s.ctx, s.client.proofSlots, s.checkProofs) == nil
+		err := s.verifyBlocks()
+		if errors.Is(err, ErrPermissionDenied) {
+			deniedAt.Store(time.Now().UnixNano())
+		}
+		isAcceptable = err == nil
 	}
 	if isAcceptable && !isUnknown {
 		return s.answer, nil
 	}
-	if found := s.lookUpAnswer(); found != nil {
-		return found, nil
+	if !s.isRejection() {
+		if found := s.lookUpAnswer(); found != nil {
+			return found, nil
+		}
 	}
 	if isAcceptable {
 		return s.answer, nil
 	}
-	// A group waits for its slowest answer, which may never come. So every second attempt is made alone.
-	return s.confirmAnswer(retryCount%2 == 0 && s.isBlockPruned())
+	return s.confirmAnswer(mayJoinGroup && s.isBlockPruned())
+}
+
+func (s *submission) verifyBlocks() error {
+	if s.client.config.TrustNodes {
+		return nil
+	}
+	return s.client.runInSlot(s.ctx, s.client.proofSlots, s.checkProofs)
 }
 
 // isBlockPruned reports whether no known node has the operation's block that the answer names.

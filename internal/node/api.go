@@ -23,7 +23,7 @@ func (n *node) startAPI() error {
 	settings := &n.config.API
 	n.historyIndex = n.openHistoryIndex()
 	serverConfig := api.Config{
-		Genesis: n.genesis, Verifier: n.verifier, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
+		Genesis: n.genesis, Verifier: n.verifier, Signer: n.signer, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
 		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndex: n.historyIndex,
 		Version: version.Get(), ListWarnings: n.warnings.listWarnings, Logger: n.logger,
 		ForwardCredentials: n.credentials,

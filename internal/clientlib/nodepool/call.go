@@ -3,8 +3,6 @@ package nodepool
 import (
 	"context"
 	"fmt"
-	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -101,26 +99,6 @@ type Answer[T any] struct {
 	Key   protocol.PublicKey
 	Value T
 	Err   error
-}
-
-// CallEachKey repeats Call, each time without the candidates whose key has answered, so that a
-// validator with several nodes counts once. It ends after an error or the last key, and modifies candidates.
-func CallEachKey[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
-	invoke func(context.Context, *Endpoint) (T, error),
-) iter.Seq[Answer[T]] {
-	return func(yield func(Answer[T]) bool) {
-		for {
-			answer, err := Call(ctx, candidates, hedgeDelay, func(ctx context.Context, endpoint *Endpoint) (Answer[T], error) {
-				value, err := invoke(ctx, endpoint)
-				return Answer[T]{Key: endpoint.Key, Value: value}, err
-			})
-			answer.Err = err
-			candidates = slices.DeleteFunc(candidates, func(e *Endpoint) bool { return e.Key == answer.Key })
-			if !yield(answer) || err != nil || len(candidates) == 0 {
-				return
-			}
-		}
-	}
 }
 
 // WrapError converts err to a *cairnv1.Error and prefixes the node's name and address.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
@@ -67,9 +66,6 @@ func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, loo
 		if endpoint.Key != s.config.Self.Key {
 			hasIndirectAnswer.Store(true)
 		}
-		if time.Since(time.UnixMilli(response.Position.GetTimestampMs())) > staleStateAge {
-			endpoint.MarkFailed()
-		}
 		return response, checkItemResults(response.States, len(lookups))
 	}
 	err = s.serveOrForward(destination{partition: id},
@@ -95,7 +91,22 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	if err := checkReadItems(s.network, to.partition, request.Queries, (*cairnv1.ChannelQuery).GetChain); err != nil {
 		return nil, err
 	}
-	return routeCall(ctx, s, to, request, (*partition).getChannels, cairnv1.CairnServiceClient.GetChannels)
+	// A chain that this node cannot read fails only its own queries, unless another node can answer.
+	var local *cairnv1.GetChannelsResponse
+	serve := func(p *partition, ctx context.Context, request *cairnv1.GetChannelsRequest) (_ *cairnv1.GetChannelsResponse, err error) {
+		local, err = p.getChannels(ctx, request)
+		for _, state := range local.GetStates() {
+			if isNodeFailure(state.Error) {
+				return nil, state.Error
+			}
+		}
+		return local, err
+	}
+	response, err := routeCall(ctx, s, to, request, serve, cairnv1.CairnServiceClient.GetChannels)
+	if err != nil && local != nil {
+		return local, nil
+	}
+	return response, err
 }
 
 // getChannels takes only handles from the loop. The queries read stored heads and

@@ -18,7 +18,7 @@ func (s *Server) CheckpointChain(ctx context.Context, request *cairnv1.Checkpoin
 
 func (p *partition) checkpointChain(ctx context.Context, request *cairnv1.CheckpointChainRequest) (*cairnv1.CheckpointChainResponse, error) {
 	id := protocol.ChainID(request.Chain)
-	err := waitForCallback(ctx, func(done func(error)) {
+	err := p.waitForCallback(ctx, func(done func(error)) {
 		p.replica.RequestCheckpoint(id, func(_ protocol.ManifestEntry, err error) { done(err) })
 	})
 	if err != nil {
@@ -57,20 +57,26 @@ func (s *Server) CheckpointPartition(ctx context.Context, request *cairnv1.Check
 }
 
 func (p *partition) checkpointAllChains(ctx context.Context, _ *cairnv1.CheckpointPartitionRequest) (*cairnv1.CheckpointPartitionResponse, error) {
-	if err := waitForCallback(ctx, p.replica.RequestFullCheckpoint); err != nil {
+	if err := p.waitForCallback(ctx, p.replica.RequestFullCheckpoint); err != nil {
 		return nil, err
 	}
-	position, err := p.readPosition(ctx, 0)
+	position, err := p.readPosition(ctx, nil)
 	return &cairnv1.CheckpointPartitionResponse{BatchHeight: position.GetBatchHeight()}, err
 }
 
 // waitForCallback calls start and returns the error that it passes to done.
-func waitForCallback(ctx context.Context, start func(done func(error))) error {
+func (p *partition) waitForCallback(ctx context.Context, start func(done func(error))) error {
+	interruption := p.watchInterruption()
+	if err := p.checkServing(); err != nil {
+		return err
+	}
 	result := make(chan error, 1)
 	start(func(err error) { result <- err })
 	select {
 	case err := <-result:
 		return err
+	case <-interruption.Done():
+		return context.Cause(interruption)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -30,9 +30,16 @@ func (s *Server) WaitCredits(ctx context.Context, request *cairnv1.WaitCreditsRe
 func (s *Server) startCreditQueries(ctx context.Context, queries []*cairnv1.CreditQuery, routing cairnv1.Routing,
 	done func(index int, result *cairnv1.CreditResult),
 ) {
+	s.startWaiters(ctx, queries, routing, false, done)
+}
+
+// startWaiters is startCreditQueries with the value of creditWaiter.isSent.
+func (s *Server) startWaiters(ctx context.Context, queries []*cairnv1.CreditQuery, routing cairnv1.Routing, isSent bool,
+	done func(index int, result *cairnv1.CreditResult),
+) {
 	waiters := make([]*creditWaiter, 0, len(queries))
 	for index, query := range queries {
-		waiter := &creditWaiter{ctx: ctx, query: query, index: index, done: done}
+		waiter := &creditWaiter{ctx: ctx, query: query, index: index, done: done, isSent: isSent}
 		if size := len(query.OperationId); size != len(protocol.OperationID{}) {
 			waiter.resolve(&cairnv1.CreditResult{Error: newRequestError("query %d: operation_id has %d bytes, expected 16", index, size)})
 			continue
@@ -41,12 +48,40 @@ func (s *Server) startCreditQueries(ctx context.Context, queries []*cairnv1.Cred
 	}
 	for id, group := range groupByPartition(s.network, waiters, func(w *creditWaiter) protocol.ChainID { return protocol.ChainID(w.query.Recipient) }) {
 		to := destination{partition: id, routing: routing}
-		if p, err := s.findPartition(to); err == nil {
-			p.credits.addWaiters(group, time.Now())
+		p, err := s.findPartition(to)
+		if err == nil {
+			err = p.checkServing()
+		}
+		if err == nil {
+			s.waitLocally(ctx, p, to, queries, group)
 		} else {
 			s.startTask(func() { s.forwardCreditQueries(ctx, to, group, convertError(err)) })
 		}
 	}
+}
+
+// waitLocally hands waiters, which share one callback, to the tracker of p. Each of its results passes
+// the check of the recipient here (P2, P3), and a query that this node cannot answer is forwarded.
+func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, queries []*cairnv1.CreditQuery, waiters []*creditWaiter) {
+	done := waiters[0].done
+	refused := &forwardQueue[*creditWaiter]{forward: func(group []*creditWaiter, failure *cairnv1.Error) {
+		s.startTask(func() { s.forwardCreditQueries(ctx, to, group, failure) })
+	}}
+	checkResult := func(index int, result *cairnv1.CreditResult) {
+		if err := p.replica.CheckChain(protocol.ChainID(queries[index].Recipient)); err != nil {
+			result = &cairnv1.CreditResult{Tag: result.Tag, Error: convertError(err)}
+		}
+		if to.routing == cairnv1.Routing_ROUTING_UNSPECIFIED && isNodeFailure(result.Error) && ctx.Err() == nil {
+			refused.addItem(&creditWaiter{ctx: ctx, query: queries[index], index: index, done: done}, result.Error)
+			return
+		}
+		p.floor.raiseTo(result.BatchHeight)
+		done(index, result)
+	}
+	for _, waiter := range waiters {
+		waiter.done = checkResult
+	}
+	p.credits.addWaiters(waiters, time.Now())
 }
 
 func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waiters []*creditWaiter, localFailure *cairnv1.Error) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/binary"
 	"hash/maphash"
 	"iter"
 	"slices"
@@ -20,7 +21,13 @@ type fingerprintRing [fingerprintBatchCount]atomic.Pointer[batchFingerprints]
 
 type batchFingerprints struct {
 	batchTimestamp
-	fingerprints []uint16
+	// Each message has a hash of its position in its channel, and one of its operation ID.
+	fingerprints, idFingerprints []uint16
+}
+
+// computeIDFingerprint returns two of the random bytes of id.
+func computeIDFingerprint(id protocol.OperationID) uint16 {
+	return binary.BigEndian.Uint16(id[len(id)-2:])
 }
 
 func computeFingerprint(hop receipt.Hop) uint16 {
@@ -34,6 +41,7 @@ func (r *fingerprintRing) addBatch(batch *protocol.CertifiedBatch) {
 		consumed := batch.Body.Blocks[blockIndex].Consumed
 		for index := range consumed {
 			added.fingerprints = append(added.fingerprints, computeFingerprint(receipt.GetHop(&consumed[index])))
+			added.idFingerprints = append(added.idFingerprints, computeIDFingerprint(consumed[index].OperationID))
 		}
 	}
 	r[header.Height%fingerprintBatchCount].Store(added)

@@ -18,24 +18,54 @@ import (
 )
 
 // forwardStream returns a function that continues a stream on other nodes.
-func forwardStream[Request, Response any](ctx context.Context, request *Request, send func(*Response) error,
+func forwardStream[Request, Response any](ctx context.Context, s *Server, to destination, request *Request, send func(*Response) error,
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
 ) func([]*nodepool.Endpoint) error {
 	return func(candidates []*nodepool.Endpoint) error {
+		var source *nodepool.Endpoint
+		arrivedAt := time.Now()
 		return nodepool.Stream[Response]{
 			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
-				return method(endpoint.Service, ctx, request)
+				prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
+				if err != nil {
+					return nil, err
+				}
+				source = endpoint
+				return method(endpoint.Service, ctx, prepared)
 			},
-			Handle: send,
+			Handle: func(response *Response) error {
+				if err := s.acknowledgeHeight(to.partition, source, getShownHeight(response)); err != nil {
+					return err
+				}
+				return send(response)
+			},
 		}.Receive(ctx, candidates)
 	}
+}
+
+// resolveCursor replaces a request's token with its height. It refuses a height that this network
+// has not reached: once it has, a stream would silently skip the batches up to that height.
+func (s *Server) resolveCursor(to destination, scope apiconv.CursorScope, height *uint64, token *string) (err error) {
+	if *height, err = scope.ResolveCursor(*height, *token); err != nil {
+		return err
+	}
+	*token = ""
+	p := s.partitions[to.partition]
+	if p == nil || *height <= uint64(p.replica.Status().Consensus.CertifiedHeight)+1 {
+		return nil
+	}
+	// After a failed survey, the stream itself fails with a retryable error.
+	if limit, err := s.surveyHeight(to.partition, time.Now()); err == nil && *height > limit {
+		return newRequestError("cursor %d is above batch %d, the latest of partition %d: it is from another network or partition", *height, limit-1, to.partition)
+	}
+	return nil
 }
 
 // waitForBatch returns the partition's height once it is above height.
 func (p *partition) waitForBatch(ctx context.Context, height uint64) (uint64, error) {
 	for {
 		nextBatch := p.watchNextBatch()
-		position, err := p.readPosition(ctx, 0)
+		position, err := p.readPosition(ctx, nil)
 		if err != nil || position.BatchHeight > height {
 			return position.GetBatchHeight(), err
 		}
@@ -54,17 +84,24 @@ func (s *Server) StreamBatches(ctx context.Context, request *cairnv1.StreamBatch
 	if err != nil {
 		return err
 	}
+	scope := apiconv.NewPartitionScope(s.network.ID, to.partition)
+	if err := s.resolveCursor(to, scope, &request.AfterBatchHeight, &request.ResumeToken); err != nil {
+		return err
+	}
 	send := func(response *cairnv1.StreamBatchesResponse) error {
-		request.AfterBatchHeight = response.BatchHeight
+		request.AfterBatchHeight, response.ResumeToken = response.BatchHeight, scope.FormatToken(response.BatchHeight)
 		return stream.Send(response)
 	}
 	return s.serveOrForward(to, func(p *partition) error { return p.streamBatches(ctx, request, send) },
-		forwardStream(ctx, request, send, cairnv1.CairnServiceClient.StreamBatches))
+		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.StreamBatches))
 }
 
 // streamBatches relies on send to advance request.AfterBatchHeight.
 func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBatchesRequest, send func(*cairnv1.StreamBatchesResponse) error) error {
-	position, err := p.readPosition(ctx, request.AfterBatchHeight)
+	// A range with an explicit end does not depend on the node being current.
+	position, err := p.readPosition(ctx, &cairnv1.ReadOptions{
+		MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight), AllowStale: request.LastBatchHeight > 0,
+	})
 	if err != nil {
 		return err
 	}
@@ -111,24 +148,28 @@ func (p *partition) describeBatch(batch *protocol.CertifiedBatch, encoding cairn
 // WatchChain implements cairnv1.CairnServiceHandler.
 func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
 	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	scope := apiconv.NewChainScope(s.network.ID, protocol.ChainID(request.Chain))
+	if err := s.resolveCursor(to, scope, &request.AfterBatchHeight, &request.ResumeToken); err != nil {
+		return err
+	}
 	var sentAt time.Time
 	send := func(response *cairnv1.WatchChainResponse) error {
 		request.AfterBatchHeight = response.BatchHeight
 		if len(response.Blocks)+len(response.Proofs) == 0 && time.Since(sentAt) < cursorInterval {
 			return nil
 		}
-		sentAt = time.Now()
+		sentAt, response.ResumeToken = time.Now(), scope.FormatToken(response.BatchHeight)
 		return stream.Send(response)
 	}
 	return s.serveOrForward(to, func(p *partition) error { return p.watchChain(ctx, request, send) },
-		forwardStream(ctx, request, send, cairnv1.CairnServiceClient.WatchChain))
+		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.WatchChain))
 }
 
 // watchChain relies on send to advance request.AfterBatchHeight and to limit the
 // rate of responses without blocks.
 func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainRequest, send func(*cairnv1.WatchChainResponse) error) error {
 	for {
-		current, position, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{MinBatchHeight: request.AfterBatchHeight})
+		current, position, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight)})
 		if err != nil {
 			return err
 		}

@@ -77,8 +77,8 @@ const (
 	lookupTimeout    = 400 * time.Millisecond
 	lookupHedgeDelay = 100 * time.Millisecond
 	maxLookupNodes   = 3
-	// staleStateAge is the batch age above which a lookup's source is taken to be cut off.
-	staleStateAge     = 5 * time.Second
+	// maxStreamLag is the replica.Status.Lag above which a SubmitStream tells its client to use another node.
+	maxStreamLag      = 500 * time.Millisecond
 	heartbeatInterval = 100 * time.Millisecond
 	// flushInterval is the least time between two responses on a SubmitStream.
 	flushInterval       = time.Millisecond

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -24,6 +25,7 @@ type partition struct {
 	// index is nil on a node without a history index.
 	index    atomic.Pointer[history.Index]
 	consumed fingerprintRing
+	floor    heightFloor
 
 	mutex      sync.Mutex
 	recent     [recentBatchCount]*protocol.CertifiedBatch
@@ -31,6 +33,9 @@ type partition struct {
 	appliedAt  time.Time
 	// nextBatch is closed and replaced when a batch is applied.
 	nextBatch chan struct{}
+	// interruption is canceled and replaced whenever monitorServing finds that the replica does not serve.
+	interruption context.Context
+	interrupt    context.CancelCauseFunc
 }
 
 type batchTimestamp struct {
@@ -39,23 +44,11 @@ type batchTimestamp struct {
 }
 
 func newPartition(id protocol.PartitionID, validator string, hosted *replica.Replica, verifier *protocol.Verifier) *partition {
+	interruption, interrupt := context.WithCancelCause(context.Background())
 	return &partition{
 		id: id, validator: validator, replica: hosted, network: verifier.Network(), verifier: verifier, credits: newCreditTracker(),
-		appliedAt: time.Now(), nextBatch: make(chan struct{}),
+		appliedAt: time.Now(), nextBatch: make(chan struct{}), interruption: interruption, interrupt: interrupt,
 	}
-}
-
-// checkServing refuses work, without occupying its loop, for a replica that is restoring or stopped.
-func (p *partition) checkServing() error {
-	status := p.replica.Status()
-	if status.Serving {
-		return nil
-	}
-	reason := cairnv1.ErrorReason_ERROR_REASON_NOT_READY
-	if status.Phase == replica.PhaseStopped {
-		reason = cairnv1.ErrorReason_ERROR_REASON_STOPPED
-	}
-	return cairnv1.NewError(reason, "partition %d is %s", p.id, explainPhase(status))
 }
 
 // handleBatch runs on the replica's loop.

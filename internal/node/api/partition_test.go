@@ -6,13 +6,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 func TestCertificateWithInvalidVotesIsLeftToAnotherNode(t *testing.T) {
-	committee := protocoltest.NewCommittee(4, 1)
-	p := newPartition(0, "v0", nil, committee.NewVerifier(t))
+	f := newReadFixture(t)
+	committee, p := f.committee, f.partition
 	batch := committee.CertifyBatch(protocol.Header{Height: 1, ReplayFrom: 1}, &protocol.Body{Blocks: []protocol.Block{{Chain: 7, Height: 1}}})
 	for name, respond := range map[string]func() (any, error){
 		"block proof":     func() (any, error) { return p.encodeBlockProof(batch.ProveBlock(0)) },

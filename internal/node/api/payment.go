@@ -33,7 +33,7 @@ func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequ
 	collector := &proofCollector{
 		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id), searched: map[receipt.Hop]bool{},
 		keepsBlocks:     request.IncludeReceipt && request.DiscloseBlocks,
-		minBatchHeights: request.MinBatchHeights,
+		minBatchHeights: request.MinBatchHeights, routing: request.Routing,
 	}
 	for searches := []*cairnv1.FindBlockRequest{{Chain: request.Sender, OperationId: id[:]}}; len(searches) > 0; {
 		if err := collector.runSearches(ctx, s, searches); err != nil {
@@ -69,6 +69,7 @@ type proofCollector struct {
 	searched        map[receipt.Hop]bool
 	minBatchHeights []uint64 // by partition
 	keepsBlocks     bool
+	routing         cairnv1.Routing
 
 	mutex       sync.Mutex
 	evidence    *receipt.Evidence
@@ -112,6 +113,7 @@ func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairn
 	if partition := int(s.network.PartitionOf(protocol.ChainID(search.Chain))); partition < len(c.minBatchHeights) {
 		search.MinBatchHeight = c.minBatchHeights[partition]
 	}
+	search.Routing = c.routing
 	proof, encoded, err := s.fetchBlock(ctx, proto.CloneOf(search), c.keepsBlocks) // It overwrites the routing option.
 	if err != nil || proof == nil {
 		return err

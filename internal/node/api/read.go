@@ -18,6 +18,11 @@ import (
 // errBelowMinimum makes readState try again after the next batch.
 var errBelowMinimum = errors.New("below the requested minimum height")
 
+// getMinimumHeight returns the least batch height at which a read with options may be answered.
+func (p *partition) getMinimumHeight(options *cairnv1.ReadOptions) protocol.BatchHeight {
+	return protocol.BatchHeight(max(options.GetMinBatchHeight(), p.floor.acknowledged.Load()))
+}
+
 // readState runs read on the replica's loop once the partition has reached the
 // minimum height of options, and returns its result and the position that it saw.
 func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOptions,
@@ -30,7 +35,14 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 	}
 	var zero T
 	answers := make(chan answer, 1)
-	minimum := protocol.BatchHeight(options.GetMinBatchHeight())
+	minimum := p.getMinimumHeight(options)
+	var interrupted <-chan struct{}
+	if !options.GetAllowStale() {
+		interrupted = p.watchInterruption().Done()
+	}
+	if err := p.checkFreshness(options); err != nil {
+		return zero, nil, err
+	}
 	for deadline := time.Now().Add(minHeightTimeout); ; {
 		nextBatch := p.watchNextBatch()
 		p.replica.Read(func(view *replica.View, err error) {
@@ -49,6 +61,8 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 		case result = <-answers:
 		case <-ctx.Done():
 			return zero, nil, ctx.Err()
+		case <-interrupted: // The loop may be blocked.
+			return zero, nil, cmp.Or(p.checkServing(), replica.ErrNotReady)
 		}
 		if result.err == nil {
 			position, err := p.describePosition(result.certificate, options)
@@ -56,6 +70,9 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 		}
 		if !errors.Is(result.err, errBelowMinimum) {
 			return zero, nil, result.err
+		}
+		if err := p.checkFreshness(nil); err != nil {
+			return zero, nil, err
 		}
 		select {
 		case <-nextBatch:
@@ -68,8 +85,12 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 // readChainView returns a chain at block height minHeight or above. Only a refusal
 // or a wait for a minimum height goes through the replica's loop.
 func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, options *cairnv1.ReadOptions) (ledger.ChainView, *cairnv1.Position, error) {
+	if err := p.checkFreshness(options); err != nil {
+		return ledger.ChainView{}, nil, err
+	}
+	minimum := p.getMinimumHeight(options)
 	peeked, ok := p.replica.PeekChain(protocol.ChainID(id))
-	if ok && uint64(peeked.Chain.Height()) >= minHeight && uint64(peeked.Certificate.Header.Height) >= options.GetMinBatchHeight() {
+	if ok && uint64(peeked.Chain.Height()) >= minHeight && peeked.Certificate.Header.Height >= minimum {
 		position, err := p.describePosition(peeked.Certificate, options)
 		return peeked, position, err
 	}
@@ -124,10 +145,9 @@ func loadChainOrPlaceholder(id protocol.ChainID, handle *ledger.ChainHandle) (*c
 	return view.Chain, err
 }
 
-// readPosition returns the latest position, which is at least at batch height minimum.
-func (p *partition) readPosition(ctx context.Context, minimum uint64) (*cairnv1.Position, error) {
-	_, position, err := readState(ctx, p, &cairnv1.ReadOptions{MinBatchHeight: minimum},
-		func(*replica.View) (struct{}, error) { return struct{}{}, nil })
+// readPosition returns the latest position.
+func (p *partition) readPosition(ctx context.Context, options *cairnv1.ReadOptions) (*cairnv1.Position, error) {
+	_, position, err := readState(ctx, p, options, func(*replica.View) (struct{}, error) { return struct{}{}, nil })
 	return position, err
 }
 
@@ -137,7 +157,10 @@ func (p *partition) describePosition(certificate *protocol.Certificate, options 
 		BatchHeight: uint64(certificate.Header.Height),
 		TimestampMs: int64(certificate.Header.Timestamp),
 		Validator:   p.validator,
+		AgeMs:       p.replica.MeasureAge(certificate).Milliseconds(),
+		Stale:       options.GetAllowStale() && p.checkFreshness(nil) != nil,
 	}
+	p.floor.raiseTo(position.BatchHeight)
 	if options.GetIncludeProof() {
 		if err := p.checkCertificate(certificate); err != nil {
 			return nil, err

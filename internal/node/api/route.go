@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
@@ -133,18 +134,49 @@ func routeCall[Request, Response any](ctx context.Context, s *Server, to destina
 			return err
 		},
 		func(candidates []*nodepool.Endpoint) (err error) {
-			response, err = forwardCall(ctx, candidates, hedgeDelay, request, method)
+			response, err = nodepool.Call(ctx, candidates, hedgeDelay, buildForwardedCall(s, to, request, method))
 			return err
 		})
 	return response, err
 }
 
-func forwardCall[Request, Response any](ctx context.Context, candidates []*nodepool.Endpoint, hedgeDelay time.Duration,
-	request *Request, method unaryMethod[Request, Response],
-) (*Response, error) {
-	return nodepool.Call(ctx, candidates, hedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*Response, error) {
-		return method(endpoint.Service, ctx, request)
-	})
+// buildForwardedCall returns a function that sends request to one node, and keeps the server's heights from decreasing.
+func buildForwardedCall[Request, Response any](s *Server, to destination, request *Request, method unaryMethod[Request, Response],
+) func(context.Context, *nodepool.Endpoint) (*Response, error) {
+	arrivedAt := time.Now()
+	return func(ctx context.Context, endpoint *nodepool.Endpoint) (*Response, error) {
+		prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
+		if err != nil {
+			return nil, err
+		}
+		response, err := method(endpoint.Service, ctx, prepared)
+		if err != nil {
+			return nil, err
+		}
+		return response, s.acknowledgeHeight(to.partition, endpoint, getShownHeight(response))
+	}
+}
+
+// forwardQueue collects the items that this node has failed to serve. Refusals come
+// in bursts, so the first one forwards all that follow within flushInterval.
+type forwardQueue[T any] struct {
+	forward func(items []T, localFailure *cairnv1.Error)
+	mutex   sync.Mutex
+	items   []T
+}
+
+func (q *forwardQueue[T]) addItem(item T, failure *cairnv1.Error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, item)
+	if len(q.items) == 1 {
+		time.AfterFunc(flushInterval, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.forward(q.items, failure)
+			q.items = nil
+		})
+	}
 }
 
 // groupByPartition splits items by the partition of their chain, keeping their order.
@@ -158,7 +190,10 @@ func groupByPartition[T any](network *protocol.Network, items []T, getChain func
 }
 
 // itemResult is the answer to one item of a batched request.
-type itemResult interface{ GetError() *cairnv1.Error }
+type itemResult interface {
+	GetError() *cairnv1.Error
+	GetBatchHeight() uint64
+}
 
 // forwardItems returns the count results that invoke gets from the first candidate
 // that can serve any item. Without candidates it returns localFailure.
@@ -176,17 +211,24 @@ func forwardItems[T itemResult](ctx context.Context, s *Server, to destination, 
 	}
 	results, err := nodepool.Call(ctx, candidates, nodepool.WaitHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) ([]T, error) {
 		results, err := invoke(ctx, endpoint)
+		if err == nil {
+			err = checkItemResults(results, count)
+		}
 		if err != nil {
 			return nil, err
 		}
-		return results, checkItemResults(results, count)
+		var highest uint64
+		for _, result := range results {
+			highest = max(highest, result.GetBatchHeight())
+		}
+		return results, s.acknowledgeHeight(to.partition, endpoint, highest)
 	})
 	return results, cairnv1.ConvertError(err)
 }
 
 // checkItemResults returns an error if another node did not return count results,
 // which must be positive, or could serve none of the items.
-func checkItemResults[T itemResult](results []T, count int) error {
+func checkItemResults[T interface{ GetError() *cairnv1.Error }](results []T, count int) error {
 	if len(results) != count {
 		return fmt.Errorf("node returned %d results for %d items", len(results), count)
 	}

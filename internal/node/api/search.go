@@ -11,7 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -41,18 +41,16 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 // fetchBlock is FindBlock for a valid request from this server. proof is nil if there is
 // no such block yet. encoded may be nil too, unless needsEncoding is set.
 func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockRequest, needsEncoding bool) (proof *protocol.BlockProof, encoded []byte, err error) {
-	err = s.serveOrForward(s.locateChain(request.Chain, takeRouting(&request.Routing)),
+	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	err = s.serveOrForward(to,
 		func(p *partition) (err error) {
 			if proof, err = p.searchBlock(ctx, request); err == nil && proof != nil && needsEncoding {
 				encoded, err = p.encodeBlockProof(proof)
 			}
 			return err
 		},
-		func(candidates []*nodepool.Endpoint) error {
-			response, err := forwardCall(ctx, candidates, nodepool.ReadHedgeDelay, request, cairnv1.CairnServiceClient.FindBlock)
-			if proof, encoded = nil, response.GetProof(); err == nil && len(encoded) > 0 {
-				proof, err = codec.Decode[protocol.BlockProof](encoded)
-			}
+		func(candidates []*nodepool.Endpoint) (err error) {
+			proof, encoded, err = s.relayBlock(ctx, to, candidates, request)
 			return err
 		})
 	return proof, encoded, err
@@ -60,7 +58,7 @@ func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockReque
 
 // searchBlock returns nil if there is no such block yet. It does not check the votes.
 func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*protocol.BlockProof, error) {
-	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain), &cairnv1.ReadOptions{MinBatchHeight: request.MinBatchHeight})
+	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain), newHistoryOptions(request.MinBatchHeight))
 	if err != nil {
 		return nil, err
 	}
@@ -73,6 +71,9 @@ func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockR
 			SentAt: protocol.Timestamp(request.SentMs),
 		}
 		err = search.findMessage(hop, p.consumed.iterateCandidates(hop, search.reader.LastHeight))
+	}
+	if err == nil && search.found == nil && position.Stale {
+		err = cmp.Or(p.checkFreshness(nil), replica.ErrNotReady)
 	}
 	return search.found, err
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Verifier *protocol.Verifier
 	// Self is this node.
 	Self nodepool.Node
+	// Signer has the key of Self, and attests answers.
+	Signer protocol.Signer
 	// ListNodes returns every node of the network. It is polled for changes.
 	ListNodes func() []nodepool.Node
 	Replicas  map[protocol.PartitionID]*replica.Replica
@@ -59,6 +61,7 @@ type Server struct {
 	network      *protocol.Network
 	startedAt    time.Time
 	partitions   map[protocol.PartitionID]*partition
+	remoteFloors []heightFloor // by partition
 	pool         *nodepool.Pool
 	limiter      *rateLimiter
 	budgets      *budgets
@@ -87,6 +90,7 @@ func NewServer(config Config) *Server {
 		recipients: newRecipientCache(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.remoteFloors = make([]heightFloor, s.network.PartitionCount)
 	s.httpServer = s.newHTTPServer()
 	s.pool.SetNodes(config.ListNodes())
 	for id, hosted := range config.Replicas {
@@ -98,7 +102,8 @@ func NewServer(config Config) *Server {
 			defer unsubscribe()
 			p.credits.indexBatches(s.ctx)
 		})
-		s.tasks.Go(func() { p.credits.traceWaiters(s.ctx, creditTracer{s.network.OperationTTL, s.lookUpChannels}) })
+		s.tasks.Go(func() { p.credits.traceWaiters(s.ctx, creditLookup{s, p}) })
+		s.tasks.Go(func() { p.monitorServing(s.ctx) })
 		if config.HistoryIndex != nil {
 			s.tasks.Go(func() {
 				if err := p.maintainIndex(s.ctx, config.HistoryIndex); err != nil {
@@ -116,7 +121,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		connect.WithReadMaxBytes(int(s.budgets.maxMessageBytes)),
 		// Signatures and hashes do not compress, and the size of a compressed request does not bound its memory.
 		connect.WithCompression("gzip", nil, nil),
-		connect.WithInterceptors(interceptor{}),
+		connect.WithInterceptors(nodepool.NewAttester(s.network.ID, s.config.Signer), interceptor{}),
 		connect.WithCodec(binaryCodec{}), connect.WithCodec(jsonCodec("json")), connect.WithCodec(jsonCodec("json; charset=utf-8")),
 	)
 	authenticate := s.config.Authenticate

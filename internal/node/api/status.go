@@ -68,6 +68,8 @@ func explainPhase(status *replica.Status) string {
 	switch voting := &status.Consensus; {
 	case status.Err != nil:
 		return fmt.Sprintf("%s: %v", status.Phase, status.Err)
+	case status.Phase == replica.PhaseStale:
+		return fmt.Sprintf("%s: %v", status.Phase, status.Staleness)
 	case status.Phase == replica.PhaseRestoring:
 		return "restoring snapshots"
 	case status.Phase == replica.PhaseReplaying:

@@ -142,7 +142,9 @@ func (q *responseQueue) takeResponse() (response *cairnv1.SubmitStreamResponse, 
 	}
 	if q.monitored != nil {
 		response.IdleMs = uint32(min(q.monitored.measureIdleTime().Milliseconds(), math.MaxUint32))
-		response.NotServing = !q.monitored.replica.Status().Serving
+		status := q.monitored.replica.Status()
+		response.LagMs = uint32(min(status.Lag.Milliseconds(), math.MaxUint32))
+		response.NotServing = !status.Serving || status.Staleness != nil || status.Lag > maxStreamLag
 	}
 	return response, answeredCount
 }

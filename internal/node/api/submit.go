@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +23,8 @@ type submission struct {
 	deliver func(*cairnv1.SubmitResult)
 	// attempted reports that the local replica failed with an unknown effect.
 	attempted bool
+	// hasLocalResult lets only the first of the replica's result and an interruption take effect.
+	hasLocalResult atomic.Bool
 }
 
 func (s *submission) fail(failure *cairnv1.Error) { s.deliver(&cairnv1.SubmitResult{Error: failure}) }
@@ -127,30 +128,37 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, to destination
 	for index, entry := range submissions {
 		operations[index] = entry.operation
 	}
-	var mutex sync.Mutex
-	var refused []*submission
-	p.replica.Submit(operations, func(index int, result replica.Result) {
-		entry := submissions[index]
+	refused := &forwardQueue[*submission]{forward: func(entries []*submission, failure *cairnv1.Error) { s.forwardSubmissions(ctx, to, entries, failure) }}
+	handleResult := func(entry *submission, result replica.Result) {
+		if entry.hasLocalResult.Swap(true) {
+			return
+		}
 		if result.Err == nil {
+			p.floor.raiseTo(uint64(result.Outcome.BatchHeight))
 			entry.deliver(describeOutcome(result))
 			return
 		}
 		failure := convertError(result.Err)
-		if to.routing != cairnv1.Routing_ROUTING_UNSPECIFIED || !isNodeFailure(failure) {
+		if to.routing != cairnv1.Routing_ROUTING_UNSPECIFIED || !isNodeFailure(failure) || ctx.Err() != nil {
 			entry.fail(failure)
 			return
 		}
 		entry.attempted = true
-		mutex.Lock()
-		defer mutex.Unlock()
-		// Refusals come in bursts, so the first one forwards all that follow within flushInterval.
-		if refused = append(refused, entry); len(refused) == 1 {
-			time.AfterFunc(flushInterval, func() {
-				mutex.Lock()
-				defer mutex.Unlock()
-				s.forwardSubmissions(ctx, to, refused, failure)
-				refused = nil
-			})
+		refused.addItem(entry, failure)
+	}
+	// The replica keeps an interrupted operation, which may still execute.
+	interruption := p.watchInterruption()
+	stopWatching := context.AfterFunc(interruption, func() {
+		for _, entry := range submissions {
+			handleResult(entry, replica.Result{Err: context.Cause(interruption)})
+		}
+	})
+	resultCount := 0 // Only the replica's loop uses it.
+	p.replica.Submit(operations, func(index int, result replica.Result) {
+		handleResult(submissions[index], result)
+		resultCount++
+		if resultCount == len(submissions) {
+			stopWatching()
 		}
 	})
 }
@@ -182,6 +190,9 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 			func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
 				attemptCount.Add(1)
 				response, err := endpoint.Service.Submit(ctx, request)
+				if len(response.GetResults()) == len(submissions) && endpoint.Key != s.config.Self.Key {
+					s.confirmRefusals(ctx, to, endpoint, request.Submissions, response.Results)
+				}
 				return response.GetResults(), err
 			})
 		for index, entry := range submissions {
@@ -210,7 +221,7 @@ func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation,
 	}
 	result.Credits = make([]*cairnv1.CreditResult, len(queries))
 	var answerCount atomic.Int64
-	s.startCreditQueries(ctx, queries, cairnv1.Routing_ROUTING_UNSPECIFIED, func(leg int, credit *cairnv1.CreditResult) {
+	s.startWaiters(ctx, queries, cairnv1.Routing_ROUTING_UNSPECIFIED, true, func(leg int, credit *cairnv1.CreditResult) {
 		result.Credits[leg] = credit
 		if answerCount.Add(1) == int64(len(queries)) {
 			result.Status, result.Error = apiconv.CombineCredits(result.Credits)

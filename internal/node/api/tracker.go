@@ -40,12 +40,16 @@ type creditWaiter struct {
 	index    int
 	done     func(index int, result *cairnv1.CreditResult)
 	resolved atomic.Bool
+	// isSent reports that the server built the query from an operation whose outcome it has seen.
+	isSent bool
 
 	// The remaining fields belong to the goroutine that traces.
 	traceAt    time.Time
 	traceDelay time.Duration
 	progress   traceProgress
 }
+
+func (w *creditWaiter) isResolved() bool { return w.resolved.Load() }
 
 // resolve delivers the first result and ignores any other.
 func (w *creditWaiter) resolve(result *cairnv1.CreditResult) {
@@ -60,8 +64,7 @@ func (w *creditWaiter) resolve(result *cairnv1.CreditResult) {
 // Nearly every query arrives within milliseconds of its credit, so it is answered
 // by matching it against the applied batches, with no work on the replica's loop.
 // That index may miss a credit: an old one, one in a batch that a restore skipped,
-// or a refund by a relay. So a query that stays unanswered is also traced through
-// the chains' state, which needs no history.
+// or a refund by a relay. So a query that stays unanswered also goes to a creditLookup.
 type creditTracker struct {
 	batches    chan *protocol.CertifiedBatch
 	traceEarly chan struct{}
@@ -169,7 +172,7 @@ func (t *creditTracker) addWaiters(waiters []*creditWaiter, now time.Time) {
 }
 
 // traceWaiters traces overdue waiters and drops cancelled ones until ctx ends.
-func (t *creditTracker) traceWaiters(ctx context.Context, tracer creditTracer) {
+func (t *creditTracker) traceWaiters(ctx context.Context, lookup creditLookup) {
 	var waiters []*creditWaiter
 	var pause time.Duration
 	limit := minTracesPerPass
@@ -184,13 +187,11 @@ func (t *creditTracker) traceWaiters(ctx context.Context, tracer creditTracer) {
 		waiters, t.untraced = append(waiters, t.untraced...), nil
 		t.tracedCount = len(waiters)
 		t.mutex.Unlock()
+		lookup.refuseWaiters(waiters)
 		var overdue []*creditWaiter
 		waiters, overdue = t.selectOverdue(waiters, limit, time.Now())
-		resolvedCount := 0
-		tracer.traceCredits(overdue, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
-			resolvedCount++
-			t.resolveWaiter(waiter, result)
-		})
+		lookup.resolveWaiters(overdue)
+		resolvedCount := len(overdue) - len(slices.DeleteFunc(slices.Clone(overdue), (*creditWaiter).isResolved))
 		limit, pause = min(minTracesPerPass+2*resolvedCount, maxTracesPerPass), minTraceInterval
 		switch {
 		case len(overdue) < minTracesPerPass:

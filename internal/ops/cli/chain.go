@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 func newChainCommand() *cobra.Command {
@@ -39,6 +41,7 @@ type chainRead struct {
 func withChainRead(command *cobra.Command, run func(ctx context.Context, read chainRead, arguments []string) error) *cobra.Command {
 	validator := command.Flags().String("validator", "", "ask only the validator with this `index` or name")
 	minBatchHeight := addDecimalFlag(command, "min-batch-height", "the least batch `height` of the chain's partition to accept")
+	allowStale := command.Flags().Bool("allow-stale", false, "if no node is current, accept the state of one that is cut off or behind, and print its age")
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, arguments []string) error {
 		id, err := parseChainID(arguments[0])
 		if err != nil {
@@ -48,8 +51,20 @@ func withChainRead(command *cobra.Command, run func(ctx context.Context, read ch
 		if err != nil {
 			return err
 		}
-		return run(ctx, chainRead{network, id, client.ReadOptions{Validator: key, MinBatchHeight: client.BatchHeight(*minBatchHeight)}}, arguments)
+		options := client.ReadOptions{Validator: key, MinBatchHeight: client.BatchHeight(*minBatchHeight), AllowStale: *allowStale}
+		err = run(ctx, chainRead{network, id, options}, arguments)
+		if errors.Is(err, client.ErrNotReady) && !*allowStale {
+			return fmt.Errorf("%w; --allow-stale accepts an older state", err)
+		}
+		return err
 	})
+}
+
+// warnIfStale prints the age of a state that only --allow-stale has made acceptable.
+func warnIfStale(command *cobra.Command, position *cairnv1.Position) {
+	if position.Stale {
+		printProgress(command, "Warning: %s is not current. This state is %v old.", position.Validator, time.Duration(position.AgeMs)*time.Millisecond)
+	}
 }
 
 type chainReport struct {
@@ -66,6 +81,8 @@ type chainReport struct {
 	Partition        uint32           `json:"partition"`
 	BatchHeight      uint64           `json:"batch_height"`
 	Validator        string           `json:"validator"`
+	Stale            bool             `json:"stale"`
+	AgeMs            int64            `json:"age_ms"`
 }
 
 func newChainShowCommand() *cobra.Command {
@@ -83,7 +100,9 @@ func newChainShowCommand() *cobra.Command {
 			Height: state.Height, BlockHash: state.BlockHash, StateHash: state.StateHash, CheckpointHeight: state.CheckpointHeight,
 			OutboxMessages: state.OutboxMessages,
 			Partition:      position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
+			Stale: position.Stale, AgeMs: position.AgeMs,
 		}
+		warnIfStale(command, position)
 		for _, subscriber := range state.Subscribers {
 			report.Subscribers = append(report.Subscribers, client.ChainID(subscriber))
 		}
@@ -105,6 +124,7 @@ func newChainOutboxCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnIfStale(command, outbox.Position)
 		for outbox.HasMore && len(outbox.Entries) > 0 {
 			page, err := read.ListOutbox(ctx, read.id, outbox.Entries[len(outbox.Entries)-1].Message, read.options)
 			if err != nil {

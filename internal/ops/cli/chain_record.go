@@ -32,6 +32,7 @@ func newRecordGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnIfStale(command, record.Position)
 		// The table writer would expand the value's tabs.
 		printErr := printResult(command, apiconv.MessageJSON{Message: record}, func(io.Writer) { _, err = command.OutOrStdout().Write(record.Value) })
 		return errors.Join(err, printErr)
@@ -51,6 +52,7 @@ func newRecordListCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			warnIfStale(command, page.Position)
 			for _, record := range page.Records {
 				records = append(records, recordSummary{record.Key, len(record.Value)})
 			}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,12 +21,13 @@ func newChainWatchCommand() *cobra.Command {
 		Use:   "watch (ID | --partition P)",
 		Short: "Print the payments and events of a chain or a partition as they are certified",
 		Long: "Print the payments and events of a chain or a partition as they are certified.\n" +
-			"Each line starts with a batch height. After the last line of a batch, pass that height to --cursor to resume.\n" +
-			"With --json, the output is one JSON document per batch.",
+			"Each line starts with a cursor: the batch height, the chain or partition, and the network.\n" +
+			"After the last line of a batch, pass it to --cursor to resume.\n" +
+			"With --json, the output is one JSON document per batch, and resume_token is the cursor.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	partition := command.Flags().Uint16("partition", 0, "watch every chain of this partition")
-	cursor := addDecimalFlag(command, "cursor", "start after this batch `height`; 0 is genesis (default: the current height)")
+	cursor := command.Flags().String("cursor", "", "start after this `cursor` or batch height; 0 is genesis (default: the current height)")
 	follow := command.Flags().Bool("follow", true, "wait for new blocks instead of stopping at the current height")
 	return withConnection(command, 0, func(ctx context.Context, network *connection, arguments []string) (err error) {
 		watchesChain := len(arguments) == 1
@@ -40,7 +42,12 @@ func newChainWatchCommand() *cobra.Command {
 			}
 			watched = network.Network().PartitionOf(id)
 		}
-		options := client.StreamOptions{After: client.BatchHeight(*cursor), Follow: *follow}
+		options := client.StreamOptions{ResumeToken: *cursor, Follow: *follow}
+		if height, err := strconv.ParseUint(*cursor, 10, 64); err == nil {
+			options.After, options.ResumeToken = client.BatchHeight(height), ""
+		} else if *cursor == "" && command.Flags().Changed("cursor") {
+			return errors.New("--cursor is empty, expected a cursor or a batch height")
+		}
 		if !command.Flags().Changed("cursor") {
 			if options.After, err = network.GetBatchHeight(ctx, watched, client.ReadOptions{}); err != nil {
 				return err
@@ -49,12 +56,12 @@ func newChainWatchCommand() *cobra.Command {
 		}
 		if watchesChain {
 			err = network.WatchChain(ctx, id, options, func(update client.ChainUpdate) error {
-				return printBlocks(command, uint64(update.Cursor), update.Timestamp, update.Blocks)
+				return printBlocks(command, uint64(update.Cursor), update.ResumeToken, update.Timestamp, update.Blocks)
 			})
 		} else {
 			err = network.StreamBatches(ctx, watched, options, func(certified *client.CertifiedBatch) error {
 				batch := client.DescribeBatch(certified)
-				return printBlocks(command, batch.Height, time.UnixMilli(batch.TimestampMs), batch.Blocks)
+				return printBlocks(command, batch.Height, client.FormatResumeToken(certified), time.UnixMilli(batch.TimestampMs), batch.Blocks)
 			})
 		}
 		if *follow && ctx.Err() != nil {
@@ -64,14 +71,14 @@ func newChainWatchCommand() *cobra.Command {
 	})
 }
 
-func printBlocks(command *cobra.Command, cursor uint64, timestamp time.Time, blocks []*cairnv1.Block) error {
+func printBlocks(command *cobra.Command, height uint64, token string, timestamp time.Time, blocks []*cairnv1.Block) error {
 	if len(blocks) == 0 {
 		return nil
 	}
-	update := &cairnv1.WatchChainResponse{BatchHeight: cursor, TimestampMs: timestamp.UnixMilli(), Blocks: blocks}
+	update := &cairnv1.WatchChainResponse{BatchHeight: height, ResumeToken: token, TimestampMs: timestamp.UnixMilli(), Blocks: blocks}
 	return printResult(command, apiconv.MessageJSON{Message: update}, func(output io.Writer) {
 		for _, block := range blocks {
-			prefix := fmt.Sprintf("%d %s chain %d", cursor, formatTimestamp(update.TimestampMs), block.Chain)
+			prefix := fmt.Sprintf("%s %s chain %d", token, formatTimestamp(update.TimestampMs), block.Chain)
 			for _, message := range block.Consumed {
 				fmt.Fprintf(output, "%s received from %d: %s\n", prefix, message.Sender, formatMessage(message))
 			}

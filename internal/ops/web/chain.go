@@ -16,6 +16,9 @@ type chainDocument struct {
 	Partition uint32                `json:"partition"`
 	Chain     apiconv.MessageJSON   `json:"chain"`
 	Outbox    []apiconv.MessageJSON `json:"outbox"`
+	// Stale reports a state, AgeMs old, from a node that is not current.
+	Stale bool  `json:"stale"`
+	AgeMs int64 `json:"age_ms"`
 	// Blocks is sorted by height, highest first.
 	Blocks []blockRow `json:"blocks"`
 	// BlocksError says why Blocks ends early, such as a pruned log.
@@ -33,32 +36,35 @@ type blockRow struct {
 }
 
 // readChain lists blocks from the latest one, or from the one that the query
-// parameters height and batch name.
+// parameters height and batch name. With the parameter allow_stale, it accepts an old state.
 func readChain(ctx context.Context, network *client.Client, request *http.Request) (any, error) {
 	id, err := parseInteger("chain", request.PathValue("chain"))
 	if err != nil {
 		return nil, err
 	}
 	query := request.URL.Query()
+	options := client.ReadOptions{AllowStale: query.Has("allow_stale")}
+	query.Del("allow_stale")
 	height, heightErr := parseInteger("height", query.Get("height"))
 	batchHeight, batchErr := parseInteger("batch", query.Get("batch"))
 	if err := errors.Join(heightErr, batchErr); err != nil && len(query) > 0 {
 		return nil, err
 	}
-	state, err := network.GetChain(ctx, client.ChainID(id), client.ReadOptions{})
+	state, err := network.GetChain(ctx, client.ChainID(id), options)
 	if err != nil {
 		return nil, err
 	}
 	if len(query) == 0 {
 		height, batchHeight = state.Chain.Height, state.Chain.BatchHeight
 	}
-	outbox, err := network.ListOutbox(ctx, client.ChainID(id), nil, client.ReadOptions{})
+	outbox, err := network.ListOutbox(ctx, client.ChainID(id), nil, options)
 	if err != nil {
 		return nil, err
 	}
 	document := &chainDocument{
 		Currency: network.Genesis().Currency, Scale: network.Genesis().Scale, Partition: state.Position.Partition,
 		Chain: apiconv.MessageJSON{Message: state.Chain}, Outbox: []apiconv.MessageJSON{}, Blocks: []blockRow{},
+		Stale: state.Position.Stale || outbox.Position.Stale, AgeMs: max(state.Position.AgeMs, outbox.Position.AgeMs),
 	}
 	for _, entry := range truncateList(outbox.Entries) {
 		document.Outbox = append(document.Outbox, apiconv.MessageJSON{Message: entry})

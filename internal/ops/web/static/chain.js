@@ -80,7 +80,8 @@ export function renderChain(page) {
   const { chain } = page;
   getElement("chain-title").textContent = `Chain ${chain.id}`;
   setChildren("chain-summary",
-    createFigure("Balance", formatAmount(chain.balance, page), `${formatKind(chain.kind)} in partition ${page.partition}`),
+    createFigure(page.stale ? `Balance ${formatCount(Math.round(page.age_ms / 1000), "second")} ago (stale)` : "Balance",
+      formatAmount(chain.balance, page), `${formatKind(chain.kind)} in partition ${page.partition}`),
     createFigure("Block height", formatInteger(chain.height), `in batch ${formatInteger(chain.batch_height)}`),
     createFigure("Checkpoint height", formatInteger(chain.checkpoint_height), `${formatCount(chain.height - chain.checkpoint_height, "block")} since`),
     createFigure("Outbox", formatInteger(chain.outbox_messages), "unacknowledged messages"));

@@ -1,7 +1,7 @@
 // Selects the view from the URL fragment and loads its documents.
 
 import { renderChain } from "./chain.js";
-import { getElement } from "./dom.js";
+import { createElement, getElement } from "./dom.js";
 import { renderOverview, renderUndelivered } from "./overview.js";
 
 const overviewIntervalMs = 1000;
@@ -35,6 +35,13 @@ async function loadView(id, path, renderView, signal) {
   }
 }
 
+async function loadChain(chainID, query, signal) {
+  const page = await loadView("chain", `chains/${chainID}${query}`, renderChain, signal);
+  if (!page && !signal.aborted && getElement("error").textContent.includes("is stale")) {
+    getElement("error").append(" ", createElement("a", { href: `#chain/${chainID}?allow_stale` }, "Show the last known state"));
+  }
+}
+
 async function loadUndelivered(sender, signal) {
   const channel = await fetchDocument(`chains/${sender}/delivery`, signal).catch((error) => error);
   if (!signal.aborted) renderUndelivered(sender, channel);
@@ -61,7 +68,7 @@ function showRoute() {
   getElement("overview").hidden = getElement("chain").hidden = true;
   const [, chainID, query = ""] = location.hash.match(/^#chain\/([^/?]+)(\?.*)?$/) ?? [];
   if (chainID) {
-    loadView("chain", `chains/${chainID}${query}`, renderChain, navigation.signal);
+    loadChain(chainID, query, navigation.signal);
   } else {
     pollOverview(navigation.signal);
   }

@@ -1,0 +1,154 @@
+package nodepool
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"net/http"
+
+	"connectrpc.com/connect"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// An attestation is a node's signature, with its member key, of a question and its answer. It
+// covers the caller's nonce, so it cannot be replayed, and holds through any proxy.
+const (
+	nonceHeader       = "Cairn-Nonce"
+	attestationHeader = "Cairn-Attestation"
+	// attestationDomain starts with a byte that no hash domain of package protocol uses.
+	attestationDomain = "cairn attestation 1"
+)
+
+// ResultSummary is the part of a SubmitResult on which honest validators agree.
+type ResultSummary struct {
+	Status                   cairnv1.Status
+	DeclineReason            string
+	BlockHeight, BatchHeight uint64
+	Reason                   cairnv1.ErrorReason
+	IsFinal                  bool
+	// LegStatuses has one byte per credit.
+	LegStatuses string
+	IsIndirect  bool
+}
+
+// SummarizeResult returns the summary of result.
+func SummarizeResult(result *cairnv1.SubmitResult) ResultSummary {
+	legStatuses, isIndirect := make([]byte, len(result.Credits)), false
+	for leg, credit := range result.Credits {
+		legStatuses[leg], isIndirect = byte(credit.Status), isIndirect || credit.Indirect
+	}
+	return ResultSummary{
+		Status: result.Status, DeclineReason: result.DeclineReason, BlockHeight: result.BlockHeight, BatchHeight: result.BatchHeight,
+		Reason: result.Error.GetReason(), IsFinal: result.Error.GetEffect() == cairnv1.ErrorEffect_ERROR_EFFECT_FINAL,
+		LegStatuses: string(legStatuses), IsIndirect: isIndirect,
+	}
+}
+
+// transcript hashes the fields of a call on which a caller relies without a proof, one line for each item.
+type transcript struct{ hash hash.Hash }
+
+func (t transcript) writeLine(format string, values ...any) {
+	_, _ = fmt.Fprintf(t.hash, format+"\n", values...)
+}
+
+// startTranscript returns false for a method without attestations.
+func startTranscript(network protocol.Hash, nonce string, request any) (transcript, bool) {
+	t := transcript{sha256.New()}
+	t.writeLine("%s %x %x", attestationDomain, network[:], nonce)
+	switch request := request.(type) {
+	case *cairnv1.SubmitRequest:
+		t.writeLine("Submit %d", request.Routing)
+		for _, submission := range request.Submissions {
+			t.writeLine("submission %x %t %d %t", submission.EncodedOperation, submission.Operation != nil, submission.Wait, submission.SkipRecipientCheck)
+		}
+	case *cairnv1.GetPaymentRequest:
+		t.writeLine("GetPayment %d %d %q %d", request.Routing, request.Sender, request.Id, request.MinBatchHeights)
+	case *cairnv1.GetChainRequest:
+		t.writeLine("GetChain %d %d %d", request.Options.GetRouting(), request.Options.GetMinBatchHeight(), request.Chain)
+		t.writeLine("stale %t", request.Options.GetAllowStale())
+	case *cairnv1.GetChainsRequest:
+		t.writeLine("GetChains %d %d %d", request.Options.GetRouting(), request.Options.GetMinBatchHeight(), request.Chains)
+		t.writeLine("stale %t", request.Options.GetAllowStale())
+	default:
+		return t, false
+	}
+	return t, true
+}
+
+// computeDigest adds the answer, which is err or else response, and returns what the node signs.
+func (t transcript) computeDigest(response any, err error) protocol.Hash {
+	if err != nil {
+		response = cairnv1.ConvertError(err)
+	}
+	writeChain := func(chain *cairnv1.Chain) {
+		t.writeLine("chain %d %d %q", chain.GetId(), chain.GetHeight(), chain.GetBlockHash())
+	}
+	switch response := response.(type) {
+	case *cairnv1.Error:
+		t.writeLine("error %d", response.Reason)
+	case *cairnv1.SubmitResponse:
+		for _, result := range response.Results {
+			s := SummarizeResult(result)
+			t.writeLine("result %d %q %d %d %d %t %x %t", s.Status, s.DeclineReason, s.BlockHeight, s.BatchHeight, s.Reason, s.IsFinal, s.LegStatuses, s.IsIndirect)
+		}
+	case *cairnv1.GetChainResponse:
+		writeChain(response.Chain)
+	case *cairnv1.GetChainsResponse:
+		for _, proven := range response.Chains {
+			writeChain(proven.Chain)
+		}
+	}
+	return protocol.Hash(t.hash.Sum(nil))
+}
+
+// NewAttester returns the server's interceptor that attests each answer whose request has a nonce.
+// It must be the outermost one, so that it sees what the caller receives.
+func NewAttester(network protocol.Hash, signer protocol.Signer) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			nonce := request.Header().Get(nonceHeader)
+			if nonce == "" {
+				return next(ctx, request)
+			}
+			recorded, ok := startTranscript(network, nonce, request.Any()) // The handler modifies the request.
+			response, err := next(ctx, request)
+			var answer any
+			var header http.Header
+			if status, isStatus := errors.AsType[*connect.Error](err); isStatus {
+				header = status.Meta()
+			} else if err == nil {
+				answer, header = response.Any(), response.Header()
+			}
+			if ok && header != nil {
+				signature := signer.Sign(recorded.computeDigest(answer, err))
+				header.Set(attestationHeader, hex.EncodeToString(signature[:]))
+			}
+			return response, err
+		}
+	}
+}
+
+// CallAttested sends request to endpoint with method, and checks the attestation of the answer.
+func CallAttested[Request, Response any](ctx context.Context, network protocol.Hash, endpoint *Endpoint, request *Request,
+	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*Response, error),
+) (response *Response, isAuthentic bool, err error) {
+	nonce := rand.Text()
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(nonceHeader, nonce)
+	response, err = method(endpoint.Service, ctx, request)
+	header := call.ResponseHeader()
+	if status, isStatus := errors.AsType[*connect.Error](err); isStatus {
+		header = status.Meta()
+	}
+	signature, _ := hex.DecodeString(header.Get(attestationHeader)) // A malformed one has the wrong length.
+	recorded, ok := startTranscript(network, nonce, request)
+	isAuthentic = ok && len(signature) == len(protocol.Signature{}) &&
+		protocol.Ed25519.Verify(endpoint.Key, recorded.computeDigest(response, err), protocol.Signature(signature))
+	return response, isAuthentic, err
+}

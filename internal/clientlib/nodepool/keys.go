@@ -1,0 +1,116 @@
+package nodepool
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// CallKeys yields at most one answer for each key of candidates, so that a validator with several
+// nodes counts once. It starts width calls at once, and one more after each failure, after each
+// hedgeDelay without an answer, and whenever the caller needs more than the started ones.
+//
+// No single node's error ends it. If the candidates run out after a failure, the last Answer has
+// an error, whose effect is never final. CallKeys may reorder candidates.
+func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hedgeDelay time.Duration,
+	invoke func(context.Context, *Endpoint) (T, error),
+) iter.Seq[Answer[T]] {
+	return func(yield func(Answer[T]) bool) {
+		type attempt struct {
+			endpoint *Endpoint
+			value    T
+			err      error
+		}
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+
+		attempts := make(chan attempt, len(candidates))
+		running, answered := map[*Endpoint]bool{}, map[protocol.PublicKey]bool{}
+		startCall := func() {
+			for len(candidates) > 0 && answered[candidates[0].Key] {
+				candidates = candidates[1:]
+			}
+			if len(candidates) == 0 {
+				return
+			}
+			endpoint := candidates[0]
+			candidates, running[endpoint] = candidates[1:], true
+			calls.Go(func() {
+				value, err := invoke(ctx, endpoint)
+				attempts <- attempt{endpoint, value, err}
+			})
+		}
+		for range width {
+			startCall()
+		}
+		var failures []nodeFailure
+		for delay := hedgeDelay; len(running) > 0; {
+			select {
+			case <-time.After(delay):
+				delay = min(2*delay, maxHedgeFactor*hedgeDelay)
+				for endpoint := range running {
+					endpoint.MarkFailed()
+				}
+				startCall()
+			case result := <-attempts:
+				delete(running, result.endpoint)
+				isCounted := result.err == nil && !answered[result.endpoint.Key]
+				if result.err != nil {
+					failures = append(failures, recordFailure(ctx, result.endpoint, result.err, candidates))
+				}
+				if isCounted {
+					answered[result.endpoint.Key] = true
+					if !yield(Answer[T]{Key: result.endpoint.Key, Value: result.value}) {
+						return
+					}
+				}
+				if !isCounted || len(answered) >= width {
+					startCall()
+				}
+			}
+		}
+		if len(failures) > 0 {
+			yield(Answer[T]{Err: slices.MaxFunc(failures, func(a, b nodeFailure) int { return a.priority - b.priority }).err})
+		} else if len(answered) == 0 {
+			yield(Answer[T]{Err: errNoCandidates})
+		}
+	}
+}
+
+// The priorities with which failures are reported, lowest first.
+const (
+	priorityConnection = iota
+	priorityPruned
+	priorityRefusal
+)
+
+type nodeFailure struct {
+	err      error
+	priority int
+}
+
+// recordFailure updates the health of endpoint and the order of the remaining candidates.
+func recordFailure(ctx context.Context, endpoint *Endpoint, err error, remaining []*Endpoint) nodeFailure {
+	cause, priority := cairnv1.ConvertError(err), priorityRefusal
+	if cause.Effect == cairnv1.ErrorEffect_ERROR_EFFECT_FINAL {
+		cause = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "unconfirmed answer: %v", cause)
+	}
+	switch {
+	case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
+		priority = priorityPruned
+		PreferArchives(remaining)
+	case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE && !endpoint.Archive: // An archive may have what is pruned.
+		priority = priorityConnection
+	}
+	if cause.Retryable && ctx.Err() == nil {
+		endpoint.MarkFailed()
+	}
+	return nodeFailure{endpoint.WrapError(cause), priority}
+}

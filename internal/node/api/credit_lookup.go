@@ -1,0 +1,175 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const (
+	// historyPassDuration is the time after which a pass starts no further search in history.
+	historyPassDuration = 500 * time.Millisecond
+	// historySearchTimeout bounds the search for the blocks of one payment.
+	historySearchTimeout = 5 * time.Second
+)
+
+// creditLookup answers the credit queries that a creditTracker's index has missed.
+//
+// A creditTracer tells cheaply when a credit must have been consumed, provided that it was sent.
+// A caller can claim that of any leg. So the answer comes from the blocks, or is "unknown".
+// See journal/credit-lookup.md.
+type creditLookup struct {
+	server    *Server
+	partition *partition
+}
+
+// refuseWaiters ends the waits that this node can no longer answer.
+func (l creditLookup) refuseWaiters(waiters []*creditWaiter) {
+	p := l.partition
+	partitionFailure := convertError(p.checkServing())
+	if partitionFailure == nil && len(p.replica.Status().UnavailableChains) == 0 {
+		return
+	}
+	for _, waiter := range waiters {
+		failure := partitionFailure
+		if failure == nil {
+			failure = convertError(p.replica.CheckChain(protocol.ChainID(waiter.query.Recipient)))
+		}
+		if failure != nil {
+			p.credits.resolveWaiter(waiter, &cairnv1.CreditResult{Error: failure})
+		}
+	}
+}
+
+// resolveWaiters answers those of waiters whose credit is no longer in flight.
+func (l creditLookup) resolveWaiters(waiters []*creditWaiter) {
+	var settled []*creditWaiter
+	traced := map[*creditWaiter]*cairnv1.CreditResult{}
+	tracer := creditTracer{l.server.network.OperationTTL, l.server.lookUpChannels}
+	tracer.traceCredits(waiters, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+		settled, traced[waiter] = append(settled, waiter), result
+	})
+	l.searchRecentBatches(slices.Clone(settled))
+	for _, waiter := range settled {
+		if result := traced[waiter]; waiter.isSent && result.Error == nil && l.isHeightCertified(result) {
+			l.partition.credits.resolveWaiter(waiter, result)
+		}
+	}
+	l.searchHistory(slices.DeleteFunc(settled, (*creditWaiter).isResolved))
+}
+
+// isHeightCertified reports false for a height that only another node has claimed.
+func (l creditLookup) isHeightCertified(result *cairnv1.CreditResult) bool {
+	return result.BatchHeight <= l.partition.floor.acknowledged.Load()
+}
+
+// searchRecentBatches indexes again, latest first, the batches of the fingerprintRing that may hold
+// a credit of waiters, which it modifies. Each batch also answers all other queries for its credits.
+func (l creditLookup) searchRecentBatches(waiters []*creditWaiter) {
+	p := l.partition
+	var isAwaited [math.MaxUint16 + 1]bool
+	earliest := protocol.Timestamp(math.MaxInt64)
+	for _, waiter := range waiters {
+		id := protocol.OperationID(waiter.query.OperationId)
+		isAwaited[computeIDFingerprint(id)], earliest = true, min(earliest, id.Timestamp().Add(-p.network.MaxClockSkew))
+	}
+	for height := p.replica.Status().AppliedHeight; len(waiters) > 0; height-- {
+		recorded := p.consumed.findBatch(height)
+		if recorded.height == 0 || recorded.timestamp < earliest {
+			return
+		}
+		if !slices.ContainsFunc(recorded.idFingerprints, func(fingerprint uint16) bool { return isAwaited[fingerprint] }) {
+			continue
+		}
+		if !l.indexBatch(height) {
+			return
+		}
+		waiters = slices.DeleteFunc(waiters, (*creditWaiter).isResolved)
+	}
+}
+
+// indexBatch reports whether the log has the batch at height.
+func (l creditLookup) indexBatch(height protocol.BatchHeight) bool {
+	batch, err := l.partition.readBatch(height)
+	if err == nil {
+		l.partition.credits.indexBatch(batch, time.Now())
+	}
+	return err == nil
+}
+
+// searchHistory answers waiters from the blocks of their payments, on any node. It leaves
+// those for which it has no time to a later pass.
+func (l creditLookup) searchHistory(waiters []*creditWaiter) {
+	// An ID starts with its timestamp. Once a payment's blocks are pruned, so are those of the earlier ones.
+	slices.SortFunc(waiters, func(a, b *creditWaiter) int { return bytes.Compare(b.query.OperationId, a.query.OperationId) })
+	var (
+		previous *cairnv1.CreditQuery
+		payment  *cairnv1.Payment
+		failure  *cairnv1.Error
+	)
+	deadline := time.Now().Add(historyPassDuration)
+	for _, waiter := range waiters {
+		query := waiter.query
+		switch {
+		case waiter.isResolved():
+			continue
+		case failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
+		case previous != nil && previous.Payer == query.Payer && bytes.Equal(previous.OperationId, query.OperationId):
+		case time.Now().After(deadline):
+			return
+		default:
+			payment, failure = l.fetchPayment(query)
+			previous = query
+		}
+		result := describeCredit(query, payment, failure)
+		result.Indirect = waiter.progress.isIndirect
+		l.partition.credits.resolveWaiter(waiter, result)
+		if height := protocol.BatchHeight(result.BatchHeight); height > 0 && height <= l.partition.replica.Status().AppliedHeight {
+			l.indexBatch(height)
+		}
+	}
+}
+
+func (l creditLookup) fetchPayment(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
+	s := l.server
+	ctx, cancel := context.WithTimeout(s.ctx, historySearchTimeout)
+	defer cancel()
+	minimums := make([]uint64, s.network.PartitionCount)
+	minimums[s.network.PartitionOf(protocol.ChainID(query.Payer))] = query.SentBatchHeight
+	response, err := s.GetPayment(ctx, &cairnv1.GetPaymentRequest{
+		Sender: query.Payer, Id: protocol.OperationID(query.OperationId).String(), MinBatchHeights: minimums,
+	})
+	return response.GetPayment(), convertError(err)
+}
+
+// describeCredit returns the answer to query, given its payment or the failure to find that.
+func describeCredit(query *cairnv1.CreditQuery, payment *cairnv1.Payment, failure *cairnv1.Error) *cairnv1.CreditResult {
+	refuse := func(reason cairnv1.ErrorReason, cause string) *cairnv1.CreditResult {
+		return &cairnv1.CreditResult{Error: cairnv1.NewError(reason, "leg %d of operation %v from chain %d to chain %d %s",
+			query.Leg, protocol.OperationID(query.OperationId), query.Payer, query.Recipient, cause)}
+	}
+	var leg *cairnv1.PaymentLeg
+	if legs := payment.GetLegs(); int(query.Leg) < len(legs) {
+		leg = legs[query.Leg]
+	}
+	switch reason := failure.GetReason(); {
+	case failure != nil && reason != cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND && reason != cairnv1.ErrorReason_ERROR_REASON_EXPIRED:
+		return refuse(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "has no proof on a reachable node: "+failure.Message)
+	case leg == nil || leg.Recipient != query.Recipient || leg.Status == cairnv1.Status_STATUS_DECLINED:
+		return refuse(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "has not been sent")
+	case leg.Status == cairnv1.Status_STATUS_SENT:
+		return refuse(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "is still in flight")
+	}
+	result := &cairnv1.CreditResult{Status: leg.Status}
+	for _, step := range leg.Steps {
+		if step.Chain == query.Recipient && step.Kind != cairnv1.EntryKind_ENTRY_KIND_REFUND_RECEIVED {
+			result.BlockHeight, result.BatchHeight = step.BlockHeight, step.BatchHeight
+		}
+	}
+	return result
+}

@@ -1,0 +1,190 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const (
+	// heightQueryTimeout bounds the calls that ask other nodes for their batch heights.
+	heightQueryTimeout = 2 * time.Second
+	// minSurveyInterval bounds the rate at which clients can make the server call a quorum.
+	minSurveyInterval = 100 * time.Millisecond
+)
+
+// heightFloor holds the batch height below which the server must not answer for one
+// partition, neither from its own state nor from another node's (P5).
+type heightFloor struct {
+	// acknowledged is the highest height in any answer of this process. It is always a certified height.
+	acknowledged atomic.Uint64
+
+	// surveyMutex guards survey, and is held while a survey runs.
+	surveyMutex sync.Mutex
+	survey      heightSurvey
+}
+
+type heightSurvey struct {
+	startedAt time.Time
+	height    uint64
+	err       error
+}
+
+func (f *heightFloor) raiseTo(height uint64) {
+	for current := f.acknowledged.Load(); current < height && !f.acknowledged.CompareAndSwap(current, height); {
+		current = f.acknowledged.Load()
+	}
+}
+
+func (s *Server) getFloor(id protocol.PartitionID) *heightFloor {
+	if p := s.partitions[id]; p != nil {
+		return &p.floor
+	}
+	return &s.remoteFloors[id]
+}
+
+// findMinimumHeight returns the least batch height at which endpoint may answer a forwarded read.
+func (s *Server) findMinimumHeight(id protocol.PartitionID, endpoint *nodepool.Endpoint, arrivedAt time.Time) (uint64, error) {
+	minimum := s.getFloor(id).acknowledged.Load()
+	if endpoint.Key == s.config.Self.Key {
+		return minimum, nil
+	}
+	if p := s.partitions[id]; p != nil {
+		// The signing fence is above every answer of an earlier process.
+		if status := p.replica.Status(); status.Consensus.Fence != consensus.FenceQuerying {
+			return max(minimum, uint64(status.AppliedHeight), uint64(status.Consensus.FencePosition.Height)), nil
+		}
+	}
+	// The server does not know what an earlier process or the validator's other node has answered.
+	surveyed, err := s.surveyHeight(id, arrivedAt)
+	return max(minimum, surveyed), err
+}
+
+// surveyHeight returns a height that no batch certified before since exceeds. Concurrent calls share a survey.
+func (s *Server) surveyHeight(id protocol.PartitionID, since time.Time) (uint64, error) {
+	floor := s.getFloor(id)
+	floor.surveyMutex.Lock()
+	defer floor.surveyMutex.Unlock()
+	if survey := &floor.survey; survey.startedAt.Before(since) {
+		time.Sleep(time.Until(survey.startedAt.Add(minSurveyInterval)))
+		survey.startedAt = time.Now()
+		survey.height, survey.err = s.runSurvey(id)
+	}
+	return floor.survey.height, floor.survey.err
+}
+
+// runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has applied the batch before it.
+func (s *Server) runSurvey(id protocol.PartitionID) (uint64, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
+	defer cancel()
+	committee := s.config.Verifier.LatestEpoch()
+	members := slices.DeleteFunc(s.pool.ListCandidates(id), func(endpoint *nodepool.Endpoint) bool { return !s.isMember(endpoint.Key) })
+	fetchHeight := func(ctx context.Context, endpoint *nodepool.Endpoint) (uint64, error) {
+		return s.fetchCertifiedHeight(ctx, endpoint, id, 0)
+	}
+	highest, answerCount := uint64(0), 0
+	for answer := range nodepool.CallKeys(ctx, members, committee.Quorum(), nodepool.ReadHedgeDelay, fetchHeight) {
+		if answer.Err != nil {
+			break
+		}
+		highest = max(highest, answer.Value)
+		answerCount++
+		if answerCount == committee.Quorum() {
+			return highest + 1, nil
+		}
+	}
+	return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY,
+		"%d members reported their height in partition %d, fewer than the quorum of %d", answerCount, id, committee.Quorum())
+}
+
+func (s *Server) isMember(key protocol.PublicKey) bool {
+	_, found := s.config.Verifier.LatestEpoch().FindMember(key)
+	return found
+}
+
+// fetchCertifiedHeight returns the height of endpoint, at least minimum, after verifying its certificate.
+func (s *Server) fetchCertifiedHeight(ctx context.Context, endpoint *nodepool.Endpoint, id protocol.PartitionID, minimum uint64) (uint64, error) {
+	options := &cairnv1.ReadOptions{MinBatchHeight: minimum, Routing: cairnv1.Routing_ROUTING_LOCAL, IncludeProof: true, AllowStale: true}
+	response, err := endpoint.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: options})
+	if err != nil {
+		return 0, err
+	}
+	certificate, err := codec.Decode[protocol.Certificate](response.Position.GetCertificate())
+	if err == nil {
+		err = s.config.Verifier.VerifyOldCertificate(certificate)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("verify the position of %s: %w", endpoint.Name, err)
+	}
+	if header := &certificate.Header; header.Partition != id || uint64(header.Height) < minimum {
+		return 0, fmt.Errorf("%s proved batch %d of partition %d, expected at least batch %d of partition %d",
+			endpoint.Name, header.Height, header.Partition, minimum, id)
+	}
+	return uint64(certificate.Header.Height), nil
+}
+
+// acknowledgeHeight must succeed before the server passes on an answer of endpoint that shows
+// the batch at height. Another validator must prove the height: a false one would block every read.
+func (s *Server) acknowledgeHeight(id protocol.PartitionID, endpoint *nodepool.Endpoint, height uint64) error {
+	floor, p := s.getFloor(id), s.partitions[id]
+	switch {
+	case endpoint.Key == s.config.Self.Key:
+	case height <= floor.acknowledged.Load():
+	case p != nil && height <= uint64(p.replica.Status().Consensus.CertifiedHeight):
+	default:
+		ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
+		defer cancel()
+		if _, err := s.fetchCertifiedHeight(ctx, endpoint, id, height); err != nil {
+			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the answer at batch %d has no certificate: %v", height, err)
+		}
+	}
+	floor.raiseTo(height)
+	return nil
+}
+
+// prepareRequest returns a copy of request that asks endpoint for at least the height of the floor.
+func prepareRequest[Request any](s *Server, id protocol.PartitionID, endpoint *nodepool.Endpoint, arrivedAt time.Time, request *Request) (*Request, error) {
+	prepared := any(proto.Clone(any(request).(proto.Message)))
+	var field *uint64
+	switch prepared := prepared.(type) {
+	case interface{ GetOptions() *cairnv1.ReadOptions }:
+		field = &prepared.GetOptions().MinBatchHeight
+	case *cairnv1.FindBlockRequest:
+		field = &prepared.MinBatchHeight
+	case *cairnv1.WatchChainRequest:
+		field = &prepared.MinBatchHeight
+	case *cairnv1.StreamBatchesRequest:
+		if prepared.LastBatchHeight > 0 {
+			return request, nil
+		}
+		field = &prepared.MinBatchHeight
+	default:
+		return request, nil
+	}
+	minimum, err := s.findMinimumHeight(id, endpoint, arrivedAt)
+	*field = max(*field, minimum)
+	return prepared.(*Request), err
+}
+
+// getShownHeight returns the batch height that a response or result shows, or 0.
+func getShownHeight(response any) uint64 {
+	switch response := response.(type) {
+	case interface{ GetPosition() *cairnv1.Position }:
+		return response.GetPosition().GetBatchHeight()
+	case interface{ GetBatchHeight() uint64 }:
+		return response.GetBatchHeight()
+	default:
+		return 0
+	}
+}

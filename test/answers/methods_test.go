@@ -1,0 +1,188 @@
+package answers
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// subjectChain is the chain that every call of listCalls asks about.
+const subjectChain = 2
+
+// nodeMethods describe the node and no chain.
+var nodeMethods = []string{"GetNetwork", "ListEpochChanges", "GetStatus"}
+
+// subject is a payment to subjectChain and a record that it wrote.
+type subject struct {
+	transfer, record             *client.Operation
+	transferResult, recordResult client.Result
+}
+
+func (n *testNetwork) createSubject() *subject {
+	s := &subject{transfer: n.signTransfer(1, subjectChain, 5), record: n.SignAsOwner(client.NewSetRecord(subjectChain, []byte("key"), []byte("value")))}
+	s.transferResult, s.recordResult = n.requireStatus(client.StatusCredited, s.transfer), n.requireStatus(client.StatusSent, s.record)
+	return s
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func joinItemError(err error, failure *cairnv1.Error) error {
+	if failure != nil {
+		return failure
+	}
+	return err
+}
+
+func drainStream[T any](stream *connect.ServerStreamForClient[T], err error) error {
+	if err != nil {
+		return err
+	}
+	for stream.Receive() {
+		continue
+	}
+	return errors.Join(stream.Err(), stream.Close())
+}
+
+func waitForCredit(ctx context.Context, service cairnv1.CairnServiceClient, query *cairnv1.CreditQuery, routing cairnv1.Routing) error {
+	response, err := service.WaitCredits(ctx, &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}, Routing: routing})
+	if err != nil {
+		return err
+	}
+	return joinItemError(nil, response.Results[0].Error)
+}
+
+func waitForStreamedCredit(ctx context.Context, service cairnv1.CairnServiceClient, query *cairnv1.CreditQuery, routing cairnv1.Routing) error {
+	stream, err := service.SubmitStream(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _, _ = stream.CloseRequest(), stream.CloseResponse() }()
+	err = stream.Send(&cairnv1.SubmitStreamRequest{CreditQueries: []*cairnv1.CreditQuery{query}, Routing: routing})
+	for err == nil {
+		var response *cairnv1.SubmitStreamResponse
+		if response, err = stream.Receive(); len(response.GetCredits()) > 0 {
+			return joinItemError(err, response.Credits[0].Error)
+		}
+	}
+	return err
+}
+
+// listCalls returns, by method name, a call to node that asks about s.
+func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.Routing) map[string]func() error {
+	ctx, service, options := n.ctx, n.connectNode(node), &cairnv1.ReadOptions{Routing: routing}
+	query := apiconv.BuildCreditQuery(s.transfer, 0, s.transferResult.BatchHeight)
+	return map[string]func() error{
+		"Submit":       func() error { return joinItemError(nil, n.submitOperation(node, s.record, routing).Error) },
+		"WaitCredits":  func() error { return waitForCredit(ctx, service, query, routing) },
+		"SubmitStream": func() error { return waitForStreamedCredit(ctx, service, query, routing) },
+		"GetChain": func() error {
+			return getError(service.GetChain(ctx, &cairnv1.GetChainRequest{Chain: subjectChain, Options: options}))
+		},
+		"GetChains": func() error {
+			return getError(service.GetChains(ctx, &cairnv1.GetChainsRequest{Chains: []uint64{subjectChain}, Options: options}))
+		},
+		"ListChains": func() error { return getError(service.ListChains(ctx, &cairnv1.ListChainsRequest{Options: options})) },
+		"GetRecord": func() error {
+			return getError(service.GetRecord(ctx, &cairnv1.GetRecordRequest{Chain: subjectChain, Key: s.record.Key, Options: options}))
+		},
+		"ListRecords": func() error {
+			return getError(service.ListRecords(ctx, &cairnv1.ListRecordsRequest{Chain: subjectChain, Options: options}))
+		},
+		"ListOutbox": func() error {
+			return getError(service.ListOutbox(ctx, &cairnv1.ListOutboxRequest{Chain: subjectChain, Options: options}))
+		},
+		"GetChannels": func() error {
+			response, err := service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Queries: []*cairnv1.ChannelQuery{{Chain: subjectChain}}, Options: options})
+			if err != nil {
+				return err
+			}
+			return joinItemError(nil, response.States[0].Error)
+		},
+		"GetBlock": func() error {
+			return getError(service.GetBlock(ctx, &cairnv1.GetBlockRequest{
+				Chain: subjectChain, Height: uint64(s.recordResult.BlockHeight), BatchHeight: uint64(s.recordResult.BatchHeight), Routing: routing,
+			}))
+		},
+		"StreamBatches": func() error {
+			return drainStream(service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{Routing: routing}))
+		},
+		"WatchChain": func() error {
+			return drainStream(service.WatchChain(ctx, &cairnv1.WatchChainRequest{Chain: subjectChain, Routing: routing}))
+		},
+		"GetPayment": func() error {
+			return getError(service.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: subjectChain, Id: s.record.ID.String(), Routing: routing}))
+		},
+		"FindBlock": func() error {
+			return getError(service.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: subjectChain, OperationId: s.record.ID[:], Routing: routing}))
+		},
+		"StreamStatement": func() error {
+			return drainStream(service.StreamStatement(ctx, &cairnv1.StreamStatementRequest{Chain: subjectChain, Routing: routing}))
+		},
+		"CheckpointChain": func() error {
+			return getError(service.CheckpointChain(ctx, &cairnv1.CheckpointChainRequest{Chain: subjectChain, Routing: routing}))
+		},
+		"CheckpointPartition": func() error {
+			return getError(service.CheckpointPartition(ctx, &cairnv1.CheckpointPartitionRequest{Routing: routing}))
+		},
+	}
+}
+
+// requireEveryMethodRefused requires that node fails each method of the service, apart from
+// exemptMethods, with expected, and that the same call succeeds if it may be forwarded.
+func (n *testNetwork) requireEveryMethodRefused(node localnet.Node, s *subject, expected error, exemptMethods ...string) {
+	local, forwarded := n.listCalls(node, s, routingLocal), n.listCalls(node, s, routingAny)
+	var names []string
+	methods := cairnv1.File_cairn_v1_service_proto.Services().Get(0).Methods()
+	for index := range methods.Len() {
+		names = append(names, string(methods.Get(index).Name()))
+	}
+	require.ElementsMatch(n.t, names, slices.AppendSeq(slices.Clone(nodeMethods), maps.Keys(local)), "each method needs an entry in listCalls or nodeMethods")
+	for _, name := range names {
+		if local[name] != nil && !slices.Contains(exemptMethods, name) {
+			failure := cairnv1.ConvertError(local[name]())
+			assert.True(n.t, failure.Is(expected), "%s with ROUTING_LOCAL returned %q, expected %v", name, failure, expected)
+			assert.NoError(n.t, forwarded[name](), "%s with forwarding", name)
+		}
+	}
+}
+
+func TestStoppedChainIsRefusedByEveryMethod(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nil)
+	node := n.ListNodes()[0]
+	n.stopChain(node, subjectChain)
+	n.requireEveryMethodRefused(node, n.createSubject(), client.ErrStopped, "StreamBatches", "CheckpointPartition")
+}
+
+func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nil)
+	joiner, sources := n.ListNodes()[:1], n.ListNodes()[1:]
+	changed := n.requireStatus(client.StatusCredited, n.signTransfer(1, subjectChain, 1))
+	checkpoint, err := n.client.CheckpointPartition(n.ctx, 0)
+	require.NoError(t, err)
+	for _, source := range sources {
+		n.waitUntil(func() bool {
+			response, err := n.connectNode(source).GetStatus(n.ctx, &cairnv1.GetStatusRequest{})
+			return err == nil && response.Status.Partitions[0].Ledger.SavepointBatchHeight > max(checkpoint.BatchHeight, uint64(changed.BatchHeight))+2
+		})
+	}
+	require.NoError(t, n.UpdateFaults(n.ctx, sources, func(settings *fault.Settings) {
+		settings.CorruptSnapshots = fault.Rule{Probability: 1, Chain: new(client.ChainID(subjectChain))}
+	}))
+	require.NoError(t, n.Wipe(n.ctx, joiner))
+	n.waitForRefusal(joiner[0], subjectChain, client.ErrChainRefused)
+	n.requireEveryMethodRefused(joiner[0], n.createSubject(), client.ErrChainRefused, "StreamBatches", "CheckpointPartition")
+}
