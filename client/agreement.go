@@ -34,6 +34,15 @@ func (c *Client) countRequiredAttestations() int {
 	return min(count, len(configured))
 }
 
+// discoverMembers runs discovery now if the client knows too few members of partition to tolerate f faulty ones.
+func (c *Client) discoverMembers(ctx context.Context, partition PartitionID) {
+	if c.config.DisableDiscovery || c.config.TrustNodes || len(c.pool.ListCandidates(partition)) >= c.LatestEpoch().Quorum() {
+		return
+	}
+	// After a failure, the known nodes may still suffice.
+	_, _ = shareFetch(ctx, c, "nodes", func(ctx context.Context) (struct{}, error) { return struct{}{}, c.DiscoverNodes(ctx) })
+}
+
 // callAttested is nodepool.CallAttested, except that a client which trusts the nodes asks for no attestation.
 func callAttested[Request, Response any](ctx context.Context, c *Client, endpoint *nodepool.Endpoint, request *Request,
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*Response, error),
@@ -64,6 +73,8 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 		requiredCount := c.countRequiredAttestations()
 		if options.Validator != nil || options.AllowStale {
 			requiredCount = 0
+		} else {
+			c.discoverMembers(ctx, partition)
 		}
 		invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (answer chainAnswer, err error) {
 			page, isAuthentic, err := query(ctx, endpoint, c.buildReadOptions(endpoint, options))
@@ -87,6 +98,9 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 			}
 			if requiredCount == 0 {
 				return answer.Value.page, answer.Value.unknownChain
+			}
+			if answer.Value.page == nil && !c.isMember(answer.Key) {
+				_, _ = c.SyncEpochs(ctx, 0) // No certificate has shown the current committee.
 			}
 			answers = append(answers, answer.Value)
 			if page, err := c.mergeChainAnswers(answers); page != nil || err != nil {

@@ -130,6 +130,7 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 	if err != nil {
 		return err
 	}
+	c.discoverMembers(ctx, partition)
 	members := slices.DeleteFunc(c.pool.ListCandidates(partition), func(e *nodepool.Endpoint) bool { return !c.isMember(e.Key) })
 	if len(members) == 0 {
 		return errNoAgreement

@@ -45,6 +45,7 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
 		return c.lookUpPayment(ctx, endpoint, request)
 	}
+	c.discoverMembers(ctx, c.network.PartitionOf(sender))
 	var notFound error
 	absenceCount, expiryCount := 0, 0
 	syncEpochs := sync.OnceFunc(func() { _, _ = c.SyncEpochs(ctx, 0) }) // After a failure, the known members still count.
