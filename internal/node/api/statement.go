@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"math"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,6 +12,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
+
+// maxPeriodEndWait is how far the end of a statement's period may be ahead of the node's clock.
+const maxPeriodEndWait = 5 * time.Second
 
 // statementWriter sends a statement in pages, and keeps its request at the point
 // from which another node can resume.
@@ -89,7 +91,12 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 // position after which no batch can fall into the period.
 func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest) (*chain.Chain, *cairnv1.Position, int64, error) {
 	current, position, err := p.readChain(ctx, request.Chain, nil)
-	to := min(cmp.Or(request.ToMs, math.MaxInt64), max(position.GetTimestampMs(), time.Now().UnixMilli())+1)
+	now := max(position.GetTimestampMs(), time.Now().UnixMilli())
+	to := cmp.Or(request.ToMs, max(now+1, request.FromMs))
+	if err == nil && to > now+maxPeriodEndWait.Milliseconds() {
+		err = newRequestError("the period has not ended: it extends to %s, and the node's time is %s; for a statement until now, omit its end",
+			protocol.Timestamp(to).Time().Format(time.RFC3339), protocol.Timestamp(now).Time().Format(time.RFC3339))
+	}
 	for err == nil && position.TimestampMs < to {
 		if _, err = p.waitForBatch(ctx, position.BatchHeight); err == nil {
 			current, position, err = p.readChain(ctx, request.Chain, nil)
