@@ -2967,8 +2967,8 @@ components:
           title: from_ms
           format: int64
           description: |-
-            The period includes from_ms and excludes to_ms. A to_ms that is 0 or in the
-             future means now.
+            The period includes from_ms and excludes to_ms. A to_ms of 0 means now. The call
+             waits for the period to end, and fails if that is more than 5 s away.
         toMs:
           type:
             - integer

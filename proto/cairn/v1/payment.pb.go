@@ -836,8 +836,8 @@ func (x *FindBlockResponse) GetProof() []byte {
 type StreamStatementRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	// The period includes from_ms and excludes to_ms. A to_ms that is 0 or in the
-	// future means now.
+	// The period includes from_ms and excludes to_ms. A to_ms of 0 means now. The call
+	// waits for the period to end, and fails if that is more than 5 s away.
 	FromMs int64 `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	ToMs   int64 `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// To resume on any node, pass the number of rows received and the to_ms returned.
