@@ -3,6 +3,7 @@ package netstatus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,7 +108,7 @@ func TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune(t *testing.T) {
 
 func TestArchivedHeightEndsAtTheFirstUnverifiedBatch(t *testing.T) {
 	survey := newHealthySurvey(4)
-	getPartition(survey, 4).Log.IntactRanges = append(newIntactLog(1, 30).IntactRanges, newIntactLog(40, 100).IntactRanges...)
+	getPartition(survey, 4).Log.IntactRanges = slices.Concat(newIntactLog(1, 30).IntactRanges, newIntactLog(40, 100).IntactRanges)
 	height, err := survey.FindArchivedHeight(0, 1)
 	require.NoError(t, err)
 	require.EqualValues(t, 30, height)
