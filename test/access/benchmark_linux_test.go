@@ -28,10 +28,10 @@ func BenchmarkPaymentsBesideAFaultyClient(b *testing.B) {
 	}
 	for name, run := range map[string]faultyClient{
 		"unread_streams": func(ctx context.Context, n *testNetwork, node localnet.Node) {
-			n.openUnreadStreams(ctx, newSmallWindowClient(), node, 600, "WatchChain", followChain)
+			n.openUnreadStreamsAtOnce(ctx, newSmallWindowClient(), node, 600)
 		},
 		"stream_connections": func(ctx context.Context, n *testNetwork, node localnet.Node) {
-			n.openUnreadStreams(ctx, http.DefaultClient, node, 1100, "WatchChain", followChain)
+			n.openUnreadStreamsAtOnce(ctx, http.DefaultClient, node, 1100)
 		},
 		"idle_connections": func(ctx context.Context, _ *testNetwork, node localnet.Node) {
 			openIdleConnections(ctx, node.Addresses.API, 1100)

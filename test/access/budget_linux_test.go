@@ -18,8 +18,6 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-const followChain = `{"chain": 1, "follow": true, "encoding": "ENCODING_BOTH"}`
-
 func (n *testNetwork) readBudget(node localnet.Node, metric, name string) float64 {
 	return n.readMetric(node, fmt.Sprintf("cairn_api_budget_%s{budget=%q}", metric, name))
 }
@@ -41,7 +39,7 @@ func TestConnectionsCannotExhaustOpenFiles(t *testing.T) {
 	node := n.ListNodes()[0]
 	openIdleConnections(n.ctx, node.Addresses.API, connectionCount)
 	openIdleConnections(n.ctx, node.Addresses.Admin, connectionCount)
-	n.openUnreadStreams(n.ctx, http.DefaultClient, node, connectionCount, "WatchChain", followChain)
+	n.openUnreadStreams(n.ctx, http.DefaultClient, node, connectionCount)
 
 	n.requirePayment(n.newClient(""), 1, 2)
 	n.requireCommand("chain checkpoint 1")
@@ -91,7 +89,7 @@ func TestStreamsThatAreNeverReadAreEnded(t *testing.T) {
 	_, err := payer.Submit(n.ctx, n.signOperation(client.NewSetRecord(1, []byte("key"), make([]byte, 32<<10))), client.SubmitOptions{})
 	require.NoError(t, err)
 	const streamCount = 600
-	n.openUnreadStreams(n.ctx, newSmallWindowClient(), node, streamCount, "WatchChain", followChain)
+	n.openUnreadStreams(n.ctx, newSmallWindowClient(), node, streamCount)
 	n.requirePayment(payer, 1, 2)
 	n.waitUntil(func() bool { return n.readMetric(node, "go_goroutines") < streamCount/4 })
 	n.waitUntil(func() bool { return n.readBudget(node, "used", "history_streams") == 0 })

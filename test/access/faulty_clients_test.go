@@ -61,14 +61,24 @@ func (n *testNetwork) submitConcurrently(ctx context.Context, node localnet.Node
 	return codes
 }
 
-// openUnreadStreams starts count streams and reads only their headers. They stay open until ctx ends.
-func (n *testNetwork) openUnreadStreams(ctx context.Context, httpClient *http.Client, node localnet.Node, count int, method, message string) {
+// openUnreadStreams starts count watches of chain 1 and reads only their headers. They stay open until ctx ends.
+func (n *testNetwork) openUnreadStreams(ctx context.Context, httpClient *http.Client, node localnet.Node, count int) {
+	const message = `{"chain": 1, "follow": true, "encoding": "ENCODING_BOTH"}`
 	body := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 	for range count {
-		if response, err := httpClient.Do(n.newRequest(ctx, node, method, "application/connect+json", body)); err == nil {
+		if response, err := httpClient.Do(n.newRequest(ctx, node, "WatchChain", "application/connect+json", body)); err == nil {
 			context.AfterFunc(ctx, func() { _ = response.Body.Close() })
 		}
 	}
+}
+
+// openUnreadStreamsAtOnce does not let a node slow the client down by delaying its headers.
+func (n *testNetwork) openUnreadStreamsAtOnce(ctx context.Context, httpClient *http.Client, node localnet.Node, count int) {
+	var calls sync.WaitGroup
+	for range count {
+		calls.Go(func() { n.openUnreadStreams(ctx, httpClient, node, 1) })
+	}
+	calls.Wait()
 }
 
 // newSmallWindowClient returns an HTTP/2 client that buffers 1 KiB of each response.

@@ -1,6 +1,7 @@
 package budget
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/netip"
@@ -71,4 +72,22 @@ func TestFullListenerEvictsFromTheHostWithMostConnections(t *testing.T) {
 	_, evicted = accept(newHost, http.StateActive)
 	require.Same(t, latest, evicted)
 	require.EqualValues(t, 3, l.GetUsage().Used)
+}
+
+func TestBusyClientWaitsOnlyForItsOwnWorkers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		workers := NewWorkers(1)
+		release, err := workers.Acquire(t.Context(), "busy")
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		releaseOther, err := workers.Acquire(ctx, "other")
+		require.NoError(t, err)
+		_, err = workers.Acquire(ctx, "busy")
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		releaseOther()
+		release()
+		release()
+		require.Empty(t, workers.clients)
+	})
 }
