@@ -25,8 +25,8 @@ The worst ratio to the same run's baseline in the last column is 1.4. Old and ne
 
 Worse runs: three more of the final code ran beside the "before" runs and a race-detector build. Four of their 15 cases exceeded 2x
 (234, 266, 420 and 659 ms), one of them with only idle connections, so I attribute them to the machine. In one further run of the
-middle column, a node's process was gone at the end. Its log was not kept, and the cause is unknown: it did not recur in 17 runs of that
-case, and the race detector finds nothing in the package's tests. They now print the logs after a failure.
+middle column, a node's process was gone at the end. Its log was not kept, and it did not recur in 17 runs. Another suite then
+showed a panic that probably explains it: a `SubmitStream` that ended during a send released its reservations twice. That is fixed and tested.
 
 ## Design
 

@@ -50,6 +50,7 @@ func (m *streamMemory) countAnswered() int {
 func (m *streamMemory) releaseAnswered(count int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	count = min(count, len(m.answered)) // releaseAll can run while a response is being sent.
 	for _, reservation := range m.answered[:count] {
 		reservation.Release()
 	}
