@@ -109,6 +109,8 @@ func collectReplica(sink metricSink, status *replica.Status) {
 	}
 	sink.addFlag("partition_error", "Whether the partition is stopped or needs an operator.", status.Err != nil)
 	sink.add("applied_height", "Height of the latest applied batch.", float64(status.AppliedHeight))
+	sink.add("log_missing_batches", "Batches that the log must have and cannot read.", float64(status.MissingRanges.CountBatches()))
+	sink.add("log_intact_batches", "Batches of the log that count as a copy of history.", float64(status.IntactRanges.CountBatches()))
 	sink.add("log_first_height", "Height of the first batch on disk.", float64(status.FirstLogHeight))
 	sink.add("pending_operations", "Admitted operations that are not yet certified.", float64(status.PendingOperations))
 	sink.add("equivocations_total", "Conflicting proposals and votes received.", float64(status.Equivocations))

@@ -112,10 +112,10 @@ func (r *Replica) publishStatus() {
 	status := &Status{
 		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
 		PendingOperations: r.mempool.count, Equivocations: r.proposer.equivocationCount, Traffic: r.traffic,
-		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.machine.Err()),
+		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.machine.Err(), r.checkNextBatchAvailable()),
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()
-	status.IntactRanges = protocol.NewBatchRanges(status.FirstLogHeight, status.LastLogHeight)
+	status.IntactRanges, status.MissingRanges = r.listLogRanges()
 	status.ArchivedHeight = min(r.findArchivedHeight(), status.LastLogHeight)
 	if r.ledger != nil {
 		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains

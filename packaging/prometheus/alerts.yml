@@ -33,6 +33,14 @@ groups:
           summary: "Partition {{ $labels.partition }} has a change without a checkpoint after {{ $value | humanizeDuration }}"
           runbook: docs/operating/runbook.md#cairncheckpointsoverdue
 
+      - alert: CairnHistoryMissing
+        expr: cairn_log_missing_batches > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read {{ $value }} batches of partition {{ $labels.partition }}"
+          runbook: docs/operating/runbook.md#cairnhistorymissing
+
       - alert: CairnArchiveLag
         expr: max by (job, partition) (cairn_unarchived_batches and on (job, instance) cairn_archives_configured == 1) > 600
         for: 5m

@@ -56,6 +56,13 @@ var alertFaults = map[string]struct {
 			n.removeQuorum()
 		},
 	},
+	"CairnHistoryMissing": {
+		configure: func(spec *testnet.Spec) {
+			spec.Config.Tuning.Set("storage.segment_bytes", "4096")
+			spec.Config.Tuning.Set("replica.log_scrub_interval", "100ms")
+		},
+		inject: (*network).removeLogSegment,
+	},
 	"CairnArchiveLag": {
 		configure: func(spec *testnet.Spec) { spec.Archives = 1 },
 		inject:    func(n *network) { require.NoError(n.t, n.Kill(n.NewContext(), n.ListArchiveNodes())) },
@@ -115,6 +122,20 @@ func (n *network) setFaults(settings fault.Settings, indexes ...int) {
 }
 
 func (n *network) fillDisks(indexes ...int) { n.setFaults(fault.Settings{DiskFull: true}, indexes...) }
+
+// removeLogSegment deletes a closed segment of a validator that no peer can refill.
+func (n *network) removeLogSegment() {
+	var segments []string
+	for len(segments) < 3 {
+		n.sendPayment()
+		var err error
+		segments, err = filepath.Glob(n.ListValidatorNodes(3)[0].GetPath("*/log-0/*.log"))
+		require.NoError(n.t, err)
+		require.NotEmpty(n.t, segments)
+	}
+	n.applyAction(n.Isolate, 3)
+	require.NoError(n.t, os.Remove(segments[1]))
+}
 
 func (n *network) removeQuorum() { n.applyAction(n.Kill, 2, 3) }
 

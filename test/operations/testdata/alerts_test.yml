@@ -32,6 +32,7 @@ tests:
     input_series:
       - {series: 'up{job="cairn",instance="a"}', values: 0+0x60}
       - {series: 'cairn_ready{job="cairn",instance="a"}', values: 0+0x60}
+      - {series: 'cairn_log_missing_batches{job="cairn",instance="a",partition="0"}', values: 3+0x60}
       - {series: 'cairn_archives_configured{job="cairn",instance="a"}', values: 1+0x60}
       - {series: 'cairn_unarchived_batches{job="cairn",instance="a",partition="0"}', values: 5000+0x60}
       - {series: 'cairn_oldest_undelivered_age_seconds{job="cairn",instance="a",partition="0"}', values: 45+0x60}
@@ -57,6 +58,7 @@ tests:
           - {labels: '{alertname="CairnPartitionStalled"}', value: 1}
           - {labels: '{alertname="CairnDurabilityMarginLost"}', value: 1}
           - {labels: '{alertname="CairnCheckpointsOverdue"}', value: 1}
+          - {labels: '{alertname="CairnHistoryMissing"}', value: 1}
           - {labels: '{alertname="CairnArchiveLag"}', value: 1}
           - {labels: '{alertname="CairnEquivocation"}', value: 1}
           - {labels: '{alertname="CairnNodeDown"}', value: 1}
