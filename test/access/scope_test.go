@@ -136,3 +136,22 @@ func requireAllowedIf(t *testing.T, isAllowed bool, err error) {
 		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err), err)
 	}
 }
+
+func TestVerifyingClientWorksWithinItsScope(t *testing.T) {
+	n := startExposedNetwork(t, nil)
+	gateway, merchant := n.newClient(n.issueToken("gateway", "submit")), n.newClient(n.issueToken("merchant", "read:5"))
+	read, err := merchant.GetChain(n.ctx, 5, client.ReadOptions{})
+	require.NoError(t, err)
+	n.requirePayment(gateway, 1, 5)
+	credited, err := merchant.GetChain(n.ctx, 5, client.ReadOptions{MinHeight: client.BlockHeight(read.Chain.Height + 1)})
+	require.NoError(t, err)
+	require.Equal(t, read.Chain.Balance+1, credited.Chain.Balance)
+
+	_, err = gateway.GetChain(n.ctx, 1, client.ReadOptions{})
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	_, err = n.sendPayment(merchant, 5, 1)
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	_, err = n.sendPayment(n.newClient(""), 5, 1)
+	require.ErrorIs(t, err, client.ErrUnauthenticated)
+	require.NoError(t, n.ctx.Err(), "a refused client waited for its deadline")
+}

@@ -31,6 +31,13 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 	if _, _, err := p.readChain(ctx, request.Chain, newHistoryOptions(request.BatchHeight)); err != nil {
 		return nil, err
 	}
+	if p.needsWorker(request.BatchHeight, request.Encoding) {
+		release, err := acquireWorker(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	proof, err := p.readBlock(protocol.BatchHeight(request.BatchHeight), protocol.ChainID(request.Chain), protocol.BlockHeight(request.Height))
 	if err != nil {
 		return nil, err

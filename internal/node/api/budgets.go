@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"math"
+	"runtime"
 
 	"github.com/corvane-pay/cairn/internal/node/budget"
 )
@@ -10,6 +11,8 @@ import (
 // The fractions of the node's limits that clients may occupy.
 const (
 	openFileDivisor = 4
+	// workerDivisor applies to the threads of a validator that read history for one client.
+	workerDivisor = 4
 	// requestMemoryDivisor applies to the requests from their arrival until their answer.
 	requestMemoryDivisor = 8
 	// memoryDivisor applies to each of: connections, calls, the two kinds of stream, and responses.
@@ -34,16 +37,22 @@ type budgets struct {
 	// refusals counts the calls that are being told that they were not admitted.
 	calls, submitStreams, historyStreams, refusals *budget.Budget
 	requestBytes, responseBytes                    *budget.Budget
+	historyWorkers                                 *budget.Workers
 }
 
-func newBudgets(limits Limits) *budgets {
+func newBudgets(limits Limits, isArchive bool) *budgets {
 	limits.MemoryBytes, limits.OpenFiles = cmp.Or(limits.MemoryBytes, math.MaxInt64), cmp.Or(limits.OpenFiles, math.MaxInt32)
 	countSlots := func(slotBytes int64) int64 { return max(limits.MemoryBytes/memoryDivisor/slotBytes, minSlotCount) }
 	maxConnections := min(limits.OpenFiles/openFileDivisor, countSlots(connectionBytes))
 	// Streams cannot occupy all connections, even if each has its own.
 	maxStreams := min(maxConnections/2, countSlots(streamBytes))
 	requestBytes := limits.MemoryBytes / requestMemoryDivisor
+	workerCount := runtime.GOMAXPROCS(0)
+	if !isArchive {
+		workerCount = max(workerCount/workerDivisor, 1)
+	}
 	return &budgets{
+		historyWorkers:  budget.NewWorkers(workerCount),
 		maxConnections:  maxConnections,
 		maxMessageBytes: min(maxRequestBytes, max(requestBytes/decodedBytesPerByte, minRequestBytes)),
 		// A stream to a partition without a quorum leaves most of its client's share to other streams.

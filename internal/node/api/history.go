@@ -105,6 +105,7 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 	if err != nil {
 		return err
 	}
+	defer releaseStreamWorker(ctx)
 	applied := position.BatchHeight
 	last := cmp.Or(request.LastBatchHeight, applied)
 	if request.Follow && request.LastBatchHeight == 0 {
@@ -113,6 +114,11 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 	for request.AfterBatchHeight < last {
 		if request.AfterBatchHeight == applied {
 			if applied, err = p.waitForBatch(ctx, applied); err != nil {
+				return err
+			}
+		}
+		if p.needsWorker(request.AfterBatchHeight+1, request.Encoding) {
+			if err := renewStreamWorker(ctx); err != nil {
 				return err
 			}
 		}
@@ -173,7 +179,7 @@ func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainR
 		if err != nil {
 			return err
 		}
-		if err := p.sendChainBlocks(request, current.BatchHeight(), send); err != nil {
+		if err := p.sendChainBlocks(ctx, request, current.BatchHeight(), send); err != nil {
 			return err
 		}
 		err = send(&cairnv1.WatchChainResponse{BatchHeight: position.BatchHeight, TimestampMs: position.TimestampMs})
@@ -189,9 +195,13 @@ func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainR
 // sendChainBlocks sends the chain's blocks from the cursor to the batch at latest. It
 // finds them by following each block's link to the previous one, so it reads no
 // batch without a block of the chain, and the pruning of such batches is harmless.
-func (p *partition) sendChainBlocks(request *cairnv1.WatchChainRequest, latest protocol.BatchHeight, send func(*cairnv1.WatchChainResponse) error) error {
+func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchChainRequest, latest protocol.BatchHeight, send func(*cairnv1.WatchChainResponse) error) error {
+	defer releaseStreamWorker(ctx)
 	var heights []protocol.BatchHeight
 	for height := latest; uint64(height) > request.AfterBatchHeight; {
+		if err := renewStreamWorker(ctx); err != nil {
+			return err
+		}
 		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))
 		if err != nil {
 			return err
@@ -206,6 +216,9 @@ func (p *partition) sendChainBlocks(request *cairnv1.WatchChainRequest, latest p
 		}
 	}
 	for _, height := range slices.Backward(heights) {
+		if err := renewStreamWorker(ctx); err != nil {
+			return err
+		}
 		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))
 		if err != nil {
 			return err

@@ -79,7 +79,8 @@ func countEncodedLegs(operation []byte) int {
 // estimatePageBytes returns what to reserve before the response to request is built.
 func estimatePageBytes(request any) int64 {
 	switch request.(type) {
-	case *cairnv1.GetChainsRequest, *cairnv1.ListChainsRequest, *cairnv1.ListRecordsRequest, *cairnv1.ListOutboxRequest, *cairnv1.GetPaymentRequest:
+	case *cairnv1.GetChainsRequest, *cairnv1.ListChainsRequest, *cairnv1.ListRecordsRequest, *cairnv1.ListOutboxRequest,
+		*cairnv1.GetPaymentRequest, *cairnv1.FindBlockRequest:
 		return pageBytes
 	default:
 		return 0

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -86,7 +87,7 @@ func NewServer(config Config) *Server {
 		partitions: map[protocol.PartitionID]*partition{},
 		pool:       nodepool.New(&config.ForwardCredentials, &config.Self.Key),
 		limiter:    newRateLimiter(config.Limits),
-		budgets:    newBudgets(config.Limits),
+		budgets:    newBudgets(config.Limits, config.Self.Archive),
 		recipients: newRecipientCache(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -151,7 +152,7 @@ func (s *Server) newHTTPServer() *http.Server {
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		BaseContext:       func(net.Listener) context.Context { return s.ctx },
-		ErrorLog:          slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelDebug), // Any client can cause these messages.
+		ErrorLog:          log.New(serverErrorLog{s.config.Logger}, "", 0),
 	}
 }
 
