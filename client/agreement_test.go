@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// discoverableNode lists network, and answers each confirmation with confirm.
+type discoverableNode struct {
+	scriptedNode
+	network *cairnv1.GetNetworkResponse
+	confirm func(int64) *cairnv1.SubmitResult
+}
+
+func (n *discoverableNode) GetNetwork(context.Context, *cairnv1.GetNetworkRequest) (*cairnv1.GetNetworkResponse, error) {
+	return n.network, nil
+}
+
+func (n *discoverableNode) ListEpochChanges(context.Context, *cairnv1.ListEpochChangesRequest) (*cairnv1.ListEpochChangesResponse, error) {
+	return &cairnv1.ListEpochChangesResponse{}, nil
+}
+
+func (n *discoverableNode) Submit(context.Context, *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{n.confirm(0)}}, nil
+}
+
+func TestOneNodeCannotConfirmItsOwnAnswer(t *testing.T) {
+	for name, answer := range map[string]func(int64) *cairnv1.SubmitResult{
+		"sent":        answerSent,
+		"expired":     answerWithError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED),
+		"not applied": answerWithError(cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := &discoverableNode{scriptedNode: scriptedNode{answer: answer, endVerification: func() {}}, confirm: answer}
+			scripted := newScriptedConfig(t, node)
+			genesis, fourth := scripted.Genesis, protocol.Member{Name: "fourth", Key: protocoltest.DeriveKey(4)}
+			genesis.Committee.Members = append(genesis.Committee.Members, fourth)
+			// The node lists its two addresses under the keys of other members.
+			scripted.Nodes[1].Key, scripted.Nodes[2].Key = scripted.Nodes[0].Key, fourth.Key
+			node.network = &cairnv1.GetNetworkResponse{NetworkId: genesis.Network().ID.String()}
+			for _, listed := range scripted.Nodes[1:] {
+				node.network.Nodes = append(node.network.Nodes, apiconv.DescribeNode(listed))
+			}
+			c := newTestClient(t, Config{Genesis: genesis, Addresses: []string{scripted.Nodes[1].Address}})
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			result, err := c.Submit(ctx, newTestTransfer(), SubmitOptions{})
+			require.Equal(t, StatusUnknown, result.Status, "error: %v", err)
+		})
+	}
+}
+
+func TestRejectionByOneNodeIsReplacedByTheMembersAnswer(t *testing.T) {
+	node := &discoverableNode{scriptedNode: scriptedNode{answer: answerWithError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST)}, confirm: answerSent}
+	result, err := newConfirmingClient(t, node).Submit(t.Context(), newTestTransfer(), SubmitOptions{})
+	require.NoError(t, err)
+	require.Equal(t, StatusSent, result.Status)
+}

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newBusyPipeline returns a pipeline with count submissions in flight, and why its session was canceled.
+func newBusyPipeline(count int) (p *pipeline, cause *error) {
+	cause = new(error)
+	p = &pipeline{window: maxWindow, inFlight: map[uint64]*request{}, session: &session{established: true, cancel: func(err error) { *cause = err }}}
+	for range count {
+		p.enqueue(&request{submission: &submission{}, leg: wholeOperation})
+	}
+	sendQueuedRequests(p)
+	return p, cause
+}
+
+func sendQueuedRequests(p *pipeline) {
+	for hasMore := true; hasMore; {
+		_, hasMore = p.takeMessage()
+	}
+}
+
+func TestStallDeadlineDoesNotDependOnTheBacklog(t *testing.T) {
+	p, cause := newBusyPipeline(maxWindow)
+	p.checkTimers(p.session.responseAt.Add(silenceTimeout + timerInterval))
+	require.ErrorContains(t, *cause, "no response")
+}
+
+func TestResubmissionIsPacedByResults(t *testing.T) {
+	p, _ := newBusyPipeline(maxWindow)
+	p.endSession(errClosed)
+	p.session = &session{}
+	sendQueuedRequests(p)
+	require.LessOrEqual(t, len(p.inFlight), maxWindow/4)
+	answeredCount := 0
+	for len(p.inFlight) > 0 {
+		for tag := range p.inFlight {
+			p.takeAnswered(time.Now(), tag, nil)
+			answeredCount++
+		}
+		sendQueuedRequests(p)
+	}
+	require.Equal(t, maxWindow, answeredCount)
+}
+
+func TestNodeThatSendsOnlyHeartbeatsIsLeft(t *testing.T) {
+	p, cause := newBusyPipeline(1)
+	now := time.Now().Add(progressTimeout + timerInterval)
+	p.session.responseAt = now
+	p.checkTimers(now)
+	require.Error(t, *cause)
+}

@@ -1,0 +1,15 @@
+# Answering a credit query
+
+`WaitCredits` reported a declined or never-submitted payment as credited. It inferred the credit from channel sequence numbers, which show that
+everything sent has arrived, but not that this leg was sent.
+
+The first two options were rejected by reasoning, and nothing here was timed.
+
+| Option | Result |
+|---|---|
+| Also check the payer's outcome | Not enough. An outcome does not list legs, and `test/answers` showed the same wrong answer for a real ID with another recipient or leg. |
+| Blocks only, everywhere | True, but a network that prunes without an archive could no longer report its credits. |
+| Blocks or "unknown" for a query; sequence numbers only inside `Submit`, where the node has the operation and its outcome | Chosen. After "unknown", the Go client repeats the operation on f+1 members. |
+
+Sequence numbers still decide when to search, so a backlog in flight causes no log reads. A 16-bit hash of each consumed operation ID selects the recent batches
+to read, and each batch answers every query for its credits. That adds 2 bytes per message, or 10 MB at 30,000 payments/s (estimated). Older credits use the lookup of `GetPayment`.

@@ -1,0 +1,36 @@
+# Stale nodes, forwarded reads and failover
+
+A validator that was cut off or had a hung disk stayed ready and served old balances. `test/answers` reproduced both: waits on
+such a node did not end within the test's two minutes (measured).
+
+## What counts as stale
+
+Only the last row was built. The others were rejected by reasoning.
+
+| Signal | Misses |
+|---|---|
+| Time since the last applied batch | A node that replays old batches |
+| Lag behind the highest known certificate | A node that is cut off, and so knows of none |
+| The batch's timestamp against the node's clock | A node with a slow clock. It also needs `max_clock_skew` of slack, or one leader's clock makes every node stale. |
+| All three | A node that is steadily less than 4 s behind |
+
+The check runs in the caller of `Replica.Status`, because a hung disk can block the loop that publishes the status. For the same
+reason, a goroutine of the API ends the waits. The replica keeps the admitted operations and still takes those of its peers:
+without a quorum every node is stale.
+
+## P5 across forwarding
+
+A forwarded read was at batch 4 after the same node had answered at batch 6 (measured). Each server now keeps the highest height
+that it has shown. A height from another validator needs a certificate first, or one false claim would block all reads.
+
+That covers one process. The signing fence covers earlier ones. A node without a fence for the partition asks a quorum for their
+heights and adds one. The first draft cached that survey for 4 s, which is wrong: the validator's other node can answer meanwhile. Each read now
+needs a survey that began after it arrived. In an idle network it then waits up to 1 s for the next batch (estimated).
+
+The same survey refuses a cursor above the network's height. Waiting for a timeout instead would let a new network pass the cursor.
+
+## Failover
+
+The client's stall deadline grew by 0.5 ms per unanswered request, and it stayed 5.6 s on a silent node (from an earlier trace). The
+deadline is now fixed. The delay was meant to protect an overloaded partition from repeated submissions, so the window restarts at 4,096 instead.
+A stream reports `not_serving` at 500 ms of lag. Reads use the 4 s limit, because after an idle second a node that is 160 ms behind shows a lag of 1.1 s (estimated).

@@ -1,0 +1,73 @@
+package answers
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// replayingNode answers every GetChain request with one earlier response.
+type replayingNode struct {
+	cairnv1.UnimplementedCairnServiceHandler
+	response *cairnv1.GetChainResponse
+	isAsked  atomic.Bool
+}
+
+func (r *replayingNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	r.isAsked.Store(true)
+	return r.response, nil
+}
+
+func TestOneNodeCannotPresentAnOlderProvenBalance(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nil)
+	faulty := n.ListNodes()[3]
+	older, failure := n.readChain(faulty, 2, &cairnv1.ReadOptions{IncludeProof: true})
+	require.Nil(t, failure)
+	n.requireStatus(client.StatusCredited, n.signTransfer(1, 2, 5))
+	n.WaitUntilDrained(n.ListNodes())
+	replaying := &replayingNode{response: older}
+	n.replaceAPI(faulty, replaying)
+	for !replaying.isAsked.Load() { // Each new client has seen no height, and ranks the nodes at random.
+		response, err := n.NewClient().GetChain(n.ctx, 2, client.ReadOptions{})
+		require.NoError(t, err)
+		require.EqualValues(t, initialBalance+5, response.Chain.Balance)
+	}
+}
+
+// refusingNode answers Submit with an error whose effect is "not applied", after failureCount calls with an unknown effect.
+type refusingNode struct {
+	cairnv1.UnimplementedCairnServiceHandler
+	failureCount atomic.Int64
+}
+
+func (r *refusingNode) Submit(context.Context, *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	if r.failureCount.Add(-1) >= 0 {
+		return nil, context.DeadlineExceeded
+	}
+	failure := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE, "scripted")
+	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{{Error: failure}}}, nil
+}
+
+func TestForwardedRetryNeverSaysNotApplied(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.Archives = 1 })
+	validator := &refusingNode{}
+	for _, node := range n.ListValidatorNodes() {
+		n.replaceAPI(node, validator)
+	}
+	submit := func() *cairnv1.Error {
+		return n.submitOperation(n.ListArchiveNodes()[0], n.signTransfer(1, 2, 1), routingAny).Error
+	}
+	n.waitUntil(func() bool { return submit().GetEffect() == client.EffectNotApplied }) // A slow first attempt is also repeated.
+	validator.failureCount.Store(1)
+	failure := submit()
+	require.ErrorIs(t, failure, client.ErrInvalidSignature)
+	require.Equal(t, client.EffectUnknown, failure.Effect)
+}
