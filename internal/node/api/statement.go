@@ -93,7 +93,7 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 // readClosedPeriod returns the end of a statement's period, and the chain at a
 // position after which no batch can fall into the period.
 func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest) (*chain.Chain, *cairnv1.Position, int64, error) {
-	current, position, err := p.readChain(ctx, request.Chain, nil)
+	current, position, err := p.readChain(ctx, request.Chain, newHistoryOptions(0)) // On a stale node, the wait below fails.
 	now := max(position.GetTimestampMs(), time.Now().UnixMilli())
 	to := cmp.Or(request.ToMs, max(now+1, request.FromMs))
 	if err == nil && to > now+maxPeriodEndWait.Milliseconds() {

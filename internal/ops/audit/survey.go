@@ -99,7 +99,7 @@ func (a *auditor) surveyNode(ctx context.Context, target *node) {
 }
 
 func (p *partition) buildReadOptions() *cairnv1.ReadOptions {
-	return &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, MinBatchHeight: uint64(p.start.height)}
+	return &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, MinBatchHeight: uint64(p.start.height), AllowStale: true}
 }
 
 func (p *partition) readPosition(ctx context.Context, target *node) (*cairnv1.Position, error) {

@@ -79,7 +79,7 @@ func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, se
 func summarizeOutbox(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
 	report := &DeliveryReport{Chain: sender, Truncated: true, Channels: []*ChannelReport{}}
 	for last := (*cairnv1.Message)(nil); report.Truncated && report.Messages < maxExplainedMessages; {
-		page, err := network.ListOutbox(ctx, sender, last, client.ReadOptions{})
+		page, err := network.ListOutbox(ctx, sender, last, client.ReadOptions{AllowStale: true})
 		if err != nil {
 			return nil, err
 		}
@@ -116,7 +116,7 @@ func countConsumed(ctx context.Context, network *client.Client, report *Delivery
 				for index, channel := range channels {
 					queries[index] = &cairnv1.ChannelQuery{Chain: uint64(channel.Recipient), Sender: new(uint64(report.Chain))}
 				}
-				response, _ := network.GetChannels(ctx, partition, queries, client.ReadOptions{})
+				response, _ := network.GetChannels(ctx, partition, queries, client.ReadOptions{AllowStale: true})
 				for index, channel := range channels[:min(len(channels), len(response.GetStates()))] {
 					if received := response.States[index].Received; received >= channel.firstSequence {
 						channel.Consumed = min(channel.Messages, received-channel.firstSequence+1)
