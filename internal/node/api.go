@@ -3,9 +3,6 @@ package node
 import (
 	"fmt"
 	"net"
-	"path/filepath"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/node/api"
@@ -15,9 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/version"
 )
-
-// historyIndexName is the entry of an archive's data directory that holds its history index.
-const historyIndexName = "history"
 
 func (n *node) startAPI() error {
 	settings := &n.config.API
@@ -58,8 +52,7 @@ func (n *node) openHistoryIndex() storage.Engine {
 	if !n.config.Archive || n.replicas.Load() == nil {
 		return nil
 	}
-	path := filepath.Join(n.config.DataDirectory, historyIndexName)
-	index, err := storage.OpenPebbleEngine(storage.InjectFaults(vfs.Default, n.faults), path, n.logger)
+	index, err := n.replicas.Load().directory.OpenHistoryIndex(n.logger)
 	if err != nil {
 		n.warnings.setWarning(warningHistoryIndex, fmt.Errorf("open the history index: %w", err))
 		return nil
