@@ -104,9 +104,7 @@ func getOpenFileLimit() int64 {
 }
 
 func (n *node) collectAccess(sink metricSink) {
-	if expiry, expires := n.guard.GetCertificateExpiry(); expires {
-		sink.add("api_certificate_expiry_timestamp_seconds", "When the certificate from api.tls_certificate_file expires.", float64(expiry.Unix()))
-	}
+	sink.add("api_certificate_expiry_timestamp_seconds", "When the API's TLS certificate expires.", float64(n.guard.GetCertificateExpiry().Unix()))
 	server := n.apiServer.Load()
 	if server == nil {
 		return

@@ -20,6 +20,9 @@ import (
 // key. Unlike a special server name, it does not disturb a proxy in front of the node.
 const nodeKeyProtocol = "cairn-node-key"
 
+// NoExpirySeconds is the end of the year 9999 in Unix time, which in X.509 means that a certificate never expires.
+const NoExpirySeconds = 253402300799
+
 // NewNodeCertificate returns the self-signed certificate of the node key with the given seed.
 // It never expires, and depends only on its arguments, so a client may store it as a root.
 // What TLS and X.509 sign is longer than a digest of the protocol, so no signature is valid in both.
@@ -31,7 +34,7 @@ func NewNodeCertificate(seed [ed25519.SeedSize]byte, host string) (*tls.Certific
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: fmt.Sprintf("Cairn node %x", identifier[:8])},
 		NotBefore:    time.Unix(0, 0),
-		NotAfter:     time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC),
+		NotAfter:     time.Unix(NoExpirySeconds, 0),
 	}
 	if ip := net.ParseIP(host); ip != nil {
 		template.IPAddresses = []net.IP{ip}

@@ -40,12 +40,12 @@ func (g *Guard) ReloadCertificate(now time.Time) error {
 	return nil
 }
 
-// GetCertificateExpiry returns when the certificate in use expires. It returns false for a node certificate, which never does.
-func (g *Guard) GetCertificateExpiry() (time.Time, bool) {
+// GetCertificateExpiry returns when the certificate in use expires.
+func (g *Guard) GetCertificateExpiry() time.Time {
 	if certificate := g.getFileCertificate(); certificate != nil {
-		return certificate.Leaf.NotAfter, true
+		return certificate.Leaf.NotAfter
 	}
-	return time.Time{}, false
+	return time.Unix(apitls.NoExpirySeconds, 0)
 }
 
 func (g *Guard) getFileCertificate() *tls.Certificate {
