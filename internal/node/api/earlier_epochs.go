@@ -20,7 +20,7 @@ type earlierEpochs struct {
 func (s *Server) encodeEpochChanges(ctx context.Context, first, last protocol.Epoch) (encoded [][]byte, err error) {
 	changes := s.config.Verifier.ListEpochChanges(first)
 	if first < last && s.config.Verifier.IsBeforeTrustRoot(first) {
-		earlier, err := new(earlierEpochs).loadVerifier(ctx, s)
+		earlier, err := s.earlierEpochs.loadVerifier(ctx, s)
 		if err != nil {
 			return nil, err
 		}

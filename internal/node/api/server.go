@@ -58,18 +58,19 @@ type Config struct {
 // Server implements cairnv1.CairnServiceHandler. Its methods may also be called
 // directly; they take ownership of the request.
 type Server struct {
-	config       Config
-	network      *protocol.Network
-	startedAt    time.Time
-	partitions   map[protocol.PartitionID]*partition
-	remoteFloors []heightFloor // by partition
-	pool         *nodepool.Pool
-	limiter      *rateLimiter
-	budgets      *budgets
-	listener     atomic.Pointer[budget.Listener]
-	recipients   *recipientCache
-	httpServer   *http.Server
-	forwardCount atomic.Int64
+	config        Config
+	network       *protocol.Network
+	startedAt     time.Time
+	partitions    map[protocol.PartitionID]*partition
+	remoteFloors  []heightFloor // by partition
+	pool          *nodepool.Pool
+	limiter       *rateLimiter
+	budgets       *budgets
+	listener      atomic.Pointer[budget.Listener]
+	recipients    *recipientCache
+	earlierEpochs earlierEpochs
+	httpServer    *http.Server
+	forwardCount  atomic.Int64
 
 	ctx    context.Context
 	cancel context.CancelFunc

@@ -25,6 +25,9 @@ func newChainCommand() *cobra.Command {
 		newChainChangeOwnerCommand(),
 		newChainRecordCommand(),
 		newChainPublishCommand(),
+		newChainQuotaCommand(),
+		newChainSubscribersCommand(),
+		newChainControlsCommand(),
 		newSubscriptionCommand("subscribe", "Subscribe a chain to a publisher's events", client.NewSubscribe),
 		newSubscriptionCommand("unsubscribe", "End a chain's subscription to a publisher", client.NewUnsubscribe),
 	)

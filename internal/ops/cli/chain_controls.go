@@ -13,12 +13,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
-func newChainCommandWithControls() *cobra.Command {
-	group := newChainCommand()
-	group.AddCommand(newChainQuotaCommand(), newChainSubscribersCommand(), newChainControlsCommand())
-	return group
-}
-
 type controlsReport struct {
 	RecordBytes         uint64           `json:"record_bytes,string"`
 	UnpaidBytesPerHour  uint64           `json:"unpaid_bytes_per_hour,string"`

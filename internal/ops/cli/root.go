@@ -36,7 +36,7 @@ func listCommandConstructors() map[string]func() *cobra.Command {
 		"archive":    newArchiveCommand,
 		"audit":      newAuditCommand,
 		"bench":      newBenchCommand,
-		"chain":      newChainCommandWithControls,
+		"chain":      newChainCommand,
 		"committee":  newCommitteeCommand,
 		"credential": newCredentialCommand,
 		"delivery":   newDeliveryCommand,
