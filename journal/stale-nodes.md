@@ -34,3 +34,12 @@ The same survey refuses a cursor above the network's height. Waiting for a timeo
 The client's stall deadline grew by 0.5 ms per unanswered request, and it stayed 5.6 s on a silent node (from an earlier trace). The
 deadline is now fixed. The delay was meant to protect an overloaded partition from repeated submissions, so the window restarts at 4,096 instead.
 A stream reports `not_serving` at 500 ms of lag. Reads use the 4 s limit, because after an idle second a node that is 160 ms behind shows a lag of 1.1 s (estimated).
+
+Measured with one of four validators cut off for 30 s at 15,000 payments/s, in network namespaces on a shared 32-core machine. The limits for the worst second's p99 are
+1,500 ms at the cut and 500 ms after the heal. Earlier traces had 1.8 to 6.6 s and 8.2 to 10.3 s. The changes were not measured separately, and neither was an overloaded partition.
+
+| Load average | Cut, ms | Heal, ms |
+|---|---|---|
+| 15 | 1,133 | 248 |
+| 26 | 1,453 | 363 |
+| 45 | 934 | 707, above the limit. The machine's load is the likely cause, but that is not established. |
