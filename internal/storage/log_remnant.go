@@ -41,7 +41,11 @@ func (l *Log) renameToRemnant(segmentPath string, last protocol.BatchHeight) err
 	if err != nil {
 		return err
 	}
-	return l.files.Rename(segmentPath, path)
+	if err := l.files.Rename(segmentPath, path); err != nil {
+		return err
+	}
+	// The new name must be durable before another file takes the old one.
+	return syncDirectory(l.files, l.directory)
 }
 
 // removeRemnants deletes the remnants that hold only batches below height.
