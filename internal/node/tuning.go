@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/node/hugepage"
 	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -22,6 +23,7 @@ const (
 	liveHeapPercent   = 75
 	chainCachePercent = 30
 	pageCachePercent  = 25
+	keyCachePercent   = 2
 )
 
 // fixedMemoryBytes is the part of memory_limit of which the page cache, which never shrinks, gets no share.
@@ -58,6 +60,8 @@ type RuntimeOptions struct {
 	// HugePageBytes is the part of the heap for which the node asks for transparent
 	// huge pages. Set it to 0 if page faults stall in the kernel's memory compaction.
 	HugePageBytes int64
+	// keyCacheBytes bounds the decompressed owner keys.
+	keyCacheBytes int64
 	// The node admits no operations above MaxLiveHeapBytes or below MinFreeDiskBytes.
 	MaxLiveHeapBytes uint64
 	MinFreeDiskBytes uint64
@@ -90,6 +94,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			GoMemoryBytes:    goMemoryPercent * percentBytes,
 			HugePageBytes:    goMemoryPercent * percentBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
+			keyCacheBytes:    keyCachePercent * percentBytes,
 			MinFreeDiskBytes: 1 << 30,
 			Threads:          coreCount + min(coreCount, maxSpareThreads),
 			TimeSlice:        500 * time.Microsecond,
@@ -121,6 +126,7 @@ func (o *RuntimeOptions) configureGoRuntime() {
 	_ = hugepage.AdviseHeap(o.HugePageBytes) // A kernel without huge pages is only slower.
 	_ = requestTimeSlice(o.TimeSlice)        // So is one that refuses this.
 	runtime.GOMAXPROCS(o.Threads)
+	protocol.SetKeyCacheBytes(o.keyCacheBytes)
 	debug.SetGCPercent(o.GCPercent)
 	o.setGoMemoryLimit(0)
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -81,23 +82,45 @@ func (s *ed25519Scheme) VerifyBatch(checks []SignatureCheck) (bool, []bool) {
 	if len(checks) > 1 && s.verifyCombined(checks) {
 		return true, nil
 	}
-	allValid, valid := true, make([]bool, len(checks))
-	for index, check := range checks {
-		valid[index] = s.Verify(check.Key, check.Digest, check.Signature)
-		allValid = allValid && valid[index]
+	valid := slices.Repeat([]bool{true}, len(checks))
+	s.markInvalidChecks(checks, valid)
+	return !slices.Contains(valid, false), valid
+}
+
+// markInvalidChecks clears the elements of valid whose checks fail. It bisects only while one half
+// passes, so a group with many invalid signatures costs little more than checking each by itself.
+func (s *ed25519Scheme) markInvalidChecks(checks []SignatureCheck, valid []bool) {
+	middle := len(checks) / 2
+	switch {
+	case middle > 1 && s.verifyCombined(checks[:middle]):
+		s.markInvalidChecks(checks[middle:], valid[middle:])
+	case middle > 1 && s.verifyCombined(checks[middle:]):
+		s.markInvalidChecks(checks[:middle], valid[:middle])
+	default:
+		for index, check := range checks {
+			valid[index] = s.Verify(check.Key, check.Digest, check.Signature)
+		}
 	}
-	return allValid, valid
 }
 
 func (s *ed25519Scheme) verifyCombined(checks []SignatureCheck) bool {
+	for index := range checks {
+		if s.isKeyRejected(checks[index].Key) {
+			return false
+		}
+	}
+	if _, areVotes := s.findMemberKey(checks[0].Key); areVotes {
+		return s.verifyWithExpandedKeys(checks)
+	}
+	return verifyGroup(checks, &ownerKeys)
+}
+
+func (s *ed25519Scheme) verifyWithExpandedKeys(checks []SignatureCheck) bool {
 	verifier := batchVerifiers.Get().(*ed25519.BatchVerifier)
 	defer batchVerifiers.Put(verifier)
 	verifier.Reset()
 	for index := range checks {
 		check := &checks[index]
-		if s.isKeyRejected(check.Key) {
-			return false
-		}
 		if expanded, found := s.findMemberKey(check.Key); found {
 			verifier.AddExpandedWithOptions(expanded, check.Digest[:], check.Signature[:], zip215Options)
 		} else {

@@ -1,0 +1,79 @@
+package protocol
+
+import (
+	"crypto/rand"
+	"crypto/sha512"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+// coefficientBytes makes an invalid group pass with a probability of 2^-128.
+const coefficientBytes = 16
+
+var groupEquations = sync.Pool{New: func() any { return new(groupEquation) }}
+
+// groupEquation holds the terms of the cofactored batch equation of ZIP-215,
+//
+//	[8](sum [z]R + sum [z*k]A - [sum z*S]B) = 0,
+//
+// for signatures (R, S) with keys A, challenges k and secret random coefficients z. The library's
+// batch verifier evaluates the same equation, but accepts a decompressed key only with a table of 1.5 KB.
+type groupEquation struct {
+	points       []*curve.EdwardsPoint
+	scalars      []*scalar.Scalar
+	coefficients []byte
+}
+
+// verifyGroup reports whether every check passes under the ZIP-215 rules.
+func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
+	equation := groupEquations.Get().(*groupEquation)
+	defer groupEquations.Put(equation)
+	termCount := 1 + 2*len(checks)
+	equation.reserveTerms(termCount)
+	points, scalars := equation.points[:termCount], equation.scalars[:termCount]
+	coefficients := equation.coefficients[:coefficientBytes*len(checks)]
+	_, _ = rand.Read(coefficients) // It never returns an error.
+
+	points[0].Neg(curve.ED25519_BASEPOINT_POINT)
+	responseSum := scalars[0].Zero()
+	for index := range checks {
+		check, commitmentTerm, keyTerm := &checks[index], 1+2*index, 2+2*index
+		var response scalar.Scalar
+		if !scalar.ScMinimalVartime(check.Signature[curve.CompressedPointSize:]) || !keys.decompressKey(points[keyTerm], check.Key) {
+			return false
+		}
+		if _, err := points[commitmentTerm].SetCompressedY((*curve.CompressedEdwardsY)(check.Signature[:])); err != nil {
+			return false
+		}
+		var coefficient [scalar.ScalarSize]byte
+		copy(coefficient[:coefficientBytes], coefficients[coefficientBytes*index:])
+		challenge := computeChallenge(check)
+		// These setters fail only for an input of another length.
+		_, _ = response.SetBits(check.Signature[curve.CompressedPointSize:])
+		_, _ = scalars[commitmentTerm].SetBits(coefficient[:])
+		_, _ = scalars[keyTerm].SetBytesModOrderWide(challenge[:])
+		scalars[keyTerm].Mul(scalars[keyTerm], scalars[commitmentTerm])
+		responseSum.Add(responseSum, response.Mul(&response, scalars[commitmentTerm]))
+	}
+	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars, points).IsSmallOrder()
+}
+
+func (e *groupEquation) reserveTerms(termCount int) {
+	if termCount <= len(e.points) {
+		return
+	}
+	points, scalars := make([]curve.EdwardsPoint, termCount), make([]scalar.Scalar, termCount)
+	for index := range termCount {
+		e.points = append(e.points, &points[index])
+		e.scalars = append(e.scalars, &scalars[index])
+	}
+	e.coefficients = make([]byte, coefficientBytes*len(e.points))
+}
+
+// computeChallenge returns SHA-512(R, A, message), as RFC 8032 defines it.
+func computeChallenge(check *SignatureCheck) [sha512.Size]byte {
+	input := append(make([]byte, 0, 3*curve.CompressedPointSize), check.Signature[:curve.CompressedPointSize]...)
+	return sha512.Sum512(append(append(input, check.Key[:]...), check.Digest[:]...))
+}

@@ -1,0 +1,135 @@
+package protocol
+
+import (
+	"fmt"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/stretchr/testify/require"
+)
+
+func signGroup(count int) []SignatureCheck {
+	checks := make([]SignatureCheck, count)
+	for index := range checks {
+		seed := Hash{byte(index), byte(index >> 8), byte(index >> 16), 1}
+		signer := NewSigner(seed)
+		checks[index] = SignatureCheck{Key: signer.PublicKey(), Digest: seed, Signature: signer.Sign(seed)}
+	}
+	return checks
+}
+
+func verifyWithLibrary(check SignatureCheck) bool {
+	return ed25519.VerifyWithOptions(check.Key[:], check.Digest[:], check.Signature[:], zip215Options)
+}
+
+func flipRandomBit(random *rand.Rand, check *SignatureCheck) {
+	field := [][]byte{check.Key[:], check.Digest[:], check.Signature[:]}[random.IntN(3)]
+	field[random.IntN(len(field))] ^= 1 << random.IntN(8)
+}
+
+func TestGroupFailsWithAnyAlteredBitWhileTheCacheEvicts(t *testing.T) {
+	random, signed, keys := rand.New(rand.NewPCG(1, 0)), signGroup(2000), new(keyCache)
+	keys.setBudget(2 * keyCacheShardCount * keyCacheEntryBytes)
+	for range 500 {
+		group := slices.Clone(signed[random.IntN(len(signed)-8):][:1+random.IntN(8)])
+		require.True(t, verifyGroup(group, keys))
+		flipRandomBit(random, &group[random.IntN(len(group))])
+		require.False(t, verifyGroup(group, keys))
+	}
+	require.True(t, verifyGroup(signed, keys))
+	for index := range keys.shards {
+		require.LessOrEqual(t, len(keys.shards[index].indexes), 2)
+	}
+}
+
+func TestGroupRejectsUnreducedAndCancellingResponses(t *testing.T) {
+	addToResponse := func(check *SignatureCheck, addend *big.Int) {
+		response := check.Signature[curve.CompressedPointSize:]
+		slices.Reverse(response)
+		new(big.Int).Add(new(big.Int).SetBytes(response), addend).FillBytes(response)
+		slices.Reverse(response)
+	}
+	order, _ := new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
+	unreduced, cancelling := signGroup(2), signGroup(2)
+	addToResponse(&unreduced[0], order)
+	require.False(t, verifyGroup(unreduced, new(keyCache)))
+	addToResponse(&cancelling[0], big.NewInt(1))
+	addToResponse(&cancelling[1], big.NewInt(-1))
+	require.False(t, verifyGroup(cancelling, new(keyCache)))
+}
+
+func TestGroupAgreesWithTheLibraryOnSmallOrderAndNonCanonicalPoints(t *testing.T) {
+	var encodings []PublicKey
+	for _, point := range curve.EIGHT_TORSION {
+		encodings = append(encodings, PublicKey(*curve.NewCompressedEdwardsY().SetEdwardsPoint(point)))
+	}
+	// These encode the field's modulus plus 0, 1 and 2.
+	for _, lowByte := range []byte{0xed, 0xee, 0xef} {
+		encodings = append(encodings, PublicKey(append([]byte{lowByte}, slices.Repeat([]byte{0xff}, 31)...)))
+	}
+	for _, encoding := range encodings {
+		encoding[31] ^= 0x80
+		encodings = append(encodings, encoding)
+	}
+	ordinary, results := signGroup(1)[0], map[bool]int{}
+	for _, key := range encodings {
+		for _, commitment := range encodings {
+			check := SignatureCheck{Key: key, Digest: Hash{7}}
+			copy(check.Signature[:], commitment[:])
+			expected := verifyWithLibrary(check)
+			require.Equal(t, expected, verifyGroup([]SignatureCheck{ordinary, check}, new(keyCache)), "key %s, commitment %s", key, commitment)
+			results[expected]++
+		}
+	}
+	require.Len(t, results, 2)
+}
+
+func TestBatchNamesExactlyTheInvalidSignatures(t *testing.T) {
+	random, signed := rand.New(rand.NewPCG(2, 0)), signGroup(70)
+	for range 60 {
+		group := slices.Clone(signed[:1+random.IntN(len(signed))])
+		expected := slices.Repeat([]bool{true}, len(group))
+		for _, index := range random.Perm(len(group))[:min(1+random.IntN(3), len(group))] {
+			flipRandomBit(random, &group[index])
+			expected[index] = false
+		}
+		allValid, valid := Ed25519.VerifyBatch(group)
+		require.False(t, allValid)
+		require.Equal(t, expected, valid)
+	}
+}
+
+// BenchmarkOwnerSignatures cycles through 250,000 keys, so that the processor's caches hold few of them.
+func BenchmarkOwnerSignatures(b *testing.B) {
+	signed, scheme := signGroup(250_000), Ed25519.(*ed25519Scheme)
+	SetKeyCacheBytes(96 << 20)
+	for group := range slices.Chunk(signed, 1000) {
+		require.True(b, verifyGroup(group, &ownerKeys))
+	}
+	for _, groupSize := range []int{64, 256} {
+		for _, variant := range []struct {
+			name   string
+			verify func([]SignatureCheck) bool
+		}{
+			{"library", scheme.verifyWithExpandedKeys},
+			{"cached", scheme.verifyCombined},
+			{"one invalid", func(group []SignatureCheck) bool {
+				group = slices.Clone(group)
+				group[rand.IntN(len(group))].Digest[0]++
+				allValid, _ := scheme.VerifyBatch(group)
+				return !allValid
+			}},
+		} {
+			b.Run(fmt.Sprint(groupSize, "/", variant.name), func(b *testing.B) {
+				for start := 0; b.Loop(); start = (start + groupSize) % (len(signed) - groupSize) {
+					require.True(b, variant.verify(signed[start:start+groupSize]))
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*groupSize), "ns/signature")
+			})
+		}
+	}
+}
