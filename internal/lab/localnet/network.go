@@ -38,6 +38,8 @@ type Launcher struct {
 	Executable string
 	// Detach lets the nodes outlive this process. Otherwise they exit with it.
 	Detach bool
+	// CoreCount, if positive, replaces the network's Options.CoresPerNode for the nodes that this Launcher starts.
+	CoreCount int
 }
 
 // Options describes a new local network.

@@ -2,6 +2,7 @@ package localnet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,7 +145,7 @@ func (n *Network) startProcess(ctx context.Context, node Node) error {
 	defer log.Close()
 
 	command := exec.Command(n.launcher.Executable, "node", "--config", node.GetPath(testnet.ConfigFile))
-	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(n.manifest.Load().CoresPerNode))
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(cmp.Or(n.launcher.CoreCount, n.manifest.Load().CoresPerNode)))
 	command.Stdout, command.Stderr = log, log
 	command.ExtraFiles = []*os.File{lock}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

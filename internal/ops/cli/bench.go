@@ -16,7 +16,8 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newCommandGroup("bench", "Measure rejoin time and capacity", newBenchRejoinCommand(), newBenchCapacityCommand())
+	return newCommandGroup("bench", "Measure rejoin time, capacity and CPU time per payment",
+		newBenchRejoinCommand(), newBenchCapacityCommand(), newBenchRecordCommand(), newBenchVoterCommand())
 }
 
 func newBenchRejoinCommand() *cobra.Command {

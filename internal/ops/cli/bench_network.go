@@ -40,13 +40,18 @@ type benchFlags struct {
 	skipAudit, includeSeries bool
 }
 
-func addBenchFlags(command *cobra.Command) *benchFlags {
+// newBenchSpec returns a network with scale times the chains and records of the default benchmark.
+func newBenchSpec(scale int) testnet.Spec {
 	spec := testnet.DefaultSpec()
-	spec.Chains, spec.StateBytes, spec.InitialBalance = benchChainCount, benchStateBytes, benchBalance
+	spec.Chains, spec.StateBytes, spec.InitialBalance = scale*benchChainCount, config.ByteSize(scale)*benchStateBytes, benchBalance
 	for relay := range protocol.ChainID(benchRelayCount) {
 		spec.RelayChains = append(spec.RelayChains, relay+1)
 	}
-	b := &benchFlags{command: command, buildSpec: addSpecFlags(command, spec), config: bench.Config{Profile: loadgen.DefaultProfile()}}
+	return spec
+}
+
+func addBenchFlags(command *cobra.Command) *benchFlags {
+	b := &benchFlags{command: command, buildSpec: addSpecFlags(command, newBenchSpec(1)), config: bench.Config{Profile: loadgen.DefaultProfile()}}
 	flags := command.Flags()
 	// A benchmark wipes validators, so the environment never selects its network.
 	flags.StringVar(&b.config.Path, "network", "", "`directory` of a running test network to measure (default a new local one)")

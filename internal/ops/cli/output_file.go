@@ -35,6 +35,7 @@ var outputFlags = map[string]fileKind{
 	"audit --balances":           {"a list of balances", `chain,balance\r?\n`},
 	"bench capacity --history":   historyKind,
 	"bench rejoin --history":     historyKind,
+	"bench voter --cpu-profile":  {"a compressed profile", `\x1f.\x08`},
 	"committee propose --output": proposalKind,
 	"committee show --output":    {"an epoch record", `\{\s*"epoch":`},
 	"load --history":             historyKind,
