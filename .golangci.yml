@@ -228,7 +228,7 @@ linters:
             - pkg: github.com/corvane-pay/cairn
               desc: the audit shares no execution code with the node
         tools:
-          files: ["**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,ops/deploy,ops/doctor}/*.go", "!$test"]
+          files: ["**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go", "!$test"]
           deny:
             - pkg: github.com/corvane-pay/cairn/internal/ops/cli
             - pkg: github.com/corvane-pay/cairn/test
@@ -267,7 +267,7 @@ linters:
             - "!**/internal/node/api/*.go"
             - "!**/internal/{node,ops/offline}/*.go"
             - "!**/internal/ops/audit/*.go"
-            - "!**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,ops/deploy,ops/doctor}/*.go"
+            - "!**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go"
             - "!**/internal/{ops/cli,ops/cli/docgen}/*.go"
           deny:
             - pkg: github.com/corvane-pay/cairn
