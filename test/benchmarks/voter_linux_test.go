@@ -18,10 +18,10 @@ func TestVoterVotesOnARecordedStream(t *testing.T) {
 	directory := t.TempDir()
 	profilePath := filepath.Join(directory, "voter.pprof")
 	_, progress, exitCode := harness.RunCommand(t.Context(), append(strings.Fields(
-		"bench record --validators 7 --partitions 2 --chains 300 --state-bytes 1MB --rate 200 --warmup 1s --duration 3s"), directory)...)
+		"bench record --validators 7 --partitions 2 --chains 300 --state-bytes 1MB --rate 200 --warmup 1s --duration 3s --stream"), directory)...)
 	require.Zero(t, exitCode, progress)
 
-	output, progress, exitCode := harness.RunCommand(t.Context(), "bench", "voter", directory, "--json", "--cpu-profile", profilePath)
+	output, progress, exitCode := harness.RunCommand(t.Context(), "bench", "voter", "--stream", directory, "--json", "--cpu-profile", profilePath)
 
 	require.Zero(t, exitCode, progress)
 	var cost voterbench.Cost
@@ -34,7 +34,7 @@ func TestVoterVotesOnARecordedStream(t *testing.T) {
 	stream, err := os.ReadFile(filepath.Join(directory, "stream-0.gob"))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "stream-1.gob"), stream, 0o600))
-	_, progress, exitCode = harness.RunCommand(t.Context(), "bench", "voter", directory)
+	_, progress, exitCode = harness.RunCommand(t.Context(), "bench", "voter", "--stream", directory)
 	require.NotZero(t, exitCode)
 	require.Contains(t, progress, "replay partition 1: the node did not send the recorded vote")
 }

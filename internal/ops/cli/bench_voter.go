@@ -21,13 +21,19 @@ const (
 	referenceCores      = 4
 )
 
+func addStreamFlag(command *cobra.Command) *string {
+	directory := command.Flags().String("stream", "", "`directory` of the recorded stream and its network")
+	requireFlags(command, "stream")
+	return directory
+}
+
 func newBenchRecordCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "record DIRECTORY",
+		Use:     "record",
 		Short:   "Record what one voter of a large committee receives under load",
 		Long:    "Record a stream for \"cairn bench voter\". One real node leads every partition, and the other members vote without executing.",
-		Example: "  cairn bench record stream",
-		Args:    cobra.ExactArgs(1),
+		Example: "  cairn bench record --stream stream",
+		Args:    cobra.NoArgs,
 	}
 	spec := newBenchSpec(referenceScale)
 	spec.Validators, spec.Partitions = referenceValidators, referencePartitions
@@ -35,19 +41,20 @@ func newBenchRecordCommand() *cobra.Command {
 	buildSpec := addSpecFlags(command, spec)
 	options := voterbench.RecordOptions{Profile: loadgen.DefaultProfile()}
 	flags := command.Flags()
+	directory := addStreamFlag(command)
 	flags.IntVar(&options.Network.CoresPerNode, "cores-per-node", referenceCores, "cores of the leader, and of the voter in a replay")
 	flags.Float64Var(&options.Profile.Rate, "rate", referenceScale*benchRate, "payments per second")
 	addProfileFlags(flags, &options.Profile)
 	flags.DurationVar(&options.Warmup, "warmup", 40*time.Second, "load before the measured period; it should exceed the checkpoint interval")
 	flags.DurationVar(&options.Profile.Duration, "duration", 30*time.Second, "length of the measured period")
 	addJSONFlag(command)
-	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.Network.Spec, err = buildSpec(); err != nil {
 			return err
 		}
 		options.Profile.Seed = options.Network.Spec.Seed
 		printProgress(command, "Recording with seed %d", options.Profile.Seed)
-		summary, err := voterbench.Record(command.Context(), arguments[0], options)
+		summary, err := voterbench.Record(command.Context(), *directory, options)
 		if err != nil {
 			return err
 		}
@@ -64,20 +71,21 @@ func writeStreamSummary(output io.Writer, summary voterbench.Summary) {
 
 func newBenchVoterCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "voter DIRECTORY",
+		Use:   "voter",
 		Short: "Measure one voter's CPU time per payment on a recorded stream",
 		Long: "Start one node on an empty disk, and send it the stream of \"cairn bench record\" at the recorded speed.\n" +
 			"The command fails unless the node casts both votes for every batch.",
-		Example: "  cairn bench voter stream --cpu-profile voter.pprof",
-		Args:    cobra.ExactArgs(1),
+		Example: "  cairn bench voter --stream stream --cpu-profile voter.pprof",
+		Args:    cobra.NoArgs,
 	}
+	directory := addStreamFlag(command)
 	var options voterbench.ReplayOptions
 	command.Flags().StringVar(&options.Executable, "executable", "", "cairn binary `file` of the node (default this one)")
 	profilePath := command.Flags().String("cpu-profile", "", "`file` for the node's CPU profile of the measured period")
 	addJSONFlag(command)
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		options.CaptureProfile = *profilePath != ""
-		cost, err := voterbench.Replay(command.Context(), arguments[0], options)
+		cost, err := voterbench.Replay(command.Context(), *directory, options)
 		if err != nil {
 			return err
 		}
