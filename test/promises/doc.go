@@ -8,6 +8,7 @@
 //
 // The seed determines the network, the payments and the faults, but not their interleaving.
 // -promises.broadcast runs the vote routing of distant committees, and -promises.previous
-// checks an upgrade from the data directories of an older executable with the same formats.
+// checks an upgrade of a network that an older executable has created and loaded.
+// -promises.extended adds forwarded reads, stale nodes, a clock step and damaged files.
 // -promises.customers keeps moving the channels of a merchant whose cold map has many pages.
 package promises

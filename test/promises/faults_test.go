@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,9 @@ var faultKinds = []struct {
 	{"failed saves of a merchant", (*faultScheduler).stopMerchant},
 }
 
+// singleChainFaults send a chain ID as a JSON string, which the admin listener of 444d282 refuses.
+var singleChainFaults = []string{"failed saves of a relay", "corrupt snapshots", "failed saves of a merchant"}
+
 type action func(context.Context, []localnet.Node) error
 
 // faultScheduler injects a seeded sequence of faults that stays within the documented fault model.
@@ -53,10 +57,12 @@ type faultScheduler struct {
 	committee *protocol.EpochRecord
 	// refundedIDs holds, for each merchant, the payments of checkIndirectRefund, which the history lacks.
 	refundedIDs map[client.ChainID][]string
-	// isPreviousBuild skips the checks of answers that an older build may lack.
+	// isPreviousBuild skips singleChainFaults.
 	isPreviousBuild bool
 	// upgradeTime is when this build replaced an older one, or zero.
 	upgradeTime time.Time
+	// damagedStoreKey is the key of the validator whose store damageStore has altered, or zero.
+	damagedStoreKey protocol.PublicKey
 }
 
 func newFaultScheduler(t *testing.T, network *harness.Network) *faultScheduler {
@@ -85,6 +91,9 @@ func (s *faultScheduler) injectFaults(count int) {
 }
 
 func (s *faultScheduler) injectFault(index int) {
+	if s.isPreviousBuild && slices.Contains(singleChainFaults, faultKinds[index].name) {
+		return
+	}
 	s.t.Logf("%s %s", time.Now().UTC().Format("15:04:05.000"), faultKinds[index].name)
 	faultKinds[index].inject(s)
 }

@@ -19,7 +19,7 @@ const lookupTimeout = 5 * time.Second
 // checkLookups checks that the lookups of submitter agree with its result payment, and never go backward.
 // node, which may lag, must show the credit too if it is given the batch heights.
 func (w *workload) checkLookups(submitter *client.Client, payment *loadhistory.Payment, node client.Node) {
-	if payment.Status == string(client.StatusUnknown) || *previousFlag != "" && !w.isUpgraded.Load() {
+	if payment.Status == string(client.StatusUnknown) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(w.t.Context(), lookupTimeout)

@@ -24,7 +24,8 @@ var (
 	rateFlag          = flag.Float64("promises.rate", 300, "payments per second")
 	broadcastFlag     = flag.Bool("promises.broadcast", false, "make validators send their votes to every member, as distant ones do")
 	customersFlag     = flag.Int("promises.customers", 0, "give one merchant this many customers, if that is more than its default, and 1,000 more payments per second")
-	previousFlag      = flag.String("promises.previous", "", "absolute path of an older cairn executable, which runs the faults first and leaves its data to this build")
+	extendedFlag      = flag.Bool("promises.extended", false, "add forwarded reads and, after the other faults, a long cut, a hung disk, a clock step and damaged files")
+	previousFlag      = flag.String("promises.previous", "", "absolute path of an older cairn executable, which creates the network, runs the faults first and leaves its data to this build")
 )
 
 const (
@@ -67,22 +68,23 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 	}
 	name := fmt.Sprintf("seed=%d,validators=%dx%d,partitions=%d,archives=%d", spec.Seed, spec.Validators, spec.NodesPerValidator, spec.CountPartitions(), spec.Archives)
 	t.Run(name, func(t *testing.T) {
-		network := harness.Launch(t, spec)
-		faults := newFaultScheduler(t, network)
-		var previous *faultScheduler
+		var faults *faultScheduler
 		if *previousFlag != "" {
-			previous = relaunchWithExecutable(t, network, *previousFlag)
+			faults = launchAndUpgrade(t, spec, *previousFlag)
 		} else {
+			faults = newFaultScheduler(t, harness.Launch(t, spec))
 			faults.restartNodes(faults.limitCaches())
-			network.WaitUntilReady(network.ListNodes())
 		}
+		network := faults.Network
+		network.WaitUntilReady(network.ListNodes())
 		clients := startWorkload(t, network)
-		if previous != nil {
-			previous.injectFaults(*faultCountFlag)
-			faults.upgradeNodes()
-			clients.isUpgraded.Store(true)
+		if *extendedFlag {
+			clients.startForwardedReaders()
 		}
 		faults.injectFaults(*faultCountFlag)
+		if *extendedFlag {
+			faults.injectExtendedFaults()
+		}
 		network.RequireCleanAudit(audit.Options{StateOnly: true})
 		clients.stopSubmissions()
 

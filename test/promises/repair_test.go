@@ -54,21 +54,17 @@ func (s *faultScheduler) stopMerchant() {
 	}
 	stopChain(s.ListValidatorNodes(indexes[:faultLimit]...))
 	running := s.connectValidator(indexes[faultLimit+1])
-	if !s.isPreviousBuild {
-		s.checkIndirectRefund(id, s.connectValidator(indexes[0]), running)
-	}
+	s.checkIndirectRefund(id, s.connectValidator(indexes[0]), running)
 	for end := time.Now().Add(s.drawDuration()); time.Now().Before(end); time.Sleep(pollInterval) {
 		_, err := s.client.CheckpointChain(s.NewContext(), id)
 		require.True(s.t, err == nil || cairnv1.ConvertError(err).Retryable, "checkpoint of chain %d: %v", id, err)
 	}
 
 	stopChain(s.ListValidatorNodes(indexes[faultLimit]))
-	if !s.isPreviousBuild {
-		require.Eventually(s.t, func() bool {
-			_, err := running.CheckpointChain(s.NewContext(), &cairnv1.CheckpointChainRequest{Chain: uint64(id), Routing: cairnv1.Routing_ROUTING_VALIDATOR})
-			return cairnv1.ConvertError(err).Is(client.ErrOverloaded)
-		}, harness.Timeout, pollInterval, "a checkpoint request for chain %d, which has no quorum, must end in OVERLOADED", id)
-	}
+	require.Eventually(s.t, func() bool {
+		_, err := running.CheckpointChain(s.NewContext(), &cairnv1.CheckpointChainRequest{Chain: uint64(id), Routing: cairnv1.Routing_ROUTING_VALIDATOR})
+		return cairnv1.ConvertError(err).Is(client.ErrOverloaded)
+	}, harness.Timeout, pollInterval, "a checkpoint request for chain %d, which has no quorum, must end in OVERLOADED", id)
 
 	stopped := s.ListValidatorNodes(indexes[:faultLimit+1]...)
 	s.setFaults(stopped, fault.Settings{})
@@ -111,6 +107,9 @@ func (s *faultScheduler) checkIndirectRefund(id client.ChainID, stopped, running
 // Only one chain's snapshots are ever corrupted.
 func (s *faultScheduler) checkLocalRecovery() {
 	for _, node := range s.ListNodes() {
+		if node.Key == s.damagedStoreKey {
+			continue
+		}
 		content, err := os.ReadFile(node.GetPath(s.Spec.Config.Testing.TraceFile))
 		require.NoError(s.t, err)
 		for line := range bytes.Lines(content) {

@@ -1,32 +1,67 @@
 package promises
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/governance"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
-// relaunchWithExecutable starts network again from genesis, with another build. The
-// faults of the returned scheduler restart nodes with that build too.
-func relaunchWithExecutable(t *testing.T, network *harness.Network, executable string) *faultScheduler {
-	previous := *network
-	var err error
-	previous.Network, err = localnet.Open(network.Path, localnet.Launcher{Executable: executable})
-	require.NoError(t, err)
-	require.NoError(t, network.EraseData(network.NewContext(), network.ListNodes()))
-	for _, node := range network.ListNodes() {
-		require.NoError(t, os.Remove(node.GetPath(network.Spec.Config.Testing.TraceFile)))
+// launchAndUpgrade lets executable create the network of spec and run the faults under its own load, because this
+// build's client needs attestations. It then moves the network to this build and to protocol version 2.
+func launchAndUpgrade(t *testing.T, spec testnet.Spec, executable string) *faultScheduler {
+	path := harness.CreateDirectory(t)
+	buildCommand := func(format string, values ...any) *exec.Cmd {
+		return exec.CommandContext(t.Context(), executable, append(strings.Fields(fmt.Sprintf(format, values...)), "--network", path)...)
 	}
-	require.NoError(t, previous.Start(network.NewContext(), network.ListNodes()))
-	network.WaitUntilReady(network.ListNodes())
+	output, err := buildCommand(`localnet up --trace-votes --seed %d --validators %d --nodes-per-validator %d --partitions %d
+		--archives %d --prune=%t --chains %d --state-bytes %d --relay-chains %d,%d
+		--checkpoint-interval %s --savepoint-interval %s --operation-ttl %s --outcome-retention %s`,
+		spec.Seed, spec.Validators, spec.NodesPerValidator, spec.Partitions,
+		spec.Archives, spec.Config.History.PruneWithoutArchive, spec.Chains, spec.StateBytes, relayChain, otherRelayChain,
+		spec.CheckpointInterval, spec.SavepointInterval, spec.OperationTTL, spec.OutcomeRetention).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	processes, err := localnet.Open(path, localnet.Launcher{})
+	require.NoError(t, err)
+	network := harness.Attach(t, processes, spec)
+	previous := *network
+	previous.Network, err = localnet.Open(path, localnet.Launcher{Executable: executable})
+	require.NoError(t, err)
+
+	load := buildCommand("load --rate %v --duration 24h --relay-share 0.3", *rateFlag)
+	load.Args = append(load.Args, "--history", filepath.Join(path, historyFile))
+	require.NoError(t, load.Start())
 	scheduler := newFaultScheduler(t, &previous)
 	scheduler.isPreviousBuild = true
+	scheduler.injectFaults(*faultCountFlag)
+	require.NoError(t, load.Process.Signal(os.Interrupt))
+	t.Logf("the previous build's load ended with error %v", load.Wait())
+
+	scheduler = newFaultScheduler(t, network)
+	scheduler.upgradeNodes()
+	scheduler.activateVersion2()
 	return scheduler
+}
+
+func (s *faultScheduler) activateVersion2() {
+	next := *s.committee
+	next.Epoch, next.ProtocolVersion = next.Epoch+1, protocol.Version2
+	proposal := &governance.Proposal{Network: s.client.Network().ID, Committee: &next}
+	for _, key := range s.Keyring.GovernanceKeys {
+		proposal.Sign(key.NewSigner())
+	}
+	require.NoError(s.t, governance.SubmitChange(s.NewContext(), s.client, proposal))
 }
 
 // upgradeNodes kills all nodes at once, so that the current build has only the data of the previous one.

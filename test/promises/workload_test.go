@@ -21,6 +21,7 @@ import (
 )
 
 const (
+	historyFile   = "history.jsonl"
 	readInterval  = 20 * time.Millisecond
 	retryInterval = 100 * time.Millisecond
 )
@@ -43,8 +44,6 @@ type workload struct {
 	channels    channelRecord
 
 	unsubmittedID client.OperationID
-	// isUpgraded is set once no node runs an older build, whose lookups may go backward.
-	isUpgraded atomic.Bool
 
 	provenReadCount, lookupCount atomic.Int64
 }
@@ -52,7 +51,7 @@ type workload struct {
 func startWorkload(t *testing.T, network *harness.Network) *workload {
 	w := &workload{
 		Network: network, t: t, clients: [2]*client.Client{network.NewClient(), network.NewClient()},
-		historyPath: filepath.Join(network.Path, "history.jsonl"), unsubmittedID: client.NewOperationID(),
+		historyPath: filepath.Join(network.Path, historyFile), unsubmittedID: client.NewOperationID(),
 	}
 	w.schedule, w.endSchedule = context.WithCancel(t.Context())
 	t.Cleanup(w.submitters.Wait)
