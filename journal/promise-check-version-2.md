@@ -21,7 +21,7 @@ measured. Several networks ran at a time on the same 12 cores of a shared machin
 
 Not checked here: credentials and TLS, client budgets, quotas, the privacy of receipts, key and CSV validation, forged attestations and other
 Byzantine members, resume and lost-disk statements, pruning with two archives, damage to an archive, `allow_stale`, cursors of another network,
-alerts, the benchmark's checks, failover times and loss of unsynced writes. Every seed drew a network with one archive.
+alerts, the benchmark's checks, failover times and loss of unsynced writes. Seeds 10101 to 10105 each drew a network with one archive.
 The damaged-file faults do not require that the node reports the damage before the run ends.
 
 The new checks need `-promises.extended` and follow the seeded faults, so no seed's schedule changed. One control run changed their inputs, not the
@@ -40,7 +40,8 @@ That load ends before the upgrade; `test/upgrade` covers undelivered payments. T
 | 7aca628 | 10103 | 9, 24 faults, extended | 46,557 | Passed |
 | 7aca628 | 10105 | 6, 24 faults, extended | 49,678 | Passed |
 | 7aca628 | 10104 | 9, 13 faults per build, previous | | Error in the test after 2 s: 444d282 refuses a fault's chain ID as a string |
-| 7aca628 | 10104 | The same, with the test corrected | 28,001 | **Failed**: finding 2 |
+| 7aca628 | 10104 | The same, with the test corrected | 28,001 | **Failed**: finding 2. The test also wrongly expected events for the 1220 payments that the old build had relayed before any subscription. |
+| 2ffae27 | 10106 | 5 faults per build, previous, with the event check corrected | | Passed |
 
 ## Reproduction scripts
 

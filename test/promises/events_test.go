@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,6 +22,8 @@ type subscription struct{ publisher, subscriber client.ChainID }
 type eventRecord struct {
 	// published is in order of execution. An event in uncertain may or may not exist.
 	published, uncertain []string
+	// subscribedAt excludes the payments of an older build, which had no subscribers.
+	subscribedAt time.Time
 
 	mutex   sync.Mutex
 	watched map[subscription][]string
@@ -44,6 +47,7 @@ func (w *workload) startSubscribers() {
 			watchers.Go(func() { w.watchEvents(subscriber) })
 		}
 	}
+	w.events.subscribedAt = time.Now()
 	w.WaitUntilDrained(w.ListNodes())
 }
 
@@ -80,6 +84,9 @@ func (w *workload) publishEvents() {
 func (w *workload) checkEvents() {
 	var forwarded, uncertain []string
 	w.forEachPayment(func(payment *loadhistory.Payment) {
+		if payment.SubmittedAt < w.events.subscribedAt.UnixMicro() {
+			return
+		}
 		if payment.Via == nil || *payment.Via != relayChain {
 			return
 		}
