@@ -96,6 +96,7 @@ func TestOpenRebuildsOutboxesWithoutOldBatches(t *testing.T) {
 func TestAlteredBatchIsRejected(t *testing.T) {
 	for name, alterBatch := range map[string]func(*protocol.Header, *protocol.Body){
 		"manifest root":        func(h *protocol.Header, _ *protocol.Body) { h.ManifestRoot.Hash[0]++ },
+		"payments root":        func(h *protocol.Header, _ *protocol.Body) { h.PaymentsRoot[0]++ },
 		"replay height":        func(h *protocol.Header, _ *protocol.Body) { h.ReplayFrom++ },
 		"state hash":           func(_ *protocol.Header, b *protocol.Body) { b.Blocks[0].StateHash[0]++ },
 		"omitted ack":          func(_ *protocol.Header, b *protocol.Body) { b.EmittedAcks = nil },

@@ -56,16 +56,21 @@ func TestVerifyCertificateRejectsAlterationsOfACachedCertificate(t *testing.T) {
 
 func TestEachChainNeedsItsOwnQuorum(t *testing.T) {
 	for _, version := range []uint32{protocol.Version1, protocol.Version2} {
-		committee := protocoltest.NewCommittee(4, 1).Record
-		committee.ProtocolVersion = version
+		committee := protocoltest.NewCommittee(4, 1)
+		committee.Record.ProtocolVersion, committee.Genesis.Committee.ProtocolVersion = version, version
+		committee.Network = committee.Genesis.Network()
 		for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
 			for round := range protocol.Round(2) {
 				hasEnoughVotes := func(excluded ...[]protocol.ChainID) bool {
-					certificate := protocol.Certificate{Phase: phase, Round: round}
+					certificate := committee.CertifyHeader(protocol.Header{Height: 1}, phase)
+					certificate.Round, certificate.Votes = round, nil
 					for member, chains := range excluded {
-						certificate.Votes = append(certificate.Votes, protocol.Vote{Member: protocol.MemberIndex(member), Excluded: chains})
+						certificate.Votes = append(certificate.Votes, committee.SignVote(certificate, member, chains...))
 					}
-					return certificate.HasEnoughVotes(&committee)
+					isEnough := certificate.HasEnoughVotes(&committee.Record)
+					err := committee.NewVerifier(t).VerifyCertificate(certificate)
+					require.Equal(t, isEnough && phase == protocol.PhaseCommit, err == nil, "version %d, phase %d, round %d: %v", version, phase, round, err)
+					return isEnough
 				}
 				followsLock := version >= protocol.Version2 && (round > 0 || phase == protocol.PhaseCommit)
 				require.True(t, hasEnoughVotes([]protocol.ChainID{1}, []protocol.ChainID{2, 3}, nil, nil))

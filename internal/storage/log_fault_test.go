@@ -121,6 +121,9 @@ func TestDamageBeforeLastWriteDurablyDropsVotingState(t *testing.T) {
 		files, log, recovered := openSegment(t, flipBit(segment, offset))
 		require.True(t, recovered.Damaged, "offset %d", offset)
 		require.Nil(t, recovered.VotingState)
+		missing := log.GetIntegrity().Missing
+		require.False(t, missing.Contains(1) && missing.Contains(2), "offset %d", offset)
+		requireReadableExcept(t, log, missing)
 		requireBatch(t, log, 3)
 		_, recovered = openTestLog(t, cloneAfterCrash(files, 0, 0))
 		require.Nil(t, recovered.VotingState)
@@ -239,6 +242,7 @@ func FuzzOpenLog(f *testing.F) {
 		for height := range last {
 			_, _, err := log.ReadBatch(height + 1)
 			require.Equal(t, log.GetIntegrity().Missing.Contains(height+1), err != nil)
+			require.True(t, err == nil || recovered.Damaged, "batch %d of an undamaged log: %v", height+1, err)
 		}
 		located, err := locateBatches(1, bytes.NewReader(segment), len(segment))
 		require.NoError(t, err)

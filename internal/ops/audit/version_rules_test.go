@@ -19,6 +19,14 @@ func TestViolationsOfVersionRules(t *testing.T) {
 	runViolationCases(t, newFixture().options, []violationCase{
 		{"unsafe key", CheckLedgerRules, "small order", addOperations(2, 1, protocol.Operation{Kind: protocol.OperationChangeOwner, Owner: protocol.PublicKey{1}})},
 		{"unpaid bytes", CheckLedgerRules, "unpaid bytes", addOperations(2, 128, record)},
+		{"payments root", CheckEqualHashes, "payments root", func(f *fixture) {
+			f.genesis.Committee.ProtocolVersion = protocol.Version2
+			f.certifyBodies()
+			f.batches[0].Certificate.Header.PaymentsRoot[0]++
+			for index, batch := range f.batches[1:] {
+				batch.Certificate.Header.Parent = f.batches[index].Certificate.Header.ComputeHash()
+			}
+		}},
 		{"early rule", CheckLedgerRules, "in version 1", addOperations(1, 1, protocol.Operation{Kind: protocol.OperationRemoveSubscriber})},
 	})
 }

@@ -1,0 +1,52 @@
+# Review of the test changes for protocol version 2
+
+A model that wrote none of the changes read `git diff 7aa4f42 2ffae27 --diff-filter=MD -- '*_test.go' test/`.
+The verdicts come from reading, except where a mutation is named. Later commits are not covered.
+
+## Weakened, and restored
+
+| Test | What it had lost | Now |
+|---|---|---|
+| protocol: `TestEachChainNeedsItsOwnQuorum` | It called `HasEnoughVotes` with unsigned votes, and no longer `VerifyCertificate`. | It checks both, for each version, phase and round. It fails with a verifier that only counts votes. |
+| storage: `TestDamageBeforeLastWriteDurablyDropsVotingState` | It read only batch 3, instead of every batch within the bounds. | Each batch is correct or reported missing, a scrub agrees, and one bit loses at most one batch. |
+| storage: `FuzzOpenLog` | Any log could have unreadable batches, if it listed them as missing. | Only a log that recovery reports as damaged may. |
+
+## Changed with the behaviour, and as strict
+
+| Test | Reason |
+|---|---|
+| storage: `TestLogRecoversFromFailureOfEachCall`, `TestLogKeepsAcknowledgedWritesAcrossCrashes`, `TestPruneDeletesEarlierSegmentsAndResetOnlyLaterOnes`; replica: `TestLogWriterRunsCallbacksInOrderAfterTheirWrites` | A reset keeps earlier history. The storage tests require exactly the skipped range to be missing. |
+| replica: `TestReplayKeepsLogAfterAReadError` | EIO must no longer discard the log. The error lasts 3 s instead of one call. `TestDamagedBatchOfTheReplayIsRefilled` covers lasting damage. |
+| replica: `TestReplayWaitsUntilAPeerSuppliesTheEpochOfTheTail` | The peers load their epochs before their start instead of after it. The assertions are the same. |
+| consensus: `TestMassRecoveryWaitsForArchives` | Stricter: it also requires a resume statement. |
+| consensus: `TestEachChainNeedsQuorumThatDoesNotExcludeIt` | The quorum per chain moved from the certificate to the first lock, and each first lock is checked. The case without a quorum is unchanged. |
+| peer: `TestSecondLiveProcessIsRefusedUntilTheFirstStops` | Stricter: the original keeps its route while the duplicate runs, and the duplicate exchanges no message. |
+| protocol: `TestSmallOrderKeysFollowZIP215ExceptTheZeroKey`, deleted | `TestNoSignatureIsValidForASmallOrderKey` has both of its cases for version 1. |
+| protocol: `TestHashesCoverEveryField` | Version 1 omits exactly the three new fields, and version 2 none. A transfer has no policy. |
+| clientapi: `TestTamperingIsDetected`, `TestPayrollReceiptAndStatement` | The first asks for whole blocks. The second proves one leg, and requires the refusal without `--leg`. |
+| clientapi: `TestPageEndsAtItemAndByteLimits`; the relay subscribers of scenarios and promises | They raise a quota or approve a subscriber first. The workloads are the same. |
+| node: `TestTuningRanges`; operations: governance and launch; netstatus: `TestAssessWipe` | The term moved to the epoch, the unknown version is 3, a launch has two archives, and logs list intact ranges. Each earlier check remains. |
+
+## Reduced, and left so
+
+| Test | Change |
+|---|---|
+| promises with `-promises.previous` | The older build skips three faults of single chains, because its admin listener refuses chain IDs as strings. It runs under its own load generator, which stops before the upgrade, so no client spans the upgrade. `TestReleasedNetworkUpgradesWithAllItsData` covers a kill under load with undelivered payments, but not data left by those three faults. Runs without the flag are unchanged. |
+| clientapi's nodes | They use the default `memory_limit`, because they share one heap. No assertion changed. |
+
+## No change in strictness
+
+- The leader term is set in the epoch record in sim, replica and consensus. Every explicit value is the same.
+- Fixtures use valid keys, attestations, version fields and new function signatures. JSON amounts are strings.
+- Helper functions moved to `test/harness`. `-promises.extended` adds faults, and exempts only the store that it damages from `checkLocalRecovery`.
+- The other changes add tests, cases or fuzz seeds.
+
+## Added tests
+
+Each failed with its product check disabled.
+
+| Behaviour | Test |
+|---|---|
+| A receipt for a version 1 batch needs `--disclose-blocks` | `TestReceiptOfAVersion1BatchRequiresDiscloseBlocks` |
+| A voter's execution rejects a wrong payments root | `TestAlteredBatchIsRejected` |
+| The audit reports a wrong payments root | `TestViolationsOfVersionRules` |
