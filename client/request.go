@@ -83,7 +83,7 @@ func (r *request) abandon(cause, sessionError error) {
 
 func (r *request) fail(failure *Error) {
 	if r.leg == wholeOperation {
-		r.submission.handleResult("", &cairnv1.SubmitResult{Error: failure}, r.ambiguous)
+		r.submission.handleResult("", PublicKey{}, &cairnv1.SubmitResult{Error: failure}, r.ambiguous)
 	} else {
 		r.submission.handleCredit(r.leg, &cairnv1.CreditResult{Error: failure})
 	}

@@ -162,7 +162,7 @@ func (p *pipeline) handleResponse(endpoint *nodepool.Endpoint, response *cairnv1
 		case isResult != (request.leg == wholeOperation):
 			request.fail(newProofError("%s answered tag %d with the wrong kind of result", endpoint.Name, request.tag))
 		case isResult:
-			request.submission.handleResult(cmp.Or(endpoint.Name, endpoint.Address), response.Results[index], request.ambiguous)
+			request.submission.handleResult(cmp.Or(endpoint.Name, endpoint.Address), endpoint.Key, response.Results[index], request.ambiguous)
 		default:
 			request.submission.handleCredit(request.leg, response.Credits[index-len(response.Results)])
 		}

@@ -72,8 +72,9 @@ type Result struct {
 	BatchHeight BatchHeight
 	// Repeated reports that an earlier attempt executed the operation.
 	Repeated bool
-	// Validator names the node that reported the operation's outcome.
-	Validator string
+	// Validator and ValidatorKey identify the node that reported the operation's outcome.
+	Validator    string
+	ValidatorKey PublicKey
 	// Credits has one element per leg after a wait for credits.
 	Credits []*cairnv1.CreditResult
 }
@@ -128,9 +129,10 @@ type submission struct {
 	options   SubmitOptions
 	done      func(Result, error)
 
-	validator   string
-	answer      *cairnv1.SubmitResult
-	creditCount atomic.Int64
+	validator    string
+	validatorKey PublicKey
+	answer       *cairnv1.SubmitResult
+	creditCount  atomic.Int64
 }
 
 func (s *submission) waitsForCredits() bool {
@@ -138,7 +140,7 @@ func (s *submission) waitsForCredits() bool {
 }
 
 // handleResult takes a node's answer. ambiguous reports an earlier attempt with an unknown effect.
-func (s *submission) handleResult(validator string, answer *cairnv1.SubmitResult, ambiguous bool) {
+func (s *submission) handleResult(validator string, validatorKey PublicKey, answer *cairnv1.SubmitResult, ambiguous bool) {
 	switch {
 	case answer.Error != nil:
 		answer = &cairnv1.SubmitResult{Error: answer.Error}
@@ -149,7 +151,7 @@ func (s *submission) handleResult(validator string, answer *cairnv1.SubmitResult
 	if ambiguous || validator != "" && answer.Error.GetRetryable() && !s.client.config.TrustNodes {
 		answer.Error = answer.Error.AssumeEarlierAttempt()
 	}
-	s.validator, s.answer = validator, answer
+	s.validator, s.validatorKey, s.answer = validator, validatorKey, answer
 	if answer.Status != cairnv1.Status_STATUS_SENT || !s.waitsForCredits() {
 		s.finish()
 		return
@@ -223,6 +225,6 @@ func (s *submission) buildResult() Result {
 	}
 	return Result{
 		Status: status, DeclineReason: answer.DeclineReason, BlockHeight: BlockHeight(answer.BlockHeight),
-		BatchHeight: BatchHeight(answer.BatchHeight), Repeated: answer.Repeated, Validator: s.validator, Credits: answer.Credits,
+		BatchHeight: BatchHeight(answer.BatchHeight), Repeated: answer.Repeated, Validator: s.validator, ValidatorKey: s.validatorKey, Credits: answer.Credits,
 	}
 }

@@ -54,11 +54,12 @@ type Payment struct {
 	// Reason is the decline reason or the error's reason. With the status "sent",
 	// it says why the wait for the credit failed.
 	Reason string `json:"reason,omitempty"`
-	// Validator names the validator that reported the sender's block.
-	Validator   string               `json:"validator,omitempty"`
-	Repeated    bool                 `json:"repeated,omitempty"`
-	BlockHeight protocol.BlockHeight `json:"block_height,omitempty"`
-	BatchHeight protocol.BatchHeight `json:"batch_height,omitempty"`
+	// Validator and ValidatorKey identify the validator that reported the sender's block.
+	Validator    string               `json:"validator,omitempty"`
+	ValidatorKey protocol.PublicKey   `json:"validator_key,omitzero"`
+	Repeated     bool                 `json:"repeated,omitempty"`
+	BlockHeight  protocol.BlockHeight `json:"block_height,omitempty"`
+	BatchHeight  protocol.BatchHeight `json:"batch_height,omitempty"`
 	// CreditBlockHeight is the recipient's block that consumed the credit, or 0 if
 	// the node did not name it.
 	CreditBlockHeight protocol.BlockHeight `json:"credit_block_height,omitempty"`

@@ -158,6 +158,8 @@ func describeCredit(query *cairnv1.CreditQuery, payment *cairnv1.Payment, failur
 		leg = legs[query.Leg]
 	}
 	switch reason := failure.GetReason(); {
+	case failure.GetRetryable():
+		return refuse(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "cannot be looked up now: "+failure.Message)
 	case failure != nil && reason != cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND && reason != cairnv1.ErrorReason_ERROR_REASON_EXPIRED:
 		return refuse(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "has no proof on a reachable node: "+failure.Message)
 	case leg == nil || leg.Recipient != query.Recipient || leg.Status == cairnv1.Status_STATUS_DECLINED:

@@ -30,7 +30,7 @@ type historyFile struct {
 
 // answerScope groups the answers whose batch heights must not decrease.
 type answerScope struct {
-	// run and key are empty for a payment's result, whose record has only the validator's name.
+	// run is empty for a payment's result. So is key, if its record has only the validator's name.
 	run, validator string
 	key            protocol.PublicKey
 	partition      protocol.PartitionID
@@ -168,9 +168,13 @@ func (p *partition) addClientRead(file *historyFile, read *loadhistory.ChainRead
 
 // addAcknowledgements records when each validator first reported a payment in each batch.
 func (f *historyFile) addAcknowledgements(partition protocol.PartitionID, payments []*loadhistory.Payment) {
-	earliest := map[witness]int64{}
+	type reporter struct {
+		witness
+		validatorKey protocol.PublicKey
+	}
+	earliest := map[reporter]int64{}
 	for _, payment := range payments {
-		if key := (witness{payment.Validator, payment.BatchHeight}); key.name != "" {
+		if key := (reporter{witness{payment.Validator, payment.BatchHeight}, payment.ValidatorKey}); key.name != "" {
 			reportedAt := cmp.Or(payment.SentAt, payment.CompletedAt)
 			earliest[key] = min(cmp.Or(earliest[key], reportedAt), reportedAt)
 		}
@@ -178,7 +182,7 @@ func (f *historyFile) addAcknowledgements(partition protocol.PartitionID, paymen
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for key, reportedAt := range earliest {
-		scope := answerScope{validator: key.name, partition: partition}
+		scope := answerScope{validator: key.name, key: key.validatorKey, partition: partition}
 		f.answers[scope] = append(f.answers[scope], answer{completedAt: reportedAt, batchHeight: key.batchHeight})
 	}
 }
@@ -190,10 +194,13 @@ func (a *auditor) checkMonotonicReads(file *historyFile) {
 			continue
 		}
 		earlier := slices.Clone(reads)
-		if len(file.keysByName[scope.validator]) > 1 {
-			a.addLimitation(CheckMonotonicReads, StatusPartial, "%s had several keys, so its reads were not compared with payment results", scope.validator)
-		} else if file.startCount == 1 {
-			earlier = append(earlier, file.answers[answerScope{validator: scope.validator, partition: scope.partition}]...)
+		unkeyed := file.answers[answerScope{validator: scope.validator, partition: scope.partition}]
+		if len(unkeyed) > 0 && len(file.keysByName[scope.validator]) > 1 {
+			a.addLimitation(CheckMonotonicReads, StatusPartial, "%s had several keys, so its reads were not compared with payment results that name no key", scope.validator)
+			unkeyed = nil
+		}
+		if file.startCount == 1 {
+			earlier = slices.Concat(earlier, unkeyed, file.answers[answerScope{validator: scope.validator, key: scope.key, partition: scope.partition}])
 		}
 		slices.SortFunc(reads, func(x, y answer) int { return cmp.Compare(x.startedAt, y.startedAt) })
 		slices.SortFunc(earlier, func(x, y answer) int { return cmp.Compare(x.completedAt, y.completedAt) })

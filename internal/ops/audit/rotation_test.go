@@ -25,3 +25,19 @@ func TestReadsAreOrderedByKeyAfterAKeyRotation(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, StatusFailed, findStatus(report, CheckMonotonicReads))
 }
+
+func TestPaymentResultBindsOnlyTheKeyThatReportedIt(t *testing.T) {
+	readKey := protocol.PublicKey{9}
+	for resultKey, expected := range map[protocol.PublicKey]bool{readKey: true, {10}: false} {
+		f := newFixture()
+		for index := range f.payments {
+			f.payments[index].ValidatorKey = resultKey
+		}
+		read := buildRead(300, 0, 0, 1000)
+		read.Validator = readKey
+		f.reads = append(f.reads[:0], read)
+		report, err := f.runAudit(t)
+		require.NoError(t, err)
+		require.Equal(t, expected, findStatus(report, CheckMonotonicReads) == StatusFailed)
+	}
+}
