@@ -9,11 +9,8 @@ import (
 // PrivateKeyPrefix starts the text of a private key, so that no parser of public keys accepts it.
 const PrivateKeyPrefix = "cairn-private-key:"
 
-const (
-	domainPossession domain = 0x70
-	// proofSeparator separates a public key from its proof of possession.
-	proofSeparator = "."
-)
+// proofSeparator separates a public key from its proof of possession.
+const proofSeparator = "."
 
 // ErrPrivateKey reports a private key where a public key is expected. It omits the key.
 var ErrPrivateKey = errors.New(`the value is a private key, expected the public key that "cairn keygen --show FILE" prints`)

@@ -8,8 +8,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
-const domainResume domain = 0x30
-
 // KnownBatch names one certified batch.
 type KnownBatch struct {
 	Partition PartitionID `json:"partition"`

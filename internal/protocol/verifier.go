@@ -165,10 +165,13 @@ func (v *Verifier) FindEpoch(epoch Epoch) (*EpochRecord, bool) {
 }
 
 // IsBeforeTrustRoot reports whether epoch ended before the trust root, so that v can never learn its record.
-func (v *Verifier) IsBeforeTrustRoot(epoch Epoch) bool {
+func (v *Verifier) IsBeforeTrustRoot(epoch Epoch) bool { return epoch < v.GetTrustRoot().Epoch }
+
+// GetTrustRoot returns the earliest known record, which the caller must not modify.
+func (v *Verifier) GetTrustRoot() *EpochRecord {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
-	return epoch < v.records[0].Epoch
+	return v.records[0]
 }
 
 // LatestEpoch returns the newest known record, which the caller must not modify.

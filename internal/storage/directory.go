@@ -87,7 +87,7 @@ func (d *Directory) openStoreEngine(logger *slog.Logger) (Engine, error) {
 		err = d.files.RemoveAll(d.files.PathJoin(d.path, reserveName))
 	}
 	if err == nil && !hasIdentityFile {
-		err = d.writeFile(d.files.PathJoin(d.path, identityName), []byte(formatIdentity(d.identity.Network)))
+		err = writeFile(d.files, d.files.PathJoin(d.path, identityName), []byte(formatIdentity(d.identity.Network)))
 	}
 	if err != nil {
 		return nil, err
@@ -140,14 +140,6 @@ func (d *Directory) checkIdentity() (hasIdentityFile bool, err error) {
 		return true, fmt.Errorf("%w: %s holds %q, expected %q", ErrIncompatible, path, stored, expected)
 	}
 	return true, d.checkLabels()
-}
-
-func (d *Directory) writeFile(path string, content []byte) error {
-	file, err := replaceFile(d.files, path, content)
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
 
 // OpenLog opens the batch log of partition. Close closes it. It is not safe for concurrent use.

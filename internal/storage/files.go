@@ -51,6 +51,15 @@ func replaceFile(files vfs.FS, path string, content []byte) (vfs.File, error) {
 	return file, nil
 }
 
+// writeFile is replaceFile for a caller that does not keep the file open.
+func writeFile(files vfs.FS, path string, content []byte) error {
+	file, err := replaceFile(files, path, content)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // createDirectory durably creates path and its missing ancestors.
 func createDirectory(files vfs.FS, path string) error {
 	if parent := files.PathDir(path); parent != path {

@@ -114,5 +114,5 @@ func (d *Directory) preparePart(part string) (string, error) {
 	if err := createDirectory(d.files, path); err != nil {
 		return "", err
 	}
-	return path, d.writeFile(d.files.PathJoin(path, labelName), encodeLabel(d.identity.listLabelFields(part)))
+	return path, writeFile(d.files, d.files.PathJoin(path, labelName), encodeLabel(d.identity.listLabelFields(part)))
 }

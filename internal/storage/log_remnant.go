@@ -29,11 +29,7 @@ func (l *Log) writeRemnant(content []byte, last protocol.BatchHeight) error {
 	if err != nil {
 		return err
 	}
-	file, err := replaceFile(l.files, path, content)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return writeFile(l.files, path, content)
 }
 
 func (l *Log) renameToRemnant(segmentPath string, last protocol.BatchHeight) error {
