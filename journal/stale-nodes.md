@@ -43,3 +43,6 @@ Measured with one of four validators cut off for 30 s at 15,000 payments/s, in n
 | 15 | 1,133 | 248 |
 | 26 | 1,453 | 363 |
 | 45 | 934 | 707, above the limit. The machine's load is the likely cause, but that is not established. |
+
+An overloaded partition still drains (measured, one run, no node failed): four validators on two cores, offered 40,000 payments/s for 15 s by
+four clients, credited all 600,000 in 44 s with a clean audit.

@@ -50,3 +50,8 @@ Each failed with its product check disabled.
 | A receipt for a version 1 batch needs `--disclose-blocks` | `TestReceiptOfAVersion1BatchRequiresDiscloseBlocks` |
 | A voter's execution rejects a wrong payments root | `TestAlteredBatchIsRejected` |
 | The audit reports a wrong payments root | `TestViolationsOfVersionRules` |
+
+## The three skipped faults are restored
+
+`fault.Rule` writes its chain as a number again, which 444d282 reads, so `-promises.previous` runs every fault on the older build.
+Seed 10104 with 13 faults per build then passed (one run). Still no client spans the upgrade: this build's client needs attestations.

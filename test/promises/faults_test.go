@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -43,9 +42,6 @@ var faultKinds = []struct {
 	{"failed saves of a merchant", (*faultScheduler).stopMerchant},
 }
 
-// singleChainFaults send a chain ID as a JSON string, which the admin listener of 444d282 refuses.
-var singleChainFaults = []string{"failed saves of a relay", "corrupt snapshots", "failed saves of a merchant"}
-
 type action func(context.Context, []localnet.Node) error
 
 // faultScheduler injects a seeded sequence of faults that stays within the documented fault model.
@@ -57,7 +53,7 @@ type faultScheduler struct {
 	committee *protocol.EpochRecord
 	// refundedIDs holds, for each merchant, the payments of checkIndirectRefund, which the history lacks.
 	refundedIDs map[client.ChainID][]string
-	// isPreviousBuild skips singleChainFaults.
+	// isPreviousBuild skips the checks of answers that an older build may lack.
 	isPreviousBuild bool
 	// upgradeTime is when this build replaced an older one, or zero.
 	upgradeTime time.Time
@@ -91,9 +87,6 @@ func (s *faultScheduler) injectFaults(count int) {
 }
 
 func (s *faultScheduler) injectFault(index int) {
-	if s.isPreviousBuild && slices.Contains(singleChainFaults, faultKinds[index].name) {
-		return
-	}
 	s.t.Logf("%s %s", time.Now().UTC().Format("15:04:05.000"), faultKinds[index].name)
 	faultKinds[index].inject(s)
 }

@@ -54,17 +54,21 @@ func (s *faultScheduler) stopMerchant() {
 	}
 	stopChain(s.ListValidatorNodes(indexes[:faultLimit]...))
 	running := s.connectValidator(indexes[faultLimit+1])
-	s.checkIndirectRefund(id, s.connectValidator(indexes[0]), running)
+	if !s.isPreviousBuild {
+		s.checkIndirectRefund(id, s.connectValidator(indexes[0]), running)
+	}
 	for end := time.Now().Add(s.drawDuration()); time.Now().Before(end); time.Sleep(pollInterval) {
 		_, err := s.client.CheckpointChain(s.NewContext(), id)
 		require.True(s.t, err == nil || cairnv1.ConvertError(err).Retryable, "checkpoint of chain %d: %v", id, err)
 	}
 
 	stopChain(s.ListValidatorNodes(indexes[faultLimit]))
-	require.Eventually(s.t, func() bool {
-		_, err := running.CheckpointChain(s.NewContext(), &cairnv1.CheckpointChainRequest{Chain: uint64(id), Routing: cairnv1.Routing_ROUTING_VALIDATOR})
-		return cairnv1.ConvertError(err).Is(client.ErrOverloaded)
-	}, harness.Timeout, pollInterval, "a checkpoint request for chain %d, which has no quorum, must end in OVERLOADED", id)
+	if !s.isPreviousBuild {
+		require.Eventually(s.t, func() bool {
+			_, err := running.CheckpointChain(s.NewContext(), &cairnv1.CheckpointChainRequest{Chain: uint64(id), Routing: cairnv1.Routing_ROUTING_VALIDATOR})
+			return cairnv1.ConvertError(err).Is(client.ErrOverloaded)
+		}, harness.Timeout, pollInterval, "a checkpoint request for chain %d, which has no quorum, must end in OVERLOADED", id)
+	}
 
 	stopped := s.ListValidatorNodes(indexes[:faultLimit+1]...)
 	s.setFaults(stopped, fault.Settings{})

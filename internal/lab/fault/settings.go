@@ -4,6 +4,7 @@
 package fault
 
 import (
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -39,6 +40,14 @@ type Rule struct {
 	Probability float64 `json:"probability,omitempty"`
 	// Chain, if set, limits the rule to the events of that chain.
 	Chain *protocol.ChainID `json:"chain,omitempty"`
+}
+
+// MarshalJSON writes Chain as a number, the form that every release reads in a fault file and on its admin listener.
+func (r Rule) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		Probability float64 `json:"probability,omitempty"`
+		Chain       *uint64 `json:"chain,omitempty"`
+	}{r.Probability, (*uint64)(r.Chain)})
 }
 
 // FileSystemSettings holds the probability of each file system fault per call.
