@@ -62,3 +62,11 @@ That load ends before the upgrade; `test/upgrade` covers undelivered payments. T
    returned `sent` with `ErrOutcomeUnknown` after 43 ms, with two minutes of its context left. All nodes had been killed 4 s earlier, and two of four
    validators had had full disks for 1 s. It occurred once, and the audit passed. The cause is not established. A guess: a credit query fails with
    `OUTCOME_UNKNOWN` while no reachable node has the blocks, and the client treats that temporary state as final.
+
+## A receipt lookup on an idle network
+
+The repeat with seed 10104 failed after its faults, on a drained network: "partition 3 is at batch 1167, below the requested minimum
+height 1168". A node that forwards a read to another validator asks for the batch after the highest that a quorum reports. An idle
+partition certifies that batch a little over 1 s after the last, and the read waited exactly 1 s. `TestReadWaitsForTheNextBatchOfAnIdlePartition`
+gave the same message on its first run. The wait now derives from `consensus.MaxIdle`. A search for a block also returns one that it finds
+without waiting, because no later height can change it. The answer was retryable and never wrong.

@@ -82,3 +82,32 @@ func listKeys(nodes []client.Node) (keys []client.PublicKey) {
 	}
 	return keys
 }
+
+// A node that forwards a read asks for the batch after the highest one that a quorum reports.
+func TestReadWaitsForTheNextBatchOfAnIdlePartition(t *testing.T) {
+	n := startNetwork(t, useOnePartition)
+	service := n.connectNode(n.ListNodes()[0])
+	options := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}
+	for range 8 {
+		response, err := service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: options})
+		require.NoError(t, err)
+		options.MinBatchHeight = response.Position.BatchHeight + 1
+	}
+}
+
+func TestExistingBlockIsFoundBelowMinimumHeight(t *testing.T) {
+	n := startNetwork(t, useOnePartition)
+	operation := client.NewSetRecord(1, []byte("key"), []byte("value"))
+	minimum := uint64(n.requireStatus(client.StatusSent, operation).BatchHeight)
+	service := n.connectNode(n.ListNodes()[0])
+	findBlock := func(id client.OperationID, minimum uint64) (*cairnv1.FindBlockResponse, error) {
+		return service.FindBlock(n.ctx, &cairnv1.FindBlockRequest{Chain: 1, OperationId: id[:], MinBatchHeight: minimum, Routing: cairnv1.Routing_ROUTING_LOCAL})
+	}
+	for _, height := range []uint64{minimum, minimum + 1_000_000} {
+		response, err := findBlock(operation.ID, height)
+		require.NoError(t, err)
+		require.NotEmpty(t, response.Proof)
+	}
+	_, err := findBlock(client.NewSetRecord(1, []byte("key"), nil).ID, minimum+1_000_000)
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ConvertError(err).GetReason(), "an absence must reflect the minimum height")
+}

@@ -3,6 +3,8 @@ package api
 import (
 	"net/netip"
 	"time"
+
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // Limits on one request or response.
@@ -69,8 +71,9 @@ const (
 	callTimeout = 2 * time.Minute
 	// proofTimeout bounds the collection of the proofs for one SubmitResponse.
 	proofTimeout = 5 * time.Second
-	// minHeightTimeout is how long a read waits for its minimum height.
-	minHeightTimeout = time.Second
+	// minHeightTimeout is how long a read waits for its minimum height, which may be
+	// that of an idle partition's next batch.
+	minHeightTimeout = consensus.MaxIdle + 500*time.Millisecond
 	// pageTimeout ends a page of chains with proofs, before the client also asks another node.
 	pageTimeout = 50 * time.Millisecond
 	// lookupTimeout bounds one round of channel lookups on other nodes.

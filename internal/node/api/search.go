@@ -57,8 +57,18 @@ func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockReque
 }
 
 // searchBlock returns nil if there is no such block yet. It does not check the votes.
+// A block is the same at every later height, so only its absence waits for the minimum height.
 func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*protocol.BlockProof, error) {
-	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain), newHistoryOptions(request.MinBatchHeight))
+	if uint64(p.replica.Status().AppliedHeight) < request.MinBatchHeight {
+		if proof, _ := p.searchBlockAtHeight(ctx, request, 0); proof != nil {
+			return proof, nil
+		}
+	}
+	return p.searchBlockAtHeight(ctx, request, request.MinBatchHeight)
+}
+
+func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.FindBlockRequest, minBatchHeight uint64) (*protocol.BlockProof, error) {
+	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain), newHistoryOptions(minBatchHeight))
 	if err != nil {
 		return nil, err
 	}

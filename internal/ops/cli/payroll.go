@@ -67,6 +67,9 @@ func newPayrollCommand() *cobra.Command {
 			result := map[string]any{"payments": len(rows.legs), "total": client.Amount(rows.total)}
 			return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, summary) })
 		}
+		if err := network.checkRoutes(ctx, transfer, rows); err != nil {
+			return fmt.Errorf("%w; this run sent nothing", err)
+		}
 		printProgress(command, "Sending %s with --id %v.", summary, transfer.ID)
 		return network.submitAsOwner(ctx, transfer, client.SubmitOptions{Wait: wait})
 	})

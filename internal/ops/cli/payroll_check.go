@@ -35,6 +35,18 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 	return c.checkRecipients(ctx, rows)
 }
 
+// checkRoutes refuses a payroll with a leg that would be refunded. A node makes the same check, but
+// skips it when a lookup is slow. A repetition of an executed payroll passes, and reports its result.
+func (c *connection) checkRoutes(ctx context.Context, transfer *client.Operation, rows *payroll) error {
+	err := c.checkRecipients(ctx, rows)
+	if err != nil && c.command.Flag(operationIDFlag).Changed {
+		if isExecuted, _ := c.checkOperationID(ctx, transfer); isExecuted {
+			return nil
+		}
+	}
+	return err
+}
+
 // checkOperationID reports whether transfer has already executed, and returns an error if its ID rules out a success.
 func (c *connection) checkOperationID(ctx context.Context, transfer *client.Operation) (isExecuted bool, err error) {
 	response, err := c.GetPayment(ctx, transfer.Chain, transfer.ID)
