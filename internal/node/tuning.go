@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -12,9 +14,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
-
-// BatchIntervalKey is the key of replica.Options.BatchInterval in the [tuning] section.
-const BatchIntervalKey = "replica.batch_interval"
 
 // The shares of memory_limit, in percent.
 const (
@@ -41,7 +40,7 @@ const busyServeBytesPerCore = 8 << 20
 // coreCount is read before a node sets GOMAXPROCS.
 var coreCount = runtime.GOMAXPROCS(0)
 
-// Tuning is what the [tuning] section can override.
+// Tuning holds the options of every part of a node. ListKeys names those that an operator can set.
 type Tuning struct {
 	Runtime RuntimeOptions
 	Storage storage.Options
@@ -113,13 +112,13 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
 	tuning.Replica.StateSync.BusyServeBytesPerSecond = coreCount * busyServeBytesPerCore
-	if err := configuration.Tuning.CheckRemovedKeys(removedTuningKeys); err != nil {
-		return Tuning{}, err
+	if err := configuration.Testing.InternalOptions.ApplyToFields(&tuning); err != nil {
+		return Tuning{}, fmt.Errorf("testing.internal_options: %w", err)
 	}
-	if err := configuration.Tuning.ApplyTo(&tuning); err != nil {
-		return Tuning{}, err
+	if err := cmp.Or(configuration.Tuning.ApplyToKeys(tuning.ListKeys(), removedTuningKeys), tuning.validate()); err != nil {
+		return Tuning{}, fmt.Errorf("tuning: %w", err)
 	}
-	return tuning, tuning.validate()
+	return tuning, nil
 }
 
 func (o *RuntimeOptions) configureGoRuntime() {

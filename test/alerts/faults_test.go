@@ -58,7 +58,7 @@ var alertFaults = map[string]struct {
 	},
 	"CairnHistoryMissing": {
 		configure: func(spec *testnet.Spec) {
-			spec.Config.Tuning.Set("storage.segment_bytes", "4096")
+			spec.Config.Testing.InternalOptions.Set("storage.segment_bytes", "4096")
 			spec.Config.Tuning.Set("replica.log_scrub_interval", "100ms")
 		},
 		inject: (*network).removeLogSegment,
@@ -89,7 +89,7 @@ var alertFaults = map[string]struct {
 	}},
 	"CairnDiskFillingUp": {inject: (*network).consumeDiskSpace},
 	"CairnAdmissionThrottled": {
-		configure: func(spec *testnet.Spec) { spec.Config.Tuning.Set("runtime.max_live_heap_bytes", "1") },
+		configure: func(spec *testnet.Spec) { spec.Config.Testing.InternalOptions.Set("runtime.max_live_heap_bytes", "1") },
 		inject:    func(*network) {},
 	},
 	"CairnDuplicateKey": {inject: func(n *network) { n.StartDuplicate(n.ListValidatorNodes(3)[0]) }},

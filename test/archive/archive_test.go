@@ -89,7 +89,7 @@ func (n *testNetwork) loadFiles(node localnet.Node) *offline.Node {
 
 func TestInspectAndPruneWorkOnAFullDisk(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) {
-		spec.Archives, spec.Config.Tuning = 1, map[string]any{"storage": map[string]any{"segment_bytes": 2000}}
+		spec.Archives, spec.Config.Testing.InternalOptions = 1, map[string]any{"storage": map[string]any{"segment_bytes": 2000}}
 	})
 	validator, archive := n.ListValidatorNodes(3), n.ListArchiveNodes()
 	require.NoError(t, n.Kill(n.NewContext(), archive))

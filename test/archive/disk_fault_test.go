@@ -41,7 +41,7 @@ func TestScrubRepairsAndReportsCorruptionThatNoClientReads(t *testing.T) {
 		spec.Chains, spec.StateBytes = 40, 8<<20
 		// No savepoint is taken during the test, so no compaction reads a table either.
 		spec.CheckpointInterval, spec.SavepointInterval = time.Hour, time.Hour
-		spec.Config.Tuning = map[string]any{"runtime": map[string]any{"store_scrub_interval": "100ms"}}
+		spec.Config.Testing.InternalOptions = map[string]any{"runtime": map[string]any{"store_scrub_interval": "100ms"}}
 	})
 	nodes := n.ListValidatorNodes(3)
 	storePath := filepath.Join(n.loadFiles(nodes[0]).Config.DataDirectory, "store")

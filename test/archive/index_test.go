@@ -22,7 +22,7 @@ func TestArchiveRebuildsItsHistoryIndex(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) {
 		spec.Validators, spec.Partitions, spec.Archives = 1, 1, 1
 		// The index saves a window only after about a thousand batches.
-		spec.Config.Tuning = map[string]any{"replica": map[string]any{"batch_interval": "1ms", "idle_interval": "1ms"}}
+		spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"batch_interval": "1ms", "idle_interval": "1ms"}}
 	})
 	archive := n.ListArchiveNodes()
 	indexPath := filepath.Join(n.loadFiles(archive[0]).Config.DataDirectory, "history")

@@ -22,7 +22,7 @@ import (
 
 func launchWithSmallSegments(t *testing.T, archiveCount int) *testNetwork {
 	return launchNetwork(t, func(spec *testnet.Spec) {
-		spec.Archives, spec.Config.Tuning = archiveCount, map[string]any{"storage": map[string]any{"segment_bytes": 2000}}
+		spec.Archives, spec.Config.Testing.InternalOptions = archiveCount, map[string]any{"storage": map[string]any{"segment_bytes": 2000}}
 	})
 }
 

@@ -85,7 +85,7 @@ func TestHistorySignedByRetiredKeysIsRefused(t *testing.T) {
 		editConfiguration(t, node, func(configuration *config.Node) {
 			configuration.NodesFile, configuration.Testing.TraceFile = forkNodesFile, ""
 			// The fork outgrows the real history.
-			configuration.Tuning.Set("replica.idle_interval", "10ms")
+			configuration.Testing.InternalOptions.Set("replica.idle_interval", "10ms")
 			configuration.Tuning.Set("replica.batch_interval", "10ms")
 		})
 	}
@@ -138,7 +138,7 @@ func TestHistorySignedByRetiredKeysIsRefused(t *testing.T) {
 // No node prunes, so the peers offer batches whose votes the trust root cannot verify.
 func TestOldDiskCatchesUpFromACurrentTrustRoot(t *testing.T) {
 	spec := harness.DefaultSpec()
-	spec.Config.Tuning = config.Tuning{"replica": map[string]any{"fetch_bytes": 500}} // One batch per response.
+	spec.Config.Testing.InternalOptions = config.Tuning{"replica": map[string]any{"fetch_bytes": 500}} // One batch per response.
 	network := harness.Launch(t, spec)
 	t.Setenv("CAIRN_NETWORK", network.Path)
 	returning, trustRoot := network.ListValidatorNodes(0), filepath.Join(t.TempDir(), netdir.TrustedEpochFile)

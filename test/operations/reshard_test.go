@@ -51,7 +51,7 @@ func TestTwoNodesNeverHostOnePartition(t *testing.T) {
 	}
 	require.Contains(t, startAddedNode()(), "nodes_file assigns [0 1]")
 	configuration.NodesFile = writeDirectory(t, network, t.TempDir(), nodes...)
-	configuration.Tuning.Set("runtime.sibling_timeout", harness.Timeout.String())
+	configuration.Testing.InternalOptions.Set("runtime.sibling_timeout", harness.Timeout.String())
 	require.Contains(t, startAddedNode()(), "still hosts partition 1")
 
 	// An invalid nodes file changes nothing. One that moves a partition stops its host.

@@ -24,7 +24,7 @@ func TestWebCommandShowsARejoinUnderLoad(t *testing.T) {
 	spec.Validators, spec.Partitions, spec.Chains, spec.StateBytes = 7, 4, 2000, 48<<20
 	// A slow download spans many updates of the page.
 	spec.Config.Tuning.Set("replica.state_sync.serve_bytes_per_second", "250000")
-	spec.Config.Tuning.Set("replica.state_sync.chunk_bytes", "32768")
+	spec.Config.Testing.InternalOptions.Set("replica.state_sync.chunk_bytes", "32768")
 	network := harness.Launch(t, spec)
 	finishLoad := startLoad(t, network)
 	page.MustNavigate(startServer(t, `(http://\S+)`, os.Args[0], "web", "--network", network.Path, "--listen", "127.0.0.1:0"))

@@ -36,7 +36,9 @@ func (s *faultScheduler) limitCaches() (limited []localnet.Node) {
 		path, settings := node.GetPath(testnet.ConfigFile), config.DefaultNode()
 		require.NoError(s.t, config.ReadTOML(path, &settings))
 		settings.Tuning.Set("replica.ledger.cache_bytes", "65536")
-		settings.Tuning.Set("replica.ledger.repair_step_batches", "8")
+		if !s.isPreviousBuild { // An older build refuses this section.
+			settings.Testing.InternalOptions.Set("replica.ledger.repair_step_batches", "8")
+		}
 		require.NoError(s.t, settings.Save(path))
 	}
 	return limited

@@ -64,7 +64,7 @@ func TestThirtyOfFortyReturnWhileSurvivorsRestartDuringTransfer(t *testing.T) {
 	spec := newMassWipeSpec()
 	// Slow sources make the transfer last several seconds on any machine.
 	spec.Config.Tuning.Set("replica.state_sync.serve_bytes_per_second", strconv.Itoa(512<<10))
-	spec.Config.Tuning.Set("replica.state_sync.chunk_bytes", strconv.Itoa(128<<10))
+	spec.Config.Testing.InternalOptions.Set("replica.state_sync.chunk_bytes", strconv.Itoa(128<<10))
 	s, wiped, survivors := startMassWipe(t, spec)
 
 	s.applyAction(s.Start, wiped)

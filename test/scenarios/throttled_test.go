@@ -18,7 +18,7 @@ func TestClientLeavesValidatorsThatAreShortOfMemory(t *testing.T) {
 		path := node.GetPath(testnet.ConfigFile)
 		configuration, err := config.LoadNode(path)
 		require.NoError(t, err)
-		configuration.Tuning.Set("runtime.max_live_heap_bytes", "1")
+		configuration.Testing.InternalOptions.Set("runtime.max_live_heap_bytes", "1")
 		require.NoError(t, configuration.Save(path))
 	}
 	require.NoError(t, network.Kill(network.NewContext(), throttled))

@@ -43,7 +43,7 @@ type Node struct {
 	Admin   Admin   `toml:"admin" comment:"Health checks, metrics, profiles and operator actions."`
 	History History `toml:"history" comment:"When a validator may delete batches that checkpoints cover."`
 	Testing Testing `toml:"testing" comment:"For test networks only."`
-	Tuning  Tuning  `toml:"tuning" comment:"Overrides of internal intervals and limits. \"cairn node tuning\" lists the keys and their defaults."`
+	Tuning  Tuning  `toml:"tuning" comment:"Intervals and limits for unusual hosts. \"cairn node tuning\" lists the keys and their defaults."`
 }
 
 // Peer configures the listener for other nodes.
@@ -82,6 +82,8 @@ type Testing struct {
 	FaultInjection bool   `toml:"fault_injection" comment:"Accept injected faults on the admin listener."`
 	FaultFile      string `toml:"fault_file" comment:"Where injected faults persist across restarts and wipes."`
 	TraceFile      string `toml:"trace_file" comment:"Optional: append received votes and chain state changes to this file, as JSON lines."`
+	// InternalOptions sets any field of the node's options, without range checks. Its keys change with the source.
+	InternalOptions Tuning `toml:"internal_options,omitempty"`
 }
 
 // DefaultNode returns the value of every key that a file omits.
@@ -99,7 +101,7 @@ func DefaultNode() Node {
 		API:             API{Listen: FormatLoopbackAddress(DefaultAPIPort), Authentication: AuthenticationAuto, RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000},
 		Admin:           Admin{Listen: FormatLoopbackAddress(DefaultAdminPort), Authentication: AuthenticationAuto},
 		History:         History{ArchiveQuorum: DefaultArchiveQuorum},
-		Testing:         Testing{FaultFile: "faults.json"},
+		Testing:         Testing{FaultFile: "faults.json", InternalOptions: Tuning{}},
 		Tuning:          Tuning{},
 	}
 }

@@ -96,7 +96,7 @@ func FuzzDecodeNode(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, text string) {
 		node := DefaultNode()
 		if decodeTOML([]byte(text), &node) == nil && node.Validate() == nil {
-			_ = node.Tuning.ApplyTo(&testOptions{})
+			_ = node.Tuning.ApplyToFields(&testOptions{})
 		}
 	})
 }

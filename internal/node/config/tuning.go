@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -13,9 +14,8 @@ import (
 	"github.com/iancoleman/strcase"
 )
 
-// Tuning is the [tuning] section: nested tables whose keys are the snake_case
-// names of the fields of an options struct. The node supplies that struct, so
-// this package need not import the packages that it configures.
+// Tuning is a section of nested tables that overrides options. The node supplies
+// the fields, so this package need not import the packages that it configures.
 type Tuning map[string]any
 
 // ParseTuning builds a Tuning from assignments such as "replica.batch_interval=20ms".
@@ -46,29 +46,77 @@ func (t Tuning) Set(key, value string) {
 	Tuning(table).Set(remainder, value)
 }
 
-// CheckRemovedKeys reports each dotted key of replacements that t sets, with its replacement.
-func (t Tuning) CheckRemovedKeys(replacements map[string]string) (err error) {
-	for _, key := range slices.Sorted(maps.Keys(replacements)) {
-		if t.hasKey(key) {
-			err = errors.Join(err, fmt.Errorf("tuning: %s was removed: %s", key, replacements[key]))
-		}
+// TuningKey binds a dotted key of the [tuning] section to an option.
+type TuningKey struct {
+	Name string
+	// Field points to an integer or a time.Duration.
+	Field any
+	// AllowsZero removes the minimum of 1 or, for a duration, 1 ms. Elsewhere
+	// a zero would make a loop spin or a queue admit nothing.
+	AllowsZero bool
+}
+
+// String returns the TOML assignment of the key's current value.
+func (k TuningKey) String() string {
+	if duration, isDuration := k.Field.(*time.Duration); isDuration {
+		return fmt.Sprintf("%s = %q", k.Name, *duration)
 	}
+	return fmt.Sprintf("%s = %v", k.Name, reflect.ValueOf(k.Field).Elem())
+}
+
+func (k TuningKey) setValue(value any) error {
+	if err := decodeOption(value, k.Field); err != nil {
+		return fmt.Errorf("%s: %w", k.Name, cmp.Or(errors.Unwrap(err), err))
+	}
+	switch duration, isDuration := k.Field.(*time.Duration); {
+	case k.AllowsZero:
+	case isDuration && *duration < time.Millisecond:
+		return fmt.Errorf("%s is %s, expected at least 1ms", k.Name, *duration)
+	case reflect.ValueOf(k.Field).Elem().IsZero():
+		return fmt.Errorf("%s is 0, expected at least 1", k.Name)
+	}
+	return nil
+}
+
+// RemovedKeys names keys of an earlier release, and says what to do instead.
+type RemovedKeys struct {
+	Names       []string
+	Replacement string
+}
+
+// ApplyToKeys sets the fields of the keys that t names. It reports every removed or
+// unknown key, value below its minimum and duration without a unit.
+func (t Tuning) ApplyToKeys(keys []TuningKey, removed []RemovedKeys) (err error) {
+	t.visitValues("", func(name string, value any) {
+		if index := slices.IndexFunc(keys, func(key TuningKey) bool { return key.Name == name }); index >= 0 {
+			err = errors.Join(err, keys[index].setValue(value))
+		} else if index := slices.IndexFunc(removed, func(group RemovedKeys) bool { return slices.Contains(group.Names, name) }); index >= 0 {
+			err = errors.Join(err, fmt.Errorf("%s was removed: %s", name, removed[index].Replacement))
+		} else {
+			err = errors.Join(err, fmt.Errorf("unknown key %s, expected one that `cairn node tuning` lists", name))
+		}
+	})
 	return err
 }
 
-func (t Tuning) hasKey(key string) bool {
-	name, remainder, isNested := strings.Cut(key, ".")
-	if table, isTable := t[name].(map[string]any); isTable && isNested {
-		return Tuning(table).hasKey(remainder)
+// visitValues calls visit with the dotted key of each value that is not a table, in order.
+func (t Tuning) visitValues(prefix string, visit func(name string, value any)) {
+	for _, name := range slices.Sorted(maps.Keys(t)) {
+		if table, isTable := t[name].(map[string]any); isTable {
+			Tuning(table).visitValues(prefix+name+".", visit)
+		} else {
+			visit(prefix+name, t[name])
+		}
 	}
-	return !isNested && t[name] != nil
 }
 
-// ApplyTo overwrites the fields that t names in the struct that options points
-// to. It rejects unknown keys, negative values and durations without a unit.
-func (t Tuning) ApplyTo(options any) error {
+// ApplyToFields overwrites the fields that t names, in snake_case, in the struct that
+// options points to. It rejects unknown keys, negative values and durations without a unit.
+func (t Tuning) ApplyToFields(options any) error { return decodeOption(map[string]any(t), options) }
+
+func decodeOption(value, result any) error {
 	decoder, err := mapstructure.NewDecoder(&mapstructure.DecoderConfig{
-		Result:      options,
+		Result:      result,
 		ErrorUnused: true,
 		MatchName:   func(key, field string) bool { return key == strcase.ToSnake(field) },
 		DecodeHook: mapstructure.ComposeDecodeHookFunc(
@@ -77,13 +125,10 @@ func (t Tuning) ApplyTo(options any) error {
 			mapstructure.StringToBasicTypeHookFunc(),
 		),
 	})
-	if err == nil {
-		err = decoder.Decode(map[string]any(t))
-	}
 	if err != nil {
-		return fmt.Errorf("tuning: %w", err)
+		return err
 	}
-	return nil
+	return decoder.Decode(value)
 }
 
 // formatScalar converts a scalar to text, so that the field's type alone
@@ -97,49 +142,4 @@ func formatScalar(from, _ reflect.Kind, value any) (any, error) {
 		return nil, fmt.Errorf("is %s, expected at least 0", text)
 	}
 	return text, nil
-}
-
-// FormatTuning returns one TOML assignment for each scalar field of the struct options.
-func FormatTuning(options any) (lines []string) {
-	visitFields("", reflect.ValueOf(options), func(key string, value reflect.Value) {
-		switch {
-		case value.Type() == reflect.TypeFor[time.Duration](), value.Kind() == reflect.String:
-			lines = append(lines, fmt.Sprintf("%s = %q", key, value.Interface()))
-		case value.CanInt(), value.CanUint(), value.CanFloat(), value.Kind() == reflect.Bool:
-			lines = append(lines, fmt.Sprintf("%s = %v", key, value.Interface()))
-		}
-	})
-	return lines
-}
-
-// CheckTuningMinimums reports each integer field of the struct options that is below
-// its entry in minimums. Without an entry, the minimum is 1 or, for a duration, 1 ms.
-func CheckTuningMinimums(options any, minimums map[string]int64) (err error) {
-	visitFields("", reflect.ValueOf(options), func(key string, value reflect.Value) {
-		minimum, isListed := minimums[key]
-		switch {
-		case isListed:
-		case value.Type() == reflect.TypeFor[time.Duration]():
-			minimum = int64(time.Millisecond)
-		default:
-			minimum = 1
-		}
-		if value.CanInt() && value.Int() < minimum || value.CanUint() && value.Uint() < uint64(minimum) {
-			err = errors.Join(err, fmt.Errorf("%s is %v, expected at least %v", key, value, reflect.ValueOf(minimum).Convert(value.Type())))
-		}
-	})
-	return err
-}
-
-// visitFields calls visit with the dotted key of each exported field of options that is not a struct.
-func visitFields(prefix string, options reflect.Value, visit func(key string, value reflect.Value)) {
-	for field, value := range options.Fields() {
-		switch key := prefix + strcase.ToSnake(field.Name); {
-		case !field.IsExported():
-		case value.Kind() == reflect.Struct:
-			visitFields(key+".", value, visit)
-		default:
-			visit(key, value)
-		}
-	}
 }

@@ -1,7 +1,7 @@
 package config
 
 import (
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
@@ -23,16 +23,20 @@ func TestTuningOverridesOnlyNamedFields(t *testing.T) {
 	tuning, err := ParseTuning([]string{"lease_ttl=20ms", "store.cache_bytes = 4096"})
 	require.NoError(t, err)
 	options := testOptions{Fraction: 0.5, Store: testStoreOptions{Compress: true}}
-	require.NoError(t, tuning.ApplyTo(&options))
+	require.NoError(t, tuning.ApplyToFields(&options))
 	require.Equal(t, testOptions{20 * time.Millisecond, 0.5, testStoreOptions{4096, true}}, options)
 }
 
-func TestFormattedTuningLoads(t *testing.T) {
-	expected := testOptions{time.Minute, 0.25, testStoreOptions{1 << 30, true}}
-	node, err := loadText(t, t.TempDir(), "[tuning]\n"+strings.Join(FormatTuning(expected), "\n"))
+func TestFormattedKeysLoad(t *testing.T) {
+	listKeys := func(options *testOptions) []TuningKey {
+		return []TuningKey{{Name: "lease", Field: &options.LeaseTTL}, {Name: "store.cache_bytes", Field: &options.Store.CacheBytes}}
+	}
+	expected := testOptions{LeaseTTL: time.Minute, Store: testStoreOptions{CacheBytes: 1 << 30}}
+	keys := listKeys(&expected)
+	node, err := loadText(t, t.TempDir(), fmt.Sprintf("[tuning]\n%s\n%s", keys[0], keys[1]))
 	require.NoError(t, err)
 	var actual testOptions
-	require.NoError(t, node.Tuning.ApplyTo(&actual))
+	require.NoError(t, node.Tuning.ApplyToKeys(listKeys(&actual), nil))
 	require.Equal(t, expected, actual)
 }
 
@@ -45,6 +49,6 @@ func TestInvalidTuningNamesTheCause(t *testing.T) {
 	} {
 		node, err := loadText(t, t.TempDir(), "[tuning]\n"+line)
 		require.NoError(t, err)
-		require.ErrorContains(t, node.Tuning.ApplyTo(&testOptions{}), expected)
+		require.ErrorContains(t, node.Tuning.ApplyToFields(&testOptions{}), expected)
 	}
 }

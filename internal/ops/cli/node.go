@@ -55,9 +55,14 @@ func newNodeTuningCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			tuning, err := node.ResolveTuning(config.DefaultNode(), 1)
-			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "[tuning]\n%s\n", strings.Join(config.FormatTuning(tuning), "\n"))
+			if err != nil {
+				return err
 			}
+			lines := []string{"[tuning]"}
+			for _, key := range tuning.ListKeys() {
+				lines = append(lines, key.String())
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), strings.Join(lines, "\n"))
 			return err
 		},
 	}

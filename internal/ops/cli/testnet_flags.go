@@ -51,6 +51,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	flags.Var(&spec.Config.MemoryLimit, "memory-limit", "memory limit of each node")
 	flags.TextVar(&spec.Config.LogLevel, "log-level", spec.Config.LogLevel, "`level` of the nodes' logs")
 	overrides := flags.StringArray("tuning", nil, "`KEY=VALUE` override for every node; see \"cairn node tuning\"")
+	internalOptions := flags.StringArray("internal-option", nil, "`KEY=VALUE` in testing.internal_options of every node, for experiments")
 	traceVotes := flags.Bool("trace-votes", false, "record received votes and chain state changes for the audit")
 
 	return func() (result testnet.Spec, err error) {
@@ -67,6 +68,9 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 			spec.Config.Testing.TraceFile = testnet.TraceFile
 		}
 		if spec.Config.Tuning, err = config.ParseTuning(*overrides); err != nil {
+			return spec, err
+		}
+		if spec.Config.Testing.InternalOptions, err = config.ParseTuning(*internalOptions); err != nil {
 			return spec, err
 		}
 		if flags.Changed("batch-interval") {
