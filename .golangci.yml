@@ -193,6 +193,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/lab/fault$
             - github.com/corvane-pay/cairn/internal/ledger/genesis$
             - github.com/corvane-pay/cairn/internal/node/clock$
+            - github.com/corvane-pay/cairn/internal/lab/cputime$
             - github.com/corvane-pay/cairn/internal/node/hugepage$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/ops/netclient$

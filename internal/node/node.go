@@ -67,6 +67,7 @@ type node struct {
 	// repairCount is the number of times that this process has restarted its services.
 	repairCount int
 	storeScrub  storeScrubCounters
+	cpuMeter    cpuMeter
 
 	// started is closed when the attempt to start the services has ended.
 	started chan struct{}
@@ -237,6 +238,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		if set := n.replicas.Load(); set != nil {
 			n.tuning.Runtime.setGoMemoryLimit(set.directory.Store.PageCache.MeasureBytes())
 		}
+		n.cpuMeter.recordSample(readCPUSample(), float64(coreCount))
 		n.refreshAccess()
 		n.updateWarnings()
 	}

@@ -115,7 +115,8 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 		ImportGenesis: func() error {
 			return genesis.ImportPartition(n.genesis, partition, genesis.IterateFile(n.config.AccountsFile), store)
 		},
-		GetRoundTrip:   func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) },
+		GetRoundTrip:  func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) },
+		GetSpareCores: n.cpuMeter.getSpareCores, HostedPartitionCount: len(n.partitionIDs),
 		SetUrgent:      loop.SetUrgent,
 		IsRejoining:    set.isRejoining,
 		CheckResources: func() error { return n.warnings.getWarning(warningResources) },

@@ -266,7 +266,7 @@ func (r *Replica) resolveOperations(execution *ledger.Execution) {
 		return
 	}
 	if len(verified) > 0 && verified[0].isFinished {
-		r.proposer.leaderTime = now
+		r.proposer.progressTime = now
 	}
 	targetDelay := operationDelayBatches * r.proposer.sizer.getTargetDuration(r.options)
 	pool.limiter.recordCompletions(now, clientCount, clientDelay/time.Duration(max(clientCount, 1)), targetDelay)

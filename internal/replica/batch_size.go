@@ -31,6 +31,8 @@ type batchSizer struct {
 	baseDuration time.Duration
 	// roundTrip is the round trip time to the committee.
 	roundTrip time.Duration
+	// wasFull reports that the latest batch was near the limit.
+	wasFull bool
 }
 
 func computeBatchCost(body *protocol.Body) int {
@@ -51,20 +53,22 @@ func (s *batchSizer) getLimit(round protocol.Round) int {
 func (s *batchSizer) getTargetDuration(options *Options) time.Duration {
 	const baseFactor = 3
 	timeout := options.Consensus.RoundTimeout
-	return max(min(baseFactor*s.baseDuration, timeout*3/2), timeout*2/5, 2*options.BatchInterval)
+	return max(min(baseFactor*s.baseDuration, timeout*3/2), timeout*2/5, 2*options.getNominalInterval())
 }
 
 // recordBatch adapts the limit to a batch that took duration from proposal to
 // application. It reports whether the batch was near the limit.
 func (s *batchSizer) recordBatch(cost int, duration time.Duration, options *Options) (isFull bool) {
 	const baseRiseDivisor, baseFallDivisor, limitDivisor = 32, 4, 4
-	switch isFull = 2*cost >= s.getLimit(0); {
+	isFull = 2*cost >= s.getLimit(0)
+	s.wasFull = isFull
+	switch {
 	case duration < s.baseDuration:
 		s.baseDuration += (duration - s.baseDuration) / baseFallDivisor
 	case !isFull || cost <= minBatchCost:
 		s.baseDuration += (duration - s.baseDuration) / baseRiseDivisor
 	}
-	estimate := int(time.Duration(cost) * s.getTargetDuration(options) / max(duration, options.BatchInterval, time.Millisecond))
+	estimate := int(time.Duration(cost) * s.getTargetDuration(options) / max(duration, options.getNominalInterval()))
 	s.extraCost += (estimate - s.extraCost) / limitDivisor
 	return isFull
 }

@@ -150,6 +150,6 @@ func (r *Replica) checkCheckpointAge() {
 	oldest, found := r.ledger.FindOldestUncovered(r.machine.IsChainBlocked)
 	limit := r.network.CheckpointInterval + r.network.CheckpointInterval/2 + r.options.CensorshipTimeout
 	if found && r.follower.applied.Header.Timestamp.Sub(oldest) > limit {
-		r.suspectLeaderOfDelay(r.proposer.leaderTime)
+		r.suspectLeaderOfDelay(r.proposer.progressTime)
 	}
 }

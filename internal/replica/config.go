@@ -18,8 +18,8 @@ import (
 
 // Options holds the intervals and limits of a Replica and of its parts.
 type Options struct {
-	// BatchInterval is the shortest time between two proposals. It bounds the
-	// fixed cost per second. IdleInterval applies while there is no work.
+	// BatchInterval, unless it is 0, replaces the measured mean time between the proposals
+	// of a busy partition. IdleInterval applies while there is no work.
 	BatchInterval time.Duration
 	IdleInterval  time.Duration
 	// MaxBatchOperations and MaxBatchMessages bound the input of one proposal.
@@ -55,7 +55,6 @@ type Options struct {
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
 	return Options{
-		BatchInterval:        40 * time.Millisecond,
 		IdleInterval:         time.Second,
 		MaxBatchOperations:   4096,
 		MaxBatchMessages:     16384,
@@ -120,6 +119,10 @@ type Config struct {
 	IsRejoining func() bool
 	// GetRoundTrip, if set, returns the network's round trip time to a peer, or 0 if it is unknown.
 	GetRoundTrip func(protocol.PublicKey) time.Duration
+	// GetSpareCores, if set, returns the positive number of cores that the node, with its
+	// HostedPartitionCount partitions, leaves idle. The batch interval follows from it.
+	GetSpareCores        func() float64
+	HostedPartitionCount int
 	// SetUrgent, if set, learns whether the replica leads or replays. Its work then
 	// precedes that of replicas which only vote.
 	SetUrgent func(bool)

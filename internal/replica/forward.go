@@ -42,13 +42,13 @@ func (r *Replica) sweepMempool() {
 		}
 	}
 	lostCount := min(len(overdue), r.options.MaxBatchOperations)
-	if now.Sub(r.proposer.leaderTime) < r.options.MaintenanceInterval {
+	if now.Sub(r.proposer.progressTime) < r.options.MaintenanceInterval {
 		// A busy leader takes operations in order, so it lacks only those that it has passed over.
 		lostCount = sort.Search(lostCount, func(index int) bool { return !overdue[index].checkTime.Before(r.mempool.servedTime) })
 	}
 	r.forwardOperations(overdue[:lostCount], r.proposer.nextProposer)
 	timeout := r.options.CensorshipTimeout
-	if len(overdue) == 0 || now.Sub(overdue[0].checkTime) < timeout || now.Sub(r.proposer.leaderTime) < timeout {
+	if len(overdue) == 0 || now.Sub(overdue[0].checkTime) < timeout || now.Sub(r.proposer.progressTime) < timeout {
 		return
 	}
 	r.suspectLeaderOfDelay(overdue[0].checkTime)

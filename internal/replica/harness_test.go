@@ -114,6 +114,7 @@ func (n *testNode) restartProcess() {
 		Rand:         rand.New(rand.NewPCG(uint64(c.Now().UnixNano()), uint64(slices.Index(c.nodes, n)))),
 		ListArchives: func() []protocol.PublicKey { return nil },
 	}
+	config.Options.BatchInterval = nominalBatchInterval
 	var err error
 	config.Store, err = storage.NewStore(n.engine, n.faults).OpenPartition(0)
 	require.NoError(c.t, err)

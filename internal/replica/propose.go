@@ -26,6 +26,7 @@ type proposer struct {
 	candidates       map[protocol.Hash]*candidate
 	lastProposalTime time.Time
 	lastApplyTime    time.Time
+	pacer            batchPacer
 	sizer            batchSizer
 	// typicalDuration averages the time from proposal to application under other
 	// leaders, and typicalCost the cost of their batches.
@@ -41,9 +42,9 @@ type proposer struct {
 	nextProposer protocol.PublicKey
 	// handoverEnd is the earliest time of the leader's first proposal in round 0.
 	handoverEnd time.Time
-	// leaderTime is when the leader last changed, or certified a full batch or the oldest
+	// progressTime is when the leader last changed, or certified a full batch or the oldest
 	// waiting operation, or when this node last lagged. An operation's wait counts as censorship only from then.
-	leaderTime        time.Time
+	progressTime      time.Time
 	equivocationCount uint64
 }
 
@@ -64,13 +65,7 @@ func (r *Replica) proposeIfDue() bool {
 	}
 	r.followLeader()
 	now := r.config.Loop.Now()
-	due := r.proposer.lastProposalTime.Add(r.options.BatchInterval)
-	if due.Before(r.proposer.handoverEnd) {
-		due = r.proposer.handoverEnd
-	}
-	if !now.Before(due) && !r.hasWork(now) {
-		due = r.proposer.lastProposalTime.Add(r.options.IdleInterval)
-	}
+	due := r.findProposalTime(now)
 	if round == 0 && now.Before(due) {
 		r.proposer.deadline = due
 		return false
@@ -83,7 +78,7 @@ func (r *Replica) proposeIfDue() bool {
 		r.drainQueue(height)
 		return false
 	}
-	r.proposer.lastProposalTime = now
+	r.recordProposal(now)
 	if err := r.proposeBatch(now, round); err != nil {
 		r.stopPartition(fmt.Errorf("propose batch %d: %w", r.follower.applied.Header.Height+1, err))
 	}
@@ -103,10 +98,40 @@ func (r *Replica) isProposalOpen() bool {
 	return r.proposer.candidates[protocol.Hash{}] != nil && r.machine.HighestCertificate().Header.Height == r.follower.applied.Header.Height
 }
 
-func (r *Replica) hasWork(now time.Time) bool {
-	return len(r.mempool.entries) > 0 || r.delivery.HasWork() || r.machine.IsBatchAwaited() || r.hasRequestedCheckpoints() ||
-		r.config.Verifier.LatestEpoch().Epoch > r.follower.applied.Header.Epoch ||
-		r.ledger.HasDueCheckpoints(protocol.NewTimestamp(now), r.machine.IsChainBlocked)
+// findProposalTime returns when the proposal of round 0 is due, or a later time than now at which to ask again.
+func (r *Replica) findProposalTime(now time.Time) time.Time {
+	proposer := &r.proposer
+	earliest := selectLatest(proposer.pacer.getNextTokenTime(), proposer.handoverEnd)
+	if now.Before(earliest) || r.hasUrgentWork() {
+		return earliest
+	}
+	deferredTime := proposer.lastProposalTime.Add(min(deferrableWorkDelay, r.options.IdleInterval))
+	if proposer.sizer.wasFull {
+		deferredTime = now
+	}
+	if now.Before(deferredTime) || r.delivery.HasWork() || r.ledger.HasDueCheckpoints(protocol.NewTimestamp(now), r.machine.IsChainBlocked) {
+		return deferredTime
+	}
+	return proposer.lastProposalTime.Add(r.options.IdleInterval)
+}
+
+// hasUrgentWork reports whether a client or a member waits for the next batch.
+func (r *Replica) hasUrgentWork() bool {
+	return len(r.mempool.entries) > 0 || r.delivery.HasMessages() || r.machine.IsBatchAwaited() || r.hasRequestedCheckpoints() ||
+		r.config.Verifier.LatestEpoch().Epoch > r.follower.applied.Header.Epoch
+}
+
+// recordProposal notes that the node makes or receives a proposal now.
+func (r *Replica) recordProposal(now time.Time) {
+	r.proposer.lastProposalTime = now
+	r.proposer.pacer.recordProposal(now, r.chooseBatchInterval())
+}
+
+func selectLatest(first, second time.Time) time.Time {
+	if first.Before(second) {
+		return second
+	}
+	return first
 }
 
 func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
@@ -171,13 +196,13 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 	// The header's timestamp adds the time to build and send the proposal. Local times bound its skew.
 	totalDuration := min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(proposer.lastApplyTime), r.options.CensorshipTimeout)
 	if proposer.lastApplyTime = now; proposer.sizer.recordBatch(cost, totalDuration, r.options) {
-		proposer.leaderTime = now
+		proposer.progressTime = now
 	}
 	if r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp) > r.options.CensorshipTimeout/2 {
-		proposer.leaderTime = now
+		proposer.progressTime = now
 	}
 	r.throttleServingIfLate(totalDuration)
-	expectedDuration := max(proposer.typicalDuration, r.options.BatchInterval, expectedRoundTrips*r.machine.MarginRoundTrip())
+	expectedDuration := max(proposer.typicalDuration, r.options.getNominalInterval(), expectedRoundTrips*r.machine.MarginRoundTrip())
 	if cost > max(2*proposer.typicalCost, minBatchCost) {
 		expectedDuration = max(expectedDuration, proposer.sizer.getTargetDuration(r.options))
 	}
@@ -193,7 +218,7 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 // since waitStart. Time in which the node was cut off or lagging is no evidence of that.
 func (r *Replica) suspectLeaderOfDelay(waitStart time.Time) {
 	applyTime := r.proposer.lastApplyTime
-	if min(applyTime.Sub(waitStart), applyTime.Sub(r.proposer.leaderTime)) >= r.options.CensorshipTimeout {
+	if min(applyTime.Sub(waitStart), applyTime.Sub(r.proposer.progressTime)) >= r.options.CensorshipTimeout {
 		r.machine.SuspectLeader(r.config.Loop.Now())
 	}
 }
@@ -217,8 +242,8 @@ func (r *Replica) followLeader() {
 	}
 	if leader != r.proposer.leader {
 		afterTimeout := r.machine.Status().Position.Round > 0 || r.machine.HighestCertificate().Round > 0
-		r.proposer.leader, r.proposer.leaderTime = leader, r.config.Loop.Now()
-		r.proposer.handoverEnd = r.proposer.leaderTime.Add(r.options.BatchInterval / handoverDivisor)
+		r.proposer.leader, r.proposer.progressTime = leader, r.config.Loop.Now()
+		r.proposer.handoverEnd = r.proposer.progressTime.Add(r.chooseBatchInterval() / handoverDivisor)
 		r.delivery.SetLeader(leader, afterTimeout)
 		r.forwardCheckpointRequests()
 		if afterTimeout {

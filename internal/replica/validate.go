@@ -90,7 +90,7 @@ func (r *Replica) validateProposal(proposal consensus.Validation) (missingSource
 	if r.ledger == nil {
 		return nil, ErrNotReady
 	}
-	r.proposer.lastProposalTime = r.config.Loop.Now()
+	r.recordProposal(r.config.Loop.Now())
 	batch, err := r.decodeBatch(&protocol.Certificate{Header: *proposal.Header}, proposal.Body)
 	if err != nil {
 		return nil, err

@@ -28,7 +28,7 @@ func newMassWipeSpec() testnet.Spec {
 	spec.Validators, spec.Config.MemoryLimit = largeCommitteeSize, 384<<20
 	scale, defaults := time.Duration(max(1, largeCommitteeCores/coreCount)), replica.DefaultOptions()
 	spec.CheckpointInterval, spec.SavepointInterval = scale*spec.CheckpointInterval, scale*spec.SavepointInterval
-	spec.Config.Tuning.Set(node.BatchIntervalKey, (scale * defaults.BatchInterval).String())
+	spec.Config.Tuning.Set(node.BatchIntervalKey, (scale * 40 * time.Millisecond).String())
 	spec.Config.Tuning.Set("replica.consensus.margin_wait", (scale * defaults.Consensus.MarginWait).String())
 	return spec
 }

@@ -1,4 +1,4 @@
-// Package cputime reads the CPU time of the process, for load reports and
+// Package cputime reads the CPU time of the process, for the batch interval, load reports and
 // benchmarks. It imports no other package of the module.
 package cputime
 

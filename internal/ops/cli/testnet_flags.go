@@ -47,7 +47,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	} {
 		flags.DurationVar(flag.value, flag.name, *flag.value, flag.usage)
 	}
-	batchInterval := flags.Duration("batch-interval", 0, "minimum time between the batches of a partition")
+	batchInterval := flags.Duration("batch-interval", 0, "mean time between the batches of a busy partition (default from the idle CPU time)")
 	flags.Var(&spec.Config.MemoryLimit, "memory-limit", "memory limit of each node")
 	flags.TextVar(&spec.Config.LogLevel, "log-level", spec.Config.LogLevel, "`level` of the nodes' logs")
 	overrides := flags.StringArray("tuning", nil, "`KEY=VALUE` override for every node; see \"cairn node tuning\"")

@@ -142,3 +142,8 @@ func (s *Service) recordArrival(received *envelope) bool {
 
 // HasWork reports whether Select may return a message or an ack.
 func (s *Service) HasWork() bool { return s.inbox.hasWork }
+
+// HasMessages is HasWork, except that it reports false if only acks wait.
+func (s *Service) HasMessages() bool {
+	return s.inbox.hasWork && slices.ContainsFunc(s.inbox.entries, func(entry *inboxEntry) bool { return len(entry.content.Messages) > 0 })
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+)
+
+// Every batch costs each member CPU time whatever its size: two fsyncs with their votes, the
+// messages, and the signatures of a lock and of a certificate. See journal/batch-pacing.md.
+const (
+	batchBaseCost      = time.Millisecond
+	batchCostPerMember = 100 * time.Microsecond
+	// leaderCostBatches is the additional cost of leading a batch, in batches of a voter.
+	leaderCostBatches = 4
+	// spareToFixedCostRatio is the idle CPU time that the interval leaves for each unit of that fixed cost.
+	spareToFixedCostRatio = 1.5
+	maxMeasuredInterval   = 250 * time.Millisecond
+	// burstBatches lets a payment be sent, relayed and credited without a wait.
+	burstBatches = 4
+	// deferrableWorkDelay is how long acks and due checkpoints wait for a batch that has other work.
+	deferrableWorkDelay = 100 * time.Millisecond
+	// nominalBatchInterval replaces a measured interval where a batch's duration is judged,
+	// so that an idle node does not find every batch slow.
+	nominalBatchInterval = 40 * time.Millisecond
+)
+
+// batchPacer is a token bucket for a partition's proposals. Every node counts every
+// proposal, so a new leader continues at the same pace.
+type batchPacer struct {
+	// interval is the time in which the bucket gains one token.
+	interval time.Duration
+	// fullTime is when the bucket holds burstBatches tokens again.
+	fullTime time.Time
+}
+
+// recordProposal takes a token, if there is one, and sets the interval for the following ones.
+func (p *batchPacer) recordProposal(now time.Time, interval time.Duration) {
+	missingTokens := 1.0
+	if p.fullTime.After(now) {
+		missingTokens += float64(p.fullTime.Sub(now)) / float64(p.interval)
+	}
+	p.interval = interval
+	p.fullTime = now.Add(time.Duration(min(missingTokens, burstBatches) * float64(interval)))
+}
+
+// getNextTokenTime returns the earliest time at which the bucket is not empty.
+func (p *batchPacer) getNextTokenTime() time.Time {
+	return p.fullTime.Add(-(burstBatches - 1) * p.interval)
+}
+
+// computeBatchInterval returns the interval at which the fixed cost of partitionCount
+// partitions, one of which the node leads, is in proportion to spareCores.
+func computeBatchInterval(memberCount, partitionCount int, spareCores float64) time.Duration {
+	batchCost := batchBaseCost + time.Duration(memberCount)*batchCostPerMember
+	fixedCost := float64(batchCost) * float64(partitionCount+leaderCostBatches)
+	return time.Duration(min(spareToFixedCostRatio*fixedCost/spareCores, float64(maxMeasuredInterval)))
+}
+
+// chooseBatchInterval returns Options.BatchInterval, or else the interval that suits the node's load.
+func (r *Replica) chooseBatchInterval() time.Duration {
+	if r.options.BatchInterval > 0 || r.config.GetSpareCores == nil {
+		return r.options.getNominalInterval()
+	}
+	return computeBatchInterval(len(r.config.Verifier.LatestEpoch().Members), r.config.HostedPartitionCount, r.config.GetSpareCores())
+}
+
+func (o *Options) getNominalInterval() time.Duration {
+	return cmp.Or(o.BatchInterval, nominalBatchInterval)
+}
