@@ -44,7 +44,8 @@ type Config struct {
 	// and about two thirds of the client's CPU (journal/client-api.md). It is off because a
 	// faulty node could then lie; turn it on for the caller's own nodes or to generate load.
 	TrustNodes bool
-	// FlushInterval is the least time between two messages on a stream. The default is 5 ms.
+	// FlushInterval is the least time between two messages on a stream. The default is
+	// a sixth of the time that recent results took, and at most 10 ms.
 	FlushInterval time.Duration
 	// MaxPending bounds the operations without a result. The default is 1,048,576.
 	MaxPending int
@@ -100,7 +101,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	sessionFailed := make(chan struct{}, 1)
 	for partition := range c.heights {
 		p := &pipeline{
-			pool: c.pool, partition: PartitionID(partition), flushInterval: cmp.Or(config.FlushInterval, defaultFlushInterval),
+			pool: c.pool, partition: PartitionID(partition), flushInterval: config.FlushInterval,
 			notify: make(chan struct{}, 1), inFlight: map[uint64]*request{}, window: maxWindow,
 			reportFailure: func() { async.SendSignal(sessionFailed) },
 		}

@@ -6,9 +6,11 @@ import (
 
 // Batching.
 const (
-	defaultFlushInterval = 5 * time.Millisecond
-	defaultMaxPending    = 1 << 20
-	maxMessageRequests   = 2048
+	// By default, a stream sends flushesPerResult messages in the time that a result takes.
+	flushesPerResult   = 6
+	maxFlushInterval   = 10 * time.Millisecond
+	defaultMaxPending  = 1 << 20
+	maxMessageRequests = 2048
 	// targetMessageBytes ends a message. One operation may exceed it.
 	targetMessageBytes = 1 << 20
 )

@@ -84,10 +84,18 @@ func (p *pipeline) sendRequests(ctx context.Context, stream *submitStream) error
 			return err
 		}
 		if !hasMore {
-			async.Sleep(ctx, p.flushInterval)
+			async.Sleep(ctx, p.getFlushInterval())
 		}
 	}
 	return ctx.Err()
+}
+
+// getFlushInterval keeps the delay a small part of the latency. Each message costs the
+// client, its node and the leader a system call and a wake-up, whatever its size.
+func (p *pipeline) getFlushInterval() time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return cmp.Or(p.flushInterval, min(p.typicalLatency/flushesPerResult, maxFlushInterval))
 }
 
 // takeMessage moves as many queued requests as fit one message to inFlight.

@@ -50,7 +50,7 @@ func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockReque
 			return err
 		},
 		func(candidates []*nodepool.Endpoint) (err error) {
-			proof, encoded, err = s.relayBlock(ctx, to, candidates, request)
+			proof, encoded, err = s.forwardBlockSearch(ctx, to, candidates, request)
 			return err
 		})
 	return proof, encoded, err

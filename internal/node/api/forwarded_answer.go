@@ -67,8 +67,8 @@ func (s *Server) confirmRefusals(ctx context.Context, to destination, source *no
 	}
 }
 
-// relayedBlock is one node's answer to FindBlock.
-type relayedBlock struct {
+// forwardedBlock is one node's answer to FindBlock.
+type forwardedBlock struct {
 	proof   *protocol.BlockProof
 	encoded []byte
 	expiry  error
@@ -76,13 +76,13 @@ type relayedBlock struct {
 	isTrusted bool
 }
 
-// relayBlock is fetchBlock on candidates. It verifies the block, and needs an expiry from a trusted node or f+1 members.
-func (s *Server) relayBlock(ctx context.Context, to destination, candidates []*nodepool.Endpoint, request *cairnv1.FindBlockRequest,
+// forwardBlockSearch is fetchBlock on candidates. It verifies the block, and needs an expiry from a trusted node or f+1 members.
+func (s *Server) forwardBlockSearch(ctx context.Context, to destination, candidates []*nodepool.Endpoint, request *cairnv1.FindBlockRequest,
 ) (*protocol.BlockProof, []byte, error) {
 	call := buildForwardedCall(s, to, request, cairnv1.CairnServiceClient.FindBlock)
-	findBlock := func(ctx context.Context, endpoint *nodepool.Endpoint) (relayedBlock, error) {
+	findBlock := func(ctx context.Context, endpoint *nodepool.Endpoint) (forwardedBlock, error) {
 		response, err := call(ctx, endpoint)
-		answer := relayedBlock{encoded: response.GetProof(), isTrusted: endpoint.Archive || endpoint.Key == s.config.Self.Key}
+		answer := forwardedBlock{encoded: response.GetProof(), isTrusted: endpoint.Archive || endpoint.Key == s.config.Self.Key}
 		if cairnv1.ConvertError(err).GetReason() == cairnv1.ErrorReason_ERROR_REASON_EXPIRED {
 			answer.expiry = endpoint.WrapError(err)
 			return answer, nil
