@@ -36,3 +36,17 @@ With four clients the mean is 2% lower and the median 1% higher. The noise is fa
 
 Under a flood, an operation still waits for up to two checked batches on its node and two on the leader. A leader that ends its term forwards those it has checked, flood included, under its own key.
 Each of k flooding peers takes as much of the capacity as one busy correct node.
+
+## Shares between chains
+
+Sources were fair, but all clients of a node are one source, and an operation counted as one whether it had 1 leg or 10,000. One payer's outbox
+reached 1.8 million messages that way (taken from a review), because the only limit was per channel.
+
+| Option | Result |
+|---|---|
+| A fixed limit per chain in the mempool | Not built. One merchant may rightly use the whole capacity while nobody else needs it. |
+| Two queues per source, for chains within and beyond their share | Not built. A chain's 17th operation could pass its first. |
+| **A queue per chain, served in turn; the excess of other chains does not count against a chain within its share** | Chosen. It adds two map entries per operation. |
+
+A limit on a chain's messages over all its channels counts those of waiting operations too. Without that, ten payrolls in one request all pass.
+Both tests in `fairness_test.go` failed before the change: the other chain's payment was refused, and 100,000 messages were admitted.

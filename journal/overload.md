@@ -72,3 +72,8 @@ taking every query again from clients that failed over. One run each:
 - The duration of a batch without a backlog first also learned from small full batches. In a model of a slow host it then raised
   the target, which raised the duration, until batches reached the round timeout.
 - A leader that drained a backlog counted as slow and resigned. A large batch is now compared with the target duration.
+
+## A target of its own
+
+The target delay was three target durations of a batch, which followed from `round_timeout`, so a shorter timeout made a node refuse earlier. The controller
+now has a floor of 600 ms, the previous default, and measures the time between batches while operations wait. The overload tests pass with unchanged limits.

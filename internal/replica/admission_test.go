@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
 func TestRepeatReturnsFirstOutcomeUntilItLeavesTheState(t *testing.T) {
@@ -59,8 +60,8 @@ func TestAdmissionClassifiesRefusals(t *testing.T) {
 	for index, expected := range expectedErrors {
 		require.ErrorIs(t, results[index].Err, expected, "operation %d", index)
 	}
-	require.Zero(t, n.mempool.count)
-	require.Zero(t, n.mempool.bytes)
+	require.Zero(t, n.mempool.CountOperations())
+	require.Zero(t, n.mempool.CountBytes())
 	n.restartProcess()
 	require.ErrorIs(t, n.submitOperation(valid).Err, ErrNotReady)
 }
@@ -120,16 +121,16 @@ func TestRepeatsWithoutQuorumKeepBoundedWaiters(t *testing.T) {
 	c := launchCluster(t, nil)
 	c.nodes[2].loop.Pause()
 	c.nodes[3].loop.Pause()
-	repeats := slices.Repeat([]*protocol.Operation{c.newTransfer(0, 1, 0)}, 2*maxResultWaiters)
+	repeats := slices.Repeat([]*protocol.Operation{c.newTransfer(0, 1, 0)}, 2*mempool.MaxResultWaiters)
 	earlier := c.nodes[0].startOperations(repeats...)
 	c.RunFor(100 * time.Millisecond)
-	require.Len(t, earlier, maxResultWaiters)
-	later := c.nodes[0].startOperations(repeats[:maxResultWaiters]...)
+	require.Len(t, earlier, mempool.MaxResultWaiters)
+	later := c.nodes[0].startOperations(repeats[:mempool.MaxResultWaiters]...)
 	c.RunFor(100 * time.Millisecond)
 	for index := range repeats {
 		require.ErrorIs(t, earlier[index].Err, ErrInterrupted)
 	}
 	c.nodes[2].loop.Resume()
-	c.waitUntil("results", func() bool { return len(later) == maxResultWaiters })
+	c.waitUntil("results", func() bool { return len(later) == mempool.MaxResultWaiters })
 	require.NoError(t, later[0].Err)
 }

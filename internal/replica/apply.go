@@ -138,9 +138,11 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
 		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),
 			"messages", len(executed.selection.Messages), "checkpoints", len(batch.Body.Checkpoints), "bytes", len(batch.Summary.Encoded),
-			"pending_operations", r.mempool.count, "duration_ms", r.config.Loop.Now().Sub(r.proposer.lastProposalTime).Milliseconds())
+			"pending_operations", r.mempool.CountOperations(), "duration_ms", r.config.Loop.Now().Sub(r.proposer.lastProposalTime).Milliseconds())
 	}
-	r.resolveOperations(executed.execution)
+	if r.mempool.ResolveBatch(header, executed.execution.IterateOutcomes) {
+		r.proposer.progressTime = r.config.Loop.Now()
+	}
 	r.delivery.HandleBatch(batch)
 	r.recordDeliveryProgress()
 	r.resolveCheckpointRequests()

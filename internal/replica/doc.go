@@ -1,7 +1,7 @@
-// Package replica drives one partition on one node. It owns the mempool, the
-// order of log writes and sends (persist, then send), catching up from peers,
+// Package replica drives one partition on one node. It owns the order
+// of log writes and sends (persist, then send), catching up from peers,
 // the single start-up path and log retention, and it connects the consensus
-// machine, the ledger, delivery and state sync.
+// machine, the mempool, the ledger, delivery and state sync.
 //
 // A certified batch passes three heights in order: it is queued for the log
 // (tip), it becomes durable, and it is applied to the ledger. Reads and results

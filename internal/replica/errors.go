@@ -1,28 +1,27 @@
 package replica
 
-import "errors"
+import (
+	"errors"
 
-// Errors in a Result, beside the chain errors of package worker.
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
+)
+
+// Errors of every request.
 var (
-	// ErrExpired is final: the operation did not execute and never will.
-	ErrExpired = errors.New("operation expired")
-	// ErrConflict is final: another operation executed with the same ID.
-	ErrConflict = errors.New("operation ID was used with other fields")
-	// ErrOutcomeUnknown reports an ID whose outcome, if any, left the state.
-	ErrOutcomeUnknown = errors.New("operation ID is older than the retained outcomes")
-	// ErrInterrupted reports that the node stopped tracking an admitted
-	// operation, which may still execute. It wraps no other sentinel.
-	ErrInterrupted = errors.New("operation was admitted but its outcome is unknown")
-	// ErrInvalidOperation reports an operation that cannot be admitted as it is.
-	ErrInvalidOperation = errors.New("invalid operation")
-	// ErrInvalidSignature reports a signature that the required key did not make.
-	ErrInvalidSignature = errors.New("invalid signature")
-	// ErrOverloaded reports a temporary refusal to admit operations.
-	ErrOverloaded = errors.New("node is overloaded")
-	// ErrBackpressure reports a channel with too many undelivered messages.
-	ErrBackpressure = errors.New("channel has too many undelivered messages")
 	// ErrNotReady reports a partition that is restoring or waiting at its fence.
 	ErrNotReady = errors.New("partition is not ready")
 	// ErrStopped reports a partition that refuses all requests until restart.
 	ErrStopped = errors.New("partition is stopped")
+)
+
+// Errors in a Result. Package mempool describes them.
+var (
+	ErrExpired          = mempool.ErrExpired
+	ErrConflict         = mempool.ErrConflict
+	ErrOutcomeUnknown   = mempool.ErrOutcomeUnknown
+	ErrInterrupted      = mempool.ErrInterrupted
+	ErrInvalidOperation = mempool.ErrInvalidOperation
+	ErrInvalidSignature = mempool.ErrInvalidSignature
+	ErrOverloaded       = mempool.ErrOverloaded
+	ErrBackpressure     = mempool.ErrBackpressure
 )

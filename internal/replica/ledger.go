@@ -61,7 +61,7 @@ func (r *Replica) closeLedger(cause error) {
 	r.config.Store.DiscardPrefetch()
 	clear(r.follower.decoded)
 	clear(r.proposer.candidates)
-	r.mempool.finishAll(newInterruption(cause))
+	r.mempool.Close(cause)
 	r.failCheckpointRequests(cause)
 	r.publishStatus()
 }
@@ -75,6 +75,7 @@ func (r *Replica) startDelivery() {
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
 	r.config.Store.DiscardPrefetch()
+	r.mempool.Open(r.ledger, &applied.Header)
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
 		Send: func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
 const floodedMempoolLimit, floodedBatchLimit = 256, 2
@@ -78,9 +79,9 @@ func (c *testCluster) pauseQuorum() (leader, follower *testNode) {
 func TestFollowerRelaysOnlyAFewOperationsOfPeers(t *testing.T) {
 	c := launchCluster(t, nil)
 	leader, follower := c.pauseQuorum()
-	follower.receiveOperations(leader, c.newTransfers(3*maxRelayedOperations))
+	follower.receiveOperations(leader, c.newTransfers(3*mempool.MaxRelayedOperations))
 	c.RunFor(offerInterval)
-	require.Equal(t, maxRelayedOperations, leader.mempool.count)
+	require.Equal(t, mempool.MaxRelayedOperations, leader.mempool.CountOperations())
 }
 
 func TestLeaderAdmitsAllThatTheClientsOfOneNodeCanSubmit(t *testing.T) {
@@ -89,5 +90,5 @@ func TestLeaderAdmitsAllThatTheClientsOfOneNodeCanSubmit(t *testing.T) {
 	refusals := follower.startOperations(c.newTransfers(floodedMempoolLimit)...)
 	c.RunFor(offerInterval)
 	require.Len(t, refusals, floodedMempoolLimit/2)
-	require.Len(t, leader.mempool.entries, floodedMempoolLimit/2)
+	require.Equal(t, floodedMempoolLimit/2, leader.mempool.CountVerified())
 }

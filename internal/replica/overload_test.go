@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
 const offerInterval = 100 * time.Millisecond
@@ -43,7 +44,7 @@ func TestSustainedOverloadKeepsQueuesShortAndEndsPromptly(t *testing.T) {
 	n := launchCluster(t, limitCapacity(capacity)).nodes[0]
 	n.offerLoad(2*capacity, 8*time.Second)
 	require.InEpsilon(t, capacity*measuredSeconds, n.offerLoad(2*capacity, measuredSeconds*time.Second), 0.2)
-	require.Less(t, n.mempool.count, capacity)
+	require.Less(t, n.mempool.CountOperations(), capacity)
 	n.offerLoad(capacity/2, time.Second)
 	require.Zero(t, n.offerLoad(capacity/2, time.Second))
 }
@@ -55,12 +56,15 @@ func TestBacklogIsCheckedAndForwardedOnlyAsItDrains(t *testing.T) {
 	c.nodes[2].loop.Pause()
 	c.nodes[3].loop.Pause()
 	require.Zero(t, n.offerLoad(backlogCount, time.Second))
-	require.Len(t, n.mempool.entries, verifiedWindowBatches*batchLimit)
+	require.Equal(t, mempool.VerifiedWindowBatches*batchLimit, n.mempool.CountVerified())
 	c.nodes[2].loop.Resume()
 	c.nodes[3].loop.Resume()
-	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
-	require.Zero(t, n.mempool.count)
-	require.Empty(t, n.mempool.unverifiedByDigest)
+	// Chains take turns, so only the last operation of every chain marks the end of the backlog.
+	for sender := range protocol.ChainID(testChainCount) {
+		require.NoError(t, n.submitOperation(c.newTransfer(sender, (sender+1)%testChainCount, 0)).Err)
+	}
+	require.Zero(t, n.mempool.CountOperations())
+	require.Zero(t, n.mempool.CountUnverified())
 }
 
 func TestShortOutageRefusesNothing(t *testing.T) {

@@ -51,7 +51,7 @@ func TestFailedLogWriteRunsNoCallbackAndStopsPartition(t *testing.T) {
 	c := launchCluster(t, nil)
 	n := c.isolateNode()
 	admitted := n.startOperations(c.newTransfer(0, 1, 0))
-	c.waitUntil("admission", func() bool { return len(n.mempool.entries) == 1 })
+	c.waitUntil("admission", func() bool { return n.mempool.CountVerified() == 1 })
 	n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1}, AppliedFraction: 1})
 	for range 2 {
 		n.writer.appendState()

@@ -70,7 +70,7 @@ func (r *Replica) proposeIfDue() bool {
 		r.proposer.deadline = due
 		return false
 	}
-	if r.mempool.verifying != nil && r.mempool.checkPrecedesProposal {
+	if r.mempool.IsChecking() && r.signatures.precedesProposal {
 		return false
 	}
 	// The queued messages include the credits that the parent batch sent within this partition.
@@ -117,7 +117,7 @@ func (r *Replica) findProposalTime(now time.Time) time.Time {
 
 // hasUrgentWork reports whether a client or a member waits for the next batch.
 func (r *Replica) hasUrgentWork() bool {
-	return len(r.mempool.entries) > 0 || r.delivery.HasMessages() || r.machine.IsBatchAwaited() || r.hasRequestedCheckpoints() ||
+	return r.mempool.CountVerified() > 0 || r.delivery.HasMessages() || r.machine.IsBatchAwaited() || r.hasRequestedCheckpoints() ||
 		r.config.Verifier.LatestEpoch().Epoch > r.follower.applied.Header.Epoch
 }
 
@@ -150,13 +150,13 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	}
 	// Messages come first: they complete payments, and operations cause more of them.
 	costLimit := r.proposer.sizer.getLimit(round)
-	reservedCost := min(operationCost*len(r.mempool.entries), costLimit/operationShareDivisor)
+	reservedCost := min(operationCost*r.mempool.CountVerified(), costLimit/operationShareDivisor)
 	selection := r.delivery.Select(round, min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
 	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / operationCost
 	input := ledger.Input{
 		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
 		Epoch:          epoch,
-		Operations:     r.mempool.selectRequests(min(operationLimit, r.options.MaxBatchOperations), skipChain),
+		Operations:     r.mempool.SelectRequests(min(operationLimit, r.options.MaxBatchOperations), costLimit/operationShareDivisor, skipChain),
 		Messages:       selection.Messages,
 		Acks:           selection.Acks,
 		Checkpoints:    r.takeRequestedCheckpoints(),
@@ -264,12 +264,9 @@ func (r *Replica) followNextProposer() {
 		return
 	}
 	r.proposer.nextProposer = next
-	proposed := map[protocol.Hash]bool{}
+	var proposed []chain.Request
 	if isProposed {
-		for _, request := range r.proposer.candidates[headerHash].execution.Authorizations {
-			proposed[request.Digest] = true
-		}
+		proposed = r.proposer.candidates[headerHash].execution.Authorizations
 	}
-	isInProposal := func(entry *mempoolEntry) bool { return proposed[entry.Digest] }
-	r.forwardOperations(slices.DeleteFunc(slices.Clone(r.mempool.listEntries()), isInProposal), next)
+	r.mempool.SetProposer(next, proposed)
 }

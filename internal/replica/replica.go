@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
@@ -34,13 +35,12 @@ type Replica struct {
 	refiller    logRefiller
 	server      batchServer
 	proposer    proposer
-	mempool     mempool
+	mempool     *mempool.Pool
+	signatures  signatureStage
 	checkpoints checkpointRequests
 	retention   retentionState
 	traffic     Traffic
 	subscribers []*subscriber
-	// destinations is indexed by partition.
-	destinations []destinationLoad
 	// savedEpoch is the latest epoch whose change is durable in the store.
 	savedEpoch     protocol.Epoch
 	isSavingEpochs bool
@@ -62,12 +62,12 @@ type Replica struct {
 func New(config Config) (*Replica, error) {
 	r := &Replica{
 		config: config, network: config.Verifier.Network(), self: config.Signer.PublicKey(),
-		mempool: newMempool(), savedEpoch: config.Verifier.LatestEpoch().Epoch, cancelWake: func() {},
+		savedEpoch: config.Verifier.LatestEpoch().Epoch, cancelWake: func() {},
 	}
 	r.options = &r.config.Options
 	r.startup.storeLoop.Loop = config.Loop
 	r.proposer.candidates = map[protocol.Hash]*candidate{}
-	r.destinations, r.queue.peerBytes = make([]destinationLoad, r.network.PartitionCount), map[protocol.PublicKey]int{}
+	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.fetcher.requested = map[protocol.PublicKey]bool{}
 	r.refiller = newLogRefiller(r)
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}

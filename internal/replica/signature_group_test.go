@@ -26,8 +26,10 @@ func TestLeaderChecksSignaturesTogetherBeforeItsNextProposal(t *testing.T) {
 		submissions = append(submissions, leader.startOperations(c.newTransfer(0, 1, 0)))
 		c.RunFor(c.oneWayDelay / 2)
 	}
-	c.waitUntil("signature check", func() bool { return leader.mempool.verifying != nil })
-	require.Len(t, leader.mempool.verifying, operationCount)
+	c.waitUntil("signature check", leader.mempool.IsChecking)
+	require.Equal(t, operationCount, leader.mempool.CountUnverified())
+	c.waitUntil("end of the check", func() bool { return !leader.mempool.IsChecking() })
+	require.Equal(t, operationCount, leader.mempool.CountVerified())
 	for _, results := range submissions {
 		c.waitUntil("result", func() bool { return len(results) == 1 })
 		require.Equal(t, expectedHeight, results[0].Outcome.BatchHeight)

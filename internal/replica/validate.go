@@ -120,7 +120,7 @@ func (r *Replica) validateProposal(proposal consensus.Validation) (missingSource
 		}
 		unverified := slices.DeleteFunc(slices.Clone(execution.Authorizations), func(request chain.Request) bool {
 			isAssigned := request.Operation.Kind == protocol.OperationChangeCommittee || proposal.MustCheckSignature(request.Digest)
-			return !isAssigned || r.mempool.isVerified(request)
+			return !isAssigned || r.mempool.IsVerified(request)
 		})
 		for index, err := range r.verifyAuthorizations(unverified) {
 			if err != nil {

@@ -62,7 +62,7 @@ type Progress struct {
 	Delay      time.Duration
 	// QueuedCount is the number of messages that are newer than every acknowledged one.
 	// It leaves out those that wait for a stopped chain while others are served.
-	QueuedCount int
+	QueuedCount, ExcessCount int
 }
 
 // TakeProgress returns the progress of destination since the previous call.

@@ -1,0 +1,139 @@
+package mempool
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Submit admits the operations of a client, and calls done once for each. The pool must be open.
+// It retains the operations, and forwards an admitted one to each proposer until it is certified or expires.
+func (p *Pool) Submit(operations []*protocol.Operation, done func(index int, result Result)) {
+	for index, operation := range operations {
+		if result, isDecided := p.admitOperation(operation, p.clients, []resultWaiter{{done, index}}); isDecided {
+			done(index, result)
+		}
+	}
+}
+
+// AddForwarded admits the operations of a peer, and retains them. The pool must be open.
+func (p *Pool) AddForwarded(peer protocol.PublicKey, operations []protocol.Operation) {
+	from := p.getSource(peer)
+	isRestricted := p.config.Now().Before(from.restrictedUntil)
+	for index := range operations {
+		if isRestricted && p.fillsRestrictedShare(from.usage) {
+			return
+		}
+		p.admitOperation(&operations[index], from, nil)
+	}
+}
+
+// admitOperation queues operation for its signature check, unless its result is already known.
+func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waiters []resultWaiter) (result Result, isDecided bool) {
+	if err := operation.Validate(); err != nil {
+		return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
+	}
+	request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(p.network.ID)}
+	if original := p.findCopy(&request); original != nil {
+		original.addWaiters(waiters)
+		// The first source must not be able to keep the operation behind its own backlog.
+		if original.checkTime.IsZero() && original.source != from && from.queuedCount < p.config.MaxOperations {
+			from.enqueueEntry(original)
+		}
+		return Result{}, false
+	}
+	pending := p.chains[operation.Chain]
+	isExcess := pending.count >= chainShareOperations
+	if err := p.checkCapacity(from, isExcess); err != nil {
+		return Result{Err: err}, true
+	}
+	sender, result, isDecided := p.findResult(&request)
+	if isDecided {
+		return result, true
+	}
+	offered := &entry{Request: request, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
+	if err := p.checkAdmission(offered, sender, pending); err != nil {
+		return Result{Err: err}, true
+	}
+	from.enqueueEntry(offered)
+	p.unverified[offered.Digest] = offered
+	p.updateUsage(offered, 1)
+	return Result{}, false
+}
+
+// checkCapacity limits clients to half of the pool, so that a leader can take all that they submit to one node.
+// What exceeds the shares of other chains does not count against a chain within its own.
+func (p *Pool) checkCapacity(from *source, isExcess bool) error {
+	switch {
+	case from.count >= freeSpaceFactor*(p.config.MaxOperations-p.count) || from.bytes >= freeSpaceFactor*(p.config.MaxBytes-p.bytes):
+		return ErrOverloaded
+	case from != p.clients:
+		return nil
+	case from.count-from.excessCount >= p.config.MaxOperations/2,
+		isExcess && (from.count >= p.config.MaxOperations/2 || from.bytes >= p.config.MaxBytes/2):
+		return ErrOverloaded
+	case p.config.CheckResources != nil:
+		if err := p.config.CheckResources(); err != nil {
+			return fmt.Errorf("%w: %w", ErrOverloaded, err)
+		}
+	}
+	return nil
+}
+
+func (p *Pool) fillsRestrictedShare(used usage) bool {
+	return used.count >= p.config.MaxOperations/restrictedShareDivisor || used.bytes >= p.config.MaxBytes/restrictedShareDivisor
+}
+
+// checkAdmission sets offered.messageCount. pending describes the other entries of sender.
+func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chainUsage) error {
+	operation := offered.Operation
+	// Certified time does not advance without a quorum, and the node's clock may be slow.
+	now := max(p.header.Timestamp, protocol.NewTimestamp(offered.arrivalTime))
+	if lead := operation.ID.Timestamp().Sub(now); lead > p.network.OperationTTL/2 {
+		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the network's time", ErrInvalidOperation, operation.ID, lead)
+	}
+	if p.fillsRestrictedShare(p.usage) && p.config.IsChainBlocked(operation.Chain) {
+		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)
+	}
+	var buffer [4]protocol.ChainID
+	recipients := appendRecipients(buffer[:0], operation, sender)
+	offered.messageCount = len(recipients)
+	backlog := sender.OutboxCount() + uint64(pending.messageCount)
+	if offered.source == p.clients {
+		if err := p.checkQueueDelay(offered, recipients, int(backlog)+len(recipients)); err != nil {
+			return err
+		}
+	}
+	if limit := max(minChainBacklog, chainBacklogChannels*p.config.MaxChannelBacklog); len(recipients) > 0 && backlog >= limit {
+		return fmt.Errorf("%w: %d from chain %d to all recipients, expected fewer than %d", ErrBackpressure, backlog, operation.Chain, limit)
+	}
+	if sender.OutboxCount() < p.config.MaxChannelBacklog {
+		return nil
+	}
+	for _, recipient := range recipients {
+		channelBacklog, err := sender.CountBacklog(recipient)
+		if err != nil {
+			return err
+		}
+		if channelBacklog >= p.config.MaxChannelBacklog {
+			return fmt.Errorf("%w: %d from chain %d to chain %d", ErrBackpressure, channelBacklog, operation.Chain, recipient)
+		}
+	}
+	return nil
+}
+
+// appendRecipients appends the recipient of each message that operation makes sender send.
+func appendRecipients(recipients []protocol.ChainID, operation *protocol.Operation, sender *chain.Chain) []protocol.ChainID {
+	switch operation.Kind {
+	case protocol.OperationPublish:
+		recipients = append(recipients, sender.State().Subscribers...)
+	case protocol.OperationSubscribe, protocol.OperationUnsubscribe:
+		recipients = append(recipients, operation.Target)
+	case protocol.OperationTransfer:
+		for index := range operation.Legs {
+			recipients = append(recipients, operation.Legs[index].FirstHop())
+		}
+	}
+	return recipients
+}

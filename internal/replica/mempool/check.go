@@ -1,0 +1,89 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+)
+
+// Check is a group of operations whose authorization the caller verifies.
+type Check struct {
+	// Requests may be read from any goroutine.
+	Requests []chain.Request
+	entries  []*entry
+}
+
+// IsChecking reports whether a Check has not finished.
+func (p *Pool) IsChecking() bool { return p.check != nil }
+
+// StartCheck returns the next operations to verify, one from each source in turn, or nil if there are none
+// or IsChecking. batchLimit is the number of operations in a full batch. Those beyond VerifiedWindowBatches
+// wait, so that a backlog adds no work to a leader change, and an operation that a client has also given
+// to other nodes is rarely checked twice.
+func (p *Pool) StartCheck(batchLimit int) *Check {
+	if p.check != nil || p.CountUnverified() == 0 {
+		return nil
+	}
+	var entries []*entry
+	now, limit := p.config.Now(), min(batchLimit, VerifiedWindowBatches*batchLimit+p.blockedCount-len(p.verified))
+	relayLimit := min(batchLimit, MaxRelayedOperations) + p.blockedCount
+	for idleCount := 0; len(entries) < limit && idleCount < len(p.sources); idleCount++ {
+		p.sourceTurn = (p.sourceTurn + 1) % len(p.sources)
+		next := p.sources[p.sourceTurn]
+		if next != p.clients && p.proposer != p.config.Self && p.checkedPeerCount >= relayLimit {
+			continue
+		}
+		if taken := p.takeUndecided(next, now); taken != nil {
+			taken.checkTime, entries, idleCount = now, append(entries, taken), -1
+			if taken.source != p.clients {
+				p.checkedPeerCount++
+			}
+		}
+	}
+	if entries == nil {
+		return nil
+	}
+	p.check = &Check{Requests: make([]chain.Request, len(entries)), entries: entries}
+	for index, taken := range entries {
+		p.check.Requests[index] = taken.Request
+	}
+	return p.check
+}
+
+// takeUndecided returns the next entry of from that still needs its check, or nil.
+func (p *Pool) takeUndecided(from *source, now time.Time) *entry {
+	for next := from.takeNext(); next != nil; next = from.takeNext() {
+		if !next.isFinished && next.checkTime.IsZero() && (now.Sub(next.arrivalTime) < p.config.SweepInterval || !p.finishIfDecided(next)) {
+			return next
+		}
+	}
+	return nil
+}
+
+// FinishCheck takes, for each request of the open Check, nil or why it is not authorized. It
+// forwards the valid operations to the proposer.
+func (p *Pool) FinishCheck(results []error) {
+	entries := p.check.entries
+	p.check = nil
+	added := entries[:0]
+	for index, checked := range entries {
+		switch earlier := p.verified[checked.Digest]; {
+		case checked.isFinished:
+		case results[index] != nil:
+			// A correct peer forwards one too, if the chain's owner changes meanwhile.
+			checked.source.restrictedUntil = p.config.Now().Add(forwarderRestriction)
+			p.finishEntry(checked, Result{Err: results[index]})
+		case earlier != nil:
+			earlier.addWaiters(checked.waiters)
+			checked.waiters = nil
+			p.finishEntry(checked, Result{})
+		default:
+			delete(p.unverified, checked.Digest)
+			p.verified[checked.Digest], p.queue, added = checked, append(p.queue, checked), append(added, checked)
+			if p.config.IsChainBlocked(checked.Operation.Chain) {
+				p.blockedCount++
+			}
+		}
+	}
+	p.forwardEntries(added, p.proposer)
+}

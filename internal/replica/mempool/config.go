@@ -1,0 +1,75 @@
+package mempool
+
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// MaxResultWaiters bounds the submissions that wait for one operation. Without
+	// a quorum nothing expires, and every retry of a client adds one.
+	MaxResultWaiters = 64
+	// MaxRelayedOperations bounds the peers' operations that a node checks and forwards unless it
+	// proposes next. Otherwise one peer could use every member's share of the leader's mempool.
+	MaxRelayedOperations = 128
+	// VerifiedWindowBatches is the number of full batches whose operations a node checks and forwards ahead.
+	VerifiedWindowBatches = 2
+
+	// freeSpaceFactor bounds what one source holds, as a multiple of the pool's free space.
+	// Alone it gets two thirds, which is more than a correct peer's clients can submit.
+	freeSpaceFactor = 2
+	// restrictedShareDivisor limits two kinds of operations to this fraction of the pool: those of
+	// chains that cannot get a quorum, which stay until they expire, and those of restricted peers.
+	restrictedShareDivisor = 8
+	// forwarderRestriction is how long a peer is restricted after it has forwarded an invalid signature.
+	forwarderRestriction = time.Minute
+	// maxCensoredOperations bounds the overdue operations that one sweep shows to every member.
+	maxCensoredOperations = 4
+
+	// A chain's share of each queue: its pending operations, and its messages without an ack.
+	// What exceeds the share uses only the capacity that other chains leave idle.
+	chainShareOperations = 16
+	chainShareMessages   = protocol.MaxBundleItems
+	// The messages of one chain without an ack, over all its channels and including those of its pending
+	// operations, are limited to chainBacklogChannels full channels, and at least to minChainBacklog.
+	chainBacklogChannels = 4
+	minChainBacklog      = 1 << 16
+)
+
+// Config connects a Pool to its partition.
+type Config struct {
+	Verifier *protocol.Verifier
+	Self     protocol.PublicKey
+	// MaxOperations and MaxBytes bound the pool.
+	MaxOperations, MaxBytes int
+	// MaxChannelBacklog is the number of undelivered messages at which a channel admits no more operations.
+	MaxChannelBacklog uint64
+	// SweepInterval is the period at which the caller runs Sweep.
+	SweepInterval time.Duration
+
+	Now func() time.Time
+	// IsChainBlocked reports that too few validators run a chain for a quorum.
+	IsChainBlocked func(protocol.ChainID) bool
+	// CheckResources, if set, returns an error while the node is short of disk or memory.
+	CheckResources func() error
+	// Forward sends operations to AddForwarded of another member's Pool.
+	Forward func(to protocol.PublicKey, operations []*protocol.Operation)
+}
+
+// Ledger is the certified state of the partition, at the latest header passed to the Pool.
+type Ledger interface {
+	// ReadChainOrPlaceholder fails only for a chain that is not running.
+	ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error)
+	IsRunning(id protocol.ChainID) bool
+}
+
+// Result is the answer to a submitted operation.
+type Result struct {
+	// Outcome is certified and durable, if Err is nil.
+	Outcome chain.Outcome
+	// Repeated reports that the operation had executed before it was submitted.
+	Repeated bool
+	Err      error
+}

@@ -1,0 +1,68 @@
+package mempool
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// SetProposer names the member that receives the verified operations. It forwards
+// all of them except proposed, which the current proposal has already.
+func (p *Pool) SetProposer(proposer protocol.PublicKey, proposed []chain.Request) {
+	p.proposer = proposer
+	if len(p.verified) == 0 {
+		return
+	}
+	isProposed := make(map[protocol.Hash]bool, len(proposed))
+	for index := range proposed {
+		isProposed[proposed[index].Digest] = true
+	}
+	p.forwardEntries(slices.DeleteFunc(slices.Clone(p.listVerified()), func(waiting *entry) bool { return isProposed[waiting.Digest] }), proposer)
+}
+
+func (p *Pool) forwardEntries(entries []*entry, to protocol.PublicKey) {
+	if len(entries) == 0 || to == p.config.Self || to.IsZero() {
+		return
+	}
+	operations := make([]*protocol.Operation, len(entries))
+	for index, forwarded := range entries {
+		operations[index] = forwarded.Operation
+	}
+	p.config.Forward(to, operations)
+}
+
+// Sweep ends the waiting operations that are decided, and forwards at most maxCount lost ones again.
+// progressTime is when the leader last changed or showed progress.
+//
+// If the leader has left an operation out for censorshipTimeout, Sweep sends it to every member, so that all of them
+// see the same wait and replace the leader. It then returns the start of that wait, and otherwise the zero time.
+func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout time.Duration) (waitStart time.Time) {
+	now := p.config.Now()
+	var overdue []*entry
+	p.blockedCount = 0
+	for _, waiting := range p.listVerified() {
+		switch isOverdue := now.Sub(waiting.checkTime) >= p.config.SweepInterval; {
+		case isOverdue && p.finishIfDecided(waiting):
+		case p.config.IsChainBlocked(waiting.Operation.Chain):
+			p.blockedCount++
+		case isOverdue:
+			overdue = append(overdue, waiting)
+		}
+	}
+	lostCount := min(len(overdue), maxCount)
+	if now.Sub(progressTime) < p.config.SweepInterval {
+		// A busy leader takes operations in order, so it lacks only those that it has passed over.
+		lostCount = sort.Search(lostCount, func(index int) bool { return !overdue[index].checkTime.Before(p.servedTime) })
+	}
+	p.forwardEntries(overdue[:lostCount], p.proposer)
+	if len(overdue) == 0 || now.Sub(overdue[0].checkTime) < censorshipTimeout || now.Sub(progressTime) < censorshipTimeout {
+		return time.Time{}
+	}
+	for _, member := range p.config.Verifier.LatestEpoch().Members {
+		p.forwardEntries(overdue[:min(len(overdue), maxCensoredOperations)], member.Key)
+	}
+	return overdue[0].checkTime
+}
