@@ -11,6 +11,9 @@ import (
 // processOutput acts on the machine's output: it persists, then sends. It
 // reports whether it gave the machine new input.
 func (r *Replica) processOutput() bool {
+	if headerHash, isPending := r.machine.FindPendingVote(); isPending {
+		r.machine.CastVote(r.config.Loop.Now(), headerHash, r.listExcluded(headerHash))
+	}
 	output := r.machine.TakeOutput()
 	if err := r.machine.Err(); errors.Is(err, consensus.ErrConflictingCertificates) {
 		r.sendConsensusMessages(output.ImmediateMessages) // The evidence halts the peers too.

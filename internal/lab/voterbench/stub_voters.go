@@ -85,6 +85,9 @@ func (s *stubVoters) deliverMessage(message envelope) {
 
 func (s *stubVoters) processOutput(key protocol.PublicKey) {
 	machine := s.machines[key]
+	if headerHash, isPending := machine.FindPendingVote(); isPending {
+		machine.CastVote(s.now, headerHash, nil)
+	}
 	output := machine.TakeOutput()
 	for _, message := range output.ImmediateMessages {
 		s.sendMessage(key, message)

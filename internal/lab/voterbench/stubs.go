@@ -101,7 +101,6 @@ func (c *stubCommittee) newMachines(partition protocol.PartitionID, now time.Tim
 			Partition: partition, Signer: signer, Verifier: c.verifier, LaunchDeadline: c.genesis.LaunchDeadline,
 			Timing: consensus.DefaultTiming(), Proposals: consensus.DefaultProposalOptions(),
 			ListArchives: func() []protocol.PublicKey { return nil },
-			ListExcluded: func(protocol.Hash) []protocol.ChainID { return nil },
 		}
 		_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
 		machine, err := consensus.New(config, consensus.Recovered{Tip: c.genesis.Certificate(partition), Empty: true}, now)

@@ -24,10 +24,7 @@ type Config struct {
 	Nonce     Nonce
 	Timing    Timing
 	Proposals ProposalOptions
-	// ListExcluded returns, in ascending order, the chains of a batch whose
-	// workers are not running now. The Machine calls it just before it sends a
-	// vote, and only for a header at the current height that was passed to
-	// Propose or reported valid. It must not call the Machine.
+	// ListExcluded is never called. CastVote takes the list.
 	ListExcluded func(headerHash protocol.Hash) []protocol.ChainID
 	// GetRoundTrip, if set, returns the network's round trip time to a member, or 0
 	// if it is unknown. It selects the routes of votes and proposals.

@@ -7,9 +7,10 @@
 // random numbers and treats batch bodies as opaque bytes. It is not safe for
 // concurrent use. After one or more inputs, its driver must:
 //
-//  1. call TakeOutput and act on every field as Output describes;
-//  2. call Propose if CanPropose reports true and a batch is due;
-//  3. arrange for a call of Tick no later than NextDeadline.
+//  1. call CastVote if FindPendingVote reports a vote;
+//  2. call TakeOutput and act on every field as Output describes;
+//  3. call Propose if CanPropose reports true and a batch is due;
+//  4. arrange for a call of Tick no later than NextDeadline.
 //
 // A key outside the committee (an archive, a future member or a retired member)
 // runs the same Machine. It follows certificates and answers fence queries, and

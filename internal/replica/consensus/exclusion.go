@@ -30,6 +30,19 @@ func (m *Machine) MustSkipChain(chain protocol.ChainID) bool {
 	return false
 }
 
+// ListSkippedChains returns, in ascending order, the chains for which MustSkipChain is true.
+func (m *Machine) ListSkippedChains() []protocol.ChainID {
+	if !m.reports.anyUnavailable {
+		return nil
+	}
+	var reported []protocol.ChainID
+	for index := range m.committee.members {
+		reported = append(reported, m.committee.members[index].report.unavailable...)
+	}
+	slices.Sort(reported)
+	return slices.DeleteFunc(slices.Compact(reported), func(chain protocol.ChainID) bool { return !m.MustSkipChain(chain) })
+}
+
 // IsChainBlocked reports whether too few voting members run chain for a quorum,
 // so that a leader must leave it out of its batches.
 func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool {

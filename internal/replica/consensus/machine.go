@@ -95,9 +95,11 @@ type roundState struct {
 	// proposalErr is why this node rejected the proposal.
 	proposalErr error
 	// vote is this node's latest vote.
-	vote     *voteMessage
-	timedOut bool
-	leaf     leafState
+	vote *voteMessage
+	// isResendDue makes the next CastVote repeat vote.
+	isResendDue bool
+	timedOut    bool
+	leaf        leafState
 
 	prepares, commits, timeouts collector
 }
@@ -219,7 +221,6 @@ func (m *Machine) applyRules() {
 		m.proposeLockedBatch()
 		m.requestValidations()
 		m.checkRoundTimeout()
-		m.castVote()
 	}
 	m.checkRelayTimeout()
 	m.retransmitMessages()

@@ -72,7 +72,7 @@ func (n *node) startProcess() {
 	config := Config{
 		Signer: n.signer, Verifier: c.newVerifier(n.trustRoot, n.disk.epoch), ListArchives: func() []protocol.PublicKey { return c.archives },
 		LaunchDeadline: c.genesis.LaunchDeadline, Timing: c.timing, Proposals: c.proposalOptions,
-		ListExcluded: func(protocol.Hash) []protocol.ChainID { return n.excluded }, GetRoundTrip: n.getRoundTrip,
+		GetRoundTrip: n.getRoundTrip,
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], c.random.Uint64())
 	recovered := Recovered{
@@ -141,6 +141,7 @@ func (n *node) processOutput() {
 	if c.afterInput != nil {
 		c.afterInput(n)
 	}
+	n.castPendingVote()
 	output := machine.TakeOutput()
 	n.conflicts = append(n.conflicts, output.Conflicts...)
 	c.sendMessages(n, output.ImmediateMessages)
@@ -169,6 +170,12 @@ func (n *node) processOutput() {
 	if deadline := machine.NextDeadline(); !n.tickTime.After(n.getTime()) || deadline.Before(n.tickTime) {
 		n.tickTime = deadline
 		n.scheduleInput(max(0, deadline.Sub(n.getTime())), func() { machine.Tick(n.getTime()) })
+	}
+}
+
+func (n *node) castPendingVote() {
+	if headerHash, isPending := n.machine.FindPendingVote(); isPending {
+		n.machine.CastVote(n.getTime(), headerHash, n.excluded)
 	}
 }
 

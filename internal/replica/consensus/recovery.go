@@ -68,10 +68,10 @@ func (m *Machine) retransmitMessages() {
 	case round.timedOut:
 		m.sendTimeout(m.committee.keys...)
 	case leading && round.proposalPayload != nil:
-		m.resendVote()
+		round.isResendDue = round.vote != nil
 		m.remindVoters()
 	default:
-		m.resendVote()
+		round.isResendDue = round.vote != nil
 		m.sendPosition(purposePoll, m.committee.keys[round.leader])
 	}
 }

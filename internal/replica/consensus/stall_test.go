@@ -54,10 +54,12 @@ func TestLeaderOfALaterRoundSkipsEveryReportedChain(t *testing.T) {
 	reporter.scheduleInput(0, func() { reporter.machine.SetUnavailableChains(c.now, []protocol.ChainID{7}) })
 	c.runFor(time.Second)
 	require.False(t, observer.MustSkipChain(7))
+	require.Empty(t, observer.ListSkippedChains())
 	c.findLeader().killProcess()
 	require.True(t, c.runUntil(time.Second, func() bool { return observer.position.Round > 0 }))
 	require.True(t, observer.MustSkipChain(7))
 	require.False(t, observer.MustSkipChain(8))
+	require.Equal(t, []protocol.ChainID{7}, observer.ListSkippedChains())
 }
 
 func TestOneTimeoutInABareQuorumEndsTheRoundAtOnce(t *testing.T) {

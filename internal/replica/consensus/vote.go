@@ -3,31 +3,57 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// castVote signs a commit vote for a lock of the current round, or else a prepare
+// FindPendingVote returns the batch for which the node is about to send a vote, and
+// needs a call of CastVote. The driver has proposed that batch or reported it valid.
+func (m *Machine) FindPendingVote() (headerHash protocol.Hash, found bool) {
+	_, headerHash, found = m.findNextVote()
+	if !found && m.round.isResendDue && m.canSign() && !m.round.timedOut {
+		headerHash = m.round.vote.headerHash
+		found = m.findValidCandidate(headerHash) != nil
+	}
+	return headerHash, found
+}
+
+// CastVote sends the pending vote for headerHash. excluded lists, in ascending order, the
+// chains of that batch that are not running at the time of the call, so the caller must be
+// the owner that stops chains (P3). The list serves for this one vote. If the protocol allows
+// no vote with it, the vote stays pending, and the driver tries again after later inputs.
+func (m *Machine) CastVote(now time.Time, headerHash protocol.Hash, excluded []protocol.ChainID) {
+	pendingHash, isPending := m.FindPendingVote()
+	if !isPending || pendingHash != headerHash {
+		return
+	}
+	m.now = now
+	m.round.isResendDue = false
+	if phase, _, isNew := m.findNextVote(); isNew {
+		m.signVote(phase, headerHash, excluded)
+	} else {
+		m.resendVote(excluded)
+	}
+}
+
+// findNextVote returns a commit vote for a lock of the current round, or else a prepare
 // vote for the round's proposal unless the node is locked on another batch.
-func (m *Machine) castVote() {
+func (m *Machine) findNextVote() (phase protocol.Phase, headerHash protocol.Hash, found bool) {
 	lock, previous := m.height.lock, m.round.vote
 	switch {
 	case !m.canVote():
 	case lock != nil && lock.Round == m.position.Round:
-		if previous == nil || previous.phase == protocol.PhasePrepare {
-			m.signVote(protocol.PhaseCommit, lock.hash)
-		}
-	case previous == nil && (lock == nil || lock.hash == m.round.proposalHash):
-		m.signVote(protocol.PhasePrepare, m.round.proposalHash)
+		phase, headerHash = protocol.PhaseCommit, lock.hash
+		found = previous == nil || previous.phase == protocol.PhasePrepare
+	case previous == nil:
+		phase, headerHash = protocol.PhasePrepare, m.round.proposalHash
+		found = lock == nil || lock.hash == headerHash
 	}
+	return phase, headerHash, found && m.findValidCandidate(headerHash) != nil
 }
 
-// signVote votes for headerHash if the driver has validated that batch.
-func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash) {
-	if m.findValidCandidate(headerHash) == nil {
-		return
-	}
-	excluded := m.config.ListExcluded(headerHash)
+func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash, excluded []protocol.ChainID) {
 	if len(excluded) > protocol.MaxExcludedChains || len(excluded) > 0 && !m.mayVoteWithExclusions(headerHash) {
 		return
 	}
@@ -42,13 +68,10 @@ func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash) {
 
 // resendVote repeats the node's latest vote, unless a chain that the vote covers
 // has stopped since. A second vote with another excluded list would be a conflict.
-func (m *Machine) resendVote() {
+func (m *Machine) resendVote(excluded []protocol.ChainID) {
 	message := m.round.vote
-	if message == nil || m.findValidCandidate(message.headerHash) == nil {
-		return
-	}
-	for _, chain := range m.config.ListExcluded(message.headerHash) {
-		if _, excluded := slices.BinarySearch(message.vote.Excluded, chain); !excluded {
+	for _, chain := range excluded {
+		if _, wasExcluded := slices.BinarySearch(message.vote.Excluded, chain); !wasExcluded {
 			return
 		}
 	}

@@ -33,10 +33,31 @@ func TestVoteLeavesOnlyAfterBodyAndVotingStateAreDurable(t *testing.T) {
 	require.Empty(t, output.Messages)
 
 	voter.machine.HandleValidation(c.now, output.Validate[0].HeaderHash, true)
+	voter.castPendingVote()
 	output = voter.machine.TakeOutput()
 	require.Empty(t, output.ImmediateMessages)
 	require.Equal(t, proposal.body, output.Bodies[0].Encoded)
 	require.Contains(t, string(output.VotingState), string(output.Messages[0].Payload[2:]))
+}
+
+func TestEachVoteNeedsItsOwnListOfExcludedChains(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	leader, voter, proposal := c.findLeader(), c.listFollowers()[0], buildProposal(t, c)
+	headerHash := proposal.header.ComputeHash()
+	require.NoError(t, deliverMessage(leader, voter, proposal))
+	voter.machine.CastVote(c.now, headerHash, nil)
+	require.Empty(t, voter.machine.TakeOutput().Messages, "before the validation")
+	voter.machine.HandleValidation(c.now, headerHash, true)
+	voter.machine.CastVote(c.now, protocol.Hash{1}, nil)
+	require.Empty(t, voter.machine.TakeOutput().Messages, "for another batch")
+	voter.machine.CastVote(c.now, headerHash, nil)
+	require.Len(t, voter.machine.TakeOutput().Messages, 1)
+
+	require.NoError(t, deliverMessage(leader, voter, &lockMessage{*c.signCertificate(proposal.header, protocol.PhasePrepare)}))
+	require.Empty(t, voter.machine.TakeOutput().Messages, "with the list of the prepare vote")
+	voter.machine.CastVote(c.now, headerHash, []protocol.ChainID{7})
+	require.Equal(t, []protocol.ChainID{7}, voter.machine.round.vote.vote.Excluded)
 }
 
 func TestInvalidHeaderGetsTimeoutInsteadOfVote(t *testing.T) {
