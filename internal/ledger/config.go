@@ -99,8 +99,11 @@ type Config struct {
 	// goroutine and may block.
 	ReadBatch func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
 	// FetchSnapshot puts the verified snapshot that entry names into the store,
-	// replacing corrupt local copies, and then calls done on the loop.
-	FetchSnapshot func(id protocol.ChainID, entry protocol.ManifestEntry, done func(error))
+	// replacing corrupt local copies and stored, which may be nil. It then calls done on the loop.
+	FetchSnapshot func(id protocol.ChainID, entry protocol.ManifestEntry, stored *protocol.ManifestEntry, done func(error))
+	// MayDropLog, if set, reports that a stopped chain can be fetched from peers after a restart, so
+	// that the log need not keep its batches. Once true for a chain, it must stay true.
+	MayDropLog func(id protocol.ChainID) bool
 
 	// OnChainStateChange reports that a chain has stopped running or runs again.
 	OnChainStateChange func(id protocol.ChainID, state ChainState, cause error)

@@ -219,7 +219,7 @@ func (node *testNode) pruneHistory() {
 }
 
 // fetchSnapshot copies a snapshot from the reference node's store.
-func (node *testNode) fetchSnapshot(id protocol.ChainID, entry protocol.ManifestEntry, done func(error)) {
+func (node *testNode) fetchSnapshot(id protocol.ChainID, entry protocol.ManifestEntry, _ *protocol.ManifestEntry, done func(error)) {
 	n := node.network
 	node.loop.postDelayed(func() {
 		if n.isFetchFailing {

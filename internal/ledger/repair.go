@@ -206,7 +206,11 @@ func (l *Ledger) startFetches() {
 		l.repairer.fetchQueue = l.repairer.fetchQueue[1:]
 		l.repairer.fetchCount++
 		entry, replayStart := w.latest.entry, l.findReplayStart(w)
-		l.config.FetchSnapshot(w.id, entry, func(err error) {
+		var stored *protocol.ManifestEntry
+		if w.stored.exists() {
+			stored = new(w.stored.entry)
+		}
+		l.config.FetchSnapshot(w.id, entry, stored, func(err error) {
 			l.repairer.fetchCount--
 			switch {
 			case w.state != StateRefused:

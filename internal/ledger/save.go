@@ -176,6 +176,9 @@ func (l *Ledger) collectUnsaved(queued *queuedSavepoint) (unsaved []storage.Unsa
 			if w.stored.exists() {
 				missing.Stored = new(w.stored.entry)
 			}
+			if w.state == StateStopped && l.config.MayDropLog != nil && l.config.MayDropLog(id) {
+				missing.ReplayFrom = 0
+			}
 			unsaved = append(unsaved, missing)
 		case w.state == StateRunning && w.queuedSaves == 0: // A repair queues its saves behind later savepoints.
 			delete(l.unsaved, id)

@@ -73,8 +73,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		return nil, err
 	}
 	set := &replicaSet{
-		directory: directory, budget: statesync.NewBudget(n.tuning.Runtime.RestoreSlots, n.tuning.Runtime.DownloadSlots, n.tuning.Runtime.UploadSlots),
-		limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{},
+		directory: directory, limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{},
 	}
 	set.transport, err = peer.NewTransport(peer.Config{
 		PrivateKey: n.privateKey, Partitions: n.partitionIDs, Address: n.findOwnEntry().PeerAddress,
@@ -83,6 +82,10 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	if err != nil {
 		return nil, err
 	}
+	set.budget = statesync.NewNodeBudget(statesync.Resources{
+		PartitionCount: len(n.partitionIDs), CoreCount: coreCount, MemoryBytes: int64(n.config.MemoryLimit),
+		CountBulkBytes: set.transport.CountBulkBytes, GetSpareCores: n.cpuMeter.getSpareCores,
+	})
 	for _, partition := range n.partitionIDs {
 		if err := n.openReplica(set, partition); err != nil {
 			return nil, fmt.Errorf("partition %d: %w", partition, err)

@@ -34,9 +34,6 @@ const minFreeDiskDivisor = 20
 // maxSpareThreads bounds the default of Threads above the number of cores.
 const maxSpareThreads = 2
 
-// busyServeBytesPerCore, per second in each of two upload slots, takes about a tenth of a core.
-const busyServeBytesPerCore = 8 << 20
-
 // coreCount is read before a node sets GOMAXPROCS.
 var coreCount = runtime.GOMAXPROCS(0)
 
@@ -72,11 +69,6 @@ type RuntimeOptions struct {
 	TimeSlice time.Duration
 	// ComputeSlots bounds the cores that execute and check the batches of other leaders at once.
 	ComputeSlots int
-	// RestoreSlots bounds the partitions that download a pivot or replay its tail at once.
-	RestoreSlots int
-	// DownloadSlots and UploadSlots bound the snapshot chunks that all partitions hold in memory.
-	DownloadSlots int
-	UploadSlots   int
 	// StoreScrubInterval is the pause between two scrubs of the store, which read StoreScrubBytesPerSecond.
 	StoreScrubInterval       time.Duration
 	StoreScrubBytesPerSecond int
@@ -98,9 +90,6 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			Threads:          coreCount + min(coreCount, maxSpareThreads),
 			TimeSlice:        500 * time.Microsecond,
 			ComputeSlots:     coreCount - coreCount/4,
-			RestoreSlots:     max(partitionCount/4, coreCount/2) + 1,
-			DownloadSlots:    24,
-			UploadSlots:      2,
 
 			StoreScrubInterval:       time.Hour,
 			StoreScrubBytesPerSecond: 4 << 20,
@@ -111,7 +100,6 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	}
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
-	tuning.Replica.StateSync.BusyServeBytesPerSecond = coreCount * busyServeBytesPerCore
 	if err := configuration.Testing.InternalOptions.ApplyToFields(&tuning); err != nil {
 		return Tuning{}, fmt.Errorf("testing.internal_options: %w", err)
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -22,31 +21,19 @@ const (
 // errBeforeTrustRoot reports votes that the node can never verify. Like a pruned batch, it leads to a restore.
 var errBeforeTrustRoot = errors.New("the epoch is before the trust root")
 
-// fetcher downloads the batches between the log and the highest known
-// certificate. It keeps one source until that source fails.
-type fetcher struct {
-	source protocol.PublicKey
-	// untried lists the peers that have not been asked since the last progress.
-	untried []protocol.PublicKey
-	// requested holds the peers whose next response with batches may be verified.
-	// A response of any other peer could postpone the source's timeout indefinitely.
-	requested map[protocol.PublicKey]bool
-	// hint is a peer that is known to have the next batch.
-	hint protocol.PublicKey
-	// deadline is when the request, or the pause after a pass over all peers,
-	// ends. It is zero if neither is under way.
-	deadline    time.Time
-	isVerifying bool
-	// sawPruned reports that a peer has pruned the next batch. failedPasses
-	// counts the passes over all peers that did not yield it.
-	sawPruned    bool
-	failedPasses int
+func (r *Replica) newFetcher() batchFetcher {
+	return batchFetcher{
+		options: r.options, flow: r.config.RestoreBudget.GetFlowController(), random: r.config.Rand, listPeers: r.listPeerKeys,
+		isRestoreQueued: func() bool { return r.stateSync.IsAwaitingSlot() },
+		requested:       map[protocol.PublicKey]*peer.Transfer{}, requestBytes: initialFetchBytes,
+	}
 }
 
 func (r *Replica) getTargetCertificate() *protocol.Certificate {
 	return selectHighest(r.machine.HighestCertificate(), r.startup.pivot)
 }
 
+// fetchMissingBatches requests the batches between the log and the highest known certificate.
 func (r *Replica) fetchMissingBatches() {
 	fetcher, now := &r.fetcher, r.config.Loop.Now()
 	if r.startup.pivot == nil || r.follower.nextHeight > r.getTargetCertificate().Header.Height {
@@ -57,27 +44,15 @@ func (r *Replica) fetchMissingBatches() {
 		}
 		return
 	}
-	if now.Before(fetcher.deadline) {
-		return
-	}
-	if !fetcher.deadline.IsZero() {
-		r.abandonFetchSource(fetcher.source)
-	}
-	if !fetcher.deadline.IsZero() || fetcher.isVerifying || r.isLogQueueFull() {
+	if !fetcher.isRequestDue(now) || r.isLogQueueFull() {
 		return
 	}
 	if r.isRestoreBetter() {
 		r.startRestore()
 	}
-	if fetcher.source.IsZero() {
-		fetcher.source = r.chooseFetchSource()
-	}
-	fetcher.deadline, fetcher.requested[fetcher.source] = now.Add(r.options.FetchTimeout), true
-	r.sendMessage(fetcher.source, peer.LaneReplica, encodeMessage(kindBatchRequest, &batchRequest{r.follower.nextHeight}))
-}
-
-func (f *fetcher) recordProgress() {
-	f.untried, f.deadline, f.sawPruned, f.failedPasses = nil, time.Time{}, false, 0
+	next := r.follower.nextHeight
+	request := fetcher.startRequest(next, next == r.getTargetCertificate().Header.Height, now)
+	r.sendMessage(fetcher.source, peer.LaneReplica, encodeMessage(kindBatchRequest, request))
 }
 
 // isRestoreBetter reports whether to give up the log for a newer savepoint. A
@@ -92,85 +67,53 @@ func (r *Replica) isRestoreBetter() bool {
 	return isLogArchived && (isFarBehind || fetcher.sawPruned) || fetcher.sawPruned && fetcher.failedPasses > 0
 }
 
-func (r *Replica) chooseFetchSource() protocol.PublicKey {
-	fetcher := &r.fetcher
-	if fetcher.untried == nil {
-		fetcher.untried = r.listPeerKeys()
-	}
-	if len(fetcher.untried) == 0 {
-		return protocol.PublicKey{}
-	}
-	index := slices.Index(fetcher.untried, fetcher.hint)
-	if index < 0 || r.follower.nextHeight < r.getTargetCertificate().Header.Height {
-		index = r.config.Rand.IntN(len(fetcher.untried))
-	}
-	source := fetcher.untried[index]
-	fetcher.untried = slices.Delete(fetcher.untried, index, index+1)
-	return source
-}
-
-// abandonFetchSource ends the request to source, and pauses if every peer has failed.
 func (r *Replica) abandonFetchSource(source protocol.PublicKey) {
-	fetcher := &r.fetcher
-	if source != fetcher.source {
-		return
-	}
-	fetcher.source, fetcher.deadline = protocol.PublicKey{}, time.Time{}
-	if fetcher.untried != nil && len(fetcher.untried) == 0 {
-		fetcher.untried, fetcher.deadline = nil, r.config.Loop.Now().Add(r.options.FetchTimeout/10)
-		// A restore that has yet to search may make the batch unnecessary, so this is no halt.
-		if !r.stateSync.IsAwaitingSlot() {
-			fetcher.failedPasses++
-		}
-	}
+	r.fetcher.abandonSource(source, r.config.Loop.Now())
 }
 
-// handleBatchResponse accepts a late response too, so that a slow network still makes progress.
 func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchResponse, payload []byte) {
-	fetcher, next := &r.fetcher, r.follower.nextHeight
-	end := response.from + protocol.BatchHeight(len(response.batches))
-	switch {
-	case !fetcher.requested[from] || fetcher.isVerifying:
-		return
-	case response.from == next && end == next:
-		fetcher.sawPruned = fetcher.sawPruned || response.pruned && from == fetcher.source
-		r.abandonFetchSource(from)
-		return
-	case response.from > next || end <= next:
-		if from == fetcher.source {
-			fetcher.source, fetcher.deadline = protocol.PublicKey{}, time.Time{}
-		}
+	fetcher, arrivalTime, tip := &r.fetcher, r.config.Loop.Now(), r.follower.tip
+	transfer := fetcher.acceptResponse(from, response, r.follower.nextHeight, arrivalTime)
+	if transfer == nil {
 		return
 	}
-	delete(fetcher.requested, from)
-	fetcher.isVerifying, fetcher.deadline = true, time.Time{}
-	tip := r.follower.tip
 	var certificates []*protocol.Certificate
 	var err error
 	r.offloadTask(func() { certificates, err = r.verifyBatches(response, tip) }, func() {
-		fetcher.isVerifying = false
 		if err != nil {
 			r.reportInvalidMessage(from, err)
 			fetcher.sawPruned = fetcher.sawPruned || errors.Is(err, errBeforeTrustRoot) && from == fetcher.source
 		}
-		next := r.follower.nextHeight
-		for index, certificate := range certificates {
-			if certificate.Header.Height == r.follower.nextHeight && !r.appendBatch(certificate, certificate.Header.ComputeHash(), response.batches[index]) {
-				break
-			}
-		}
+		appendedBytes := r.appendFetchedBatches(certificates, response.batches)
 		// The log retains no body whose certificate it has.
 		r.writer.runWhenDurable(func() { peer.ReleasePayload(payload) })
-		if r.failure != nil || r.follower.nextHeight <= next {
-			r.abandonFetchSource(from)
+		fetcher.finishResponse(transfer, arrivalTime, appendedBytes, r.config.Loop.Now())
+		if appendedBytes == 0 {
 			return
 		}
-		fetcher.recordProgress()
 		r.appendBufferedBatches()
 		if r.follower.nextHeight+maxBufferedBatches < r.getTargetCertificate().Header.Height {
-			fetcher.source = protocol.PublicKey{} // A long download is spread over the peers.
+			fetcher.source = protocol.PublicKey{} // A long download chooses its source for each request.
 		}
 	})
+}
+
+// appendFetchedBatches returns the size of the batches that have extended the log.
+func (r *Replica) appendFetchedBatches(certificates []*protocol.Certificate, batches []encodedBatch) (appendedBytes int) {
+	next := r.follower.nextHeight
+	for index, certificate := range certificates {
+		if certificate.Header.Height != r.follower.nextHeight {
+			continue
+		}
+		if !r.appendBatch(certificate, certificate.Header.ComputeHash(), batches[index]) {
+			break
+		}
+		appendedBytes += len(batches[index].certificate) + len(batches[index].body)
+	}
+	if r.failure != nil || r.follower.nextHeight <= next {
+		return 0
+	}
+	return appendedBytes
 }
 
 // verifyBatches authenticates consecutive batches by the last one's votes and by

@@ -25,7 +25,7 @@ func (c *testCluster) fetchAlteredBatch(alterHeader func(*protocol.Header)) prot
 	alterHeader(&header)
 	batch := c.committee.CertifyBatch(header, &protocol.Body{})
 	response := &batchResponse{from: header.Height, batches: []encodedBatch{{codec.Encode(batch.Certificate), batch.Summary.Encoded}}}
-	n.fetcher.requested[source] = true
+	n.fetcher.requested[source] = &peer.Transfer{Source: source, StartTime: c.Now()}
 	n.HandleMessage(source, peer.LaneBatches, encodeMessage(kindBatchResponse, response))
 	c.RunFor(virtualTimeout)
 	return header.Height

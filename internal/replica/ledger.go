@@ -26,7 +26,7 @@ func (r *Replica) openLedger() error {
 	ledger, err := ledger.Open(ledger.Config{
 		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
 		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
-		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.FetchChain, OnChainStateChange: r.handleChainStateChange,
+		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.ReplaceChain, MayDropLog: r.mayDropLog, OnChainStateChange: r.handleChainStateChange,
 		OnFailure: r.stopPartition, PreviouslyUnavailable: r.unavailableChains,
 	}, savepoint)
 	if err != nil {

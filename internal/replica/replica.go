@@ -31,7 +31,7 @@ type Replica struct {
 	writer      logWriter
 	startup     startupState
 	follower    follower
-	fetcher     fetcher
+	fetcher     batchFetcher
 	refiller    logRefiller
 	server      batchServer
 	proposer    proposer
@@ -68,7 +68,7 @@ func New(config Config) (*Replica, error) {
 	r.startup.storeLoop.Loop = config.Loop
 	r.proposer.candidates = map[protocol.Hash]*candidate{}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
-	r.fetcher.requested = map[protocol.PublicKey]bool{}
+	r.fetcher = r.newFetcher()
 	r.refiller = newLogRefiller(r)
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}
 	r.stateSync = statesync.New(statesync.Config{
@@ -121,7 +121,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case *checkpointRequest:
 		r.handleCheckpointRequest(content)
 	case *batchRequest:
-		r.handleBatchRequest(from, content.from)
+		r.handleBatchRequest(from, content)
 	case *batchResponse:
 		r.handleBatchResponse(from, content, payload)
 	case *epochRequest:

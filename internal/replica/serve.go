@@ -17,12 +17,12 @@ type batchServer struct {
 
 type waitingRequest struct {
 	peer protocol.PublicKey
-	from protocol.BatchHeight
+	batchRequest
 }
 
-func (r *Replica) handleBatchRequest(requester protocol.PublicKey, from protocol.BatchHeight) {
+func (r *Replica) handleBatchRequest(requester protocol.PublicKey, received *batchRequest) {
 	r.server.waiting = slices.DeleteFunc(r.server.waiting, func(request waitingRequest) bool { return request.peer == requester })
-	r.server.waiting = append(r.server.waiting, waitingRequest{requester, from})
+	r.server.waiting = append(r.server.waiting, waitingRequest{requester, *received})
 	r.serveWaitingRequests()
 }
 
@@ -33,7 +33,7 @@ func (r *Replica) serveWaitingRequests() {
 		if r.follower.durableHeight < request.from && request.from < r.follower.nextHeight || slices.Contains(server.reading, request.peer) {
 			return false
 		}
-		r.serveBatches(request.peer, func() []byte { return r.encodeBatchResponse(request.from) })
+		r.serveBatches(request.peer, func() []byte { return r.encodeBatchResponse(request.from, int(request.maxBytes)) })
 		return true
 	})
 }
@@ -51,12 +51,13 @@ func (r *Replica) serveBatches(requester protocol.PublicKey, readPayload func() 
 }
 
 // encodeBatchResponse reports an unreadable batch as pruned: the peer must look elsewhere.
-func (r *Replica) encodeBatchResponse(from protocol.BatchHeight) []byte {
+func (r *Replica) encodeBatchResponse(from protocol.BatchHeight, maxBytes int) []byte {
 	const framingBytes = 16
+	maxBytes = min(max(maxBytes, framingBytes+1), distantFetchFactor*r.options.FetchBytes)
 	response, size := &batchResponse{from: from}, framingBytes
 	_, last := r.config.Log.Bounds()
-	for height := from; height <= last && size < r.options.FetchBytes && len(response.batches) < maxFetchedBatches; {
-		batches, err := r.config.Log.ReadBatches(height, maxFetchedBatches-len(response.batches), r.options.FetchBytes-size)
+	for height := from; height <= last && size < maxBytes && len(response.batches) < maxFetchedBatches; {
+		batches, err := r.config.Log.ReadBatches(height, maxFetchedBatches-len(response.batches), maxBytes-size)
 		if err != nil {
 			batches, err = r.config.Log.ReadBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
 		}
@@ -75,8 +76,8 @@ func (r *Replica) encodeBatchResponse(from protocol.BatchHeight) []byte {
 // throttleServingIfLate slows the serving of snapshots after a slow batch. A joiner
 // is slow because it restores, and other joiners need it as a source.
 func (r *Replica) throttleServingIfLate(batchDuration time.Duration) {
-	if batchDuration > r.proposer.sizer.getTargetDuration(r.options)/2 && !r.isNodeRejoining() {
-		r.stateSync.RecordLateBatch()
+	if !r.isNodeRejoining() {
+		r.stateSync.RecordBatch(batchDuration > r.proposer.sizer.getTargetDuration(r.options)/2)
 	}
 }
 

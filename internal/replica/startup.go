@@ -27,6 +27,7 @@ type startupState struct {
 	pendingResets   int
 	storeLoop       countingLoop
 	fenceReporter   fenceReporter
+	stoppedChains   map[protocol.ChainID]stoppedChain
 }
 
 // recoverLog initializes the follower and the consensus machine from the disk.
@@ -155,7 +156,7 @@ func (r *Replica) startRestore() {
 				if r.startup.pivot = pivot; !r.canLogReplay(pivot) {
 					r.resetLog()
 				}
-				r.fetcher = fetcher{requested: r.fetcher.requested, isVerifying: r.fetcher.isVerifying}
+				r.fetcher.fetchAttempt = fetchAttempt{}
 				r.startup.storeLoop.runAfterPending(proceed)
 			})
 		},

@@ -102,15 +102,19 @@ func (m *checkpointRequest) Decode(reader *codec.Reader) {
 	m.coverHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
 }
 
-// batchRequest asks for consecutive certified batches.
+// batchRequest asks for consecutive certified batches, until they have maxBytes.
 type batchRequest struct {
-	from protocol.BatchHeight
+	from     protocol.BatchHeight
+	maxBytes uint32
 }
 
-func (m *batchRequest) AppendTo(buffer []byte) []byte { return codec.AppendUvarint(buffer, m.from) }
+func (m *batchRequest) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(buffer, m.from), m.maxBytes)
+}
 
 func (m *batchRequest) Decode(reader *codec.Reader) {
 	m.from = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	m.maxBytes = codec.ReadUnsigned[uint32](reader)
 }
 
 // batchResponse answers a batchRequest. Without batches, the peer has either

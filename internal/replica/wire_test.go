@@ -21,7 +21,7 @@ func addMessageSeeds(f *testing.F) {
 	}}}))
 	for _, height := range []protocol.BatchHeight{0, 3, math.MaxUint64} {
 		f.Add(encodeMessage(kindCheckpointRequest, &checkpointRequest{[]protocol.ChainID{1, 1, testChainCount, protocol.AdminChain}, height}))
-		f.Add(encodeMessage(kindBatchRequest, &batchRequest{height}))
+		f.Add(encodeMessage(kindBatchRequest, &batchRequest{height, uint32(height)}))
 		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, pruned: true}))
 		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, batches: []encodedBatch{{codec.Encode(batch.Certificate), batch.Summary.Encoded}}}))
 		f.Add(encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(1, height)}))
@@ -49,7 +49,7 @@ func FuzzHandleMessage(f *testing.F) {
 		c := launchCluster(t, nil)
 		sender := c.nodes[0].self
 		for _, n := range c.nodes {
-			n.fetcher.requested[sender] = true
+			n.fetcher.requested[sender] = &peer.Transfer{Source: sender, StartTime: c.Now()}
 			n.HandleMessage(sender, peer.LaneReplica, payload)
 		}
 		require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)).Err)

@@ -123,10 +123,10 @@ func describeRestore(progress *statesync.Progress, now time.Time) *cairnv1.Resto
 		SourceCount: uint32(progress.SourceCount), InvalidItems: map[string]uint64{},
 	}
 	if progress.Active {
-		described.DoneBytes = min(progress.TotalBytes, progress.DownloadedBytes+progress.CompressionSavedBytes+progress.ReusedBytes)
+		described.DoneBytes = min(progress.TotalBytes, progress.DoneBytes)
 	}
-	if progress.DownloadedBytes > 0 {
-		remainingFraction := float64(described.TotalBytes-described.DoneBytes) / float64(progress.DownloadedBytes+progress.CompressionSavedBytes)
+	if fetchedBytes := progress.DoneBytes - progress.ReusedBytes; fetchedBytes > 0 {
+		remainingFraction := float64(described.TotalBytes-described.DoneBytes) / float64(fetchedBytes)
 		described.EtaMs = int64(remainingFraction * float64(now.Sub(progress.StartTime).Milliseconds()))
 	}
 	for key, count := range progress.InvalidItems {

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"io"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -11,13 +12,28 @@ import (
 
 // receiveBudget bounds the memory of the payloads that one key has announced and the Receiver has
 // not accepted yet, over all its connections. Bulk lanes have their own share, so they delay no vote.
-type receiveBudget struct{ control, bulk *semaphore.Weighted }
+type receiveBudget struct {
+	control, bulk *semaphore.Weighted
+	// bulkBytes counts the bytes of the bulk payloads above maxUnbudgetedBytes, as they arrive.
+	bulkBytes *atomic.Uint64
+}
+
+// CountBulkBytes returns how many bytes of large batch and snapshot payloads have arrived
+// from peer, including those of payloads that are not complete.
+func (t *Transport) CountBulkBytes(peer protocol.PublicKey) uint64 {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	if budget, exists := t.receiveBudgets[peer]; exists {
+		return budget.bulkBytes.Load()
+	}
+	return 0
+}
 
 // getReceiveBudget returns the budget of key. The caller holds t.mutex.
 func (t *Transport) getReceiveBudget(key protocol.PublicKey) receiveBudget {
 	budget, exists := t.receiveBudgets[key]
 	if !exists {
-		budget = receiveBudget{semaphore.NewWeighted(MaxMessageBytes), semaphore.NewWeighted(MaxMessageBytes)}
+		budget = receiveBudget{semaphore.NewWeighted(MaxMessageBytes), semaphore.NewWeighted(MaxMessageBytes), new(atomic.Uint64)}
 		t.receiveBudgets[key] = budget
 	}
 	return budget
@@ -50,7 +66,11 @@ func (t *Transport) receiveFrame(c *connection, budget receiveBudget) error {
 			return err
 		}
 		defer share.Release(capacity)
-		source = progressReader{c}
+		reader := progressReader{connection: c}
+		if share == budget.bulk {
+			reader.receivedBytes = budget.bulkBytes
+		}
+		source = reader
 	}
 	received.payload = allocatePayload(received.kind, size)
 	_, err = io.ReadFull(source, received.payload)
@@ -70,11 +90,19 @@ func (t *Transport) receiveFrame(c *connection, budget receiveBudget) error {
 }
 
 // progressReader lets maintenance find a connection that holds budget and receives nothing.
-type progressReader struct{ connection *connection }
+type progressReader struct {
+	connection *connection
+	// receivedBytes may be nil.
+	receivedBytes *atomic.Uint64
+}
 
 func (r progressReader) Read(buffer []byte) (int, error) {
 	r.connection.payloadWaitTicks.Store(1)
-	return r.connection.stream.Read(buffer)
+	byteCount, err := r.connection.stream.Read(buffer)
+	if r.receivedBytes != nil {
+		r.receivedBytes.Add(uint64(byteCount))
+	}
+	return byteCount, err
 }
 
 // isPayloadStalled counts one maintenance interval, and reports whether no byte of an

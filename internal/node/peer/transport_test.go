@@ -111,6 +111,17 @@ func TestMessagesArriveIntactAndInOrder(t *testing.T) {
 	}
 }
 
+func TestOnlyBulkPayloadsCountAsBulkBytes(t *testing.T) {
+	const payloadBytes = 1 << 20
+	sender, recipient := startPair(t)
+	for _, lane := range []Lane{LaneConsensus, LaneBatches, LaneSnapshots} {
+		sender.Send(recipient.entry.Key, 0, lane, make([]byte, payloadBytes))
+		<-recipient.messages
+	}
+	require.EqualValues(t, 2*payloadBytes, recipient.CountBulkBytes(sender.entry.Key))
+	require.Zero(t, sender.CountBulkBytes(recipient.entry.Key))
+}
+
 func TestOwnKeyReachesTheNodeAndItsSibling(t *testing.T) {
 	node, sibling := startNode(t, "test", 'a', 0), startNode(t, "test", 'a', 1)
 	node.SetNodes([]Node{sibling.entry})

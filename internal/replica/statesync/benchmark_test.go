@@ -66,10 +66,14 @@ func BenchmarkMassRestore(b *testing.B) {
 
 func runMassRestore(state *testState, seed uint64, sourceCount, joinerCount int, isSharing bool) (duration time.Duration) {
 	network := newTestNetwork(state, seed)
-	network.options.ShareRestoredPivots = isSharing
 	network.addSources(sourceCount)
 	for range joinerCount {
-		network.addJoiner()
+		network.addJoiner().filterPayload = func(payload []byte) []byte {
+			if !isSharing && payload[0] == kindOffer {
+				return new(offer).AppendTo([]byte{kindOffer})
+			}
+			return payload
+		}
 	}
 	for _, joiner := range network.nodes[sourceCount:] {
 		duration += joiner.waitForRestore()

@@ -4,37 +4,73 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// Budget bounds the partitions that a node restores at once, and the chunks that
-// they hold in memory. It is safe for concurrent use.
+const (
+	// A download slot holds a payload and the table that is built from it. All of them
+	// get at most one in downloadMemoryDivisor of the node's memory.
+	downloadSlotBytes, downloadMemoryDivisor = 12 << 20, 12
+	minDownloadSlots, maxDownloadSlots       = 2, 24
+	nodeUploadSlots                          = 2
+)
+
+// Budget bounds the partitions that a node restores at once, the chunks that they hold
+// in memory or await, and the rate at which they serve. It is safe for concurrent use.
 type Budget struct {
 	restores, downloads, uploads semaphore
 	// restoreCount counts the restore slots that were granted.
 	restoreCount atomic.Int64
 	// latestPivotBytes is the size of the pivot whose manifest was completed last.
 	latestPivotBytes atomic.Uint64
-	// busyUntil is when Options.BusyServeBytesPerSecond ceases to apply, in Unix nanoseconds.
-	busyUntil atomic.Int64
-	history   sourceHistory
+	// pendingBytes is the estimated size of the chunks whose requests are neither answered nor expired.
+	pendingBytes atomic.Int64
+	flow         *peer.FlowController
+	pacer        servePacer
 }
 
 // NewBudget returns a Budget for the given numbers of concurrent restores and chunks.
 func NewBudget(restoreSlots, downloadSlots, uploadSlots int) *Budget {
-	return &Budget{
+	b := &Budget{
 		restores: semaphore{free: restoreSlots}, downloads: semaphore{free: downloadSlots}, uploads: semaphore{free: uploadSlots},
-		history: sourceHistory{demotedUntil: map[protocol.PublicKey]time.Time{}},
+		flow: peer.NewFlowController(nil), pacer: servePacer{coreCount: 1, getSpareCores: func() float64 { return 0 }},
 	}
+	b.downloads.isOpen = func() bool { return int(b.pendingBytes.Load()) < b.flow.GetWindowBytes() }
+	return b
 }
+
+// Resources describes a node.
+type Resources struct {
+	PartitionCount, CoreCount int
+	MemoryBytes               int64
+	// CountBulkBytes is peer.Transport.CountBulkBytes.
+	CountBulkBytes func(protocol.PublicKey) uint64
+	// GetSpareCores returns the number of cores that were idle recently.
+	GetSpareCores func() float64
+}
+
+// NewNodeBudget returns the Budget of a node with the given resources.
+func NewNodeBudget(resources Resources) *Budget {
+	downloadSlots := min(max(resources.MemoryBytes/downloadMemoryDivisor/downloadSlotBytes, minDownloadSlots), maxDownloadSlots)
+	restoreSlots := min(max(resources.PartitionCount/4, resources.CoreCount/2)+1, int(downloadSlots)/minDownloadSlots)
+	b := NewBudget(restoreSlots, int(downloadSlots), nodeUploadSlots)
+	b.flow = peer.NewFlowController(resources.CountBulkBytes)
+	b.pacer.coreCount, b.pacer.getSpareCores = resources.CoreCount, resources.GetSpareCores
+	return b
+}
+
+// GetFlowController returns the controller that the node's other bulk transfers must share.
+func (b *Budget) GetFlowController() *peer.FlowController { return b.flow }
 
 // semaphore grants slots by callback, lowest rank first, then in order of arrival.
 type semaphore struct {
 	mutex   sync.Mutex
 	free    int
 	waiters []slotWaiter
+	// isOpen, if set, may withhold free slots. The next call that acquires or releases one asks again.
+	isOpen func() bool
 }
 
 type slotWaiter struct {
@@ -60,7 +96,7 @@ func (s *semaphore) releaseSlot() {
 
 func (s *semaphore) grantAndUnlock() {
 	grant := func() {}
-	if s.free > 0 && len(s.waiters) > 0 {
+	if s.free > 0 && len(s.waiters) > 0 && (s.isOpen == nil || s.isOpen()) {
 		grant, s.waiters = s.waiters[0].grant, s.waiters[1:]
 		s.free--
 	}

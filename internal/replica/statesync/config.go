@@ -26,14 +26,16 @@ const (
 	// A pivot is abandoned if more than maxRefusedChains, and most of its chains, are refused.
 	maxRefusedChains = 64
 
-	// busyDuration is how long Options.BusyServeBytesPerSecond applies after a late batch.
-	busyDuration = time.Second
+	// requestsPerWindow is the number of chunks that fill the window of the peer.FlowController.
+	requestsPerWindow = 8
 
-	// The timeout of a request is medianMultiple times the median of the latest
-	// responseTimeSamples, from 1 to maxTimeoutMultiple times Options.ChunkTimeout.
-	responseTimeSamples = 15
-	medianMultiple      = 4
-	maxTimeoutMultiple  = 60
+	// offerInterval is the wait for offers before a pivot is chosen.
+	offerInterval = 100 * time.Millisecond
+	// maxLeaseAge bounds the certified time between a leased savepoint and the
+	// latest one, and with it the disk space that joiners can pin.
+	maxLeaseAge = 10 * time.Minute
+	// minChunkTimeout is the shortest wait after which a chunk is also requested from another source.
+	minChunkTimeout = time.Second
 	// A demotion lasts demotionTimeouts, and a download without progress is abandoned after stallTimeouts.
 	demotionTimeouts = 30
 	stallTimeouts    = 10
@@ -44,39 +46,22 @@ const (
 
 // Options holds the sizes and intervals of a Service.
 type Options struct {
-	// ChunkBytes is the expected size of one response.
+	// ChunkBytes is the expected size of one response on a fast link.
 	ChunkBytes int
-	// ChunkTimeout is the shortest wait after which a chunk is also requested from another source.
-	ChunkTimeout time.Duration
-	// OfferInterval is the wait for offers before a pivot is chosen.
-	OfferInterval time.Duration
-	// LeaseDuration is how long a pivot outlives a joiner's last message.
-	// MaxLeaseAge bounds the certified time between a leased savepoint and the
-	// latest one, and with it the disk space that joiners can pin.
-	LeaseDuration time.Duration
-	MaxLeaseAge   time.Duration
-	// ServeBytesPerSecond paces each serving slot of the Budget. 0 disables pacing.
+	// ServeBytesPerSecond limits each serving slot of the Budget, also without a quorum. 0 sets no limit.
 	ServeBytesPerSecond int
-	// BusyServeBytesPerSecond is a further limit while the node's batches are late. 0 disables it.
-	BusyServeBytesPerSecond int
-	// ShareRestoredPivots makes a joiner offer each pivot that it has finished.
-	// Turn it off only to measure its gain; see journal/snapshot-sources.md.
-	ShareRestoredPivots bool
+
+	// leaseDuration is how long a pivot outlives a joiner's last message.
+	leaseDuration time.Duration
 }
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{
-		ChunkBytes:              4 << 20,
-		ChunkTimeout:            time.Second,
-		OfferInterval:           100 * time.Millisecond,
-		LeaseDuration:           10 * time.Second,
-		MaxLeaseAge:             10 * time.Minute,
-		ServeBytesPerSecond:     128 << 20,
-		BusyServeBytesPerSecond: 32 << 20,
-		ShareRestoredPivots:     true,
-	}
+	return Options{ChunkBytes: 4 << 20, leaseDuration: 10 * time.Second}
 }
+
+// SetLeaseDuration sets how long a pivot outlives a joiner's last message, for a simulation with short intervals.
+func (o *Options) SetLeaseDuration(duration time.Duration) { o.leaseDuration = duration }
 
 // Config connects a Service to its partition.
 type Config struct {
@@ -97,15 +82,14 @@ type Progress struct {
 	Active      bool
 	PivotHeight protocol.BatchHeight
 	StartTime   time.Time
-	// TotalBytes is the size of the pivot's snapshots. Until the manifest is complete
-	// it is an estimate: the size of another partition, or 0.
+	// TotalBytes is the size of the pivot's manifest and snapshots before compression. Until
+	// the manifest is complete it is an estimate: the size of another partition, or 0.
 	TotalBytes uint64
-	// CompressionSavedBytes is the part of TotalBytes that compression has kept out of DownloadedBytes.
-	CompressionSavedBytes uint64
-	// DownloadedBytes counts verified data from peers since the node started, and
-	// ReusedBytes the data of this pivot that the store already had.
-	DownloadedBytes, ReusedBytes uint64
-	SourceCount                  int
+	// DoneBytes is the verified part of TotalBytes, and ReusedBytes the part of that which the store already had.
+	DoneBytes, ReusedBytes uint64
+	// DownloadedBytes counts the verified data from peers since the node started, as it was transferred.
+	DownloadedBytes uint64
+	SourceCount     int
 	// InvalidItems counts, by peer, the served items that failed verification.
 	InvalidItems map[protocol.PublicKey]uint64
 }

@@ -33,6 +33,8 @@ type download struct {
 	stallStart time.Time
 	discovered []item
 	refused    []protocol.ChainID
+	// fetchedBytes is the part of Progress.DoneBytes that peers have served.
+	fetchedBytes uint64
 }
 
 type chunk struct {
@@ -107,19 +109,4 @@ func (d *download) finishChunk() {
 	discovered := d.discovered
 	d.discovered = nil
 	d.fetchItems(func() ([]item, error) { return discovered, nil }, d.done)
-}
-
-// FetchChain stores the verified snapshot that entry names, replacing any local
-// copy, and then calls done. It takes no lease, so it fails if peers have
-// already dropped that checkpoint.
-func (s *Service) FetchChain(id protocol.ChainID, entry protocol.ManifestEntry, done func(error)) {
-	var sources []protocol.PublicKey
-	for _, info := range s.config.Sender.ListPeers() {
-		sources = append(sources, info.Key)
-	}
-	if len(sources) == 0 {
-		s.config.Loop.Post(func() { done(ErrNoSource) })
-		return
-	}
-	s.newDownload(nil, sources).fetchItems(func() ([]item, error) { return []item{{kind: itemHead, chain: id, entry: &entry}}, nil }, done)
 }

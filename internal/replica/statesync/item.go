@@ -98,6 +98,18 @@ func (i *item) estimateBytes() int {
 	}
 }
 
+// countOwnBytes returns the uncompressed size of i, without that of children, which are fetched separately.
+func (i *item) countOwnBytes(children []item) uint64 {
+	ownBytes := i.ref.Bytes
+	if i.kind == itemHead {
+		ownBytes = i.entry.SnapshotBytes
+	}
+	for index := range children {
+		ownBytes -= min(children[index].ref.Bytes, ownBytes)
+	}
+	return ownBytes
+}
+
 // verifyData checks the head or page at the top of i, and returns the items that it refers to.
 func (i *item) verifyData(data []byte) ([]item, error) {
 	var children []item

@@ -61,7 +61,7 @@ type testNode struct {
 func newTestNetwork(state *testState, seed uint64) *testNetwork {
 	options := DefaultOptions()
 	options.ChunkBytes /= sizeDivisor
-	options.ServeBytesPerSecond /= sizeDivisor
+	options.ServeBytesPerSecond = votingServeBytesPerSecond / sizeDivisor
 	return &testNetwork{testState: state, scheduler: eventloop.NewScheduler(seed, startTime), random: rand.New(rand.NewPCG(seed, 1)), options: options}
 }
 

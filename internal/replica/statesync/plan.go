@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -20,7 +21,10 @@ type planner struct {
 	// isReferenced marks those that the download needs.
 	localKeys    []storage.Key
 	isReferenced []bool
-	reusedBytes  uint64
+	// isRepair fetches local keys again, which also cancels their pending deletion.
+	isRepair bool
+	// reusedBytes is read by the loop while a round is planned.
+	reusedBytes atomic.Uint64
 	// subtrees wait until no other item is missing. Fetched in one sorted pass,
 	// their chunks have disjoint key ranges, which the store need not compact.
 	subtrees []item
@@ -31,6 +35,13 @@ func compareKeys(a, b storage.Key) int { return bytes.Compare(a[:], b[:]) }
 func (p *planner) loadLocalKeys() (err error) {
 	p.localKeys, err = p.store.ListKeys()
 	p.isReferenced = make([]bool, len(p.localKeys))
+	return err
+}
+
+// loadChainKeys lists the pages of chain id for a repair, which replaces them all.
+func (p *planner) loadChainKeys(id protocol.ChainID) (err error) {
+	p.localKeys, err = p.store.ListChainPages(id)
+	p.isReferenced, p.isRepair = make([]bool, len(p.localKeys)), true
 	return err
 }
 
@@ -88,22 +99,17 @@ func (p *planner) planRound(needed []item) []*chunk {
 // store with data descends further, because it may have most of the pages.
 func (p *planner) getSubtreeLimit(page *item) uint64 {
 	limit := p.chunkBytes / 2
-	if len(p.localKeys) > 0 {
+	if len(p.localKeys) > 0 && !p.isRepair {
 		limit = p.chunkBytes / 64
 	}
 	return max(uint64(limit), uint64(page.getLayout().PageBytes))
 }
 
-// reuseItem reports whether the store has a valid copy of needed. The leaves of
-// a chain are not read: the chain verifies them when it loads them.
+// reuseItem reports whether the store has a valid copy of needed.
 func (p *planner) reuseItem(needed *item) (children []item, isLocal bool) {
 	key := needed.locateKey(p.store)
-	if !p.markReferenced(key) {
+	if !p.markReferenced(key) || p.isRepair {
 		return nil, false
-	}
-	if needed.kind == itemPage && needed.getLayout().IsLeaf(needed.ref) {
-		p.reusedBytes += needed.ref.Bytes
-		return nil, true
 	}
 	data, err := p.store.Read(key)
 	if err == nil {
@@ -112,7 +118,7 @@ func (p *planner) reuseItem(needed *item) (children []item, isLocal bool) {
 	if err != nil {
 		return nil, false
 	}
-	p.reusedBytes += uint64(len(data))
+	p.reusedBytes.Add(needed.countOwnBytes(children))
 	return children, true
 }
 

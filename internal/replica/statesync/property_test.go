@@ -18,7 +18,7 @@ func TestRestoreSurvivesRandomFaultsAndReleasesItsBudget(t *testing.T) {
 		network := newTestNetwork(state, rapid.Uint64().Draw(t, "seed"))
 		network.options.ChunkBytes = rapid.IntRange(1, 64<<10).Draw(t, "chunk bytes")
 		sources, joiner, random := network.addSources(3), network.addJoiner(), network.random
-		network.scheduler.RunFor(network.options.OfferInterval)
+		network.scheduler.RunFor(offerInterval)
 		sources[0].faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: random.Float64()}})
 		sources[0].filterPayload = func(payload []byte) []byte { return payload[:min(len(payload), random.IntN(4*len(payload)))] }
 		sources[1].filterPayload = func(payload []byte) []byte {

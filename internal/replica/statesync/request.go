@@ -3,8 +3,8 @@ package statesync
 import (
 	"fmt"
 	"slices"
-	"time"
 
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -14,7 +14,9 @@ type pendingRequest struct {
 	download *download
 	chunk    *chunk
 	source   *source
-	sendTime time.Time
+	transfer peer.Transfer
+	// estimatedBytes is the expected size of the response. pendingBytes is Budget.pendingBytes once it was added.
+	estimatedBytes, pendingBytes int
 	// An expired request holds no slot of the budget, but its answer is still used.
 	isExpired   bool
 	cancelTimer func()
@@ -47,29 +49,66 @@ func (d *download) sendRequest() bool {
 		if chosen == nil {
 			continue
 		}
-		d.queue = slices.Delete(d.queue, index, index+1)
-		request := &pendingRequest{id: s.config.Rand.Uint64(), download: d, chunk: queued, source: chosen, sendTime: s.config.Loop.Now()}
+		budget := s.config.Budget
+		remainder, estimatedBytes := queued.splitAt(budget.flow.GetWindowBytes() / requestsPerWindow)
+		if remainder == nil {
+			d.queue = slices.Delete(d.queue, index, index+1)
+		} else {
+			d.queue[index] = remainder
+			d.unfinishedCount++
+		}
+		request := &pendingRequest{
+			id: s.config.Rand.Uint64(), download: d, chunk: queued, source: chosen, transfer: budget.flow.StartTransfer(chosen.key, s.config.Loop.Now()),
+			estimatedBytes: estimatedBytes, pendingBytes: int(budget.pendingBytes.Add(int64(estimatedBytes))),
+		}
 		s.requests = append(s.requests, request)
 		chosen.requestCount++
 		message := chunkRequest{id: request.id, lease: newLeaseRequest(d.pivot), items: queued.items}
 		s.sendPayload(chosen.key, message.AppendTo([]byte{kindChunkRequest}))
-		timeout := s.config.Budget.history.computeTimeout(s.config.Options.ChunkTimeout)
-		request.cancelTimer = s.config.Loop.Schedule(timeout, func() { d.checkTimeout(request) })
+		request.cancelTimer = s.config.Loop.Schedule(budget.flow.ComputeTimeout(minChunkTimeout), func() { d.checkTimeout(request) })
 		return true
 	}
 	return false
 }
 
-// checkTimeout expires request, or checks again when the current timeout ends.
-func (d *download) checkTimeout(request *pendingRequest) {
-	config := &d.service.config
-	timeout := config.Budget.history.computeTimeout(config.Options.ChunkTimeout)
-	if remaining := request.sendTime.Add(timeout).Sub(config.Loop.Now()); remaining > 0 && remaining <= timeout {
-		request.cancelTimer = config.Loop.Schedule(remaining, func() { d.checkTimeout(request) })
-		return
+// splitAt keeps the first items of c, about maxBytes and at least one, and returns a chunk with the others, or nil.
+// A chunk below twice that size stays whole, because a short remainder would cost a request and a table.
+func (c *chunk) splitAt(maxBytes int) (remainder *chunk, keptBytes int) {
+	keptCount, totalBytes := 0, 0
+	for index := range c.items {
+		if totalBytes >= 2*maxBytes && keptCount < index {
+			remainder, c.items = &chunk{items: c.items[keptCount:], failedSources: c.failedSources}, c.items[:keptCount]
+			return remainder, keptBytes
+		}
+		totalBytes += c.items[index].estimateBytes()
+		if keptCount == 0 || keptBytes < maxBytes {
+			keptCount, keptBytes = index+1, totalBytes
+		}
 	}
-	d.penalizeSource(request.source, timeout, demotionTimeouts*config.Options.ChunkTimeout)
-	d.expireRequest(request)
+	return nil, totalBytes
+}
+
+// checkTimeout expires request, unless the timeout has grown or its source is still sending.
+func (d *download) checkTimeout(request *pendingRequest) {
+	config, flow := &d.service.config, d.service.config.Budget.flow
+	now, timeout := config.Loop.Now(), flow.ComputeTimeout(minChunkTimeout)
+	remaining := request.transfer.StartTime.Add(timeout).Sub(now)
+	if remaining <= 0 || remaining > timeout {
+		if !flow.CheckProgress(&request.transfer, now) {
+			flow.ResizeWindow(0, request.estimatedBytes, 2*timeout)
+			d.penalizeSource(request.source, timeout, demotionTimeouts*minChunkTimeout)
+			d.expireRequest(request)
+			return
+		}
+		remaining = timeout
+	}
+	request.cancelTimer = config.Loop.Schedule(remaining, func() { d.checkTimeout(request) })
+}
+
+// endWait stops counting request, which is answered or expired, against its source and the window.
+func (r *pendingRequest) endWait() {
+	r.source.requestCount--
+	r.download.service.config.Budget.pendingBytes.Add(-int64(r.estimatedBytes))
 }
 
 // HandleUnreachable ends the wait for the chunks that were requested from key.
@@ -77,7 +116,7 @@ func (s *Service) HandleUnreachable(key protocol.PublicKey) {
 	for _, request := range slices.Clone(s.requests) {
 		if request.source.key == key && !request.isExpired {
 			// Another attempt costs only a refused connection, and the peer may be restarting.
-			request.download.penalizeSource(request.source, s.config.Options.OfferInterval, s.config.Options.ChunkTimeout)
+			request.download.penalizeSource(request.source, offerInterval, minChunkTimeout)
 			request.download.expireRequest(request)
 			s.removeRequest(request)
 		}
@@ -92,19 +131,19 @@ func (s *Service) removeRequest(request *pendingRequest) {
 // expireRequest offers the chunk of request to the other sources.
 func (d *download) expireRequest(request *pendingRequest) {
 	config := &d.service.config
-	stallTimeout := stallTimeouts * config.Budget.history.computeTimeout(config.Options.ChunkTimeout)
+	stallTimeout := stallTimeouts * config.Budget.flow.ComputeTimeout(minChunkTimeout)
 	request.cancelTimer()
 	request.cancelTimer = config.Loop.Schedule(stallTimeout, func() { d.service.removeRequest(request) })
 	request.isExpired, request.source.isSilent = true, true
-	request.source.requestCount--
+	request.endWait()
 	config.Budget.downloads.releaseSlot()
-	switch expired, idleTime := request.chunk, request.sendTime.Sub(d.stallStart); {
+	switch expired, idleTime := request.chunk, request.transfer.StartTime.Sub(d.stallStart); {
 	case expired.isAnswered:
 	case !d.stallStart.IsZero() && idleTime > stallTimeout:
 		d.finishFetch(fmt.Errorf("%w: no valid answer for %s", ErrNoSource, idleTime))
 	default:
 		if d.stallStart.IsZero() {
-			d.stallStart = request.sendTime
+			d.stallStart = request.transfer.StartTime
 		}
 		d.queue = slices.Insert(d.queue, 0, expired)
 	}

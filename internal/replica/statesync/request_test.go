@@ -23,7 +23,7 @@ func TestRestoreSurvivesPauseWhileSendingRequest(t *testing.T) {
 	joiner.services[0].config.Loop = loop
 	joiner.filterPayload = func(payload []byte) []byte {
 		if payload[0] == kindChunkRequest {
-			loop.offset = 2 * network.options.ChunkTimeout
+			loop.offset = 2 * minChunkTimeout
 		}
 		return payload
 	}

@@ -17,8 +17,8 @@ type chunkResult struct {
 	discovered, failed []item
 	failures           []error
 	storedBytes        int
-	// savedBytes is what compression has removed from the stored leaves.
-	savedBytes int
+	// doneBytes is the share of the stored items in Progress.TotalBytes.
+	doneBytes  uint64
 	storedKeys []storage.Key
 	err        error
 }
@@ -30,18 +30,19 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 	}
 	request := s.requests[index]
 	s.removeRequest(request)
-	s.config.Budget.history.recordResponseTime(s.config.Loop.Now().Sub(request.sendTime))
-	d, answered := request.download, request.chunk
+	d, answered, arrivalTime, flow := request.download, request.chunk, s.config.Loop.Now(), s.config.Budget.flow
 	request.source.isSilent, request.source.hasDroppedPivot = false, !response.holdsPivot
 	if !request.isExpired {
-		request.source.requestCount--
+		request.endWait()
 	}
 	releaseSlot := func() {
 		if !request.isExpired {
 			s.config.Budget.downloads.releaseSlot()
 		}
 	}
-	if d.requestChunks(); answered.isAnswered || !d.isActive() {
+	d.requestChunks()
+	if answered.isAnswered || !d.isActive() {
+		flow.RecordResponse(&request.transfer, arrivalTime, 0)
 		releaseSlot()
 		return
 	}
@@ -51,7 +52,10 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 	var result chunkResult
 	s.config.Loop.Offload(func() { result = d.storeAnswers(answered.items, answers) }, func() {
 		peer.ReleasePayload(payload)
-		if releaseSlot(); result.err != nil || !d.isActive() {
+		flow.RecordResponse(&request.transfer, arrivalTime, result.storedBytes)
+		flow.ResizeWindow(request.pendingBytes, result.storedBytes, arrivalTime.Sub(request.transfer.StartTime))
+		releaseSlot()
+		if result.err != nil || !d.isActive() {
 			d.finishFetch(result.err)
 			return
 		}
@@ -68,16 +72,13 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 	store := d.service.config.Store
 	stored := make([]storage.Item, 0, len(answers))
 	for index, answer := range answers {
-		reader, validCount, savedBytes := codec.NewReader(answer), len(stored), 0
+		reader, validCount := codec.NewReader(answer), len(stored)
 		children, err := items[index].walkPages(false, func(page *item) ([]byte, error) {
 			if len(answer) == 0 {
 				return nil, errItemMissing
 			}
 			data := reader.ReadBytes(len(answer))
 			stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
-			if page.getLayout().IsLeaf(page.ref) {
-				savedBytes += max(int(page.ref.Bytes)-len(data), 0)
-			}
 			return data, reader.Err()
 		})
 		if err = cmp.Or(err, reader.Finish()); err != nil {
@@ -85,7 +86,7 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 			continue
 		}
 		result.discovered, result.storedBytes = append(result.discovered, children...), result.storedBytes+len(answer)
-		result.savedBytes += savedBytes
+		result.doneBytes += items[index].countOwnBytes(children)
 	}
 	if len(d.planner.localKeys) > 0 {
 		for _, storedItem := range stored {
@@ -98,7 +99,7 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 
 func (d *download) recordResult(result *chunkResult) {
 	d.discovered = append(d.discovered, result.discovered...)
-	d.service.progress.CompressionSavedBytes += uint64(result.savedBytes)
+	d.fetchedBytes += result.doneBytes
 	if d.service.progress.DownloadedBytes += uint64(result.storedBytes); result.storedBytes > 0 {
 		d.stallStart = time.Time{}
 	}
@@ -121,12 +122,12 @@ func (d *download) assessSource(request *pendingRequest, result *chunkResult) {
 		request.source.invalidCount = 0
 	}
 	request.source.invalidCount += len(invalid)
-	switch timeout := s.config.Options.ChunkTimeout; {
+	switch {
 	case len(invalid) > 0 && request.source.invalidCount > maxInvalidItems:
 		invalid = invalid[:1]
-		d.penalizeSource(request.source, timeout, demotionTimeouts*timeout)
+		d.penalizeSource(request.source, minChunkTimeout, demotionTimeouts*minChunkTimeout)
 	case len(result.failed) == 0 && !request.isExpired && !request.source.isBackingOff:
-		s.config.Budget.history.setDemotion(key, time.Time{})
+		s.config.Budget.flow.SetDemotion(key, time.Time{})
 	}
 	for _, index := range invalid {
 		s.config.Logger.Warn("a peer served data that disagrees with the certificate", "item", result.failed[index].String(),

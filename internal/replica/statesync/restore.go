@@ -83,7 +83,7 @@ func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
 	for _, info := range s.config.Sender.ListPeers() {
 		s.sendPayload(info.Key, payload)
 	}
-	s.config.Loop.Schedule(delay, func() { s.pollOffers(attempt, min(2*delay, s.config.Options.LeaseDuration/5)) })
+	s.config.Loop.Schedule(delay, func() { s.pollOffers(attempt, min(2*delay, s.config.Options.leaseDuration/5)) })
 }
 
 func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
@@ -151,7 +151,8 @@ func (s *Service) choosePivot(attempt *restore) {
 		for _, pivot := range offered.certificates {
 			if s.config.Verifier.VerifyCertificate(pivot) == nil {
 				attempt.download = s.newDownload(&offered.header, offered.sources)
-				attempt.download.canRefuse = canRefuse
+				attempt.download.canRefuse, s.latestDownload = canRefuse, attempt.download
+				s.stopRepairs()
 				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)
 				attempt.callbacks.OnPivot(pivot, func() { s.downloadPivot(attempt, pivot) })
 				return
@@ -192,7 +193,6 @@ func (s *Service) downloadPivot(attempt *restore, pivot *protocol.Certificate) {
 
 func (s *Service) commitPivot(attempt *restore, pivot *protocol.Certificate) {
 	d, savepoint := attempt.download, &storage.Savepoint{Certificate: pivot}
-	s.progress.ReusedBytes = d.planner.reusedBytes
 	slices.Sort(d.refused)
 	for _, id := range slices.Compact(d.refused) {
 		savepoint.Unsaved = append(savepoint.Unsaved, storage.UnsavedChain{Chain: id})
@@ -201,7 +201,6 @@ func (s *Service) commitPivot(attempt *restore, pivot *protocol.Certificate) {
 		s.finishRestore(attempt, fmt.Errorf("%w of %d chains", ErrNoSource, count))
 		return
 	}
-	s.restored = savepoint
 	var err error
 	s.config.Loop.Offload(func() { err = s.config.Store.CommitRestore(savepoint, d.planner.listUnreferenced()) },
 		func() { s.finishRestore(attempt, err) })
@@ -214,7 +213,7 @@ func (s *Service) finishRestore(attempt *restore, err error) {
 		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.download.pivot.Height, "error", err)
 		// The longer wait lets more peers answer, and bounds the rate of attempts.
 		s.restore = &restore{callbacks: attempt.callbacks, isRetry: true}
-		s.pollOffers(s.restore, s.config.Options.ChunkTimeout)
+		s.pollOffers(s.restore, minChunkTimeout)
 	default:
 		s.restore = nil
 		attempt.callbacks.OnDone(err)

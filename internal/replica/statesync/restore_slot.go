@@ -35,7 +35,7 @@ func (s *Service) useRestoreSlot(attempt *restore) {
 	}
 	attempt.isAwaitingSlot = false
 	s.downloadRank = int(config.Budget.restoreCount.Add(1))
-	s.pollOffers(attempt, config.Options.OfferInterval)
+	s.pollOffers(attempt, offerInterval)
 	slot := &restoreSlot{service: s, countUnreplayed: attempt.callbacks.CountUnreplayed, progressTime: config.Loop.Now()}
 	slot.checkProgress()
 }
@@ -48,7 +48,7 @@ func (r *restoreSlot) checkProgress() {
 	if s.progress.DownloadedBytes != r.downloadedBytes || unreplayedCount != r.unreplayedCount {
 		r.downloadedBytes, r.unreplayedCount, r.progressTime = s.progress.DownloadedBytes, unreplayedCount, now
 	}
-	if s.restore == nil && unreplayedCount == 0 || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*config.Options.ChunkTimeout {
+	if s.restore == nil && unreplayedCount == 0 || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*minChunkTimeout {
 		config.Budget.restores.releaseSlot()
 		return
 	}

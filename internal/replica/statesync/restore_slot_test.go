@@ -14,7 +14,7 @@ func TestRestoreSlotIsHeldOnlyWhileTheReplayProgresses(t *testing.T) {
 	network.addSources(3)
 	joiner, slotCount := network.addJoiner(), newTestBudget().restores.free
 	for joiner.unreplayedCount = 100; joiner.unreplayedCount > 80; joiner.unreplayedCount-- {
-		network.scheduler.RunFor(network.options.ChunkTimeout)
+		network.scheduler.RunFor(minChunkTimeout)
 	}
 	require.Len(t, joiner.results, slotCount)
 	require.Len(t, joiner.pivots, slotCount, "a waiting partition must not choose its pivot yet")
@@ -30,11 +30,11 @@ func TestRestoreSlotIsHeldOnlyWhileTheReplayProgresses(t *testing.T) {
 func TestCancelledRestoreReleasesItsSlot(t *testing.T) {
 	network := newTestNetwork(newTestState(t, storage.NewMemoryEngine(nil), 5, 50, 50<<10), 1)
 	joiner := network.addJoiner()
-	network.scheduler.RunFor(network.options.OfferInterval)
+	network.scheduler.RunFor(offerInterval)
 	require.Zero(t, joiner.budget.restores.free)
 	for _, service := range joiner.services {
 		service.CancelRestore()
 	}
-	network.scheduler.RunFor(network.options.OfferInterval)
+	network.scheduler.RunFor(offerInterval)
 	require.Equal(t, newTestBudget().restores.free, joiner.budget.restores.free)
 }

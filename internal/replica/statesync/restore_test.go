@@ -125,7 +125,7 @@ func TestDownloadOutlastsThreeCheckpointIntervalsUnderItsLease(t *testing.T) {
 	_, totalBytes := network.hashContents(network.stores[0])
 	require.Less(t, joiner.readBytes, totalBytes*5/4, "a slow link must not multiply the traffic")
 
-	network.scheduler.RunFor(2 * network.options.LeaseDuration)
+	network.scheduler.RunFor(2 * network.options.leaseDuration)
 	require.NotZero(t, sources[0].services[0].FindLeasedHeight())
 }
 
@@ -178,7 +178,7 @@ func TestDamagedLocalHeadIsFetchedAgain(t *testing.T) {
 	node.requireExactCopy()
 }
 
-func TestFetchChainReplacesADamagedPage(t *testing.T) {
+func TestRepairReplacesADamagedPage(t *testing.T) {
 	network := newSmallNetwork(t)
 	node := network.addSources(1)[0]
 	_, head := network.loadChain(node.stores[0], 5)
@@ -186,7 +186,7 @@ func TestFetchChainReplacesADamagedPage(t *testing.T) {
 	require.NoError(t, node.stores[0].Import([]storage.Item{{Key: key, Data: bytes.Repeat([]byte{1}, 50)}}))
 	fetchChain := func() (err error) {
 		isDone := false
-		node.services[0].FetchChain(5, network.readEntry(5), func(result error) { err, isDone = result, true })
+		node.services[0].ReplaceChain(5, network.readEntry(5), nil, func(result error) { err, isDone = result, true })
 		require.True(t, network.scheduler.RunUntil(time.Hour, func() bool { return isDone }))
 		return err
 	}
@@ -200,4 +200,78 @@ func TestFetchChainReplacesADamagedPage(t *testing.T) {
 	network.addSources(1)
 	require.NoError(t, fetchChain())
 	require.Zero(t, network.countDifferences(node.stores))
+}
+
+func TestDamagedLocalLeafIsFetchedAgain(t *testing.T) {
+	network := newSmallNetwork(t)
+	node := network.addSources(2)[0]
+	keys, err := node.stores[0].ListChainPages(5)
+	require.NoError(t, err)
+	for _, key := range keys {
+		require.NoError(t, node.stores[0].Import([]storage.Item{{Key: key, Data: []byte("damaged")}}))
+	}
+	node.startRestore()
+	node.requireExactCopy()
+}
+
+func TestRepairLeavesNoKeyOfTheReplacedCheckpoint(t *testing.T) {
+	network := newSmallNetwork(t)
+	network.addSavepoint(500, 5)
+	network.dropOldSavepoints()
+	node, stored := network.addSources(1)[0], network.readEntry(5)
+	network.addSavepoint(500, 5)
+	network.dropOldSavepoints()
+	network.addSources(2)
+	results := []error{}
+	node.services[0].ReplaceChain(5, network.readEntry(5), &stored, func(err error) { results = append(results, err) })
+	network.scheduler.RunFor(time.Minute)
+	require.Equal(t, []error{nil}, results)
+
+	_, err := node.stores[0].Read(node.stores[0].LocateHead(5, stored.BatchHeight))
+	require.NoError(t, err, "the earlier savepoint still needs its head")
+	require.NoError(t, node.stores[0].CollectGarbage(network.readEntry(5).BatchHeight))
+	_, err = node.stores[0].Read(node.stores[0].LocateHead(5, stored.BatchHeight))
+	require.ErrorIs(t, err, storage.ErrNotFound)
+	expected, err := network.stores[0].ListChainPages(5)
+	require.NoError(t, err)
+	actual, err := node.stores[0].ListChainPages(5)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
+
+func TestRepairThatOverlapsARestoreMakesNoPageOfThePivotGarbage(t *testing.T) {
+	network := newSmallNetwork(t)
+	oldSource, oldEntry := network.addSources(1)[0], network.readEntry(5)
+	network.addSavepoint(500, 5)
+	network.dropOldSavepoints()
+	node := network.addSources(3)[0]
+	oldSource.loop.Pause()
+	node.services[0].ReplaceChain(5, oldEntry, nil, func(error) { t.Error("the repair outlived the restore") })
+	node.startRestore()
+	node.waitForRestore()
+	oldSource.loop.Resume()
+	network.scheduler.RunFor(time.Minute)
+	require.NoError(t, node.stores[0].CollectGarbage(1))
+	require.Zero(t, network.countDifferences(node.stores))
+}
+
+func TestProgressRisesToTheSizeOfThePivot(t *testing.T) {
+	network := newSmallNetwork(t)
+	network.addSavepoint(4000, 1, 2, 3)
+	stale := network.addSources(1)[0]
+	network.addSavepoint(4000, 2, 3, 4)
+	network.dropOldSavepoints()
+	network.addSources(3)
+	stale.startRestore()
+	for _, node := range []*testNode{stale, network.addJoiner()} {
+		var previous Progress
+		require.True(t, network.scheduler.RunUntil(time.Minute, func() bool {
+			progress := node.services[0].Progress()
+			require.GreaterOrEqual(t, progress.DoneBytes, previous.DoneBytes)
+			previous = progress
+			return node.isDone()
+		}))
+		require.Positive(t, previous.TotalBytes)
+		require.Equal(t, previous.TotalBytes, previous.DoneBytes)
+	}
 }

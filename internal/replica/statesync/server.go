@@ -32,8 +32,7 @@ func (s *Service) handleOfferRequest(from protocol.PublicKey, request *leaseRequ
 	var response offer
 	leased, savepoints := s.renewLease(from, *request), s.config.Store.ListSavepoints()
 	for index, savepoint := range savepoints {
-		isShared := s.config.Options.ShareRestoredPivots || savepoint != s.restored
-		if isShared && (savepoint == leased || index > len(savepoints)-maxOfferedPivots) {
+		if savepoint == leased || index > len(savepoints)-maxOfferedPivots {
 			response.pivots = append(response.pivots, *savepoint.Certificate)
 		}
 	}
@@ -48,8 +47,8 @@ func (s *Service) renewLease(holder protocol.PublicKey, request leaseRequest) *s
 		return nil
 	}
 	age := savepoints[len(savepoints)-1].Certificate.Header.Timestamp.Sub(savepoints[index].Certificate.Header.Timestamp)
-	if age <= s.config.Options.MaxLeaseAge {
-		s.leases[holder] = lease{request.height, s.config.Loop.Now().Add(s.config.Options.LeaseDuration)}
+	if age <= maxLeaseAge {
+		s.leases[holder] = lease{request.height, s.config.Loop.Now().Add(s.config.Options.leaseDuration)}
 	}
 	return savepoints[index]
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // Service serves and downloads the snapshots of one partition.
@@ -23,10 +22,11 @@ type Service struct {
 	// downloadRank orders the partitions of a node by their restore slots, so that
 	// the first ones replay their tails while the others download.
 	downloadRank int
-	// restored is the savepoint that the latest restore wrote.
-	restored *storage.Savepoint
-	restore  *restore
-	progress Progress
+	// latestDownload is that of the latest pivot, also once it has ended.
+	latestDownload *download
+	repairs        []*download
+	restore        *restore
+	progress       Progress
 	// requests holds the unanswered chunk requests of every download, oldest first.
 	requests []*pendingRequest
 }
@@ -51,6 +51,10 @@ func (s *Service) Close() {
 func (s *Service) Progress() Progress {
 	progress := s.progress
 	progress.Active, progress.InvalidItems = s.restore != nil, maps.Clone(progress.InvalidItems)
+	if d := s.latestDownload; d != nil {
+		progress.ReusedBytes = d.planner.reusedBytes.Load()
+		progress.DoneBytes = progress.ReusedBytes + d.fetchedBytes
+	}
 	if progress.Active && progress.TotalBytes == 0 {
 		progress.TotalBytes = s.config.Budget.latestPivotBytes.Load()
 	}

@@ -2,51 +2,10 @@ package statesync
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
-
-// sourceHistory is what the partitions of a node have observed about their
-// sources, so that only the first one waits for a slow source. It is safe for concurrent use.
-type sourceHistory struct {
-	mutex sync.Mutex
-	// responseTimes holds the latest samples, oldest first.
-	responseTimes []time.Duration
-	// demotedUntil holds the sources that are asked only if no other remains.
-	demotedUntil map[protocol.PublicKey]time.Time
-}
-
-func (h *sourceHistory) recordResponseTime(duration time.Duration) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.responseTimes = append(h.responseTimes[max(len(h.responseTimes)+1-responseTimeSamples, 0):], duration)
-}
-
-// computeTimeout scales with the median response time, so that congestion does
-// not cause duplicate requests, and a few slow sources cannot raise it.
-func (h *sourceHistory) computeTimeout(minimum time.Duration) time.Duration {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if len(h.responseTimes) == 0 {
-		return minimum
-	}
-	median := slices.Sorted(slices.Values(h.responseTimes))[len(h.responseTimes)/2]
-	return min(max(minimum, medianMultiple*median), maxTimeoutMultiple*minimum)
-}
-
-func (h *sourceHistory) setDemotion(key protocol.PublicKey, until time.Time) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.demotedUntil[key] = until
-}
-
-func (h *sourceHistory) isDemoted(key protocol.PublicKey, now time.Time) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return now.Before(h.demotedUntil[key])
-}
 
 // source is a peer within one download.
 type source struct {
@@ -79,7 +38,7 @@ func (d *download) chooseSource(queued *chunk) *source {
 	for step := range d.sources {
 		switch next := d.sources[(offset+step)%len(d.sources)]; {
 		case next.isBackingOff || slices.Contains(queued.failedSources, next):
-		case config.Budget.history.isDemoted(next.key, now):
+		case config.Budget.flow.IsLastResort(next.key, now):
 			if next.requestCount == 0 {
 				fallback = next
 			}
@@ -100,7 +59,7 @@ func (d *download) chooseSource(queued *chunk) *source {
 // penalizeSource stops the requests to failed for backoff, and prefers other sources for demotion.
 func (d *download) penalizeSource(failed *source, backoff, demotion time.Duration) {
 	config := &d.service.config
-	config.Budget.history.setDemotion(failed.key, config.Loop.Now().Add(demotion))
+	config.Budget.flow.SetDemotion(failed.key, config.Loop.Now().Add(demotion))
 	if !failed.isBackingOff {
 		failed.isBackingOff = true
 		config.Loop.Schedule(backoff, func() {

@@ -1,0 +1,219 @@
+package peer
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// See journal/slow-links.md for the choice of these values.
+const (
+	// A response should take roundTripsPerResponse times the fastest one so far, within these bounds.
+	minTargetResponseTime, maxTargetResponseTime = 500 * time.Millisecond, 2 * time.Second
+	roundTripsPerResponse                        = 5
+	// distantResponseTime is the fastest response from which a change of source is expensive.
+	distantResponseTime = 20 * time.Millisecond
+	// maxGrowthFactor bounds the growth of the window, and of a request, in one round trip.
+	maxGrowthFactor = 4
+
+	initialWindowBytes, minWindowBytes = 256 << 10, 64 << 10
+
+	// The timeout is medianMultiple times the median of each source's latest response time.
+	medianMultiple = 4
+	maxTimeout     = time.Minute
+	// sampleLifetime is how long a response counts for that median and for the ranking of its source.
+	sampleLifetime = 30 * time.Second
+	// A source is slow below the best rate divided by slowRateDivisor.
+	slowRateDivisor = 8
+	// A transfer outlasts its timeout only at minProgressBytesPerSecond or more, and up to maxTransferDuration.
+	minProgressBytesPerSecond = 8 << 10
+	maxTransferDuration       = time.Minute
+)
+
+// FlowController sizes and times a node's requests for bulk data, and ranks its sources. The
+// partitions of a node share one, because they share its link. It reads no clock, and is
+// safe for concurrent use.
+type FlowController struct {
+	countBulkBytes func(protocol.PublicKey) uint64
+
+	mutex           sync.Mutex
+	windowBytes     int
+	minResponseTime time.Duration
+	samples         map[protocol.PublicKey]responseSample
+	demotedUntil    map[protocol.PublicKey]time.Time
+}
+
+// responseSample describes the latest response of a source.
+type responseSample struct {
+	arrivalTime time.Time
+	duration    time.Duration
+	// bytesPerSecond counts verified bytes only.
+	bytesPerSecond float64
+}
+
+// NewFlowController returns a FlowController for an unknown link. countBulkBytes is
+// Transport.CountBulkBytes. If it is nil, no transfer outlasts its timeout.
+func NewFlowController(countBulkBytes func(protocol.PublicKey) uint64) *FlowController {
+	if countBulkBytes == nil {
+		countBulkBytes = func(protocol.PublicKey) uint64 { return 0 }
+	}
+	return &FlowController{
+		countBulkBytes: countBulkBytes, windowBytes: initialWindowBytes,
+		samples: map[protocol.PublicKey]responseSample{}, demotedUntil: map[protocol.PublicKey]time.Time{},
+	}
+}
+
+// Transfer is one request whose response is awaited.
+type Transfer struct {
+	Source    protocol.PublicKey
+	StartTime time.Time
+
+	checkTime time.Time
+	// startBytes and checkBytes are the source's count of bulk bytes at StartTime and checkTime.
+	startBytes, checkBytes uint64
+}
+
+// StartTransfer returns the Transfer of a request that is sent to source at now.
+func (f *FlowController) StartTransfer(source protocol.PublicKey, now time.Time) Transfer {
+	receivedBytes := f.countBulkBytes(source)
+	return Transfer{Source: source, StartTime: now, checkTime: now, startBytes: receivedBytes, checkBytes: receivedBytes}
+}
+
+// CheckProgress reports whether to wait another timeout for transfer: since the last check, its
+// source has sent data at a rate that is not slow. The data is not verified yet, so the wait is bounded.
+func (f *FlowController) CheckProgress(transfer *Transfer, now time.Time) bool {
+	receivedBytes := f.countBulkBytes(transfer.Source)
+	bytesPerSecond := computeRate(int(receivedBytes-transfer.checkBytes), now.Sub(transfer.checkTime))
+	transfer.checkTime, transfer.checkBytes = now, receivedBytes
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return bytesPerSecond >= max(minProgressBytesPerSecond, f.findBestRate(now)/slowRateDivisor) &&
+		receivedBytes-transfer.startBytes <= MaxMessageBytes && now.Sub(transfer.StartTime) < maxTransferDuration
+}
+
+// CountBulkBytes returns how much bulk data sources have sent so far.
+func (f *FlowController) CountBulkBytes(sources []protocol.PublicKey) (byteCount uint64) {
+	for _, source := range sources {
+		byteCount += f.countBulkBytes(source)
+	}
+	return byteCount
+}
+
+func computeRate(byteCount int, duration time.Duration) float64 {
+	return float64(byteCount) / max(duration, time.Millisecond).Seconds()
+}
+
+// RecordResponse records a response that arrived at arrivalTime and had verifiedBytes of valid data.
+func (f *FlowController) RecordResponse(transfer *Transfer, arrivalTime time.Time, verifiedBytes int) {
+	duration := max(arrivalTime.Sub(transfer.StartTime), time.Millisecond)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.minResponseTime == 0 || duration < f.minResponseTime {
+		f.minResponseTime = duration
+	}
+	maps.DeleteFunc(f.samples, func(_ protocol.PublicKey, sample responseSample) bool { return sample.isExpired(arrivalTime) })
+	f.samples[transfer.Source] = responseSample{arrivalTime, duration, computeRate(verifiedBytes, duration)}
+}
+
+func (s responseSample) isExpired(now time.Time) bool {
+	return now.Sub(s.arrivalTime).Abs() > sampleLifetime
+}
+
+// ComputeTimeout returns at least minimum. It scales with the median response time, so that
+// congestion causes no duplicate requests, and a minority of slow sources cannot raise it.
+func (f *FlowController) ComputeTimeout(minimum time.Duration) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.samples) == 0 {
+		return minimum
+	}
+	durations := make([]time.Duration, 0, len(f.samples))
+	for _, sample := range f.samples {
+		durations = append(durations, sample.duration)
+	}
+	slices.Sort(durations)
+	return max(minimum, min(medianMultiple*durations[(len(durations)-1)/2], maxTimeout))
+}
+
+// getTargetResponseTime is long enough to keep the link busy, and short enough to bound its queue.
+func (f *FlowController) getTargetResponseTime() time.Duration {
+	return min(max(roundTripsPerResponse*f.minResponseTime, minTargetResponseTime), maxTargetResponseTime)
+}
+
+// scaleToTarget returns the bytes that would have taken the target time, if byteCount took duration.
+func (f *FlowController) scaleToTarget(byteCount int, duration time.Duration) int {
+	return int(min(computeRate(byteCount, duration)*f.getTargetResponseTime().Seconds(), float64(maxGrowthFactor*byteCount)))
+}
+
+// ResizeRequest returns the next size for a caller with one request at a time, whose
+// request for requestedBytes was answered with responseBytes after duration.
+func (f *FlowController) ResizeRequest(requestedBytes, responseBytes int, duration time.Duration) int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	scaledBytes := f.scaleToTarget(responseBytes, duration)
+	if scaledBytes < responseBytes {
+		return scaledBytes
+	}
+	return max(requestedBytes, scaledBytes)
+}
+
+// GetWindowBytes returns how much the callers with concurrent requests may await in total.
+func (f *FlowController) GetWindowBytes() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.windowBytes
+}
+
+// ResizeWindow adapts the window to a request that took duration for responseBytes, and was sent with
+// pendingBytes awaited. The responses to one window scale it to the bytes that take the target time.
+func (f *FlowController) ResizeWindow(pendingBytes, responseBytes int, duration time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	change := f.scaleToTarget(responseBytes, duration) - responseBytes
+	// A fast response in a nearly empty window does not show that a larger one would fit the link.
+	if change < 0 || maxGrowthFactor*pendingBytes >= f.windowBytes {
+		f.windowBytes = max(f.windowBytes+change, f.windowBytes/2, minWindowBytes)
+	}
+}
+
+// IsDistant reports whether no source has ever answered within distantResponseTime.
+func (f *FlowController) IsDistant() bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.minResponseTime >= distantResponseTime
+}
+
+// GetRate returns the verified bytes per second of the latest response of source, or 0 if there is none.
+func (f *FlowController) GetRate(source protocol.PublicKey) float64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.samples[source].bytesPerSecond
+}
+
+func (f *FlowController) findBestRate(now time.Time) (bytesPerSecond float64) {
+	for _, sample := range f.samples {
+		if !sample.isExpired(now) {
+			bytesPerSecond = max(bytesPerSecond, sample.bytesPerSecond)
+		}
+	}
+	return bytesPerSecond
+}
+
+// SetDemotion makes source a last resort until the given time.
+func (f *FlowController) SetDemotion(source protocol.PublicKey, until time.Time) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.demotedUntil[source] = until
+}
+
+// IsLastResort reports whether source is demoted, or has taken long for far less data than another.
+func (f *FlowController) IsLastResort(source protocol.PublicKey, now time.Time) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	sample := f.samples[source]
+	isSlow := sample.duration > f.getTargetResponseTime() && !sample.isExpired(now) && sample.bytesPerSecond < f.findBestRate(now)/slowRateDivisor
+	return isSlow || now.Before(f.demotedUntil[source])
+}
