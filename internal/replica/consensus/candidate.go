@@ -1,14 +1,11 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
-
-var errValidationFailed = errors.New("batch failed validation")
 
 type candidateState uint8
 
@@ -30,18 +27,43 @@ type candidate struct {
 	state candidateState
 }
 
+// candidateSet holds the batch bodies of the current height.
+type candidateSet struct {
+	*view
+	list []*candidate
+	// logged has a key for each body in the log. The value is nil unless the body
+	// was recovered at startup and has not become a candidate yet.
+	logged map[protocol.Hash][]byte
+	// transferTimes holds, by member index, when a body was last sent at the member's request.
+	transferTimes []time.Time
+}
+
+func (c *candidateSet) startEpoch() { c.transferTimes = make([]time.Time, len(c.committee.keys)) }
+
+func (c *candidateSet) startHeight() { c.list, c.logged = nil, map[protocol.Hash][]byte{} }
+
+func (c *candidateSet) voidValidations() {
+	for _, candidate := range c.list {
+		candidate.state = candidateReceived
+	}
+}
+
+func (c *candidateSet) deleteCandidates(shouldDelete func(*candidate) bool) {
+	c.list = slices.DeleteFunc(c.list, shouldDelete)
+}
+
 // addCandidate returns the candidate with headerHash, creating it if necessary.
-func (m *Machine) addCandidate(header *protocol.Header, headerHash protocol.Hash, body, evidence []byte) *candidate {
-	if existing := m.findCandidate(headerHash); existing != nil {
+func (c *candidateSet) addCandidate(header *protocol.Header, headerHash protocol.Hash, body, evidence []byte) *candidate {
+	if existing := c.findCandidate(headerHash); existing != nil {
 		return existing
 	}
-	added := &candidate{header: header, hash: headerHash, body: body, evidence: evidence, round: m.position.Round}
-	m.height.candidates = append(m.height.candidates, added)
+	added := &candidate{header: header, hash: headerHash, body: body, evidence: evidence, round: c.position.Round}
+	c.list = append(c.list, added)
 	return added
 }
 
-func (m *Machine) findCandidate(headerHash protocol.Hash) *candidate {
-	for _, candidate := range m.height.candidates {
+func (c *candidateSet) findCandidate(headerHash protocol.Hash) *candidate {
+	for _, candidate := range c.list {
 		if candidate.hash == headerHash {
 			return candidate
 		}
@@ -49,75 +71,43 @@ func (m *Machine) findCandidate(headerHash protocol.Hash) *candidate {
 	return nil
 }
 
-func (m *Machine) findValidCandidate(headerHash protocol.Hash) *candidate {
-	if found := m.findCandidate(headerHash); found != nil && found.state == candidateValid {
+func (c *candidateSet) findValidCandidate(headerHash protocol.Hash) *candidate {
+	if found := c.findCandidate(headerHash); found != nil && found.state == candidateValid {
 		return found
 	}
 	return nil
 }
 
-func (m *Machine) requestValidations() {
-	for _, candidate := range m.height.candidates {
-		if candidate.state != candidateReceived {
-			continue
-		}
-		candidate.state = candidateValidating
-		validation := Validation{
-			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.IsPrepared(candidate.hash),
-			IsVoteExpected: m.isOwnVoteExpected(),
-			half:           protocol.GetMemberHalf(m.committee.self),
-		}
-		if m.config.Proposals.SplitMinOperations > 0 {
-			validation.exemption = computeExemption(m.committee.record, candidate.header, m.committee.self)
-		}
-		if !validation.Prepared {
-			validation.Evidence = candidate.evidence
-		}
-		m.output.Validate = append(m.output.Validate, validation)
-	}
-}
-
-// HandleValidation answers an entry of Output.Validate.
-func (m *Machine) HandleValidation(now time.Time, headerHash protocol.Hash, valid bool) {
-	validated := m.findCandidate(headerHash)
-	if validated == nil || validated.state != candidateValidating || !m.isCurrent() {
-		return
-	}
-	m.now = now
-	defer m.applyRules()
-	var err error
-	if !valid {
-		err = errValidationFailed
-	} else if !m.IsPrepared(headerHash) {
-		// This check needs the next epoch's record, which may come with the body.
-		err = m.checkLeadership(validated.header, validated.round)
-	}
-	if err != nil {
-		m.height.candidates = slices.DeleteFunc(m.height.candidates, func(c *candidate) bool { return c == validated })
-	} else {
-		m.acceptCandidate(validated)
-	}
-	if headerHash == m.round.proposalHash {
-		m.round.proposalErr = err
-		m.timer.recordProgress(now)
-	}
-}
-
-func (m *Machine) acceptCandidate(accepted *candidate) {
+func (c *candidateSet) acceptCandidate(accepted *candidate) {
 	accepted.state = candidateValid
-	if _, logged := m.height.logged[accepted.hash]; !logged {
-		m.height.logged[accepted.hash] = nil
-		m.output.Bodies = append(m.output.Bodies, Body{
-			Height: m.position.Height, HeaderHash: accepted.hash, Encoded: accepted.body,
+	if _, logged := c.logged[accepted.hash]; !logged {
+		c.logged[accepted.hash] = nil
+		c.output.Bodies = append(c.output.Bodies, Body{
+			Height: c.position.Height, HeaderHash: accepted.hash, Encoded: accepted.body,
 		})
 	}
 }
 
-// pruneCandidates bounds memory across rounds. It keeps locked batches, the
-// proposal of the round that is ending, and batches with a validation in
-// progress, whose result must not be attributed to another body.
-func (m *Machine) pruneCandidates() {
-	m.height.candidates = slices.DeleteFunc(m.height.candidates, func(c *candidate) bool {
-		return c.state != candidateValidating && c.hash != m.round.proposalHash && !m.IsPrepared(c.hash)
-	})
+// loadLoggedBody makes a candidate of the body of lock if the log had it at startup.
+func (c *candidateSet) loadLoggedBody(lock *hashedCertificate) {
+	if lock == nil {
+		return
+	}
+	if body := c.logged[lock.hash]; body != nil {
+		c.logged[lock.hash] = nil
+		c.addCandidate(&lock.Header, lock.hash, body, nil)
+	}
+}
+
+func (c *candidateSet) handleBodyRequest(from protocol.PublicKey, request *bodyRequest) {
+	member, ok := c.committee.record.FindMember(from)
+	if found := c.findValidCandidate(request.headerHash); ok && found != nil && c.allowBodyTransfer(member) {
+		c.sendImmediately(&bodyResponse{headerHash: found.hash, body: found.body}, from)
+	}
+}
+
+// allowBodyTransfer limits the rate at which a member's requests cost this node a
+// whole batch body.
+func (c *candidateSet) allowBodyTransfer(member protocol.MemberIndex) bool {
+	return c.startInterval(&c.transferTimes[member], c.config.Timing.RetransmitInterval/2)
 }

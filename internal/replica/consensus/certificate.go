@@ -8,8 +8,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-func (m *Machine) getLatestEpoch() protocol.Epoch { return m.config.Verifier.LatestEpoch().Epoch }
-
 // handleCertificate verifies a commit certificate if it is above the highest known
 // one or conflicts with a known one. Others are ignored.
 func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protocol.Certificate) error {
@@ -31,7 +29,7 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 		m.haltOnConflict(received, from)
 	default:
 		// Observers, and members that receive few votes, expect the certificate from its proposer.
-		if m.round.proposalPayload != nil && received.hash == m.round.proposalHash {
+		if m.tree.payload != nil && received.hash == m.proposalHash {
 			m.broadcastImmediately(&commitMessage{*certificate})
 		}
 		m.raiseHighest(from, received)
@@ -44,34 +42,6 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 // and the protocol treats a skipped message like a lost one.
 func (m *Machine) isCommitSkippable(header *protocol.Header) bool {
 	return !m.ready && header.Height > m.highest.Header.Height && m.now.Sub(m.highestTime).Abs() < m.config.Timing.RoundTimeout/2
-}
-
-// isRetired reports whether this partition is known to have left epoch. The
-// signatures of a retired committee can neither advance nor halt it.
-func (m *Machine) isRetired(epoch protocol.Epoch) bool {
-	return epoch < m.highest.Header.NextEpoch() || epoch+1 < m.getLatestEpoch()
-}
-
-func (m *Machine) supersedesHighest(header *protocol.Header) bool {
-	highest := &m.highest.Header
-	return !m.isRetired(header.Epoch) && header.Height > m.tip.Header.Height &&
-		(header.Height > highest.Height || header.Epoch > highest.Epoch)
-}
-
-// hasConflict reports whether received cannot be in one history with the tip or
-// with the highest certificate.
-func (m *Machine) hasConflict(received *hashedCertificate) bool {
-	header := &received.Header
-	for _, known := range [...]*hashedCertificate{m.tip, m.highest} {
-		if header.Height == known.Header.Height && received.hash != known.hash ||
-			header.Height == known.Header.Height+1 && header.Parent != known.hash ||
-			header.Height+1 == known.Header.Height && received.hash != known.Header.Parent {
-			if !m.isRetired(header.Epoch) && (known == m.tip || header.Epoch == known.Header.Epoch) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // haltOnConflict stops the partition on this node, and passes the evidence on so
@@ -87,24 +57,18 @@ func (m *Machine) haltOnConflict(received *hashedCertificate, from protocol.Publ
 
 func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCertificate) {
 	certified := Certified{Certificate: certificate.Certificate, HeaderHash: certificate.hash, Source: from}
-	recovered, logged := m.height.logged[certificate.hash]
-	if found := m.findCandidate(certificate.hash); recovered != nil {
+	recovered, logged := m.candidates.logged[certificate.hash]
+	if found := m.candidates.findCandidate(certificate.hash); recovered != nil {
 		certified.Body, certified.Logged = recovered, true
 	} else if found != nil {
 		certified.Body, certified.Logged = found.body, logged && found.state == candidateValid
 	} else {
-		certified.Body = m.findDeferredBody(certificate)
+		certified.Body = m.buffer.findDeferredBody(certificate)
 	}
 	m.output.Certified = append(m.output.Certified, certified)
 	m.highest, m.highestTime = certificate, m.now
-	m.pruneDeferredMessages()
+	m.buffer.pruneDeferredMessages()
 	if certificate.Header.NextEpoch() > m.getLatestEpoch() {
 		m.requestEpochs(from)
-	}
-}
-
-func (m *Machine) requestEpochs(peer protocol.PublicKey) {
-	if !slices.Contains(m.output.UnknownEpochFrom, peer) {
-		m.output.UnknownEpochFrom = append(m.output.UnknownEpochFrom, peer)
 	}
 }

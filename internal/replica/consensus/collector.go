@@ -28,36 +28,6 @@ func (c *collector) addVote(vote protocol.Vote) {
 	}
 }
 
-// finishCollection returns the votes of a certificate, once, when c has verified
-// votes that satisfy areEnough. With withMargin it first waits, for a bounded time,
-// for the durability margin. Otherwise it returns nil.
-func (m *Machine) finishCollection(
-	c *collector, withMargin bool, areEnough func([]protocol.Vote) bool, computeDigest func(*protocol.Vote) protocol.Hash,
-) []protocol.Vote {
-	record := m.committee.record
-	for !c.complete && len(c.votes) >= record.Quorum() {
-		if c.quorumTime.IsZero() {
-			c.quorumTime = m.now
-		}
-		if !areEnough(c.votes) {
-			break
-		}
-		marginMissed := withMargin && len(c.votes) < record.Margin()
-		marginDeadline := c.quorumTime.Add(m.timer.getMarginWait())
-		if marginMissed && m.isMarginExpected() && !m.isDue(marginDeadline) {
-			break
-		}
-		if c.verifyVotes(m.config.Verifier.Scheme(), m.committee.keys, computeDigest) {
-			if marginMissed {
-				m.counters.MarginMisses++
-			}
-			c.complete = true
-			return selectVotes(c.votes, record.Quorum(), areEnough)
-		}
-	}
-	return nil
-}
-
 // verifyVotes removes the votes with invalid signatures and reports whether there
 // were none.
 func (c *collector) verifyVotes(

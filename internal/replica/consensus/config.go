@@ -94,12 +94,12 @@ type ProposalOptions struct {
 	// needs, that each half must have for a split.
 	SplitSpareVoters int
 	// RelayMinTotalBytes is the size of a proposal, times the number of other
-	// members, from which voters relay it. With 0 the leader always sends every
+	// members, from which voters forward it. With 0 the leader always sends every
 	// copy. See journal/proposal-relays.md.
 	RelayMinTotalBytes int
-	// RelayWait is how long a voter waits for its relay before it asks the leader.
-	// It grows with the size of the proposal and the round trip time to the relay.
-	RelayWait time.Duration
+	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
+	// It grows with the size of the proposal and the round trip time to the forwarder.
+	ForwarderWait time.Duration
 	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
 	// from which a voter sends its votes to every member. With 0 it always sends them
 	// to the leader only. See journal/three-regions.md.
@@ -109,7 +109,7 @@ type ProposalOptions struct {
 // DefaultProposalOptions returns the production settings.
 func DefaultProposalOptions() ProposalOptions {
 	return ProposalOptions{
-		SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 6 << 20, RelayWait: 30 * time.Millisecond,
+		SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 6 << 20, ForwarderWait: 30 * time.Millisecond,
 		BroadcastRoundTripPerMember: time.Millisecond,
 	}
 }

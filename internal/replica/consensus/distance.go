@@ -14,11 +14,11 @@ import (
 // sends its lock and its certificate. See journal/three-regions.md.
 
 // getRoundTrip returns the round trip time to member, or 0 if it is unknown.
-func (m *Machine) getRoundTrip(member protocol.MemberIndex) time.Duration {
-	if m.config.GetRoundTrip == nil || m.committee.keys[member] == m.key {
+func (v *view) getRoundTrip(member protocol.MemberIndex) time.Duration {
+	if v.config.GetRoundTrip == nil || v.committee.keys[member] == v.key {
 		return 0
 	}
-	return m.config.GetRoundTrip(m.committee.keys[member])
+	return v.config.GetRoundTrip(v.committee.keys[member])
 }
 
 // updateMarginRoundTrip reads the round trip times once per height.
@@ -27,7 +27,8 @@ func (m *Machine) updateMarginRoundTrip() {
 	for member := range roundTrips {
 		roundTrips[member] = m.getRoundTrip(protocol.MemberIndex(member))
 	}
-	if slices.Sort(roundTrips); len(roundTrips) > 0 {
+	slices.Sort(roundTrips)
+	if len(roundTrips) > 0 {
 		m.marginRoundTrip = roundTrips[m.committee.record.Margin()-1]
 	}
 }
@@ -37,11 +38,11 @@ func (m *Machine) updateMarginRoundTrip() {
 func (m *Machine) MarginRoundTrip() time.Duration { return m.marginRoundTrip }
 
 // listVoteRecipients returns every member if the committee is distant, and otherwise the leader.
-func (m *Machine) listVoteRecipients() []protocol.PublicKey {
-	keys := m.committee.keys
-	threshold := m.config.Proposals.BroadcastRoundTripPerMember * time.Duration(len(keys))
-	if threshold > 0 && m.marginRoundTrip >= threshold {
+func (v *view) listVoteRecipients() []protocol.PublicKey {
+	keys := v.committee.keys
+	threshold := v.config.Proposals.BroadcastRoundTripPerMember * time.Duration(len(keys))
+	if threshold > 0 && v.marginRoundTrip >= threshold {
 		return keys
 	}
-	return []protocol.PublicKey{keys[m.round.leader]}
+	return []protocol.PublicKey{keys[v.leader]}
 }

@@ -42,7 +42,7 @@ func TestBatchAcrossRegionsTakesTheExpectedOneWayDelays(t *testing.T) {
 	}{
 		"votes to the leader":   {func(o *ProposalOptions) { o.BroadcastRoundTripPerMember = 0 }, 4},
 		"votes to every member": {func(*ProposalOptions) {}, 3},
-		"relayed proposals":     {func(o *ProposalOptions) { o.RelayMinTotalBytes = 1 }, 3},
+		"forwarded proposals":   {func(o *ProposalOptions) { o.RelayMinTotalBytes = 1 }, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -108,7 +108,7 @@ func TestVotesForAnotherProposalCertifyNothing(t *testing.T) {
 	other.header.BodyHash = sha256.Sum256(nil)
 	deliverVotes(t, c.nodes, voter, protocol.PhaseCommit, other)
 	require.NoError(t, deliverMessage(c.findLeader(), voter, proposal))
-	require.Zero(t, voter.machine.round.commits.senders.Count())
+	require.Zero(t, voter.machine.votes.commits.senders.Count())
 	require.Empty(t, voter.machine.TakeOutput().Certified)
 }
 

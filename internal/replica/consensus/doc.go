@@ -16,5 +16,8 @@
 // runs the same Machine. It follows certificates and answers fence queries, and
 // it starts to vote when an epoch that names it begins.
 //
+// The Machine holds the rules that combine its parts. Each part owns its state, reads the
+// shared view, and uses only the parts before it in connectParts.
+//
 // docs/internals/consensus.md gives the protocol and its safety argument.
 package consensus

@@ -22,8 +22,8 @@ func (m *Machine) MustSkipChain(chain protocol.ChainID) bool {
 	if m.position.Round == 0 || !m.reports.anyUnavailable {
 		return m.IsChainBlocked(chain)
 	}
-	for index := range m.committee.members {
-		if _, isReported := slices.BinarySearch(m.committee.members[index].report.unavailable, chain); isReported {
+	for index := range m.reports.members {
+		if _, isReported := slices.BinarySearch(m.reports.members[index].report.unavailable, chain); isReported {
 			return true
 		}
 	}
@@ -36,8 +36,8 @@ func (m *Machine) ListSkippedChains() []protocol.ChainID {
 		return nil
 	}
 	var reported []protocol.ChainID
-	for index := range m.committee.members {
-		reported = append(reported, m.committee.members[index].report.unavailable...)
+	for index := range m.reports.members {
+		reported = append(reported, m.reports.members[index].report.unavailable...)
 	}
 	slices.Sort(reported)
 	return slices.DeleteFunc(slices.Compact(reported), func(chain protocol.ChainID) bool { return !m.MustSkipChain(chain) })
@@ -45,18 +45,20 @@ func (m *Machine) ListSkippedChains() []protocol.ChainID {
 
 // IsChainBlocked reports whether too few voting members run chain for a quorum,
 // so that a leader must leave it out of its batches.
-func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool {
-	if !m.reports.anyUnavailable {
+func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool { return m.reports.isChainBlocked(chain) }
+
+func (r *reportSet) isChainBlocked(chain protocol.ChainID) bool {
+	if !r.anyUnavailable {
 		return false
 	}
 	runningCount, reported := 0, false
-	for member := range protocol.MemberIndex(len(m.committee.keys)) {
-		_, unavailable := slices.BinarySearch(m.committee.members[member].report.unavailable, chain)
+	for member := range protocol.MemberIndex(len(r.committee.keys)) {
+		_, unavailable := slices.BinarySearch(r.members[member].report.unavailable, chain)
 		if unavailable {
 			reported = true
-		} else if m.isVoting(member) {
+		} else if r.activity.isVoting(member) {
 			runningCount++
 		}
 	}
-	return reported && runningCount < m.committee.record.Quorum()
+	return reported && runningCount < r.committee.record.Quorum()
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -17,8 +16,19 @@ import (
 // votes at height h+2 and above without condition, and in the remaining rounds of
 // heights h and h+1 after it has adopted a lock.
 type fence struct {
-	state    FenceState
-	position Position
+	*view
+	locks    *lockSet
+	timeouts *timeoutSet
+
+	state FenceState
+	// proven is the highest position that the answers prove.
+	proven Position
+	// intact is false from a start with an empty or damaged log until the node passes its fence.
+	intact bool
+	// adopted reports that the node has adopted a lock at the current height.
+	adopted bool
+	// nonces holds the nonce of each member's latest query, by member index.
+	nonces []Nonce
 	// answers is used only in FenceQuerying.
 	answers    map[protocol.PublicKey]peerAnswer
 	statements map[protocol.PublicKey]*protocol.LostDiskStatement
@@ -63,64 +73,42 @@ func (s *answerSummary) describeWait() string {
 	}
 }
 
-func newFence() fence {
+func newFence(shared *view, locks *lockSet, timeouts *timeoutSet) fence {
 	return fence{
+		view: shared, locks: locks, timeouts: timeouts,
 		state:      FenceQuerying,
 		answers:    map[protocol.PublicKey]peerAnswer{},
 		statements: map[protocol.PublicKey]*protocol.LostDiskStatement{},
 	}
 }
 
-// Fence returns the state of the signing fence.
-func (m *Machine) Fence() FenceState { return m.fence.state }
+func (f *fence) startEpoch() { f.nonces = make([]Nonce, len(f.committee.keys)) }
 
-// CanServeReads reports whether the tip has reached the fence height, and so is
-// not below any height that an earlier incarnation served (P5).
-func (m *Machine) CanServeReads() bool {
-	return m.fence.state != FenceQuerying && m.tip.Header.Height >= m.fence.position.Height && m.haltErr == nil
-}
+func (f *fence) startHeight() { f.adopted = false }
 
-// IsBatchAwaited reports whether a node, possibly this one, needs more batches to
-// pass its fence, so that the leader should not wait for its idle interval.
-func (m *Machine) IsBatchAwaited() bool {
-	return m.position.Height <= m.fence.awaitedHeight || m.awaitsBatch()
-}
-
-func (m *Machine) awaitsBatch() bool {
-	return m.fence.state == FenceWaiting && m.highest.Header.Height <= m.fence.position.Height
-}
-
-// AddLostDiskStatement verifies statement. While it is valid, it counts as the
-// non-intact fence answer and timeout of the member or archive that it names.
-func (m *Machine) AddLostDiskStatement(now time.Time, statement *protocol.LostDiskStatement) error {
-	if err := m.config.Verifier.VerifyLostDiskStatement(statement, protocol.NewTimestamp(now)); err != nil {
-		return fmt.Errorf("lost-disk statement for key %s: %w", statement.Member, err)
-	}
-	m.now = now
-	m.fence.statements[statement.Member] = statement
-	m.applyRules()
-	return nil
+func (f *fence) awaitsBatch() bool {
+	return f.state == FenceWaiting && f.highest.Header.Height <= f.proven.Height
 }
 
 // isDiskLost reports whether a valid statement replaces the answer of peer. A
 // first launch needs every member and archive, whatever statements exist.
-func (m *Machine) isDiskLost(peer protocol.PublicKey) bool {
-	statement := m.fence.statements[peer]
-	return statement != nil && protocol.NewTimestamp(m.now) <= statement.NotAfter && m.highest.Header.Height > 0
+func (f *fence) isDiskLost(peer protocol.PublicKey) bool {
+	statement := f.statements[peer]
+	return statement != nil && protocol.NewTimestamp(f.now) <= statement.NotAfter && f.highest.Header.Height > 0
 }
 
 // summarizeAnswers judges the answers of record's members, this node included. A
 // set is sufficient if it has every member, or a quorum with f+1 intact members.
 // At most f members did not sign a certificate, so f+1 intact ones include a signer.
-func (m *Machine) summarizeAnswers(record *protocol.EpochRecord, getAnswer func(member int) peerAnswer) answerSummary {
+func (f *fence) summarizeAnswers(record *protocol.EpochRecord, getAnswer func(member int) peerAnswer) answerSummary {
 	var summary answerSummary
 	intactCount, passedCount := 0, 0
 	for index, member := range record.Members {
-		answer := peerAnswer{received: true, intact: m.intact}
-		if member.Key != m.key {
+		answer := peerAnswer{received: true, intact: f.intact}
+		if member.Key != f.key {
 			answer = getAnswer(index)
 		}
-		if !answer.received && !m.isDiskLost(member.Key) {
+		if !answer.received && !f.isDiskLost(member.Key) {
 			summary.missing = append(summary.missing, member.Key)
 		}
 		if answer.intact {
@@ -143,21 +131,21 @@ func (m *Machine) summarizeAnswers(record *protocol.EpochRecord, getAnswer func(
 // highest position. While a committee change is pending, it judges them in the
 // next committee too: that committee may have advanced on a certificate for the
 // switch that no answerer from the old one has seen.
-func (m *Machine) summarizeFenceAnswers() answerSummary {
-	latest := m.getLatestEpoch()
-	first := m.highest.Header.NextEpoch()
+func (f *fence) summarizeFenceAnswers() answerSummary {
+	latest := f.getLatestEpoch()
+	first := f.highest.Header.NextEpoch()
 	// Every partition reaches an epoch before the next one is created.
 	total := answerSummary{sufficient: first <= latest && first+1 >= latest, confirmed: true}
 	if !total.sufficient {
 		first = latest
 	}
 	for epoch := first; epoch <= latest; epoch++ {
-		record, known := m.config.Verifier.FindEpoch(epoch)
+		record, known := f.config.Verifier.FindEpoch(epoch)
 		if !known {
 			total.sufficient = false
 			continue
 		}
-		summary := m.summarizeAnswers(record, func(member int) peerAnswer { return m.fence.answers[record.Members[member].Key] })
+		summary := f.summarizeAnswers(record, func(member int) peerAnswer { return f.answers[record.Members[member].Key] })
 		total.sufficient = total.sufficient && summary.sufficient
 		total.confirmed = total.confirmed && summary.confirmed
 		total.fewIntact = total.fewIntact || summary.fewIntact
@@ -173,8 +161,8 @@ func (m *Machine) summarizeFenceAnswers() answerSummary {
 	// A restored backup counts as intact, so unless a member has stayed up, only an
 	// archive can show that the members are behind.
 	needsArchives := total.fewIntact || !total.anyPassed
-	for _, archive := range m.config.ListArchives() {
-		if archive != m.key && !m.fence.answers[archive].received && !m.isDiskLost(archive) {
+	for _, archive := range f.config.ListArchives() {
+		if archive != f.key && !f.answers[archive].received && !f.isDiskLost(archive) {
 			total.missing = append(total.missing, archive)
 			total.sufficient = total.sufficient && !needsArchives
 		}
@@ -182,27 +170,26 @@ func (m *Machine) summarizeFenceAnswers() answerSummary {
 	return total
 }
 
-func (m *Machine) updateFence() {
-	if m.fence.state == FenceQuerying {
-		m.establishFence()
-	}
-	if m.fence.state == FenceWaiting && m.position.Height >= m.fence.position.Height+2 {
-		m.passFence()
+// passIfCleared passes the fence at a height where no earlier incarnation can have signed.
+func (f *fence) passIfCleared() {
+	if f.state == FenceWaiting && f.position.Height >= f.proven.Height+2 {
+		f.passFence()
 	}
 }
 
-func (m *Machine) establishFence() {
-	fence, timing := &m.fence, &m.config.Timing
-	summary := m.summarizeFenceAnswers()
-	firstLaunch := m.highest.Header.Height == 0
-	fence.err = nil
+// establishFence reports whether the answers have ended FenceQuerying. Otherwise it repeats the query when that is due.
+func (f *fence) establishFence() bool {
+	timing := &f.config.Timing
+	summary := f.summarizeFenceAnswers()
+	firstLaunch := f.highest.Header.Height == 0
+	f.err = nil
 	if summary.sufficient && (firstLaunch || !summary.anyIntact) {
-		fence.err = fence.guard.checkAuthorization(&m.highest.Header, m.now, summary.anyAuthorized)
+		f.err = f.guard.checkAuthorization(&f.highest.Header, f.now, summary.anyAuthorized)
 	}
-	if !summary.sufficient || fence.err != nil {
-		fence.sufficientTime = time.Time{}
-	} else if fence.sufficientTime.IsZero() {
-		fence.sufficientTime = m.now
+	if !summary.sufficient || f.err != nil {
+		f.sufficientTime = time.Time{}
+	} else if f.sufficientTime.IsZero() {
+		f.sufficientTime = f.now
 	}
 	grace := timing.LongFenceGrace
 	if len(summary.missing) == 0 {
@@ -210,130 +197,125 @@ func (m *Machine) establishFence() {
 	} else if summary.confirmed {
 		grace = timing.ShortFenceGrace
 	}
-	if fence.sufficientTime.IsZero() || !m.isDue(fence.sufficientTime.Add(grace)) {
-		m.sendFenceQuery(summary.missing)
-		return
+	if f.sufficientTime.IsZero() || !f.isDue(f.sufficientTime.Add(grace)) {
+		f.sendFenceQuery(summary.missing)
+		return false
 	}
 
-	fence.raisePosition(m.position)
+	f.raisePosition(f.position)
 	if summary.fewIntact {
 		// A member that answered with an empty disk may have restored a backup since.
-		fence.raisePosition(m.getKnownPosition())
+		f.raisePosition(f.getKnownPosition())
 	}
 	// A higher position can only have come from a retired committee's certificate,
 	// which a certificate of a later epoch has replaced since.
-	fence.position.Height = min(fence.position.Height, m.highest.Header.Height+2)
+	f.proven.Height = min(f.proven.Height, f.highest.Header.Height+2)
 	if !summary.anyIntact {
-		fence.guard.authorizedHeight = fence.position.Height
+		f.guard.authorizedHeight = f.proven.Height
 	}
-	fence.state, fence.firstLaunch, fence.answers = FenceWaiting, firstLaunch, nil
-	m.timer.startRound(m.now)
-	if m.awaitsBatch() {
-		m.broadcastImmediately(m.describePosition(purposePoll))
-	}
+	f.state = FenceWaiting
+	f.firstLaunch = firstLaunch
+	f.answers = nil
+	return true
 }
 
 // sendFenceQuery repeats the query to the missing peers, and less often to all
 // peers, which may include a committee that this node does not know yet.
-func (m *Machine) sendFenceQuery(missing []protocol.PublicKey) {
-	if !m.startInterval(&m.fence.queryTime, m.config.Timing.RetransmitInterval) {
+func (f *fence) sendFenceQuery(missing []protocol.PublicKey) {
+	if !f.startInterval(&f.queryTime, f.config.Timing.RetransmitInterval) {
 		return
 	}
-	query := &fenceQuery{nonce: m.config.Nonce}
-	if m.startInterval(&m.fence.broadcastTime, m.config.Timing.ReportInterval) {
-		m.broadcastImmediately(query)
+	query := &fenceQuery{nonce: f.config.Nonce}
+	if f.startInterval(&f.broadcastTime, f.config.Timing.ReportInterval) {
+		f.broadcastImmediately(query)
 	} else {
-		m.sendImmediately(query, missing...)
+		f.sendImmediately(query, missing...)
 	}
 }
 
 func (f *fence) raisePosition(position Position) {
-	if position.Compare(f.position) > 0 {
-		f.position = position
+	if position.Compare(f.proven) > 0 {
+		f.proven = position
 	}
 }
 
-func (m *Machine) passFence() {
-	m.fence.state = FencePassed
-	m.stateChanged = m.stateChanged || !m.intact
-	m.intact = true
+func (f *fence) passFence() {
+	f.state = FencePassed
+	f.stateChanged = f.stateChanged || !f.intact
+	f.intact = true
 }
 
-func (m *Machine) handleFenceQuery(from protocol.PublicKey, query *fenceQuery) {
-	// A new nonce means that the member has restarted and cannot lead or vote yet.
-	if member, ok := m.committee.record.FindMember(from); ok && from != m.key && m.committee.members[member].nonce != query.nonce {
-		m.committee.members[member].nonce = query.nonce
-		m.committee.members[member].report = reportMessage{}
-		m.markUnreachable(member)
-	}
+// recordNonce reports whether nonce is new for member, which has then restarted.
+func (f *fence) recordNonce(member protocol.MemberIndex, nonce Nonce) bool {
+	isNew := f.nonces[member] != nonce
+	f.nonces[member] = nonce
+	return isNew
+}
+
+func (f *fence) answerQuery(from protocol.PublicKey, query *fenceQuery) {
 	answer := &fenceAnswer{
-		nonce: query.nonce, intact: m.intact, passed: m.fence.state == FencePassed,
-		authorized:  m.fence.guard.isAuthorized(&m.highest.Header, m.now),
-		latestEpoch: m.getLatestEpoch(), certificate: *m.highest.Certificate,
+		nonce: query.nonce, intact: f.intact, passed: f.state == FencePassed,
+		authorized:  f.guard.isAuthorized(&f.highest.Header, f.now),
+		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate,
 	}
-	if m.isCurrent() {
-		answer.timeoutCertificate = m.height.timeoutCertificate
+	if f.isCurrent() {
+		answer.timeoutCertificate = f.timeouts.certificate
 	}
-	if lock := m.height.lock; lock != nil {
+	if lock := f.locks.lock; lock != nil {
 		answer.latestEpoch = max(answer.latestEpoch, lock.Header.NextEpoch())
 	}
-	m.sendImmediately(answer, from)
+	f.sendImmediately(answer, from)
 }
 
-func (m *Machine) handleFenceAnswer(from protocol.PublicKey, answer *fenceAnswer) error {
-	if answer.nonce != m.config.Nonce {
-		return nil
-	}
-	if err := m.handleCertificate(from, &answer.certificate); err != nil || m.fence.state != FenceQuerying {
-		return err
-	}
+// recordAnswer counts answer, whose certificate the Machine has handled.
+func (f *fence) recordAnswer(from protocol.PublicKey, answer *fenceAnswer) error {
 	header := &answer.certificate.Header
-	if max(answer.latestEpoch, header.NextEpoch()) > m.getLatestEpoch() || m.supersedesHighest(header) {
-		m.requestEpochs(from)
+	if max(answer.latestEpoch, header.NextEpoch()) > f.getLatestEpoch() || f.supersedesHighest(header) {
+		f.requestEpochs(from)
 		return nil
 	}
 	// The highest certificate proves every position up to the start of the height
 	// above it. Only a later round at that height needs a proof of its own.
-	position := Position{Height: min(header.Height, m.highest.Header.Height) + 1}
-	if certificate := answer.timeoutCertificate; certificate != nil && header.Height < m.highest.Header.Height {
+	position := Position{Height: min(header.Height, f.highest.Header.Height) + 1}
+	if certificate := answer.timeoutCertificate; certificate != nil && header.Height < f.highest.Header.Height {
 		position.Height++
-	} else if certificate != nil && header.Height == m.highest.Header.Height {
-		record, known := m.config.Verifier.FindEpoch(m.highest.Header.NextEpoch())
+	} else if certificate != nil && header.Height == f.highest.Header.Height {
+		record, known := f.config.Verifier.FindEpoch(f.highest.Header.NextEpoch())
 		if !known {
 			return nil
 		}
-		if err := m.verifyTimeoutCertificate(record, certificate); err != nil {
+		if err := f.verifyTimeoutCertificate(record, certificate); err != nil {
 			return err
 		}
 		position.Round = certificate.position.Round + 1
 	}
-	m.fence.raisePosition(position)
-	previous := m.fence.answers[from]
-	m.fence.answers[from] = peerAnswer{
+	f.raisePosition(position)
+	previous := f.answers[from]
+	f.answers[from] = peerAnswer{
 		received: true, intact: previous.intact || answer.intact, passed: previous.passed || answer.passed, authorized: answer.authorized,
 	}
 	return nil
 }
 
 // isFenced reports whether an earlier incarnation may have signed in the current round.
-func (m *Machine) isFenced() bool {
-	fence := m.fence.position
-	return m.fence.state == FenceWaiting &&
-		(m.position.Compare(Position{fence.Height, fence.Round + 1}) <= 0 || m.position == Position{Height: fence.Height + 1})
+func (f *fence) isFenced() bool {
+	proven := f.proven
+	return f.state == FenceWaiting &&
+		(f.position.Compare(Position{proven.Height, proven.Round + 1}) <= 0 || f.position == Position{Height: proven.Height + 1})
 }
 
 // needsAdoption reports whether only the adoption of a lock keeps the node from voting.
-func (m *Machine) needsAdoption() bool {
-	return m.fence.state == FenceWaiting && !m.isFenced() && !m.height.adopted
+func (f *fence) needsAdoption() bool {
+	return f.state == FenceWaiting && !f.isFenced() && !f.adopted
 }
 
 // summarizeTimeouts judges the timeouts for the previous round. A timeout counts
 // only once this node's lock is at least as high as the lock that it carries.
-func (m *Machine) summarizeTimeouts() answerSummary {
-	lock := m.height.lock
-	return m.summarizeAnswers(m.committee.record, func(member int) peerAnswer {
-		timeout := m.height.timeouts[member]
-		if timeout == nil || !m.coversPreviousRound(timeout) {
+func (f *fence) summarizeTimeouts() answerSummary {
+	lock := f.locks.lock
+	return f.summarizeAnswers(f.committee.record, func(member int) peerAnswer {
+		timeout := f.timeouts.received[member]
+		if timeout == nil || !f.timeouts.coversPreviousRound(timeout) {
 			return peerAnswer{}
 		}
 		if timeout.lock != nil && (lock == nil || timeout.lock.Round > lock.Round) {
@@ -345,15 +327,15 @@ func (m *Machine) summarizeTimeouts() answerSummary {
 
 // adoptLock lets the node vote at the current height once its lock is the highest
 // of a sufficient set. That lock then covers any certificate to which an earlier
-// incarnation contributed.
-func (m *Machine) adoptLock() {
-	if !m.needsAdoption() || !m.summarizeTimeouts().sufficient {
-		return
+// incarnation contributed. It reports whether this call adopted one.
+func (f *fence) adoptLock() bool {
+	if !f.needsAdoption() || !f.summarizeTimeouts().sufficient {
+		return false
 	}
-	m.height.adopted = true
-	m.counters.LockAdoptions++
-	m.timer.progressTime = m.now
-	if m.position.Height > m.fence.position.Height {
-		m.passFence()
+	f.adopted = true
+	f.counters.LockAdoptions++
+	if f.position.Height > f.proven.Height {
+		f.passFence()
 	}
+	return true
 }

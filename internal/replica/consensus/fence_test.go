@@ -179,7 +179,7 @@ func TestWipedMemberVotesOnlyAfterAdoptingLock(t *testing.T) {
 			}
 			return message.phase == protocol.PhasePrepare
 		case *proposalMessage:
-			if from == unlocked && to == wiped && wiped.machine.canSign() && !wiped.machine.isFenced() {
+			if from == unlocked && to == wiped && wiped.machine.canSign() && !wiped.machine.fence.isFenced() {
 				conflictingProposalCount++
 			}
 			return to != unlocked && message.lock == nil
@@ -246,7 +246,7 @@ func TestWipedMemberVotesAtItsFenceHeightOnlyAfterAdoptingALock(t *testing.T) {
 		return !dropsTimeouts || !isTimeout || to != wiped
 	}
 	require.False(t, c.runUntil(10*time.Second, func() bool { return firstVote != nil }))
-	require.True(t, wiped.machine.needsAdoption())
+	require.True(t, wiped.machine.fence.needsAdoption())
 
 	dropsTimeouts = false
 	require.NoError(t, c.runUntilVoting(30*time.Second))

@@ -77,24 +77,25 @@ func (c *committee) findLeader(parent *protocol.Header, round protocol.Round) pr
 	return first
 }
 
-// Leader returns the leader at the highest known position, or the zero key if
-// its epoch is unknown.
-func (m *Machine) Leader() protocol.PublicKey {
-	leader := m.highest.Header.Leadership.Leader
-	if m.isCurrent() {
-		leader = m.round.leader
-	}
-	record, known := m.config.Verifier.FindEpoch(m.highest.Header.NextEpoch())
-	if !known || int(leader) >= len(record.Members) {
-		return protocol.PublicKey{}
-	}
-	return record.Members[leader].Key
+// leadership fills and checks the Leadership of headers.
+type leadership struct {
+	*view
+	// inclusionRates is indexed by member index.
+	inclusionRates []float64
+	resigning      bool
 }
+
+func (l *leadership) startEpoch() { l.inclusionRates = make([]float64, len(l.committee.keys)) }
+
+func (l *leadership) startRound() { l.resigning = l.resigning && l.isLeader() }
+
+// Leader returns the leader at the highest known position, or the zero key if its epoch is unknown.
+func (m *Machine) Leader() protocol.PublicKey { return m.getLeaderKey() }
 
 // FindSuccessor returns the leader that the round's valid proposal names for the next
 // height, and the hash of its header. It reports false if there is no such proposal.
 func (m *Machine) FindSuccessor() (successor protocol.PublicKey, headerHash protocol.Hash, found bool) {
-	proposal := m.findValidCandidate(m.round.proposalHash)
+	proposal := m.candidates.findValidCandidate(m.proposalHash)
 	if proposal == nil || proposal.header.SwitchesEpoch || !m.isCurrent() {
 		return successor, headerHash, false
 	}
@@ -103,44 +104,25 @@ func (m *Machine) FindSuccessor() (successor protocol.PublicKey, headerHash prot
 
 // ResignLeadership makes this node's next proposal name another leader. It has
 // no effect on a node that does not lead.
-func (m *Machine) ResignLeadership() { m.resigning = m.isLeader() }
-
-func (m *Machine) isLeader() bool { return m.committee.isMember && m.round.leader == m.committee.self }
-
-// listActive returns the members of next that this node sees voting, or all of
-// them if it sees less than a quorum.
-func (m *Machine) listActive(next *protocol.EpochRecord) protocol.MemberSet {
-	var active, all protocol.MemberSet
-	for index, member := range next.Members {
-		all.Add(protocol.MemberIndex(index))
-		current, ok := m.committee.record.FindMember(member.Key)
-		if ok && (member.Key == m.key || m.isVoting(current)) {
-			active.Add(protocol.MemberIndex(index))
-		}
-	}
-	if active.Count() < next.Quorum() {
-		return all
-	}
-	return active
-}
+func (m *Machine) ResignLeadership() { m.leadership.resigning = m.isLeader() }
 
 // computeTerm returns the leaders that header may name, and its term start, if it
 // is first proposed in round. The header's Active set must be filled.
-func (m *Machine) computeTerm(
+func (l *leadership) computeTerm(
 	header *protocol.Header, next *protocol.EpochRecord, round protocol.Round, resign bool,
 ) ([]protocol.MemberIndex, protocol.Timestamp) {
-	parent := &m.tip.Header
+	parent := &l.tip.Header
 	order := newRotation(len(next.Members))
 	slotLength := protocol.Timestamp(next.GetLeaderTerm().Milliseconds())
 	slot := header.Timestamp / slotLength
-	proposer := m.committee.findLeader(parent, round)
+	proposer := l.committee.findLeader(parent, round)
 	choiceCount := 1
 	if !header.SwitchesEpoch {
 		choiceCount += len(next.Members) / membersPerLeaderChoice
 	}
 	switch {
 	case header.SwitchesEpoch || parent.Height == 0 || slot != parent.Timestamp/slotLength:
-		spacing := max(1, order.size/uint64(m.network.PartitionCount))
+		spacing := max(1, order.size/uint64(l.network.PartitionCount))
 		scheduled := order.getSuccessor(0, uint64(slot)+uint64(header.Partition)*spacing)
 		return order.listActive(header, scheduled, choiceCount), header.Timestamp
 	case resign:
@@ -153,8 +135,8 @@ func (m *Machine) computeTerm(
 }
 
 // checkLeadership checks the Leadership of a header first proposed in round.
-func (m *Machine) checkLeadership(header *protocol.Header, round protocol.Round) error {
-	next, known := m.config.Verifier.FindEpoch(header.NextEpoch())
+func (l *leadership) checkLeadership(header *protocol.Header, round protocol.Round) error {
+	next, known := l.config.Verifier.FindEpoch(header.NextEpoch())
 	if !known {
 		return fmt.Errorf("header switches to epoch %d: %w", header.NextEpoch(), protocol.ErrUnknownEpoch)
 	}
@@ -163,7 +145,7 @@ func (m *Machine) checkLeadership(header *protocol.Header, round protocol.Round)
 		return fmt.Errorf("header has %d active members of %d, or unknown ones", activeCount, len(next.Members))
 	}
 	for _, resign := range [...]bool{false, true} {
-		choices, termStart := m.computeTerm(header, next, round, resign)
+		choices, termStart := l.computeTerm(header, next, round, resign)
 		if slices.Contains(choices, header.Leadership.Leader) && termStart == header.Leadership.TermStart {
 			return nil
 		}

@@ -105,19 +105,19 @@ func TestSlowMembersOfLargeCommitteeDoNotLead(t *testing.T) {
 		}
 	}
 	for range 100 {
-		m.recordPromptness(&certificate)
+		m.leadership.recordInclusions(&certificate)
 	}
 	header, leaders := certificate.Header, map[protocol.MemberIndex]bool{}
 	for range 40 {
 		header.Timestamp = header.Timestamp.Add(protocol.DefaultLeaderTerm)
-		choices, termStart := m.computeTerm(&header, m.committee.record, 0, false)
-		leader := m.chooseLeader(choices)
+		choices, termStart := m.leadership.computeTerm(&header, m.committee.record, 0, false)
+		leader := m.leadership.chooseLeader(choices)
 		require.False(t, isSlow(leader) || leader == m.committee.self, "member %d", leader)
 		leaders[leader] = true
 
 		acceptedCount := 0
 		for header.Leadership.Leader = range protocol.MemberIndex(40) {
-			if header.Leadership.TermStart = termStart; m.checkLeadership(&header, 0) == nil {
+			if header.Leadership.TermStart = termStart; m.leadership.checkLeadership(&header, 0) == nil {
 				acceptedCount++
 			}
 		}
@@ -206,16 +206,13 @@ func TestScheduleSpreadsPartitionsEvenly(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		memberCount, partitionCount := rapid.IntRange(1, 100).Draw(t, "memberCount"), rapid.IntRange(1, 64).Draw(t, "partitionCount")
-		m := &Machine{
-			config:  Config{Timing: DefaultTiming()},
-			network: &protocol.Network{Parameters: protocol.Parameters{PartitionCount: partitionCount}},
-			tip:     hashCertificate(&protocol.Certificate{}), committee: &committee{},
-		}
+		l := leadership{view: &view{tip: hashCertificate(&protocol.Certificate{}), committee: &committee{}}}
+		l.network = &protocol.Network{Parameters: protocol.Parameters{PartitionCount: partitionCount}}
 		next := &protocol.EpochRecord{Members: make([]protocol.Member, memberCount)}
 		header := &protocol.Header{Timestamp: protocol.Timestamp(rapid.Int64Range(0, 1<<42).Draw(t, "timestamp"))}
 		ledCounts := make([]int, memberCount)
 		for header.Partition = range protocol.PartitionID(partitionCount) {
-			choices, _ := m.computeTerm(header, next, 0, false)
+			choices, _ := l.computeTerm(header, next, 0, false)
 			leader := choices[0]
 			ledCounts[leader]++
 			require.LessOrEqual(t, ledCounts[leader], (partitionCount+memberCount-1)/memberCount)

@@ -10,7 +10,7 @@ const (
 	// message may be. One message per peer, kind and height is buffered.
 	maxDeferredHeights = 2
 	// maxRetainedBytes, divided among the partitions, bounds a buffered message or an unannounced
-	// relayed copy from a peer that does not lead. No share is below minRetainedBytes.
+	// forwarded copy from a peer that does not lead. No share is below minRetainedBytes.
 	maxRetainedBytes = 12 << 20
 	minRetainedBytes = 256 << 10
 	// activityHeights is the number of heights for which a member counts as
@@ -23,20 +23,20 @@ const (
 	// expectedVoterWindows is the time, in Timing.ActivityWindow, after which a member that keeps
 	// voting must vote promptly. It is below splitBackoffWindows, after which split checks rely on it.
 	expectedVoterWindows = 2
-	// relayWaitBytes is the proposal size that adds one ProposalOptions.RelayWait to a leaf's wait.
-	relayWaitBytes = 256 << 10
-	// relayWaitRoundTrips is the number of round trips to its relay that a leaf adds
+	// forwarderWaitBytes is the proposal size that adds one ProposalOptions.ForwarderWait to a leaf's wait.
+	forwarderWaitBytes = 256 << 10
+	// forwarderWaitRoundTrips is the number of round trips to its forwarder that a leaf adds
 	// to its wait. A connection needs them to enlarge its congestion window.
-	relayWaitRoundTrips = 2
-	// relayRoundTripDivisor bounds a leader's round trip time to its relays, as a part of ProposalOptions.RelayWait.
-	relayRoundTripDivisor = 2
+	forwarderWaitRoundTrips = 2
+	// forwarderRoundTripDivisor bounds a leader's round trip time to its forwarders, as a part of ProposalOptions.ForwarderWait.
+	forwarderRoundTripDivisor = 2
 	// membersPerLeaderChoice is the number of members that give a proposer one more choice of the next leader.
 	membersPerLeaderChoice = 10
-	// promptnessWeight is the weight of the latest certificate in a member's promptness.
-	promptnessWeight = 1.0 / 32
-	// sufficientPromptness is above the mean, which is two thirds. Members that reach
+	// inclusionWeight is the weight of the latest certificate in a member's inclusion rate.
+	inclusionWeight = 1.0 / 32
+	// sufficientInclusionRate is above the mean, which is two thirds. Members that reach
 	// it are equally good leaders, so the fastest one does not lead every partition.
-	sufficientPromptness = 0.85
+	sufficientInclusionRate = 0.85
 	// reportLifetimeIntervals is the lifetime of a report, in Timing.ReportInterval.
 	reportLifetimeIntervals = 3
 )

@@ -13,6 +13,23 @@ import (
 // that a member shows is only offered until the body is there too. Whoever holds
 // a lock can therefore serve its body, even if every other signer is wiped.
 
+// lockSet holds the locks of the current height.
+type lockSet struct {
+	*view
+	timer      *roundTimer
+	candidates *candidateSet
+	// lock is the highest prepare certificate whose body this node has logged.
+	lock *hashedCertificate
+	// offered holds the latest lock of each member, by member index.
+	offered []*hashedCertificate
+	fetch   bodyFetch
+}
+
+func (l *lockSet) startHeight() {
+	l.lock, l.fetch = nil, bodyFetch{}
+	l.offered = make([]*hashedCertificate, len(l.committee.keys))
+}
+
 // bodyFetch tracks the requests for the bodies of offered locks.
 type bodyFetch struct {
 	requestTime time.Time
@@ -22,137 +39,108 @@ type bodyFetch struct {
 	pending map[protocol.MemberIndex]bool
 }
 
-// handleLock makes a leader pass on a lock that a voter has collected before it.
-func (m *Machine) handleLock(member protocol.MemberIndex, message *lockMessage) error {
-	if err := m.offerLock(member, &message.Certificate); err != nil {
-		return err
-	}
-	lock, prepares := m.height.offeredLocks[member], &m.round.prepares
-	if m.round.proposalPayload != nil && !prepares.complete && lock != nil && lock.Round == m.position.Round {
-		prepares.complete = true
-		m.sendImmediately(&lockMessage{*lock.Certificate}, m.committee.otherKeys...)
-	}
-	return nil
-}
-
 // offerLock records lock, which may be nil, as the lock of member. It verifies
 // lock only if this node needs it.
-func (m *Machine) offerLock(member protocol.MemberIndex, lock *protocol.Certificate) error {
+func (l *lockSet) offerLock(member protocol.MemberIndex, lock *protocol.Certificate) error {
 	if lock == nil {
 		return nil
 	}
 	offered := hashCertificate(lock)
-	if !m.needsLock(offered) {
+	if !l.needsLock(offered) {
 		return nil
 	}
-	for _, known := range m.height.offeredLocks {
+	for _, known := range l.offered {
 		if known != nil && known.Round == offered.Round && known.hash == offered.hash {
-			m.height.offeredLocks[member] = known
+			l.offered[member] = known
 			return nil
 		}
 	}
-	err := m.checkSuccessor(&lock.Header)
+	err := l.checkSuccessor(&lock.Header)
 	if err == nil {
-		err = m.config.Verifier.VerifyLock(lock)
+		err = l.config.Verifier.VerifyLock(lock)
 	}
 	if err != nil {
 		return fmt.Errorf("lock of round %d: %w", lock.Round, err)
 	}
-	m.height.offeredLocks[member] = offered
-	if lock.Round == m.position.Round {
-		m.timer.recordProgress(m.now)
+	l.offered[member] = offered
+	if lock.Round == l.position.Round {
+		l.timer.recordProgress(l.now)
 	}
 	return nil
 }
 
 // needsLock reports whether offered is above this node's lock, or can supply the
 // body of that lock after the log has lost it.
-func (m *Machine) needsLock(offered *hashedCertificate) bool {
-	lock := m.height.lock
+func (l *lockSet) needsLock(offered *hashedCertificate) bool {
+	lock := l.lock
 	return offered != nil &&
-		(lock == nil || offered.Round > lock.Round || offered.hash == lock.hash && m.findCandidate(lock.hash) == nil)
+		(lock == nil || offered.Round > lock.Round || offered.hash == lock.hash && l.candidates.findCandidate(lock.hash) == nil)
 }
 
-func (m *Machine) hasPendingLock() bool {
-	return slices.ContainsFunc(m.height.offeredLocks, m.needsLock)
+func (l *lockSet) hasPendingLock() bool {
+	return slices.ContainsFunc(l.offered, l.needsLock)
 }
 
-// IsPrepared reports whether a verified lock names headerHash.
-func (m *Machine) IsPrepared(headerHash protocol.Hash) bool {
+// isPrepared reports whether a verified lock names headerHash.
+func (l *lockSet) isPrepared(headerHash protocol.Hash) bool {
 	matches := func(lock *hashedCertificate) bool { return lock != nil && lock.hash == headerHash }
-	return matches(m.height.lock) || slices.ContainsFunc(m.height.offeredLocks, matches)
+	return matches(l.lock) || slices.ContainsFunc(l.offered, matches)
 }
 
 // raiseLock takes the highest offered lock with a valid body, and requests a body
 // that is missing.
-func (m *Machine) raiseLock() {
-	height := &m.height
-	m.loadLoggedBody(height.lock)
-	for _, offered := range height.offeredLocks {
-		if offered == nil || height.lock != nil && offered.Round <= height.lock.Round {
+func (l *lockSet) raiseLock() {
+	l.candidates.loadLoggedBody(l.lock)
+	for _, offered := range l.offered {
+		if offered == nil || l.lock != nil && offered.Round <= l.lock.Round {
 			continue
 		}
-		m.loadLoggedBody(offered)
-		if m.findValidCandidate(offered.hash) != nil {
-			height.lock, m.stateChanged = offered, true
+		l.candidates.loadLoggedBody(offered)
+		if l.candidates.findValidCandidate(offered.hash) != nil {
+			l.lock, l.stateChanged = offered, true
 		}
 	}
-	m.requestMissingBody()
-}
-
-// loadLoggedBody makes a candidate of the body of lock if the log had it at startup.
-func (m *Machine) loadLoggedBody(lock *hashedCertificate) {
-	if lock == nil {
-		return
-	}
-	if body := m.height.logged[lock.hash]; body != nil {
-		m.height.logged[lock.hash] = nil
-		m.addCandidate(&lock.Header, lock.hash, body, nil)
-	}
+	l.requestMissingBody()
 }
 
 // requestMissingBody asks one member at a time, since bodies are large.
-func (m *Machine) requestMissingBody() {
-	fetch, offeredLocks := &m.height.bodyFetch, m.height.offeredLocks
+func (l *lockSet) requestMissingBody() {
+	fetch, offeredLocks := &l.fetch, l.offered
 	for offset := range offeredLocks {
-		member := (fetch.nextMember + int(m.committee.self) + offset) % len(offeredLocks)
+		member := (fetch.nextMember + int(l.committee.self) + offset) % len(offeredLocks)
 		offered := offeredLocks[member]
-		if !m.needsLock(offered) || m.findCandidate(offered.hash) != nil {
+		if !l.needsLock(offered) || l.candidates.findCandidate(offered.hash) != nil {
 			continue
 		}
-		if m.startInterval(&fetch.requestTime, m.getRetransmitInterval()) {
+		if l.startInterval(&fetch.requestTime, l.timer.getRetransmitInterval()) {
 			if fetch.pending == nil {
 				fetch.pending = map[protocol.MemberIndex]bool{}
 			}
 			fetch.pending[protocol.MemberIndex(member)] = true
 			fetch.nextMember += offset + 1
-			m.counters.BodyRequests++
-			m.sendImmediately(&bodyRequest{headerHash: offered.hash}, m.committee.keys[member])
+			l.counters.BodyRequests++
+			l.sendImmediately(&bodyRequest{headerHash: offered.hash}, l.committee.keys[member])
 		}
 		return
 	}
 }
 
-func (m *Machine) handleBodyRequest(from protocol.PublicKey, request *bodyRequest) {
-	member, ok := m.committee.record.FindMember(from)
-	if found := m.findValidCandidate(request.headerHash); ok && found != nil && m.allowBodyTransfer(member) {
-		m.sendImmediately(&bodyResponse{headerHash: found.hash, body: found.body}, from)
-	}
-}
-
-// allowBodyTransfer limits the rate at which a member's requests cost this node a
-// whole batch body.
-func (m *Machine) allowBodyTransfer(member protocol.MemberIndex) bool {
-	return m.startInterval(&m.committee.members[member].lastBodyTime, m.config.Timing.RetransmitInterval/2)
-}
-
-func (m *Machine) handleBodyResponse(from protocol.PublicKey, response *bodyResponse) {
-	member, ok := m.committee.record.FindMember(from)
-	if !ok || !m.height.bodyFetch.pending[member] {
+func (l *lockSet) handleBodyResponse(from protocol.PublicKey, response *bodyResponse) {
+	member, ok := l.committee.record.FindMember(from)
+	if !ok || !l.fetch.pending[member] {
 		return
 	}
-	delete(m.height.bodyFetch.pending, member)
-	if offered := m.height.offeredLocks[member]; m.needsLock(offered) && offered.hash == response.headerHash {
-		m.addCandidate(&offered.Header, offered.hash, response.body, nil)
+	delete(l.fetch.pending, member)
+	if offered := l.offered[member]; l.needsLock(offered) && offered.hash == response.headerHash {
+		l.candidates.addCandidate(&offered.Header, offered.hash, response.body, nil)
 	}
+}
+
+// pruneCandidates bounds memory across rounds. It keeps locked batches, the
+// proposal of the round that is ending, and batches with a validation in
+// progress, whose result must not be attributed to another body.
+func (l *lockSet) pruneCandidates() {
+	l.candidates.deleteCandidates(func(c *candidate) bool {
+		return c.state != candidateValidating && c.hash != l.proposalHash && !l.isPrepared(c.hash)
+	})
 }

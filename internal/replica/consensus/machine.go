@@ -20,88 +20,41 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Height, other.Height), cmp.Compare(p.Round, other.Round))
 }
 
-// Machine is the consensus state of one node in one partition.
+// Machine is the consensus state of one node in one partition. Its parts each own one
+// piece of that state, and none of them calls the Machine.
 type Machine struct {
-	config  Config
-	network *protocol.Network
-	key     protocol.PublicKey
+	view
+	timer      roundTimer
+	activity   activity
+	candidates candidateSet
+	locks      lockSet
+	votes      voteTally
+	timeouts   timeoutSet
+	fence      fence
+	recovery   recovery
+	tree       proposalTree
+	reports    reportSet
+	leadership leadership
+	buffer     messageBuffer
 
-	now      time.Time
-	deadline time.Time
-	output   Output
-	counters Counters
-	haltErr  error
-
+	round   roundState
+	ready   bool
+	haltErr error
 	// highestTime is when a received certificate last raised highest.
-	highestTime time.Time
-
-	ready  bool
-	intact bool
-	// stateChanged makes the next Output carry the voting state.
-	stateChanged bool
-
-	// tip is the last applied batch, and highest the last known to be certified.
-	// The node signs only at the height above tip, and only while the two are equal.
-	tip, highest *hashedCertificate
-	position     Position
-	committee    *committee
-
-	height   heightState
-	round    roundState
-	timer    roundTimer
-	fence    fence
-	reports  reportState
-	recovery recoveryState
-	deferred []deferredMessage
-
-	resigning     bool
+	highestTime   time.Time
 	timeoutReason string
 	// roundChangeTime is when the node last entered a round above 0.
 	roundChangeTime time.Time
-	// forwardedHeight is the last height at which the node acted as a relay.
-	forwardedHeight protocol.BatchHeight
-	marginRoundTrip time.Duration
 }
 
-// heightState is the state that is discarded when the tip advances.
-type heightState struct {
-	// lock is the highest prepare certificate whose body this node has logged.
-	lock *hashedCertificate
-	// timeoutCertificate ended the previous round. It is nil in round 0.
-	timeoutCertificate *timeoutCertificate
-	candidates         []*candidate
-	// logged has a key for each body in the log. The value is nil unless the body
-	// was recovered at startup and has not become a candidate yet.
-	logged map[protocol.Hash][]byte
-	// offeredLocks and timeouts hold the latest of each member, by member index.
-	offeredLocks []*hashedCertificate
-	timeouts     []*timeoutMessage
-	// silenceDeadline is when every running member should have sent a timeout for
-	// the first round change. It is zero in round 0.
-	silenceDeadline time.Time
-	// ownTimeout caches the signature of this node's latest timeout.
-	ownTimeout timeoutMessage
-	bodyFetch  bodyFetch
-	adopted    bool
-}
-
-// roundState is the state that is discarded when the round or the tip advances.
+// roundState is this node's own part in the current round.
 type roundState struct {
-	leader protocol.MemberIndex
-	// proposalHash is the header hash that the leader proposed, or zero.
-	proposalHash protocol.Hash
-	// proposalPayload is the encoded proposal, on the leader only.
-	proposalPayload []byte
 	// proposalErr is why this node rejected the proposal.
 	proposalErr error
 	// vote is this node's latest vote.
 	vote *voteMessage
 	// isResendDue makes the next CastVote repeat vote.
 	isResendDue bool
-	timedOut    bool
-	leaf        leafState
-
-	prepares, commits, timeouts collector
 }
 
 // hashedCertificate is a verified certificate and its header hash.
@@ -116,22 +69,34 @@ func hashCertificate(certificate *protocol.Certificate) *hashedCertificate {
 
 // New returns a Machine that is not ready. Its first Output has the fence query.
 func New(config Config, recovered Recovered, now time.Time) (*Machine, error) {
-	m := &Machine{
-		config:  config,
-		network: config.Verifier.Network(),
-		key:     config.Signer.PublicKey(),
-		now:     now,
-		timer:   roundTimer{timing: config.Timing, timeout: config.Timing.RoundTimeout},
-		fence:   newFence(),
-	}
+	m := &Machine{}
+	m.environment = environment{config: config, network: config.Verifier.Network(), key: config.Signer.PublicKey(), now: now}
+	m.connectParts()
 	m.highest = hashCertificate(recovered.Tip)
 	m.enterHeight(m.highest)
-	maps.Copy(m.height.logged, recovered.Bodies)
+	maps.Copy(m.candidates.logged, recovered.Bodies)
 	if err := m.restoreVotingState(recovered); err != nil {
 		return nil, fmt.Errorf("partition %d: restore voting state: %w", config.Partition, err)
 	}
 	m.applyRules()
 	return m, nil
+}
+
+// connectParts gives each part the ones that it uses, which all precede it.
+func (m *Machine) connectParts() {
+	shared := &m.view
+	m.timer = roundTimer{timing: m.config.Timing, timeout: m.config.Timing.RoundTimeout}
+	m.activity = activity{view: shared}
+	m.candidates = candidateSet{view: shared}
+	m.locks = lockSet{view: shared, timer: &m.timer, candidates: &m.candidates}
+	m.votes = voteTally{view: shared, timer: &m.timer, activity: &m.activity}
+	m.timeouts = timeoutSet{view: shared}
+	m.fence = newFence(shared, &m.locks, &m.timeouts)
+	m.recovery = recovery{view: shared, fence: &m.fence, timeouts: &m.timeouts}
+	m.tree = proposalTree{view: shared, activity: &m.activity, timeouts: &m.timeouts, recovery: &m.recovery}
+	m.reports = reportSet{view: shared, activity: &m.activity}
+	m.leadership = leadership{view: shared}
+	m.buffer = messageBuffer{view: shared}
 }
 
 // HandleMessage processes a payload from an authenticated peer and may retain
@@ -190,9 +155,7 @@ func (m *Machine) SetReady(now time.Time, ready bool) {
 		return
 	}
 	m.now, m.ready = now, ready
-	for _, candidate := range m.height.candidates {
-		candidate.state = candidateReceived
-	}
+	m.candidates.voidValidations()
 	m.timer.startRound(now)
 	m.applyRules()
 }
@@ -210,46 +173,28 @@ func (m *Machine) applyRules() {
 		return
 	}
 	m.loadMissingCommittee()
-	m.updateFence()
+	if m.fence.state == FenceQuerying && m.fence.establishFence() {
+		m.timer.startRound(m.now)
+		m.recovery.announceAwaitedBatch()
+	}
+	m.fence.passIfCleared()
 	if m.committee.isMember && m.isCurrent() {
 		m.collectTimeouts()
 		m.collectVotes()
 	}
 	if m.canSign() {
-		m.raiseLock()
-		m.adoptLock()
+		m.locks.raiseLock()
+		if m.fence.adoptLock() {
+			m.timer.progressTime = m.now
+		}
 		m.proposeLockedBatch()
 		m.requestValidations()
 		m.checkRoundTimeout()
 	}
-	m.checkRelayTimeout()
+	m.tree.checkForwarderTimeout()
 	m.retransmitMessages()
-	m.updateReports()
+	m.reports.updateReports()
 }
-
-// isDue reports whether deadline has passed, and otherwise schedules a Tick for it.
-func (m *Machine) isDue(deadline time.Time) bool {
-	if !m.now.Before(deadline) {
-		return true
-	}
-	if deadline.Before(m.deadline) {
-		m.deadline = deadline
-	}
-	return false
-}
-
-// startInterval reports whether interval has passed since *start, and if so sets
-// *start to the current time. It schedules a Tick for the end of the interval.
-func (m *Machine) startInterval(start *time.Time, interval time.Duration) bool {
-	if !m.isDue(start.Add(interval)) {
-		return false
-	}
-	*start = m.now
-	m.isDue(m.now.Add(interval))
-	return true
-}
-
-func (m *Machine) isCurrent() bool { return m.highest.Header.Height == m.tip.Header.Height }
 
 // canSign reports whether the node may sign at least timeouts.
 func (m *Machine) canSign() bool {
@@ -258,49 +203,81 @@ func (m *Machine) canSign() bool {
 
 // canVote reports whether the node may propose and vote in the current round.
 func (m *Machine) canVote() bool {
-	return m.canSign() && !m.round.timedOut && (m.fence.state == FencePassed || m.height.adopted)
+	return m.canSign() && !m.timeouts.timedOut && (m.fence.state == FencePassed || m.fence.adopted)
 }
 
 func (m *Machine) enterHeight(tip *hashedCertificate) {
-	proposedHere := m.round.proposalPayload != nil && m.round.proposalHash == tip.hash
+	proposedHere := m.tree.payload != nil && m.proposalHash == tip.hash
 	m.tip = tip
 	if epoch := tip.Header.NextEpoch(); m.committee == nil || m.committee.epoch != epoch || len(m.committee.keys) == 0 {
 		m.committee = m.newCommittee(epoch)
 		proposedHere = false
+		m.startEpoch()
 	}
-	memberCount := len(m.committee.keys)
 	m.position.Height = tip.Header.Height + 1
-	m.height = heightState{
-		logged:       map[protocol.Hash][]byte{},
-		offeredLocks: make([]*hashedCertificate, memberCount),
-		timeouts:     make([]*timeoutMessage, memberCount),
-	}
+	m.activity.startHeight()
+	m.candidates.startHeight()
+	m.locks.startHeight()
+	m.timeouts.startHeight()
+	m.fence.startHeight()
 	if !proposedHere {
-		m.inheritActivity()
+		m.activity.inheritActivity()
 	}
 	m.updateMarginRoundTrip()
-	m.recordPromptness(tip.Certificate)
+	m.leadership.recordInclusions(tip.Certificate)
 	m.timer.decayTimeout(m.now)
 	m.enterRound(nil)
 }
 
+// startEpoch makes each part discard what it knows by member index.
+func (m *Machine) startEpoch() {
+	m.activity.startEpoch()
+	m.candidates.startEpoch()
+	m.votes.startEpoch()
+	m.fence.startEpoch()
+	m.reports.startEpoch()
+	m.leadership.startEpoch()
+}
+
 // enterRound starts the round that follows certificate, or round 0 if it is nil.
 func (m *Machine) enterRound(certificate *timeoutCertificate) {
-	m.pruneCandidates()
+	m.locks.pruneCandidates()
 	m.position.Round = 0
 	if certificate != nil {
 		m.position, m.roundChangeTime = certificate.getPosition(), m.now
-		if m.height.silenceDeadline.IsZero() {
-			m.height.silenceDeadline = m.now.Add(m.timer.timeout / silentMemberDivisor)
-		}
+		m.activity.recordRoundChange(m.timer.timeout)
 	}
-	m.height.timeoutCertificate = certificate
-	m.round = roundState{leader: m.committee.findLeader(&m.tip.Header, m.position.Round)}
-	m.resigning = m.resigning && m.isLeader()
+	m.leader = m.committee.findLeader(&m.tip.Header, m.position.Round)
+	m.proposalHash = protocol.Hash{}
+	m.round = roundState{}
+	m.timeouts.startRound(certificate)
+	m.votes.startRound()
+	m.tree.startRound()
+	m.leadership.startRound()
 	m.timer.startRound(m.now)
-	for member, timeout := range m.height.timeouts {
+	for member, timeout := range m.timeouts.received {
 		if timeout != nil {
-			m.countTimeout(protocol.MemberIndex(member), timeout)
+			m.votes.countTimeout(protocol.MemberIndex(member), timeout)
 		}
 	}
+}
+
+// loadMissingCommittee restarts the height once the Verifier has learned its epoch.
+func (m *Machine) loadMissingCommittee() {
+	if len(m.committee.keys) > 0 {
+		return
+	}
+	if _, known := m.config.Verifier.FindEpoch(m.committee.epoch); known {
+		m.enterHeight(m.tip)
+	}
+}
+
+// HandleUnreachable reports that peer refused a connection. If peer is the
+// leader, the node times out at once.
+func (m *Machine) HandleUnreachable(now time.Time, peer protocol.PublicKey) {
+	m.now = now
+	if member, ok := m.committee.record.FindMember(peer); ok && peer != m.key {
+		m.activity.markUnreachable(member)
+	}
+	m.applyRules()
 }

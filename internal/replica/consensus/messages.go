@@ -24,7 +24,7 @@ const (
 	kindBodyRequest
 	kindBodyResponse
 	kindReport
-	kindRelayNotice
+	kindTreeNotice
 )
 
 type message interface {
@@ -66,8 +66,8 @@ func newMessage(kind messageKind) message {
 		return &bodyResponse{}
 	case kindReport:
 		return &reportMessage{}
-	case kindRelayNotice:
-		return &relayNotice{}
+	case kindTreeNotice:
+		return &treeNotice{}
 	}
 	return nil
 }
@@ -108,8 +108,8 @@ type proposalMessage struct {
 	header protocol.Header
 	// timeoutCertificate ended the previous round. It is nil in round 0.
 	timeoutCertificate *timeoutCertificate
-	// relays lists the members that forward the proposal, if any do.
-	relays         []protocol.MemberIndex
+	// forwarders lists the members that forward the proposal, if any do.
+	forwarders     []protocol.MemberIndex
 	body, evidence []byte
 	// payload is the whole message as it was received.
 	payload []byte
@@ -128,7 +128,7 @@ func (p *proposalMessage) AppendTo(buffer []byte) []byte {
 	if buffer = codec.AppendOptional(buffer, p.lock); p.lock == nil {
 		buffer = p.header.AppendTo(buffer)
 	}
-	buffer = codec.AppendUvarints(codec.AppendOptional(buffer, p.timeoutCertificate), p.relays)
+	buffer = codec.AppendUvarints(codec.AppendOptional(buffer, p.timeoutCertificate), p.forwarders)
 	buffer = slices.Grow(buffer, len(p.body)+len(p.evidence)+smallMessageBytes)
 	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
@@ -140,31 +140,31 @@ func (p *proposalMessage) Decode(reader *codec.Reader) {
 		p.header.Decode(reader)
 	}
 	p.timeoutCertificate = readTimeoutCertificate(reader, p.header.Height)
-	p.relays = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+	p.forwarders = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
 	p.body = reader.ReadBytes(protocol.MaxBodyBytes)
 	p.evidence = reader.ReadBytes(protocol.MaxEvidenceBytes)
 }
 
-// relayNotice tells a voter which relay forwards the proposal of round 0 to it.
-type relayNotice struct {
+// treeNotice tells a voter which forwarder forwards the proposal of round 0 to it.
+type treeNotice struct {
 	height       protocol.BatchHeight
-	relay        protocol.MemberIndex
+	forwarder    protocol.MemberIndex
 	payloadBytes uint32
 	payloadHash  protocol.Hash
 }
 
-func (*relayNotice) getKind() messageKind { return kindRelayNotice }
+func (*treeNotice) getKind() messageKind { return kindTreeNotice }
 
-func (n *relayNotice) getPosition() Position { return Position{Height: n.height} }
+func (n *treeNotice) getPosition() Position { return Position{Height: n.height} }
 
-func (n *relayNotice) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, n.height), n.relay)
+func (n *treeNotice) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, n.height), n.forwarder)
 	return append(codec.AppendUvarint(buffer, n.payloadBytes), n.payloadHash[:]...)
 }
 
-func (n *relayNotice) Decode(reader *codec.Reader) {
+func (n *treeNotice) Decode(reader *codec.Reader) {
 	n.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
-	n.relay = codec.ReadUnsigned[protocol.MemberIndex](reader)
+	n.forwarder = codec.ReadUnsigned[protocol.MemberIndex](reader)
 	n.payloadBytes = codec.ReadUnsigned[uint32](reader)
 	reader.ReadFixed(n.payloadHash[:])
 }

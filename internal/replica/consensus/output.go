@@ -112,20 +112,20 @@ func (m *Machine) TakeOutput() Output {
 }
 
 // sendDurably queues a message that carries a signature of this node.
-func (m *Machine) sendDurably(signed message, to ...protocol.PublicKey) {
-	m.output.Messages = append(m.output.Messages, Message{To: to, Payload: encodeMessage(signed)})
+func (e *environment) sendDurably(signed message, to ...protocol.PublicKey) {
+	e.output.Messages = append(e.output.Messages, Message{To: to, Payload: encodeMessage(signed)})
 }
 
-func (m *Machine) sendImmediately(sent message, to ...protocol.PublicKey) {
-	m.sendPayload(encodeMessage(sent), to...)
+func (e *environment) sendImmediately(sent message, to ...protocol.PublicKey) {
+	e.sendPayload(encodeMessage(sent), to...)
 }
 
-func (m *Machine) sendPayload(payload []byte, to ...protocol.PublicKey) {
+func (e *environment) sendPayload(payload []byte, to ...protocol.PublicKey) {
 	if len(to) > 0 {
-		m.output.ImmediateMessages = append(m.output.ImmediateMessages, Message{To: to, Payload: payload})
+		e.output.ImmediateMessages = append(e.output.ImmediateMessages, Message{To: to, Payload: payload})
 	}
 }
 
-func (m *Machine) broadcastImmediately(sent message) {
-	m.output.ImmediateMessages = append(m.output.ImmediateMessages, Message{Broadcast: true, Payload: encodeMessage(sent)})
+func (e *environment) broadcastImmediately(sent message) {
+	e.output.ImmediateMessages = append(e.output.ImmediateMessages, Message{Broadcast: true, Payload: encodeMessage(sent)})
 }

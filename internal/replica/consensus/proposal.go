@@ -15,16 +15,16 @@ var ErrCannotPropose = errors.New("node cannot propose a fresh batch")
 // batch. The Machine proposes locked batches again by itself. In a round above 0
 // the driver should propose at once.
 func (m *Machine) CanPropose() (protocol.Round, bool) {
-	return m.position.Round, m.mustPropose() && m.height.lock == nil
+	return m.position.Round, m.mustPropose() && m.locks.lock == nil
 }
 
 // mustPropose reports whether the round waits for this node's proposal. A leader
 // first waits, for a bounded time, for the body of any lock above its own.
 func (m *Machine) mustPropose() bool {
-	if !m.canVote() || !m.isLeader() || m.round.proposalPayload != nil {
+	if !m.canVote() || !m.isLeader() || m.tree.payload != nil {
 		return false
 	}
-	return !m.hasPendingLock() || m.isDue(m.timer.roundStart.Add(m.timer.timeout/lockedBodyWaitDivisor))
+	return !m.locks.hasPendingLock() || m.isDue(m.timer.roundStart.Add(m.timer.timeout/lockedBodyWaitDivisor))
 }
 
 // Propose proposes a batch that the driver has executed. The driver sets
@@ -39,9 +39,9 @@ func (m *Machine) Propose(now time.Time, header *protocol.Header, body, evidence
 			m.config.Partition, m.position.Height, m.position.Round, err)
 	}
 	message := &proposalMessage{header: *header, body: body, evidence: evidence}
-	proposal := m.addCandidate(&message.header, header.ComputeHash(), body, nil)
-	m.acceptCandidate(proposal)
-	m.resigning = false
+	proposal := m.candidates.addCandidate(&message.header, header.ComputeHash(), body, nil)
+	m.candidates.acceptCandidate(proposal)
+	m.leadership.resigning = false
 	if header.SplitsChecks {
 		m.counters.SplitProposals++
 	}
@@ -63,25 +63,18 @@ func (m *Machine) fillHeader(header *protocol.Header) error {
 		return fmt.Errorf("switch to epoch %d: %w", header.NextEpoch(), protocol.ErrUnknownEpoch)
 	}
 	leadership := &header.Leadership
-	leadership.Active = m.listActive(next)
-	choices, termStart := m.computeTerm(header, next, m.position.Round, m.resigning)
-	leadership.Leader, leadership.TermStart = m.chooseLeader(choices), termStart
+	leadership.Active = m.activity.listActive(next)
+	choices, termStart := m.leadership.computeTerm(header, next, m.position.Round, m.leadership.resigning)
+	leadership.Leader, leadership.TermStart = m.leadership.chooseLeader(choices), termStart
 	return m.checkSuccessor(header)
 }
 
-func (m *Machine) computeEpochStart(header *protocol.Header) protocol.Timestamp {
-	if header.SwitchesEpoch {
-		return header.Timestamp
-	}
-	return m.tip.Header.EpochStart
-}
-
 func (m *Machine) proposeLockedBatch() {
-	lock := m.height.lock
+	lock := m.locks.lock
 	if !m.mustPropose() || lock == nil {
 		return
 	}
-	if locked := m.findValidCandidate(lock.hash); locked != nil {
+	if locked := m.candidates.findValidCandidate(lock.hash); locked != nil {
 		m.counters.Reproposals++
 		m.sendProposal(lock.hash, &proposalMessage{header: lock.Header, lock: lock.Certificate, body: locked.body})
 	}
@@ -91,19 +84,20 @@ func (m *Machine) proposeLockedBatch() {
 // That is safe: a proposal is no vote, and the fence keeps a restarted leader from
 // proposing in this round again.
 func (m *Machine) sendProposal(headerHash protocol.Hash, message *proposalMessage) {
-	message.timeoutCertificate = m.height.timeoutCertificate
-	message.relays = m.selectRelays(len(message.body) + len(message.evidence))
-	m.round.proposalHash, m.round.proposalPayload = headerHash, encodeMessage(message)
+	message.timeoutCertificate = m.timeouts.certificate
+	m.proposalHash = headerHash
 	m.timer.recordProgress(m.now)
-	// Each member may request each new proposal at once.
-	for member := range m.committee.members {
-		m.committee.members[member].lastBodyTime = time.Time{}
+	clear(m.candidates.transferTimes) // Each member may request each new proposal at once.
+	m.tree.disseminateProposal(message)
+}
+
+// acceptForwardedCopy handles a forwarder's copy as the leader's own message, once the notice has authenticated it.
+func (m *Machine) acceptForwardedCopy() error {
+	message, err := m.tree.takeCopy()
+	if message == nil {
+		return err
 	}
-	if len(message.relays) > 0 {
-		m.sendThroughRelays(message.relays)
-	} else {
-		m.sendPayload(m.round.proposalPayload, m.committee.otherKeys...)
-	}
+	return m.handleProposal(m.leader, message, m.tree.leaf.noticeTime)
 }
 
 func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalMessage, receiveTime time.Time) error {
@@ -115,18 +109,19 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 	if message.getPosition() != m.position {
 		return nil
 	}
-	if member != m.round.leader {
-		if len(message.relays) > 0 {
-			return m.handleRelayedCopy(member, message)
+	if member != m.leader {
+		if len(message.forwarders) > 0 {
+			m.tree.recordCopy(member, message)
+			return m.acceptForwardedCopy()
 		}
-		return fmt.Errorf("proposal from member %d, but member %d leads round %d", member, m.round.leader, m.position.Round)
+		return fmt.Errorf("proposal from member %d, but member %d leads round %d", member, m.leader, m.position.Round)
 	}
 	headerHash := message.header.ComputeHash()
-	if m.round.proposalHash != (protocol.Hash{}) {
-		if headerHash != m.round.proposalHash {
+	if m.proposalHash != (protocol.Hash{}) {
+		if headerHash != m.proposalHash {
 			m.output.Conflicts = append(m.output.Conflicts, Conflict{
 				Member: m.committee.keys[member], Position: m.position, Kind: "proposal",
-				First: m.round.proposalHash, Second: headerHash,
+				First: m.proposalHash, Second: headerHash,
 			})
 		}
 		return nil
@@ -135,19 +130,19 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 		m.round.proposalErr = err
 		return err
 	}
-	m.round.proposalHash = headerHash
-	m.countEarlyVotes()
+	m.proposalHash = headerHash
+	m.votes.countEarlyVotes()
 	m.timer.recordProgress(m.now)
 	// A lock that is not above this node's own was not verified, and justifies nothing.
 	if message.lock == nil || m.IsPrepared(headerHash) {
-		m.addCandidate(&message.header, headerHash, message.body, message.evidence)
+		m.candidates.addCandidate(&message.header, headerHash, message.body, message.evidence)
 	}
 	return nil
 }
 
 func (m *Machine) checkProposal(leader protocol.MemberIndex, message *proposalMessage, receiveTime time.Time) error {
 	if message.lock != nil {
-		return m.offerLock(leader, message.lock)
+		return m.locks.offerLock(leader, message.lock)
 	}
 	if message.header.SplitsChecks && m.position.Round > 0 {
 		return errSplitAfterRoundZero
@@ -162,24 +157,6 @@ func (m *Machine) checkProposal(leader protocol.MemberIndex, message *proposalMe
 	latest := max(protocol.NewTimestamp(m.now.Add(skew)), m.tip.Header.Timestamp)
 	if timestamp := message.header.Timestamp; timestamp < earliest || timestamp > latest {
 		return fmt.Errorf("timestamp %d is outside the clock skew bounds [%d, %d]", timestamp, earliest, latest)
-	}
-	return nil
-}
-
-// checkSuccessor checks that header can follow the tip.
-func (m *Machine) checkSuccessor(header *protocol.Header) error {
-	switch {
-	case header.Network != m.network.ID || header.Partition != m.config.Partition:
-		return fmt.Errorf("header is for network %s partition %d", header.Network, header.Partition)
-	case header.Epoch != m.committee.epoch || header.Height != m.position.Height:
-		return fmt.Errorf("header is for epoch %d height %d, expected epoch %d height %d",
-			header.Epoch, header.Height, m.committee.epoch, m.position.Height)
-	case header.Parent != m.tip.hash:
-		return fmt.Errorf("header has parent %s, expected %s", header.Parent, m.tip.hash)
-	case header.Timestamp < m.tip.Header.Timestamp:
-		return fmt.Errorf("header timestamp %d is below its parent's %d", header.Timestamp, m.tip.Header.Timestamp)
-	case header.EpochStart != m.computeEpochStart(header):
-		return fmt.Errorf("header has epoch start %d, expected %d", header.EpochStart, m.computeEpochStart(header))
 	}
 	return nil
 }

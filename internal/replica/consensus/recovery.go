@@ -10,7 +10,12 @@ import (
 // small messages and sends its position. A peer answers a position with whatever
 // the sender lacks, so large messages are repeated only on request.
 
-type recoveryState struct {
+// recovery exchanges positions with peers.
+type recovery struct {
+	*view
+	fence    *fence
+	timeouts *timeoutSet
+
 	retransmitTime time.Time
 	heartbeatTime  time.Time
 	// requestTime and requestPosition describe the last request for a position proof.
@@ -20,80 +25,74 @@ type recoveryState struct {
 	pollCount int
 }
 
-func (m *Machine) getRetransmitInterval() time.Duration {
-	timing := &m.config.Timing
-	return timing.RetransmitInterval + (m.timer.timeout-timing.RoundTimeout)/retransmitGrowthDivisor
+func (r *recovery) describePosition(purpose positionPurpose) *positionMessage {
+	return &positionMessage{position: r.getKnownPosition(), purpose: purpose, awaitsBatch: r.fence.awaitsBatch()}
 }
 
-// getKnownPosition returns the highest position that the node can prove.
-func (m *Machine) getKnownPosition() Position {
-	if m.isCurrent() {
-		return m.position
+func (r *recovery) sendPosition(purpose positionPurpose, to ...protocol.PublicKey) {
+	r.sendImmediately(r.describePosition(purpose), to...)
+}
+
+// announceAwaitedBatch tells every peer if the node needs more batches to pass its fence.
+func (r *recovery) announceAwaitedBatch() {
+	if r.fence.awaitsBatch() {
+		r.broadcastImmediately(r.describePosition(purposePoll))
 	}
-	return Position{Height: m.highest.Header.Height + 1}
-}
-
-func (m *Machine) describePosition(purpose positionPurpose) *positionMessage {
-	return &positionMessage{position: m.getKnownPosition(), purpose: purpose, awaitsBatch: m.awaitsBatch()}
-}
-
-func (m *Machine) sendPosition(purpose positionPurpose, to ...protocol.PublicKey) {
-	m.sendImmediately(m.describePosition(purpose), to...)
 }
 
 func (m *Machine) retransmitMessages() {
-	recovery, round := &m.recovery, &m.round
-	leading := m.canSign() && m.isLeader() && !round.timedOut
-	if interval := m.config.Timing.HeartbeatInterval; leading && round.proposalPayload == nil &&
-		m.isDue(m.timer.roundStart.Add(interval)) && m.startInterval(&recovery.heartbeatTime, interval) {
+	leading := m.canSign() && m.isLeader() && !m.timeouts.timedOut
+	heartbeatInterval := m.config.Timing.HeartbeatInterval
+	if leading && m.tree.payload == nil && m.isDue(m.timer.roundStart.Add(heartbeatInterval)) &&
+		m.startInterval(&m.recovery.heartbeatTime, heartbeatInterval) {
 		m.recordHeartbeat()
-		m.sendPosition(purposeHeartbeat, m.committee.otherKeys...)
+		m.recovery.sendPosition(purposeHeartbeat, m.committee.otherKeys...)
 	}
 
-	interval := m.getRetransmitInterval()
-	adopting := m.canSign() && m.needsAdoption()
+	interval := m.timer.getRetransmitInterval()
+	adopting := m.canSign() && m.fence.needsAdoption()
 	stallTime := m.timer.progressTime
 	if adopting {
 		interval, stallTime = m.config.Timing.RetransmitInterval, m.timer.roundStart
 	}
-	if !m.isDue(stallTime.Add(interval)) || !m.startInterval(&recovery.retransmitTime, interval) {
+	if !m.isDue(stallTime.Add(interval)) || !m.startInterval(&m.recovery.retransmitTime, interval) {
 		return
 	}
-	m.pollNextMember()
+	m.recovery.pollNextMember()
 	if adopting {
-		m.sendPosition(purposeTimeoutRequest, m.summarizeTimeouts().missing...)
+		m.recovery.sendPosition(purposeTimeoutRequest, m.fence.summarizeTimeouts().missing...)
 	}
 	switch {
 	case !m.canSign():
-	case round.timedOut:
+	case m.timeouts.timedOut:
 		m.sendTimeout(m.committee.keys...)
-	case leading && round.proposalPayload != nil:
-		round.isResendDue = round.vote != nil
+	case leading && m.tree.payload != nil:
+		m.round.isResendDue = m.round.vote != nil
 		m.remindVoters()
 	default:
-		round.isResendDue = round.vote != nil
-		m.sendPosition(purposePoll, m.committee.keys[round.leader])
+		m.round.isResendDue = m.round.vote != nil
+		m.recovery.sendPosition(purposePoll, m.committee.keys[m.leader])
 	}
 }
 
 // pollNextMember sends the node's position to each member of the latest epoch in
 // turn. Whichever of the two is behind then learns the other's certificates.
-func (m *Machine) pollNextMember() {
-	members := m.config.Verifier.LatestEpoch().Members
-	m.recovery.pollCount++
-	if key := members[(int(m.committee.self)+m.recovery.pollCount)%len(members)].Key; key != m.key {
-		m.sendPosition(purposePoll, key)
+func (r *recovery) pollNextMember() {
+	members := r.config.Verifier.LatestEpoch().Members
+	r.pollCount++
+	if key := members[(int(r.committee.self)+r.pollCount)%len(members)].Key; key != r.key {
+		r.sendPosition(purposePoll, key)
 	}
 }
 
 // remindVoters tells the members whose vote is missing that there is a proposal,
 // or sends them the lock.
 func (m *Machine) remindVoters() {
-	lock := m.height.lock
+	lock := m.locks.lock
 	locked := lock != nil && lock.Round == m.position.Round
-	votes := &m.round.prepares
+	votes := &m.votes.prepares
 	if locked {
-		votes = &m.round.commits
+		votes = &m.votes.commits
 	}
 	var missing []protocol.PublicKey
 	for member, key := range m.committee.keys {
@@ -104,7 +103,7 @@ func (m *Machine) remindVoters() {
 	if locked {
 		m.sendImmediately(&lockMessage{*lock.Certificate}, missing...)
 	} else {
-		m.sendPosition(purposeProposalNotice, missing...)
+		m.recovery.sendPosition(purposeProposalNotice, missing...)
 	}
 }
 
@@ -119,21 +118,21 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 	if message.awaitsBatch {
 		m.fence.awaitedHeight = max(m.fence.awaitedHeight, min(message.position.Height, m.getKnownPosition().Height+1)+1)
 	}
-	m.sendPositionProof(from, message.position)
-	m.requestPositionProof(from, message.position)
+	m.recovery.sendPositionProof(from, message.position)
+	m.recovery.requestPositionProof(from, message.position)
 	member, ok := m.committee.record.FindMember(from)
 	if !ok || message.position != m.position || !m.canSign() {
 		return
 	}
-	fromLeader, round := member == m.round.leader, &m.round
+	fromLeader := member == m.leader
 	switch {
 	case message.purpose == purposeHeartbeat && fromLeader:
-		m.markReachable(member)
+		m.activity.markReachable(member)
 		m.recordHeartbeat()
-	case message.purpose == purposeProposalNotice && fromLeader && round.proposalHash == protocol.Hash{} && !round.timedOut:
-		m.sendPosition(purposeProposalRequest, from)
-	case message.purpose == purposeProposalRequest && round.proposalPayload != nil && m.allowBodyTransfer(member):
-		m.sendPayload(round.proposalPayload, from)
+	case message.purpose == purposeProposalNotice && fromLeader && m.proposalHash == protocol.Hash{} && !m.timeouts.timedOut:
+		m.recovery.sendPosition(purposeProposalRequest, from)
+	case message.purpose == purposeProposalRequest && m.tree.payload != nil && m.candidates.allowBodyTransfer(member):
+		m.sendPayload(m.tree.payload, from)
 	case message.purpose == purposeTimeoutRequest:
 		m.sendTimeout(from)
 	}
@@ -141,28 +140,28 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 
 // sendPositionProof sends peer the certificates that lead from its position to
 // this node's.
-func (m *Machine) sendPositionProof(peer protocol.PublicKey, peerPosition Position) {
-	known := m.getKnownPosition()
-	if peerPosition.Compare(known) >= 0 || peer == m.key {
+func (r *recovery) sendPositionProof(peer protocol.PublicKey, peerPosition Position) {
+	known := r.getKnownPosition()
+	if peerPosition.Compare(known) >= 0 || peer == r.key {
 		return
 	}
 	if peerPosition.Height < known.Height {
-		m.sendImmediately(&commitMessage{*m.highest.Certificate}, peer)
+		r.sendImmediately(&commitMessage{*r.highest.Certificate}, peer)
 	}
 	if known.Round > 0 {
-		m.sendImmediately(m.height.timeoutCertificate, peer)
+		r.sendImmediately(r.timeouts.certificate, peer)
 	}
 }
 
 // requestPositionProof polls peer if it claims a higher position. It does so at
 // most once per retransmit interval while this node's position stays the same.
-func (m *Machine) requestPositionProof(peer protocol.PublicKey, peerPosition Position) {
-	known, recovery := m.getKnownPosition(), &m.recovery
+func (r *recovery) requestPositionProof(peer protocol.PublicKey, peerPosition Position) {
+	known := r.getKnownPosition()
 	if peerPosition.Compare(known) <= 0 {
 		return
 	}
-	if recovery.requestPosition != known || m.now.Sub(recovery.requestTime) >= m.config.Timing.RetransmitInterval {
-		recovery.requestPosition, recovery.requestTime = known, m.now
-		m.sendPosition(purposePoll, peer)
+	if r.requestPosition != known || r.now.Sub(r.requestTime) >= r.config.Timing.RetransmitInterval {
+		r.requestPosition, r.requestTime = known, r.now
+		r.sendPosition(purposePoll, peer)
 	}
 }

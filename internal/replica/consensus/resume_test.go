@@ -104,7 +104,7 @@ func TestPowerLossAtAnyInstantOfTheLaunchNeedsNoStatement(t *testing.T) {
 		c.startStoppedNodes()
 		hasBatch, hasIntactMember := false, false
 		for _, n := range c.nodes {
-			hasBatch, hasIntactMember = hasBatch || n.disk.getHeight() > 0, hasIntactMember || n.machine.intact
+			hasBatch, hasIntactMember = hasBatch || n.disk.getHeight() > 0, hasIntactMember || n.machine.fence.intact
 		}
 		if hasBatch && !hasIntactMember {
 			runsWithoutIntactMember++

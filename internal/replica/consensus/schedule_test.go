@@ -113,10 +113,10 @@ func (s *schedule) corruptMember(member *node) {
 	s.nodes, s.recovering = append(s.nodes, twin), []*node{member}
 	s.afterInput = func(n *node) {
 		if m := n.machine; n.byzantine {
-			m.passFence()
-			if m.height.lock != nil && m.height.lock.Round < m.position.Round {
-				m.height.lock = nil
-				clear(m.height.offeredLocks)
+			m.fence.passFence()
+			if m.locks.lock != nil && m.locks.lock.Round < m.position.Round {
+				m.locks.lock = nil
+				clear(m.locks.offered)
 			}
 		}
 	}
@@ -152,7 +152,7 @@ func (s *schedule) killNodes() {
 func (s *schedule) loseDisks() {
 	s.recovering = slices.DeleteFunc(s.recovering, func(n *node) bool {
 		return !n.byzantine && n.machine != nil && n.machine.Fence() == FencePassed &&
-			n.disk.getHeight() > n.machine.fence.position.Height+1
+			n.disk.getHeight() > n.machine.fence.proven.Height+1
 	})
 	limit := s.records[0].FaultLimit()
 	if s.profile == profileMassWipe {
@@ -298,7 +298,7 @@ func TestRandomSchedulesDetectRemovedRules(t *testing.T) {
 func removeSigningFence(c *cluster) {
 	c.afterInput = func(n *node) {
 		if n.machine.Fence() == FenceWaiting {
-			n.machine.passFence()
+			n.machine.fence.passFence()
 		}
 	}
 }
@@ -320,8 +320,8 @@ func removeLockAdoption(c *cluster) {
 func removeLockingRule(c *cluster) {
 	c.afterInput = func(n *node) {
 		if m := n.machine; m.round.vote != nil && m.round.vote.phase == protocol.PhaseCommit {
-			m.height.lock = nil
-			clear(m.height.offeredLocks)
+			m.locks.lock = nil
+			clear(m.locks.offered)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -27,7 +26,7 @@ func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
 // After a round change, the view of the voting members needs time to settle. So does
 // a member that has just resumed voting: a joiner may have voted only on one slow batch.
 func (m *Machine) canSplitChecks() bool {
-	isReliable := func(member protocol.MemberIndex) bool { return m.hasBeenVoting(member, splitBackoffWindows) }
+	isReliable := func(member protocol.MemberIndex) bool { return m.activity.hasBeenVoting(member, splitBackoffWindows) }
 	return m.position.Round == 0 && m.tip.Round == 0 && !m.reports.anyUnavailable &&
 		m.now.Sub(m.roundChangeTime) >= splitBackoffWindows*m.config.Timing.ActivityWindow &&
 		m.countInSmallerHalf(isReliable) > m.committee.record.FaultLimit()+m.config.Proposals.SplitSpareVoters
@@ -36,25 +35,13 @@ func (m *Machine) canSplitChecks() bool {
 // isSplitStalled reports whether this leader's proposal is unlikely to get enough
 // votes from one half. The next round needs only a quorum.
 func (m *Machine) isSplitStalled() bool {
-	proposal, prepares := m.findCandidate(m.round.proposalHash), &m.round.prepares
-	if m.round.proposalPayload == nil || m.position.Round > 0 || prepares.complete || proposal == nil || !proposal.header.SplitsChecks {
+	proposal, prepares := m.candidates.findCandidate(m.proposalHash), &m.votes.prepares
+	if m.tree.payload == nil || m.position.Round > 0 || prepares.complete || proposal == nil || !proposal.header.SplitsChecks {
 		return false
 	}
 	possibleCount := m.countInSmallerHalf(func(member protocol.MemberIndex) bool {
-		return prepares.senders.Contains(member) || !m.isUnreachable(member)
+		return prepares.senders.Contains(member) || !m.activity.isUnreachable(member)
 	})
 	return possibleCount <= m.committee.record.FaultLimit() ||
 		!prepares.quorumTime.IsZero() && m.isDue(prepares.quorumTime.Add(m.timer.timeout/splitWaitDivisor))
-}
-
-// countInSmallerHalf counts the members that satisfy condition in each half, and
-// returns the lower count.
-func (m *Machine) countInSmallerHalf(condition func(protocol.MemberIndex) bool) int {
-	var counts [protocol.HalfCount]int
-	for member := range protocol.MemberIndex(len(m.committee.keys)) {
-		if condition(member) {
-			counts[protocol.GetMemberHalf(member)]++
-		}
-	}
-	return slices.Min(counts[:])
 }

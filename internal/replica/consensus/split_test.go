@@ -59,7 +59,7 @@ func TestLeaderStopsSplittingWhenOneHalfFails(t *testing.T) {
 			require.True(t, c.runUntil(5*time.Second, c.isTipSplit))
 			leader := c.findLeader()
 			require.True(t, c.runBatches(1, time.Second))
-			require.True(t, c.runUntil(time.Second, func() bool { return leader.machine.isCurrent() && leader.machine.round.proposalPayload != nil }))
+			require.True(t, c.runUntil(time.Second, func() bool { return leader.machine.isCurrent() && leader.machine.tree.payload != nil }))
 			for _, n := range slices.DeleteFunc(c.listFollowers(), func(n *node) bool { return n.index%2 == 0 })[:3] {
 				test.failNode(n)
 			}

@@ -97,7 +97,7 @@ func TestEarlyProposalsOfOneMemberAreNotRetained(t *testing.T) {
 	for heightOffset := range protocol.BatchHeight(maxDeferredHeights + 1) {
 		proposal := buildProposal(t, c)
 		proposal.header.Height += heightOffset
-		proposal.body, proposal.relays = make([]byte, protocol.MaxBodyBytes), []protocol.MemberIndex{0}
+		proposal.body, proposal.forwarders = make([]byte, protocol.MaxBodyBytes), []protocol.MemberIndex{0}
 		require.NoError(t, deliverMessage(sender, receiver, proposal))
 	}
 	require.Less(t, measureLiveHeap()-initialBytes, int64(protocol.MaxBodyBytes/2))

@@ -86,9 +86,9 @@ type Counters struct {
 	Reproposals uint64
 	// SplitProposals counts this node's proposals that split the signature checks.
 	SplitProposals uint64
-	// RelayedProposals counts this node's proposals that it sent through relays.
+	// RelayedProposals counts this node's proposals that it sent through forwarders.
 	RelayedProposals uint64
-	// RelayFallbacks counts the proposals that this node requested because a relay failed.
+	// RelayFallbacks counts the proposals that this node requested because a forwarder failed.
 	RelayFallbacks uint64
 	// BodyRequests counts requests for the body of a locked batch.
 	BodyRequests uint64
@@ -114,13 +114,13 @@ func (m *Machine) Status() Status {
 		Leader:          m.Leader(),
 		Member:          m.committee.isMember,
 		Voting:          m.committee.isMember && m.ready && m.fence.state == FencePassed && m.haltErr == nil,
-		Intact:          m.intact,
+		Intact:          m.fence.intact,
 		Fence:           m.fence.state,
-		FencePosition:   m.fence.position,
+		FencePosition:   m.fence.proven,
 		FirstLaunch:     m.fence.firstLaunch,
 		ActiveMembers:   active,
 		MarginMissed: len(active) < m.committee.record.Margin() ||
-			slices.ContainsFunc(m.committee.members, func(member memberState) bool { return member.report.marginMissed }),
+			slices.ContainsFunc(m.reports.members, func(member memberReport) bool { return member.report.marginMissed }),
 		RoundTimeout:  m.timer.timeout,
 		TimeoutReason: m.timeoutReason,
 		Counters:      m.counters,
@@ -130,10 +130,10 @@ func (m *Machine) Status() Status {
 		status.ActiveMembers = nil
 	}
 	if m.fence.state == FenceQuerying {
-		summary := m.summarizeFenceAnswers()
+		summary := m.fence.summarizeFenceAnswers()
 		status.WaitingFor, status.WaitCause = summary.missing, summary.describeWait()
-	} else if m.canSign() && m.needsAdoption() {
-		status.WaitingFor, status.WaitCause = m.summarizeTimeouts().missing, "their timeouts may carry a lock that the node must adopt"
+	} else if m.canSign() && m.fence.needsAdoption() {
+		status.WaitingFor, status.WaitCause = m.fence.summarizeTimeouts().missing, "their timeouts may carry a lock that the node must adopt"
 	}
 	return status
 }

@@ -59,3 +59,7 @@ func (t *roundTimer) setTimeout(now time.Time, timeout time.Duration) {
 func (t *roundTimer) getMarginWait() time.Duration {
 	return time.Duration(float64(t.timing.MarginWait) * float64(t.timeout) / float64(t.timing.RoundTimeout))
 }
+
+func (t *roundTimer) getRetransmitInterval() time.Duration {
+	return t.timing.RetransmitInterval + (t.timeout-t.timing.RoundTimeout)/retransmitGrowthDivisor
+}

@@ -36,11 +36,11 @@ func (s *votingState) Decode(reader *codec.Reader) {
 
 func (m *Machine) encodeVotingState() []byte {
 	state := votingState{
-		intact: m.intact, height: m.position.Height, timeoutCertificate: m.height.timeoutCertificate,
-		vote: m.round.vote, timedOut: m.round.timedOut,
+		intact: m.fence.intact, height: m.position.Height, timeoutCertificate: m.timeouts.certificate,
+		vote: m.round.vote, timedOut: m.timeouts.timedOut,
 	}
-	if m.height.lock != nil {
-		state.lock = m.height.lock.Certificate
+	if m.locks.lock != nil {
+		state.lock = m.locks.lock.Certificate
 	}
 	return codec.Encode(&state)
 }
@@ -57,13 +57,13 @@ func (m *Machine) restoreVotingState(recovered Recovered) error {
 	// A node that has lost the certificate or the epoch record of its last position
 	// cannot prove that position to others, so its log counts as damaged.
 	provable := state.height <= m.position.Height && len(m.committee.keys) > 0
-	m.intact = state.intact && provable && !recovered.Empty && !recovered.Damaged
-	m.stateChanged = m.intact != state.intact
+	m.fence.intact = state.intact && provable && !recovered.Empty && !recovered.Damaged
+	m.stateChanged = m.fence.intact != state.intact
 	if state.height == m.position.Height && provable {
 		m.enterRound(state.timeoutCertificate)
-		m.round.vote, m.round.timedOut = state.vote, state.timedOut
+		m.round.vote, m.timeouts.timedOut = state.vote, state.timedOut
 		if state.lock != nil {
-			m.height.lock = hashCertificate(state.lock)
+			m.locks.lock = hashCertificate(state.lock)
 		}
 	}
 	return nil

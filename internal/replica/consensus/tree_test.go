@@ -10,7 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-func launchRelayingCluster(t *testing.T, memberCount int) *cluster {
+func launchTreeCluster(t *testing.T, memberCount int) *cluster {
 	t.Helper()
 	c := launchCluster(t, 1, memberCount, 0)
 	for _, n := range c.nodes {
@@ -19,9 +19,9 @@ func launchRelayingCluster(t *testing.T, memberCount int) *cluster {
 	return c
 }
 
-func TestRelaysDeliverOneCopyToEachVoter(t *testing.T) {
+func TestForwardersDeliverOneCopyToEachVoter(t *testing.T) {
 	t.Parallel()
-	c := launchRelayingCluster(t, 40)
+	c := launchTreeCluster(t, 40)
 	sentCounts, receivedCounts := map[*node]int{}, map[*node]int{}
 	c.filter = func(from, to *node, sent message) bool {
 		if sent.getKind() == kindProposal || sent.getKind() == kindBodyResponse {
@@ -38,7 +38,7 @@ func TestRelaysDeliverOneCopyToEachVoter(t *testing.T) {
 	}
 }
 
-func TestFaultyRelaysCauseNoTimeout(t *testing.T) {
+func TestFaultyForwardersCauseNoTimeout(t *testing.T) {
 	t.Parallel()
 	for name, filterCopy := range map[string]func(*proposalMessage) bool{
 		"dropped":          func(*proposalMessage) bool { return false },
@@ -48,7 +48,7 @@ func TestFaultyRelaysCauseNoTimeout(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := launchRelayingCluster(t, 16)
+			c := launchTreeCluster(t, 16)
 			leader, timeoutCount := c.findLeader(), c.countTimeouts()
 			c.filter = func(from, _ *node, sent message) bool {
 				proposal, isProposal := sent.(*proposalMessage)
@@ -69,19 +69,19 @@ func TestFaultyRelaysCauseNoTimeout(t *testing.T) {
 	}
 }
 
-func TestRelayForwardsOnlyForLeaderAndOncePerHeight(t *testing.T) {
+func TestForwarderForwardsOnlyForLeaderAndOncePerHeight(t *testing.T) {
 	t.Parallel()
-	c := launchRelayingCluster(t, 7)
-	leader, relay, other, proposal := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1], buildProposal(t, c)
+	c := launchTreeCluster(t, 7)
+	leader, forwarder, other, proposal := c.findLeader(), c.listFollowers()[0], c.listFollowers()[1], buildProposal(t, c)
 	listForwarded := func(from *node) []Message {
-		require.NoError(t, deliverMessage(from, relay, proposal))
-		return slices.DeleteFunc(relay.machine.TakeOutput().ImmediateMessages, func(sent Message) bool {
+		require.NoError(t, deliverMessage(from, forwarder, proposal))
+		return slices.DeleteFunc(forwarder.machine.TakeOutput().ImmediateMessages, func(sent Message) bool {
 			return messageKind(sent.Payload[1]) != kindProposal
 		})
 	}
-	proposal.relays = []protocol.MemberIndex{relay.machine.committee.self}
-	require.Empty(t, listForwarded(leader), "too few relays")
-	proposal.relays = append(proposal.relays, other.machine.committee.self)
+	proposal.forwarders = []protocol.MemberIndex{forwarder.machine.committee.self}
+	require.Empty(t, listForwarded(leader), "too few forwarders")
+	proposal.forwarders = append(proposal.forwarders, other.machine.committee.self)
 	require.Empty(t, listForwarded(other))
 	require.Len(t, listForwarded(leader), 1)
 	require.Empty(t, listForwarded(leader))

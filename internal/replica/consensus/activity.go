@@ -1,0 +1,124 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// activity tracks which members are voting, as this node sees it. It affects only liveness.
+type activity struct {
+	*view
+	// members is indexed by member index.
+	members []memberActivity
+	// timedOut holds the members that have sent a timeout at the current height.
+	timedOut protocol.MemberSet
+	// silenceDeadline is when every running member should have sent a timeout for
+	// the height's first round change. It is zero in round 0.
+	silenceDeadline time.Time
+}
+
+type memberActivity struct {
+	lastVoteHeight   protocol.BatchHeight
+	lastVoteTime     time.Time
+	unreachableUntil time.Time
+	// activeSince is when the member last resumed voting.
+	activeSince time.Time
+}
+
+func (a *activity) startEpoch() { a.members = make([]memberActivity, len(a.committee.keys)) }
+
+func (a *activity) startHeight() { a.timedOut, a.silenceDeadline = protocol.MemberSet{}, time.Time{} }
+
+// recordRoundChange starts the wait for silent members, once per height.
+func (a *activity) recordRoundChange(roundTimeout time.Duration) {
+	if a.silenceDeadline.IsZero() {
+		a.silenceDeadline = a.now.Add(roundTimeout / silentMemberDivisor)
+	}
+}
+
+func (a *activity) markUnreachable(member protocol.MemberIndex) {
+	a.members[member].unreachableUntil = a.now.Add(a.config.Timing.ActivityWindow)
+}
+
+func (a *activity) markReachable(member protocol.MemberIndex) {
+	a.members[member].unreachableUntil = time.Time{}
+}
+
+func (a *activity) isUnreachable(member protocol.MemberIndex) bool {
+	return a.now.Before(a.members[member].unreachableUntil)
+}
+
+func (a *activity) recordActivity(member protocol.MemberIndex, height protocol.BatchHeight) {
+	state := &a.members[member]
+	if !a.hasVotedRecently(member) {
+		state.activeSince = a.now
+	}
+	state.lastVoteHeight = max(state.lastVoteHeight, height)
+	state.lastVoteTime = a.now
+}
+
+// inheritActivity copies the view of the tip's proposer, since only a leader
+// receives votes.
+func (a *activity) inheritActivity() {
+	header := &a.tip.Header
+	for member := range protocol.MemberIndex(len(a.committee.keys)) {
+		if isActive(header, member) {
+			a.recordActivity(member, header.Height)
+		}
+	}
+}
+
+// isActive reports whether header records member, of its next epoch, as voting.
+func isActive(header *protocol.Header, member protocol.MemberIndex) bool {
+	return header.Height == 0 || header.Leadership.Active.Contains(member)
+}
+
+// isVoting reports whether member can be expected to vote on the next batch.
+func (a *activity) isVoting(member protocol.MemberIndex) bool {
+	state := &a.members[member]
+	isSilent := a.position.Round > 0 && !a.now.Before(a.silenceDeadline) &&
+		!a.timedOut.Contains(member) && state.lastVoteHeight < a.position.Height
+	return a.hasVotedRecently(member) && !isSilent && !a.isUnreachable(member)
+}
+
+func (a *activity) hasVotedRecently(member protocol.MemberIndex) bool {
+	state := &a.members[member]
+	return state.lastVoteHeight+activityHeights >= a.position.Height || a.now.Sub(state.lastVoteTime) < a.config.Timing.ActivityWindow
+}
+
+// hasBeenVoting reports whether member has been voting without a gap for windowCount times Timing.ActivityWindow.
+func (a *activity) hasBeenVoting(member protocol.MemberIndex, windowCount int) bool {
+	return a.isVoting(member) && a.now.Sub(a.members[member].activeSince) >= time.Duration(windowCount)*a.config.Timing.ActivityWindow
+}
+
+// isMarginExpected reports whether enough members are voting to wait for the
+// durability margin.
+func (a *activity) isMarginExpected() bool {
+	return a.countMembers(a.isVoting) >= a.committee.record.Margin()
+}
+
+// isOwnVoteExpected reports whether a leader may wait for this node's vote: for split
+// checks, or because the members that have been voting for longer miss the margin.
+func (a *activity) isOwnVoteExpected() bool {
+	isEstablished := func(member protocol.MemberIndex) bool { return a.hasBeenVoting(member, expectedVoterWindows) }
+	return a.committee.isMember && a.isVoting(a.committee.self) &&
+		(isEstablished(a.committee.self) || a.countMembers(isEstablished) < a.committee.record.Margin())
+}
+
+// listActive returns the members of next that this node sees voting, or all of
+// them if it sees less than a quorum.
+func (a *activity) listActive(next *protocol.EpochRecord) protocol.MemberSet {
+	var active, all protocol.MemberSet
+	for index, member := range next.Members {
+		all.Add(protocol.MemberIndex(index))
+		current, ok := a.committee.record.FindMember(member.Key)
+		if ok && (member.Key == a.key || a.isVoting(current)) {
+			active.Add(protocol.MemberIndex(index))
+		}
+	}
+	if active.Count() < next.Quorum() {
+		return all
+	}
+	return active
+}

@@ -1,0 +1,120 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// voteTally collects the votes and timeouts of the current round.
+type voteTally struct {
+	*view
+	timer    *roundTimer
+	activity *activity
+
+	prepares, commits, timeouts collector
+	// latest is indexed by member index. It reveals double votes, and holds those that precede their proposal.
+	latest []latestVotes
+}
+
+type latestVotes struct{ prepare, commit *voteMessage }
+
+func (t *voteTally) startEpoch() { t.latest = make([]latestVotes, len(t.committee.keys)) }
+
+func (t *voteTally) startRound() {
+	t.prepares, t.commits, t.timeouts = collector{}, collector{}, collector{}
+}
+
+// countVote adds message, which may be nil, to its collector if it is the vote of
+// member for the round's proposal.
+func (t *voteTally) countVote(member protocol.MemberIndex, message *voteMessage) {
+	switch {
+	case message == nil || message.vote.Member != member:
+	case message.position != t.position || message.headerHash != t.proposalHash || message.headerHash == protocol.Hash{}:
+	case message.phase == protocol.PhasePrepare:
+		t.prepares.addVote(message.vote)
+	default:
+		t.commits.addVote(message.vote)
+	}
+}
+
+// countEarlyVotes counts the votes that arrived before the round's proposal.
+func (t *voteTally) countEarlyVotes() {
+	for member := range protocol.MemberIndex(len(t.committee.keys)) {
+		t.countVote(member, t.latest[member].prepare)
+		t.countVote(member, t.latest[member].commit)
+	}
+}
+
+func (t *voteTally) countTimeout(member protocol.MemberIndex, message *timeoutMessage) {
+	if message.position == t.position {
+		t.timeouts.addVote(protocol.Vote{Member: member, Signature: message.signature})
+	}
+}
+
+func (t *voteTally) detectDoubleVote(member protocol.MemberIndex, message *voteMessage) {
+	last := &t.latest[member].prepare
+	if message.phase == protocol.PhaseCommit {
+		last = &t.latest[member].commit
+	}
+	previous := *last
+	*last = message
+	if previous == nil || previous.position != message.position {
+		return
+	}
+	if previous.headerHash != message.headerHash || !slices.Equal(previous.vote.Excluded, message.vote.Excluded) {
+		t.output.Conflicts = append(t.output.Conflicts, Conflict{
+			Member: t.committee.keys[member], Position: message.position, Kind: "vote",
+			First: previous.headerHash, Second: message.headerHash,
+		})
+	}
+}
+
+func (t *voteTally) buildCertificate(votes *collector, phase protocol.Phase, proposal *candidate) *hashedCertificate {
+	newCertificate := func(votes []protocol.Vote) protocol.Certificate {
+		return protocol.Certificate{Header: *proposal.header, Round: t.position.Round, Phase: phase, Votes: votes}
+	}
+	areEnough := func(votes []protocol.Vote) bool { return new(newCertificate(votes)).HasEnoughVotes(t.committee.record) }
+	selected := t.finishCollection(votes, phase == protocol.PhaseCommit, areEnough, func(vote *protocol.Vote) protocol.Hash {
+		return t.computeVoteDigest(phase, proposal.hash, vote.Excluded)
+	})
+	if selected == nil {
+		return nil
+	}
+	return &hashedCertificate{Certificate: new(newCertificate(selected)), hash: proposal.hash}
+}
+
+// finishCollection returns the votes of a certificate, once, when c has verified
+// votes that satisfy areEnough. With withMargin it first waits, for a bounded time,
+// for the durability margin. Otherwise it returns nil.
+func (t *voteTally) finishCollection(
+	c *collector, withMargin bool, areEnough func([]protocol.Vote) bool, computeDigest func(*protocol.Vote) protocol.Hash,
+) []protocol.Vote {
+	record := t.committee.record
+	for !c.complete && len(c.votes) >= record.Quorum() {
+		if c.quorumTime.IsZero() {
+			c.quorumTime = t.now
+		}
+		if !areEnough(c.votes) {
+			break
+		}
+		marginMissed := withMargin && len(c.votes) < record.Margin()
+		marginDeadline := c.quorumTime.Add(t.timer.getMarginWait())
+		if marginMissed && t.activity.isMarginExpected() && !t.isDue(marginDeadline) {
+			break
+		}
+		if c.verifyVotes(t.config.Verifier.Scheme(), t.committee.keys, computeDigest) {
+			if marginMissed {
+				t.counters.MarginMisses++
+			}
+			c.complete = true
+			return selectVotes(c.votes, record.Quorum(), areEnough)
+		}
+	}
+	return nil
+}
+
+func (v *view) computeVoteDigest(phase protocol.Phase, headerHash protocol.Hash, excluded []protocol.ChainID) protocol.Hash {
+	return protocol.ComputeVoteDigest(v.network.ID, v.committee.epoch, v.config.Partition,
+		v.position.Height, v.position.Round, phase, headerHash, excluded)
+}

@@ -1,0 +1,190 @@
+package consensus
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// A large proposal of round 0 travels through a tree of two levels. The leader
+// sends it to a few forwarders, and each forwarder forwards the same bytes to its leaves.
+// The leader sends each leaf a notice with the hash of those bytes. A leaf accepts
+// only a matching copy, and asks the leader for the proposal if none comes in time.
+
+// proposalTree sends the round's proposal from its leader to the voters.
+type proposalTree struct {
+	*view
+	activity *activity
+	timeouts *timeoutSet
+	recovery *recovery
+
+	// payload is the encoded proposal, on the leader only.
+	payload []byte
+	leaf    leafState
+	// forwardedHeight is the last height at which the node forwarded a proposal.
+	forwardedHeight protocol.BatchHeight
+}
+
+func (t *proposalTree) startRound() { t.payload, t.leaf = nil, leafState{} }
+
+// disseminateProposal sends message to every other member, directly or through forwarders.
+func (t *proposalTree) disseminateProposal(message *proposalMessage) {
+	message.forwarders = t.selectForwarders(len(message.body) + len(message.evidence))
+	t.payload = encodeMessage(message)
+	if len(message.forwarders) > 0 {
+		t.sendThroughForwarders(message.forwarders)
+	} else {
+		t.sendPayload(t.payload, t.committee.otherKeys...)
+	}
+}
+
+// leafState is the state of a node that gets the round's proposal from a forwarder.
+type leafState struct {
+	notice     *treeNotice
+	noticeTime time.Time
+	// copies holds the latest copy from each member, since a copy may precede the notice.
+	copies    map[protocol.MemberIndex]*proposalMessage
+	requested bool
+}
+
+// countForwarders minimizes the sum of the copies that the leader and one forwarder send.
+func (c *committee) countForwarders() int { return int(math.Sqrt(float64(len(c.keys)))) }
+
+// listLeaves returns the members that get the proposal of leader from forwarders[forwarderIndex].
+func (c *committee) listLeaves(leader protocol.PublicKey, forwarders []protocol.MemberIndex, forwarderIndex int) []protocol.PublicKey {
+	var leaves []protocol.PublicKey
+	leafIndex := 0
+	for member, key := range c.keys {
+		if key == leader || slices.Contains(forwarders, protocol.MemberIndex(member)) {
+			continue
+		}
+		if leafIndex%len(forwarders) == forwarderIndex {
+			leaves = append(leaves, key)
+		}
+		leafIndex++
+	}
+	return leaves
+}
+
+// selectForwarders returns the forwarders for a proposal of proposalBytes, or nil to send
+// it directly. Forwarders change with the height, and have voted on the previous batch.
+func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberIndex {
+	c, minTotalBytes := t.committee, t.config.Proposals.RelayMinTotalBytes
+	if minTotalBytes == 0 || proposalBytes*len(c.otherKeys) < minTotalBytes || t.position.Round > 0 {
+		return nil
+	}
+	var forwarders []protocol.MemberIndex
+	order, forwarderCount := newRotation(len(c.keys)), c.countForwarders()
+	for step := range order.size {
+		member := order.getSuccessor(c.self, uint64(t.position.Height)*uint64(forwarderCount)+step)
+		if member == c.self || t.activity.isUnreachable(member) || t.activity.members[member].lastVoteHeight < t.tip.Header.Height {
+			continue
+		}
+		// Through a forwarder near the leader, a copy crosses a long distance at most once.
+		if t.getRoundTrip(member) > t.config.Proposals.ForwarderWait/forwarderRoundTripDivisor {
+			continue
+		}
+		if forwarders = append(forwarders, member); len(forwarders) == forwarderCount {
+			return forwarders
+		}
+	}
+	return nil
+}
+
+// sendThroughForwarders sends the round's proposal to forwarders and a notice to their leaves.
+func (t *proposalTree) sendThroughForwarders(forwarders []protocol.MemberIndex) {
+	t.counters.RelayedProposals++
+	payload := t.payload
+	for _, forwarder := range forwarders {
+		t.sendPayload(payload, t.committee.keys[forwarder])
+	}
+	notice := &treeNotice{height: t.position.Height, payloadBytes: uint32(len(payload)), payloadHash: sha256.Sum256(payload)}
+	for forwarderIndex, forwarder := range forwarders {
+		notice.forwarder = forwarder
+		t.sendImmediately(notice, t.committee.listLeaves(t.key, forwarders, forwarderIndex)...)
+	}
+}
+
+// forwardProposal passes message on if its leader has made this node a forwarder, at
+// most once per height. It does not wait until the node has applied the parent batch.
+func (t *proposalTree) forwardProposal(from protocol.PublicKey, message *proposalMessage) {
+	c, position := t.committee, message.getPosition()
+	forwarderIndex := slices.Index(message.forwarders, c.self)
+	if forwarderIndex < 0 || !c.isMember || len(message.forwarders) != c.countForwarders() || message.header.Epoch != c.epoch {
+		return
+	}
+	if position == t.getKnownPosition() && position.Round == 0 && position.Height > t.forwardedHeight && from == t.getLeaderKey() {
+		t.forwardedHeight = position.Height
+		t.sendPayload(message.payload, c.listLeaves(from, message.forwarders, forwarderIndex)...)
+	}
+}
+
+func (t *proposalTree) recordNotice(member protocol.MemberIndex, notice *treeNotice, receiveTime time.Time) error {
+	leaf := &t.leaf
+	if notice.getPosition() != t.position || member != t.leader || leaf.notice != nil {
+		return nil
+	}
+	if int(notice.forwarder) >= len(t.committee.keys) {
+		return fmt.Errorf("forwarder notice names unknown member %d", notice.forwarder)
+	}
+	leaf.notice, leaf.noticeTime = notice, receiveTime
+	return nil
+}
+
+func (t *proposalTree) recordCopy(member protocol.MemberIndex, message *proposalMessage) {
+	leaf := &t.leaf
+	isAnnounced := leaf.notice != nil && leaf.notice.forwarder == member
+	if !isAnnounced && !t.mayRetainMessage(t.committee.keys[member], len(message.payload)) {
+		return
+	}
+	if leaf.copies == nil {
+		leaf.copies = map[protocol.MemberIndex]*proposalMessage{}
+	}
+	leaf.copies[member] = message
+}
+
+// takeCopy returns the copy that the notice authenticates, once, or nil while either is missing.
+func (t *proposalTree) takeCopy() (*proposalMessage, error) {
+	leaf := &t.leaf
+	if leaf.notice == nil || leaf.copies[leaf.notice.forwarder] == nil {
+		return nil, nil
+	}
+	message := leaf.copies[leaf.notice.forwarder]
+	leaf.copies = nil
+	if sha256.Sum256(message.payload) != leaf.notice.payloadHash {
+		t.requestDirectProposal()
+		return nil, fmt.Errorf("proposal from forwarder %d differs from the notice of leader %d", leaf.notice.forwarder, t.leader)
+	}
+	return message, nil
+}
+
+// checkForwarderTimeout falls back to the leader if the forwarder is unreachable or late.
+func (t *proposalTree) checkForwarderTimeout() {
+	leaf := &t.leaf
+	if leaf.notice == nil || !t.awaitsForwarder() {
+		return
+	}
+	wait := t.config.Proposals.ForwarderWait
+	wait += wait * time.Duration(leaf.notice.payloadBytes) / forwarderWaitBytes
+	wait += forwarderWaitRoundTrips * t.getRoundTrip(leaf.notice.forwarder)
+	if t.activity.isUnreachable(leaf.notice.forwarder) || t.isDue(leaf.noticeTime.Add(wait)) {
+		t.requestDirectProposal()
+	}
+}
+
+func (t *proposalTree) awaitsForwarder() bool {
+	return !t.leaf.requested && t.proposalHash == protocol.Hash{} && !t.timeouts.timedOut && t.isCurrent()
+}
+
+// requestDirectProposal asks once. If the request is lost, remindVoters prompts another.
+func (t *proposalTree) requestDirectProposal() {
+	if t.awaitsForwarder() {
+		t.leaf.requested = true
+		t.counters.RelayFallbacks++
+		t.recovery.sendPosition(purposeProposalRequest, t.committee.keys[t.leader])
+	}
+}
