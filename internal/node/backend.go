@@ -75,7 +75,7 @@ func (n *node) explainUnready(status *replica.Status) string {
 // failure is still live: restarting it is the operator's decision.
 func (n *node) CheckLiveness(ctx context.Context) error {
 	return n.callPartitions(ctx, func(hosted hostedPartition, done func(error)) {
-		hosted.loop.Post(func() { done(nil) })
+		hosted.replica.Read(func(*replica.View, error) { done(nil) })
 	})
 }
 

@@ -9,8 +9,8 @@ import (
 // Result is the answer to a submitted operation.
 type Result = mempool.Result
 
-// signatureStage decides when the mempool's operations get their signature check.
-type signatureStage struct {
+// admissionCheck decides when the mempool's operations get their signature check.
+type admissionCheck struct {
 	// isDeferred is set while operations wait for the certificate of the node's proposal.
 	// precedesProposal is set if the open check holds those, so that the next proposal waits for them.
 	isDeferred, precedesProposal bool
@@ -80,7 +80,7 @@ func (r *Replica) canDeferVerification() bool {
 
 // verifyAdmitted checks, as one batch, the signatures that arrived since the previous check began.
 func (r *Replica) verifyAdmitted() {
-	stage := &r.signatures
+	stage := &r.admission
 	if r.mempool.IsChecking() || r.mempool.CountUnverified() == 0 {
 		return
 	}
@@ -91,6 +91,6 @@ func (r *Replica) verifyAdmitted() {
 	}
 	if check := r.mempool.StartCheck(min(r.proposer.sizer.getLimit(0)/operationCost, r.options.MaxBatchOperations)); check != nil {
 		var results []error
-		r.offloadTask(func() { results = r.verifyAuthorizations(check.Requests) }, func() { r.mempool.FinishCheck(results) })
+		r.offloadTask(func() { results = r.signatures.verifyRequests(check.Requests) }, func() { r.mempool.FinishCheck(results) })
 	}
 }

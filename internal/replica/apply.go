@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -19,7 +20,7 @@ const (
 // wait, so that a replay does not starve the loop.
 func (r *Replica) applyNextBatch() {
 	follower := &r.follower
-	if !r.hasUnappliedBatches() {
+	if !r.hasUnappliedBatches() || follower.isExecuting {
 		return
 	}
 	if r.ledger.IsReplaying() {
@@ -32,14 +33,44 @@ func (r *Replica) applyNextBatch() {
 	}
 	height := r.ledger.NextHeight()
 	batch := follower.decoded[height]
-	if r.readAhead(); batch == nil {
+	r.readAhead()
+	if batch == nil {
 		return
 	}
-	if r.learnEpochs(batch); !r.isEpochDurable(batch.Certificate.Header.Epoch) {
+	r.learnEpochs(batch)
+	header := &batch.Certificate.Header
+	if !r.isEpochDurable(header.Epoch) {
 		return
 	}
-	delete(follower.decoded, height)
-	if err := r.applyBatch(batch); err != nil {
+	err := r.checkProtocolVersion(header.Epoch)
+	executed := r.candidates.byHash[header.ComputeHash()]
+	if err != nil || executed != nil {
+		r.finishApply(batch, executed, err)
+		return
+	}
+	follower.isExecuting, executed = true, &candidate{}
+	r.runExecution(func() (work, done func()) {
+		return func() { executed.execution, err = r.executeCertified(batch) }, func() { r.finishApply(batch, executed, err) }
+	})
+}
+
+// executeCertified runs outside the loop, for a batch that the node has not validated.
+func (r *Replica) executeCertified(batch *protocol.CertifiedBatch) (*ledger.Execution, error) {
+	if r.config.Archive { // An archive is the reference for P2.
+		return r.ledger.Execute(&batch.Certificate.Header, batch.Body, batch.Summary)
+	}
+	return r.ledger.ExecuteCertified(&batch.Certificate.Header, batch.Body, batch.Summary)
+}
+
+// finishApply commits batch, unless its execution has failed with err.
+func (r *Replica) finishApply(batch *protocol.CertifiedBatch, executed *candidate, err error) {
+	height := batch.Certificate.Header.Height
+	r.follower.isExecuting = false
+	delete(r.follower.decoded, height)
+	if err == nil {
+		err = r.commitBatch(batch, executed)
+	}
+	if err != nil {
 		r.stopPartition(fmt.Errorf("apply batch %d: %w", height, err))
 	}
 	if r.hasUnappliedBatches() {
@@ -106,23 +137,9 @@ func (r *Replica) readForLedger(isReading *bool, first, last protocol.BatchHeigh
 	})
 }
 
-func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
+// commitBatch makes batch visible to readers, and only then answers its clients (P5).
+func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidate) error {
 	header := &batch.Certificate.Header
-	if err := r.checkProtocolVersion(header.Epoch); err != nil {
-		return err
-	}
-	executed := r.proposer.candidates[header.ComputeHash()]
-	if executed == nil {
-		execute := r.ledger.ExecuteCertified
-		if r.config.Archive {
-			execute = r.ledger.Execute // An archive is the reference for P2.
-		}
-		execution, err := execute(header, batch.Body, batch.Summary)
-		if err != nil {
-			return err
-		}
-		executed = &candidate{execution: execution}
-	}
 	if err := r.ledger.Commit(executed.execution, batch.Certificate); err != nil {
 		return err
 	}
@@ -133,6 +150,7 @@ func (r *Replica) applyBatch(batch *protocol.CertifiedBatch) error {
 	if !r.isParticipating() {
 		return nil
 	}
+	r.signatures.learnKeys(executed.execution.Authorizations)
 	r.recordBatchDuration(batch, executed.selection != nil)
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
@@ -163,7 +181,7 @@ func (r *Replica) advanceMachine(certificate *protocol.Certificate) {
 	if certificate.Header.Height > follower.machineTip.Header.Height {
 		follower.machineTip = certificate
 		r.machine.Advance(now, certificate)
-		clear(r.proposer.candidates)
+		r.candidates.clear()
 	}
 	r.machine.SetReady(now, true)
 	r.startDelivery()

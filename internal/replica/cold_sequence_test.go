@@ -53,12 +53,12 @@ func TestVoterAndArchiveCheckTheSequenceOfAColdChannel(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, batch := buildBatchWithColdSequence(t, test.sequence)
 			header := &batch.Certificate.Header
-			_, err := n.validateProposal(consensus.Validation{Header: header, HeaderHash: header.ComputeHash(), Body: batch.Summary.Encoded, Prepared: true})
+			_, err := n.executeProposal(consensus.Validation{Header: header, HeaderHash: header.ComputeHash(), Body: batch.Summary.Encoded, Prepared: true}, &candidate{})
 			require.ErrorIs(t, err, test.expected, "voter")
 
-			clear(n.proposer.candidates)
 			n.config.Archive = true
-			require.ErrorIs(t, n.applyBatch(batch), test.expected, "archive")
+			_, err = n.executeCertified(batch)
+			require.ErrorIs(t, err, test.expected, "archive")
 		})
 	}
 }

@@ -34,6 +34,7 @@ type follower struct {
 	// decoded holds logged batches that the ledger is about to apply.
 	decoded          map[protocol.BatchHeight]*protocol.CertifiedBatch
 	isReading        bool
+	isExecuting      bool
 	isApplyScheduled bool
 }
 
@@ -46,7 +47,7 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 		r.fetcher.hint = certified.Source
 		return
 	}
-	if executed := r.proposer.candidates[certified.HeaderHash]; executed != nil && r.delivery != nil {
+	if executed := r.candidates.byHash[certified.HeaderHash]; executed != nil && r.delivery != nil {
 		r.delivery.AnnounceCertificate(certified.Certificate, executed.execution.Summary.Bundles)
 	}
 	follower.ahead[height] = certified
@@ -56,24 +57,25 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 	r.appendBufferedBatches()
 }
 
-func (r *Replica) appendBufferedBatches() {
-	for follower := &r.follower; r.startup.pivot != nil && !r.isLogQueueFull(); {
+// appendBufferedBatches reports whether it has extended the log.
+func (r *Replica) appendBufferedBatches() bool {
+	follower := &r.follower
+	first := follower.nextHeight
+	for r.startup.pivot != nil && !r.isLogQueueFull() {
 		certified, found := follower.ahead[follower.nextHeight]
-		if !found {
-			return
-		}
 		delete(follower.ahead, follower.nextHeight)
-		if !certified.Logged && protocol.ComputeBodyHash(certified.Body) != certified.Certificate.Header.BodyHash {
-			return
+		if !found || !certified.Logged && protocol.ComputeBodyHash(certified.Body) != certified.Certificate.Header.BodyHash {
+			break
 		}
 		batch := encodedBatch{certificate: codec.Encode(certified.Certificate)}
 		if !certified.Logged {
 			batch.body = certified.Body
 		}
 		if !r.appendBatch(certified.Certificate, certified.HeaderHash, batch) {
-			return
+			break
 		}
 	}
+	return follower.nextHeight > first
 }
 
 // appendBatch queues the certified batch at nextHeight for the log. Its body is
@@ -99,7 +101,7 @@ func (r *Replica) appendBatch(certificate *protocol.Certificate, headerHash prot
 	if floor := r.writer.state.floor; floor != nil && floor.Header.Height <= header.Height {
 		r.writer.state.floor = nil
 	}
-	if executed := r.proposer.candidates[headerHash]; executed != nil {
+	if executed := r.candidates.byHash[headerHash]; executed != nil {
 		follower.decoded[header.Height] = &protocol.CertifiedBatch{
 			Certificate: certificate, Body: executed.execution.Body, Summary: executed.execution.Summary,
 		}

@@ -26,8 +26,12 @@ func (r *Replica) openLedger() error {
 	ledger, err := ledger.Open(ledger.Config{
 		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
 		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
-		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.ReplaceChain, MayDropLog: r.mayDropLog, OnChainStateChange: r.handleChainStateChange,
-		OnFailure: r.stopPartition, PreviouslyUnavailable: r.unavailableChains,
+		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.ReplaceChain, MayDropLog: r.mayDropLog,
+		OnChainStateChange: func(id protocol.ChainID, state ledger.ChainState, cause error) {
+			r.handleLedgerReport(func() { r.handleChainStateChange(id, state, cause) })
+		},
+		OnFailure:             func(cause error) { r.handleLedgerReport(func() { r.stopPartition(cause) }) },
+		PreviouslyUnavailable: r.unavailableChains,
 	}, savepoint)
 	if err != nil {
 		return err
@@ -60,7 +64,8 @@ func (r *Replica) closeLedger(cause error) {
 	r.startup.replay, r.follower.isReading = replayState{}, false
 	r.config.Store.DiscardPrefetch()
 	clear(r.follower.decoded)
-	clear(r.proposer.candidates)
+	r.candidates.clear()
+	r.requests.validations, r.follower.isExecuting, r.proposer.isBuilding = nil, false, false
 	r.mempool.Close(cause)
 	r.failCheckpointRequests(cause)
 	r.publishStatus()
@@ -101,7 +106,8 @@ func (r *Replica) handleChainStateChange(id protocol.ChainID, state ledger.Chain
 }
 
 func (r *Replica) announceUnavailableChains() {
-	if r.isAnnouncementPosted = false; r.ledger == nil {
+	r.isAnnouncementPosted = false
+	if r.ledger == nil {
 		return
 	}
 	r.unavailableChains = r.ledger.ListUnavailable()

@@ -2,23 +2,30 @@ package replica
 
 import (
 	"errors"
+	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// processOutput acts on the machine's output: it persists, then sends. It
-// reports whether it gave the machine new input.
-func (r *Replica) processOutput() bool {
-	if headerHash, isPending := r.machine.FindPendingVote(); isPending {
-		r.machine.CastVote(r.config.Loop.Now(), headerHash, r.listExcluded(headerHash))
+// machineRequests is the part of the machine's output that needs the gate's state.
+type machineRequests struct {
+	// certified holds at most maxBufferedBatches. The replica fetches those that it drops.
+	certified   []consensus.Certified
+	validations []consensus.Validation
+}
+
+// processOutput acts on the machine's output: it persists, then sends. It uses only the voting state.
+func (r *Replica) processOutput() {
+	if r.writer.err != nil {
+		return
 	}
 	output := r.machine.TakeOutput()
-	if err := r.machine.Err(); errors.Is(err, consensus.ErrConflictingCertificates) {
-		r.sendConsensusMessages(output.ImmediateMessages) // The evidence halts the peers too.
-		r.stopPartition(err)
-		return false
+	if r.findVotingFailure() != nil {
+		r.sendConsensusMessages(output.ImmediateMessages) // The evidence of a conflict halts the peers too.
+		return
 	}
 	for _, body := range output.Bodies {
 		r.writer.appendEntry(storage.Entry{Kind: storage.EntryBody, Height: body.Height, HeaderHash: body.HeaderHash, Data: body.Encoded})
@@ -27,13 +34,9 @@ func (r *Replica) processOutput() bool {
 		r.writer.state.machineState = output.VotingState
 		r.writer.appendState()
 	}
-	if messages := output.Messages; len(messages) > 0 {
-		r.writer.runWhenDurable(func() { r.sendConsensusMessages(messages) })
-	}
+	r.writer.sendWhenDurable(output.Messages)
+	r.writer.flush()
 	r.sendConsensusMessages(output.ImmediateMessages)
-	for _, certified := range output.Certified {
-		r.handleCertified(certified)
-	}
 	for _, key := range output.UnknownEpochFrom {
 		r.requestEpochs(key, r.config.Partition)
 	}
@@ -41,15 +44,56 @@ func (r *Replica) processOutput() bool {
 		r.config.Observer.ObserveVote(r.config.Partition, vote)
 	}
 	for _, conflict := range output.Conflicts {
-		r.proposer.equivocationCount++
+		r.equivocationCount++
 		r.config.Logger.Error("a member signed two different batches", "member", conflict.Member, "kind", conflict.Kind,
 			"height", conflict.Position.Height, "round", conflict.Position.Round)
 	}
-	r.flushLog()
-	for _, validation := range output.Validate {
-		r.queueValidation(validation)
+	certified := slices.Concat(r.requests.certified, output.Certified)
+	r.requests.certified = certified[max(0, len(certified)-maxBufferedBatches):]
+	r.requests.validations = append(r.requests.validations, output.Validate...)
+}
+
+// findVotingFailure returns the failed log write or the conflict for which the partition must stop, or nil.
+func (r *Replica) findVotingFailure() error {
+	if err := r.machine.Err(); errors.Is(err, consensus.ErrConflictingCertificates) {
+		return err
 	}
-	return len(output.Validate) > 0
+	return r.writer.err
+}
+
+// processRequest does the next thing that the machine or the log writer waits for,
+// and reports whether there was one.
+func (r *Replica) processRequest() bool {
+	requests := &r.requests
+	switch {
+	case r.findVotingFailure() != nil:
+		r.stopPartition(r.findVotingFailure())
+	case len(requests.certified) > 0:
+		certified := requests.certified[0]
+		requests.certified = requests.certified[1:]
+		r.handleCertified(certified)
+	case len(requests.validations) > 0:
+		validation := requests.validations[0]
+		requests.validations = slices.Delete(requests.validations, 0, 1)
+		r.queueValidation(validation)
+	default:
+		return r.finishValidation() || r.writer.runCallback() || r.appendBufferedBatches()
+	}
+	return true
+}
+
+// castVote signs the vote that the machine waits for, if any. Chains stop only in tasks
+// of the gate and in executions, so none can between the list and the signature (P3).
+func (r *Replica) castVote() {
+	headerHash, isPending := r.machine.FindPendingVote()
+	if !isPending || r.writer.err != nil {
+		return
+	}
+	execution := r.candidates.byHash[headerHash].execution
+	r.ledger.ExecuteRepairedChains(execution, func(requests []chain.Request) bool {
+		return errors.Join(r.signatures.verifyRequests(requests)...) == nil
+	})
+	r.machine.CastVote(r.gate.Now(), headerHash, r.ledger.ListExcluded(execution))
 }
 
 func (r *Replica) sendConsensusMessages(messages []consensus.Message) {

@@ -5,21 +5,32 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// logWriter groups the entries that arrive during one fsync into the next.
+// logWriter persists, then sends. It groups the entries that arrive during one fsync into the next.
 type logWriter struct {
+	log *storage.Log
+	// offload runs work outside the loop, and then done as a voting task.
+	offload      func(work, done func())
+	sendMessages func([]consensus.Message)
+
 	queue       []*logWrite
 	queuedBytes int
 	isWriting   bool
 	state       durableState
+	// completed holds the callbacks of durable writes until runCallback.
+	completed []func()
+	// err is the failed write, after which nothing is written or sent.
+	err error
 }
 
 // logWrite appends entries, then resets the log if resetHeight is not 0.
 type logWrite struct {
 	entries     []storage.Entry
 	resetHeight protocol.BatchHeight
+	messages    []consensus.Message
 	callbacks   []func()
 }
 
@@ -57,53 +68,69 @@ func (w *logWriter) appendState() {
 	w.appendEntry(storage.Entry{Kind: storage.EntryVotingState, Data: codec.Encode(&w.state)})
 }
 
-// runWhenDurable runs callback once every entry appended so far is durable.
+func (w *logWriter) isIdle() bool { return !w.isWriting && len(w.queue) == 0 }
+
+// sendWhenDurable sends messages once every entry appended so far is durable.
+func (w *logWriter) sendWhenDurable(messages []consensus.Message) {
+	if w.isIdle() {
+		w.sendMessages(messages)
+	} else if len(messages) > 0 {
+		write := w.getOpenWrite()
+		write.messages = append(write.messages, messages...)
+	}
+}
+
+// runWhenDurable passes callback to runCallback once every entry appended so far is durable.
 func (w *logWriter) runWhenDurable(callback func()) {
-	if !w.isWriting && len(w.queue) == 0 {
-		callback()
+	if w.isIdle() {
+		w.completed = append(w.completed, callback)
 		return
 	}
 	write := w.getOpenWrite()
 	write.callbacks = append(write.callbacks, callback)
 }
 
+// runCallback runs the oldest callback of a durable write, and reports whether there was one.
+func (w *logWriter) runCallback() bool {
+	if len(w.completed) == 0 {
+		return false
+	}
+	callback := w.completed[0]
+	w.completed[0], w.completed = nil, w.completed[1:]
+	callback()
+	return true
+}
+
+// flush starts the next write, unless one is in progress.
+func (w *logWriter) flush() {
+	if w.isWriting || len(w.queue) == 0 {
+		return
+	}
+	write := w.queue[0]
+	w.queue[0], w.queue, w.isWriting = nil, w.queue[1:], true
+	var err error
+	w.offload(func() {
+		if len(write.entries) > 0 {
+			err = w.log.Append(write.entries)
+		}
+		if err == nil && write.resetHeight != 0 {
+			err = w.log.Reset(write.resetHeight)
+		}
+	}, func() {
+		if err != nil {
+			w.err = err
+			return
+		}
+		for _, entry := range write.entries {
+			w.queuedBytes -= len(entry.Data)
+		}
+		w.sendMessages(write.messages)
+		w.completed, w.isWriting = append(w.completed, write.callbacks...), false
+	})
+}
+
 // isLogQueueFull reports that no more certified batches may wait for the disk.
 // The replica fetches those that it misses meanwhile once the queue has drained.
 func (r *Replica) isLogQueueFull() bool {
 	return r.writer.queuedBytes > maxUnwrittenResponses*r.options.FetchBytes
-}
-
-func (r *Replica) flushLog() {
-	writer := &r.writer
-	if writer.isWriting || len(writer.queue) == 0 {
-		return
-	}
-	write := writer.queue[0]
-	writer.queue, writer.isWriting = writer.queue[1:], true
-	var err error
-	r.offloadTask(func() {
-		if len(write.entries) > 0 {
-			err = r.config.Log.Append(write.entries)
-		}
-		if err == nil && write.resetHeight != 0 {
-			err = r.config.Log.Reset(write.resetHeight)
-		}
-	}, func() {
-		if err != nil {
-			r.stopPartition(err)
-			return
-		}
-		for _, entry := range write.entries {
-			writer.queuedBytes -= len(entry.Data)
-		}
-		for _, callback := range write.callbacks {
-			if r.failure == nil {
-				callback()
-			}
-		}
-		writer.isWriting = false
-		if r.failure == nil {
-			r.appendBufferedBatches()
-		}
-	})
 }

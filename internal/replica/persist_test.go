@@ -35,7 +35,7 @@ func TestLogWriterRunsCallbacksInOrderAfterTheirWrites(t *testing.T) {
 		observedBounds = append(observedBounds, [2]protocol.BatchHeight{first, last})
 	}
 	n.queueBatch(next)
-	n.flushLog()
+	n.writer.flush()
 	n.writer.runWhenDurable(recordBounds) // The queue is empty, but a write is in progress.
 	n.queueBatch(next + 1)
 	n.writer.getOpenWrite().resetHeight = 100
@@ -56,7 +56,7 @@ func TestFailedLogWriteRunsNoCallbackAndStopsPartition(t *testing.T) {
 	for range 2 {
 		n.writer.appendState()
 		n.writer.runWhenDurable(func() { require.Fail(t, "a callback ran after a failed write") })
-		n.flushLog()
+		n.writer.flush()
 	}
 	c.waitUntil("stop", func() bool { return n.Status().Phase == PhaseStopped })
 	n.faults.Set(fault.Settings{})

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -22,8 +21,8 @@ const (
 
 // proposer is the state of the height that is being decided.
 type proposer struct {
-	// candidates holds the batches that this node proposed or found valid.
-	candidates       map[protocol.Hash]*candidate
+	// isBuilding is set from the decision to propose until the batch is built.
+	isBuilding       bool
 	lastProposalTime time.Time
 	lastApplyTime    time.Time
 	pacer            batchPacer
@@ -44,45 +43,29 @@ type proposer struct {
 	handoverEnd time.Time
 	// progressTime is when the leader last changed, or certified a full batch or the oldest
 	// waiting operation, or when this node last lagged. An operation's wait counts as censorship only from then.
-	progressTime      time.Time
-	equivocationCount uint64
+	progressTime time.Time
 }
 
-type candidate struct {
-	execution *ledger.Execution
-	// selection is nil unless this node built the batch.
-	selection *delivery.Selection
-	// awaitsSources is set while a source batch is not known to be certified.
-	awaitsSources bool
-}
-
-// proposeIfDue reports whether it proposed a batch.
-func (r *Replica) proposeIfDue() bool {
+// proposeIfDue starts to build a batch if the node leads, and otherwise sets the time at which to ask again.
+func (r *Replica) proposeIfDue() {
 	r.proposer.deadline = time.Time{}
 	round, canPropose := r.machine.CanPropose()
-	if !canPropose || !r.isParticipating() {
-		return false
+	if !canPropose || !r.isParticipating() || r.proposer.isBuilding {
+		return
 	}
-	r.followLeader()
 	now := r.config.Loop.Now()
-	due := r.findProposalTime(now)
-	if round == 0 && now.Before(due) {
+	height := r.follower.applied.Header.Height + 1
+	switch due := r.findProposalTime(now); {
+	case round == 0 && now.Before(due):
 		r.proposer.deadline = due
-		return false
-	}
-	if r.mempool.IsChecking() && r.signatures.precedesProposal {
-		return false
-	}
-	// The queued messages include the credits that the parent batch sent within this partition.
-	if height := r.follower.applied.Header.Height + 1; r.proposer.drainedHeight < height && r.queue.countBytes() > 0 {
+	case r.mempool.IsChecking() && r.admission.precedesProposal:
+	case r.proposer.drainedHeight < height && r.queue.countBytes() > 0:
+		// The queued messages include the credits that the parent batch sent within this partition.
 		r.drainQueue(height)
-		return false
+	default:
+		r.proposer.isBuilding = true
+		r.runExecution(func() (work, done func()) { return r.prepareBuild(height, round) })
 	}
-	r.recordProposal(now)
-	if err := r.proposeBatch(now, round); err != nil {
-		r.stopPartition(fmt.Errorf("propose batch %d: %w", r.follower.applied.Header.Height+1, err))
-	}
-	return true
 }
 
 // drainQueue lets the proposal at height follow the messages that are queued now.
@@ -95,7 +78,7 @@ func (r *Replica) drainQueue(height protocol.BatchHeight) {
 
 // isProposalOpen reports whether the node has proposed a batch at a height that has no certificate yet.
 func (r *Replica) isProposalOpen() bool {
-	return r.proposer.candidates[protocol.Hash{}] != nil && r.machine.HighestCertificate().Header.Height == r.follower.applied.Header.Height
+	return r.candidates.hasOwnProposal && r.machine.HighestCertificate().Header.Height == r.follower.applied.Header.Height
 }
 
 // findProposalTime returns when the proposal of round 0 is due, or a later time than now at which to ask again.
@@ -134,20 +117,61 @@ func selectLatest(first, second time.Time) time.Time {
 	return first
 }
 
-func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
-	parent := &r.follower.applied.Header
-	epoch, known := r.config.Verifier.FindEpoch(parent.NextEpoch())
-	if !known {
-		return fmt.Errorf("%w %d", protocol.ErrUnknownEpoch, parent.NextEpoch())
+// canProposeAt reports whether the machine still waits for this node's batch at height and round.
+func (r *Replica) canProposeAt(height protocol.BatchHeight, round protocol.Round) bool {
+	currentRound, canPropose := r.machine.CanPropose()
+	return canPropose && currentRound == round && r.ledger.NextHeight() == height
+}
+
+// prepareBuild selects the input of a batch, and returns the execution that builds and then proposes it.
+func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round) (work, done func()) {
+	epoch, isKnown := r.config.Verifier.FindEpoch(r.follower.applied.Header.NextEpoch())
+	switch {
+	case !r.canProposeAt(height, round):
+		r.runTask(func() { r.proposer.isBuilding = false })
+		return nil, nil
+	case !isKnown:
+		r.stopPartition(fmt.Errorf("propose batch %d: %w %d", height, protocol.ErrUnknownEpoch, r.follower.applied.Header.NextEpoch()))
+		return nil, nil
 	}
+	r.recordProposal(r.config.Loop.Now())
 	// A leader that cannot serve a chain with waiting work ends its term.
+	skipped, mustResign := r.machine.ListSkippedChains(), false
 	skipChain := func(id protocol.ChainID) bool {
-		isBlocked, isRunning := r.machine.MustSkipChain(id), r.ledger.IsRunning(id)
-		if !isBlocked && !isRunning {
+		_, isSkipped := slices.BinarySearch(skipped, id)
+		isRunning := r.ledger.IsRunning(id)
+		mustResign = mustResign || !isSkipped && !isRunning
+		return isSkipped || !isRunning
+	}
+	built := &candidate{}
+	var header *protocol.Header
+	var evidence []byte
+	var err error
+	var input ledger.Input
+	input, built.selection = r.selectInput(epoch, round, skipChain)
+	work = func() {
+		built.execution, err = r.ledger.Build(input)
+		if err == nil {
+			header, evidence = r.newHeader(&input, built.execution), built.selection.EncodeEvidence(round)
+		}
+	}
+	return work, func() {
+		r.proposer.isBuilding = false
+		if mustResign {
 			r.machine.ResignLeadership()
 		}
-		return isBlocked || !isRunning
+		if err == nil && r.canProposeAt(height, round) {
+			built.headerHash, err = r.machine.Propose(r.config.Loop.Now(), header, built.execution.Summary.Encoded, evidence)
+			r.candidates.addCandidate(built)
+		}
+		if err != nil {
+			r.stopPartition(fmt.Errorf("propose batch %d: %w", height, err))
+		}
 	}
+}
+
+func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round, skipChain func(protocol.ChainID) bool) (ledger.Input, *delivery.Selection) {
+	now, parent := r.config.Loop.Now(), &r.follower.applied.Header
 	// Messages come first: they complete payments, and operations cause more of them.
 	costLimit := r.proposer.sizer.getLimit(round)
 	reservedCost := min(operationCost*r.mempool.CountVerified(), costLimit/operationShareDivisor)
@@ -167,23 +191,19 @@ func (r *Replica) proposeBatch(now time.Time, round protocol.Round) error {
 	if changes := r.config.Verifier.ListEpochChanges(epoch.Epoch); len(changes) > 0 {
 		input.EpochChange = changes[0]
 	}
-	execution, err := r.ledger.Build(input)
-	if err != nil {
-		return err
-	}
+	return input, selection
+}
+
+// newHeader sets the fields that Machine.Propose leaves to its caller.
+func (r *Replica) newHeader(input *ledger.Input, execution *ledger.Execution) *protocol.Header {
 	summary := execution.Summary
 	header := &protocol.Header{
 		Timestamp: input.Timestamp, BodyHash: summary.BodyHash, BlocksRoot: summary.BlocksRoot, MessagesRoot: summary.MessagesRoot,
 		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: summary.SwitchesEpoch,
 		SplitsChecks: r.options.Proposals.ShouldSplitChecks(len(execution.Authorizations)),
 	}
-	header.SetVersionFields(epoch, execution.Body, protocol.DrawNonce(r.config.Rand))
-	// Propose votes, and so lists the excluded chains, before it returns the header's hash.
-	built := &candidate{execution: execution, selection: selection}
-	r.proposer.candidates[protocol.Hash{}] = built
-	headerHash, err := r.machine.Propose(now, header, summary.Encoded, selection.EncodeEvidence(round))
-	r.proposer.candidates[headerHash] = built
-	return err
+	header.SetVersionFields(input.Epoch, execution.Body, protocol.DrawNonce(r.config.Rand))
+	return header
 }
 
 // recordBatchDuration adapts the batch size. It also ends the term of a leader that is
@@ -223,17 +243,6 @@ func (r *Replica) suspectLeaderOfDelay(waitStart time.Time) {
 	}
 }
 
-func (r *Replica) listExcluded(headerHash protocol.Hash) []protocol.ChainID {
-	voted := r.proposer.candidates[headerHash]
-	if voted == nil {
-		voted = r.proposer.candidates[protocol.Hash{}]
-	}
-	r.ledger.ExecuteRepairedChains(voted.execution, func(requests []chain.Request) bool {
-		return errors.Join(r.verifyAuthorizations(requests)...) == nil
-	})
-	return r.ledger.ListExcluded(voted.execution)
-}
-
 // followLeader hands the waiting work to a new leader.
 func (r *Replica) followLeader() {
 	leader := r.machine.Leader()
@@ -266,7 +275,7 @@ func (r *Replica) followNextProposer() {
 	r.proposer.nextProposer = next
 	var proposed []chain.Request
 	if isProposed {
-		proposed = r.proposer.candidates[headerHash].execution.Authorizations
+		proposed = r.candidates.byHash[headerHash].execution.Authorizations
 	}
 	r.mempool.SetProposer(next, proposed)
 }

@@ -45,7 +45,8 @@ func (q *messageQueue) releaseBytes(from protocol.PublicKey, size int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.totalBytes -= size
-	if q.peerBytes[from] -= size; q.peerBytes[from] == 0 {
+	q.peerBytes[from] -= size
+	if q.peerBytes[from] == 0 {
 		delete(q.peerBytes, from)
 	}
 }
@@ -65,9 +66,13 @@ func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload
 	if !r.queue.reserveBytes(from, size, limit) {
 		return
 	}
-	r.config.Loop.Post(func() {
+	loop, runTask := r.config.Loop, r.runTask
+	if lane == peer.LaneConsensus {
+		loop, runTask = r.gate.Loop, r.runVotingTask
+	}
+	loop.Post(func() {
 		r.queue.releaseBytes(from, size)
-		r.runTask(func() {
+		runTask(func() {
 			if err := r.dispatchMessage(from, lane, payload); err != nil {
 				r.reportInvalidMessage(from, err)
 			}

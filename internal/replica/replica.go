@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
@@ -22,13 +22,21 @@ type Replica struct {
 	network *protocol.Network
 	self    protocol.PublicKey
 
-	machine   *consensus.Machine
-	stateSync *statesync.Service
+	// The voting state: see loop.go.
+	machine           *consensus.Machine
+	writer            logWriter
+	requests          machineRequests
+	wake              wakeTimer
+	equivocationCount uint64
+
+	// gate is config.Loop, and guards the fields below. ledgerReports holds the callbacks of its open execution.
+	gate          *eventloop.Gate
+	ledgerReports []func()
+	stateSync     *statesync.Service
 	// ledger is nil until a savepoint is open. delivery is nil until the replica serves.
 	ledger   *ledger.Ledger
 	delivery *delivery.Service
 
-	writer      logWriter
 	startup     startupState
 	follower    follower
 	fetcher     batchFetcher
@@ -36,7 +44,9 @@ type Replica struct {
 	server      batchServer
 	proposer    proposer
 	mempool     *mempool.Pool
+	admission   admissionCheck
 	signatures  signatureStage
+	candidates  candidateSet
 	checkpoints checkpointRequests
 	retention   retentionState
 	traffic     Traffic
@@ -48,9 +58,7 @@ type Replica struct {
 	unavailableChains    []ledger.UnavailableChain
 	isAnnouncementPosted bool
 
-	wakeTime   time.Time
-	cancelWake func()
-	failure    error
+	failure error
 
 	// servingLedger is ledger while the replica serves reads, and otherwise nil.
 	servingLedger atomic.Pointer[ledger.Ledger]
@@ -60,13 +68,16 @@ type Replica struct {
 
 // New returns a Replica that continues from config.Log. It does nothing until Start.
 func New(config Config) (*Replica, error) {
+	gate := eventloop.NewGate(config.Loop)
+	config.Loop = gate
 	r := &Replica{
 		config: config, network: config.Verifier.Network(), self: config.Signer.PublicKey(),
-		savedEpoch: config.Verifier.LatestEpoch().Epoch, cancelWake: func() {},
+		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate,
 	}
 	r.options = &r.config.Options
 	r.startup.storeLoop.Loop = config.Loop
-	r.proposer.candidates = map[protocol.Hash]*candidate{}
+	r.writer = logWriter{log: config.Log, offload: r.offloadVotingTask, sendMessages: r.sendConsensusMessages}
+	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.fetcher = r.newFetcher()
 	r.refiller = newLogRefiller(r)
@@ -144,56 +155,6 @@ func (r *Replica) HandleUnreachable(key protocol.PublicKey) {
 		r.machine.HandleUnreachable(r.config.Loop.Now(), key)
 		r.stateSync.HandleUnreachable(key)
 		r.abandonFetchSource(key)
-	})
-}
-
-func (r *Replica) postTask(task func()) { r.config.Loop.Post(func() { r.runTask(task) }) }
-
-func (r *Replica) offloadTask(work, done func()) {
-	r.config.Loop.Offload(work, func() { r.runTask(done) })
-}
-
-// runTask is how every event enters the replica. It runs task unless the
-// partition has stopped, and then does all the work that has become possible.
-func (r *Replica) runTask(task func()) {
-	if r.failure != nil {
-		return
-	}
-	task()
-	for r.failure == nil && (r.processOutput() || r.proposeIfDue()) {
-		continue
-	}
-	if r.failure == nil {
-		r.followLeader()
-		r.verifyAdmitted()
-		if r.config.SetUrgent != nil {
-			r.config.SetUrgent(r.proposer.leader == r.self || !r.isParticipating())
-		}
-		r.continueStartup()
-		r.reportFence()
-		r.fetchMissingBatches()
-		r.flushLog()
-		r.scheduleWake()
-	}
-	r.publishLedger()
-}
-
-// scheduleWake arranges a task at the earliest deadline, unless one comes sooner.
-func (r *Replica) scheduleWake() {
-	deadline := r.machine.NextDeadline()
-	for _, other := range []time.Time{r.proposer.deadline, r.fetcher.deadline} {
-		if !other.IsZero() && other.Before(deadline) {
-			deadline = other
-		}
-	}
-	if !r.wakeTime.IsZero() && !deadline.Before(r.wakeTime) {
-		return
-	}
-	r.cancelWake()
-	r.wakeTime = deadline
-	r.cancelWake = r.config.Loop.Schedule(deadline.Sub(r.config.Loop.Now()), func() {
-		r.wakeTime = time.Time{}
-		r.runTask(func() { r.machine.Tick(r.config.Loop.Now()) })
 	})
 }
 

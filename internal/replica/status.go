@@ -111,7 +111,7 @@ func (r *Replica) getPhase() Phase {
 func (r *Replica) publishStatus() {
 	status := &Status{
 		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
-		PendingOperations: r.mempool.CountOperations(), Equivocations: r.proposer.equivocationCount, Traffic: r.traffic,
+		PendingOperations: r.mempool.CountOperations(), Equivocations: r.equivocationCount, Traffic: r.traffic,
 		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.machine.Err(), r.checkNextBatchAvailable()),
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()

@@ -31,7 +31,7 @@ func TestPreparedBatchIsValidAlthoughItsSourceVotesNeverArrive(t *testing.T) {
 	var height protocol.BatchHeight
 	c.waitUntil("prepared batch that awaits its sources", func() bool {
 		height = voter.ledger.NextHeight()
-		for hash, proposed := range voter.proposer.candidates {
+		for hash, proposed := range voter.candidates.byHash {
 			if proposed.awaitsSources && voter.machine.IsPrepared(hash) {
 				return true
 			}

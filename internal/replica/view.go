@@ -53,7 +53,7 @@ func (r *Replica) PeekChain(id protocol.ChainID) (view ledger.ChainView, ok bool
 
 // publishLedger makes PeekChain agree with checkServing (P3, P5).
 func (r *Replica) publishLedger() {
-	if r.failure == nil && r.isServing() {
+	if r.failure == nil && r.findVotingFailure() == nil && r.isServing() {
 		r.servingLedger.Store(r.ledger)
 	} else {
 		r.servingLedger.Store(nil)

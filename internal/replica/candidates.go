@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
+)
+
+// candidateSet holds the batches that the node has executed at the height that is being decided.
+type candidateSet struct {
+	byHash map[protocol.Hash]*candidate
+	// hasOwnProposal reports that the node has built one of them.
+	hasOwnProposal bool
+	// pending lists the candidates whose verdict the machine still lacks, oldest first.
+	pending []*candidate
+}
+
+type candidate struct {
+	headerHash protocol.Hash
+	execution  *ledger.Execution
+	// selection is nil unless this node built the batch.
+	selection *delivery.Selection
+	// signatures is nil unless the verdict waits for owner signatures.
+	signatures *proposalSignatures
+	// awaitsSources is set while a source batch is not known to be certified.
+	awaitsSources bool
+}
+
+func (s *candidateSet) addCandidate(added *candidate) {
+	if s.byHash == nil {
+		s.byHash = map[protocol.Hash]*candidate{}
+	}
+	s.byHash[added.headerHash] = added
+	s.hasOwnProposal = s.hasOwnProposal || added.selection != nil
+}
+
+// clear also cancels the signature checks that have not begun.
+func (s *candidateSet) clear() {
+	for _, pending := range s.pending {
+		pending.signatures.cancel()
+	}
+	*s = candidateSet{}
+}

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// Signatures are verified in groups, on several cores. A large group costs a third less per
+// signature. Where nothing else runs meanwhile, up to maxSmallGroupSignatures are split into
+// small groups, which finish sooner. See journal/signature-stage.md.
+const (
+	smallSignatureGroup, largeSignatureGroup = 64, 512
+	maxSmallGroupSignatures                  = 3 * smallSignatureGroup
+	// maxPredictedKeys bounds signatureStage.predictedKeys to about 10 MB.
+	maxPredictedKeys = 100_000
+)
+
+// signatureStage checks owner signatures outside the loop.
+type signatureStage struct {
+	loop     eventloop.Loop
+	verifier *protocol.Verifier
+	// predictedKeys holds the key of each chain's latest transfer, so that a signature can be
+	// checked before the execution names its key. No verdict depends on a prediction.
+	predictedKeys map[protocol.ChainID]protocol.PublicKey
+}
+
+// signatureJob is one offloaded check. Its results may be read once isDone is set.
+type signatureJob struct {
+	requests []chain.Request
+	results  []error
+	isDone   bool
+}
+
+// proposalSignatures is the check of one proposal. The early job runs beside
+// the execution, with predicted keys. The late job has what that one lacks.
+type proposalSignatures struct {
+	early, late signatureJob
+	// confirmedIndexes lists the early requests that the execution turned out to need.
+	confirmedIndexes []int
+	isCanceled       atomic.Bool
+}
+
+// verifyRequests returns, for each request, nil or why it is not authorized. Any goroutine may call it.
+func (s *signatureStage) verifyRequests(requests []chain.Request) []error {
+	groupSize := largeSignatureGroup
+	if len(requests) <= maxSmallGroupSignatures {
+		groupSize = smallSignatureGroup
+	}
+	return s.verifyInGroups(requests, groupSize, new(atomic.Bool))
+}
+
+// verifyInGroups gives ErrInterrupted for the groups that have not begun when isCanceled is set.
+func (s *signatureStage) verifyInGroups(requests []chain.Request, groupSize int, isCanceled *atomic.Bool) []error {
+	results := make([]error, len(requests))
+	groupCount := (len(requests) + groupSize - 1) / groupSize
+	s.loop.RunParallel(groupCount, func(group int) {
+		start, end := group*len(requests)/groupCount, (group+1)*len(requests)/groupCount
+		if !isCanceled.Load() {
+			s.verifyGroup(requests[start:end], results[start:end])
+			return
+		}
+		for index := start; index < end; index++ {
+			results[index] = ErrInterrupted
+		}
+	})
+	return results
+}
+
+func (s *signatureStage) verifyGroup(requests []chain.Request, results []error) {
+	checks, indexes := make([]protocol.SignatureCheck, 0, len(requests)), make([]int, 0, len(requests))
+	for index := range requests {
+		request := &requests[index]
+		if request.Operation.Kind != protocol.OperationChangeCommittee {
+			checks, indexes = append(checks, newSignatureCheck(request)), append(indexes, index)
+		} else if err := s.verifier.VerifyCommitteeChange(request.Operation.Change); err != nil {
+			results[index] = fmt.Errorf("%w: %w", ErrInvalidSignature, err)
+		}
+	}
+	allValid, valid := s.verifier.Scheme().VerifyBatch(checks)
+	for checkIndex, index := range indexes {
+		if !allValid && !valid[checkIndex] {
+			results[index] = fmt.Errorf("%w: chain %d requires key %s", ErrInvalidSignature, requests[index].Operation.Chain, requests[index].Key)
+		}
+	}
+}
+
+func newSignatureCheck(request *chain.Request) protocol.SignatureCheck {
+	return protocol.SignatureCheck{Key: request.Key, Digest: request.Digest, Signature: request.Operation.Signature}
+}
+
+// learnKeys must receive the authorizations of each committed batch. Any operation but a transfer
+// may change the owner, and a wrong prediction makes its whole group expensive.
+func (s *signatureStage) learnKeys(authorizations []chain.Request) {
+	if s.predictedKeys == nil || len(s.predictedKeys) >= maxPredictedKeys {
+		s.predictedKeys = map[protocol.ChainID]protocol.PublicKey{}
+	}
+	for index := range authorizations {
+		request := &authorizations[index]
+		if request.Operation.Kind == protocol.OperationTransfer {
+			s.predictedKeys[request.Operation.Chain] = request.Key
+		} else {
+			delete(s.predictedKeys, request.Operation.Chain)
+		}
+	}
+}
+
+// startEarlyJob starts to check the transfers of body that have a predicted key and satisfy
+// needsCheck. onDone runs on the loop after each job of the result.
+func (s *signatureStage) startEarlyJob(body *protocol.Body, needsCheck func(chain.Request) bool, onDone func()) *proposalSignatures {
+	signatures, networkID := &proposalSignatures{}, s.verifier.Network().ID
+	for blockIndex := range body.Blocks {
+		block := &body.Blocks[blockIndex]
+		for index := range block.Operations {
+			operation := &block.Operations[index].Operation
+			key, isPredicted := s.predictedKeys[block.Chain]
+			if !isPredicted || operation.Kind != protocol.OperationTransfer {
+				break
+			}
+			request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(networkID), Key: key}
+			if needsCheck(request) {
+				signatures.early.requests = append(signatures.early.requests, request)
+			}
+		}
+	}
+	s.startJob(&signatures.early, &signatures.isCanceled, onDone)
+	return signatures
+}
+
+// startLateJob starts to check the authorizations that satisfy needsCheck, except for
+// those whose key, digest and signature are in the early job.
+func (s *signatureStage) startLateJob(signatures *proposalSignatures, authorizations []chain.Request, needsCheck func(chain.Request) bool, onDone func()) {
+	earlyIndexes := make(map[protocol.Hash]int, len(signatures.early.requests))
+	for index := range signatures.early.requests {
+		earlyIndexes[signatures.early.requests[index].Digest] = index
+	}
+	for _, request := range authorizations {
+		index, found := earlyIndexes[request.Digest]
+		if found && newSignatureCheck(&signatures.early.requests[index]) == newSignatureCheck(&request) {
+			signatures.confirmedIndexes = append(signatures.confirmedIndexes, index)
+		} else if needsCheck(request) {
+			signatures.late.requests = append(signatures.late.requests, request)
+		}
+	}
+	s.startJob(&signatures.late, &signatures.isCanceled, onDone)
+}
+
+func (s *signatureStage) startJob(job *signatureJob, isCanceled *atomic.Bool, onDone func()) {
+	if len(job.requests) == 0 {
+		job.isDone = true
+		return
+	}
+	s.loop.Offload(func() { job.results = s.verifyInGroups(job.requests, largeSignatureGroup, isCanceled) }, func() {
+		job.isDone = true
+		onDone()
+	})
+}
+
+// cancel accepts a nil receiver.
+func (p *proposalSignatures) cancel() {
+	if p != nil {
+		p.isCanceled.Store(true)
+	}
+}
+
+func (p *proposalSignatures) isDone() bool { return p.early.isDone && p.late.isDone }
+
+// findError returns the first failure among the signatures that the execution needs.
+func (p *proposalSignatures) findError() error {
+	for _, index := range p.confirmedIndexes {
+		if err := p.early.results[index]; err != nil {
+			return fmt.Errorf("operation %s: %w", p.early.requests[index].Operation.ID, err)
+		}
+	}
+	for index, err := range p.late.results {
+		if err != nil {
+			return fmt.Errorf("operation %s: %w", p.late.requests[index].Operation.ID, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+)
+
+func TestVerdictDependsOnTheExecutedKeyAndNotOnThePredictedOne(t *testing.T) {
+	other := protocoltest.NewSigner("other")
+	for name, test := range map[string]struct {
+		predicted, signer protocol.Signer
+		expectedLateCount int
+		expected          error
+	}{
+		"right prediction":               {ownerSigner, ownerSigner, 0, nil},
+		"right prediction, forged":       {ownerSigner, other, 0, ErrInvalidSignature},
+		"no prediction":                  {nil, ownerSigner, 1, nil},
+		"no prediction, forged":          {nil, other, 1, ErrInvalidSignature},
+		"former owner predicted":         {other, ownerSigner, 1, nil},
+		"former owner predicted, signed": {other, other, 1, ErrInvalidSignature},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scheduler, committee := eventloop.NewScheduler(1, time.Unix(0, 0)), protocoltest.NewCommittee(4, 1)
+			stage := signatureStage{loop: scheduler.NewLoop(), verifier: committee.NewVerifier(t)}
+			operation := protocol.Operation{Chain: 7, Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 1, Amount: 1}}}
+			digest := operation.ComputeDigest(committee.Network.ID)
+			operation.Signature = test.signer.Sign(digest)
+			if test.predicted != nil {
+				stage.learnKeys([]chain.Request{{Operation: &operation, Key: test.predicted.PublicKey()}})
+			}
+			body := &protocol.Body{Blocks: []protocol.Block{{Chain: 7, Operations: []protocol.ExecutedOperation{{Operation: operation}}}}}
+			needsCheck := func(chain.Request) bool { return true }
+
+			signatures := stage.startEarlyJob(body, needsCheck, func() {})
+			stage.startLateJob(signatures, []chain.Request{{Operation: &operation, Digest: digest, Key: ownerSigner.PublicKey()}}, needsCheck, func() {})
+
+			require.True(t, scheduler.RunUntil(time.Second, signatures.isDone))
+			require.ErrorIs(t, signatures.findError(), test.expected)
+			require.Len(t, signatures.late.requests, test.expectedLateCount)
+		})
+	}
+}
