@@ -3,6 +3,7 @@ package protocol_test
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,7 +101,8 @@ func listUnhashedFields(value any, computeHash func() protocol.Hash) (paths []st
 
 func TestHashesCoverEveryField(t *testing.T) {
 	header := &protocol.Header{ManifestRoot: sampleRef}
-	require.Equal(t, []string{".ProtocolVersion", ".Nonce", ".PaymentsRoot"}, listUnhashedFields(header, header.ComputeHash))
+	version2Fields := []string{".Leadership.PastLeaders", ".ProtocolVersion", ".Nonce", ".PaymentsRoot"}
+	require.Equal(t, version2Fields, slices.Compact(listUnhashedFields(header, header.ComputeHash)))
 	header.ProtocolVersion = protocol.Version2
 	require.Empty(t, listUnhashedFields(header, header.ComputeHash))
 

@@ -28,6 +28,21 @@ func (s MemberSet) Count() (count int) {
 	return count
 }
 
+// AppendTo implements codec.Encoder.
+func (s *MemberSet) AppendTo(buffer []byte) []byte {
+	for _, word := range s {
+		buffer = codec.AppendUvarint(buffer, word)
+	}
+	return buffer
+}
+
+// Decode reads a value written by AppendTo.
+func (s *MemberSet) Decode(reader *codec.Reader) {
+	for index := range s {
+		s[index] = reader.ReadUvarint()
+	}
+}
+
 // Leadership is the certified input of the leader schedule, in the committee
 // that certifies the next batch.
 type Leadership struct {
@@ -36,6 +51,9 @@ type Leadership struct {
 	TermStart Timestamp
 	// Active holds the members that have been voting.
 	Active MemberSet
+	// PastLeaders holds the members that have had a term in the current leader cycle,
+	// Leader included. It exists from Version2 on, and is otherwise empty.
+	PastLeaders MemberSet
 }
 
 // Header is what a vote signs: it commits to one batch of one partition.
@@ -129,12 +147,11 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 	buffer = append(codec.AppendBool(buffer, h.SwitchesEpoch), h.encodeFlags())
 	buffer = codec.AppendInt64(buffer, h.EpochStart)
 	buffer = codec.AppendInt64(codec.AppendUvarint(buffer, h.Leadership.Leader), h.Leadership.TermStart)
-	for _, word := range h.Leadership.Active {
-		buffer = codec.AppendUvarint(buffer, word)
-	}
+	buffer = h.Leadership.Active.AppendTo(buffer)
 	if h.HasVersion(Version2) {
 		buffer = append(codec.AppendUvarint(buffer, h.ProtocolVersion), h.Nonce[:]...)
 		buffer = append(buffer, h.PaymentsRoot[:]...)
+		buffer = h.Leadership.PastLeaders.AppendTo(buffer)
 	}
 	return buffer
 }
@@ -171,9 +188,8 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.EpochStart = Timestamp(reader.ReadInt64())
 	h.Leadership.Leader = codec.ReadUnsigned[MemberIndex](reader)
 	h.Leadership.TermStart = Timestamp(reader.ReadInt64())
-	for index := range h.Leadership.Active {
-		h.Leadership.Active[index] = reader.ReadUvarint()
-	}
+	h.Leadership.Active.Decode(reader)
+	h.Leadership.PastLeaders = MemberSet{}
 	if flags&flagVersion2 == 0 {
 		h.ProtocolVersion, h.Nonce, h.PaymentsRoot = 0, Salt{}, Hash{}
 		return
@@ -184,4 +200,5 @@ func (h *Header) Decode(reader *codec.Reader) {
 	}
 	reader.ReadFixed(h.Nonce[:])
 	reader.ReadFixed(h.PaymentsRoot[:])
+	h.Leadership.PastLeaders.Decode(reader)
 }

@@ -17,9 +17,9 @@ func (m *Machine) CanServeReads() bool {
 }
 
 // IsBatchAwaited reports whether a node, possibly this one, needs more batches to
-// pass its fence, so that the leader should not wait for its idle interval.
+// pass its fence or to end its term, so that the leader should not wait for its idle interval.
 func (m *Machine) IsBatchAwaited() bool {
-	return m.position.Height <= m.fence.awaitedHeight || m.fence.awaitsBatch()
+	return m.position.Height <= m.fence.awaitedHeight || m.fence.awaitsBatch() || m.leadership.isHandoverDue()
 }
 
 // AddLostDiskStatement verifies statement. While it is valid, it counts as the

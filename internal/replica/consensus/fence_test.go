@@ -12,7 +12,11 @@ import (
 // launchCluster returns a cluster in which every member is voting and active.
 func launchCluster(t *testing.T, seed uint64, memberCount, observerCount int) *cluster {
 	t.Helper()
-	c := newCluster(seed, memberCount, observerCount)
+	return startCluster(t, newCluster(seed, memberCount, observerCount))
+}
+
+func startCluster(t *testing.T, c *cluster) *cluster {
+	t.Helper()
 	t.Cleanup(func() { require.NoError(t, c.violation) })
 	c.startStoppedNodes()
 	require.NoError(t, c.runUntilVoting(time.Second))

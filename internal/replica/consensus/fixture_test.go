@@ -72,6 +72,19 @@ func newFixture(memberCount, observerCount int) *fixture {
 	return f
 }
 
+// setVersion gives header the format of the protocol version that every epoch has.
+func (f *fixture) setVersion(header *protocol.Header) {
+	header.SetVersionFields(&f.records[0], &protocol.Body{}, protocol.Salt{})
+}
+
+// changeEpochs applies change to every epoch. No node may have started.
+func (f *fixture) changeEpochs(change func(*protocol.EpochRecord)) {
+	for epoch := range f.records {
+		change(&f.records[epoch])
+	}
+	f.genesis.Committee = f.records[0]
+}
+
 func (f *fixture) newVerifier(trustRoot *protocol.EpochRecord, latest protocol.Epoch) *protocol.Verifier {
 	verifier, err := protocol.NewVerifier(f.genesis, fakeScheme{}, trustRoot)
 	if err != nil {

@@ -1,93 +1,116 @@
 package consensus
 
 import (
-	"fmt"
+	"cmp"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// A header's Leadership refers to the members of the header's next epoch. It
-// names the leader of round 0 at the next height, the time at which that leader's
-// term began, and the members that the proposer saw voting.
-//
-// Time is divided into slots of the epoch's leader term. The first batch of a slot names the
-// member that the schedule gives for the slot and the partition, or in a large
-// committee one of the next few (see chooseLeader). The schedule is
-// a function of time, not of the previous leader, so the leaders of different
-// partitions are spread over the committee again after every failover.
-
-// rotation is a cyclic order of the members. Consecutive entries are more than a
-// third of the committee apart, because members with adjacent indexes tend to
-// fail together.
-type rotation struct{ size, stride uint64 }
-
-func newRotation(memberCount int) rotation {
-	r := rotation{size: uint64(memberCount), stride: uint64(memberCount)/3 + 1}
-	for !areCoprime(r.size, r.stride) {
-		r.stride++
-	}
-	return r
-}
-
-func areCoprime(first, second uint64) bool {
-	for second != 0 {
-		first, second = second, first%second
-	}
-	return first == 1
-}
-
-// getSuccessor returns the member that is stepCount entries after member.
-func (r rotation) getSuccessor(member protocol.MemberIndex, stepCount uint64) protocol.MemberIndex {
-	return protocol.MemberIndex((uint64(member) + stepCount%r.size*r.stride) % r.size)
-}
-
-// listActive returns the first count members, from start on, that header records as
-// active, or start if there is none.
-func (r rotation) listActive(header *protocol.Header, start protocol.MemberIndex, count int) (active []protocol.MemberIndex) {
-	for step := uint64(0); step < r.size && len(active) < count; step++ {
-		if member := r.getSuccessor(start, step); isActive(header, member) {
-			active = append(active, member)
-		}
-	}
-	if len(active) == 0 {
-		return []protocol.MemberIndex{start}
-	}
-	return active
-}
-
-// findLeader returns the leader of round at the height above parent: the named
-// leader, then the other active members, then the inactive ones, cyclically.
-func (c *committee) findLeader(parent *protocol.Header, round protocol.Round) protocol.MemberIndex {
-	if len(c.keys) == 0 {
-		return 0
-	}
-	order := newRotation(len(c.keys))
-	first := order.getSuccessor(parent.Leadership.Leader, 0)
-	remaining := uint64(round) % order.size
-	for _, active := range [...]bool{true, false} {
-		for step := uint64(1); step < order.size && remaining > 0; step++ {
-			if member := order.getSuccessor(first, step); isActive(parent, member) == active {
-				if remaining--; remaining == 0 {
-					return member
-				}
-			}
-		}
-	}
-	return first
-}
-
-// leadership fills and checks the Leadership of headers.
+// leadership decides when this node's term ends and who gets the next one. Its choices affect
+// only latency. See journal/leader-choice.md.
 type leadership struct {
 	*view
-	// inclusionRates is indexed by member index.
-	inclusionRates []float64
-	resigning      bool
+	activity *activity
+	reports  *reportSet
+	// missRates holds, by member index, the share of recent certificates that lack the member's
+	// vote. A certificate has the votes that arrived first, so a member that is short of CPU
+	// time or far away misses most. As a leader it would delay every batch.
+	missRates []float64
+	// ownBatchCount is the number of consecutive batches, up to the tip, that this node proposed.
+	ownBatchCount int
+	resigning     bool
 }
 
-func (l *leadership) startEpoch() { l.inclusionRates = make([]float64, len(l.committee.keys)) }
+// leaderRank orders the members by their fitness to lead. The lowest is the best.
+type leaderRank uint8
+
+const (
+	rankFit leaderRank = iota
+	rankSlow
+	rankBusy
+	rankRecentlyReturned
+	rankWithdrawn
+	rankAbsent
+)
+
+func (l *leadership) startEpoch() { l.missRates = make([]float64, len(l.committee.keys)) }
+
+func (l *leadership) startHeight(isTipOwn bool) {
+	l.ownBatchCount++
+	if !isTipOwn {
+		l.ownBatchCount = 0
+	}
+	if l.tip.Header.Epoch != l.committee.epoch || l.tip.Header.Height == 0 {
+		return
+	}
+	var signers protocol.MemberSet
+	for _, vote := range l.tip.Votes {
+		signers.Add(vote.Member)
+	}
+	for member := range protocol.MemberIndex(len(l.missRates)) {
+		if !isActive(&l.tip.Header, member) {
+			continue
+		}
+		l.missRates[member] *= 1 - missWeight
+		if !signers.Contains(member) {
+			l.missRates[member] += missWeight
+		}
+	}
+}
 
 func (l *leadership) startRound() { l.resigning = l.resigning && l.isLeader() }
+
+// fillLeadership sets the Leadership of this node's proposal. next is the record of its next epoch.
+func (l *leadership) fillLeadership(header *protocol.Header, next *protocol.EpochRecord) {
+	header.Leadership.Active = l.activity.listActive(next)
+	rules := l.newTermRules(header, next, l.position.Round)
+	if rules.mustEnd || l.resigning || l.isHandoverDue() {
+		header.Leadership = rules.startTerm(l.chooseLeader(rules.listSuccessors()))
+	} else {
+		header.Leadership = rules.current
+	}
+}
+
+// isHandoverDue reports whether this node leads although it has withdrawn, and another member has not.
+func (l *leadership) isHandoverDue() bool {
+	return l.reports.own.withdrawn && l.isLeader() && l.countMembers(func(member protocol.MemberIndex) bool {
+		return member != l.committee.self && l.activity.isVoting(member) && !l.reports.isWithdrawn(member)
+	}) > 0
+}
+
+// chooseLeader returns the first of the best ranked choices. If all rank alike, that is plain rotation.
+func (l *leadership) chooseLeader(choices []protocol.MemberIndex) protocol.MemberIndex {
+	if len(choices) == 1 {
+		return choices[0] // At an epoch switch, this index is one of the next committee.
+	}
+	busyLoad := l.reports.computeMedianLoad() + busyLoadExcess
+	return slices.MinFunc(choices, func(first, second protocol.MemberIndex) int {
+		rank := l.rankMember(first, busyLoad)
+		order := cmp.Compare(rank, l.rankMember(second, busyLoad))
+		if order == 0 && rank == rankSlow {
+			return cmp.Compare(l.missRates[first], l.missRates[second])
+		}
+		return order
+	})
+}
+
+func (l *leadership) rankMember(member protocol.MemberIndex, busyLoad int) leaderRank {
+	isSelf := member == l.committee.self
+	switch {
+	case !isSelf && !l.activity.isVoting(member):
+		return rankAbsent
+	case l.reports.isWithdrawn(member) || isSelf && l.resigning:
+		return rankWithdrawn
+	case !l.activity.hasBeenVoting(member, expectedVoterWindows):
+		return rankRecentlyReturned
+	case !isSelf && l.reports.getLoad(member) >= busyLoad: // This node's load includes its term.
+		return rankBusy
+	case l.missRates[member] > slowMissRate && len(l.committee.keys) >= minMembersToSkipSlow:
+		return rankSlow
+	}
+	return rankFit
+}
 
 // Leader returns the leader at the highest known position, or the zero key if its epoch is unknown.
 func (m *Machine) Leader() protocol.PublicKey { return m.getLeaderKey() }
@@ -105,60 +128,3 @@ func (m *Machine) FindSuccessor() (successor protocol.PublicKey, headerHash prot
 // ResignLeadership makes this node's next proposal name another leader. It has
 // no effect on a node that does not lead.
 func (m *Machine) ResignLeadership() { m.leadership.resigning = m.isLeader() }
-
-// computeTerm returns the leaders that header may name, and its term start, if it
-// is first proposed in round. The header's Active set must be filled.
-func (l *leadership) computeTerm(
-	header *protocol.Header, next *protocol.EpochRecord, round protocol.Round, resign bool,
-) ([]protocol.MemberIndex, protocol.Timestamp) {
-	parent := &l.tip.Header
-	order := newRotation(len(next.Members))
-	slotLength := protocol.Timestamp(next.GetLeaderTerm().Milliseconds())
-	slot := header.Timestamp / slotLength
-	proposer := l.committee.findLeader(parent, round)
-	choiceCount := 1
-	if !header.SwitchesEpoch {
-		choiceCount += len(next.Members) / membersPerLeaderChoice
-	}
-	switch {
-	case header.SwitchesEpoch || parent.Height == 0 || slot != parent.Timestamp/slotLength:
-		spacing := max(1, order.size/uint64(l.network.PartitionCount))
-		scheduled := order.getSuccessor(0, uint64(slot)+uint64(header.Partition)*spacing)
-		return order.listActive(header, scheduled, choiceCount), header.Timestamp
-	case resign:
-		return order.listActive(header, order.getSuccessor(proposer, 1), choiceCount), header.Timestamp
-	case round > 0:
-		return []protocol.MemberIndex{proposer}, header.Timestamp
-	default:
-		return []protocol.MemberIndex{proposer}, parent.Leadership.TermStart
-	}
-}
-
-// checkLeadership checks the Leadership of a header first proposed in round.
-func (l *leadership) checkLeadership(header *protocol.Header, round protocol.Round) error {
-	next, known := l.config.Verifier.FindEpoch(header.NextEpoch())
-	if !known {
-		return fmt.Errorf("header switches to epoch %d: %w", header.NextEpoch(), protocol.ErrUnknownEpoch)
-	}
-	activeCount := len(listActiveKeys(header, next))
-	if activeCount < next.Quorum() || activeCount != header.Leadership.Active.Count() {
-		return fmt.Errorf("header has %d active members of %d, or unknown ones", activeCount, len(next.Members))
-	}
-	for _, resign := range [...]bool{false, true} {
-		choices, termStart := l.computeTerm(header, next, round, resign)
-		if slices.Contains(choices, header.Leadership.Leader) && termStart == header.Leadership.TermStart {
-			return nil
-		}
-	}
-	return fmt.Errorf("header names leader %d against the schedule", header.Leadership.Leader)
-}
-
-func listActiveKeys(header *protocol.Header, next *protocol.EpochRecord) []protocol.PublicKey {
-	keys := make([]protocol.PublicKey, 0, len(next.Members))
-	for index, member := range next.Members {
-		if isActive(header, protocol.MemberIndex(index)) {
-			keys = append(keys, member.Key)
-		}
-	}
-	return keys
-}

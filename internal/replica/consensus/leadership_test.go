@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -74,12 +73,20 @@ func TestLeaderAndTwelveOthersCutOffCostUnderOneSecond(t *testing.T) {
 
 func TestHandoversCostNoTimeoutAndSkipDeadMember(t *testing.T) {
 	t.Parallel()
-	c := launchCluster(t, 1, 4, 0)
+	// Any five terms of version 2 include a whole cycle of three.
+	for version, termCount := range map[uint32]int{protocol.Version1: 4, protocol.Version2: 5} {
+		c := newCluster(1, 4, 0)
+		c.changeEpochs(func(record *protocol.EpochRecord) { record.ProtocolVersion = version })
+		requireHandoversAroundDeadMember(t, startCluster(t, c), termCount)
+	}
+}
+
+func requireHandoversAroundDeadMember(t *testing.T, c *cluster, termCount int) {
 	c.batchInterval = time.Second
 	c.nodes[3].killProcess()
 	c.runFor(5 * time.Second)
 	timeoutCount, leaders := c.countTimeouts(), map[int]bool{}
-	for range 4 {
+	for range termCount {
 		c.runFor(protocol.DefaultLeaderTerm)
 		leaders[c.findLeader().index] = true
 	}
@@ -93,37 +100,93 @@ func TestHandoversCostNoTimeoutAndSkipDeadMember(t *testing.T) {
 	require.False(t, c.nodes[0].machine.Status().MarginMissed)
 }
 
-func TestSlowMembersOfLargeCommitteeDoNotLead(t *testing.T) {
-	t.Parallel()
-	c := launchCluster(t, 1, 40, 0)
-	m := c.findLeader().machine
-	isSlow := func(member protocol.MemberIndex) bool { return member%4 == 0 }
-	certificate := protocol.Certificate{Header: m.tip.Header}
-	for member := range protocol.MemberIndex(40) {
-		if certificate.Header.Leadership.Active.Add(member); !isSlow(member) {
-			certificate.Votes = append(certificate.Votes, protocol.Vote{Member: member})
-		}
-	}
-	for range 100 {
-		m.leadership.recordInclusions(&certificate)
-	}
-	header, leaders := certificate.Header, map[protocol.MemberIndex]bool{}
-	for range 40 {
-		header.Timestamp = header.Timestamp.Add(protocol.DefaultLeaderTerm)
-		choices, termStart := m.leadership.computeTerm(&header, m.committee.record, 0, false)
-		leader := m.leadership.chooseLeader(choices)
-		require.False(t, isSlow(leader) || leader == m.committee.self, "member %d", leader)
-		leaders[leader] = true
+// launchWithShortTerms returns a cluster whose members have all been voting for several terms.
+func launchWithShortTerms(t *testing.T, memberCount int) *cluster {
+	t.Helper()
+	c := newCluster(1, memberCount, 0)
+	c.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = shortTerm })
+	startCluster(t, c).runFor(3 * shortTerm)
+	return c
+}
 
-		acceptedCount := 0
-		for header.Leadership.Leader = range protocol.MemberIndex(40) {
-			if header.Leadership.TermStart = termStart; m.leadership.checkLeadership(&header, 0) == nil {
-				acceptedCount++
-			}
-		}
-		require.Equal(t, 5, acceptedCount)
+const shortTerm = 1500 * time.Millisecond
+
+// listLeaders returns the indexes of the members that the batches of the next termCount slots name.
+func (c *cluster) listLeaders(termCount int) map[int]bool {
+	leaders, first := map[int]bool{}, c.certifiedHeight+1
+	c.runFor(time.Duration(termCount) * shortTerm)
+	for height := first; height <= c.certifiedHeight; height++ {
+		leaders[int(c.certified[height].Header.Leadership.Leader)] = true
 	}
-	require.GreaterOrEqual(t, len(leaders), 29)
+	return leaders
+}
+
+func TestUnfitMembersDoNotLead(t *testing.T) {
+	t.Parallel()
+	const memberCount = 16
+	isUnfit := func(n *node) bool { return n.index%4 == 0 }
+	for name, makeUnfit := range map[string]func(*node){
+		"withdrawn": func(n *node) { n.machine.SetReadyToLead(n.getTime(), false) },
+		"busy":      func(n *node) { n.machine.SetLoad(90) },
+		"slow": func(n *node) {
+			n.cluster.getDelay = func(from, _ *node) time.Duration {
+				if isUnfit(from) {
+					return 20 * time.Millisecond
+				}
+				return 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := launchWithShortTerms(t, memberCount)
+			for _, n := range c.nodes {
+				n.machine.SetLoad(30 + n.index)
+				if isUnfit(n) {
+					n.scheduleInput(0, func() { makeUnfit(n) })
+				}
+			}
+			c.runFor(3 * shortTerm)
+			timeoutCount, leaders := c.countTimeouts(), c.listLeaders(2*memberCount)
+			for _, n := range c.nodes {
+				require.Equal(t, !isUnfit(n), leaders[n.index], "member %d", n.index)
+			}
+			require.Equal(t, timeoutCount, c.countTimeouts())
+		})
+	}
+}
+
+func TestWithdrawnLeaderIsWipedWithoutATimeout(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{4, 16} {
+		c := launchWithShortTerms(t, memberCount)
+		c.batchInterval = time.Second
+		leader, timeoutCount := c.findLeader(), c.countTimeouts()
+		timeoutCount -= leader.machine.counters.Timeouts
+		leader.scheduleInput(0, func() { leader.machine.SetReadyToLead(c.now, false) })
+		require.True(t, c.runUntil(2*time.Second, func() bool { return leader.machine.Status().HasWithdrawn }))
+		c.batchInterval = 200 * time.Millisecond
+		require.NotContains(t, c.listLeaders(2*memberCount), leader.index)
+		leader.killProcess()
+		require.NotContains(t, c.listLeaders(2*memberCount), leader.index)
+		require.Equal(t, timeoutCount, c.countTimeouts())
+
+		leader.restartWithDisk(disk{})
+		require.Contains(t, c.listLeaders(2*memberCount), leader.index)
+	}
+}
+
+func TestMembersLeadInTurnIfAllHaveWithdrawn(t *testing.T) {
+	t.Parallel()
+	c := launchWithShortTerms(t, 7)
+	for _, n := range c.nodes {
+		n.scheduleInput(0, func() { n.machine.SetReadyToLead(c.now, false) })
+	}
+	c.runFor(shortTerm)
+	timeoutCount := c.countTimeouts()
+	require.Len(t, c.listLeaders(14), 7)
+	require.Equal(t, timeoutCount, c.countTimeouts())
+	require.False(t, c.findLeader().machine.IsBatchAwaited(), "a handover would gain nothing")
 }
 
 func TestResignationCostsNoTimeout(t *testing.T) {
@@ -181,41 +244,4 @@ func TestBatchesAreCertifiedUnderHeavyLoss(t *testing.T) {
 	c.lossProbability = 0.5
 	require.True(t, c.runBatches(10, 10*time.Minute))
 	require.NoError(t, c.runUntilVoting(10*time.Minute))
-}
-
-func TestEveryMemberLeadsOneOfAnyConsecutiveRounds(t *testing.T) {
-	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) {
-		memberCount := rapid.IntRange(1, 100).Draw(t, "memberCount")
-		members := &committee{keys: make([]protocol.PublicKey, memberCount)}
-		drawMember := rapid.Uint16Range(0, uint16(memberCount-1))
-		parent := &protocol.Header{Height: 1}
-		parent.Leadership.Leader = protocol.MemberIndex(drawMember.Draw(t, "leader"))
-		for _, member := range rapid.SliceOf(drawMember).Draw(t, "active") {
-			parent.Leadership.Active.Add(protocol.MemberIndex(member))
-		}
-		firstRound, leaders := rapid.IntRange(0, 1000).Draw(t, "firstRound"), map[protocol.MemberIndex]bool{}
-		for offset := range memberCount {
-			leaders[members.findLeader(parent, protocol.Round(firstRound+offset))] = true
-		}
-		require.Len(t, leaders, memberCount)
-	})
-}
-
-func TestScheduleSpreadsPartitionsEvenly(t *testing.T) {
-	t.Parallel()
-	rapid.Check(t, func(t *rapid.T) {
-		memberCount, partitionCount := rapid.IntRange(1, 100).Draw(t, "memberCount"), rapid.IntRange(1, 64).Draw(t, "partitionCount")
-		l := leadership{view: &view{tip: hashCertificate(&protocol.Certificate{}), committee: &committee{}}}
-		l.network = &protocol.Network{Parameters: protocol.Parameters{PartitionCount: partitionCount}}
-		next := &protocol.EpochRecord{Members: make([]protocol.Member, memberCount)}
-		header := &protocol.Header{Timestamp: protocol.Timestamp(rapid.Int64Range(0, 1<<42).Draw(t, "timestamp"))}
-		ledCounts := make([]int, memberCount)
-		for header.Partition = range protocol.PartitionID(partitionCount) {
-			choices, _ := l.computeTerm(header, next, 0, false)
-			leader := choices[0]
-			ledCounts[leader]++
-			require.LessOrEqual(t, ledCounts[leader], (partitionCount+memberCount-1)/memberCount)
-		}
-	})
 }

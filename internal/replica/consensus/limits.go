@@ -30,13 +30,21 @@ const (
 	forwarderWaitRoundTrips = 2
 	// forwarderRoundTripDivisor bounds a leader's round trip time to its forwarders, as a part of ProposalOptions.ForwarderWait.
 	forwarderRoundTripDivisor = 2
-	// membersPerLeaderChoice is the number of members that give a proposer one more choice of the next leader.
+	// membersPerLeaderChoice is the number of members that give a proposer of protocol version 1 one more choice of the next leader.
 	membersPerLeaderChoice = 10
-	// inclusionWeight is the weight of the latest certificate in a member's inclusion rate.
-	inclusionWeight = 1.0 / 32
-	// sufficientInclusionRate is above the mean, which is two thirds. Members that reach
-	// it are equally good leaders, so the fastest one does not lead every partition.
-	sufficientInclusionRate = 0.85
+	// missWeight is the weight of the latest certificate in a member's miss rate.
+	missWeight = 1.0 / 32
+	// slowMissRate is well above the mean, which is a third. Members below it are equally
+	// good leaders, so the fastest one does not lead every partition.
+	slowMissRate = 0.5
+	// minMembersToSkipSlow keeps a small committee, in which some member is always last, from using fewer hosts.
+	minMembersToSkipSlow = 10
+	// busyLoadExcess is the number of percentage points above the median at which a member's host counts as busy.
+	busyLoadExcess = 25
+	maxLoadPercent = 100
+	// unsplitBatchCount is the number of batches that a leader certifies before it splits signature
+	// checks. Byzantine members can fail a split batch, and so end the term.
+	unsplitBatchCount = 3
 	// reportLifetimeIntervals is the lifetime of a report, in Timing.ReportInterval.
 	reportLifetimeIntervals = 3
 )
@@ -54,8 +62,8 @@ const (
 	// the timeout, so that a longer round also allows more attempts.
 	retransmitGrowthDivisor = 16
 	// silentMemberDivisor bounds the wait, once per height, for the members that
-	// took no part in its round changes.
-	silentMemberDivisor = 4
+	// took no part in its round changes. It makes that wait as long as the default Timing.MarginWait.
+	silentMemberDivisor = 6
 	// lockedBodyWaitDivisor bounds a leader's wait for the body of a higher lock.
 	lockedBodyWaitDivisor = 2
 	// splitWaitDivisor bounds a leader's wait for the votes of one half once it has a quorum.

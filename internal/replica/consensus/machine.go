@@ -93,9 +93,9 @@ func (m *Machine) connectParts() {
 	m.timeouts = timeoutSet{view: shared}
 	m.fence = newFence(shared, &m.locks, &m.timeouts)
 	m.recovery = recovery{view: shared, fence: &m.fence, timeouts: &m.timeouts}
-	m.tree = proposalTree{view: shared, activity: &m.activity, timeouts: &m.timeouts, recovery: &m.recovery}
 	m.reports = reportSet{view: shared, activity: &m.activity}
-	m.leadership = leadership{view: shared}
+	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, recovery: &m.recovery}
+	m.leadership = leadership{view: shared, activity: &m.activity, reports: &m.reports}
 	m.buffer = messageBuffer{view: shared}
 }
 
@@ -224,7 +224,7 @@ func (m *Machine) enterHeight(tip *hashedCertificate) {
 		m.activity.inheritActivity()
 	}
 	m.updateMarginRoundTrip()
-	m.leadership.recordInclusions(tip.Certificate)
+	m.leadership.startHeight(proposedHere)
 	m.timer.decayTimeout(m.now)
 	m.enterRound(nil)
 }

@@ -380,6 +380,10 @@ type reportMessage struct {
 	termStart protocol.Timestamp
 	// marginMissed reports that the sender collects certificates without the durability margin.
 	marginMissed bool
+	// withdrawn reports that the sender is not ready to lead.
+	withdrawn bool
+	// loadPercent is the CPU utilization of the sender's host, or 0 if it is unknown.
+	loadPercent uint8
 }
 
 func (*reportMessage) getKind() messageKind { return kindReport }
@@ -387,6 +391,7 @@ func (*reportMessage) getKind() messageKind { return kindReport }
 func (r *reportMessage) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendUvarints(buffer, r.unavailable), r.suspects)
 	buffer = codec.AppendBool(buffer, r.marginMissed)
+	buffer = append(codec.AppendBool(buffer, r.withdrawn), r.loadPercent)
 	return codec.AppendInt64(codec.AppendUvarint(buffer, r.leader), r.termStart)
 }
 
@@ -397,6 +402,11 @@ func (r *reportMessage) Decode(reader *codec.Reader) {
 	}
 	r.suspects = reader.ReadBool()
 	r.marginMissed = reader.ReadBool()
+	r.withdrawn = reader.ReadBool()
+	r.loadPercent = reader.ReadUint8()
+	if r.loadPercent > maxLoadPercent {
+		reader.Failf("load is %d%%, expected at most %d%%", r.loadPercent, maxLoadPercent)
+	}
 	r.leader = codec.ReadUnsigned[protocol.MemberIndex](reader)
 	r.termStart = protocol.Timestamp(reader.ReadInt64())
 }

@@ -240,6 +240,7 @@ func (n *node) scheduleProposal() {
 			Timestamp: max(tip.Timestamp, protocol.NewTimestamp(n.getTime())), BodyHash: sha256.Sum256(body),
 			ReplayFrom: 1, SplitsChecks: true, SwitchesEpoch: tip.NextEpoch() < c.targetEpoch,
 		}
+		c.setVersion(header)
 		n.learnEpoch(c.targetEpoch)
 		if _, err := n.machine.Propose(n.getTime(), header, body, nil); err != nil {
 			c.recordViolation(err, "proposal of node %d", n.index)

@@ -62,10 +62,7 @@ func (m *Machine) fillHeader(header *protocol.Header) error {
 	if !known {
 		return fmt.Errorf("switch to epoch %d: %w", header.NextEpoch(), protocol.ErrUnknownEpoch)
 	}
-	leadership := &header.Leadership
-	leadership.Active = m.activity.listActive(next)
-	choices, termStart := m.leadership.computeTerm(header, next, m.position.Round, m.leadership.resigning)
-	leadership.Leader, leadership.TermStart = m.leadership.chooseLeader(choices), termStart
+	m.leadership.fillLeadership(header, next)
 	return m.checkSuccessor(header)
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 // reportSet holds what each member tells the committee outside the voting
-// protocol: the chains that it cannot sign for, the term that it suspects, and
-// whether its certificates lack the durability margin.
+// protocol: the chains that it cannot sign for, the term that it suspects,
+// whether its certificates lack the durability margin, and its fitness to lead.
 type reportSet struct {
 	*view
 	activity *activity
@@ -19,6 +19,8 @@ type reportSet struct {
 	own      reportMessage
 	changed  bool
 	sendTime time.Time
+	// withdrawalTime is when the node first sent its current withdrawal, or zero.
+	withdrawalTime time.Time
 	// anyUnavailable is set while some member's report lists a chain.
 	anyUnavailable bool
 	margin         marginHistory
@@ -52,6 +54,63 @@ func (r *reportSet) setUnavailable(chains []protocol.ChainID) {
 		r.own.unavailable = chains
 		r.changed = true
 	}
+}
+
+// SetReadyToLead declares whether the node should get terms. One that is not ready keeps voting. It
+// ends its term with its next proposal, and gets another only if no fit member is eligible.
+func (m *Machine) SetReadyToLead(now time.Time, isReady bool) {
+	m.now = now
+	m.reports.setWithdrawn(!isReady)
+	m.applyRules()
+}
+
+func (r *reportSet) setWithdrawn(withdrawn bool) {
+	if withdrawn != r.own.withdrawn {
+		r.own.withdrawn = withdrawn
+		r.withdrawalTime = time.Time{}
+		r.changed = true
+	}
+}
+
+func (r *reportSet) isWithdrawn(member protocol.MemberIndex) bool {
+	return r.members[member].report.withdrawn
+}
+
+// recordVoter ends the withdrawal of a member that votes and no longer repeats it.
+func (r *reportSet) recordVoter(member protocol.MemberIndex) {
+	if state := &r.members[member]; state.reportTime.IsZero() {
+		state.report.withdrawn = false
+	}
+}
+
+// isWithdrawalKnown reports whether the node has sent its withdrawal twice. A proposal that named it before is then decided.
+func (r *reportSet) isWithdrawalKnown() bool {
+	return !r.withdrawalTime.IsZero() && r.sendTime.After(r.withdrawalTime)
+}
+
+// SetLoad declares the CPU utilization of the node's host, in percent. Leaders avoid a
+// successor whose host is much busier than those of most members.
+func (m *Machine) SetLoad(percent int) {
+	m.reports.own.loadPercent = uint8(min(max(percent, 0), maxLoadPercent))
+}
+
+func (r *reportSet) getLoad(member protocol.MemberIndex) int {
+	return int(r.members[member].report.loadPercent)
+}
+
+// computeMedianLoad returns the median of the known loads, or 0.
+func (r *reportSet) computeMedianLoad() int {
+	var loads []int
+	for member := range protocol.MemberIndex(len(r.members)) {
+		if load := r.getLoad(member); load > 0 {
+			loads = append(loads, load)
+		}
+	}
+	if len(loads) == 0 {
+		return 0
+	}
+	slices.Sort(loads)
+	return loads[len(loads)/2]
 }
 
 // SuspectLeader reports that the leader censors operations or withholds
@@ -107,20 +166,29 @@ func (r *reportSet) updateReports() {
 	r.anyUnavailable = false
 	for index := range r.members {
 		state := &r.members[index]
-		if (len(state.report.unavailable) > 0 || state.report.marginMissed) && state.reportTime.Before(expiry) {
-			state.report.unavailable, state.report.marginMissed = nil, false
+		if !state.reportTime.IsZero() && state.reportTime.Before(expiry) {
+			// A suspicion lasts for its term, and a silent member's withdrawal until it votes again.
+			state.report.unavailable, state.report.marginMissed, state.report.loadPercent = nil, false, 0
+			state.reportTime = time.Time{}
 		}
 		r.anyUnavailable = r.anyUnavailable || len(state.report.unavailable) > 0
 	}
 
-	interval := timing.ReportInterval
+	own, interval := &r.own, timing.ReportInterval
 	if r.changed {
 		interval = timing.HeartbeatInterval
-	} else if len(r.own.unavailable) == 0 && !r.own.marginMissed && !r.suspectsTerm(&r.own) {
+	}
+	concernsAll := r.changed || len(own.unavailable) > 0 || own.marginMissed || own.withdrawn || r.suspectsTerm(own)
+	if !r.committee.isMember || !concernsAll && own.loadPercent == 0 || !r.startInterval(&r.sendTime, interval) {
 		return
 	}
-	if r.committee.isMember && r.startInterval(&r.sendTime, interval) {
-		r.changed = false
-		r.sendImmediately(&r.own, r.committee.keys...)
+	if own.withdrawn && r.withdrawalTime.IsZero() {
+		r.withdrawalTime = r.now
+	}
+	r.changed = false
+	if concernsAll {
+		r.sendImmediately(own, r.committee.keys...)
+	} else {
+		r.sendImmediately(own, r.committee.keys[r.leader]) // Only the leader uses the load.
 	}
 }

@@ -54,10 +54,7 @@ func newSchedule(seed uint64, memberCount int, profile faultProfile) *schedule {
 	}
 	s := &schedule{cluster: newCluster(seed, memberCount, observerCount), profile: profile, backups: map[*node]disk{}}
 	s.timing.LongFenceGrace = time.Second
-	for epoch := range s.records {
-		s.records[epoch].LeaderTerm = 2 * time.Second
-	}
-	s.genesis.Committee = s.records[0]
+	s.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = 2 * time.Second })
 	s.proposalOptions.RelayMinTotalBytes, s.proposalOptions.SplitSpareVoters = int(seed%2), int(seed/2%2)
 	s.batchInterval, s.duplicateProbability = 200*time.Millisecond, 0.02
 	for _, n := range s.nodes {

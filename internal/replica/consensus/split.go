@@ -27,7 +27,7 @@ func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
 // a member that has just resumed voting: a joiner may have voted only on one slow batch.
 func (m *Machine) canSplitChecks() bool {
 	isReliable := func(member protocol.MemberIndex) bool { return m.activity.hasBeenVoting(member, splitBackoffWindows) }
-	return m.position.Round == 0 && m.tip.Round == 0 && !m.reports.anyUnavailable &&
+	return m.position.Round == 0 && m.leadership.ownBatchCount >= unsplitBatchCount && m.tip.Round == 0 && !m.reports.anyUnavailable &&
 		m.now.Sub(m.roundChangeTime) >= splitBackoffWindows*m.config.Timing.ActivityWindow &&
 		m.countInSmallerHalf(isReliable) > m.committee.record.FaultLimit()+m.config.Proposals.SplitSpareVoters
 }

@@ -41,6 +41,8 @@ type Status struct {
 	// Voting reports a member that is ready and has passed its fence.
 	Voting bool
 	Intact bool
+	// HasWithdrawn reports that the node is not ready to lead, does not lead, and has told the committee.
+	HasWithdrawn bool
 
 	Fence FenceState
 	// FencePosition is the highest position that the fence answers proved.
@@ -115,6 +117,7 @@ func (m *Machine) Status() Status {
 		Member:          m.committee.isMember,
 		Voting:          m.committee.isMember && m.ready && m.fence.state == FencePassed && m.haltErr == nil,
 		Intact:          m.fence.intact,
+		HasWithdrawn:    m.reports.own.withdrawn && (!m.committee.isMember || m.reports.isWithdrawalKnown() && m.Leader() != m.key),
 		Fence:           m.fence.state,
 		FencePosition:   m.fence.proven,
 		FirstLaunch:     m.fence.firstLaunch,

@@ -15,6 +15,9 @@ func (m *Machine) checkRoundTimeout() {
 	timer := &m.timer
 	reason := m.findTimeoutReason()
 	switch {
+	case m.isLeaderAbsent() && !m.fence.needsAdoption() && m.isDue(m.activity.silenceDeadline):
+		// This needs no pacing, since it ends at the first leader that has sent a timeout.
+		reason = "leader took no part in the round change"
 	case reason != "":
 		pacing := min(time.Duration(m.position.Round), roundPacingDivisor) * m.config.Timing.RoundTimeout / roundPacingDivisor
 		if !m.isDue(timer.roundStart.Add(pacing)) {
@@ -24,10 +27,7 @@ func (m *Machine) checkRoundTimeout() {
 		// Another round would need the same timeouts as this one.
 		return
 	case m.isLeaderAbsent():
-		if !m.isDue(m.activity.silenceDeadline) {
-			return
-		}
-		reason = "leader took no part in the round change"
+		return
 	default:
 		if !m.isDue(timer.progressTime.Add(timer.timeout)) {
 			return

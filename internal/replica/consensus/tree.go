@@ -11,7 +11,7 @@ import (
 )
 
 // A large proposal of round 0 travels through a tree of two levels. The leader
-// sends it to a few forwarders, and each forwarder forwards the same bytes to its leaves.
+// sends it to a few forwarders, and each sends the same bytes to its leaves.
 // The leader sends each leaf a notice with the hash of those bytes. A leaf accepts
 // only a matching copy, and asks the leader for the proposal if none comes in time.
 
@@ -19,6 +19,7 @@ import (
 type proposalTree struct {
 	*view
 	activity *activity
+	reports  *reportSet
 	timeouts *timeoutSet
 	recovery *recovery
 
@@ -82,6 +83,9 @@ func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberInde
 	for step := range order.size {
 		member := order.getSuccessor(c.self, uint64(t.position.Height)*uint64(forwarderCount)+step)
 		if member == c.self || t.activity.isUnreachable(member) || t.activity.members[member].lastVoteHeight < t.tip.Header.Height {
+			continue
+		}
+		if t.reports.isWithdrawn(member) {
 			continue
 		}
 		// Through a forwarder near the leader, a copy crosses a long distance at most once.

@@ -43,7 +43,7 @@ func (m *Machine) HandleValidation(now time.Time, headerHash protocol.Hash, vali
 		err = errValidationFailed
 	} else if !m.IsPrepared(headerHash) {
 		// This check needs the next epoch's record, which may come with the body.
-		err = m.leadership.checkLeadership(validated.header, validated.round)
+		err = m.checkLeadership(validated.header, validated.round)
 	}
 	if err != nil {
 		m.candidates.deleteCandidates(func(c *candidate) bool { return c == validated })

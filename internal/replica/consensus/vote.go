@@ -105,6 +105,7 @@ func (m *Machine) recordVote(member protocol.MemberIndex, message *voteMessage) 
 	// counts towards the margin.
 	m.activity.markReachable(member)
 	m.activity.recordActivity(member, message.position.Height)
+	m.reports.recordVoter(member)
 	m.votes.detectDoubleVote(member, message)
 	if message.position != m.position {
 		return nil

@@ -15,6 +15,7 @@ func buildProposal(t *testing.T, c *cluster) *proposalMessage {
 	t.Helper()
 	proposal := &proposalMessage{body: []byte("body")}
 	proposal.header = protocol.Header{Timestamp: protocol.NewTimestamp(c.now), BodyHash: sha256.Sum256(proposal.body), ReplayFrom: 1}
+	c.setVersion(&proposal.header)
 	require.NoError(t, c.findLeader().machine.fillHeader(&proposal.header))
 	return proposal
 }

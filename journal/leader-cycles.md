@@ -1,0 +1,45 @@
+# A leadership that Byzantine members cannot keep
+
+## Problem
+
+In protocol version 1 a proposer names the next leader from the first five active members of a schedule, and it also writes the
+active set, from which it may omit 13 of 40. It therefore reaches 18 entries ahead, and three members spaced 13 apart can always
+name each other. A suspicion does not help: they can resign before it forms, and round 1 follows their active set too.
+`TestThreeOfFortyKeepTheLeadershipOnlyInVersion1` gives them 200 of 200 terms (**measured**).
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Plain rotation, no skipping | Every dead member costs a round timeout in each partition once per rotation, and so does every planned wipe. |
+| Skip at most `w` entries, and use plain rotation above round 0 | No header change, but `n/w` colluders still resign to each other, and `w` adjacent dead members cost a timeout. |
+| Force a member's term after it was skipped `k` times | The literal form of "bounded skipping". It forces terms on members that are down, since voters cannot tell those from omitted ones. |
+| Voters check skips against their own view | Views differ, so correct proposals would be rejected. |
+| Signed declarations of unreadiness in the header | A crashed member signs nothing. |
+| No member leads twice in a cycle of `f + 1` terms | Live, but 13 colluders get 13 terms of 14. |
+| No member leads twice in a cycle of `2f + 1` terms | Chosen. One member set in the header: at most 12 bytes with 40 members. |
+
+`2f + 1` is the longest cycle that the live members can always fill. The bound is on the correct members together, not on each:
+a correct member that correct leaders see as absent, withdrawn, busy or slow can be skipped for as long as that lasts. Progress needs only
+that correct members lead, and a planned wipe needs exactly this freedom. The same three colluders now get 3 terms in a row (**measured**); the
+bound is 6, at the end of one cycle and the start of the next.
+
+Since the rule does not care why a member is named, readiness and load are unsigned reports that only a leader reads.
+
+## What else had to change
+
+- Byzantine members can fail a batch with split checks by withholding their votes, which ends a correct leader's term. A leader
+  now splits only from its fourth batch on, so its term certifies something first.
+- The old choice, the best of five by inclusion in certificates, would run ahead of the schedule, because last slot's choice is no longer
+  eligible. Partitions would then meet on one validator. A leader now skips only members that miss over half of the certificates.
+- Slots staggered by partition would make the declared load current at each handover. With as many partitions as members, two would share
+  a leader for most of each slot (**calculated**), so all partitions still hand over together, and the schedule separates them. The load
+  separates them after a resignation or failover, and from a neighbour's processes.
+
+## What failed
+
+- A withdrawal first expired with its report, after 3 s. With terms of one or two batches, each leader inherits a dead member as active
+  and never sees otherwise, so the stopped member was named. It now holds until the member votes or restarts.
+- The new order of rounds moved two failover tests past their limits (1,087 ms against 1,000, and 425 against 400, **measured** in simulated time).
+  Both were luck before. A member that saw `f + 1` timeouts was paced by 5 ms per round number even when the leader was known to be absent; that reason now comes
+  first. The wait for silent members fell from a quarter of the round timeout to a sixth.
