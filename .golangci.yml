@@ -36,7 +36,7 @@ linters:
     depguard:
       rules:
         utilities:
-          files: ["**/internal/{async,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
+          files: ["**/internal/{async,cpucache,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
           deny:
             - &other-packages
               pkg: github.com/corvane-pay/cairn
@@ -45,6 +45,7 @@ linters:
           files: ["**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
@@ -54,6 +55,7 @@ linters:
           files: ["**/internal/{ledger/chain,replica/consensus}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
@@ -78,6 +80,8 @@ linters:
           files: ["**/internal/{ledger/genesis,node/peer,storage,storage/history}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/cpucache$
+            - github.com/corvane-pay/cairn/internal/node/hugepage$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
@@ -91,6 +95,7 @@ linters:
           files: ["**/internal/{ledger,replica/delivery,replica/statesync}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
@@ -257,7 +262,7 @@ linters:
           files:
             - "**/internal/**/*.go"
             - "!$test"
-            - "!**/internal/{async,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
+            - "!**/internal/{async,cpucache,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
             - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/trace,ops/netdir,ops/table}/*.go"

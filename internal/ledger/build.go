@@ -33,9 +33,11 @@ type chainInput struct {
 	messages        []protocol.Message
 	requests        []chain.Request
 	isCheckpointDue bool
-	// isBuilt reports that the change holds the result of the fields above.
-	isBuilt bool
-	result  chain.Execution
+	result          chain.Execution
+}
+
+func (i *chainInput) isEmpty() bool {
+	return len(i.messages)+len(i.requests) == 0 && !i.isCheckpointDue
 }
 
 // Build returns the batch at NextHeight with as much of input as can apply and
@@ -48,24 +50,22 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context}
 	due := l.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
 	changes, inputs := splitInput(&input, due)
-	drafts := make([]chain.Draft, countTasks(len(changes)))
-	buildChange := func(index int) {
-		if c, draft := &changes[index], &drafts[index/changesPerTask]; !inputs[index].isBuilt && l.prepareChange(c) {
-			draft.Load(&c.worker.current, l.pages)
-			c.err = c.buildEffects(context, draft, &inputs[index])
-		}
+	buildChange := func(index int, draft *chain.Draft) error {
+		return changes[index].buildEffects(context, draft, &inputs[index])
 	}
-	if l.runChanges(changes, buildChange); l.removeExcessInputs(inputs) {
-		l.runChanges(changes, buildChange)
+	execution.changes = changes
+	l.runChanges(execution, inputs, buildChange)
+	if l.removeExcessInputs(changes, inputs) {
+		l.runChanges(execution, inputs, buildChange)
 	}
 	execution.Authorizations = make([]chain.Request, 0, len(input.Operations))
 	for index := range changes {
-		if !changes[index].next.IsZero() {
+		if changes[index].result != nil {
 			execution.Authorizations = append(execution.Authorizations, inputs[index].result.Authorizations...)
 		}
 	}
 	execution.changes = slices.DeleteFunc(changes, func(c change) bool {
-		return c.next.IsZero() || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
+		return c.result == nil || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
 	})
 	execution.assembleBody()
 	return execution, l.computeRoots(execution)
@@ -91,7 +91,6 @@ func (c *change) buildEffects(context *chain.Context, draft *chain.Draft, input 
 		}
 		c.checkpointHash = new(draft.Chain().BlockHash())
 	}
-	c.next, input.isBuilt = draft.Pack(), true
 	return nil
 }
 
@@ -121,16 +120,17 @@ func splitInput(input *Input, due []protocol.ChainID) ([]change, []chainInput) {
 // removeExcessInputs empties each input whose block and emitted acks do not fit the batch,
 // and reports whether there was one. The first chain varies with the height, so that a
 // sustained overload starves no range of IDs.
-func (l *Ledger) removeExcessInputs(inputs []chainInput) (hasRemoved bool) {
+func (l *Ledger) removeExcessInputs(changes []change, inputs []chainInput) (hasRemoved bool) {
 	const rotationMultiplier = 0x9e3779b1
 	usedBytes, limitBytes := 0, min(l.config.MaxBatchBytes, maxBlocksBytes)
 	for step := range uint64(len(inputs)) {
-		input := &inputs[(uint64(uint32(l.height)*rotationMultiplier)+step)%uint64(len(inputs))]
+		index := (uint64(uint32(l.height)*rotationMultiplier) + step) % uint64(len(inputs))
+		c, input := &changes[index], &inputs[index]
 		size := input.result.BlockBytes + len(input.result.Acks)*ackBytes
 		switch {
-		case !input.isBuilt || size == 0:
+		case c.result == nil || size == 0:
 		case usedBytes > 0 && usedBytes+size > limitBytes:
-			*input, hasRemoved = chainInput{isCheckpointDue: input.isCheckpointDue}, true
+			c.result, *input, hasRemoved = nil, chainInput{isCheckpointDue: input.isCheckpointDue}, true
 		default:
 			usedBytes += size
 		}

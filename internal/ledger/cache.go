@@ -11,7 +11,7 @@ import (
 // findWorker returns the worker of a chain, or a new one that is not registered
 // or loaded. It does not modify the ledger, so parallel tasks may call it.
 func (l *Ledger) findWorker(id protocol.ChainID) *worker {
-	if w := l.workers[id]; w != nil {
+	if w := l.workers.findWorker(id); w != nil {
 		return w
 	}
 	return l.initializeWorker(new(worker), id)
@@ -88,10 +88,10 @@ func (l *Ledger) registerWorker(found *worker) *worker {
 
 // insertWorker registers w where it is, which should be in a slab. The caller holds peekLock.
 func (l *Ledger) insertWorker(w *worker) {
-	current := w.current
+	current := w.shareVersion(l.height) // An execution can have replaced memory of an evicted worker.
 	w.isRegistered, w.isReferenced, w.current = true, true, chain.Packed{}
 	l.setCurrent(w, current)
-	l.workers[w.id] = w
+	l.workers.insertWorker(w)
 	l.evictionQueue = append(l.evictionQueue, w)
 }
 
@@ -113,7 +113,7 @@ func (l *Ledger) ensureLoaded(found *worker) *worker {
 // cache exceeds its budget.
 func (l *Ledger) trimCache(scanLimit int) {
 	for range min(scanLimit, len(l.evictionQueue)) {
-		if l.residentBytes+len(l.workers)*workerOverheadBytes <= l.config.CacheBytes {
+		if l.residentBytes+l.workers.count*workerOverheadBytes <= l.config.CacheBytes {
 			return
 		}
 		w := l.evictionQueue[0]
@@ -139,7 +139,7 @@ func (l *Ledger) evictWorker(w *worker) {
 	l.peekLock.beginWrite()
 	defer l.peekLock.endWrite()
 	l.setCurrent(w, chain.Packed{})
-	delete(l.workers, w.id)
+	l.workers.removeWorker(w.id)
 	l.slab.freeWorker(w)
 }
 

@@ -19,7 +19,7 @@ type change struct {
 	blockHash, checkpointHash *protocol.Hash
 
 	worker *worker
-	next   chain.Packed // zero if the change was not executed
+	result *changeResult // nil if the change was not executed
 	err    error
 }
 

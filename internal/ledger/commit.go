@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // Commit applies execution and queues the saves of its checkpoints. The batch
@@ -20,8 +21,15 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	}
 	l.peekLock.beginWrite()
 	for i := range execution.changes {
-		l.commitChange(execution.context, &execution.changes[i])
+		if i+commitPrefetchDistance < len(execution.changes) {
+			execution.changes[i+commitPrefetchDistance].worker.prefetchFields()
+		}
+		l.commitChange(execution.context, &execution.changes[i], &execution.memories[i*len(execution.memories)/len(execution.changes)].pool)
 	}
+	for _, memory := range execution.memories {
+		memory.release()
+	}
+	execution.memories = nil
 	isSavepoint := l.config.Network.IsSavepoint(header, l.timestamp)
 	l.height, l.timestamp, l.manifest, l.certificate = header.Height, header.Timestamp, execution.manifest, certificate
 	l.peekLock.endWrite()
@@ -34,19 +42,21 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	return nil
 }
 
-func (l *Ledger) commitChange(context *chain.Context, c *change) {
+func (l *Ledger) commitChange(context *chain.Context, c *change, pool *merkle.Pool) {
 	w := c.worker
 	if !w.isRegistered || w.id != c.id {
 		w = l.findWorker(c.id) // The chain is new, or was evicted after execution.
 	}
-	if w = l.ensureLoaded(w); w.state == StateRunning && c.next.IsZero() {
+	if w = l.ensureLoaded(w); w.state == StateRunning && c.result == nil {
 		// The chain was repaired after the batch had been executed without it.
-		if c.next, c.err = l.verifyChange(context, c, &w.current, &changeVerifier{}); c.err != nil {
+		c.result = new(changeResult)
+		if c.result.version, c.err = l.verifyChange(context, c, &w.current, &changeVerifier{}); c.err != nil {
 			l.refuseChain(w, c.err)
 		}
 	}
 	if w.state == StateRunning {
-		l.setCurrent(w, c.next)
+		l.setCurrent(w, c.result.version)
+		pool.FreeAllocations(c.result.replaced, merkle.Generation(w.sharedHeight+1))
 	}
 	switch {
 	case c.checkpoint != nil:
@@ -56,13 +66,13 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 		}
 		l.markCovered(w)
 		delete(l.newChains, w.id)
-		if w.latest = c.newCheckpoint(context.BatchHeight, w.current); w.state == StateRunning {
+		if w.latest = c.newCheckpoint(context.BatchHeight, w.shareVersion(context.BatchHeight)); w.state == StateRunning {
 			l.queueSave(w, w.latest)
 		}
 	case c.hasEffects():
 		l.recordEffect(w, context)
 	}
-	l.releaseColdPages(w) // c.next has the pages of a save that ended after its execution.
+	l.releaseColdPages(w) // c.result has the pages of a save that ended after its execution.
 }
 
 // recordEffect makes the chain of w due for a checkpoint, unless it already is.

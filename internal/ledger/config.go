@@ -33,6 +33,10 @@ const (
 	ackBytes = 32
 	// changesPerTask is the number of chains that one parallel task executes.
 	changesPerTask = 128
+	// changesPerGroup is the number of chains that are prefetched together.
+	changesPerGroup = 32
+	// commitPrefetchDistance is the number of chains by which the prefetch of Commit runs ahead.
+	commitPrefetchDistance = 8
 	// replayedChainsPerTask is the number of chains that one parallel task replays, with one cursor.
 	replayedChainsPerTask = 256
 	// tailEffectsPerArray is the unit in which a Tail grows.

@@ -6,5 +6,5 @@
 // are speculative; only Commit changes what readers see. The package checks no
 // signatures and no delivery proofs.
 //
-// It may import codec, eventloop, merkle, protocol, chain and storage.
+// It may import codec, cpucache, eventloop, merkle, protocol, chain and storage.
 package ledger

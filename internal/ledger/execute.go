@@ -23,6 +23,7 @@ type Execution struct {
 	context  *chain.Context
 	changes  []change // in chain order
 	manifest merkle.Map
+	memories []*taskMemory // until Commit
 }
 
 // IterateOutcomes yields each element of Authorizations with the outcome that its chain stores.
@@ -63,16 +64,13 @@ func (l *Ledger) executeBody(header *protocol.Header, body *protocol.Body, summa
 	}
 	context.TrustsSequences = trustsSequences
 	execution := &Execution{Body: body, Summary: summary, context: context, changes: splitBody(body, summary)}
-	verifiers := make([]changeVerifier, countTasks(len(execution.changes)))
-	execution.Authorizations = reserveAuthorizations(execution.changes, verifiers)
-	l.runChanges(execution.changes, func(index int) {
-		c := &execution.changes[index]
-		if l.prepareChange(c) {
-			c.next, c.err = l.verifyChange(context, c, &c.worker.current, &verifiers[index/changesPerTask])
-		}
+	effects := make([]chain.Effects, countTasks(len(execution.changes)))
+	execution.Authorizations = reserveAuthorizations(execution.changes, effects)
+	l.runChanges(execution, nil, func(index int, draft *chain.Draft) error {
+		return execution.changes[index].verifyEffects(context, draft, &effects[index/changesPerTask])
 	})
-	for i := range verifiers {
-		execution.Authorizations = append(execution.Authorizations, verifiers[i].effects.Authorizations...)
+	for i := range effects {
+		execution.Authorizations = append(execution.Authorizations, effects[i].Authorizations...)
 	}
 	if err := l.checkExecution(execution, header); err != nil {
 		return nil, fmt.Errorf("%w %d of partition %d: %w", ErrInvalidBatch, header.Height, l.config.Partition, err)
@@ -81,8 +79,8 @@ func (l *Ledger) executeBody(header *protocol.Header, body *protocol.Body, summa
 }
 
 // reserveAuthorizations gives each task its own part of one empty slice, which it returns.
-func reserveAuthorizations(changes []change, verifiers []changeVerifier) []chain.Request {
-	ends, operationCount := make([]int, len(verifiers)), 0
+func reserveAuthorizations(changes []change, effects []chain.Effects) []chain.Request {
+	ends, operationCount := make([]int, len(effects)), 0
 	for i := range changes {
 		if block := changes[i].block; block != nil {
 			operationCount += len(block.Operations)
@@ -91,7 +89,7 @@ func reserveAuthorizations(changes []change, verifiers []changeVerifier) []chain
 	}
 	all, start := make([]chain.Request, 0, operationCount), 0
 	for task, end := range ends {
-		verifiers[task].effects.Authorizations, start = all[start:start:end], end
+		effects[task].Authorizations, start = all[start:start:end], end
 	}
 	return all
 }
@@ -119,15 +117,22 @@ func (l *Ledger) newContext(header *protocol.Header) (*chain.Context, error) {
 
 func countTasks(changeCount int) int { return (changeCount + changesPerTask - 1) / changesPerTask }
 
-// runChanges calls work in parallel for each index of changes. It then registers
+// runChanges calls apply in parallel for each change of a running chain that has no result yet.
+// inputs is parallel to changes, or nil if they have their blocks. It then registers
 // the loaded workers and refuses the chains whose local data has failed, so that
 // only errors that invalidate the batch remain in changes.
-func (l *Ledger) runChanges(changes []change, work func(index int)) {
+func (l *Ledger) runChanges(execution *Execution, inputs []chainInput, apply func(index int, draft *chain.Draft) error) {
+	context, changes := execution.context, execution.changes
+	for len(execution.memories) < countTasks(len(changes)) {
+		execution.memories = append(execution.memories, taskMemoryPool.Get().(*taskMemory))
+	}
 	l.config.Loop.RunParallel(countTasks(len(changes)), func(task int) {
 		start, end := task*changesPerTask, min((task+1)*changesPerTask, len(changes))
 		l.assignWorkers(changes[start:end])
-		for index := start; index < end; index++ {
-			work(index)
+		group := groupPool.Get().(*changeGroup)
+		defer groupPool.Put(group)
+		for ; start < end; start += changesPerGroup {
+			l.runGroup(group, execution.memories[task], context, changes[:min(start+changesPerGroup, end)], start, inputs, apply)
 		}
 	})
 	for i := range changes {
@@ -135,36 +140,63 @@ func (l *Ledger) runChanges(changes []change, work func(index int)) {
 		if c.err != nil && !errors.Is(c.err, chain.ErrBlockMismatch) {
 			c.worker = l.registerWorker(c.worker)
 			l.refuseChain(c.worker, c.err)
-			c.next, c.err = chain.Packed{}, nil
+			c.err = nil
 		} else if !c.worker.current.IsZero() && c.worker.latest.exists() {
 			c.worker = l.registerWorker(c.worker)
 		}
 	}
 }
 
-// assignWorkers sets the worker of each change of one task and prefetches its chain.
+// runGroup is runChanges for the changes from index start on.
+func (l *Ledger) runGroup(group *changeGroup, memory *taskMemory, context *chain.Context, changes []change, start int, inputs []chainInput, apply func(int, *chain.Draft) error) {
+	var isPending, isOutboxOnly [changesPerGroup]bool
+	for index := start; index < len(changes); index++ {
+		c := &changes[index]
+		isPending[index-start] = c.result == nil && l.prepareChange(c)
+		isOutboxOnly[index-start] = c.block == nil && c.checkpoint == nil && len(c.emittedAcks) == 0 && (inputs == nil || inputs[index].isEmpty())
+		c.worker.current.Prefetch(isOutboxOnly[index-start])
+	}
+	for index := start; index < len(changes); index++ {
+		c, draft := &changes[index], &group.drafts[index-start]
+		if !isPending[index-start] {
+			continue
+		}
+		draft.UsePool(&memory.pool, merkle.Generation(context.BatchHeight))
+		if isOutboxOnly[index-start] {
+			draft.LoadOutbox(&c.worker.current, c.id, l.pages)
+			continue
+		}
+		draft.Load(&c.worker.current, l.pages)
+		if inputs != nil {
+			group.prefetcher.AddInputs(draft, inputs[index].messages, inputs[index].requests)
+		} else if c.block != nil {
+			group.prefetcher.AddBlock(draft, c.block)
+		}
+	}
+	group.prefetcher.Prefetch(context, l.config.Store)
+	for index := start; index < len(changes); index++ {
+		c, draft := &changes[index], &group.drafts[index-start]
+		if !isPending[index-start] {
+			continue
+		}
+		if c.err = apply(index, draft); c.err == nil {
+			c.result = memory.storeResult(index, draft)
+		}
+	}
+}
+
+// assignWorkers sets and prefetches the worker of each change of one task.
 func (l *Ledger) assignWorkers(changes []change) {
 	if changes[0].worker != nil {
 		return // This is the second pass of Build.
 	}
 	for i := range changes {
+		l.workers.prefetchSlot(changes[i].id)
+	}
+	for i := range changes {
 		changes[i].worker = l.findWorker(changes[i].id)
+		changes[i].worker.prefetchFields()
 	}
-	prefetchWorkers(changes)
-	for i := range changes {
-		changes[i].worker.current.Prefetch()
-	}
-}
-
-// prefetchWorkers is chain.Packed.Prefetch for the fields that every block reads from its worker.
-//
-//go:noinline
-func prefetchWorkers(changes []change) (sum uint64) {
-	for i := range changes {
-		w := changes[i].worker
-		sum += uint64(w.id) + uint64(w.generation)
-	}
-	return sum
 }
 
 // prepareChange loads the chain of c and reports whether it is running. Parallel tasks call it.
@@ -211,6 +243,7 @@ func (l *Ledger) computeRoots(execution *Execution) (err error) {
 		case c.checkpoint != nil:
 			entry := protocol.NewManifestEntry(c.checkpoint, *c.checkpointHash, height)
 			value = entry.AppendTo(value[:0])
+			l.manifestPaths.AddPath(l.manifest, uint64(c.id))
 			l.manifestEdits.Set(protocol.EncodeManifestKey(c.id), value)
 		case c.hasEffects():
 			execution.ReplayFrom = height
@@ -222,6 +255,7 @@ func (l *Ledger) computeRoots(execution *Execution) (err error) {
 			break
 		}
 	}
+	l.manifestPaths.Prefetch()
 	execution.manifest, err = l.manifest.Apply(&l.manifestEdits)
 	execution.ManifestRoot = execution.manifest.Root()
 	return err
@@ -233,7 +267,7 @@ func (l *Ledger) computeRoots(execution *Execution) (err error) {
 func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func([]chain.Request) bool) {
 	for i := range execution.changes {
 		c := &execution.changes[i]
-		if !c.next.IsZero() || !l.IsRunning(c.id) {
+		if c.result != nil || !l.IsRunning(c.id) {
 			continue
 		}
 		version, err := l.ReadChainOrPlaceholder(c.id)
@@ -242,7 +276,7 @@ func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func(
 		}
 		draft, effects := chain.NewDraft(version), &chain.Effects{}
 		if c.verifyEffects(execution.context, draft, effects) == nil && areAuthorized(effects.Authorizations) {
-			c.next, execution.Authorizations = draft.Pack(), append(execution.Authorizations, effects.Authorizations...)
+			c.result, execution.Authorizations = &changeResult{version: draft.Pack()}, append(execution.Authorizations, effects.Authorizations...)
 		}
 	}
 }
@@ -255,7 +289,7 @@ func (l *Ledger) ListExcluded(execution *Execution) []protocol.ChainID {
 	for i := range execution.changes {
 		c := &execution.changes[i]
 		isSigned := c.block != nil || c.checkpoint != nil || len(c.emittedAcks) > 0
-		if isSigned && (c.next.IsZero() || !l.IsRunning(c.id)) {
+		if isSigned && (c.result == nil || !l.IsRunning(c.id)) {
 			excluded = append(excluded, c.id)
 		}
 	}

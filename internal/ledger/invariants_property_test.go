@@ -90,7 +90,7 @@ func (s *randomSchedule) injectFault() {
 
 // corruptSnapshot corrupts the head or a page of the stored checkpoint of chain id.
 func (s *randomSchedule) corruptSnapshot(id protocol.ChainID, entry protocol.ManifestEntry) {
-	if w := s.subject.workers[id]; w != nil {
+	if w := s.subject.workers.findWorker(id); w != nil {
 		entry = w.stored.getEntry()
 	}
 	stored, err := s.reference.loadCheckpoint(id, entry)

@@ -80,7 +80,7 @@ func (c *invariantChecker) requireInvariants() {
 func checkTotals(l *Ledger) error {
 	type totals struct{ workers, residentBytes, outboxMessages, uncovered, linked, bucketed, newChains int }
 	actual := totals{
-		workers: len(l.workers), residentBytes: l.residentBytes, outboxMessages: int(l.outboxMessages), uncovered: l.uncoveredCount,
+		workers: l.workers.count, residentBytes: l.residentBytes, outboxMessages: int(l.outboxMessages), uncovered: l.uncoveredCount,
 		linked: len(l.ListUncovered()), newChains: len(l.newChains),
 	}
 	for _, bucket := range l.buckets {
@@ -113,7 +113,7 @@ func (c *invariantChecker) checkWorker(w *worker) error {
 	// No injected fault deletes data or alters a batch.
 	impossibleCauses := []error{storage.ErrNotFound, storage.ErrPruned, chain.ErrBlockMismatch, errCheckpointNotReached}
 	switch {
-	case l.workers[w.id] != w || !w.isRegistered:
+	case l.workers.findWorker(w.id) != w || !w.isRegistered:
 		return errors.New("the worker is not registered")
 	case isRunning == w.current.IsZero() || isRunning != l.IsRunning(w.id):
 		return errors.New("state disagrees with current or with IsRunning")

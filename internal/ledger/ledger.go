@@ -23,10 +23,11 @@ type Ledger struct {
 	timestamp     protocol.Timestamp
 	manifest      merkle.Map
 	manifestEdits merkle.Batch          // scratch
+	manifestPaths merkle.PathPrefetcher // scratch
 	certificate   *protocol.Certificate // of the last committed batch
 	peekLock      peekLock
 
-	workers map[protocol.ChainID]*worker
+	workers chainTable
 	slab    workerSlab
 	// uncovered is the sentinel of the ring of workers with uncovered effects.
 	uncovered      worker
@@ -55,7 +56,7 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	header := &savepoint.Certificate.Header
 	l := &Ledger{
 		config: config, pivot: *header, height: header.ReplayFrom - 1, timestamp: header.Timestamp,
-		workers: map[protocol.ChainID]*worker{}, unsaved: map[protocol.ChainID]*worker{},
+		workers: newChainTable(), unsaved: map[protocol.ChainID]*worker{},
 		newChains: map[protocol.ChainID]struct{}{}, certificate: savepoint.Certificate,
 	}
 	l.pages, l.uncovered.older, l.uncovered.newer = &pageSource{l}, &l.uncovered, &l.uncovered

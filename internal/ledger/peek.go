@@ -53,7 +53,7 @@ type ChainHandle struct {
 
 // TakeChainHandle returns the handle of the committed version of a chain.
 func (l *Ledger) TakeChainHandle(id protocol.ChainID) ChainHandle {
-	w := l.workers[id]
+	w := l.workers.findWorker(id)
 	handle := l.newChainHandle(id, w)
 	if handle.err = l.failure; handle.err == nil && w != nil {
 		handle.err = w.checkRunning()
@@ -65,7 +65,7 @@ func (l *Ledger) TakeChainHandle(id protocol.ChainID) ChainHandle {
 // of an error, which only those can give. It does not notice Stop or Close.
 func (l *Ledger) PeekChain(id protocol.ChainID) (view ChainView, ok bool) {
 	l.peekLock.mutex.RLock()
-	w := l.workers[id]
+	w := l.workers.findWorker(id)
 	handle := l.newChainHandle(id, w)
 	l.peekLock.mutex.RUnlock()
 	if w != nil && handle.version.IsZero() {
@@ -81,7 +81,7 @@ func (l *Ledger) newChainHandle(id protocol.ChainID, w *worker) ChainHandle {
 	if w == nil || w.current.IsZero() || !w.exists() {
 		return handle
 	}
-	if handle.version = w.current; w.latest.exists() {
+	if handle.version = w.shareVersion(l.height); w.latest.exists() {
 		handle.view.Checkpoint = w.latest.buildBlock(id)
 	}
 	return handle

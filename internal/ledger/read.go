@@ -18,7 +18,8 @@ func (l *Ledger) ReadChain(id protocol.ChainID) (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w.current.Unpack(l.newViewSource()), nil
+	version := w.shareVersion(l.height)
+	return version.Unpack(l.newViewSource()), nil
 }
 
 // ReadChainOrPlaceholder is ReadChain, except that it returns the implicit
@@ -162,7 +163,7 @@ func (l *Ledger) Status() Status {
 		ChainCount:     l.manifest.Count() + uint64(len(l.newChains)),
 		OutboxMessages: l.outboxMessages, RebuiltOutboxMessages: l.rebuiltOutboxMessages,
 		UncoveredChains: l.uncoveredCount, OldestUncovered: oldestUncovered,
-		LoadedChains: len(l.workers), ResidentBytes: l.residentBytes,
+		LoadedChains: l.workers.count, ResidentBytes: l.residentBytes,
 		QueuedSaves: len(l.saver.queue), SavepointHeight: l.saver.durable.Certificate.Header.Height,
 	}
 }

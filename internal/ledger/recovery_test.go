@@ -33,7 +33,7 @@ func TestSaveThatFindsACorruptPageRefusesTheChainUntilItIsFetched(t *testing.T) 
 	n.subject.loop.runUntilIdle()
 	n.subject.restartNode(0)
 	n.certifyRecordCheckpoint(2, 0)
-	n.subject.corruptKey(n.subject.store.LocatePage(0, chain.MapRecords, n.subject.workers[0].stored.exportBase.RecordsRoot))
+	n.subject.corruptKey(n.subject.store.LocatePage(0, chain.MapRecords, n.subject.workers.findWorker(0).stored.exportBase.RecordsRoot))
 
 	require.ErrorIs(t, n.subject.waitForState(0, StateRefused), ErrChainRefused)
 

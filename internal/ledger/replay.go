@@ -55,8 +55,8 @@ func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
 		chains = slices.Clone(tail.changed)
 	}
 	return slices.DeleteFunc(chains, func(c *tailChain) bool {
-		if w := l.workers[c.worker.id]; w != nil {
-			c.worker.current = w.current
+		if w := l.workers.findWorker(c.worker.id); w != nil {
+			c.worker.current = w.shareVersion(l.height)
 			return w.state != StateRunning
 		}
 		return false
@@ -123,7 +123,7 @@ func (l *Ledger) commitTail(tail *Tail, replayed []*tailChain) error {
 		if errors.Is(c.err, chain.ErrBlockMismatch) {
 			return newError(c.err)
 		}
-		w := l.workers[c.worker.id]
+		w := l.workers.findWorker(c.worker.id)
 		if w == nil {
 			w = c.worker
 			l.insertWorker(w)
@@ -135,7 +135,7 @@ func (l *Ledger) commitTail(tail *Tail, replayed []*tailChain) error {
 		}
 	}
 	for _, c := range tail.changed {
-		l.recordEffect(l.workers[c.worker.id], tail.batches[tail.getEffect(c.firstEffect).batchIndex].context)
+		l.recordEffect(l.workers.findWorker(c.worker.id), tail.batches[tail.getEffect(c.firstEffect).batchIndex].context)
 	}
 	if replayFrom := cmp.Or(l.uncovered.newer.uncoveredSince, tail.nextHeight); tail.endsAtPivot() && replayFrom != l.pivot.ReplayFrom {
 		return newError(fmt.Errorf("replay starts at batch %d, expected %d", l.pivot.ReplayFrom, replayFrom))

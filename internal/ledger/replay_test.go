@@ -96,7 +96,7 @@ func TestChainThatStopsDuringReplayGetsNoVersion(t *testing.T) {
 		n.subject.disableChain(n.subject.registerWorker(n.subject.findWorker(1)), StateStopped, errWriteFailed)
 	})
 	require.NoError(t, n.subject.replayToPivot())
-	require.True(t, n.subject.workers[1].current.IsZero())
+	require.True(t, n.subject.workers.findWorker(1).current.IsZero())
 	require.Equal(t, []protocol.ChainID{0, 1}, n.subject.ListUncovered())
 }
 

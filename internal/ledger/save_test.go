@@ -18,7 +18,7 @@ func TestEvictionDuringDelayedSaveKeepsOneWorkerAndLosesNoUpdate(t *testing.T) {
 	n.isFetchFailing = true
 	evictWorkers := func() {
 		for range 3 {
-			n.subject.trimCache(len(n.subject.workers))
+			n.subject.trimCache(n.subject.workers.count)
 		}
 	}
 	var first *worker
@@ -27,16 +27,16 @@ func TestEvictionDuringDelayedSaveKeepsOneWorkerAndLosesNoUpdate(t *testing.T) {
 		n.next.Checkpoints = []protocol.ChainID{1}
 		require.Empty(t, n.certifyBatch(n.reference, time.Second, 0)) // No task runs, so every save is delayed.
 		if first == nil {
-			first = n.subject.workers[1]
+			first = n.subject.workers.findWorker(1)
 		}
 		evictWorkers()
 		require.NoError(t, n.compareNodes(2*initialBalance))
-		require.Same(t, first, n.subject.workers[1])
+		require.Same(t, first, n.subject.workers.findWorker(1))
 	}
 
 	n.certifyBatches(3)
 	evictWorkers()
-	require.Empty(t, n.subject.workers, "a saved chain can be evicted")
+	require.Zero(t, n.subject.workers.count, "a saved chain can be evicted")
 	require.NoError(t, n.compareNodes(2*initialBalance))
 	n.subject.pruneHistory()
 	n.subject.restartNode(0)

@@ -2,7 +2,10 @@ package ledger
 
 import (
 	"fmt"
+	"sync/atomic"
+	"unsafe"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -26,10 +29,13 @@ func (s ChainState) String() string {
 // worker is the only path to one chain. A chain in the manifest that has no
 // worker is running, saved, covered by its checkpoint, and has an empty outbox.
 //
-// The fields that every block reads come first, where prefetchWorkers expects them.
+// The fields that every block reads come first, where prefetchFields expects them.
 type worker struct {
 	id      protocol.ChainID
 	current chain.Packed // zero unless the chain is running and loaded
+	// sharedHeight is the last batch whose version a reader or a save may still use. Only
+	// the memory of later versions can be reused. Readers set it atomically.
+	sharedHeight uint64
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
 	// unsavedSince is at most the first batch with an effect after stored, or 0.
@@ -51,6 +57,17 @@ type worker struct {
 	older, newer *worker
 	// storedRecord is memory that stored, latest or both may point to. Only setStored replaces it.
 	storedRecord checkpointRecord
+}
+
+func (w *worker) prefetchFields() {
+	cpucache.PrefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(w)), unsafe.Offsetof(w.latest)+8)) //nolint:gosec // The memory is not accessed.
+}
+
+// shareVersion returns the version of w after batch height, the last committed one, for use
+// beyond the next Commit. The caller is on the loop, or holds the read lock of peekLock.
+func (w *worker) shareVersion(height protocol.BatchHeight) chain.Packed {
+	atomic.StoreUint64(&w.sharedHeight, uint64(height))
+	return w.current
 }
 
 // exists reports whether the chain has a committed block.

@@ -1,9 +1,13 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math/rand/v2"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -13,7 +17,7 @@ import (
 func TestOnlyVerifiedPagesOfColdChannelsAreCached(t *testing.T) {
 	for kind := range chain.MapKind(chain.MapKindCount) {
 		shared := NewStore(NewMemoryEngine(nil), nil)
-		shared.PageCache = NewPageCache(pageCacheUnitBytes)
+		shared.PageCache = NewPageCache(minPageCacheBytes)
 		store, err := shared.OpenPartition(0)
 		require.NoError(t, err)
 		ref := merkle.Ref{Hash: merkle.ComputeHash([]byte("valid"))}
@@ -34,17 +38,45 @@ func TestOnlyVerifiedPagesOfColdChannelsAreCached(t *testing.T) {
 }
 
 func TestPageCacheStaysWithinItsLimit(t *testing.T) {
-	require.Zero(t, NewPageCache(pageCacheUnitBytes-1).MeasureBytes())
-	cache, page := NewPageCache(3*pageCacheUnitBytes/2), make([]byte, 8<<10)
+	require.Zero(t, NewPageCache(minPageCacheBytes-1).MeasureBytes())
+	cache, page := NewPageCache(3*minPageCacheBytes/2), make([]byte, 8<<10)
 	var key Key
-	for index := range uint64(3 * pageCacheUnitBytes / len(page)) {
+	for index := range uint64(3 * minPageCacheBytes / len(page)) {
 		binary.BigEndian.PutUint64(key[:], index)
 		cache.AddPage(key, page)
 	}
-	require.EqualValues(t, pageCacheUnitBytes, cache.MeasureBytes())
+	require.EqualValues(t, 3*minPageCacheBytes/2, cache.MeasureBytes())
 	_, hasNewest := cache.AppendPage(nil, key)
 	_, hasOldest := cache.AppendPage(nil, Key{})
 	require.True(t, hasNewest)
 	require.False(t, hasOldest)
+	require.NoError(t, cache.Close())
+}
+
+// The pages fill the ring three times, so reads run while their entries are overwritten.
+func TestPageCacheReturnsOnlyThePageOfAKeyWhileItEvicts(t *testing.T) {
+	const pageCount, maxPageBytes, stepsPerGoroutine = 12_000, 8 << 10, 20_000
+	cache := NewPageCache(minPageCacheBytes)
+	var group sync.WaitGroup
+	for seed := range uint64(4) {
+		group.Go(func() {
+			random, hitCount := rand.New(rand.NewPCG(seed, 0)), 0
+			for range stepsPerGoroutine {
+				var key Key
+				index := random.Uint64N(pageCount)
+				binary.BigEndian.PutUint64(key[:], index)
+				expected := bytes.Repeat(key[6:8], int(index*7919%maxPageBytes/2))
+				if actual, found := cache.AppendPage(nil, key); !found {
+					cache.AddPage(key, expected)
+				} else if hitCount++; !bytes.Equal(expected, actual) {
+					t.Errorf("page %d has other content", index)
+					return
+				}
+			}
+			assert.Greater(t, hitCount, stepsPerGoroutine/4)
+		})
+	}
+	group.Wait()
+	require.Greater(t, cache.next, 3*cache.lineCount)
 	require.NoError(t, cache.Close())
 }

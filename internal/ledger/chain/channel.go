@@ -32,23 +32,29 @@ func (c Channel) fillFrom(older Channel) Channel {
 	return Channel{cmp.Or(c.Sent, older.Sent), cmp.Or(c.Received, older.Received), cmp.Or(c.RefundedAt, older.RefundedAt)}
 }
 
-// decodeChannel takes the result of a lookup in a map of channels, which is nil for a missing key.
-func (c *Chain) decodeChannel(kind MapKind, encoded []byte, err error) (Channel, error) {
+// decodeChannel takes a value from a map of channels, which is nil for a missing key.
+func decodeChannel(encoded []byte) (Channel, error) {
 	if encoded == nil {
-		return Channel{}, c.wrapMapError(kind, err)
+		return Channel{}, nil
 	}
 	reader := codec.NewReader(encoded)
 	channel := Channel{Sent: protocol.Sequence(reader.ReadUvarint()), Received: protocol.Sequence(reader.ReadUvarint())}
 	if reader.Remaining() > 0 {
 		channel.RefundedAt = protocol.Timestamp(reader.ReadInt64())
 	}
-	return channel, c.wrapMapError(kind, reader.Finish())
+	return channel, reader.Finish()
+}
+
+// decodeLookup is decodeChannel for the result of a lookup that may have failed.
+func (c *Chain) decodeLookup(kind MapKind, encoded []byte, lookupErr error) (Channel, error) {
+	channel, err := decodeChannel(encoded)
+	return channel, c.wrapMapError(kind, cmp.Or(lookupErr, err))
 }
 
 func (c *Chain) readRecentChannel(peer protocol.ChainID) (Channel, error) {
 	key := encodeChannelKey(peer)
 	encoded, _, err := c.openMap(MapRecentChannels).Get(key[:])
-	return c.decodeChannel(MapRecentChannels, encoded, err)
+	return c.decodeLookup(MapRecentChannels, encoded, err)
 }
 
 // ReadChannel returns the channel with peer, which is zero if it was never used.

@@ -10,6 +10,7 @@ import (
 func (d *Draft) BuildCheckpoint(context *Context) (*protocol.Block, error) {
 	e := d.acquireExecutor(context)
 	defer e.release()
+	d.channels.reset()
 	block, err := e.prepareCheckpoint(&d.chain)
 	if err != nil {
 		return nil, err
@@ -41,7 +42,7 @@ func (e *executor) prepareCheckpoint(c *Chain) (protocol.Block, error) {
 	if err := e.flushOutcomes(c); err != nil {
 		return protocol.Block{}, err
 	}
-	if err := c.dropOutcomes(e.context.Timestamp.Add(-e.context.Network.OutcomeRetention)); err != nil {
+	if err := e.dropOutcomes(c, e.context.Timestamp.Add(-e.context.Network.OutcomeRetention)); err != nil {
 		return protocol.Block{}, err
 	}
 	if err := e.moveRecentChannels(c); err != nil {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 
@@ -26,7 +27,7 @@ func (c *Chain) readColdChannel(peer protocol.ChainID) (Channel, error) {
 	encoded, _, err := c.openMap(MapColdChannels).GetFrom(key[:], func(ref merkle.Ref) ([]byte, error) {
 		return c.source.ReadPage(c.id, MapColdChannels, ref, buffer[:0])
 	})
-	return c.decodeChannel(MapColdChannels, encoded, err)
+	return c.decodeLookup(MapColdChannels, encoded, err)
 }
 
 func (c *Chain) hasColdChannels() bool { return c.roots[MapColdChannels].Count() > 0 }
@@ -43,7 +44,7 @@ func (e *executor) moveRecentChannels(c *Chain) error {
 	if c.roots[MapRecentChannels].Count() <= c.computeRecentChannelLimit() {
 		return nil
 	}
-	cold, first := c.openMap(MapColdChannels), encodeChannelKey(c.state.NextMovedPeer)
+	first := encodeChannelKey(c.state.NextMovedPeer)
 	var last []byte
 	c.state.NextMovedPeer = 0
 	err := c.iterateMap(MapRecentChannels, first[:], nil, func(key, value []byte) (bool, error) {
@@ -52,28 +53,22 @@ func (e *executor) moveRecentChannels(c *Chain) error {
 			return false, nil
 		}
 		last = key
-		return true, e.addMergedChannel(c, &cold, key, value)
+		e.batch.Set(key, value)
+		return true, nil
 	})
 	if err != nil {
 		return err
 	}
-	if cold, err = cold.Apply(&e.batch); err != nil {
+	var decodeErr error
+	cold, err := c.openMap(MapColdChannels).Merge(&e.batch, func(buffer, value, previous []byte) []byte {
+		recent, recentErr := decodeChannel(value)
+		older, olderErr := decodeChannel(previous)
+		decodeErr = cmp.Or(decodeErr, recentErr, olderErr)
+		return recent.fillFrom(older).appendTo(buffer)
+	})
+	if err = cmp.Or(err, decodeErr); err != nil {
 		return c.wrapMapError(MapColdChannels, err)
 	}
-	recent, err := c.openMap(MapRecentChannels).DeleteRange(first[:], last)
-	c.roots[MapColdChannels], c.roots[MapRecentChannels] = cold.Embed(), recent.Embed()
-	return c.wrapMapError(MapRecentChannels, err)
-}
-
-// addMergedChannel adds to e.batch an entry of the recent map, completed from cold.
-func (e *executor) addMergedChannel(c *Chain, cold *merkle.Map, key, value []byte) error {
-	recent, err := c.decodeChannel(MapRecentChannels, value, nil)
-	if err != nil {
-		return err
-	}
-	encoded, _, err := cold.GetAndRetain(key)
-	older, err := c.decodeChannel(MapColdChannels, encoded, err)
-	e.buffer = recent.fillFrom(older).appendTo(e.buffer[:0])
-	e.batch.Set(key, e.buffer)
-	return err
+	c.roots[MapColdChannels] = cold.Embed()
+	return e.deleteRange(c, MapRecentChannels, first[:], last)
 }

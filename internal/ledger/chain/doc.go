@@ -15,5 +15,5 @@
 // Chain method means that a local page is unreadable or corrupt.
 //
 // The package reads no clock and does no I/O except through a caller's
-// PageSource. It may import codec, merkle and protocol.
+// PageSource. It may import codec, cpucache, merkle and protocol.
 package chain

@@ -53,6 +53,7 @@ type Execution struct {
 func (d *Draft) BuildBlock(context *Context, messages []protocol.Message, requests []Request) (Execution, error) {
 	c, e := &d.chain, d.acquireExecutor(context)
 	defer e.release()
+	defer d.channels.reset()
 	if err := e.applyInputs(messages, requests); err != nil {
 		return Execution{}, err
 	}
@@ -92,6 +93,7 @@ func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash p
 	}
 	e := d.acquireExecutor(context)
 	defer e.release()
+	defer d.channels.reset()
 	if block.Checkpoint != nil {
 		return e.verifyCheckpoint(c, block, blockHash)
 	}

@@ -34,18 +34,17 @@ type executor struct {
 	recordSizes  map[merkle.Hash]int
 	recordGrowth int
 
-	// A Replayer keeps the channels from block to block.
-	channels []pendingChannel
-	peers    keyIndex[protocol.ChainID] // parallel to channels
+	// channels is that of the Draft. A Replayer keeps them from block to block.
+	channels *channelSet
 	// channelMap is the recent map of previous, with the pages that were read from its source.
 	channelMap merkle.Map
 	// trusted is nil, or the block whose sequences replace those of the cold map.
 	trusted *protocol.Block
 
-	// pageBuffer is that of a Draft, or nil.
-	pageBuffer *[]byte
-	batch      merkle.Batch // scratch
-	buffer     []byte       // scratch
+	// allocator is that of the Draft, or nil.
+	allocator *merkle.Allocator
+	batch     merkle.Batch // scratch
+	buffer    []byte       // scratch
 }
 
 var executorPool = sync.Pool{New: func() any { return new(executor) }}
@@ -67,8 +66,7 @@ func (e *executor) resetBlock() {
 
 func (e *executor) reset() {
 	e.resetBlock()
-	e.peers.reset()
-	e.previous, e.pageBuffer, e.channelMap, e.channels = nil, nil, merkle.Map{}, e.channels[:0]
+	e.previous, e.allocator, e.channelMap, e.channels = nil, nil, merkle.Map{}, nil
 }
 
 // release returns e to the pool.
@@ -126,8 +124,8 @@ func (e *executor) admitInput(inputBytes int) (bool, error) {
 
 func (e *executor) appendEffects(effects *Effects) {
 	start := len(effects.Acks)
-	for i := range e.channels {
-		if channel := &e.channels[i]; channel.needsAck {
+	for i := range e.channels.pending {
+		if channel := &e.channels.pending[i]; channel.needsAck {
 			effects.Acks = append(effects.Acks, protocol.Ack{Sender: channel.peer, Recipient: e.previous.id, Sequence: channel.getKnown().Received})
 		}
 	}
@@ -145,7 +143,6 @@ func (e *executor) writeNextState(next *Chain) error {
 func (e *executor) writeBlockState(next *Chain) error {
 	next.state = e.state
 	if e.recordEdits.Len() > 0 {
-		// Record pages are too large for pageBuffer.
 		if err := next.roots[MapRecords].Apply(mapLayouts[MapRecords], next.getSource(MapRecords), &e.recordEdits, nil); err != nil {
 			return next.wrapMapError(MapRecords, err)
 		}
@@ -164,7 +161,7 @@ func (e *executor) finishBlock(next *Chain, blockHash protocol.Hash) error {
 		BlockHeight: next.height, BlockHash: blockHash, BatchHeight: next.batchHeight, Timestamp: e.context.Timestamp,
 	}
 	for _, entry.Message = range e.outgoing {
-		if index, _ := e.peers.findKey(entry.Message.Recipient); entry.Message.Sequence <= e.channels[index].acknowledged {
+		if index, _ := e.channels.peers.findKey(entry.Message.Recipient); entry.Message.Sequence <= e.channels.pending[index].acknowledged {
 			continue
 		}
 		key := protocol.EncodeOutboxKey(entry.Message.Recipient, entry.Message.Sequence)

@@ -21,17 +21,17 @@ type ExportBase struct {
 // FindExportBase returns the substitute of p, a version at a checkpoint. A large chain
 // has none, because its later versions share their pages with p.
 func (p *Packed) FindExportBase() (base ExportBase, found bool) {
-	if p.state == nil {
+	if p.state.data == nil {
 		return ExportBase{}, false
 	}
 	var c Chain
-	p.unpackInto(&c, nil)
+	p.unpackInto(&c, nil, nil)
 	base.RecordsRoot, base.coldChannelsRoot = c.roots[MapRecords].Ref(), c.roots[MapColdChannels].Ref()
 	if roots := c.listMapRoots(); slices.ContainsFunc(roots, (*merkle.EmbeddedRoot).HasBranch) {
 		for _, root := range roots {
 			*root = root.DropLeaves()
 		}
-		base.branches = packRoots(make([]byte, shapeSizeBytes, typicalShapeBytes), roots)
+		base.branches = packRoots(make([]byte, shapeSizeBytes, typicalShapeBytes), roots, nil).data
 	}
 	return base, true
 }
@@ -42,7 +42,7 @@ func (b *ExportBase) Unpack(id protocol.ChainID, source PageSource) *Chain {
 	c.roots[MapColdChannels] = merkle.EmbedStoredRoot(b.coldChannelsRoot)
 	if c.roots[MapRecords] = merkle.EmbedStoredRoot(b.RecordsRoot); b.branches != nil {
 		shape, leaves := splitPacked(b.branches)
-		unpackRoots(codec.NewReader(shape), leaves, c.listMapRoots())
+		unpackRoots(codec.NewReader(shape), leaves, c.listMapRoots(), nil)
 	}
 	return c
 }

@@ -19,6 +19,8 @@ const (
 	shapeSizeBytes = 4
 	// typicalShapeBytes and typicalPackedPages are buffer sizes that usually suffice for packRoots.
 	typicalShapeBytes, typicalPackedPages = 1024, 16
+	// maxPrefetchedChannels bounds the lookups of one Prefetch. The pages of more would not stay in the CPU cache.
+	maxPrefetchedChannels = 2048
 	// maxLinearKeys is the most keys that a keyIndex searches without a map.
 	maxLinearKeys = 16
 	// blockOverheadBytes bounds the encoded size of a block without its messages

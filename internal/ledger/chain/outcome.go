@@ -83,7 +83,7 @@ func (e *executor) insertOutcomes(c *Chain) error {
 	case c.recentOutcomes.Count()+uint64(e.batch.Len()) > maxRecentOutcomes:
 		return e.flushOutcomes(c)
 	}
-	return c.wrapMapError(MapOutcomes, c.recentOutcomes.Apply(mapLayouts[MapOutcomes], nil, &e.batch, e.pageBuffer))
+	return c.wrapMapError(MapOutcomes, c.recentOutcomes.Apply(mapLayouts[MapOutcomes], nil, &e.batch, e.allocator))
 }
 
 // flushOutcomes moves the recent outcomes of c, a new copy of a chain, and those in
@@ -102,7 +102,7 @@ func (e *executor) flushOutcomes(c *Chain) error {
 
 // dropOutcomes removes, from a new and flushed copy of a chain, the outcomes of
 // IDs with a timestamp before cutoff.
-func (c *Chain) dropOutcomes(cutoff protocol.Timestamp) error {
+func (e *executor) dropOutcomes(c *Chain, cutoff protocol.Timestamp) error {
 	if cutoff <= 0 {
 		return nil
 	}
@@ -117,7 +117,5 @@ func (c *Chain) dropOutcomes(cutoff protocol.Timestamp) error {
 	if err != nil {
 		return c.wrapMapError(MapOutcomes, err)
 	}
-	remaining, err := c.openMap(MapOutcomes).DeleteRange(nil, last[:])
-	c.roots[MapOutcomes] = remaining.Embed()
-	return c.wrapMapError(MapOutcomes, err)
+	return e.deleteRange(c, MapOutcomes, nil, last[:])
 }

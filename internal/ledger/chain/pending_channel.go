@@ -17,22 +17,44 @@ type pendingChannel struct {
 // getKnown returns the fields that have been read or set so far.
 func (p *pendingChannel) getKnown() Channel { return p.recent.fillFrom(p.cold) }
 
+// setCold takes the entry of the cold map, which is nil if there is none. It ignores an invalid one.
+func (p *pendingChannel) setCold(encoded []byte) {
+	if cold, err := decodeChannel(encoded); err == nil {
+		p.cold, p.isColdRead = cold, true
+	}
+}
+
+// channelSet holds the channels that have been read for a draft's next block.
+type channelSet struct {
+	pending []pendingChannel
+	peers   keyIndex[protocol.ChainID] // parallel to pending
+}
+
+func (s *channelSet) addChannel(peer protocol.ChainID, recent Channel) (index int) {
+	s.peers.addKey(peer)
+	s.pending = append(s.pending, pendingChannel{recent: recent, original: recent, peer: peer})
+	return len(s.pending) - 1
+}
+
+func (s *channelSet) reset() {
+	s.peers.reset()
+	s.pending = s.pending[:0]
+}
+
 // loadChannel returns the modifiable channel with peer. The pointer is valid
 // until the next call.
 func (e *executor) loadChannel(peer protocol.ChainID) (*pendingChannel, error) {
-	index, found := e.peers.findKey(peer)
+	index, found := e.channels.peers.findKey(peer)
 	if !found {
 		key := encodeChannelKey(peer)
 		encoded, _, err := e.channelMap.GetAndRetain(key[:])
-		recent, err := e.previous.decodeChannel(MapRecentChannels, encoded, err)
+		recent, err := e.previous.decodeLookup(MapRecentChannels, encoded, err)
 		if err != nil {
 			return nil, err
 		}
-		index = len(e.channels)
-		e.peers.addKey(peer)
-		e.channels = append(e.channels, pendingChannel{recent: recent, original: recent, peer: peer})
+		index = e.channels.addChannel(peer, recent)
 	}
-	return &e.channels[index], nil
+	return &e.channels.pending[index], nil
 }
 
 func (e *executor) loadColdChannel(channel *pendingChannel) (err error) {
@@ -74,8 +96,8 @@ func (e *executor) assignSequence(index int) error {
 
 func (e *executor) writeChannels(next *Chain) error {
 	next.roots[MapRecentChannels] = e.channelMap.Embed()
-	for i := range e.channels {
-		if channel := &e.channels[i]; channel.recent != channel.original {
+	for i := range e.channels.pending {
+		if channel := &e.channels.pending[i]; channel.recent != channel.original {
 			key := encodeChannelKey(channel.peer)
 			e.buffer = channel.recent.appendTo(e.buffer[:0])
 			e.batch.Set(key[:], e.buffer)

@@ -188,5 +188,10 @@ func (h *Head) Restore() (Packed, error) {
 		return Packed{}, fmt.Errorf("%w: rebuilt outbox of chain %d at height %d has %d messages, expected %d",
 			ErrInvalidSnapshot, c.id, c.height, c.OutboxCount(), h.entry.UnfinishedMessages)
 	}
-	return c.packDetached(nil), nil
+	if !c.isPackable() { // Otherwise packing copies the pages.
+		for kind := range c.roots {
+			c.roots[kind].ClonePage()
+		}
+	}
+	return c.Pack(), nil
 }

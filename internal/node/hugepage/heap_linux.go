@@ -11,6 +11,8 @@ import (
 // regionBytes is small enough for the kernel's heuristic overcommit check.
 const regionBytes = 64 << 20
 
+func adviseRange(memory []byte) error { return unix.Madvise(memory, unix.MADV_HUGEPAGE) }
+
 // AdviseHeap asks for huge pages in the next heapBytes of the Go heap. The runtime
 // does not ask for them, and many systems provide them only on request.
 //
@@ -23,7 +25,7 @@ func AdviseHeap(heapBytes int64) error {
 	regions := make([][]byte, heapBytes/regionBytes)
 	for i := range regions {
 		regions[i] = make([]byte, regionBytes)
-		if err := unix.Madvise(regions[i], unix.MADV_HUGEPAGE); err != nil {
+		if err := adviseRange(regions[i]); err != nil {
 			return fmt.Errorf("request huge pages for heap region %d: %w", i, err)
 		}
 	}

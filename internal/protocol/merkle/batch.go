@@ -13,6 +13,7 @@ type Batch struct {
 	edits   []edit
 	data    []byte // each edit's key, and for a Set the rest of its encoded entry
 	scratch []byte // the entries of the leaf that Apply is rewriting
+	merged  []byte // the entry that Merge is rewriting
 }
 
 // edit locates one Set or Delete in Batch.data.

@@ -3,5 +3,5 @@
 // stored, transferred and proven as pages.
 //
 // The package reads no clock and does no I/O except through a caller's
-// PageSource. Among Cairn's packages it may import only codec.
+// PageSource. Among Cairn's packages it may import only codec and cpucache.
 package merkle

@@ -27,31 +27,22 @@ func (r *EmbeddedRoot) Open(layout Layout, source PageSource) Map {
 	return m
 }
 
-// Apply is Map.Apply in place. If pageBuffer is not nil and the map stays a single leaf, the
-// new page is appended to it and nothing is allocated. Call ClonePage before reusing that memory.
-func (r *EmbeddedRoot) Apply(layout Layout, source PageSource, batch *Batch, pageBuffer *[]byte) error {
-	m := r.Open(layout, source)
-	if pageBuffer == nil || !layout.fitsLeaf(r.Bytes()+uint64(len(batch.data)), r.Count()+uint64(batch.Len())) {
-		updated, err := m.Apply(batch)
-		*r = updated.Embed()
-		return err
-	}
-	defer batch.Reset()
-	if err := batch.sortEdits(layout); err != nil {
-		return err
-	}
-	u := updater{Map: m, batch: batch}
-	entries, entryCount, err := u.editLeaf(m.root, batch.edits)
-	if r.node = (node{}); entryCount > 0 {
-		start := len(*pageBuffer)
-		*pageBuffer = append(append(*pageBuffer, tagLeafPage), entries...)
-		r.node = layout.describeLeaf((*pageBuffer)[start:], entryCount)
-	}
+// Apply is Map.Apply in place, with memory from allocator, which may be nil.
+func (r *EmbeddedRoot) Apply(layout Layout, source PageSource, batch *Batch, allocator *Allocator) error {
+	updated, err := (&updater{Map: r.Open(layout, source), allocator: allocator}).applyBatch(batch)
+	*r = updated.Embed()
+	return err
+}
+
+// DeleteRange is Map.DeleteRange in place, with memory from allocator, which may be nil.
+func (r *EmbeddedRoot) DeleteRange(layout Layout, source PageSource, first, last []byte, allocator *Allocator) error {
+	updated, err := (&updater{Map: r.Open(layout, source), allocator: allocator}).deleteRange(first, last)
+	*r = updated.Embed()
 	return err
 }
 
 // ClonePage gives r its own copy of a root leaf.
-func (r *EmbeddedRoot) ClonePage() { r.node.page = bytes.Clone(r.node.page) }
+func (r *EmbeddedRoot) ClonePage() { r.node.page, r.node.generation = bytes.Clone(r.node.page), 0 }
 
 // Count returns the number of entries.
 func (r *EmbeddedRoot) Count() uint64 { return r.node.ref.Count }

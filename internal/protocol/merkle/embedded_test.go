@@ -36,7 +36,7 @@ func TestOverwritingAnEmbeddedRootChangesNoVersion(t *testing.T) {
 			if rapid.Bool().Draw(t, "is flattened") {
 				shape, leaves := root.Flatten(nil, nil)
 				residentBytes := root.ResidentBytes()
-				root.Unflatten(codec.NewReader(shape), codec.NewReader(slices.Concat(leaves...)))
+				root.Unflatten(codec.NewReader(shape), codec.NewReader(slices.Concat(leaves...)), nil)
 				require.Equal(t, residentBytes, root.ResidentBytes())
 			}
 			versions = append(versions, version{root, model.listEntries(nil, nil)})

@@ -13,8 +13,10 @@ func (r *EmbeddedRoot) Flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte)
 }
 
 // Unflatten is the inverse of Flatten, with the leaf pages concatenated. It verifies
-// nothing, and r then aliases those pages.
-func (r *EmbeddedRoot) Unflatten(shape, leaves *codec.Reader) { r.node.unflatten(shape, leaves) }
+// nothing, and r then aliases those pages. allocator may be nil.
+func (r *EmbeddedRoot) Unflatten(shape, leaves *codec.Reader, allocator *Allocator) {
+	r.node.unflatten(shape, leaves, allocator)
+}
 
 func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
 	b := n.branch
@@ -34,18 +36,19 @@ func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
 	return shape, leaves
 }
 
-func (n *node) unflatten(shape, leaves *codec.Reader) {
+// unflatten gives every node generation zero, because its page is part of another allocation.
+func (n *node) unflatten(shape, leaves *codec.Reader, allocator *Allocator) {
 	*n = node{}
 	if n.ref.Decode(shape); !shape.ReadBool() {
 		n.page = leaves.ReadRaw(int(codec.ReadUnsigned[uint32](shape)))
 		return
 	}
-	b := &branch{residentBytes: branchNodeBytes}
+	b := allocator.allocateBranch(&branch{residentBytes: branchNodeBytes}).branch
 	b.decodeSpans(shape, MaxKeySize)
-	children := make([]node, bits.OnesCount16(b.spanStarts))
-	for starts, index := b.spanStarts, 0; starts != 0; starts, index = starts&(starts-1), index+1 {
-		if child := &children[index]; shape.ReadBool() {
-			child.unflatten(shape, leaves)
+	for starts := b.spanStarts; starts != 0; starts &= starts - 1 {
+		if shape.ReadBool() {
+			child := allocator.allocateLeaf(0)
+			child.unflatten(shape, leaves, allocator)
 			b.children[bits.TrailingZeros16(starts)] = child
 			b.residentBytes += child.getResidentBytes()
 		}

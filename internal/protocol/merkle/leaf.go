@@ -10,20 +10,16 @@ import (
 // this file take encoded entries that are already validated.
 
 // newLeaf copies entries into a leaf, or returns nil if there are none.
-func (l Layout) newLeaf(entries []byte, entryCount uint64) *node {
+// It hashes only a leaf that will be compressed, because ensureHashed does not know the layout.
+func (u *updater) newLeaf(entries []byte, entryCount uint64) *node {
 	if entryCount == 0 {
 		return nil
 	}
-	// Unlike make, Join does not clear the memory before it copies.
-	return new(l.describeLeaf(bytes.Join([][]byte{{tagLeafPage}, entries}, nil), entryCount))
-}
-
-// describeLeaf returns the node of an uncompressed leaf page. It hashes only a leaf that
-// will be compressed, because ensureHashed does not know the layout.
-func (l Layout) describeLeaf(page []byte, entryCount uint64) node {
-	n := node{ref: Ref{Bytes: uint64(len(page) - 1), Count: entryCount, Locator: binary.BigEndian.Uint16(page[1:])}, page: page}
-	if l.CompressesLeaves {
-		n.ref.Hash = ComputeHash(l.compressLeaf(n.getEntries()))
+	n := u.allocator.allocateLeaf(1 + len(entries))
+	n.page = append(append(n.page, tagLeafPage), entries...)
+	n.ref = Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)}
+	if u.layout.CompressesLeaves {
+		n.ref.Hash = ComputeHash(u.layout.compressLeaf(entries))
 	}
 	return n
 }
@@ -76,32 +72,32 @@ func (l Layout) findEntryRange(entries, first, last []byte) (start, end int) {
 }
 
 // buildSubtree returns the canonical subtree that holds a copy of entries.
-func (l Layout) buildSubtree(entries []byte, entryCount uint64) *node {
-	if l.fitsLeaf(uint64(len(entries)), entryCount) {
-		return l.newLeaf(entries, entryCount)
+func (u *updater) buildSubtree(entries []byte, entryCount uint64) *node {
+	if u.layout.fitsLeaf(uint64(len(entries)), entryCount) {
+		return u.newLeaf(entries, entryCount)
 	}
 	var lastKey []byte
 	for rest := entries; len(rest) > 0; {
-		lastKey, _, rest = l.cutEntry(rest)
+		lastKey, _, rest = u.layout.cutEntry(rest)
 	}
 	n := newEmptyBranch(lastKey, countSharedNibbles(entries, lastKey, 2*len(lastKey)))
-	l.fillSpan(n.branch, 0, slotCount, entries, entryCount)
+	u.fillSpan(n.branch, 0, slotCount, entries, entryCount)
 	return n.summarizeChildren()
 }
 
 // fillSpan makes entries the content of the span [start, end) of b, and halves
 // the span until each part is canonical.
-func (l Layout) fillSpan(b *branch, start, end int, entries []byte, entryCount uint64) {
-	if end-start == 1 || l.fitsLeaf(uint64(len(entries)), entryCount) {
-		b.children[start] = l.buildSubtree(entries, entryCount)
+func (u *updater) fillSpan(b *branch, start, end int, entries []byte, entryCount uint64) {
+	if end-start == 1 || u.layout.fitsLeaf(uint64(len(entries)), entryCount) {
+		b.children[start] = u.buildSubtree(entries, entryCount)
 		return
 	}
 	middle, upper, lowerCount := (start+end)/2, entries, uint64(0)
 	for len(upper) > 0 && getNibble(upper, int(b.depth)) < middle {
-		_, _, upper = l.cutEntry(upper)
+		_, _, upper = u.layout.cutEntry(upper)
 		lowerCount++
 	}
 	b.spanStarts |= 1 << middle
-	l.fillSpan(b, start, middle, entries[:len(entries)-len(upper)], lowerCount)
-	l.fillSpan(b, middle, end, upper, entryCount-lowerCount)
+	u.fillSpan(b, start, middle, entries[:len(entries)-len(upper)], lowerCount)
+	u.fillSpan(b, middle, end, upper, entryCount-lowerCount)
 }

@@ -25,6 +25,22 @@ func (m Map) GetFrom(key []byte, readPage func(ref Ref) ([]byte, error)) (value 
 	if err := m.layout.checkKeySize(len(key)); err != nil {
 		return nil, false, err
 	}
+	value, found, stored := m.FindInMemory(key)
+	if stored == nil {
+		return value, found, nil
+	}
+	for ref := *stored; ref.Count > 0 && err == nil; {
+		var page []byte
+		if page, err = readPage(ref); err == nil {
+			value, found, ref, err = m.layout.SearchPage(&ref, page, key)
+		}
+	}
+	return value, found, err
+}
+
+// FindInMemory is the part of Get that reads no page. If the path to key leaves memory,
+// it returns only stored, the page at which SearchPage continues. key must have the layout's size.
+func (m Map) FindInMemory(key []byte) (value []byte, found bool, stored *Ref) {
 	n := m.root
 	for n != nil && n.branch != nil {
 		index, found := n.branch.findChild(key)
@@ -33,42 +49,39 @@ func (m Map) GetFrom(key []byte, readPage func(ref Ref) ([]byte, error)) (value 
 		}
 		n = n.branch.children[index]
 	}
-	if n == nil {
+	switch {
+	case n == nil:
 		return nil, false, nil
+	case n.isStub():
+		return nil, false, &n.ref
 	}
-	leaf := n.page
-	if leaf == nil {
-		if leaf, err = m.layout.findStoredLeaf(n.ref, key, readPage); leaf == nil {
-			return nil, false, err
-		}
-		if m.layout.CompressesLeaves {
-			return searchCompressedLeaf(leaf, key)
-		}
-	}
-	offset, found := seekEntry(leaf[1:], key)
-	if found {
-		_, value, _ = m.layout.cutEntry(leaf[1+offset:])
-	}
+	value, found = m.layout.searchEntries(n.getEntries(), key)
 	return value, found, nil
 }
 
-// findStoredLeaf returns the leaf page below ref that can hold key, or nil if there is none.
-func (l Layout) findStoredLeaf(ref Ref, key []byte, readPage func(Ref) ([]byte, error)) ([]byte, error) {
-	for ref.Count > 0 {
-		page, err := readPage(ref)
-		if err != nil {
-			return nil, err
-		}
-		if l.IsLeaf(ref) {
-			return page, nil
-		}
-		child, err := l.findChildRef(page, key)
-		if err != nil {
-			return nil, fmt.Errorf("%w %s: %w", ErrInvalidPage, ref.Hash, err)
-		}
-		ref = child
+// SearchPage looks key up in page, which the caller has checked against ref.Hash. A leaf
+// gives value, which aliases page. A branch gives the child that can hold key, or the zero Ref.
+func (l Layout) SearchPage(ref *Ref, page, key []byte) (value []byte, found bool, child Ref, err error) {
+	switch {
+	case !l.fitsLeaf(ref.Bytes, ref.Count):
+		child, err = l.findChildRef(page, key)
+	case l.CompressesLeaves:
+		value, found, err = searchCompressedLeaf(page, key)
+	default:
+		value, found = l.searchEntries(page[1:], key)
 	}
-	return nil, nil
+	if err != nil {
+		return nil, false, Ref{}, fmt.Errorf("%w %s: %w", ErrInvalidPage, ref.Hash, err)
+	}
+	return value, found, child, nil
+}
+
+func (l Layout) searchEntries(entries, key []byte) (value []byte, found bool) {
+	offset, found := seekEntry(entries, key)
+	if found {
+		_, value, _ = l.cutEntry(entries[offset:])
+	}
+	return value, found
 }
 
 // findChildRef returns the child of a branch page that can hold key, or the zero Ref.

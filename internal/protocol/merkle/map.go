@@ -117,6 +117,9 @@ func (m *Map) GetAndRetain(key []byte) (value []byte, found bool, err error) {
 	if err := m.layout.checkKeySize(len(key)); err != nil {
 		return nil, false, err
 	}
+	if value, found, stored := m.FindInMemory(key); stored == nil {
+		return value, found, nil
+	}
 	root, err := m.loadPath(m.root, key)
 	if err != nil {
 		return nil, false, err

@@ -79,6 +79,7 @@ var boundGenerator = rapid.OneOf(keyGenerator, keyGenerator, keyGenerator, rapid
 // mapModel compares a Map with a Go map, and the pages that Diff maintains in
 // store with those of a map built from scratch.
 type mapModel struct {
+	generation     Generation
 	current, saved Map
 	expected       map[string][]byte
 	store          memoryStore
@@ -120,14 +121,15 @@ func (m *mapModel) ApplyBatch(t *rapid.T) {
 	require.NoError(t, err)
 }
 
-func (m *mapModel) ApplyWithPageBuffer(t *rapid.T) {
-	var pageBuffer []byte
-	root := m.current.Embed()
-	for range 2 {
-		require.NoError(t, root.Apply(smallLayout, m.store, m.drawBatch(t, 2), &pageBuffer))
+// ApplyWithPool reuses the memory that its own earlier updates have replaced.
+func (m *mapModel) ApplyWithPool(t *rapid.T) {
+	root, pool := m.current.Embed(), new(Pool)
+	m.generation++
+	for range 4 {
+		allocator := Allocator{Pool: pool, Generation: m.generation}
+		require.NoError(t, root.Apply(smallLayout, m.store, m.drawBatch(t, 2), &allocator))
+		pool.FreeAllocations(allocator.Replaced, m.generation)
 	}
-	root.ClonePage()
-	clear(pageBuffer)
 	m.current = root.Open(smallLayout, m.store)
 }
 

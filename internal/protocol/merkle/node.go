@@ -8,7 +8,7 @@ import (
 // slotCount is the number of values of a key nibble.
 const slotCount = 16
 
-const branchNodeBytes = int(unsafe.Sizeof(node{}) + unsafe.Sizeof(branch{}))
+const leafNodeBytes, branchNodeBytes = int(unsafe.Sizeof(node{})), int(unsafe.Sizeof(branch{}))
 
 // node is a subtree: a leaf (page is set), a branch (branch is set), or a stub
 // for a page that only the PageSource holds. A nil *node is an empty subtree.
@@ -17,6 +17,8 @@ type node struct {
 	ref    Ref // ref.Hash is zero until it is computed
 	page   []byte
 	branch *branch
+	// generation is that of the Allocator that made the node and its content, or zero.
+	generation Generation
 }
 
 // branch divides keys by the first nibble in which they differ.
@@ -26,6 +28,7 @@ type node struct {
 // overflowing leaf therefore splits in two, not in 16, and the shape still
 // depends only on the entries. See journal/authenticated-map.md.
 type branch struct {
+	node          node             // the node of this branch, in the same allocation
 	children      [slotCount]*node // indexed by the first slot of the span
 	residentBytes int
 	prefix        [MaxKeySize]byte // the depth nibbles that all keys share, then zeros
@@ -33,15 +36,8 @@ type branch struct {
 	depth         uint8
 }
 
-// newBranchNode allocates a node and a copy of template as one object.
-func newBranchNode(template *branch) *node {
-	pair := &struct {
-		node   node
-		branch branch
-	}{branch: *template}
-	pair.node.branch = &pair.branch
-	return &pair.node
-}
+// newBranchNode returns the node of a copy of template, on the heap.
+func newBranchNode(template *branch) *node { return (*Allocator)(nil).allocateBranch(template) }
 
 // newEmptyBranch returns a branch with one empty span, for the keys that share
 // depth nibbles with key.
@@ -77,7 +73,7 @@ func (n *node) getResidentBytes() int {
 	case n.branch != nil:
 		return n.branch.residentBytes
 	default:
-		return int(unsafe.Sizeof(*n)) + len(n.page)
+		return leafNodeBytes + len(n.page)
 	}
 }
 

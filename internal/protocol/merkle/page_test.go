@@ -12,7 +12,7 @@ func TestMalformedLeafIsInvalidDespiteItsHash(t *testing.T) {
 	first := append(makeKey(1), 1, 5)
 	verifyLeaf := func(second []byte) error {
 		page := slices.Concat([]byte{tagLeafPage}, first, second)
-		ref := smallLayout.describeLeaf(page, 2).ref
+		ref := (&updater{Map: Map{layout: smallLayout}}).newLeaf(page[1:], 2).ref
 		ref.Hash = ComputeHash(page)
 		_, err := VerifyPage(smallLayout, ref, page)
 		return err

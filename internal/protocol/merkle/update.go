@@ -3,6 +3,8 @@ package merkle
 import (
 	"bytes"
 	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // Set returns a version in which key has value. Use Apply for several keys.
@@ -21,36 +23,18 @@ func (m Map) Delete(key []byte) (Map, error) {
 
 // Apply returns a version with the edits of batch, copying each affected page
 // once. It resets batch, also on failure.
-func (m Map) Apply(batch *Batch) (Map, error) {
-	if batch.Len() == 0 {
-		return m, nil
-	}
-	defer batch.Reset()
-	if err := batch.sortEdits(m.layout); err != nil {
-		return m, err
-	}
-	u := updater{Map: m, batch: batch}
-	root, err := u.updateSubtree(m.root, batch.edits)
-	if err != nil {
-		return m, err
-	}
-	return m.replaceRoot(root)
+func (m Map) Apply(batch *Batch) (Map, error) { return (&updater{Map: m}).applyBatch(batch) }
+
+// Merge is Apply, except that a key which m has gets the value that merge appends to
+// buffer. batch must have no deletion.
+func (m Map) Merge(batch *Batch, merge func(buffer, value, previous []byte) []byte) (Map, error) {
+	return (&updater{Map: m, merge: merge}).applyBatch(batch)
 }
 
 // DeleteRange returns a version without the keys from first to last inclusive;
 // nil means unbounded. It reads only the pages at the ends of the range.
 func (m Map) DeleteRange(first, last []byte) (Map, error) {
-	if err := m.layout.checkBounds(first, last); err != nil {
-		return m, err
-	}
-	if last != nil && bytes.Compare(first, last) > 0 {
-		return m, nil
-	}
-	root, err := m.deleteFromSubtree(m.root, first, last)
-	if err != nil || root == m.root {
-		return m, err
-	}
-	return m.replaceRoot(root)
+	return (&updater{Map: m}).deleteRange(first, last)
 }
 
 // replaceRoot loads a stub that has become the root: an owner that stores root
@@ -63,20 +47,52 @@ func (m Map) replaceRoot(root *node) (Map, error) {
 	return m, err
 }
 
-// updater is the state of one Apply.
+// updater is the state of one update of its Map.
 type updater struct {
 	Map
-	batch *Batch
+	allocator *Allocator
+	batch     *Batch
+	merge     func(buffer, value, previous []byte) []byte // may be nil
 	// hasShrunk is set once an entry is removed or shortened, after which
 	// neighboring spans may have to be merged.
 	hasShrunk bool
+}
+
+func (u *updater) applyBatch(batch *Batch) (Map, error) {
+	if batch.Len() == 0 {
+		return u.Map, nil
+	}
+	u.batch = batch
+	defer batch.Reset()
+	if err := batch.sortEdits(u.layout); err != nil {
+		return u.Map, err
+	}
+	root, err := u.updateSubtree(u.root, batch.edits)
+	if err != nil {
+		return u.Map, err
+	}
+	return u.replaceRoot(root)
+}
+
+func (u *updater) deleteRange(first, last []byte) (Map, error) {
+	if err := u.layout.checkBounds(first, last); err != nil {
+		return u.Map, err
+	}
+	if last != nil && bytes.Compare(first, last) > 0 {
+		return u.Map, nil
+	}
+	root, err := u.deleteFromSubtree(u.root, first, last)
+	if err != nil || root == u.root {
+		return u.Map, err
+	}
+	return u.replaceRoot(root)
 }
 
 // updateSubtree applies edits, which are sorted and not empty, to n.
 func (u *updater) updateSubtree(n *node, edits []edit) (*node, error) {
 	if u.layout.fitsLeaf(n.getSize()) {
 		entries, entryCount, err := u.editLeaf(n, edits)
-		return u.layout.buildSubtree(entries, entryCount), err
+		return u.buildSubtree(entries, entryCount), err
 	}
 	n, err := u.copyBranch(n, edits)
 	if err != nil {
@@ -109,7 +125,7 @@ func (u *updater) updateSpan(b *branch, start, end int, edits []edit) (err error
 		return err
 	}
 	entries, entryCount, err := u.editLeaf(child, edits)
-	u.layout.fillSpan(b, start, end, entries, entryCount)
+	u.fillSpan(b, start, end, entries, entryCount)
 	return err
 }
 
@@ -124,7 +140,8 @@ func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
 	depth := countSharedNibbles(prefix, u.batch.getKey(edits[0]), int(loaded.branch.depth))
 	depth = countSharedNibbles(prefix, u.batch.getKey(edits[len(edits)-1]), depth)
 	if depth == int(loaded.branch.depth) {
-		return newBranchNode(loaded.branch), nil
+		u.allocator.recordReplaced(loaded, n == u.root)
+		return u.allocator.allocateBranch(loaded.branch), nil
 	}
 	parent, slot := newEmptyBranch(prefix, depth), getNibble(prefix, depth)
 	for width := slotCount; width > 1; width /= 2 {
@@ -140,6 +157,7 @@ func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
 // editLeaf merges edits into the entries of a leaf or an empty subtree. The
 // result may exceed a page, and is valid until the next call.
 func (u *updater) editLeaf(n *node, edits []edit) (entries []byte, entryCount uint64, err error) {
+	u.allocator.recordReplaced(n, n == u.root)
 	if n, err = u.loadNode(n); err != nil {
 		return nil, 0, err
 	}
@@ -148,21 +166,33 @@ func (u *updater) editLeaf(n *node, edits []edit) (entries []byte, entryCount ui
 	for _, e := range edits {
 		offset, found := seekEntry(rest, u.batch.getKey(e))
 		entries, rest = append(entries, rest[:offset]...), rest[offset:]
+		entry := u.batch.data[e.start:e.end]
 		if found {
-			_, _, following := u.layout.cutEntry(rest)
-			u.hasShrunk = u.hasShrunk || e.end-e.start < len(rest)-len(following)
+			_, previous, following := u.layout.cutEntry(rest)
+			if u.merge != nil {
+				entry = u.mergeEntry(entry, previous)
+			}
+			u.hasShrunk = u.hasShrunk || len(entry) < len(rest)-len(following)
 			rest, entryCount = following, entryCount-1
 		}
 		if !e.isDeletion() {
-			entries, entryCount = append(entries, u.batch.data[e.start:e.end]...), entryCount+1
+			entries, entryCount = append(entries, entry...), entryCount+1
 		}
 	}
 	u.batch.scratch = append(entries, rest...) //nolint:gocritic // entries is the scratch buffer.
 	return u.batch.scratch, entryCount, nil
 }
 
+// mergeEntry returns entry with its value merged with previous. The result is valid until the next call.
+func (u *updater) mergeEntry(entry, previous []byte) []byte {
+	key, value, _ := u.layout.cutEntry(entry)
+	merged := u.merge(u.batch.merged[:0], value, previous)
+	u.batch.merged = codec.AppendBytes(append(merged, key...), merged)
+	return u.batch.merged[len(merged):]
+}
+
 // mergeSpans joins, bottom-up, each pair of sibling spans that fits one leaf.
-func (m Map) mergeSpans(b *branch) error {
+func (u *updater) mergeSpans(b *branch) error {
 	for half := 1; half < slotCount; half *= 2 {
 		for start := 0; start < slotCount; start += 2 * half {
 			if int(b.spanStarts)>>start&(1<<(2*half)-1) != 1|1<<half {
@@ -171,10 +201,10 @@ func (m Map) mergeSpans(b *branch) error {
 			lower, upper := b.children[start], b.children[start+half]
 			lowerBytes, lowerCount := lower.getSize()
 			upperBytes, upperCount := upper.getSize()
-			if !m.layout.fitsLeaf(lowerBytes+upperBytes, lowerCount+upperCount) {
+			if !u.layout.fitsLeaf(lowerBytes+upperBytes, lowerCount+upperCount) {
 				continue
 			}
-			merged, err := m.concatenateLeaves(lower, upper)
+			merged, err := u.concatenateLeaves(lower, upper)
 			if err != nil {
 				return err
 			}
@@ -185,43 +215,43 @@ func (m Map) mergeSpans(b *branch) error {
 	return nil
 }
 
-func (m Map) concatenateLeaves(lower, upper *node) (*node, error) {
+func (u *updater) concatenateLeaves(lower, upper *node) (*node, error) {
 	if lower == nil {
 		return upper, nil
 	}
 	if upper == nil {
 		return lower, nil
 	}
-	lower, err := m.loadNode(lower)
+	lower, err := u.loadNode(lower)
 	if err != nil {
 		return nil, err
 	}
-	if upper, err = m.loadNode(upper); err != nil {
+	if upper, err = u.loadNode(upper); err != nil {
 		return nil, err
 	}
-	return m.layout.newLeaf(slices.Concat(lower.getEntries(), upper.getEntries()), lower.ref.Count+upper.ref.Count), nil
+	return u.newLeaf(slices.Concat(lower.getEntries(), upper.getEntries()), lower.ref.Count+upper.ref.Count), nil
 }
 
 // deleteFromSubtree returns n itself if it has no key in the range.
-func (m Map) deleteFromSubtree(n *node, first, last []byte) (*node, error) {
-	loaded, err := m.loadNode(n)
+func (u *updater) deleteFromSubtree(n *node, first, last []byte) (*node, error) {
+	loaded, err := u.loadNode(n)
 	if loaded == nil {
 		return nil, err
 	}
 	if loaded.branch == nil {
 		entries, entryCount := loaded.getEntries(), loaded.ref.Count
-		start, end := m.layout.findEntryRange(entries, first, last)
+		start, end := u.layout.findEntryRange(entries, first, last)
 		if start == end {
 			return n, nil
 		}
 		for rest := entries[start:end]; len(rest) > 0; entryCount-- {
-			_, _, rest = m.layout.cutEntry(rest)
+			_, _, rest = u.layout.cutEntry(rest)
 		}
 		remaining := entries[end:]
 		if start > 0 {
 			remaining = slices.Concat(entries[:start], remaining)
 		}
-		return m.layout.newLeaf(remaining, entryCount), nil
+		return u.newLeaf(remaining, entryCount), nil
 	}
 	b := *loaded.branch
 	firstSlot, lastSlot := b.findSlotRange(first, last)
@@ -229,7 +259,7 @@ func (m Map) deleteFromSubtree(n *node, first, last []byte) (*node, error) {
 		start, end := b.findSpan(slot)
 		if firstSlot < start && end <= lastSlot {
 			b.children[start] = nil
-		} else if b.children[start], err = m.deleteFromSubtree(b.children[start], first, last); err != nil {
+		} else if b.children[start], err = u.deleteFromSubtree(b.children[start], first, last); err != nil {
 			return nil, err
 		}
 		slot = end
@@ -237,7 +267,7 @@ func (m Map) deleteFromSubtree(n *node, first, last []byte) (*node, error) {
 	if b.children == loaded.branch.children {
 		return n, nil
 	}
-	if err := m.mergeSpans(&b); err != nil {
+	if err := u.mergeSpans(&b); err != nil {
 		return nil, err
 	}
 	return newBranchNode(&b).summarizeChildren(), nil
