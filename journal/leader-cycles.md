@@ -43,3 +43,15 @@ Since the rule does not care why a member is named, readiness and load are unsig
 - The new order of rounds moved two failover tests past their limits (1,087 ms against 1,000, and 425 against 400, **measured** in simulated time).
   Both were luck before. A member that saw `f + 1` timeouts was paced by 5 ms per round number even when the leader was known to be absent; that reason now comes
   first. The wait for silent members fell from a quarter of the round timeout to a sixth.
+
+## In the simulator
+
+Colluders censor, call correct members inactive and name each other in every batch. Every chain must pay and be credited within 12 s
+throughout 45 s. The slowest took 4.2 s in 70 runs of five attacks on 7 and 10 members (**measured** in simulated time).
+
+| Check removed from `checkLeadership` | Result |
+|---|---|
+| The named leader is not a past leader | "collusion" and "collusion and withheld votes" settle nothing |
+| The past leaders follow from the parent's | "collusion with false cycles" settles nothing |
+
+The Spin model has no leaders: any batch can be proposed in any round. It covers this rule unchanged.

@@ -13,7 +13,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 )
 
-const eventLockWithoutHalf = "Byzantine lock with too few votes from one half"
+const (
+	eventLockWithoutHalf = "Byzantine lock with too few votes from one half"
+	eventMessageWithheld = "withheld vote or proposal"
+)
 
 // adversary makes a member Byzantine. The member runs the production code, and
 // the adversary alters, drops and adds messages around it.
@@ -38,6 +41,15 @@ type adversary struct {
 	liesAtFence bool
 	// withholdsCommits shows its commit certificates to one side only.
 	withholdsCommits bool
+	// withholdsVotes sends no vote or timeout to a correct member.
+	withholdsVotes bool
+	// withholdsProposals sends or forwards proposals to one side only.
+	withholdsProposals bool
+	// colludes names another Byzantine member as the leader in every proposal. If none may lead,
+	// it names one anyway, and with restartsCycles it also claims that a new leader cycle begins.
+	colludes, restartsCycles bool
+	// sendsMalformed signs votes, certificates and proposals whose fields are out of range.
+	sendsMalformed bool
 
 	// twin, if set, is a second process with the same key. It talks to one side of
 	// the nodes, and the node's own process to the other.
@@ -63,6 +75,8 @@ func (s *simulation) makeByzantine(n *node) {
 		censors: isEnabled("censorship"), withholdsCheckpoints: isEnabled("withheld checkpoints"),
 		liesAtFence: isEnabled("fence answers"), withholdsCommits: isEnabled("withheld commits"),
 		forgesSignatures: isEnabled("forged owner signatures"),
+		withholdsVotes:   isEnabled("withheld votes"), withholdsProposals: isEnabled("withheld proposals"),
+		colludes: isEnabled("collusion"), restartsCycles: s.drawBool(0.5), sendsMalformed: isEnabled("malformed messages"),
 	}
 	if n.adversary = a; isEnabled("snapshots") {
 		n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: drawElement(s.random, 0.3, 1)}})
@@ -93,12 +107,21 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 		kind == wireCommit && a.withholdsCommits && isSecondSide:
 		s.checker.observeMessage(message)
 		return
+	case (kind == wireVote || kind == wireTimeout) && a.withholdsVotes && message.to.isHonest(),
+		kind == wireProposal && a.withholdsProposals && isSecondSide:
+		s.counters[eventMessageWithheld]++
+		s.checker.observeMessage(message)
+		return
 	case kind == wireProposal && a.equivocates && isSecondSide:
 		message.payload = a.rewriteProposal(message, func(p *proposal, _ *protocol.Body) { p.header.Timestamp++ })
 	case kind == wireProposal && a.forgesBatches && a.sides>>62 != 0:
 		message.payload = a.rewriteProposal(message, forgeBatch)
 	case kind == wireProposal && a.forgesSignatures:
 		message.payload = a.rewriteProposal(message, a.forgeSignature)
+	case kind == wireProposal && a.colludes:
+		message.payload = a.rewriteProposal(message, a.nameColluder)
+	case kind == wireProposal && a.sendsMalformed:
+		message.payload = a.rewriteProposal(message, nameUnknownMember)
 	case a.altersMessages && s.drawBool(0.2):
 		s.checker.observeMessage(message)
 		message.payload = s.flipRandomBit(message.payload)
@@ -108,8 +131,13 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 
 // interceptIncoming reports whether the node's own process should get message.
 func (a *adversary) interceptIncoming(message envelope) bool {
-	s := a.simulation
-	switch kind := message.getConsensusKind(); {
+	s, kind := a.simulation, message.getConsensusKind()
+	if a.sendsMalformed && kind == wireProposal && message.from.isHonest() {
+		if p, err := codec.Decode[proposal](message.payload[wireHeaderBytes:]); err == nil {
+			a.sendMalformedMessages(p)
+		}
+	}
+	switch {
 	case a.censors && (message.lane == peer.LaneDelivery || message.lane == peer.LaneReplica):
 		return false
 	case a.liesAtFence && kind == wireFenceQuery:
@@ -123,7 +151,7 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 				a.sendMessage(message.from, message.partition, encodeConsensusMessage(wireVote, a.signVote(&p.header, p.round, phase)))
 			}
 		}
-	case (a.equivocates || a.forgesBatches || a.forgesSignatures) && kind == wireVote:
+	case (a.equivocates || a.forgesBatches || a.forgesSignatures || a.colludes) && kind == wireVote:
 		if received, err := codec.Decode[vote](message.payload[wireHeaderBytes:]); err == nil {
 			a.certifyIfPossible(received)
 		}
@@ -175,8 +203,11 @@ func (a *adversary) certifyIfPossible(received *vote) {
 	if received.phase == protocol.PhasePrepare {
 		payload = encodeConsensusMessage(wireLock, certificate)
 	}
-	for _, n := range s.listNodes(func(n *node) bool { return n != a.node && (a.forgesSignatures || s.drawBool(0.5)) }) {
+	for _, n := range s.listNodes(func(n *node) bool { return n != a.node && (a.forgesSignatures || a.colludes || s.drawBool(0.5)) }) {
 		a.sendMessage(n, batch.header.Partition, payload)
+	}
+	if a.colludes { // Its own process has voted for the header that it built, and must follow this one.
+		a.sendMessage(a.node, batch.header.Partition, payload)
 	}
 }
 

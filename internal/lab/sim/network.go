@@ -35,7 +35,7 @@ func (p *process) ListPeers() []peer.Info {
 	return peers
 }
 
-// distantRoundTrip makes up to 12 members broadcast their votes, and still lets them relay proposals.
+// distantRoundTrip makes up to 12 members broadcast their votes, and still lets them forward proposals.
 const distantRoundTrip = 12 * time.Millisecond
 
 func (p *process) getRoundTrip(protocol.PublicKey) time.Duration {

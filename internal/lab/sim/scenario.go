@@ -92,6 +92,6 @@ func drawOptions(random *rand.Rand) (options replica.Options, leaderTerm time.Du
 	options.StateSync.ChunkBytes = drawElement(random, 2<<10, 256<<10)
 	options.StateSync.SetLeaseDuration(2 * time.Second)
 	options.Proposals.SplitMinOperations, options.Proposals.SplitSpareVoters = drawElement(random, 0, 1, 1), 0
-	options.Proposals.RelayMinTotalBytes = drawElement(random, 0, 1, 2<<10)
+	options.Proposals.TreeMinTotalBytes = drawElement(random, 0, 1, 2<<10)
 	return options, leaderTerm
 }

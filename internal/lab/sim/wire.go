@@ -18,6 +18,7 @@ const (
 	wireVote        = 2
 	wireLock        = 3
 	wireCommit      = 4
+	wireTimeout     = 5
 	wireFenceQuery  = 8
 	wireFenceAnswer = 9
 )
@@ -35,10 +36,10 @@ func encodeConsensusMessage(kind byte, content codec.Encoder) []byte {
 }
 
 type proposal struct {
-	lock   *protocol.Certificate
-	header protocol.Header
-	round  protocol.Round
-	relays []protocol.MemberIndex
+	lock       *protocol.Certificate
+	header     protocol.Header
+	round      protocol.Round
+	forwarders []protocol.MemberIndex
 	// timeoutCertificate stays encoded, with its presence flag.
 	timeoutCertificate, body, evidence []byte
 }
@@ -47,7 +48,7 @@ func (p *proposal) AppendTo(buffer []byte) []byte {
 	if buffer = codec.AppendOptional(buffer, p.lock); p.lock == nil {
 		buffer = p.header.AppendTo(buffer)
 	}
-	buffer = codec.AppendUvarints(append(buffer, p.timeoutCertificate...), p.relays)
+	buffer = codec.AppendUvarints(append(buffer, p.timeoutCertificate...), p.forwarders)
 	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
 
@@ -66,7 +67,7 @@ func (p *proposal) Decode(reader *codec.Reader) {
 			reader.ReadRaw(len(protocol.Signature{}))
 		}
 	}
-	p.timeoutCertificate, p.relays = reader.SliceFrom(start), codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+	p.timeoutCertificate, p.forwarders = reader.SliceFrom(start), codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
 	p.body, p.evidence = reader.ReadBytes(math.MaxInt), reader.ReadBytes(math.MaxInt)
 }
 

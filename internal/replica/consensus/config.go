@@ -93,10 +93,10 @@ type ProposalOptions struct {
 	// SplitSpareVoters is the number of voting members, beyond the f+1 that a lock
 	// needs, that each half must have for a split.
 	SplitSpareVoters int
-	// RelayMinTotalBytes is the size of a proposal, times the number of other
+	// TreeMinTotalBytes is the size of a proposal, times the number of other
 	// members, from which voters forward it. With 0 the leader always sends every
-	// copy. See journal/proposal-relays.md.
-	RelayMinTotalBytes int
+	// copy. See journal/proposal-tree.md.
+	TreeMinTotalBytes int
 	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
 	// It grows with the size of the proposal and the round trip time to the forwarder.
 	ForwarderWait time.Duration
@@ -109,7 +109,7 @@ type ProposalOptions struct {
 // DefaultProposalOptions returns the production settings.
 func DefaultProposalOptions() ProposalOptions {
 	return ProposalOptions{
-		SplitMinOperations: 16, SplitSpareVoters: 1, RelayMinTotalBytes: 6 << 20, ForwarderWait: 30 * time.Millisecond,
+		SplitMinOperations: 16, SplitSpareVoters: 1, TreeMinTotalBytes: 6 << 20, ForwarderWait: 30 * time.Millisecond,
 		BroadcastRoundTripPerMember: time.Millisecond,
 	}
 }

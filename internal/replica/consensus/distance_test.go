@@ -42,14 +42,14 @@ func TestBatchAcrossRegionsTakesTheExpectedOneWayDelays(t *testing.T) {
 	}{
 		"votes to the leader":   {func(o *ProposalOptions) { o.BroadcastRoundTripPerMember = 0 }, 4},
 		"votes to every member": {func(*ProposalOptions) {}, 3},
-		"forwarded proposals":   {func(o *ProposalOptions) { o.RelayMinTotalBytes = 1 }, 3},
+		"forwarded proposals":   {func(o *ProposalOptions) { o.TreeMinTotalBytes = 1 }, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := launchRegionalCluster(t, 18, test.configure)
 			require.EqualValues(t, test.expectedCount, c.measureLongestGap(10)/regionDelay)
 			for _, n := range c.nodes {
-				require.Zero(t, n.machine.counters.RelayFallbacks)
+				require.Zero(t, n.machine.counters.TreeFallbacks)
 				require.NoError(t, n.messageErr)
 			}
 		})

@@ -88,10 +88,10 @@ type Counters struct {
 	Reproposals uint64
 	// SplitProposals counts this node's proposals that split the signature checks.
 	SplitProposals uint64
-	// RelayedProposals counts this node's proposals that it sent through forwarders.
-	RelayedProposals uint64
-	// RelayFallbacks counts the proposals that this node requested because a forwarder failed.
-	RelayFallbacks uint64
+	// TreeProposals counts this node's proposals that it sent through forwarders.
+	TreeProposals uint64
+	// TreeFallbacks counts the proposals that this node requested because a forwarder failed.
+	TreeFallbacks uint64
 	// BodyRequests counts requests for the body of a locked batch.
 	BodyRequests uint64
 	// InvalidMessages counts the messages that HandleMessage rejected.

@@ -74,7 +74,7 @@ func (c *committee) listLeaves(leader protocol.PublicKey, forwarders []protocol.
 // selectForwarders returns the forwarders for a proposal of proposalBytes, or nil to send
 // it directly. Forwarders change with the height, and have voted on the previous batch.
 func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberIndex {
-	c, minTotalBytes := t.committee, t.config.Proposals.RelayMinTotalBytes
+	c, minTotalBytes := t.committee, t.config.Proposals.TreeMinTotalBytes
 	if minTotalBytes == 0 || proposalBytes*len(c.otherKeys) < minTotalBytes || t.position.Round > 0 {
 		return nil
 	}
@@ -101,7 +101,7 @@ func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberInde
 
 // sendThroughForwarders sends the round's proposal to forwarders and a notice to their leaves.
 func (t *proposalTree) sendThroughForwarders(forwarders []protocol.MemberIndex) {
-	t.counters.RelayedProposals++
+	t.counters.TreeProposals++
 	payload := t.payload
 	for _, forwarder := range forwarders {
 		t.sendPayload(payload, t.committee.keys[forwarder])
@@ -188,7 +188,7 @@ func (t *proposalTree) awaitsForwarder() bool {
 func (t *proposalTree) requestDirectProposal() {
 	if t.awaitsForwarder() {
 		t.leaf.requested = true
-		t.counters.RelayFallbacks++
+		t.counters.TreeFallbacks++
 		t.recovery.sendPosition(purposeProposalRequest, t.committee.keys[t.leader])
 	}
 }

@@ -14,7 +14,7 @@ func launchTreeCluster(t *testing.T, memberCount int) *cluster {
 	t.Helper()
 	c := launchCluster(t, 1, memberCount, 0)
 	for _, n := range c.nodes {
-		n.machine.config.Proposals.RelayMinTotalBytes = 1
+		n.machine.config.Proposals.TreeMinTotalBytes = 1
 	}
 	return c
 }
@@ -62,7 +62,7 @@ func TestFaultyForwardersCauseNoTimeout(t *testing.T) {
 			var fallbackCount uint64
 			for _, n := range c.nodes {
 				require.Empty(t, n.conflicts)
-				fallbackCount += n.machine.counters.RelayFallbacks
+				fallbackCount += n.machine.counters.TreeFallbacks
 			}
 			require.EqualValues(t, batchCount*leafCount, fallbackCount)
 		})

@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// progressBound is the virtual time within which every chain must pay and be credited. A term lasts 3 s.
+	progressBound = 12 * time.Second
+	// attackDuration covers more than two leader cycles of ten members.
+	attackDuration = 45 * time.Second
+)
+
+// runUnderAttack makes f members behave like template, and requires payments within progressBound for as long as they do.
+func runUnderAttack(seed uint64, validatorCount int, template adversary) (s *simulation, slowest time.Duration, err error) {
+	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+	chosen.validatorCount, chosen.partitionCount, chosen.leaderTerm = validatorCount, 1, 3*time.Second
+	chosen.maxNetworkDelay, chosen.maxDiskDelay = 10*time.Millisecond, 5*time.Millisecond
+	s = newSimulation(seed, chosen, nil)
+	if err := s.createNetwork(); err != nil {
+		return s, 0, err
+	}
+	s.waitUntil("launch", s.areNodesReady)
+	for _, index := range s.random.Perm(validatorCount)[:s.genesis.Committee.FaultLimit()] {
+		a := template
+		a.simulation, a.node, a.sides = s, s.nodes[index], s.random.Uint64()
+		a.node.adversary = &a
+	}
+	for end := s.getElapsed() + attackDuration; s.checker.violation == nil && s.getElapsed() < end; {
+		start, isDone := s.getElapsed(), false
+		s.scheduler.Schedule(progressBound, func() {
+			if !isDone {
+				s.checker.reportViolation("progress: payments are not credited within %s%s", progressBound, s.describeNodes())
+			}
+		})
+		s.requirePayments()
+		s.waitForEmptyOutboxes()
+		isDone, slowest = true, max(slowest, s.getElapsed()-start)
+	}
+	s.requireRecovery()
+	return s, slowest, s.checker.violation
+}
+
+func TestPaymentsSettleWithinABoundDuringAnAttack(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		template      adversary
+		expectedEvent string
+	}{
+		"collusion":                    {adversary{censors: true, colludes: true}, eventColluderNamed},
+		"collusion with false cycles":  {adversary{censors: true, colludes: true, restartsCycles: true}, eventColluderNamed},
+		"collusion and withheld votes": {adversary{censors: true, colludes: true, withholdsVotes: true}, eventMessageWithheld},
+		"withheld messages":            {adversary{withholdsVotes: true, withholdsProposals: true, withholdsCommits: true}, eventMessageWithheld},
+		"malformed messages":           {adversary{sendsMalformed: true}, eventMalformedMessage},
+	} {
+		for _, validatorCount := range []int{7, 10} {
+			t.Run(fmt.Sprintf("%s/%d", name, validatorCount), func(t *testing.T) {
+				t.Parallel()
+				for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+					s, slowest, err := runUnderAttack(seed, validatorCount, test.template)
+					require.NoError(t, err, "seed %d", seed)
+					require.Positive(t, s.counters[test.expectedEvent], "seed %d", seed)
+					t.Logf("seed %d: slowest payments took %s", seed, slowest)
+				}
+			})
+		}
+	}
+}
