@@ -27,7 +27,9 @@ type logScrubber struct {
 
 // startLogScrubber starts a scrubber, which stops with config.Loop.
 func startLogScrubber(config *Config) {
-	s := &logScrubber{log: config.Log, loop: config.Loop, options: &config.Options, logger: config.Logger, passStartTime: config.Loop.Now()}
+	// Without a random offset, the logs of all nodes that started together would be read in the same second.
+	offset := time.Duration(config.Rand.Float64() * float64(config.Options.LogScrubInterval))
+	s := &logScrubber{log: config.Log, loop: config.Loop, options: &config.Options, logger: config.Logger, passStartTime: config.Loop.Now().Add(offset)}
 	s.continueScrub()
 }
 

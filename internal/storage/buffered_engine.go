@@ -2,11 +2,16 @@ package storage
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 )
 
-// maxBufferedBytes is the size at which a bufferedEngine writes without waiting for Sync.
-const maxBufferedBytes = 64 << 20
+const (
+	// maxBufferedBytes is the size at which a bufferedEngine writes without waiting for Sync.
+	maxBufferedBytes = 64 << 20
+	// minIngestBytes is the size from which writes become tables of their own, without a memtable.
+	minIngestBytes = 512 << 10
+)
 
 // bufferedEngine holds the writes of one partition until its Sync. All partitions share
 // Pebble's memtable, so each one's Sync would otherwise add a table to the key range of
@@ -18,34 +23,75 @@ type bufferedEngine struct {
 	limitBytes int
 
 	// writeMutex is held while pending is modified or written.
-	writeMutex   sync.Mutex
-	pendingBytes int
-	readMutex    sync.RWMutex
-	// pending maps a deleted key to nil. A cursor keeps the map, so it is replaced and never cleared.
-	pending map[string][]byte
+	writeMutex sync.Mutex
+	readMutex  sync.RWMutex
+	// A cursor keeps pending, so it is replaced and never cleared.
+	pending *writeBuffer
+}
+
+// writeBuffer holds the latest mutation of each key.
+type writeBuffer struct {
+	mutations []Mutation
+	indexes   map[string]int
+	// totalBytes includes the mutations that later ones have replaced.
+	totalBytes int
+}
+
+func newWriteBuffer(capacity int) *writeBuffer {
+	return &writeBuffer{mutations: make([]Mutation, 0, capacity), indexes: make(map[string]int, capacity)}
+}
+
+// addMutations retains mutations. keys is the concatenation of their keys.
+func (b *writeBuffer) addMutations(mutations []Mutation, keys string) {
+	for _, mutation := range mutations {
+		key := keys[:len(mutation.Key)]
+		keys, b.totalBytes = keys[len(key):], b.totalBytes+len(key)+len(mutation.Value)
+		if index, found := b.indexes[key]; found {
+			b.mutations[index] = mutation
+		} else {
+			b.indexes[key], b.mutations = len(b.mutations), append(b.mutations, mutation)
+		}
+	}
+}
+
+// cloneMutations copies the data of mutations into one allocation, and concatenates their keys.
+func cloneMutations(mutations []Mutation) (clones []Mutation, keys string) {
+	keyBytes, valueBytes := 0, 0
+	for _, mutation := range mutations {
+		keyBytes, valueBytes = keyBytes+len(mutation.Key), valueBytes+len(mutation.Value)
+	}
+	memory := make([]byte, keyBytes+valueBytes)
+	keyEnd, valueEnd := 0, keyBytes
+	copyData := func(end *int, data []byte) []byte {
+		start := *end
+		*end += copy(memory[start:], data)
+		return memory[start:*end:*end]
+	}
+	clones = make([]Mutation, len(mutations))
+	for index, mutation := range mutations {
+		clones[index].Key = copyData(&keyEnd, mutation.Key)
+		if mutation.Value != nil {
+			clones[index].Value = copyData(&valueEnd, mutation.Value)
+		}
+	}
+	return clones, string(memory[:keyBytes])
 }
 
 func newBufferedEngine(engine Engine, limitBytes int) *bufferedEngine {
-	return &bufferedEngine{Engine: engine, limitBytes: limitBytes, pending: map[string][]byte{}}
+	return &bufferedEngine{Engine: engine, limitBytes: limitBytes, pending: newWriteBuffer(0)}
 }
 
 func (e *bufferedEngine) Write(mutations []Mutation) error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	values := make([][]byte, len(mutations))
-	for index := range mutations {
-		values[index] = bytes.Clone(mutations[index].Value)
-	}
+	clones, keys := cloneMutations(mutations)
 	e.writeMutex.Lock()
 	defer e.writeMutex.Unlock()
 	e.readMutex.Lock()
-	for index, value := range values {
-		e.pending[string(mutations[index].Key)] = value
-		e.pendingBytes += len(mutations[index].Key) + len(value)
-	}
+	e.pending.addMutations(clones, keys)
 	e.readMutex.Unlock()
-	if e.pendingBytes < e.limitBytes {
+	if e.pending.totalBytes < e.limitBytes {
 		return nil
 	}
 	return e.writePending()
@@ -53,17 +99,19 @@ func (e *bufferedEngine) Write(mutations []Mutation) error {
 
 // writePending passes the pending writes on as one. The caller holds writeMutex.
 func (e *bufferedEngine) writePending() error {
-	if len(e.pending) == 0 {
+	mutations, write := e.pending.mutations, e.Engine.Write
+	if len(mutations) == 0 {
 		return nil
 	}
-	mutations := make([]Mutation, 0, len(e.pending))
-	for key, value := range e.pending {
-		mutations = append(mutations, Mutation{[]byte(key), value})
+	if e.pending.totalBytes >= minIngestBytes {
+		mutations, write = slices.Clone(mutations), e.Engine.Ingest
+		slices.SortFunc(mutations, func(a, b Mutation) int { return bytes.Compare(a.Key, b.Key) })
 	}
-	err := e.Engine.Write(mutations)
+	err := write(mutations)
+	empty := newWriteBuffer(len(mutations))
 	e.readMutex.Lock()
 	defer e.readMutex.Unlock()
-	e.pending, e.pendingBytes = make(map[string][]byte, len(mutations)), 0
+	e.pending = empty
 	return err
 }
 
@@ -89,34 +137,45 @@ func (e *bufferedEngine) Scan(prefix []byte, visit func(key, value []byte) error
 }
 
 func (e *bufferedEngine) Get(key []byte) ([]byte, error) {
-	return e.readValue(e.getPending(), key, e.Engine.Get)
+	value, isPending, err := e.readPending(e.getPending(), key)
+	if !isPending {
+		return e.Engine.Get(key)
+	}
+	return bytes.Clone(value), err // The caller must not retain the whole write.
 }
 
 func (e *bufferedEngine) UseCursor(use func(Cursor)) error {
-	// The cursor below sees no later write, so the map must be taken first.
+	// The cursor below sees no later write, so the buffer must be taken first.
 	pending := e.getPending()
 	return e.Engine.UseCursor(func(cursor Cursor) {
-		use(func(key []byte) ([]byte, error) { return e.readValue(pending, key, cursor) })
+		use(func(key []byte) ([]byte, error) {
+			if value, isPending, err := e.readPending(pending, key); isPending {
+				return value, err
+			}
+			return cursor(key)
+		})
 	})
 }
 
-func (e *bufferedEngine) getPending() map[string][]byte {
+func (e *bufferedEngine) getPending() *writeBuffer {
 	e.readMutex.RLock()
 	defer e.readMutex.RUnlock()
 	return e.pending
 }
 
-func (e *bufferedEngine) readValue(pending map[string][]byte, key []byte, readStored Cursor) ([]byte, error) {
-	e.readMutex.RLock()
-	value, isPending := pending[string(key)]
-	e.readMutex.RUnlock()
-	switch err := e.Err(); {
-	case err != nil:
-		return nil, err
-	case !isPending:
-		return readStored(key)
-	case value == nil:
-		return nil, ErrNotFound
+// readPending reports whether pending, or the failure of the engine, decides the result for key.
+func (e *bufferedEngine) readPending(pending *writeBuffer, key []byte) (value []byte, isPending bool, err error) {
+	if err := e.Err(); err != nil {
+		return nil, true, err
 	}
-	return value, nil
+	e.readMutex.RLock()
+	defer e.readMutex.RUnlock()
+	index, isPending := pending.indexes[string(key)]
+	if !isPending {
+		return nil, false, nil
+	}
+	if value = pending.mutations[index].Value; value == nil {
+		return nil, true, ErrNotFound
+	}
+	return value, true, nil
 }

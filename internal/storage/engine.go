@@ -15,7 +15,7 @@ type Engine interface {
 	Scan(prefix []byte, visit func(key, value []byte) error) error
 	// Write applies mutations atomically and in order.
 	Write(mutations []Mutation) error
-	// Ingest is Write for a large set of distinct keys in ascending order, none deleted.
+	// Ingest is Write for a large set of distinct keys in ascending order.
 	Ingest(mutations []Mutation) error
 	Sync() error
 	// Err returns the error that made the engine unusable, if any.

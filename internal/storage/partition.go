@@ -15,9 +15,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// minIngestBytes is the size from which an import becomes a table of its own.
-const minIngestBytes = 512 << 10
-
 // PartitionStore holds the snapshots, manifest and savepoints of one partition.
 // Only ReadPage verifies content: other readers check what they load against its hash.
 type PartitionStore struct {

@@ -14,8 +14,6 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
@@ -51,6 +49,7 @@ type pebbleEngine struct {
 	writeCount, syncedCount atomic.Uint64
 	// openFiles has a key for each *trackedFile.
 	openFiles sync.Map
+	pacer     *compactionPacer
 }
 
 // OpenPebbleEngine opens or creates the engine at path. It sets a corrupt one
@@ -79,6 +78,7 @@ func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog
 		DataCorruption:  func(info pebble.DataCorruptionInfo) { e.reportCorruption(info.Path, info.Details) },
 	}
 	options.EnsureDefaults()
+	e.pacer = newCompactionPacer(e.failure, options)
 	err := e.runUntilFailure(func() (err error) {
 		if err := e.checkExistingFiles(); err != nil {
 			return err
@@ -95,6 +95,7 @@ func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog
 	if err != nil {
 		return nil, fmt.Errorf("open checkpoint store %s: %w", path, err)
 	}
+	e.pacer.database.Store(e.database)
 	return e, nil
 }
 
@@ -255,38 +256,11 @@ func (e *pebbleEngine) Write(mutations []Mutation) error {
 	})
 }
 
-// Ingest syncs the earlier writes first, because an ingested table is durable at once.
-func (e *pebbleEngine) Ingest(mutations []Mutation) error {
-	if e.syncedCount.Load() < e.writeCount.Load() {
-		if err := e.Sync(); err != nil {
-			return err
-		}
-	}
-	return e.runUntilFailure(func() error {
-		path := e.options.FS.PathJoin(e.path, stagingName, fmt.Sprintf("%d.sst", e.tableCount.Add(1)))
-		category := vfs.WriteCategoryUnspecified
-		if len(mutations) > 0 && keySpace(mutations[0].Key[0]) == spaceRecordPage {
-			category = coldWrites
-		}
-		file, err := e.options.FS.Create(path, category)
-		if err != nil {
-			return err
-		}
-		writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
-		for _, mutation := range mutations {
-			if err := writer.Set(mutation.Key, mutation.Value); err != nil {
-				return errors.Join(err, writer.Close())
-			}
-		}
-		if err := writer.Close(); err != nil {
-			return err
-		}
-		return e.database.Ingest(e.failure, []string{path})
-	})
-}
-
 func (e *pebbleEngine) Sync() error {
 	writeCount := e.writeCount.Load()
+	if e.syncedCount.Load() == writeCount {
+		return e.Err()
+	}
 	if err := e.runUntilFailure(e.database.Flush); err != nil {
 		return err
 	}
@@ -297,6 +271,7 @@ func (e *pebbleEngine) Sync() error {
 // Close abandons a failed engine, whose parked goroutines would block it. It
 // closes the tables, so that deleting them frees their disk space.
 func (e *pebbleEngine) Close() error {
+	e.pacer.stopPacing()
 	if e.Err() != nil {
 		for file := range e.openFiles.Range {
 			_ = file.(*trackedFile).Close()

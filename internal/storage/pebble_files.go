@@ -59,8 +59,11 @@ func (f *pebbleFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil || !isTable(path) {
 		return file, err
 	}
-	if category == coldWrites {
+	switch category {
+	case coldWrites:
 		return bypassCache(file), nil
+	case compactionWrites:
+		file = f.engine.pacer.paceFile(file)
 	}
 	writer := tableWriters.Get().(*bufio.Writer)
 	writer.Reset(file)

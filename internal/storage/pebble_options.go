@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,9 +20,11 @@ const (
 	maxOpenTables   = 2048
 	bloomBitsPerKey = 10
 
-	// Level 0 is compacted at this depth, in savepoints, or file count. Most heads and pages
-	// are deleted within a minute, so many are dropped before they are ever copied.
-	maxLevel0Sublevels = 8
+	// Level 0 is compacted at a depth in this range, in savepoints, or at this file count. Most heads and
+	// pages are deleted within a minute, so many are dropped before they are ever copied. Each process
+	// draws its depth: all nodes save the same data, and would otherwise compact in the same second.
+	minLevel0Sublevels = 7
+	maxLevel0Sublevels = 11
 	maxLevel0Files     = 1000
 	// Up to this size, the store has only one level below level 0.
 	maxSingleLevelBytes      = 768 << 20
@@ -36,7 +39,7 @@ func newPebbleOptions() *pebble.Options {
 		MemTableSize:                memTableBytes,
 		CacheSize:                   blockCacheBytes,
 		MaxOpenFiles:                maxOpenTables,
-		L0CompactionThreshold:       2 * maxLevel0Sublevels,
+		L0CompactionThreshold:       2 * (minLevel0Sublevels + rand.IntN(maxLevel0Sublevels-minLevel0Sublevels+1)),
 		L0CompactionFileThreshold:   maxLevel0Files,
 		L0StopWritesThreshold:       1000,
 		LBaseMaxBytes:               maxSingleLevelBytes,
@@ -46,7 +49,9 @@ func newPebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = tableFileBytes
 	options.Levels[0].BlockSize = tableBlockBytes
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
-	options.Experimental.SpanPolicyFunc = splitTablesByKeySpace
+	options.Experimental.SpanPolicyFunc = func(firstKey []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, findTableEnd(firstKey), nil
+	}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A columnar table has its size in a string property, and Pebble 2.1.7 interns those
 	// strings in a map without a limit. See journal/soak-memory.md.
@@ -57,15 +62,15 @@ func newPebbleOptions() *pebble.Options {
 	return options
 }
 
-// splitTablesByKeySpace ends each table with its key space, and a table of heads
+// findTableEnd ends each table with its key space, and a table of heads
 // with its partition. New heads then overlap no older table, and nothing that is
 // written often overlaps the record pages.
-func splitTablesByKeySpace(firstKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+func findTableEnd(firstKey []byte) (endKey []byte) {
 	prefixBytes := 1
 	if bytes.HasPrefix(firstKey, []byte{byte(spaceHead)}) {
 		prefixBytes = keyPrefixBytes
 	}
-	return policy, computeUpperBound(firstKey[:min(len(firstKey), prefixBytes)]), nil
+	return computeUpperBound(firstKey[:min(len(firstKey), prefixBytes)])
 }
 
 // computeUpperBound returns the lowest key above all that start with prefix, or nil if there is none.
