@@ -77,7 +77,7 @@ linters:
           deny:
             - *other-packages
         storage-and-transport:
-          files: ["**/internal/{ledger/genesis,node/peer,storage,storage/history}/*.go", "!$test"]
+          files: ["**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
@@ -214,6 +214,8 @@ linters:
             - github.com/corvane-pay/cairn/internal/node/trace$
             - github.com/corvane-pay/cairn/internal/version$
             - github.com/corvane-pay/cairn/internal/ops/web$
+            - github.com/corvane-pay/cairn/internal/ops/offline$
+            - github.com/corvane-pay/cairn/internal/storage/historystore$
             - github.com/corvane-pay/cairn/internal/ledger$
           deny:
             - *other-packages
@@ -247,7 +249,7 @@ linters:
           deny:
             - *other-packages
         tests-below-api:
-          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica,replica/consensus,replica/delivery,replica/statesync,storage,storage/history}/*_test.go"]
+          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
           deny:
             - pkg: github.com/corvane-pay/cairn/client
             - pkg: github.com/corvane-pay/cairn/internal/clientlib/
@@ -255,7 +257,7 @@ linters:
             - pkg: github.com/corvane-pay/cairn/internal/node$
             - pkg: github.com/corvane-pay/cairn/proto/
         tests-below-replica:
-          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica/consensus,replica/delivery,replica/statesync,storage,storage/history}/*_test.go"]
+          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
           deny:
             - pkg: github.com/corvane-pay/cairn/internal/replica$
         unassigned:
@@ -266,7 +268,7 @@ linters:
             - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/trace,ops/netdir,ops/table}/*.go"
-            - "!**/internal/{ledger/genesis,node/peer,storage,storage/history}/*.go"
+            - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/statesync}/*.go"
             - "!**/internal/{replica,replica/mempool}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"

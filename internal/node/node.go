@@ -64,6 +64,8 @@ type node struct {
 	replicas atomic.Pointer[replicaSet]
 	// historyIndex is nil unless the node is an archive and has opened it.
 	historyIndex storage.Engine
+	// history is nil unless the node is an archive with a history store.
+	history *historyService
 	// repairCount is the number of times that this process has restarted its services.
 	repairCount int
 	storeScrub  storeScrubCounters
@@ -166,6 +168,9 @@ func (n *node) startServices(ctx context.Context) error {
 	if err := n.openTrace(); err != nil {
 		return err
 	}
+	if err := n.openHistoryStores(ctx); err != nil {
+		return err
+	}
 	if n.warnings.getWarning(warningStorage) == nil {
 		if err := n.startPartitions(); err != nil {
 			return err
@@ -174,6 +179,7 @@ func (n *node) startServices(ctx context.Context) error {
 	if err := n.startAPI(); err != nil {
 		return err
 	}
+	n.startHistoryTasks()
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
 	n.tasks.Go(func() error { return n.scrubStores(ctx) })
 	n.tasks.Go(func() error { return n.watchSetAside(ctx) })

@@ -107,12 +107,16 @@ func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) erro
 	if err != nil {
 		return err
 	}
+	history, err := n.openPartitionHistory(partition, store, log)
+	if err != nil {
+		return err
+	}
 	loop := eventloop.NewRunner(set.limiter, n.clock.Now)
 	n.addStopper(loop.Stop)
 	opened, err := replica.New(replica.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Partition: partition, Signer: n.signer,
 		Loop: loop, Sender: set.transport, Store: store, Log: log, Recovered: recovered, RestoreBudget: set.budget,
-		Archive: n.config.Archive, ListArchives: func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) },
+		Archive: n.config.Archive, History: history, ListArchives: func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) },
 		ArchiveQuorum: n.config.History.ArchiveQuorum, PruneWithoutArchive: n.config.History.PruneWithoutArchive,
 		HasLaunched: n.hasLaunchRecord(partition), RecordLaunch: func() { n.writeLaunchRecord(partition) },
 		ImportGenesis: func() error {

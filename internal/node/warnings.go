@@ -26,13 +26,14 @@ const (
 	warningCredentials
 	warningTLS
 	warningHistoryIndex
+	warningHistoryStore
 	warningTrace
 	warningUnhostedData
 	warningSetAside
 	warningKindCount
 )
 
-var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "credentials_file", "tls", "history_index", "trace", "unhosted_data", "set_aside"}
+var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside"}
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
 type warningSet struct {

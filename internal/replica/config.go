@@ -98,8 +98,9 @@ type Config struct {
 	// RestoreBudget is shared by the replicas of a node.
 	RestoreBudget *statesync.Budget
 
-	// Archive makes the replica execute and keep every batch from genesis.
+	// Archive makes the replica execute and keep every batch. History, which may be nil, holds copies of its log.
 	Archive bool
+	History HistoryStore
 	// A validator keeps a batch until ArchiveQuorum of ListArchives hold it. Without
 	// archives it keeps every batch, unless PruneWithoutArchive is set. The list may change.
 	ListArchives        func() []protocol.PublicKey

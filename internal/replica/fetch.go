@@ -59,7 +59,8 @@ func (r *Replica) fetchMissingBatches() {
 // log that holds unarchived history is given up only if no peer can extend it.
 func (r *Replica) isRestoreBetter() bool {
 	if r.config.Archive || r.ledger == nil {
-		return false
+		// An archive continues after a gap, which it refills if the batches reappear.
+		return r.ledger != nil && r.fetcher.sawPruned && r.fetcher.failedPasses >= maxFailedPasses
 	}
 	fetcher, tip := &r.fetcher, selectHighest(r.follower.tip, r.startup.pivot)
 	isFarBehind := r.getTargetCertificate().Header.Timestamp.Sub(tip.Header.Timestamp) > maxLagIntervals*r.network.CheckpointInterval

@@ -22,6 +22,9 @@ func newLogRefiller(r *Replica) logRefiller {
 			for _, key := range r.listPeerKeys() {
 				sources = append(sources, peerSource{r, key})
 			}
+			if r.config.History != nil {
+				sources = append(sources, storeSource{r})
+			}
 			return sources
 		},
 		onStored: func(err error) {
@@ -34,12 +37,16 @@ func newLogRefiller(r *Replica) logRefiller {
 }
 
 // listLogRanges returns the batches that count as a copy, and those that the log must have and cannot read.
-// An archive must have every batch. A validator must have those from its first that it may not prune.
+// An archive must have every batch, in its log or, if that is a cache, in the history store.
+// A validator must have those from its first that it may not prune.
 func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 	integrity := r.config.Log.GetIntegrity()
 	switch first, _ := r.config.Log.Bounds(); {
 	case r.config.Archive:
 		missing = integrity.Missing.Union(protocol.NewBatchRanges(1, first-1))
+		if history := r.config.History; history != nil && history.IsLogCache() {
+			return integrity.Intact.Union(history.ListConfirmedRanges()), missing.Subtract(history.ListStoredRanges())
+		}
 	case len(integrity.Missing) > 0:
 		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), r.follower.firstHeight-1)))
 	}
@@ -47,7 +54,8 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 }
 
 // handleFailedReplayRead waits for the scrub and the refill of the batch at height. A validator restores a
-// later savepoint instead if no peer has the batch, or if it starts a long gap of archived batches. The log is kept.
+// later savepoint instead if no peer has the batch, or if it starts a long gap of archived batches. An archive
+// does so after maxFailedPasses attempts. The log is kept.
 func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause error) {
 	isMissing := errors.Is(cause, storage.ErrCorrupt) || r.config.Archive && errors.Is(cause, storage.ErrPruned)
 	if !isMissing && !storage.IsTransient(cause) {
@@ -56,7 +64,11 @@ func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause erro
 	}
 	gapEnd := r.config.Log.GetIntegrity().Missing.FindFirstAbsent(height)
 	isLongArchivedGap := gapEnd-height > maxFetchedBatches && gapEnd-1 <= r.findArchivedHeight()
-	if !r.config.Archive && (isLongArchivedGap || r.refiller.unavailable.Contains(height)) {
+	isUnavailable := r.refiller.unavailable.Contains(height)
+	if r.refiller.blockedReadCount++; !isUnavailable {
+		r.refiller.blockedReadCount = 0
+	}
+	if r.isGapAbandoned() || !r.config.Archive && (isLongArchivedGap || isUnavailable) {
 		r.config.Logger.Error("cannot replay the batch log; restoring a later savepoint", "error", cause)
 		r.closeLedger(ErrNotReady)
 		return
@@ -64,6 +76,9 @@ func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause erro
 	r.config.Logger.Warn("cannot read the batch log; retrying", "error", cause)
 	r.scheduleApply(readRetryDelay)
 }
+
+// isGapAbandoned reports that an archive has waited long enough for a batch, and continues from the state of its peers.
+func (r *Replica) isGapAbandoned() bool { return r.refiller.blockedReadCount >= maxFailedPasses }
 
 // checkNextBatchAvailable returns an error if the ledger waits for a missing batch that no source has supplied.
 func (r *Replica) checkNextBatchAvailable() error {

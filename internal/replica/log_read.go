@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// ReadBatch reads a durable batch from the log. It blocks, and its error may
+// ReadBatch reads a durable batch from the log or the history store. It blocks, and its error may
 // wrap storage.ErrPruned, storage.ErrCorrupt or storage.ErrNotFound.
 func (r *Replica) ReadBatch(height protocol.BatchHeight) (batch *protocol.CertifiedBatch, err error) {
 	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
@@ -21,13 +21,20 @@ func (r *Replica) ReadBatch(height protocol.BatchHeight) (batch *protocol.Certif
 
 // ReadChainBlocks is ReadBatch for only the blocks of chain id, in height order.
 func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
-	err = r.config.Log.VisitBatch(height, func(batch storage.LoggedBatch) error {
+	extractBlocks := func(batch storage.LoggedBatch) error {
 		certificate, err := r.decodeLoggedCertificate(height, bytes.Clone(batch.Certificate))
 		if err == nil {
 			proofs, err = protocol.ExtractChainBlocks(certificate, batch.Body, id)
 		}
 		return err
-	})
+	}
+	if err = r.config.Log.VisitBatch(height, extractBlocks); err == nil {
+		return proofs, nil
+	}
+	stored, err := r.readStoredBatches(err, height, 1, 0)
+	if err == nil {
+		err = extractBlocks(stored[0])
+	}
 	return proofs, err
 }
 
@@ -36,7 +43,7 @@ type batchVisitor func(certificate *protocol.Certificate, encodedBody []byte) er
 
 // visitBatches calls visit for 1 to maxCount consecutive batches.
 func (r *Replica) visitBatches(first protocol.BatchHeight, maxCount int, visit batchVisitor) error {
-	logged, err := r.config.Log.ReadBatches(first, maxCount, maxLogReadBytes)
+	logged, err := r.readLoggedBatches(first, maxCount, maxLogReadBytes)
 	if err != nil {
 		return err
 	}

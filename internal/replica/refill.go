@@ -38,10 +38,14 @@ type logRefiller struct {
 	// requested holds the sources whose next response may be verified, even if it is late.
 	requested map[rangeSource]bool
 	isStoring bool
+	// isReadingStore reports that a storeSource has yet to answer.
+	isReadingStore bool
 	// sawRefusal reports that a source has answered that it lacks the end of gap.
 	sawRefusal bool
 	// unavailable holds the gaps for which every source was asked, and at least one answered, without success.
 	unavailable protocol.BatchRanges
+	// blockedReadCount counts the ledger's consecutive attempts to read an unavailable batch.
+	blockedReadCount int
 }
 
 // continueRefill sends the next request if one is due.

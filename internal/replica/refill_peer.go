@@ -48,15 +48,6 @@ func (r *Replica) handleRangeRequest(requester protocol.PublicKey, heights proto
 		return
 	}
 	r.serveBatches(requester, func() []byte {
-		response, size := &rangeResponse{last: heights.Last}, 0
-		for height := heights.Last; height >= heights.First && size < r.options.FetchBytes && len(response.batches) < maxFetchedBatches; height-- {
-			certificate, body, err := r.config.Log.ReadBatch(height)
-			if err != nil {
-				break
-			}
-			response.batches, size = append(response.batches, encodedBatch{certificate, body}), size+len(certificate)+len(body)
-		}
-		slices.Reverse(response.batches)
-		return encodeMessage(kindRangeResponse, response)
+		return encodeMessage(kindRangeResponse, &rangeResponse{heights.Last, r.readRange(heights)})
 	})
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -38,7 +39,10 @@ func (r *Replica) announceIntactRanges() {
 	if !r.config.Archive {
 		return
 	}
-	intact := r.config.Log.GetIntegrity().Intact
+	intact, _ := r.listLogRanges()
+	if r.config.History != nil {
+		intact = intact.Intersect(r.config.History.ListConfirmedRanges()) // Every archive may lose its disk.
+	}
 	r.broadcastMessage(peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{intact[max(0, len(intact)-maxReportedRanges):]}))
 }
 
@@ -59,6 +63,8 @@ func (r *Replica) expireArchiveReports() {
 func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 	quorum := r.config.ArchiveQuorum
 	switch {
+	case r.config.History != nil:
+		return r.config.History.GetReleasedHeight()
 	case r.config.Archive:
 		return 0
 	case r.config.PruneWithoutArchive:
@@ -82,6 +88,9 @@ func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 func (r *Replica) findOldestRetainedSavepoint() *storage.Savepoint {
 	savepoints := r.config.Store.ListSavepoints()
 	durableHeight, leasedHeight := r.ledger.Status().SavepointHeight, r.stateSync.FindLeasedHeight()
+	if r.config.History != nil {
+		leasedHeight = min(leasedHeight, cmp.Or(r.config.History.GetPinnedHeight(), leasedHeight))
+	}
 	for len(savepoints) > retainedSavepoints && savepoints[retainedSavepoints].Height() <= durableHeight && savepoints[1].Height() <= leasedHeight {
 		savepoints = savepoints[1:]
 	}

@@ -59,7 +59,7 @@ func (r *Replica) encodeBatchResponse(from protocol.BatchHeight, maxBytes int) [
 	for height := from; height <= last && size < maxBytes && len(response.batches) < maxFetchedBatches; {
 		batches, err := r.config.Log.ReadBatches(height, maxFetchedBatches-len(response.batches), maxBytes-size)
 		if err != nil {
-			batches, err = r.config.Log.ReadBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
+			batches, err = r.readLoggedBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
 		}
 		if err != nil {
 			response.pruned = height == from

@@ -108,7 +108,7 @@ func (r *Replica) continueStartup() {
 	case r.ledger != nil:
 		r.startDelivery()
 	case startup.isRestoring || startup.isImporting:
-	case r.config.Archive:
+	case r.config.Archive && !r.isGapAbandoned():
 		r.importGenesis()
 	case r.machine.HighestCertificate().Header.Height > 0 || startup.hasTriedGenesis:
 		r.startRestore()

@@ -13,11 +13,15 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
+	"github.com/corvane-pay/cairn/test/s3server"
 )
 
 const pollInterval = 100 * time.Millisecond
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	s3server.SetEnvironment()
+	harness.Main(m)
+}
 
 type testNetwork struct {
 	*harness.Network

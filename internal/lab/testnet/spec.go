@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
 // minDefaultPartitions is the default partition count of unsharded validators.
@@ -108,12 +109,19 @@ func (s *Spec) Validate() error {
 			s.NodesPerValidator, s.CountPartitions())
 	case s.Archives < 0:
 		return fmt.Errorf("archive count is %d, expected at least 0", s.Archives)
+	case s.Archives == 0 && len(s.Config.History.StoreURLs) > 0:
+		return errors.New("a history store needs an archive that writes to it, but the archive count is 0")
 	case s.Chains < 1:
 		return fmt.Errorf("chain count is %d, expected at least 1", s.Chains)
 	case uint64(s.InitialBalance) > math.MaxUint64/uint64(s.Chains):
 		return fmt.Errorf("a supply of %d chains with balance %d does not fit in 64 bits", s.Chains, s.InitialBalance)
 	case s.LaunchWindow <= 0:
 		return errors.New("launch window must be positive")
+	}
+	for _, address := range s.Config.History.StoreURLs {
+		if err := historystore.CheckURL(address); err != nil {
+			return err
+		}
 	}
 	for _, chain := range append([]protocol.ChainID{s.HugeChain}, s.RelayChains...) {
 		if chain >= protocol.ChainID(s.Chains) {

@@ -47,7 +47,7 @@ func (p *partition) maintainIndex(ctx context.Context, engine storage.Engine) er
 // newHistoryReader returns a reader of the batches up to position.
 func (p *partition) newHistoryReader(position *cairnv1.Position, reportProgress func() error) *history.Reader {
 	return &history.Reader{
-		Index: p.index.Load(), FirstHeight: p.replica.Status().FirstLogHeight, LastHeight: protocol.BatchHeight(position.BatchHeight),
+		Index: p.index.Load(), Readable: p.replica.ListReadableRanges(), LastHeight: protocol.BatchHeight(position.BatchHeight),
 		ReadBatch: p.readBatch, ReadTimestamp: p.readTimestamp, ReportProgress: reportProgress,
 	}
 }

@@ -32,6 +32,9 @@ func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.partitions)) {
 		described := describeReplica(s.partitions[id].replica.Status(), now)
+		if readable := s.partitions[id].replica.ListReadableRanges(); len(readable) > 0 {
+			described.Log.FirstBatchHeight = min(described.Log.FirstBatchHeight, uint64(readable[0].First)) // The history store extends the log.
+		}
 		status.Partitions, status.Ready = append(status.Partitions, described), status.Ready && described.Ready
 	}
 	return status

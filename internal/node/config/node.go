@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"net/url"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -34,14 +36,14 @@ type Node struct {
 	CredentialsFile  string                 `toml:"credentials_file" comment:"The credentials that the listeners accept, from \"cairn credential\". Changes take effect without a restart."`
 	TrustedEpochFile string                 `toml:"trusted_epoch_file" comment:"Optional: a recent epoch record to trust instead of the genesis committee."`
 	Partitions       []protocol.PartitionID `toml:"partitions" comment:"The partitions that this node hosts. An empty list means all of them."`
-	Archive          bool                   `toml:"archive" comment:"An archive re-executes every batch from genesis, keeps all history and does not vote."`
+	Archive          bool                   `toml:"archive" comment:"An archive re-executes every batch, serves all history and does not vote."`
 	MemoryLimit      ByteSize               `toml:"memory_limit" comment:"The memory that the process aims to stay within. Cache sizes derive from it."`
 	LogLevel         slog.Level             `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR. The log goes to standard error."`
 
 	Peer    Peer    `toml:"peer" comment:"Connections from other nodes, with mutual TLS."`
 	API     API     `toml:"api" comment:"The client API: gRPC, and JSON over HTTP."`
 	Admin   Admin   `toml:"admin" comment:"Health checks, metrics, profiles and operator actions."`
-	History History `toml:"history" comment:"When a validator may delete batches that checkpoints cover."`
+	History History `toml:"history" comment:"When a validator may delete batches that checkpoints cover, and where an archive copies them."`
 	Testing Testing `toml:"testing" comment:"For test networks only."`
 	Tuning  Tuning  `toml:"tuning" comment:"Intervals and limits for unusual hosts. \"cairn node tuning\" lists the keys and their defaults."`
 }
@@ -71,10 +73,17 @@ type Admin struct {
 // DefaultArchiveQuorum leaves pruned history with a copy from which a damaged one can be refilled.
 const DefaultArchiveQuorum = 2
 
-// History configures pruning.
+// minSnapshotInterval is the lowest history.snapshot_interval that a node accepts.
+const minSnapshotInterval = Duration(time.Second)
+
+// History configures pruning and the history store.
 type History struct {
 	ArchiveQuorum       int  `toml:"archive_quorum" comment:"How many of the archives in nodes_file must hold a batch intact before it is deleted."`
 	PruneWithoutArchive bool `toml:"prune_without_archive" comment:"Delete batches that no archive has stored. That history is lost for ever."`
+
+	StoreURLs        []string `toml:"store_urls" comment:"Archives only: history stores, as \"file:///PATH\" or \"s3://BUCKET/PREFIX?region=NAME\". Each gets a full copy."`
+	CacheSize        ByteSize `toml:"cache_size" comment:"The size above which an archive deletes its oldest batches that every store has. With 0 it keeps all of them."`
+	SnapshotInterval Duration `toml:"snapshot_interval" comment:"The time between the snapshots in each store. A new archive executes the batches since the latest."`
 }
 
 // Testing holds the settings of test networks.
@@ -100,7 +109,7 @@ func DefaultNode() Node {
 		Peer:            Peer{Listen: FormatLoopbackAddress(DefaultPeerPort)},
 		API:             API{Listen: FormatLoopbackAddress(DefaultAPIPort), Authentication: AuthenticationAuto, RequestsPerSecond: 50_000, OperationsPerSecond: 1_000_000},
 		Admin:           Admin{Listen: FormatLoopbackAddress(DefaultAdminPort), Authentication: AuthenticationAuto},
-		History:         History{ArchiveQuorum: DefaultArchiveQuorum},
+		History:         History{ArchiveQuorum: DefaultArchiveQuorum, StoreURLs: []string{}, SnapshotInterval: Duration(24 * time.Hour)},
 		Testing:         Testing{FaultFile: "faults.json", InternalOptions: Tuning{}},
 		Tuning:          Tuning{},
 	}
@@ -161,6 +170,12 @@ func (n *Node) Validate() error {
 		return fmt.Errorf("memory_limit is %s, expected at least %s", n.MemoryLimit, MinMemoryLimit)
 	case n.History.ArchiveQuorum < 1:
 		return fmt.Errorf("history.archive_quorum is %d, expected at least 1", n.History.ArchiveQuorum)
+	case n.History.CacheSize > 0 && len(n.History.StoreURLs) == 0:
+		return errors.New("history.cache_size is set, but history.store_urls is empty")
+	case n.History.SnapshotInterval < minSnapshotInterval:
+		return fmt.Errorf("history.snapshot_interval is %s, expected at least %s", time.Duration(n.History.SnapshotInterval), time.Duration(minSnapshotInterval))
+	case len(slices.Compact(slices.Sorted(slices.Values(n.History.StoreURLs)))) != len(n.History.StoreURLs):
+		return errors.New("history.store_urls has a duplicate")
 	case n.Archive && n.History.PruneWithoutArchive:
 		return errors.New("history.prune_without_archive is set, but an archive never prunes")
 	case n.API.RequestsPerSecond < 0 || n.API.OperationsPerSecond < 0:
@@ -168,11 +183,16 @@ func (n *Node) Validate() error {
 	case len(slices.Compact(slices.Sorted(slices.Values(n.Partitions)))) != len(n.Partitions):
 		return fmt.Errorf("partitions %v has a duplicate", n.Partitions)
 	}
+	for _, address := range n.History.StoreURLs {
+		if parsed, err := url.Parse(address); err == nil && parsed.Scheme == "file" && n.isInDataDirectory(parsed.Path) {
+			return fmt.Errorf("history store %s is inside data_directory, where a wipe would delete it", address)
+		}
+	}
 	for _, file := range n.listFiles() {
 		if *file.path == "" && file.required {
 			return fmt.Errorf("%s is empty", file.key)
 		}
-		if relative, err := filepath.Rel(n.DataDirectory, *file.path); err == nil && filepath.IsLocal(relative) {
+		if n.isInDataDirectory(*file.path) {
 			return fmt.Errorf("%s %s is inside data_directory, where a wipe would delete it", file.key, *file.path)
 		}
 	}
@@ -183,6 +203,11 @@ func (n *Node) Validate() error {
 		n.API.Authentication.validate("api.authentication"),
 		n.Admin.Authentication.validate("admin.authentication"),
 	)
+}
+
+func (n *Node) isInDataDirectory(path string) bool {
+	relative, err := filepath.Rel(n.DataDirectory, path)
+	return err == nil && filepath.IsLocal(relative)
 }
 
 // ValidateAddress checks that the value of key has the form host:port.

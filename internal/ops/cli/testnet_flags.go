@@ -12,6 +12,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+const testHistoryCacheSize = 1 << 30
+
 // addSpecFlags adds the flags that describe a test network, with the defaults in
 // spec. Call the result after the flags are parsed.
 func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (testnet.Spec, error)) {
@@ -28,6 +30,10 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 		"archives that must hold a batch intact before it is pruned (0: two, or one with --archives 1)")
 	flags.BoolVar(&spec.Config.History.PruneWithoutArchive, "prune", spec.Config.History.PruneWithoutArchive,
 		"prune all that checkpoints cover, without an archive")
+	history := &spec.Config.History
+	flags.StringArrayVar(&history.StoreURLs, "history-url", nil, "file:// or s3:// `URL` of a history store for the archives; may be repeated")
+	flags.Var(&history.CacheSize, "history-cache-size", "size of an archive's logs above which it relies on the history store; 0 keeps all (default 1GiB with --history-url)")
+	flags.DurationVar((*time.Duration)(&history.SnapshotInterval), "history-snapshot-interval", time.Duration(history.SnapshotInterval), "time between the snapshots in the history store")
 	relayChains := flags.UintSlice("relay-chains", nil, "`IDs` of the chains that are relays")
 	flags.Var(&spec.StateBytes, "state-bytes", "total size of the chains' records, such as 2GB")
 	flags.Var(&spec.HugeChainBytes, "huge-chain-bytes", "size of the additional records of --huge-chain")
@@ -63,6 +69,9 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 			for _, chain := range *relayChains {
 				spec.RelayChains = append(spec.RelayChains, protocol.ChainID(chain))
 			}
+		}
+		if len(history.StoreURLs) > 0 && !flags.Changed("history-cache-size") {
+			history.CacheSize = testHistoryCacheSize
 		}
 		if *traceVotes {
 			spec.Config.Testing.TraceFile = testnet.TraceFile

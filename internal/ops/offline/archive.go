@@ -125,7 +125,9 @@ func (n *Node) startReplay(directory *storage.ReadOnlyDirectory, scratch *storag
 		ReadBatch: func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
 			return readVerifiedBatch(r.verifier, log.ReadBatch, height, nil)
 		},
-		FetchSnapshot: func(_ protocol.ChainID, _ protocol.ManifestEntry, _ *protocol.ManifestEntry, done func(error)) { done(storage.ErrNotFound) },
+		FetchSnapshot: func(_ protocol.ChainID, _ protocol.ManifestEntry, _ *protocol.ManifestEntry, done func(error)) {
+			done(storage.ErrNotFound)
+		},
 	}, store.ListSavepoints()[0])
 	return r, err
 }

@@ -15,23 +15,29 @@ import (
 // ExportSnapshot verifies the latest complete savepoint of each partition of a
 // stopped node, and writes it to output with its log tail.
 func (n *Node) ExportSnapshot(ctx context.Context, output io.Writer) (exported []SnapshotPartition, err error) {
-	writer := bufio.NewWriterSize(output, fileBufferBytes)
 	err = n.readPartitions(func(partitions []storedPartition) error {
 		header, err := n.buildSnapshotHeader(partitions)
 		if err != nil {
 			return err
 		}
-		_, err = writer.WriteString(snapshotMagic)
-		err = cmp.Or(err, writeFrame(writer, codec.Encode(header)))
-		exported = make([]SnapshotPartition, len(partitions))
-		for index := 0; err == nil && index < len(partitions); index++ {
-			source := &exportSource{partition: &partitions[index], output: writer}
-			walker := partitionWalker{n.Verifier, &header.pivots[index], source.partition.store, source}
-			exported[index], err = walker.verifyPartition(ctx)
-		}
-		return cmp.Or(err, writer.Flush())
+		exported, err = n.writeSnapshot(ctx, output, header, partitions)
+		return err
 	})
 	return exported, err
+}
+
+// writeSnapshot verifies and writes the savepoint of each pivot of header, from the partition at the same index.
+func (n *Node) writeSnapshot(ctx context.Context, output io.Writer, header *snapshotHeader, partitions []storedPartition) ([]SnapshotPartition, error) {
+	writer := bufio.NewWriterSize(output, fileBufferBytes)
+	_, err := writer.WriteString(snapshotMagic)
+	err = cmp.Or(err, writeFrame(writer, codec.Encode(header)))
+	exported := make([]SnapshotPartition, len(partitions))
+	for index := 0; err == nil && index < len(partitions); index++ {
+		source := &exportSource{partition: &partitions[index], output: writer}
+		walker := partitionWalker{n.Verifier, &header.pivots[index], source.partition.store, source}
+		exported[index], err = walker.verifyPartition(ctx)
+	}
+	return exported, cmp.Or(err, writer.Flush())
 }
 
 func (n *Node) buildSnapshotHeader(partitions []storedPartition) (*snapshotHeader, error) {

@@ -19,6 +19,8 @@ import (
 const (
 	snapshotMagic = "cairn snapshot 2\n"
 	maxFrameBytes = 4 * protocol.MaxBodyBytes
+	// maxSnapshotBytes bounds what a compressed snapshot can expand to.
+	maxSnapshotBytes = 1 << 40
 	// fileBufferBytes is the size of each read and write of a snapshot file.
 	fileBufferBytes = 1 << 20
 )

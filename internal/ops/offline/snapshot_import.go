@@ -17,7 +17,7 @@ import (
 // importGroupBytes is the amount of one key space, or of the log, that is imported at once.
 const importGroupBytes = 8 << 20
 
-// importTarget receives one partition of a snapshot file.
+// importTarget receives one partition of a snapshot file. Without a log, it drops the log tail.
 type importTarget struct {
 	store      *storage.PartitionStore
 	log        *storage.Log
@@ -38,7 +38,7 @@ func (n *Node) VerifySnapshot(ctx context.Context, input io.Reader) ([]SnapshotP
 // after an interruption. It refuses a partition in which the node has already run.
 func (n *Node) ImportSnapshot(ctx context.Context, input io.ReadSeeker) (imported []SnapshotPartition, err error) {
 	if n.Config.Archive {
-		return nil, errors.New("the node is an archive, which executes every batch from genesis")
+		return nil, errors.New("the node is an archive, which starts from the snapshots in history.store_urls or from genesis")
 	}
 	if imported, err = n.VerifySnapshot(ctx, input); err != nil {
 		return nil, err
@@ -160,7 +160,10 @@ func (n *Node) checkEpochIsProven(certificate *protocol.Certificate) error {
 
 // importPartition is verifyPartition that also replaces the data of target.
 func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot *protocol.Certificate, source fileSource) (result SnapshotPartition, err error) {
-	if err := errors.Join(target.store.DeleteAll(), target.log.Reset(pivot.Header.ReplayFrom)); err != nil {
+	if err = target.store.DeleteAll(); err == nil && target.log != nil {
+		err = target.log.Reset(pivot.Header.ReplayFrom)
+	}
+	if err != nil {
 		return result, err
 	}
 	copyItem := func(key storage.Key) ([]byte, error) {
@@ -173,7 +176,7 @@ func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot 
 		return data, err
 	}
 	copyBatch := func(height protocol.BatchHeight) (certificate, body []byte, err error) {
-		if certificate, body, err = source.readBatch(height); err == nil {
+		if certificate, body, err = source.readBatch(height); err == nil && target.log != nil {
 			err = target.appendBatch(certificate, body)
 		}
 		return certificate, body, err

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -11,9 +12,10 @@ import (
 type Reader struct {
 	// Index may be nil.
 	Index *Index
-	// FirstHeight is the first batch in the log, and LastHeight the last one to read.
-	FirstHeight, LastHeight protocol.BatchHeight
-	ReadBatch               func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
+	// Readable holds the batches that ReadBatch can return, and LastHeight is the last one to read.
+	Readable   protocol.BatchRanges
+	LastHeight protocol.BatchHeight
+	ReadBatch  func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
 	// ReadTimestamp returns the timestamp of a batch.
 	ReadTimestamp func(protocol.BatchHeight) (protocol.Timestamp, error)
 	// ReportProgress is called after each window or batch. Its error ends the read.
@@ -89,17 +91,31 @@ func (r *Reader) scanIndex(id protocol.ChainID, from, to protocol.Timestamp, add
 	return last, last.lastTimestamp >= to, err
 }
 
-// findLogStart returns the first batch from height start whose timestamp is at least from.
+// findLogStart returns the first batch from height start whose timestamp is at least from. It
+// searches around the gaps, from the latest, and fails if that batch could be in one.
 func (r *Reader) findLogStart(id protocol.ChainID, start protocol.BatchHeight, from protocol.Timestamp) (protocol.BatchHeight, error) {
-	available := int(max(start, r.FirstHeight))
-	first, err := searchFirst(available, int(r.LastHeight)+1, func(height int) (bool, error) {
-		timestamp, err := r.ReadTimestamp(protocol.BatchHeight(height))
-		return timestamp >= from, err
-	})
-	if err == nil && first == available && start < r.FirstHeight {
-		err = fmt.Errorf("%w: the history of chain %d from %v needs batches below %d", storage.ErrPruned, id, from.Time(), r.FirstHeight)
+	first := r.LastHeight + 1
+	gap := protocol.BatchRange{First: start, Last: r.LastHeight}
+	for _, run := range slices.Backward(r.Readable.Intersect(protocol.NewBatchRanges(start, r.LastHeight))) {
+		found, err := searchFirst(int(run.First), int(run.Last)+1, func(height int) (bool, error) {
+			timestamp, err := r.ReadTimestamp(protocol.BatchHeight(height))
+			return timestamp >= from, err
+		})
+		if err != nil {
+			return 0, err
+		}
+		if found > int(run.Last) {
+			gap.First = run.Last + 1
+			break
+		}
+		if first, gap.Last = protocol.BatchHeight(found), run.First-1; first > run.First {
+			return first, nil
+		}
 	}
-	return protocol.BatchHeight(first), err
+	if gap.First <= gap.Last {
+		return 0, fmt.Errorf("%w: the history of chain %d from %v needs batches %s", storage.ErrPruned, id, from.Time(), protocol.BatchRanges{gap})
+	}
+	return first, nil
 }
 
 // findBlock returns the block of chain id among blocks in chain order, or nil.

@@ -54,7 +54,7 @@ func findLatestBatch(id protocol.ChainID, height protocol.BatchHeight) protocol.
 
 func newTestReader(index *Index, lastHeight protocol.BatchHeight, chainCount int) *Reader {
 	return &Reader{
-		Index: index, FirstHeight: 1, LastHeight: lastHeight, ReportProgress: func() error { return nil },
+		Index: index, Readable: protocol.NewBatchRanges(1, lastHeight), LastHeight: lastHeight, ReportProgress: func() error { return nil },
 		ReadTimestamp: func(height protocol.BatchHeight) (protocol.Timestamp, error) {
 			return generateBatch(height, 0).Certificate.Header.Timestamp, nil
 		},
@@ -162,7 +162,7 @@ func TestShortPeriodOfABusyChainReadsOnlyItsParts(t *testing.T) {
 
 func TestPrunedRangeIsReported(t *testing.T) {
 	reader := newTestReader(nil, 100, 1)
-	reader.FirstHeight = 31 // Batches 30 to 32 have timestamp 11.
+	reader.Readable = protocol.NewBatchRanges(31, 100) // Batches 30 to 32 have timestamp 11.
 	_, err := reader.OpenStatement(0, findLatestBatch(0, 100), 11)
 	require.ErrorIs(t, err, storage.ErrPruned)
 	_, err = reader.OpenStatement(0, findLatestBatch(0, 100), 12)

@@ -1,0 +1,141 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/ops/offline"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
+)
+
+// snapshotRetryDelay follows a failed upload, which may have read the whole state.
+const snapshotRetryDelay = 10 * time.Second
+
+// snapshotState is what an archive knows about the stored snapshots of one partition.
+type snapshotState struct {
+	mutex sync.Mutex
+	// nextUploadTime is the ledger time from which a savepoint may need an upload.
+	nextUploadTime      protocol.Timestamp
+	uploadErr, scrubErr error
+	// invalid holds the snapshots that failed in the last scrub.
+	invalid []historystore.Snapshot
+}
+
+func (s *snapshotState) getSnapshotError() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return errors.Join(s.uploadErr, s.scrubErr)
+}
+
+// uploadDueSnapshots gives each store one snapshot of each partition for each history.snapshot_interval of ledger time.
+func (n *node) uploadDueSnapshots() {
+	interval := protocol.Timestamp(time.Duration(n.config.History.SnapshotInterval).Milliseconds())
+	for _, id := range n.partitionIDs {
+		p, status := n.history.partitions[id], n.replicas.Load().partitions[id].replica.Status()
+		savepoints := p.store.ListSavepoints()
+		if status.Phase != replica.PhaseReady || len(savepoints) == 0 {
+			continue
+		}
+		savepoint := savepoints[len(savepoints)-1]
+		header := &savepoint.Certificate.Header
+		p.mutex.Lock()
+		isDue, invalid := header.Timestamp >= p.nextUploadTime, p.invalid
+		p.mutex.Unlock()
+		if first, _ := p.log.Bounds(); !isDue || header.Height == 0 || len(savepoint.Unsaved) > 0 || first > header.ReplayFrom {
+			continue
+		}
+		periodStart := header.Timestamp - header.Timestamp%interval
+		p.PinSavepoint(header.Height)
+		var failures error
+		for _, store := range n.history.stores {
+			listed, err := store.ListSnapshots(n.history.ctx, id)
+			if err == nil && !slices.ContainsFunc(listed, func(s historystore.Snapshot) bool { return s.Timestamp >= periodStart && !slices.Contains(invalid, s) }) {
+				err = n.uploadSnapshot(p, historystore.Snapshot{Store: store, KnownBatch: protocol.NewKnownBatch(header)}, savepoint.Certificate)
+			}
+			failures = errors.Join(failures, err)
+		}
+		p.PinSavepoint(0)
+		p.mutex.Lock()
+		if p.uploadErr, p.nextUploadTime = failures, periodStart+interval; failures != nil {
+			p.nextUploadTime = header.Timestamp.Add(snapshotRetryDelay)
+		}
+		p.mutex.Unlock()
+	}
+}
+
+func (n *node) uploadSnapshot(p *historyPartition, target historystore.Snapshot, pivot *protocol.Certificate) error {
+	if err := n.history.files.UploadSnapshot(n.history.ctx, target, pivot, p.store, p.log); err != nil {
+		return err
+	}
+	byteCount, err := n.history.files.VerifyStoredSnapshot(n.history.ctx, target)
+	if err == nil {
+		n.logger.Info("stored a snapshot", "object", target.FormatURL(), "bytes", byteCount)
+	}
+	return err
+}
+
+// scrubSnapshots verifies every stored snapshot, from the latest, and copies a valid one to each store that lacks it.
+func (n *node) scrubSnapshots() {
+	for _, id := range n.partitionIDs {
+		p := n.history.partitions[id]
+		listed, failures := offline.ListStoredSnapshots(n.history.ctx, n.history.stores, id)
+		var invalid []historystore.Snapshot
+		for index, snapshot := range slices.Backward(listed) {
+			if index > 0 && listed[index-1].KnownBatch == snapshot.KnownBatch || n.history.ctx.Err() != nil {
+				continue
+			}
+			failed, err := n.scrubSnapshotCopies(snapshot.KnownBatch, listed)
+			invalid, failures = append(invalid, failed...), errors.Join(failures, err)
+			p.mutex.Lock()
+			if err != nil {
+				p.invalid, p.scrubErr, p.nextUploadTime = invalid, failures, 0
+			}
+			p.mutex.Unlock()
+		}
+		p.mutex.Lock()
+		p.invalid, p.scrubErr, p.nextUploadTime = invalid, failures, 0 // The latest snapshot may have disappeared.
+		p.mutex.Unlock()
+	}
+}
+
+// scrubSnapshotCopies returns the copies of the snapshot at pivot that stay invalid or absent.
+func (n *node) scrubSnapshotCopies(pivot protocol.KnownBatch, listed []historystore.Snapshot) (failed []historystore.Snapshot, failures error) {
+	h := n.history
+	var valid *historystore.Snapshot
+	for _, store := range h.stores {
+		snapshot := historystore.Snapshot{Store: store, KnownBatch: pivot}
+		byteCount, err := h.files.VerifyStoredSnapshot(h.ctx, snapshot)
+		if err == nil {
+			valid = &snapshot
+		} else if failed, failures = append(failed, snapshot), errors.Join(failures, err); slices.Contains(listed, snapshot) && h.ctx.Err() == nil {
+			n.logger.Error("the history store has an unreadable snapshot", "error", err)
+		}
+		async.Sleep(h.ctx, time.Duration(float64(byteCount)/float64(n.tuning.Replica.LogScrubBytesPerSecond)*float64(time.Second)))
+	}
+	if valid == nil {
+		return failed, failures
+	}
+	failures = nil
+	failed = slices.DeleteFunc(failed, func(target historystore.Snapshot) bool {
+		err := target.WriteContent(h.ctx, func(output io.Writer) error {
+			return valid.ReadContent(h.ctx, func(content io.Reader) error {
+				_, err := io.Copy(output, content)
+				return err
+			})
+		})
+		if err == nil {
+			_, err = h.files.VerifyStoredSnapshot(h.ctx, target)
+		}
+		if failures = errors.Join(failures, err); err == nil {
+			n.logger.Info("wrote an object of the history store from another copy", "object", target.FormatURL())
+		}
+		return err == nil
+	})
+	return failed, failures
+}

@@ -1,0 +1,135 @@
+package offline
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
+)
+
+// UploadSnapshot verifies the savepoint of pivot, which must not be deleted meanwhile, and writes it to target.
+func (n *Node) UploadSnapshot(
+	ctx context.Context, target historystore.Snapshot, pivot *protocol.Certificate, store *storage.PartitionStore, log *storage.Log,
+) error {
+	header := &snapshotHeader{network: n.Verifier.Network().ID, pivots: []protocol.Certificate{*pivot}}
+	for _, change := range n.Verifier.ListEpochChanges(0) {
+		if change.Certificate.Header.Epoch < pivot.Header.NextEpoch() {
+			header.epochChanges = append(header.epochChanges, *change)
+		}
+	}
+	return target.WriteContent(ctx, func(output io.Writer) error {
+		_, err := n.writeSnapshot(ctx, output, header, []storedPartition{{id: target.Partition, store: store, log: log}})
+		return err
+	})
+}
+
+// VerifyStoredSnapshot checks a snapshot of the history store against the trust root, and returns its size.
+func (n *Node) VerifyStoredSnapshot(ctx context.Context, snapshot historystore.Snapshot) (byteCount int64, err error) {
+	return n.readStoredSnapshot(ctx, snapshot, nil)
+}
+
+// readStoredSnapshot also imports the state into store, unless that is nil. It accepts a retired
+// committee, because the caller continues with the batches that lead from the pivot to the present.
+func (n *Node) readStoredSnapshot(ctx context.Context, snapshot historystore.Snapshot, store *storage.PartitionStore) (byteCount int64, err error) {
+	reader := &Node{Genesis: n.Genesis}
+	if reader.Verifier, err = protocol.NewVerifier(n.Genesis, n.Verifier.Scheme(), n.Verifier.GetTrustRoot()); err != nil {
+		return 0, err
+	}
+	targets := map[protocol.PartitionID]*importTarget{}
+	if store != nil {
+		targets[snapshot.Partition] = &importTarget{store: store}
+	}
+	err = snapshot.ReadContent(ctx, func(content io.Reader) error {
+		counted := &io.LimitedReader{R: content, N: maxSnapshotBytes}
+		results, err := reader.readSnapshot(ctx, counted, targets)
+		if byteCount = maxSnapshotBytes - counted.N; err != nil {
+			return err
+		}
+		if len(results) != 1 || results[0].Partition != snapshot.Partition || results[0].BatchHeight != snapshot.Height || !results[0].Time.Equal(snapshot.Timestamp.Time()) {
+			return errors.New("the content does not match the name")
+		}
+		return nil
+	})
+	if err != nil && store != nil {
+		err = errors.Join(err, store.DeleteAll())
+	}
+	return byteCount, err
+}
+
+// ListStoredSnapshots returns the snapshots of partition in all of stores, by height. The error names the stores that failed.
+func ListStoredSnapshots(ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID) (snapshots []historystore.Snapshot, failures error) {
+	for _, store := range stores {
+		listed, err := store.ListSnapshots(ctx, partition)
+		snapshots, failures = append(snapshots, listed...), errors.Join(failures, err)
+	}
+	slices.SortStableFunc(snapshots, func(a, b historystore.Snapshot) int { return cmp.Compare(a.Height, b.Height) })
+	return snapshots, failures
+}
+
+// LoadHistory prepares a partition of a starting archive. It continues a log that is behind with the last
+// segment of stores, and imports the latest valid snapshot if store has no savepoint. The replica
+// reads the batches between the two from stores. It fails only if the local disk does.
+func (n *Node) LoadHistory(
+	ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger,
+) error {
+	segment, err := historystore.FindLastSegment(ctx, stores, partition)
+	if err != nil {
+		logger.Warn("cannot read the end of the history store", "error", err)
+	}
+	if _, last := log.Bounds(); segment != nil && segment.Heights.Last > last {
+		logger.Info("continuing the log from the history store", "last_height", last, "stored_height", segment.Heights.Last)
+		if err := appendSegment(log, segment); err != nil {
+			return err
+		}
+	}
+	if len(store.ListSavepoints()) > 0 {
+		return nil
+	}
+	snapshots, err := ListStoredSnapshots(ctx, stores, partition)
+	if err != nil {
+		logger.Warn("cannot list the snapshots of the history store", "error", err)
+	}
+	_, last := log.Bounds()
+	for _, snapshot := range slices.Backward(snapshots) {
+		if snapshot.Height > last || ctx.Err() != nil {
+			continue
+		}
+		logger.Info("importing a snapshot from the history store", "object", snapshot.FormatURL())
+		if _, err = n.readStoredSnapshot(ctx, snapshot, store); err == nil {
+			break
+		}
+		logger.Error("cannot import a snapshot; trying an earlier one", "error", err)
+	}
+	return store.Err()
+}
+
+// appendSegment adds the batches of segment that follow the log, after a gap if necessary.
+func appendSegment(log *storage.Log, segment *historystore.Segment) error {
+	_, last := log.Bounds()
+	if segment.Heights.First > last+1 {
+		if err := log.Reset(segment.Heights.First); err != nil {
+			return err
+		}
+	} else if encoded, _, err := log.ReadBatch(last); err == nil {
+		if tip, err := codec.Decode[protocol.Certificate](encoded); err == nil {
+			if err := checkParent(segment.GetHeader(last+1), &tip.Header); err != nil {
+				return fmt.Errorf("%w: the history store continues another history than the log: %w", storage.ErrIncompatible, err)
+			}
+		}
+	}
+	target := &importTarget{log: log}
+	for _, batch := range segment.Batches[max(last+1, segment.Heights.First)-segment.Heights.First:] {
+		if err := target.appendBatch(batch.Certificate, batch.Body); err != nil {
+			return err
+		}
+	}
+	return target.flushEntries()
+}

@@ -1,0 +1,72 @@
+package historystore
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+)
+
+const directoryMode, objectMode = 0o750, 0o640
+
+// directoryBucket is the path of a directory with one file per object.
+type directoryBucket string
+
+func (b directoryBucket) getPath(name string) string { return filepath.Join(string(b), name) }
+
+func (b directoryBucket) putObject(_ context.Context, name string, content io.Reader, _ int64) error {
+	path := b.getPath(name)
+	directory := filepath.Dir(path)
+	if err := os.MkdirAll(directory, directoryMode); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithPermissions(objectMode))
+	if err != nil {
+		return err
+	}
+	if _, err = io.Copy(file, content); err == nil {
+		err = file.CloseAtomicallyReplace()
+	}
+	// Another writer may have created an ancestor without syncing it yet.
+	for ; err == nil && len(directory) > len(b); directory = filepath.Dir(directory) {
+		err = syncDirectory(directory)
+	}
+	if err == nil {
+		err = syncDirectory(string(b))
+	}
+	return errors.Join(err, file.Cleanup())
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (b directoryBucket) openObject(_ context.Context, name string) (io.ReadCloser, error) {
+	return os.Open(b.getPath(name))
+}
+
+func (b directoryBucket) listNames(_ context.Context, directory string) (names []string, err error) {
+	entries, err := os.ReadDir(b.getPath(directory))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if isTemporary := strings.HasPrefix(entry.Name(), "."); !isTemporary {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+func (b directoryBucket) deleteObject(_ context.Context, name string) error {
+	return errors.Join(os.Remove(b.getPath(name)), syncDirectory(filepath.Dir(b.getPath(name))))
+}

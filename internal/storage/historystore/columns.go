@@ -1,0 +1,164 @@
+package historystore
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// column is one stream of similar values in a segment. The order is part of the format.
+type column int
+
+const (
+	columnCertificates column = iota
+	// columnRandom holds hashes, signatures and the random part of IDs, which do not compress.
+	columnRandom
+	// The predicted columns hold differences that are nearly always 0.
+	columnPredictedBytes
+	columnPredictedNumbers
+	columnCounts
+	columnFlags
+	columnChains
+	columnHeights
+	columnPreviousBatches
+	columnCheckpointHashes
+	columnCheckpoints
+	columnSenders
+	columnPayers
+	columnRecipients
+	columnSequences
+	columnAmounts
+	columnIDTimes
+	columnTexts
+	columnAckSenders
+	columnAckRecipients
+	columnAckSequences
+	// columnOther holds the operations other than transfers, and what follows a body's acks.
+	columnOther
+	columnCount
+)
+
+// columnCoder splits bodies into columns, or joins them again. Each move method takes one field from
+// the source, which is the body or a column, writes it to the other side and returns its value. So one
+// description of the body, in columns_body.go, serves both directions. A column holds a value's
+// difference from a prediction. A wrong prediction costs space and nothing else.
+type columnCoder struct {
+	isDecoding bool
+	// An encoder moves from input to columns, and a decoder from readers to output.
+	input   *codec.Reader
+	columns [columnCount][]byte
+	readers [columnCount]*codec.Reader
+	output  []byte
+	bodyModel
+}
+
+func newColumnCoder(isDecoding bool) *columnCoder {
+	return &columnCoder{isDecoding: isDecoding, bodyModel: bodyModel{chains: map[uint64]*chainModel{}}}
+}
+
+func (c *columnCoder) encodeBatch(height protocol.BatchHeight, batch storage.LoggedBatch) error {
+	c.columns[columnCertificates] = codec.AppendCount(codec.AppendBytes(c.columns[columnCertificates], batch.Certificate), len(batch.Body))
+	c.input = codec.NewReader(batch.Body)
+	c.moveBody(uint64(height), len(batch.Body))
+	return c.input.Finish()
+}
+
+// decodeBatch returns a batch that the caller must verify.
+func (c *columnCoder) decodeBatch(height protocol.BatchHeight) storage.LoggedBatch {
+	reader := c.readers[columnCertificates]
+	certificate, bodyBytes := reader.ReadBytes(maxSegmentBytes), int(min(reader.ReadUvarint(), protocol.MaxBodyBytes))
+	c.output = make([]byte, 0, bodyBytes)
+	c.moveBody(uint64(height), bodyBytes)
+	return storage.LoggedBatch{Certificate: certificate, Body: c.output}
+}
+
+func (c *columnCoder) getSource(from column) *codec.Reader {
+	if c.isDecoding {
+		return c.readers[from]
+	}
+	return c.input
+}
+
+// getOffset returns the position in the body, and sliceBody the part of it from start to there.
+func (c *columnCoder) getOffset() int {
+	if c.isDecoding {
+		return len(c.output)
+	}
+	return c.input.Offset()
+}
+
+func (c *columnCoder) sliceBody(start int) []byte {
+	if c.isDecoding {
+		return c.output[start:]
+	}
+	return c.input.SliceFrom(start)
+}
+
+// isMoving reports false once the input is known to be malformed, which ends every loop.
+func (c *columnCoder) isMoving() bool {
+	if c.isDecoding {
+		return len(c.output) <= protocol.MaxBodyBytes && c.readers[columnCounts].Err() == nil
+	}
+	return c.input.Err() == nil
+}
+
+func (c *columnCoder) moveNumber(to column) uint64 {
+	value := c.getSource(to).ReadUvarint()
+	if c.isDecoding {
+		c.output = binary.AppendUvarint(c.output, value)
+	} else {
+		c.columns[to] = binary.AppendUvarint(c.columns[to], value)
+	}
+	return value
+}
+
+// moveDifference stores a uvarint as its zigzag-encoded difference from predicted.
+func (c *columnCoder) moveDifference(to column, predicted uint64) uint64 {
+	if !c.isDecoding {
+		value := c.input.ReadUvarint()
+		c.columns[to] = binary.AppendVarint(c.columns[to], int64(value-predicted))
+		return value
+	}
+	zigzag := c.readers[to].ReadUvarint()
+	value := predicted + (zigzag>>1 ^ -(zigzag & 1))
+	c.output = binary.AppendUvarint(c.output, value)
+	return value
+}
+
+// moveBytes moves size bytes, XORed with predicted unless that is nil. It returns them as they are in the body.
+func (c *columnCoder) moveBytes(to column, size int, predicted []byte) []byte {
+	source, destination := c.getSource(to).ReadRaw(size), &c.columns[to]
+	if c.isDecoding {
+		destination = &c.output
+	}
+	*destination = append(*destination, source...)
+	moved := (*destination)[len(*destination)-len(source):]
+	subtle.XORBytes(moved, moved, predicted)
+	if c.isDecoding {
+		return moved
+	}
+	return source
+}
+
+// moveValue moves, unchanged, the bytes that decode consumes.
+func (c *columnCoder) moveValue(to column, decode func(*codec.Reader)) {
+	probe := *c.getSource(to)
+	decode(&probe)
+	if err := probe.Err(); err != nil {
+		c.getSource(to).Failf("%w", err)
+	}
+	c.moveBytes(to, probe.Offset()-c.getSource(to).Offset(), nil)
+}
+
+// moveChoice stores a decision that the encoder takes from the rest of the input, and that is not part of the body.
+func (c *columnCoder) moveChoice(decide func(rest codec.Reader) bool) bool {
+	if c.isDecoding {
+		return c.readers[columnFlags].ReadBool()
+	}
+	choice := decide(*c.input)
+	c.columns[columnFlags] = codec.AppendBool(c.columns[columnFlags], choice)
+	return choice
+}

@@ -1,0 +1,75 @@
+package historystore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// An epoch object is epochMagic and the committee change that starts the epoch.
+const epochMagic = "cairn epoch 1\n"
+
+func formatEpochName(epoch protocol.Epoch) string { return fmt.Sprintf("epochs/%012d.epoch", epoch) }
+
+// readEpochChange verifies the change that starts epoch, and gives it to the verifier.
+func (s *Store) readEpochChange(ctx context.Context, epoch protocol.Epoch) error {
+	name := formatEpochName(epoch)
+	object, err := s.readObject(ctx, name)
+	if err != nil {
+		return err
+	}
+	encoded, hasMagic := bytes.CutPrefix(object, []byte(epochMagic))
+	change, err := codec.Decode[protocol.EpochChange](encoded)
+	switch {
+	case err != nil:
+	case !hasMagic || change.Certificate.Header.Epoch+1 != epoch:
+		err = fmt.Errorf("it is not the committee change to epoch %d", epoch)
+	default:
+		err = s.verifier.AddEpochChange(change)
+	}
+	if err != nil {
+		return s.newDamageError(name, err)
+	}
+	return nil
+}
+
+// LoadEpochChanges gives the verifier of stores the stored committee changes that follow its latest epoch.
+func LoadEpochChanges(ctx context.Context, stores []*Store) error {
+	for {
+		var failures error
+		isLoaded := false
+		for index := 0; index < len(stores) && !isLoaded; index++ {
+			err := stores[index].readEpochChange(ctx, stores[index].verifier.LatestEpoch().Epoch+1)
+			if isLoaded = err == nil; !errors.Is(err, fs.ErrNotExist) {
+				failures = errors.Join(failures, err)
+			}
+		}
+		if !isLoaded {
+			return failures
+		}
+	}
+}
+
+// saveEpochChanges stores each known change after epoch after, unless the store has a valid
+// copy. It returns the latest epoch that is stored together with all earlier ones.
+func (s *Store) saveEpochChanges(ctx context.Context, after protocol.Epoch) (protocol.Epoch, error) {
+	for _, change := range s.verifier.ListEpochChanges(after) {
+		epoch := change.Certificate.Header.Epoch + 1
+		err := s.readEpochChange(ctx, epoch)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+			if err = s.writeObject(ctx, formatEpochName(epoch), change.AppendTo([]byte(epochMagic))); err == nil {
+				err = s.readEpochChange(ctx, epoch)
+			}
+		}
+		if err != nil {
+			return after, err
+		}
+		after = epoch
+	}
+	return after, nil
+}

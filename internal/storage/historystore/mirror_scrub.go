@@ -1,0 +1,241 @@
+package historystore
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+const (
+	// firstPassRateFactor multiplies the rate of the first pass, until which old objects count as no copy.
+	firstPassRateFactor = 16
+	// minScrubBytes is the least that an object counts towards the rate, which so bounds requests too.
+	minScrubBytes = 64 << 10
+)
+
+// runScrubs verifies the whole store again and again, from the latest batch to the first.
+func (m *mirror) runScrubs() {
+	for rate := firstPassRateFactor * m.config.ScrubBytesPerSecond; m.ctx.Err() == nil; rate = m.config.ScrubBytesPerSecond {
+		remaining := protocol.BatchRange{First: 1, Last: m.getUploadedHeight()}
+		for m.ctx.Err() == nil {
+			_, err := m.store.saveEpochChanges(m.ctx, 0)
+			if err == nil {
+				remaining.Last, err = m.scrubRange(remaining, rate)
+			}
+			if m.recordResult(taskScrub, err); err == nil {
+				break
+			}
+			async.Sleep(m.ctx, retryDelay)
+		}
+		async.Sleep(m.ctx, m.config.ScrubInterval)
+	}
+}
+
+// runRepairs scrubs, without waiting for a pass, what a reader failed to read and what has regained a source.
+func (m *mirror) runRepairs() {
+	for async.Sleep(m.ctx, retryDelay) == nil {
+		var pending protocol.BatchRanges
+		sources := m.listSourceRanges()
+		m.updateState(func() { pending, m.suspect = m.suspect.Union(m.lost.Intersect(sources)), nil })
+		var failure error
+		for _, heights := range slices.Backward(pending) {
+			if last, err := m.scrubRange(heights, firstPassRateFactor*m.config.ScrubBytesPerSecond); err != nil {
+				m.markSuspect(protocol.BatchRange{First: heights.First, Last: last})
+				failure = err
+			}
+		}
+		m.recordResult(taskRepair, failure)
+	}
+}
+
+// listSourceRanges returns the batches that the log or another store should have.
+func (m *mirror) listSourceRanges() protocol.BatchRanges {
+	sources := m.listLoggedRanges()
+	for _, other := range m.mirrors {
+		if other != m {
+			sources = sources.Union(other.listStoredRanges())
+		}
+	}
+	return sources
+}
+
+// scrubRange verifies the objects that hold heights, from the last, and replaces those that are damaged or missing.
+// A bytesPerSecond of 0 sets no limit. After a failure of the store, it returns the last height that it has not covered.
+func (m *mirror) scrubRange(heights protocol.BatchRange, bytesPerSecond int) (protocol.BatchHeight, error) {
+	var child *protocol.Header
+	for height := heights.Last; height >= heights.First; {
+		group := findGroup(height)
+		listed, err := m.store.listGroupSegments(m.ctx, m.config.Partition, height)
+		if err != nil {
+			return height, err
+		}
+		m.updateState(func() {
+			maps.DeleteFunc(m.damaged, func(stored protocol.BatchRange, _ error) bool {
+				return containsHeight(group, stored.First) && !slices.Contains(listed, stored)
+			})
+		})
+		for height >= max(group.First, heights.First) {
+			segment, err := m.findValidSegment(listed, height, child)
+			if err != nil {
+				return height, err
+			}
+			if segment == nil {
+				gap := findGap(listed, height, m.getUploadedHeight())
+				if err := m.repairGap(gap); err != nil {
+					return height, err
+				}
+				height, child = gap.First-1, nil
+				continue
+			}
+			height, child = segment.Heights.First-1, new(*segment.GetHeader(segment.Heights.First))
+			if bytesPerSecond > 0 {
+				async.Sleep(m.ctx, time.Duration(max(segment.ObjectBytes, minScrubBytes))*time.Second/time.Duration(bytesPerSecond))
+			}
+		}
+		if err := m.ctx.Err(); err != nil {
+			return height, err
+		}
+	}
+	return heights.First - 1, nil
+}
+
+// findValidSegment verifies every listed segment that holds height, and returns a valid one or nil.
+func (m *mirror) findValidSegment(listed []protocol.BatchRange, height protocol.BatchHeight, child *protocol.Header) (valid *Segment, _ error) {
+	for _, stored := range listed {
+		if !containsHeight(stored, height) {
+			continue
+		}
+		segment, err := m.verifyStoredSegment(stored, child)
+		if errors.Is(err, ErrDamaged) && m.replaceSegment(stored) {
+			segment, err = m.verifyStoredSegment(stored, child)
+		}
+		if err == nil {
+			valid = segment
+		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, errConflict) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	if valid != nil {
+		m.markConfirmed(valid.Heights) // An invalid segment that overlaps it has removed the mark.
+	}
+	return valid, nil
+}
+
+// findGap returns the heights around height, up to limit, that are in no listed segment without height.
+func findGap(listed []protocol.BatchRange, height, limit protocol.BatchHeight) protocol.BatchRange {
+	gap := findGroup(height)
+	gap.Last = min(gap.Last, max(limit, height))
+	for _, stored := range listed {
+		if stored.Last < height {
+			gap.First = max(gap.First, stored.Last+1)
+		} else if stored.First > height {
+			gap.Last = min(gap.Last, stored.First-1)
+		}
+	}
+	return gap
+}
+
+// verifyStoredSegment reads a segment from the store and records the result. child may be nil.
+func (m *mirror) verifyStoredSegment(heights protocol.BatchRange, child *protocol.Header) (*Segment, error) {
+	segment, err := m.store.readSegment(m.ctx, m.config.Partition, heights, true)
+	if err == nil {
+		err = m.checkHashChain(segment, child)
+	}
+	if errors.Is(err, ErrDamaged) || errors.Is(err, errConflict) {
+		m.markDamaged(heights, err)
+	} else if err == nil {
+		m.markConfirmed(heights)
+	}
+	return segment, err
+}
+
+// checkHashChain compares segment with the log or, beyond that, with the header of a later batch, which may be nil.
+func (m *mirror) checkHashChain(segment *Segment, child *protocol.Header) error {
+	_, last := m.config.Log.Bounds()
+	height := min(segment.Heights.Last, last)
+	var expected protocol.Hash
+	if logged, err := m.readLoggedHeader(height); err == nil {
+		expected = logged.ComputeHash()
+	} else if logged, err := m.readLoggedHeader(height + 1); err == nil {
+		expected = logged.Parent
+	} else if child != nil {
+		height, expected = child.Height-1, child.Parent
+	} else {
+		return m.findConflict(segment.Heights) // Without a hash to compare with, the earlier result stands.
+	}
+	if containsHeight(segment.Heights, height) && segment.GetHeader(height).ComputeHash() != expected {
+		return fmt.Errorf("object %s %w at batch %d", m.store.FormatURL(FormatSegmentName(m.config.Partition, segment.Heights)), errConflict, height)
+	}
+	return nil
+}
+
+func (m *mirror) readLoggedHeader(height protocol.BatchHeight) (*protocol.Header, error) {
+	encoded, _, err := m.config.Log.ReadBatch(height)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &certificate.Header, nil
+}
+
+// replaceSegment overwrites a damaged object if other copies have all of its batches, and reports whether it did.
+func (m *mirror) replaceSegment(heights protocol.BatchRange) bool {
+	if m.listSourceRanges().FindFirstAbsent(heights.First) <= heights.Last {
+		return false
+	}
+	builder := &segmentBuilder{first: heights.First}
+	err := m.extendSegment(builder, heights.Last)
+	if err == nil && builder.getHeights() != heights {
+		err = errors.New("its name spans several segments")
+	}
+	if err == nil {
+		err = m.uploadSegment(heights, builder.batches)
+	}
+	return m.reportRepair(heights, err)
+}
+
+// repairGap uploads the batches of gap that another copy has. It overwrites no invalid object.
+func (m *mirror) repairGap(gap protocol.BatchRange) error {
+	m.markLost(gap)
+	for _, run := range m.listSourceRanges().Intersect(protocol.BatchRanges{gap}) {
+		for run.First <= run.Last {
+			builder := &segmentBuilder{first: run.First}
+			readErr := m.extendSegment(builder, run.Last)
+			heights := builder.getHeights()
+			if len(builder.batches) > 0 && !m.isDamaged(heights) {
+				if err := m.uploadSegment(heights, builder.batches); !m.reportRepair(heights, err) && !errors.Is(err, ErrDamaged) && !errors.Is(err, errConflict) {
+					return err
+				}
+			}
+			if run.First = heights.Last + 1; readErr != nil {
+				break // The failed read has changed listSourceRanges, so runRepairs continues behind it.
+			}
+		}
+	}
+	return nil
+}
+
+func (m *mirror) isDamaged(heights protocol.BatchRange) (isDamaged bool) {
+	m.updateState(func() { isDamaged = m.damaged[heights] != nil })
+	return isDamaged
+}
+
+func (m *mirror) reportRepair(heights protocol.BatchRange, err error) (isRepaired bool) {
+	address := m.store.FormatURL(FormatSegmentName(m.config.Partition, heights))
+	if err == nil {
+		m.config.Logger.Info("wrote an object of the history store from another copy", "object", address)
+	} else if m.ctx.Err() == nil {
+		m.config.Logger.Warn("cannot repair an object of the history store", "object", address, "error", err)
+	}
+	return err == nil
+}

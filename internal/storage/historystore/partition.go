@@ -1,0 +1,172 @@
+package historystore
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+const (
+	pollInterval = 200 * time.Millisecond
+	// retryDelay follows a failed request, and separates two attempts to repair an object.
+	retryDelay = time.Second
+)
+
+// Config describes a Partition.
+type Config struct {
+	// Stores must not be empty.
+	Stores    []*Store
+	Partition protocol.PartitionID
+	Log       *storage.Log
+	// CacheBytes is the size above which Log may lose its oldest batches. With 0, it keeps all.
+	CacheBytes uint64
+	// ScrubInterval is the pause between two passes over a store, which read ScrubBytesPerSecond.
+	ScrubInterval       time.Duration
+	ScrubBytesPerSecond int
+	Logger              *slog.Logger
+}
+
+// Partition keeps a copy of one batch log in each store. It is safe for concurrent use.
+type Partition struct {
+	config  Config
+	reader  *Reader
+	mirrors []*mirror
+	// releasedHeight is the last batch that the log may delete, and pinnedHeight a savepoint that is being uploaded.
+	releasedHeight, pinnedHeight atomic.Uint64
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+}
+
+// StartPartition starts the uploads and the scrubs. The caller must call Stop before it closes the log.
+func StartPartition(ctx context.Context, config Config) *Partition {
+	p := &Partition{config: config, reader: NewReader(config.Stores, config.Partition)}
+	p.ctx, p.cancel = context.WithCancel(ctx)
+	mirrors := map[*Store]*mirror{}
+	for _, store := range config.Stores {
+		mirrors[store] = &mirror{Partition: p, store: store, damaged: map[protocol.BatchRange]error{}}
+		p.mirrors = append(p.mirrors, mirrors[store])
+	}
+	p.reader.OnDamage = func(store *Store, heights protocol.BatchRange, _ error) { mirrors[store].markSuspect(heights) }
+	p.reader.checkSegment = func(store *Store, heights protocol.BatchRange) error { return mirrors[store].findConflict(heights) }
+	for _, m := range p.mirrors {
+		p.tasks.Go(m.runUploads)
+	}
+	if config.CacheBytes > 0 {
+		p.tasks.Go(p.runReleases)
+	}
+	return p
+}
+
+// Stop ends all work, including reads, and waits for the goroutines of p.
+func (p *Partition) Stop() {
+	p.cancel()
+	p.tasks.Wait()
+}
+
+// ReadBatches is Reader.ReadBatches, except that every error wraps storage.ErrCorrupt.
+func (p *Partition) ReadBatches(height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error) {
+	batches, err := p.reader.ReadBatches(p.ctx, height, maxCount, maxBytes)
+	if errors.Is(err, ErrNotStored) {
+		for _, m := range p.mirrors {
+			m.markSuspect(protocol.BatchRange{First: height, Last: height})
+		}
+		return nil, unavailableError{err}
+	}
+	return batches, err
+}
+
+// IsLogCache reports whether the log may lack the batches that the stores have.
+func (p *Partition) IsLogCache() bool { return p.config.CacheBytes > 0 }
+
+// ListConfirmedRanges returns the batches that p has read back from every store and verified.
+func (p *Partition) ListConfirmedRanges() protocol.BatchRanges {
+	confirmed := p.mirrors[0].listConfirmedRanges()
+	for _, m := range p.mirrors[1:] {
+		confirmed = confirmed.Intersect(m.listConfirmedRanges())
+	}
+	return confirmed
+}
+
+// ListStoredRanges returns the batches that some store should have and is not known to have lost.
+func (p *Partition) ListStoredRanges() (stored protocol.BatchRanges) {
+	for _, m := range p.mirrors {
+		stored = stored.Union(m.listStoredRanges())
+	}
+	return stored
+}
+
+// GetReleasedHeight returns the height up to which the log may delete its batches.
+func (p *Partition) GetReleasedHeight() protocol.BatchHeight {
+	return protocol.BatchHeight(p.releasedHeight.Load())
+}
+
+// PinSavepoint sets the result of GetPinnedHeight. A height of 0 pins nothing.
+func (p *Partition) PinSavepoint(height protocol.BatchHeight) { p.pinnedHeight.Store(uint64(height)) }
+
+// GetPinnedHeight returns the savepoint that must not be deleted, or 0.
+func (p *Partition) GetPinnedHeight() protocol.BatchHeight {
+	return protocol.BatchHeight(p.pinnedHeight.Load())
+}
+
+// Err names the stores that are failing, and the objects that are damaged or missing.
+func (p *Partition) Err() (err error) {
+	for _, m := range p.mirrors {
+		err = errors.Join(err, m.describeProblems())
+	}
+	return err
+}
+
+// listLoggedRanges returns the batches of the log that are not known to be missing.
+func (p *Partition) listLoggedRanges() protocol.BatchRanges {
+	integrity := p.config.Log.GetIntegrity()
+	return integrity.Intact.Union(integrity.Unverified)
+}
+
+func (p *Partition) runReleases() {
+	for async.Sleep(p.ctx, retryDelay) == nil {
+		if err := p.releaseExcess(); err != nil && p.ctx.Err() == nil {
+			p.config.Logger.Warn("cannot release batches from the log", "error", err)
+		}
+	}
+}
+
+// releaseExcess releases the oldest batches above CacheBytes. It first reads them again from every
+// store, because the last scrub can be months old and the log may be the only other copy.
+func (p *Partition) releaseExcess() error {
+	size, err := p.config.Log.MeasureSize()
+	if err != nil || size <= p.config.CacheBytes {
+		return err
+	}
+	logged := p.listLoggedRanges()
+	excessCount := protocol.BatchHeight(float64(logged.CountBatches()) * (1 - float64(p.config.CacheBytes)/float64(size)))
+	for _, run := range logged {
+		excess := protocol.BatchRange{First: max(run.First, p.GetReleasedHeight()+1), Last: min(run.Last, run.First+excessCount-1)}
+		excessCount -= min(excessCount, run.Last-run.First+1)
+		for excess.First <= excess.Last {
+			step := protocol.BatchRange{First: excess.First, Last: min(excess.Last, findGroup(excess.First).Last)}
+			if step.Last = min(step.Last, p.ListConfirmedRanges().FindFirstAbsent(step.First)-1); step.Last < step.First {
+				return nil
+			}
+			for _, m := range p.mirrors {
+				if _, err := m.scrubRange(step, 0); err != nil {
+					return err
+				}
+			}
+			if step.Last = min(step.Last, p.ListConfirmedRanges().FindFirstAbsent(step.First)-1); step.Last < step.First {
+				return nil
+			}
+			p.releasedHeight.Store(uint64(step.Last))
+			excess.First = step.Last + 1
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+package historystore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+const (
+	// cachedSegmentCount lets a replay, an index rebuild and two requests each keep a segment.
+	cachedSegmentCount = 4
+	cachedListingCount = 64
+	// maxConcurrentLoads bounds the memory of the segments that one Reader is decoding.
+	maxConcurrentLoads = 2
+)
+
+// ErrNotStored reports a height that is in no listed segment.
+var ErrNotStored = errors.New("no history store has the batch")
+
+// unavailableError is a failed read of a store. Like a damaged log, it may succeed later or on another node.
+type unavailableError struct{ error }
+
+func (e unavailableError) Is(target error) bool { return target == storage.ErrCorrupt }
+
+type listingKey struct {
+	store *Store
+	first protocol.BatchHeight
+}
+
+// Reader reads the batches of one partition from the first store with a valid copy. It is safe for concurrent use.
+type Reader struct {
+	stores    []*Store
+	partition protocol.PartitionID
+	// OnDamage, if set, learns of each listed segment that is damaged or has disappeared.
+	OnDamage func(store *Store, heights protocol.BatchRange, cause error)
+	// checkSegment, if set, returns an error for a segment that must not be read although it verifies.
+	checkSegment func(store *Store, heights protocol.BatchRange) error
+
+	// preferredIndex is the store that answered last, so that an outage of another delays only one read.
+	preferredIndex atomic.Int64
+	segments       *lru.Cache[protocol.BatchRange, *Segment]
+	listings       *lru.Cache[listingKey, []protocol.BatchRange]
+	loads          singleflight.Group
+	loadSlots      chan struct{}
+}
+
+// NewReader returns a Reader of partition.
+func NewReader(stores []*Store, partition protocol.PartitionID) *Reader {
+	segments, _ := lru.New[protocol.BatchRange, *Segment](cachedSegmentCount) // It fails only for a size below 1.
+	listings, _ := lru.New[listingKey, []protocol.BatchRange](cachedListingCount)
+	return &Reader{stores: stores, partition: partition, segments: segments, listings: listings, loadSlots: make(chan struct{}, maxConcurrentLoads)}
+}
+
+// ReadSegment returns a segment with the batch at height. Of its certificates, only the last has been
+// verified. The error wraps ErrNotStored or, if a store or an object failed, storage.ErrCorrupt.
+func (r *Reader) ReadSegment(ctx context.Context, height protocol.BatchHeight) (*Segment, error) {
+	for _, heights := range r.segments.Keys() {
+		if containsHeight(heights, height) {
+			if segment, found := r.segments.Get(heights); found {
+				return segment, nil
+			}
+		}
+	}
+	var failures error
+	preferredIndex := int(r.preferredIndex.Load())
+	for offset := range r.stores {
+		index := (preferredIndex + offset) % len(r.stores)
+		segment, err := r.readFromStore(ctx, r.stores[index], height)
+		if segment != nil {
+			r.preferredIndex.Store(int64(index))
+			return segment, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	if failures != nil {
+		return nil, unavailableError{fmt.Errorf("read batch %d of partition %d: %w", height, r.partition, failures)}
+	}
+	return nil, fmt.Errorf("read batch %d of partition %d: %w", height, r.partition, ErrNotStored)
+}
+
+// readFromStore returns neither a segment nor an error if store lists none for height.
+func (r *Reader) readFromStore(ctx context.Context, store *Store, height protocol.BatchHeight) (_ *Segment, failures error) {
+	key := listingKey{store, findGroup(height).First}
+	listed, _ := r.listings.Get(key)
+	if !slices.ContainsFunc(listed, func(heights protocol.BatchRange) bool { return containsHeight(heights, height) }) {
+		var err error
+		if listed, err = store.listGroupSegments(ctx, r.partition, height); err != nil {
+			return nil, err
+		}
+		r.listings.Add(key, listed)
+	}
+	for _, heights := range listed {
+		if !containsHeight(heights, height) {
+			continue
+		}
+		segment, err := r.loadSegment(ctx, store, heights)
+		if err == nil {
+			return segment, nil
+		}
+		r.listings.Remove(key)
+		failures = errors.Join(failures, err)
+		if r.OnDamage != nil && (errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist)) {
+			r.OnDamage(store, heights, err)
+		}
+	}
+	return nil, failures
+}
+
+func (r *Reader) loadSegment(ctx context.Context, store *Store, heights protocol.BatchRange) (*Segment, error) {
+	if r.checkSegment != nil {
+		if err := r.checkSegment(store, heights); err != nil {
+			return nil, err
+		}
+	}
+	loaded, err, _ := r.loads.Do(fmt.Sprintf("%p %v", store, heights), func() (any, error) {
+		r.loadSlots <- struct{}{}
+		defer func() { <-r.loadSlots }()
+		segment, err := store.readSegment(ctx, r.partition, heights, false)
+		if err == nil {
+			r.segments.Add(heights, segment)
+		}
+		return segment, err
+	})
+	return loaded.(*Segment), err
+}
+
+// ReadBatches is storage.Log.ReadBatches with the errors of ReadSegment. The caller must not modify the results.
+func (r *Reader) ReadBatches(ctx context.Context, height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error) {
+	segment, err := r.ReadSegment(ctx, height)
+	if err != nil {
+		return nil, err
+	}
+	batches := segment.Batches[height-segment.Heights.First:]
+	for index, batch := range batches {
+		if maxBytes -= len(batch.Certificate) + len(batch.Body); index > 0 && (index == maxCount || maxBytes < 0) {
+			return batches[:index:index], nil
+		}
+	}
+	return batches, nil
+}

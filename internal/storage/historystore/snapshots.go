@@ -1,0 +1,89 @@
+package historystore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// snapshotNameFormat holds the height and the timestamp of the pivot. The object is a snapshot file in zstd frames.
+	snapshotNameFormat = "%012d-%013d.snapshot.zst"
+	snapshotTimeout    = 2 * time.Hour
+	// maxSnapshotWindowBytes bounds the memory with which a snapshot is decompressed.
+	maxSnapshotWindowBytes = 64 << 20
+)
+
+// Snapshot names a stored snapshot of one partition. Its fields are unverified.
+type Snapshot struct {
+	Store *Store
+	protocol.KnownBatch
+}
+
+func formatSnapshotsDirectory(partition protocol.PartitionID) string {
+	return fmt.Sprintf("partition-%d/snapshots", partition)
+}
+
+func (s Snapshot) getName() string {
+	return path.Join(formatSnapshotsDirectory(s.Partition), fmt.Sprintf(snapshotNameFormat, s.Height, s.Timestamp))
+}
+
+// FormatURL returns the address of the snapshot, for messages.
+func (s Snapshot) FormatURL() string { return s.Store.FormatURL(s.getName()) }
+
+// ListSnapshots returns the snapshots of partition in ascending order.
+func (s *Store) ListSnapshots(ctx context.Context, partition protocol.PartitionID) (snapshots []Snapshot, err error) {
+	names, err := s.listNames(ctx, formatSnapshotsDirectory(partition))
+	for _, name := range names {
+		snapshot := Snapshot{s, protocol.KnownBatch{Partition: partition}}
+		if _, parseErr := fmt.Sscanf(name, snapshotNameFormat, &snapshot.Height, &snapshot.Timestamp); parseErr == nil && path.Base(snapshot.getName()) == name {
+			snapshots = append(snapshots, snapshot)
+		}
+	}
+	return snapshots, err
+}
+
+// WriteContent stores what write produces. If write fails, no object is created.
+func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error) error {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	reader, writer := io.Pipe()
+	encoder, err := zstd.NewWriter(writer, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// The joined error never equals io.ErrUnexpectedEOF, which the S3 client takes for the end of the content.
+		writer.CloseWithError(errors.Join(write(encoder), encoder.Close()))
+	}()
+	err = s.Store.bucket.putObject(ctx, s.Store.getKey(s.getName()), reader, -1)
+	reader.CloseWithError(err)
+	<-done
+	return s.Store.wrapError("write", s.getName(), err)
+}
+
+// ReadContent passes the snapshot file to read, which must verify it.
+func (s Snapshot) ReadContent(ctx context.Context, read func(io.Reader) error) error {
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	object, err := s.Store.bucket.openObject(ctx, s.Store.getKey(s.getName()))
+	if err != nil {
+		return s.Store.wrapError("read", s.getName(), err)
+	}
+	defer object.Close()
+	decoder, err := zstd.NewReader(object, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxSnapshotWindowBytes))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	return s.Store.wrapError("read", s.getName(), read(decoder))
+}

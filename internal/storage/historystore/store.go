@@ -1,0 +1,208 @@
+package historystore
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	// requestTimeout bounds a listing, and the transfer of an object other than a snapshot.
+	requestTimeout = 30 * time.Second
+	// groupBatchCount is the number of heights whose segments share a directory. No segment spans
+	// two groups, so one short listing finds the segment of a height.
+	groupBatchCount = 10_000
+	// groupsPerDirectory keeps the listings short that find the last segment.
+	groupsPerDirectory = 1000
+	segmentNameFormat  = "%012d-%012d.segment"
+)
+
+// Store is the objects of one network at one URL. It is safe for concurrent use.
+type Store struct {
+	bucket   bucket
+	location string
+	verifier *protocol.Verifier
+}
+
+// OpenStores returns the stores at addresses for the network of verifier. It does no I/O.
+func OpenStores(addresses []string, verifier *protocol.Verifier) (stores []*Store, err error) {
+	for _, address := range addresses {
+		store := &Store{verifier: verifier}
+		if store.bucket, store.location, err = openBucket(address); err != nil {
+			return nil, err
+		}
+		stores = append(stores, store)
+	}
+	return stores, nil
+}
+
+// getKey returns the name in the bucket. Networks can share one.
+func (s *Store) getKey(name string) string { return path.Join(s.verifier.Network().ID.String(), name) }
+
+// FormatURL returns the address of the object name, for messages.
+func (s *Store) FormatURL(name string) string {
+	return strings.TrimSuffix(s.location, "/") + "/" + s.getKey(name)
+}
+
+func (s *Store) newDamageError(name string, cause error) error {
+	return fmt.Errorf("object %s %w: %v", s.FormatURL(name), ErrDamaged, cause) //nolint:errorlint // cause must not select a caller's reaction.
+}
+
+func (s *Store) wrapError(action, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s: %w", action, s.FormatURL(name), err)
+}
+
+func (s *Store) listNames(ctx context.Context, directory string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	names, err := s.bucket.listNames(ctx, s.getKey(directory))
+	return names, s.wrapError("list", directory, err)
+}
+
+func (s *Store) readObject(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	reader, err := s.bucket.openObject(ctx, s.getKey(name))
+	if err != nil {
+		return nil, s.wrapError("read", name, err)
+	}
+	defer reader.Close()
+	content, err := io.ReadAll(io.LimitReader(reader, maxSegmentBytes))
+	return content, s.wrapError("read", name, err)
+}
+
+func (s *Store) writeObject(ctx context.Context, name string, content []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.wrapError("write", name, s.bucket.putObject(ctx, s.getKey(name), bytes.NewReader(content), int64(len(content))))
+}
+
+// findGroup returns the heights that share a directory with height.
+func findGroup(height protocol.BatchHeight) protocol.BatchRange {
+	first := height - height%groupBatchCount
+	return protocol.BatchRange{First: max(first, 1), Last: first + groupBatchCount - 1}
+}
+
+func containsHeight(heights protocol.BatchRange, height protocol.BatchHeight) bool {
+	return heights.First <= height && height <= heights.Last
+}
+
+func formatSegmentsDirectory(partition protocol.PartitionID) string {
+	return fmt.Sprintf("partition-%d/segments", partition)
+}
+
+func formatGroupDirectory(partition protocol.PartitionID, height protocol.BatchHeight) string {
+	group := height / groupBatchCount
+	return fmt.Sprintf("%s/%05d/%03d", formatSegmentsDirectory(partition), group/groupsPerDirectory, group%groupsPerDirectory)
+}
+
+// FormatSegmentName returns the name of the object with the batches of heights.
+func FormatSegmentName(partition protocol.PartitionID, heights protocol.BatchRange) string {
+	return path.Join(formatGroupDirectory(partition, heights.First), fmt.Sprintf(segmentNameFormat, heights.First, heights.Last))
+}
+
+// listDirectorySegments ignores the objects whose names are not those of segments.
+func (s *Store) listDirectorySegments(ctx context.Context, partition protocol.PartitionID, directory string) (listed []protocol.BatchRange, err error) {
+	names, err := s.listNames(ctx, directory)
+	for _, name := range names {
+		var heights protocol.BatchRange
+		_, parseErr := fmt.Sscanf(name, segmentNameFormat, &heights.First, &heights.Last)
+		isValid := parseErr == nil && heights.First > 0 && heights.First <= heights.Last && heights.Last <= findGroup(heights.First).Last
+		if isValid && FormatSegmentName(partition, heights) == path.Join(directory, name) {
+			listed = append(listed, heights)
+		}
+	}
+	return listed, err
+}
+
+// listGroupSegments returns, in ascending order, the segments in the group of height. They may overlap.
+func (s *Store) listGroupSegments(ctx context.Context, partition protocol.PartitionID, height protocol.BatchHeight) ([]protocol.BatchRange, error) {
+	return s.listDirectorySegments(ctx, partition, formatGroupDirectory(partition, height))
+}
+
+// visitSegmentsBackward calls visit for each listed segment, from the last, until it returns false.
+func (s *Store) visitSegmentsBackward(ctx context.Context, partition protocol.PartitionID, visit func(protocol.BatchRange) bool) error {
+	root := formatSegmentsDirectory(partition)
+	parents, err := s.listNames(ctx, root)
+	for _, parent := range slices.Backward(filterNumbers(parents)) {
+		groups, err := s.listNames(ctx, path.Join(root, parent))
+		if err != nil {
+			return err
+		}
+		for _, group := range slices.Backward(filterNumbers(groups)) {
+			listed, err := s.listDirectorySegments(ctx, partition, path.Join(root, parent, group))
+			if err != nil {
+				return err
+			}
+			for _, heights := range slices.Backward(listed) {
+				if !visit(heights) {
+					return nil
+				}
+			}
+		}
+	}
+	return err
+}
+
+func filterNumbers(names []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool { return strings.Trim(name, "0123456789") != "" })
+}
+
+// FindLastSegment returns the last valid segment of partition in any of stores, or nil. The
+// error names the stores and later objects that could not be read, and can accompany a segment.
+func FindLastSegment(ctx context.Context, stores []*Store, partition protocol.PartitionID) (last *Segment, failures error) {
+	for _, store := range stores {
+		err := store.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
+			if last != nil && heights.Last <= last.Heights.Last {
+				return false
+			}
+			segment, err := store.readSegment(ctx, partition, heights, true)
+			last, failures = cmp.Or(segment, last), errors.Join(failures, err)
+			return errors.Is(err, ErrDamaged)
+		})
+		failures = errors.Join(failures, err)
+	}
+	return last, failures
+}
+
+// readSegment returns a verified segment. The votes of its last batch authenticate all headers
+// and bodies, so checksAllVotes is needed only where the other certificates must be valid too.
+func (s *Store) readSegment(ctx context.Context, partition protocol.PartitionID, heights protocol.BatchRange, checksAllVotes bool) (*Segment, error) {
+	object, err := s.readObject(ctx, FormatSegmentName(partition, heights))
+	if err != nil {
+		return nil, err
+	}
+	return s.verifySegment(object, partition, heights, checksAllVotes)
+}
+
+func (s *Store) verifySegment(object []byte, partition protocol.PartitionID, heights protocol.BatchRange, checksAllVotes bool) (*Segment, error) {
+	name := FormatSegmentName(partition, heights)
+	segment, err := decodeSegment(object, partition, heights)
+	if err != nil {
+		return nil, s.newDamageError(name, err)
+	}
+	certificates := segment.Certificates
+	if !checksAllVotes {
+		certificates = certificates[len(certificates)-1:]
+	}
+	for _, certificate := range certificates {
+		if err := s.verifier.VerifyOldCertificate(certificate); errors.Is(err, protocol.ErrUnknownEpoch) {
+			return nil, s.wrapError("verify", name, err) // The object may be valid, so it must not be replaced.
+		} else if err != nil {
+			return nil, s.newDamageError(name, err)
+		}
+	}
+	return segment, nil
+}

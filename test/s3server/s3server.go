@@ -1,0 +1,156 @@
+// Package s3server runs MinIO on loopback for tests, behind a proxy that injects faults.
+package s3server
+
+import (
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	accessKey, secretKey = "cairn-test", "cairn-test-secret"
+	region, bucketName   = "us-east-1", "history"
+	startTimeout         = time.Minute
+)
+
+// Fault selects how the proxy treats requests.
+type Fault int32
+
+// The faults.
+const (
+	FaultNone Fault = iota
+	// FaultOutage closes the connection of every request.
+	FaultOutage
+	// FaultDroppedWrites confirms each upload without storing it.
+	FaultDroppedWrites
+	// FaultLostReplies stores each upload and reports a failure.
+	FaultLostReplies
+)
+
+// Server is an S3 server with one bucket. It ends with its test.
+type Server struct {
+	// URL is the address of a history store in the bucket.
+	URL string
+	// WriteCount counts the uploads, and LaterPageCount the listings with a continuation token.
+	WriteCount, LaterPageCount atomic.Int64
+
+	t      testing.TB
+	client *minio.Client
+	fault  atomic.Int32
+}
+
+// SetEnvironment gives this process and its children the server's credentials. Call it from TestMain.
+func SetEnvironment() {
+	for key, value := range map[string]string{
+		"AWS_ACCESS_KEY_ID": accessKey, "AWS_SECRET_ACCESS_KEY": secretKey, "AWS_SESSION_TOKEN": "", "AWS_EC2_METADATA_DISABLED": "true",
+	} {
+		_ = os.Setenv(key, value) // It fails only for an invalid key.
+	}
+}
+
+// Start skips the test if minio is not installed, or fails it in CI.
+func Start(t testing.TB) *Server {
+	t.Helper()
+	program, err := exec.LookPath("minio")
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip("this test needs minio in PATH")
+	}
+	require.NoError(t, err, "CI is set, so minio is required")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address := listener.Addr().String()
+	require.NoError(t, listener.Close())
+	command := exec.Command(program, "server", "--quiet", "--address", address, t.TempDir())
+	command.Env = []string{
+		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey,
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off", "AWS_EC2_METADATA_DISABLED=true", "GOMAXPROCS=2",
+	}
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		require.NoError(t, command.Process.Kill())
+		_ = command.Wait() // It reports the signal.
+	})
+	s := &Server{t: t}
+	s.client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: region, MaxRetries: 1})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		return s.client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}) == nil
+	}, startTimeout, 100*time.Millisecond)
+	upstream := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	upstream.ErrorLog = log.New(io.Discard, "", 0)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.handleRequest(upstream, writer, request) }))
+	t.Cleanup(proxy.Close)
+	s.URL = "s3://" + bucketName + "?region=" + region + "&endpoint=" + proxy.URL
+	return s
+}
+
+func (s *Server) handleRequest(upstream http.Handler, writer http.ResponseWriter, request *http.Request) {
+	fault, isWrite := Fault(s.fault.Load()), request.Method == http.MethodPut
+	if isWrite {
+		s.WriteCount.Add(1)
+	} else if request.URL.Query().Has("continuation-token") {
+		s.LaterPageCount.Add(1)
+	}
+	switch {
+	case fault == FaultOutage:
+		panic(http.ErrAbortHandler)
+	case fault == FaultDroppedWrites && isWrite:
+		_, _ = io.Copy(io.Discard, request.Body)
+	case fault == FaultLostReplies && isWrite:
+		upstream.ServeHTTP(httptest.NewRecorder(), request)
+		writer.WriteHeader(http.StatusInternalServerError)
+	default:
+		upstream.ServeHTTP(writer, request)
+	}
+}
+
+// SetFault applies fault to later requests through URL. The other methods bypass the proxy.
+func (s *Server) SetFault(fault Fault) { s.fault.Store(int32(fault)) }
+
+// ListObjects returns, in order, the names that contain substring.
+func (s *Server) ListObjects(substring string) (names []string) {
+	for object := range s.client.ListObjectsIter(s.t.Context(), bucketName, minio.ListObjectsOptions{Recursive: true}) {
+		require.NoError(s.t, object.Err)
+		if strings.Contains(object.Key, substring) {
+			names = append(names, object.Key)
+		}
+	}
+	return names
+}
+
+// ReadObject returns the content of an object, or "" if it is absent.
+func (s *Server) ReadObject(name string) string {
+	object, err := s.client.GetObject(s.t.Context(), bucketName, name, minio.GetObjectOptions{})
+	require.NoError(s.t, err)
+	defer object.Close()
+	content, err := io.ReadAll(object)
+	if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		require.NoError(s.t, err)
+	}
+	return string(content)
+}
+
+// WriteObject creates or replaces an object.
+func (s *Server) WriteObject(name, content string) {
+	_, err := s.client.PutObject(s.t.Context(), bucketName, name, strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+	require.NoError(s.t, err)
+}
+
+// DeleteObject deletes an object.
+func (s *Server) DeleteObject(name string) {
+	require.NoError(s.t, s.client.RemoveObject(s.t.Context(), bucketName, name, minio.RemoveObjectOptions{}))
+}
