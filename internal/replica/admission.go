@@ -4,6 +4,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
+	"github.com/corvane-pay/cairn/internal/replica/proposer"
 )
 
 // Result is the answer to a submitted operation.
@@ -59,7 +60,7 @@ func (r *Replica) forwardOperations(to protocol.PublicKey, operations []*protoco
 
 // sweepMempool suspects a leader that keeps leaving an operation out.
 func (r *Replica) sweepMempool() {
-	if waitStart := r.mempool.Sweep(r.options.MaxBatchOperations, r.proposer.progressTime, r.options.CensorshipTimeout); !waitStart.IsZero() {
+	if waitStart := r.mempool.Sweep(r.options.MaxBatchOperations, r.policy.ProgressTime(), r.options.CensorshipTimeout); !waitStart.IsZero() {
 		r.suspectLeaderOfDelay(waitStart)
 	}
 }
@@ -74,8 +75,8 @@ func (r *Replica) recordDeliveryProgress() {
 // canDeferVerification reports whether the unverified operations can wait for a larger, and so
 // cheaper, signature group. They can while the leader's own proposal lacks its certificate.
 func (r *Replica) canDeferVerification() bool {
-	return r.isProposalOpen() && r.proposer.nextProposer == r.self && r.mempool.CountUnverified() <= maxSmallGroupSignatures &&
-		r.config.Loop.Now().Sub(r.proposer.lastProposalTime) < r.options.MaintenanceInterval
+	return r.isProposalOpen() && r.leader.next == r.self && r.mempool.CountUnverified() <= maxSmallGroupSignatures &&
+		r.config.Loop.Now().Sub(r.policy.ProposalTime()) < r.options.MaintenanceInterval
 }
 
 // verifyAdmitted checks, as one batch, the signatures that arrived since the previous check began.
@@ -89,7 +90,7 @@ func (r *Replica) verifyAdmitted() {
 	if stage.isDeferred {
 		return
 	}
-	if check := r.mempool.StartCheck(min(r.proposer.sizer.getLimit(0)/operationCost, r.options.MaxBatchOperations)); check != nil {
+	if check := r.mempool.StartCheck(min(r.policy.GetCostLimit(0)/proposer.OperationCost, r.options.MaxBatchOperations)); check != nil {
 		var results []error
 		r.offloadTask(func() { results = r.signatures.verifyRequests(check.Requests) }, func() { r.mempool.FinishCheck(results) })
 	}

@@ -79,7 +79,7 @@ func (r *Replica) finishApply(batch *protocol.CertifiedBatch, executed *candidat
 }
 
 func (r *Replica) hasUnappliedBatches() bool {
-	return r.ledger != nil && r.startup.pendingResets == 0 && r.ledger.NextHeight() <= r.follower.durableHeight
+	return r.ledger != nil && !r.log.IsResetting() && r.ledger.NextHeight() <= r.log.DurableHeight()
 }
 
 func (r *Replica) scheduleApply(delay time.Duration) {
@@ -100,7 +100,7 @@ func (r *Replica) readAhead() {
 	for follower.decoded[first] != nil {
 		first++
 	}
-	last := min(follower.durableHeight, ledger.NextHeight()+maxBufferedBatches)
+	last := min(r.log.DurableHeight(), ledger.NextHeight()+maxBufferedBatches)
 	if follower.isReading || first > last || first > ledger.NextHeight()+maxBufferedBatches/2 {
 		return
 	}
@@ -156,10 +156,10 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
 		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),
 			"messages", len(executed.selection.Messages), "checkpoints", len(batch.Body.Checkpoints), "bytes", len(batch.Summary.Encoded),
-			"pending_operations", r.mempool.CountOperations(), "duration_ms", r.config.Loop.Now().Sub(r.proposer.lastProposalTime).Milliseconds())
+			"pending_operations", r.mempool.CountOperations(), "duration_ms", r.config.Loop.Now().Sub(r.policy.ProposalTime()).Milliseconds())
 	}
 	if r.mempool.ResolveBatch(header, executed.execution.IterateOutcomes) {
-		r.proposer.progressTime = r.config.Loop.Now()
+		r.policy.RecordProgress(r.config.Loop.Now())
 	}
 	r.delivery.HandleBatch(batch)
 	r.recordDeliveryProgress()

@@ -66,7 +66,7 @@ func (r *Replica) sendCheckpointRequest(waiters []checkpointWaiter) {
 			request.coverHeight = waiter.height
 		}
 	}
-	r.sendMessage(r.proposer.leader, peer.LaneReplica, encodeMessage(kindCheckpointRequest, &request))
+	r.sendMessage(r.leader.current, peer.LaneReplica, encodeMessage(kindCheckpointRequest, &request))
 }
 
 func (r *Replica) handleCheckpointRequest(request *checkpointRequest) {
@@ -79,7 +79,7 @@ func (r *Replica) handleCheckpointRequest(request *checkpointRequest) {
 			requested.chains = append(requested.chains, id)
 		}
 	}
-	requested.coverHeight = max(requested.coverHeight, min(request.coverHeight, r.follower.nextHeight))
+	requested.coverHeight = max(requested.coverHeight, min(request.coverHeight, r.log.NextHeight()))
 }
 
 func (r *Replica) hasRequestedCheckpoints() bool {
@@ -150,6 +150,6 @@ func (r *Replica) checkCheckpointAge() {
 	oldest, found := r.ledger.FindOldestUncovered(r.machine.IsChainBlocked)
 	limit := r.network.CheckpointInterval + r.network.CheckpointInterval/2 + r.options.CensorshipTimeout
 	if found && r.follower.applied.Header.Timestamp.Sub(oldest) > limit {
-		r.suspectLeaderOfDelay(r.proposer.progressTime)
+		r.suspectLeaderOfDelay(r.policy.ProgressTime())
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/proposer"
 )
 
 // launchDistantCluster returns a cluster whose members are a round trip of 80 ms apart.
@@ -55,7 +56,7 @@ func TestDistanceCausesNoResignation(t *testing.T) {
 
 func TestIdleDistantCommitteeTakesABurstInOneBatch(t *testing.T) {
 	c := launchDistantCluster(t, time.Hour)
-	operations := make([]*protocol.Operation, 3*minBatchCost/operationCost)
+	operations := make([]*protocol.Operation, 3*proposer.MinBatchCost/proposer.OperationCost)
 	for index := range operations {
 		operations[index] = c.newTransfer(0, 1, 0)
 	}

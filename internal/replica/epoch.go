@@ -51,7 +51,7 @@ func (r *Replica) pollEpochs() {
 	const adminPollOdds = 16
 	if keys := r.listPeerKeys(); len(keys) > 0 {
 		partition := r.config.Partition
-		if r.proposer.leader == r.self || r.config.Rand.IntN(adminPollOdds*len(keys)) == 0 {
+		if r.leader.current == r.self || r.config.Rand.IntN(adminPollOdds*len(keys)) == 0 {
 			partition = r.network.PartitionOf(protocol.AdminChain)
 		}
 		r.requestEpochs(keys[r.config.Rand.IntN(len(keys))], partition)

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 )
 
 const (
@@ -36,7 +37,7 @@ func (r *Replica) getTargetCertificate() *protocol.Certificate {
 // fetchMissingBatches requests the batches between the log and the highest known certificate.
 func (r *Replica) fetchMissingBatches() {
 	fetcher, now := &r.fetcher, r.config.Loop.Now()
-	if r.startup.pivot == nil || r.follower.nextHeight > r.getTargetCertificate().Header.Height {
+	if r.startup.pivot == nil || r.log.NextHeight() > r.getTargetCertificate().Header.Height {
 		fetcher.recordProgress()
 		if r.startup.isRestoring && r.ledger != nil {
 			r.stateSync.CancelRestore()
@@ -50,7 +51,7 @@ func (r *Replica) fetchMissingBatches() {
 	if r.isRestoreBetter() {
 		r.startRestore()
 	}
-	next := r.follower.nextHeight
+	next := r.log.NextHeight()
 	request := fetcher.startRequest(next, next == r.getTargetCertificate().Header.Height, now)
 	r.sendMessage(fetcher.source, peer.LaneReplica, encodeMessage(kindBatchRequest, request))
 }
@@ -62,9 +63,9 @@ func (r *Replica) isRestoreBetter() bool {
 		// An archive continues after a gap, which it refills if the batches reappear.
 		return r.ledger != nil && r.fetcher.sawPruned && r.fetcher.failedPasses >= maxFailedPasses
 	}
-	fetcher, tip := &r.fetcher, selectHighest(r.follower.tip, r.startup.pivot)
+	fetcher, tip := &r.fetcher, selectHighest(r.log.Tip(), r.startup.pivot)
 	isFarBehind := r.getTargetCertificate().Header.Timestamp.Sub(tip.Header.Timestamp) > maxLagIntervals*r.network.CheckpointInterval
-	isLogArchived := r.findArchivedHeight() >= r.follower.nextHeight-1
+	isLogArchived := r.findArchivedHeight() >= r.log.NextHeight()-1
 	return isLogArchived && (isFarBehind || fetcher.sawPruned) || fetcher.sawPruned && fetcher.failedPasses > 0
 }
 
@@ -73,8 +74,8 @@ func (r *Replica) abandonFetchSource(source protocol.PublicKey) {
 }
 
 func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchResponse, payload []byte) {
-	fetcher, arrivalTime, tip := &r.fetcher, r.config.Loop.Now(), r.follower.tip
-	transfer := fetcher.acceptResponse(from, response, r.follower.nextHeight, arrivalTime)
+	fetcher, arrivalTime, tip := &r.fetcher, r.config.Loop.Now(), r.log.Tip()
+	transfer := fetcher.acceptResponse(from, response, r.log.NextHeight(), arrivalTime)
 	if transfer == nil {
 		return
 	}
@@ -87,13 +88,13 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 		}
 		appendedBytes := r.appendFetchedBatches(certificates, response.batches)
 		// The log retains no body whose certificate it has.
-		r.writer.runWhenDurable(func() { peer.ReleasePayload(payload) })
+		r.log.RunWhenDurable(func() { peer.ReleasePayload(payload) })
 		fetcher.finishResponse(transfer, arrivalTime, appendedBytes, r.config.Loop.Now())
 		if appendedBytes == 0 {
 			return
 		}
 		r.appendBufferedBatches()
-		if r.follower.nextHeight+maxBufferedBatches < r.getTargetCertificate().Header.Height {
+		if r.log.NextHeight()+maxBufferedBatches < r.getTargetCertificate().Header.Height {
 			fetcher.source = protocol.PublicKey{} // A long download chooses its source for each request.
 		}
 	})
@@ -101,17 +102,19 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *batchRe
 
 // appendFetchedBatches returns the size of the batches that have extended the log.
 func (r *Replica) appendFetchedBatches(certificates []*protocol.Certificate, batches []encodedBatch) (appendedBytes int) {
-	next := r.follower.nextHeight
+	next := r.log.NextHeight()
 	for index, certificate := range certificates {
-		if certificate.Header.Height != r.follower.nextHeight {
+		if certificate.Header.Height != r.log.NextHeight() {
 			continue
 		}
-		if !r.appendBatch(certificate, certificate.Header.ComputeHash(), batches[index]) {
+		if !r.appendBatch(batchlog.Batch{
+			Certificate: certificate, HeaderHash: certificate.Header.ComputeHash(), EncodedCertificate: batches[index].certificate, Body: batches[index].body,
+		}) {
 			break
 		}
 		appendedBytes += len(batches[index].certificate) + len(batches[index].body)
 	}
-	if r.failure != nil || r.follower.nextHeight <= next {
+	if r.failure != nil || r.log.NextHeight() <= next {
 		return 0
 	}
 	return appendedBytes

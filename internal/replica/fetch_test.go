@@ -65,13 +65,13 @@ func TestUnsolicitedResponsesDoNotPostponeFetchTimeout(t *testing.T) {
 		}
 	}
 
-	missingHeight := lagging.follower.nextHeight
+	missingHeight := lagging.log.NextHeight()
 	payload := encodeMessage(kindBatchResponse, &batchResponse{from: missingHeight, batches: make([]encodedBatch, 1)})
 	for range 10 {
 		lagging.HandleMessage(sender, peer.LaneBatches, payload)
 		c.RunFor(lagging.options.FetchTimeout / 2)
 	}
-	require.Greater(t, lagging.follower.nextHeight, missingHeight)
+	require.Greater(t, lagging.log.NextHeight(), missingHeight)
 }
 
 func TestReplayKeepsLogAfterAReadError(t *testing.T) {

@@ -1,36 +1,27 @@
 package replica
 
 import (
-	"fmt"
-	"maps"
+	"errors"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 const (
 	// maxBufferedBatches bounds the batches held in memory ahead of the log, and ahead of the ledger.
-	maxBufferedBatches = 16
+	maxBufferedBatches = batchlog.MaxBufferedBatches
 	// maxLogReadBytes bounds one read of several batches for the ledger.
 	maxLogReadBytes = 4 << 20
 )
 
-// follower tracks certified batches on their way through the log to the ledger.
+// follower tracks logged batches on their way to the ledger.
 type follower struct {
-	// firstHeight and nextHeight bound the log, including queued writes. tip is
-	// the certificate before nextHeight; it is nil just after a reset.
-	firstHeight, nextHeight protocol.BatchHeight
-	tip                     *protocol.Certificate
-	durableHeight           protocol.BatchHeight
 	// applied is the certificate of the ledger's latest batch, once that is at or above the pivot.
 	applied *protocol.Certificate
 	// machineTip is the tip of the consensus machine.
 	machineTip *protocol.Certificate
 
-	// ahead holds the certified batches with bodies above nextHeight.
-	ahead map[protocol.BatchHeight]consensus.Certified
 	// decoded holds logged batches that the ledger is about to apply.
 	decoded          map[protocol.BatchHeight]*protocol.CertifiedBatch
 	isReading        bool
@@ -39,8 +30,7 @@ type follower struct {
 }
 
 func (r *Replica) handleCertified(certified consensus.Certified) {
-	follower, height := &r.follower, certified.Certificate.Header.Height
-	if height < follower.nextHeight {
+	if certified.Certificate.Header.Height < r.log.NextHeight() {
 		return
 	}
 	if certified.Body == nil {
@@ -50,88 +40,52 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 	if executed := r.candidates.byHash[certified.HeaderHash]; executed != nil && r.delivery != nil {
 		r.delivery.AnnounceCertificate(certified.Certificate, executed.execution.Summary.Bundles)
 	}
-	follower.ahead[height] = certified
-	maps.DeleteFunc(follower.ahead, func(other protocol.BatchHeight, _ consensus.Certified) bool {
-		return other < follower.nextHeight || other+maxBufferedBatches <= height
-	})
+	r.log.BufferBatch(certified)
 	r.appendBufferedBatches()
 }
 
-// appendBufferedBatches reports whether it has extended the log.
-func (r *Replica) appendBufferedBatches() bool {
-	follower := &r.follower
-	first := follower.nextHeight
-	for r.startup.pivot != nil && !r.isLogQueueFull() {
-		certified, found := follower.ahead[follower.nextHeight]
-		delete(follower.ahead, follower.nextHeight)
-		if !found || !certified.Logged && protocol.ComputeBodyHash(certified.Body) != certified.Certificate.Header.BodyHash {
-			break
-		}
-		batch := encodedBatch{certificate: codec.Encode(certified.Certificate)}
-		if !certified.Logged {
-			batch.body = certified.Body
-		}
-		if !r.appendBatch(certified.Certificate, certified.HeaderHash, batch) {
-			break
-		}
-	}
-	return follower.nextHeight > first
+// isLogQueueFull reports that no more certified batches may wait for the disk.
+// The replica fetches those that it misses meanwhile once the queue has drained.
+func (r *Replica) isLogQueueFull() bool {
+	return r.log.QueuedBytes() > maxUnwrittenResponses*r.options.FetchBytes
 }
 
-// appendBatch queues the certified batch at nextHeight for the log. Its body is
-// nil if the log already has it. It reports whether the batch extends the log.
-func (r *Replica) appendBatch(certificate *protocol.Certificate, headerHash protocol.Hash, batch encodedBatch) bool {
-	follower, header, pivot := &r.follower, &certificate.Header, &r.startup.pivot.Header
-	if follower.tip != nil && header.Epoch != follower.tip.Header.NextEpoch() && header.Height > pivot.Height {
-		return false // A retired committee can sign anything.
-	}
-	if follower.tip != nil && header.Parent != follower.tip.Header.ComputeHash() || header.Height == pivot.Height && *header != *pivot {
-		err := fmt.Errorf("%w: batch %d does not extend the log", consensus.ErrConflictingCertificates, header.Height)
-		if header.Height <= pivot.Height {
-			r.discardLog(err)
-		} else {
-			r.stopPartition(err)
+// appendBufferedBatches reports whether it has extended the log.
+func (r *Replica) appendBufferedBatches() (isExtended bool) {
+	for r.startup.pivot != nil && !r.isLogQueueFull() {
+		batch, found := r.log.TakeBuffered()
+		if !found || !r.appendBatch(batch) {
+			break
 		}
-		return false
+		isExtended = true
 	}
-	if batch.body != nil {
-		r.writer.appendEntry(storage.Entry{Kind: storage.EntryBody, Height: header.Height, HeaderHash: headerHash, Data: batch.body})
+	return isExtended
+}
+
+// appendBatch reports whether batch, which is at the log's next height, extends the log.
+func (r *Replica) appendBatch(batch batchlog.Batch) bool {
+	height, pivot := batch.Certificate.Header.Height, &r.startup.pivot.Header
+	err := r.log.Append(batch, pivot)
+	switch executed := r.candidates.byHash[batch.HeaderHash]; {
+	case errors.Is(err, batchlog.ErrRetiredEpoch):
+	case err != nil && height <= pivot.Height:
+		r.discardLog(err)
+	case err != nil:
+		r.stopPartition(err)
+	case executed != nil:
+		r.follower.decoded[height] = &protocol.CertifiedBatch{Certificate: batch.Certificate, Body: executed.execution.Body, Summary: executed.execution.Summary}
 	}
-	r.writer.appendEntry(storage.Entry{Kind: storage.EntryCertificate, Height: header.Height, HeaderHash: headerHash, Data: batch.certificate})
-	if floor := r.writer.state.floor; floor != nil && floor.Header.Height <= header.Height {
-		r.writer.state.floor = nil
-	}
-	if executed := r.candidates.byHash[headerHash]; executed != nil {
-		follower.decoded[header.Height] = &protocol.CertifiedBatch{
-			Certificate: certificate, Body: executed.execution.Body, Summary: executed.execution.Summary,
-		}
-	}
-	follower.tip, follower.nextHeight = certificate, header.Height+1
-	r.writer.runWhenDurable(func() {
-		follower.durableHeight = header.Height
-		r.serveWaitingRequests()
-		r.applyNextBatch()
-	})
-	return true
+	return err == nil
+}
+
+func (r *Replica) handleDurableBatch() {
+	r.serveWaitingRequests()
+	r.applyNextBatch()
 }
 
 // resetLog discards the log, so that it can be filled from the pivot's ReplayFrom.
 func (r *Replica) resetLog() {
-	follower, pivot := &r.follower, r.startup.pivot
-	first := pivot.Header.ReplayFrom
-	r.writer.state.floor = selectHighest(r.writer.state.floor, follower.machineTip, follower.tip)
-	r.writer.appendState()
-	write := r.writer.getOpenWrite()
-	write.resetHeight = first
-	r.startup.pendingResets++
-	write.callbacks = append(write.callbacks, func() {
-		follower.durableHeight = first - 1
-		r.startup.pendingResets--
-	})
-	follower.firstHeight, follower.nextHeight, follower.tip = first, first, nil
-	if first > pivot.Header.Height {
-		follower.tip = pivot
-	}
+	r.log.Reset(r.startup.pivot, selectHighest(r.log.Floor(), r.follower.machineTip, r.log.Tip()))
 }
 
 // selectHighest returns the highest of the certificates that are not nil.

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -114,7 +115,7 @@ func (n *testNode) restartProcess() {
 		Rand:         rand.New(rand.NewPCG(uint64(c.Now().UnixNano()), uint64(slices.Index(c.nodes, n)))),
 		ListArchives: func() []protocol.PublicKey { return nil },
 	}
-	config.Options.BatchInterval = nominalBatchInterval
+	config.Options.BatchInterval = proposer.NominalInterval
 	var err error
 	config.Store, err = storage.NewStore(n.engine, n.faults).OpenPartition(0)
 	require.NoError(c.t, err)

@@ -21,7 +21,7 @@ func (r *Replica) openLedger() error {
 	}
 	if !r.canLogReplay(pivot) {
 		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
-			savepoint.Height(), pivot.Header.ReplayFrom, r.follower.firstHeight, r.follower.nextHeight-1)
+			savepoint.Height(), pivot.Header.ReplayFrom, r.log.FirstHeight(), r.log.NextHeight()-1)
 	}
 	ledger, err := ledger.Open(ledger.Config{
 		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
@@ -36,6 +36,7 @@ func (r *Replica) openLedger() error {
 	if err != nil {
 		return err
 	}
+	r.enterStage(stageReplaying)
 	r.ledger, r.startup.pivot = ledger, pivot
 	status := ledger.Status()
 	r.config.Logger.Info("opened a savepoint", "height", savepoint.Height(), "replay_from", pivot.Header.ReplayFrom,
@@ -51,6 +52,9 @@ func (r *Replica) openLedger() error {
 
 // closeLedger ends every request that waits for the ledger.
 func (r *Replica) closeLedger(cause error) {
+	if r.stage != stageStopped {
+		r.enterStage(stageClosed)
+	}
 	r.machine.SetReady(r.config.Loop.Now(), false)
 	if r.ledger != nil {
 		r.unavailableChains = r.ledger.ListUnavailable()
@@ -59,13 +63,13 @@ func (r *Replica) closeLedger(cause error) {
 	if r.delivery != nil {
 		r.delivery.Close()
 	}
-	r.ledger, r.delivery, r.follower.applied, r.proposer.leader = nil, nil, nil, protocol.PublicKey{}
+	r.ledger, r.delivery, r.follower.applied, r.leader.current = nil, nil, nil, protocol.PublicKey{}
 	r.publishLedger()
 	r.startup.replay, r.follower.isReading = replayState{}, false
 	r.config.Store.DiscardPrefetch()
 	clear(r.follower.decoded)
 	r.candidates.clear()
-	r.requests.validations, r.follower.isExecuting, r.proposer.isBuilding = nil, false, false
+	r.requests.validations, r.follower.isExecuting, r.proposal.isBuilding = nil, false, false
 	r.mempool.Close(cause)
 	r.failCheckpointRequests(cause)
 	r.publishStatus()
@@ -75,7 +79,7 @@ func (r *Replica) closeLedger(cause error) {
 // open: after a restart of every node, they open only with the next batch.
 func (r *Replica) startDelivery() {
 	applied := r.follower.applied
-	if r.isParticipating() || applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height || r.machine.Fence() == consensus.FenceQuerying {
+	if r.stage != stageReplaying || applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height || r.machine.Fence() == consensus.FenceQuerying {
 		return
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
@@ -88,6 +92,7 @@ func (r *Replica) startDelivery() {
 		},
 		ReadBatch: r.ReadBatch, Faults: r.config.Faults, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
 	}, applied, r.ledger.ListSenders())
+	r.enterStage(stageParticipating)
 	r.publishStatus()
 }
 

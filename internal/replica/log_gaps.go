@@ -12,7 +12,7 @@ func newLogRefiller(r *Replica) logRefiller {
 	return logRefiller{
 		config: &r.config, getHighestCertificate: r.getTargetCertificate, requested: map[rangeSource]bool{},
 		listMissing: func() protocol.BatchRanges {
-			if r.ledger == nil || r.startup.pendingResets > 0 {
+			if r.ledger == nil || r.log.IsResetting() {
 				return nil // A restore goes first, and may make the batches unnecessary.
 			}
 			_, missing := r.listLogRanges()
@@ -48,7 +48,7 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 			return integrity.Intact.Union(history.ListConfirmedRanges()), missing.Subtract(history.ListStoredRanges())
 		}
 	case len(integrity.Missing) > 0:
-		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), r.follower.firstHeight-1)))
+		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), r.log.FirstHeight()-1)))
 	}
 	return integrity.Intact, missing
 }

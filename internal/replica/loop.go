@@ -2,8 +2,8 @@ package replica
 
 import "time"
 
-// A replica's state has two parts. The voting state is the consensus machine, the log
-// writer and Replica.requests. Everything else belongs to the gate, which is Config.Loop
+// A replica's state has two parts. The voting state is the consensus machine, the log's
+// write queue and Replica.requests. Everything else belongs to the gate, which is Config.Loop
 // for all other code.
 //
 // A batch executes outside the loop with the gate closed. The execution may then use the
@@ -48,13 +48,13 @@ func (r *Replica) runTask(task func()) {
 		r.proposeIfDue()
 		r.verifyAdmitted()
 		if r.config.SetUrgent != nil {
-			r.config.SetUrgent(r.proposer.leader == r.self || !r.isParticipating())
+			r.config.SetUrgent(r.leader.current == r.self || !r.isParticipating())
 		}
 		r.continueStartup()
 		r.reportFence()
 		r.fetchMissingBatches()
-		r.writer.flush()
-		r.scheduleWake(r.proposer.deadline, r.fetcher.deadline)
+		r.log.Flush()
+		r.scheduleWake(r.proposal.deadline, r.fetcher.deadline)
 	}
 	r.publishLedger()
 }

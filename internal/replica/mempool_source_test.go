@@ -70,7 +70,7 @@ func TestPeerCannotDelayAnOperationByForwardingItAfterAFlood(t *testing.T) {
 
 // pauseQuorum leaves only the leader and one follower running.
 func (c *testCluster) pauseQuorum() (leader, follower *testNode) {
-	index := slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.self == c.nodes[0].proposer.nextProposer })
+	index := slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.self == c.nodes[0].leader.next })
 	c.nodes[(index+2)%len(c.nodes)].loop.Pause()
 	c.nodes[(index+3)%len(c.nodes)].loop.Pause()
 	return c.nodes[index], c.nodes[(index+1)%len(c.nodes)]

@@ -7,7 +7,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // machineRequests is the part of the machine's output that needs the gate's state.
@@ -19,7 +18,7 @@ type machineRequests struct {
 
 // processOutput acts on the machine's output: it persists, then sends. It uses only the voting state.
 func (r *Replica) processOutput() {
-	if r.writer.err != nil {
+	if r.log.Err() != nil {
 		return
 	}
 	output := r.machine.TakeOutput()
@@ -27,15 +26,7 @@ func (r *Replica) processOutput() {
 		r.sendConsensusMessages(output.ImmediateMessages) // The evidence of a conflict halts the peers too.
 		return
 	}
-	for _, body := range output.Bodies {
-		r.writer.appendEntry(storage.Entry{Kind: storage.EntryBody, Height: body.Height, HeaderHash: body.HeaderHash, Data: body.Encoded})
-	}
-	if output.VotingState != nil {
-		r.writer.state.machineState = output.VotingState
-		r.writer.appendState()
-	}
-	r.writer.sendWhenDurable(output.Messages)
-	r.writer.flush()
+	r.log.PersistThenSend(&output)
 	r.sendConsensusMessages(output.ImmediateMessages)
 	for _, key := range output.UnknownEpochFrom {
 		r.requestEpochs(key, r.config.Partition)
@@ -58,10 +49,10 @@ func (r *Replica) findVotingFailure() error {
 	if err := r.machine.Err(); errors.Is(err, consensus.ErrConflictingCertificates) {
 		return err
 	}
-	return r.writer.err
+	return r.log.Err()
 }
 
-// processRequest does the next thing that the machine or the log writer waits for,
+// processRequest does the next thing that the machine or the log waits for,
 // and reports whether there was one.
 func (r *Replica) processRequest() bool {
 	requests := &r.requests
@@ -77,7 +68,7 @@ func (r *Replica) processRequest() bool {
 		requests.validations = slices.Delete(requests.validations, 0, 1)
 		r.queueValidation(validation)
 	default:
-		return r.finishValidation() || r.writer.runCallback() || r.appendBufferedBatches()
+		return r.finishValidation() || r.log.RunCallback() || r.appendBufferedBatches()
 	}
 	return true
 }
@@ -86,7 +77,7 @@ func (r *Replica) processRequest() bool {
 // of the gate and in executions, so none can between the list and the signature (P3).
 func (r *Replica) castVote() {
 	headerHash, isPending := r.machine.FindPendingVote()
-	if !isPending || r.writer.err != nil {
+	if !isPending || r.log.Err() != nil {
 		return
 	}
 	execution := r.candidates.byHash[headerHash].execution

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -19,32 +20,9 @@ func (c *testCluster) isolateNode() *testNode {
 	return c.nodes[0]
 }
 
-func (n *testNode) queueBatch(height protocol.BatchHeight) {
-	for _, kind := range []storage.EntryKind{storage.EntryBody, storage.EntryCertificate} {
-		n.writer.appendEntry(storage.Entry{Kind: kind, Height: height, HeaderHash: protocol.Hash{byte(height)}, Data: []byte{1}})
-	}
-}
-
-func TestLogWriterRunsCallbacksInOrderAfterTheirWrites(t *testing.T) {
-	c := launchCluster(t, nil)
-	n := c.isolateNode()
-	next := n.follower.nextHeight
-	var observedBounds [][2]protocol.BatchHeight
-	recordBounds := func() {
-		first, last := n.config.Log.Bounds()
-		observedBounds = append(observedBounds, [2]protocol.BatchHeight{first, last})
-	}
-	n.queueBatch(next)
-	n.writer.flush()
-	n.writer.runWhenDurable(recordBounds) // The queue is empty, but a write is in progress.
-	n.queueBatch(next + 1)
-	n.writer.getOpenWrite().resetHeight = 100
-	n.queueBatch(100)
-	n.writer.runWhenDurable(recordBounds)
-	require.Empty(t, observedBounds)
-	c.waitUntil("callbacks", func() bool { return len(observedBounds) == 2 })
-	require.Equal(t, [][2]protocol.BatchHeight{{1, 99}, {1, 100}}, observedBounds)
-	require.Zero(t, n.writer.queuedBytes)
+// rewriteVotingState starts a write to the log.
+func (n *testNode) rewriteVotingState() {
+	n.log.PersistThenSend(&consensus.Output{VotingState: n.log.VotingState()})
 }
 
 func TestFailedLogWriteRunsNoCallbackAndStopsPartition(t *testing.T) {
@@ -54,9 +32,9 @@ func TestFailedLogWriteRunsNoCallbackAndStopsPartition(t *testing.T) {
 	c.waitUntil("admission", func() bool { return n.mempool.CountVerified() == 1 })
 	n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1}, AppliedFraction: 1})
 	for range 2 {
-		n.writer.appendState()
-		n.writer.runWhenDurable(func() { require.Fail(t, "a callback ran after a failed write") })
-		n.writer.flush()
+		n.rewriteVotingState()
+		n.log.RunWhenDurable(func() { require.Fail(t, "a callback ran after a failed write") })
+		n.log.Flush()
 	}
 	c.waitUntil("stop", func() bool { return n.Status().Phase == PhaseStopped })
 	n.faults.Set(fault.Settings{})

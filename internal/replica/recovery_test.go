@@ -44,7 +44,7 @@ func TestPartitionHaltsWhileNoPeerHasACertifiedBatch(t *testing.T) {
 	survivor, wiped := c.nodes[0], c.nodes[1:]
 	transfer := c.newTransfer(0, 1, 0)
 	require.NoError(t, survivor.submitOperation(transfer).Err)
-	certified := survivor.follower.tip.Header
+	certified := survivor.log.Tip().Header
 	survivor.dropsBatches = true
 
 	restartWithEmptyDisks(wiped)
@@ -78,7 +78,7 @@ func launchWithPrunedBatches(t *testing.T) (c *testCluster, lagging *testNode) {
 	lagging = c.nodes[3]
 	lagging.loop.Stop()
 	c.RunFor(2 * time.Minute)
-	require.Greater(t, c.nodes[0].Status().FirstLogHeight, lagging.follower.nextHeight)
+	require.Greater(t, c.nodes[0].Status().FirstLogHeight, lagging.log.NextHeight())
 	return c, lagging
 }
 

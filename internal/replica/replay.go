@@ -20,7 +20,7 @@ type replayState struct {
 // the log reaches the pivot, whose certificate authenticates the batches before it.
 func (r *Replica) continueReplay() {
 	replay, ledger := &r.startup.replay, r.ledger
-	if replay.isBusy || r.follower.durableHeight < r.startup.pivot.Header.Height {
+	if replay.isBusy || r.log.DurableHeight() < r.startup.pivot.Header.Height {
 		return
 	}
 	if replay.tail == nil {

@@ -9,9 +9,11 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
+	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
@@ -24,7 +26,7 @@ type Replica struct {
 
 	// The voting state: see loop.go.
 	machine           *consensus.Machine
-	writer            logWriter
+	log               *batchlog.Log
 	requests          machineRequests
 	wake              wakeTimer
 	equivocationCount uint64
@@ -33,7 +35,10 @@ type Replica struct {
 	gate          *eventloop.Gate
 	ledgerReports []func()
 	stateSync     *statesync.Service
-	// ledger is nil until a savepoint is open. delivery is nil until the replica serves.
+
+	// stage says which of failure, ledger and delivery are set.
+	stage    stage
+	failure  error
 	ledger   *ledger.Ledger
 	delivery *delivery.Service
 
@@ -42,7 +47,9 @@ type Replica struct {
 	fetcher     batchFetcher
 	refiller    logRefiller
 	server      batchServer
-	proposer    proposer
+	policy      *proposer.Policy
+	proposal    proposalState
+	leader      leaderState
 	mempool     *mempool.Pool
 	admission   admissionCheck
 	signatures  signatureStage
@@ -57,8 +64,6 @@ type Replica struct {
 	// unavailableChains is the list that was last announced to the committee.
 	unavailableChains    []ledger.UnavailableChain
 	isAnnouncementPosted bool
-
-	failure error
 
 	// servingLedger is ledger while the replica serves reads, and otherwise nil.
 	servingLedger atomic.Pointer[ledger.Ledger]
@@ -76,7 +81,7 @@ func New(config Config) (*Replica, error) {
 	}
 	r.options = &r.config.Options
 	r.startup.storeLoop.Loop = config.Loop
-	r.writer = logWriter{log: config.Log, offload: r.offloadVotingTask, sendMessages: r.sendConsensusMessages}
+	r.policy = r.newPolicy()
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.fetcher = r.newFetcher()
@@ -176,34 +181,6 @@ func (r *Replica) runMaintenance() {
 	r.pruneStorage()
 	r.publishStatus()
 	r.config.Loop.Schedule(r.options.MaintenanceInterval, func() { r.runTask(r.runMaintenance) })
-}
-
-// stopPartition makes the replica sign, send and answer nothing until restart (P3).
-func (r *Replica) stopPartition(cause error) {
-	if r.failure != nil {
-		return
-	}
-	r.failure = fmt.Errorf("%w until restart: partition %d: %w", ErrStopped, r.config.Partition, cause)
-	r.publishLedger()
-	r.config.Logger.Error("every chain of the partition is stopped until restart", "error", cause)
-	if r.config.Observer != nil {
-		r.config.Observer.ObserveFailure(r.config.Partition, cause)
-	}
-	r.stateSync.Close()
-	r.closeLedger(r.failure)
-}
-
-// isParticipating reports whether the ledger has replayed the log, so that the replica can deliver and propose.
-func (r *Replica) isParticipating() bool { return r.delivery != nil }
-
-// isServing reports whether the ledger has also reached the height of the signing fence (P5).
-func (r *Replica) isServing() bool { return r.isParticipating() && r.machine.CanServeReads() }
-
-func (r *Replica) checkServing() error {
-	if r.failure == nil && !r.isServing() {
-		return fmt.Errorf("%w: partition %d is %s", ErrNotReady, r.config.Partition, r.getPhase())
-	}
-	return r.failure
 }
 
 func (r *Replica) sendMessage(to protocol.PublicKey, lane peer.Lane, payload []byte) {

@@ -99,20 +99,20 @@ func (r *Replica) findOldestRetainedSavepoint() *storage.Savepoint {
 
 func (r *Replica) pruneStorage() {
 	retention := &r.retention
-	if r.ledger == nil || retention.isPruning || r.startup.pendingResets > 0 {
+	if r.ledger == nil || retention.isPruning || r.log.IsResetting() {
 		return
 	}
 	oldest := r.findOldestRetainedSavepoint()
 	garbageHeight := min(oldest.Height(), r.ledger.Status().SavepointHeight)
-	logHeight := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.findArchivedHeight()+1, r.follower.durableHeight)
+	logHeight := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.findArchivedHeight()+1, r.log.DurableHeight())
 	if r.isParticipating() {
 		logHeight = min(logHeight, r.delivery.FindRetentionFloor())
 	}
-	if garbageHeight <= retention.collectedHeight && logHeight <= r.follower.firstHeight {
+	if garbageHeight <= retention.collectedHeight && logHeight <= r.log.FirstHeight() {
 		return
 	}
 	retention.isPruning, retention.collectedHeight = true, garbageHeight
-	r.follower.firstHeight = max(r.follower.firstHeight, logHeight)
+	r.log.RecordPruning(logHeight)
 	var err error
 	r.startup.storeLoop.Offload(func() {
 		err = errors.Join(r.config.Store.CollectGarbage(garbageHeight), r.config.Log.Prune(logHeight))

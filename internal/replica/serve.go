@@ -30,7 +30,7 @@ func (r *Replica) handleBatchRequest(requester protocol.PublicKey, received *bat
 func (r *Replica) serveWaitingRequests() {
 	server := &r.server
 	server.waiting = slices.DeleteFunc(server.waiting, func(request waitingRequest) bool {
-		if r.follower.durableHeight < request.from && request.from < r.follower.nextHeight || slices.Contains(server.reading, request.peer) {
+		if r.log.DurableHeight() < request.from && request.from < r.log.NextHeight() || slices.Contains(server.reading, request.peer) {
 			return false
 		}
 		r.serveBatches(request.peer, func() []byte { return r.encodeBatchResponse(request.from, int(request.maxBytes)) })
@@ -77,7 +77,7 @@ func (r *Replica) encodeBatchResponse(from protocol.BatchHeight, maxBytes int) [
 // is slow because it restores, and other joiners need it as a source.
 func (r *Replica) throttleServingIfLate(batchDuration time.Duration) {
 	if !r.isNodeRejoining() {
-		r.stateSync.RecordBatch(batchDuration > r.proposer.sizer.getTargetDuration(r.options)/2)
+		r.stateSync.RecordBatch(batchDuration > r.policy.GetTargetDuration()/2)
 	}
 }
 

@@ -6,8 +6,8 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -24,7 +24,6 @@ type startupState struct {
 	isRestoring     bool
 	isImporting     bool
 	hasTriedGenesis bool
-	pendingResets   int
 	storeLoop       countingLoop
 	fenceReporter   fenceReporter
 	stoppedChains   map[protocol.ChainID]stoppedChain
@@ -34,18 +33,18 @@ type startupState struct {
 func (r *Replica) recoverLog() error {
 	config, follower := &r.config, &r.follower
 	first, last := config.Log.Bounds()
-	*follower = newFollower(first, last)
+	follower.decoded = map[protocol.BatchHeight]*protocol.CertifiedBatch{}
 	if config.Recovered.Damaged {
 		config.Logger.Error("the batch log is damaged; fetching the lost batches from peers", "last_height", last)
 	}
-	if encoded := config.Recovered.VotingState; encoded != nil {
-		state, err := codec.Decode[durableState](encoded)
-		if err != nil {
-			return fmt.Errorf("voting state: %w", err)
-		}
-		r.writer.state = *state
+	var err error
+	r.log, err = batchlog.Open(batchlog.Config{
+		Storage: config.Log, Offload: r.offloadVotingTask, Send: r.sendConsensusMessages, OnDurable: r.handleDurableBatch,
+	}, config.Recovered.VotingState)
+	if err != nil {
+		return err
 	}
-	known := []*protocol.Certificate{config.Genesis.Certificate(config.Partition), r.writer.state.floor}
+	known := []*protocol.Certificate{config.Genesis.Certificate(config.Partition), r.log.Floor()}
 	for _, savepoint := range config.Store.ListSavepoints() {
 		known = append(known, savepoint.Certificate)
 	}
@@ -53,7 +52,7 @@ func (r *Replica) recoverLog() error {
 		switch batch, err := r.ReadBatch(last); {
 		case errors.Is(err, storage.ErrCorrupt):
 			// With a floor, a restore has skipped the batch, and the log has lost nothing.
-			config.Recovered.Damaged = config.Recovered.Damaged || r.writer.state.floor == nil
+			config.Recovered.Damaged = config.Recovered.Damaged || r.log.Floor() == nil
 		case err != nil:
 			return err
 		default:
@@ -61,11 +60,7 @@ func (r *Replica) recoverLog() error {
 			r.learnEpochs(batch)
 		}
 	}
-	for _, certificate := range known {
-		if certificate != nil && certificate.Header.Height == last {
-			follower.tip = certificate
-		}
-	}
+	r.log.RecoverTip(known)
 	follower.machineTip = selectHighest(known...)
 
 	launchDeadline := config.Genesis.LaunchDeadline
@@ -75,30 +70,22 @@ func (r *Replica) recoverLog() error {
 	var nonce consensus.Nonce
 	binary.BigEndian.PutUint64(nonce[:], config.Rand.Uint64())
 	binary.BigEndian.PutUint64(nonce[8:], config.Rand.Uint64())
-	var err error
 	r.machine, err = consensus.New(consensus.Config{
 		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, ListArchives: config.ListArchives,
 		LaunchDeadline: launchDeadline,
 		Nonce:          nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		GetRoundTrip: config.GetRoundTrip, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{
-		Tip: follower.machineTip, VotingState: r.writer.state.machineState, Bodies: config.Recovered.Bodies,
+		Tip: follower.machineTip, VotingState: r.log.VotingState(), Bodies: config.Recovered.Bodies,
 		Empty: config.Recovered.Empty, Damaged: config.Recovered.Damaged,
 	}, config.Loop.Now())
 	return err
 }
 
-func newFollower(first, last protocol.BatchHeight) follower {
-	return follower{
-		firstHeight: first, nextHeight: last + 1, durableHeight: last,
-		ahead: map[protocol.BatchHeight]consensus.Certified{}, decoded: map[protocol.BatchHeight]*protocol.CertifiedBatch{},
-	}
-}
-
 // canLogReplay reports whether the log holds, or continues with, the first batch that pivot needs.
 // An archive refills the batches below its first.
 func (r *Replica) canLogReplay(pivot *protocol.Certificate) bool {
-	return (r.config.Archive || r.follower.firstHeight <= pivot.Header.ReplayFrom) && pivot.Header.ReplayFrom <= r.follower.nextHeight
+	return (r.config.Archive || r.log.FirstHeight() <= pivot.Header.ReplayFrom) && pivot.Header.ReplayFrom <= r.log.NextHeight()
 }
 
 // continueStartup chooses where a replica without a ledger gets its savepoint.
@@ -193,9 +180,9 @@ func (r *Replica) isPivotAcceptable(pivot *protocol.Certificate) bool {
 		!r.network.IsEpochAccepted(pivot.Header.Epoch, &r.machine.HighestCertificate().Header):
 		return false
 	case r.ledger != nil:
-		return height >= r.follower.nextHeight && height > r.startup.pivot.Header.Height
+		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
 	default:
-		return height+1 >= r.follower.nextHeight || r.canLogReplay(pivot)
+		return height+1 >= r.log.NextHeight() || r.canLogReplay(pivot)
 	}
 }
 

@@ -12,27 +12,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
-const (
-	// maxReadyLag is the number of certified batches that a ready replica may not have applied.
-	maxReadyLag = 3
-	// maxFailedPasses is the number of passes over all peers after which a missing batch is reported.
-	maxFailedPasses = 20
-)
-
-// Phase is a replica's progress from its start to voting.
-type Phase string
-
-// The phases, in order.
-const (
-	PhaseStarting  Phase = "starting"
-	PhaseRestoring Phase = "restoring"
-	PhaseReplaying Phase = "replaying"
-	PhaseFenced    Phase = "fenced"
-	PhaseReady     Phase = "ready"
-	// PhaseStale replaces PhaseReady while Status.Staleness is set.
-	PhaseStale   Phase = "stale"
-	PhaseStopped Phase = "stopped"
-)
+// maxFailedPasses is the number of passes over all peers after which a missing batch is reported.
+const maxFailedPasses = 20
 
 // Status is a snapshot of a Replica, taken after each batch and each MaintenanceInterval.
 type Status struct {
@@ -89,25 +70,6 @@ func (r *Replica) Status() *Status {
 	return &stale
 }
 
-func (r *Replica) getPhase() Phase {
-	applied := r.follower.applied
-	switch {
-	case r.failure != nil:
-		return PhaseStopped
-	case r.ledger == nil && !r.startup.isRestoring && !r.startup.isImporting:
-		return PhaseStarting
-	case r.ledger == nil:
-		return PhaseRestoring
-	case applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height ||
-		applied.Header.Height+maxReadyLag < r.getTargetCertificate().Header.Height:
-		return PhaseReplaying
-	}
-	if status := r.machine.Status(); !r.isServing() || status.Member && !status.Voting {
-		return PhaseFenced
-	}
-	return PhaseReady
-}
-
 func (r *Replica) publishStatus() {
 	status := &Status{
 		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
@@ -124,7 +86,7 @@ func (r *Replica) publishStatus() {
 		status.Delivery = r.delivery.Status()
 	}
 	if status.Err == nil && r.fetcher.failedPasses >= maxFailedPasses {
-		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.follower.nextHeight)
+		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())
 	}
 	r.recordProgress(status, r.status.Load())
 	r.status.Store(status)

@@ -41,7 +41,7 @@ func (r *Replica) prepareValidation(proposal consensus.Validation) (work, done f
 		r.runTask(func() { r.validateAgain(proposal) })
 		return nil, nil
 	}
-	r.recordProposal(r.gate.Now())
+	r.policy.RecordProposal(r.gate.Now())
 	proposal.Prepared = proposal.Prepared || r.machine.IsPrepared(proposal.HeaderHash)
 	executed := &candidate{headerHash: proposal.HeaderHash}
 	var missingSources []protocol.Hash

@@ -56,8 +56,3 @@ func FuzzHandleMessage(f *testing.F) {
 		c.waitUntilReady()
 	})
 }
-
-func FuzzDecodeDurableState(f *testing.F) {
-	floor := protocoltest.NewCommittee(4, 1).CertifyHeader(protocol.Header{Height: 1, ReplayFrom: 1}, protocol.PhaseCommit)
-	protocoltest.FuzzDecoder(f, &durableState{machineState: []byte{1}, floor: floor})
-}

@@ -59,7 +59,8 @@ func (r *Runner) Post(task func()) {
 	if r.stopped.Load() {
 		return
 	}
-	if r.queue = append(r.queue, task); len(r.queue) == 1 {
+	r.queue = append(r.queue, task)
+	if len(r.queue) == 1 {
 		// The channel is empty: runTasks receives from it before it empties the queue.
 		r.wakeup <- struct{}{}
 	}

@@ -1,4 +1,4 @@
-package replica
+package proposer
 
 import (
 	"testing"
@@ -14,13 +14,13 @@ func TestFullBatchesFitARoundAndAmortizeTheFixedCost(t *testing.T) {
 		"distant": {240 * time.Millisecond, 10 * time.Microsecond},
 	} {
 		t.Run(name, func(t *testing.T) {
-			sizer, options := batchSizer{}, DefaultOptions()
+			sizer, config := batchSizer{}, Config{RoundTimeout: 500 * time.Millisecond}
 			certifyBatches := func(backlogCost int) (duration time.Duration) {
 				for range 200 {
 					cost := min(backlogCost, sizer.getLimit(0))
 					duration = host.fixed + time.Duration(cost)*host.perCost
-					sizer.recordBatch(cost, duration, &options)
-					require.Less(t, duration, max(options.Consensus.RoundTimeout, 4*host.fixed))
+					sizer.recordBatch(cost, duration, &config)
+					require.Less(t, duration, max(config.RoundTimeout, 4*host.fixed))
 				}
 				return duration
 			}

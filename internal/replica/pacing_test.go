@@ -1,45 +1,14 @@
 package replica
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/proposer"
 )
-
-func TestPacerAllowsOneBurstBeyondItsRate(t *testing.T) {
-	const interval = 40 * time.Millisecond
-	random, pacer, now := rand.New(rand.NewPCG(1, 0)), batchPacer{}, time.Unix(1e9, 0)
-	var times []time.Time
-	longestBurst := 0
-	for range 1000 {
-		if random.IntN(10) == 0 {
-			now = now.Add(time.Duration(random.Int64N(int64(10 * interval))))
-		}
-		now = selectLatest(now, pacer.getNextTokenTime())
-		pacer.recordProposal(now, interval)
-		times = append(times, now)
-		for index, earlier := range times {
-			count := len(times) - index
-			require.GreaterOrEqual(t, now.Sub(earlier)+time.Microsecond, time.Duration(count-burstBatches)*interval)
-			if earlier.Equal(now) {
-				longestBurst = max(longestBurst, count)
-			}
-		}
-	}
-	require.Equal(t, burstBatches, longestBurst)
-}
-
-func TestProposalsWithoutTokensDelayTheNextByOneInterval(t *testing.T) {
-	pacer, now := batchPacer{}, time.Unix(1e9, 0)
-	for range 100 {
-		pacer.recordProposal(now, time.Second)
-	}
-	require.Equal(t, now.Add(time.Second), pacer.getNextTokenTime())
-}
 
 func launchWithSpareCores(t *testing.T, spareCores *float64) *testCluster {
 	return launchCluster(t, func(config *Config) {
@@ -57,7 +26,7 @@ func TestIdlePartitionCreditsAPaymentWithoutWaitingForAnInterval(t *testing.T) {
 		isCredited = isCredited || creditCount > 0
 	})
 	c.nodes[0].startOperations(c.newTransfer(0, 1, 0))
-	require.True(t, c.RunUntil(maxMeasuredInterval/4, func() bool { return isCredited }))
+	require.True(t, c.RunUntil(proposer.ComputeInterval(len(c.nodes), 1, 0.01)/4, func() bool { return isCredited }))
 }
 
 func TestBatchesLengthenAsCPUTimeGetsShort(t *testing.T) {
@@ -74,7 +43,7 @@ func TestBatchesLengthenAsCPUTimeGetsShort(t *testing.T) {
 		submitTransfers(time.Second)
 		startHeight := c.nodes[0].ledger.NextHeight()
 		submitTransfers(duration)
-		expectedCount := duration / computeBatchInterval(len(c.nodes), 1, spareCores)
+		expectedCount := duration / proposer.ComputeInterval(len(c.nodes), 1, spareCores)
 		require.InEpsilon(t, int(expectedCount), int(c.nodes[0].ledger.NextHeight()-startHeight), 0.1, "%v spare cores", spareCores)
 	}
 }
@@ -92,5 +61,5 @@ func TestAcksAloneWaitForOtherWork(t *testing.T) {
 	})
 	c.nodes[0].startOperations(c.newTransfer(0, 1, 0))
 	c.waitUntil("ack", func() bool { return ackTime != 0 })
-	require.Equal(t, deferrableWorkDelay, ackTime.Sub(creditTime))
+	require.Equal(t, proposer.DeferrableWorkDelay, ackTime.Sub(creditTime))
 }

@@ -1,4 +1,4 @@
-package replica
+package proposer
 
 import (
 	"time"
@@ -8,67 +8,61 @@ import (
 
 // The cost of a batch is measured in messages. An ack counts as one.
 const (
-	operationCost = 4
-	// minBatchCost is about the fixed cost of a batch. A smaller one would be little faster.
-	minBatchCost = 1024
+	// OperationCost is that of one operation.
+	OperationCost = 4
+	// MinBatchCost is about the fixed cost of a batch. A smaller one would be little faster.
+	MinBatchCost = 1024
 	// roundTripPerMinBatch is the round trip time that adds as much to that fixed cost.
 	roundTripPerMinBatch = 10 * time.Millisecond
 	// maxRoundHalvings bounds how often failed rounds halve the limit at one height.
 	maxRoundHalvings = 4
-	// operationShareDivisor gives the part of a full batch that messages leave to operations.
-	operationShareDivisor = 4
-	// checkpointShareDivisor bounds the checkpoints, which come on top of the cost limit.
-	checkpointShareDivisor = 2
 )
 
 // batchSizer limits a proposal to what the committee can certify well within a round
 // timeout, so that a backlog drains in many short batches. Every node learns from
 // every batch, so a new leader starts with a current limit. See journal/overload.md.
 type batchSizer struct {
-	// extraCost is the limit above minBatchCost.
+	// extraCost is the limit above MinBatchCost.
 	extraCost int
 	// baseDuration follows the fastest batches without a backlog.
 	baseDuration time.Duration
 	// roundTrip is the round trip time to the committee.
 	roundTrip time.Duration
-	// wasFull reports that the latest batch was near the limit.
-	wasFull bool
 }
 
 func computeBatchCost(body *protocol.Body) int {
 	cost := len(body.IncomingAcks)
 	for index := range body.Blocks {
-		cost += len(body.Blocks[index].Consumed) + operationCost*len(body.Blocks[index].Operations)
+		cost += len(body.Blocks[index].Consumed) + OperationCost*len(body.Blocks[index].Operations)
 	}
 	return cost
 }
 
 // getLimit returns the largest cost of a proposal in round.
 func (s *batchSizer) getLimit(round protocol.Round) int {
-	return (minBatchCost + max(s.extraCost, minBatchCost*int(s.roundTrip/roundTripPerMinBatch))) >> min(round, maxRoundHalvings)
+	return (MinBatchCost + max(s.extraCost, MinBatchCost*int(s.roundTrip/roundTripPerMinBatch))) >> min(round, maxRoundHalvings)
 }
 
 // getTargetDuration returns how long a full batch should take. Where round trips are
 // long, it grows so that they remain a minor part of it.
-func (s *batchSizer) getTargetDuration(options *Options) time.Duration {
+func (s *batchSizer) getTargetDuration(config *Config) time.Duration {
 	const baseFactor = 3
-	timeout := options.Consensus.RoundTimeout
-	return max(min(baseFactor*s.baseDuration, timeout*3/2), timeout*2/5, 2*options.getNominalInterval())
+	timeout := config.RoundTimeout
+	return max(min(baseFactor*s.baseDuration, timeout*3/2), timeout*2/5, 2*config.getNominalInterval())
 }
 
 // recordBatch adapts the limit to a batch that took duration from proposal to
 // application. It reports whether the batch was near the limit.
-func (s *batchSizer) recordBatch(cost int, duration time.Duration, options *Options) (isFull bool) {
+func (s *batchSizer) recordBatch(cost int, duration time.Duration, config *Config) (isFull bool) {
 	const baseRiseDivisor, baseFallDivisor, limitDivisor = 32, 4, 4
 	isFull = 2*cost >= s.getLimit(0)
-	s.wasFull = isFull
 	switch {
 	case duration < s.baseDuration:
 		s.baseDuration += (duration - s.baseDuration) / baseFallDivisor
-	case !isFull || cost <= minBatchCost:
+	case !isFull || cost <= MinBatchCost:
 		s.baseDuration += (duration - s.baseDuration) / baseRiseDivisor
 	}
-	estimate := int(time.Duration(cost) * s.getTargetDuration(options) / max(duration, options.getNominalInterval()))
+	estimate := int(time.Duration(cost) * s.getTargetDuration(config) / max(duration, config.getNominalInterval()))
 	s.extraCost += (estimate - s.extraCost) / limitDivisor
 	return isFull
 }

@@ -1,9 +1,6 @@
-package replica
+package proposer
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // Every batch costs each member CPU time whatever its size: two fsyncs with their votes, the
 // messages, and the signatures of a lock and of a certificate. See journal/batch-pacing.md.
@@ -17,11 +14,6 @@ const (
 	maxMeasuredInterval   = 250 * time.Millisecond
 	// burstBatches lets a payment be sent, relayed and credited without a wait.
 	burstBatches = 4
-	// deferrableWorkDelay is how long acks and due checkpoints wait for a batch that has other work.
-	deferrableWorkDelay = 100 * time.Millisecond
-	// nominalBatchInterval replaces a measured interval where a batch's duration is judged,
-	// so that an idle node does not find every batch slow.
-	nominalBatchInterval = 40 * time.Millisecond
 )
 
 // batchPacer is a token bucket for a partition's proposals. Every node counts every
@@ -48,22 +40,10 @@ func (p *batchPacer) getNextTokenTime() time.Time {
 	return p.fullTime.Add(-(burstBatches - 1) * p.interval)
 }
 
-// computeBatchInterval returns the interval at which the fixed cost of partitionCount
+// ComputeInterval returns the interval at which the fixed cost of partitionCount
 // partitions, one of which the node leads, is in proportion to spareCores.
-func computeBatchInterval(memberCount, partitionCount int, spareCores float64) time.Duration {
+func ComputeInterval(memberCount, partitionCount int, spareCores float64) time.Duration {
 	batchCost := batchBaseCost + time.Duration(memberCount)*batchCostPerMember
 	fixedCost := float64(batchCost) * float64(partitionCount+leaderCostBatches)
 	return time.Duration(min(spareToFixedCostRatio*fixedCost/spareCores, float64(maxMeasuredInterval)))
-}
-
-// chooseBatchInterval returns Options.BatchInterval, or else the interval that suits the node's load.
-func (r *Replica) chooseBatchInterval() time.Duration {
-	if r.options.BatchInterval > 0 || r.config.GetSpareCores == nil {
-		return r.options.getNominalInterval()
-	}
-	return computeBatchInterval(len(r.config.Verifier.LatestEpoch().Members), r.config.HostedPartitionCount, r.config.GetSpareCores())
-}
-
-func (o *Options) getNominalInterval() time.Duration {
-	return cmp.Or(o.BatchInterval, nominalBatchInterval)
 }

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/proposer"
+)
+
+// leaderState says where the node sends the work that waits for a batch.
+type leaderState struct {
+	current protocol.PublicKey
+	// next receives the operations. It is current until a proposal names another.
+	next protocol.PublicKey
+}
+
+// followLeader hands the waiting work to a new leader.
+func (r *Replica) followLeader() {
+	leader := r.machine.Leader()
+	if !r.isParticipating() || leader.IsZero() {
+		return
+	}
+	if leader != r.leader.current {
+		afterTimeout := r.machine.Status().Position.Round > 0 || r.machine.HighestCertificate().Round > 0
+		r.leader.current = leader
+		r.policy.RecordLeaderChange(r.config.Loop.Now())
+		r.delivery.SetLeader(leader, afterTimeout)
+		r.forwardCheckpointRequests()
+		if afterTimeout {
+			r.leader.next = protocol.PublicKey{}
+		}
+	}
+	r.followNextProposer()
+}
+
+// followNextProposer forwards the waiting operations as soon as a proposal names
+// another leader, so that they arrive in time for its first batch.
+func (r *Replica) followNextProposer() {
+	next, headerHash, isProposed := r.machine.FindSuccessor()
+	if !isProposed {
+		next = r.leader.current
+	}
+	if next == r.leader.next {
+		return
+	}
+	r.leader.next = next
+	var proposed []chain.Request
+	if isProposed {
+		proposed = r.candidates.byHash[headerHash].execution.Authorizations
+	}
+	r.mempool.SetProposer(next, proposed)
+}
+
+// recordBatchDuration adapts the batch size, and ends the term of this node if it leads slowly.
+func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnProposal bool) {
+	duration, isSlowLeader := r.policy.RecordBatch(r.config.Loop.Now(), proposer.AppliedBatch{
+		CertifiedBatch: batch, IsOwnProposal: isOwnProposal, RoundTrip: r.machine.MarginRoundTrip(),
+		Lag: r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
+	})
+	r.throttleServingIfLate(duration)
+	if isSlowLeader {
+		r.machine.ResignLeadership()
+	}
+}
+
+// suspectLeaderOfDelay suspects a leader that has left out, for too long, work that waits since waitStart.
+func (r *Replica) suspectLeaderOfDelay(waitStart time.Time) {
+	if r.policy.IsLeaderCensoring(waitStart) {
+		r.machine.SuspectLeader(r.config.Loop.Now())
+	}
+}

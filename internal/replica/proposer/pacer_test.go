@@ -1,0 +1,40 @@
+package proposer
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPacerAllowsOneBurstBeyondItsRate(t *testing.T) {
+	const interval = 40 * time.Millisecond
+	random, pacer, now := rand.New(rand.NewPCG(1, 0)), batchPacer{}, time.Unix(1e9, 0)
+	var times []time.Time
+	longestBurst := 0
+	for range 1000 {
+		if random.IntN(10) == 0 {
+			now = now.Add(time.Duration(random.Int64N(int64(10 * interval))))
+		}
+		now = selectLatest(now, pacer.getNextTokenTime())
+		pacer.recordProposal(now, interval)
+		times = append(times, now)
+		for index, earlier := range times {
+			count := len(times) - index
+			require.GreaterOrEqual(t, now.Sub(earlier)+time.Microsecond, time.Duration(count-burstBatches)*interval)
+			if earlier.Equal(now) {
+				longestBurst = max(longestBurst, count)
+			}
+		}
+	}
+	require.Equal(t, burstBatches, longestBurst)
+}
+
+func TestProposalsWithoutTokensDelayTheNextByOneInterval(t *testing.T) {
+	pacer, now := batchPacer{}, time.Unix(1e9, 0)
+	for range 100 {
+		pacer.recordProposal(now, time.Second)
+	}
+	require.Equal(t, now.Add(time.Second), pacer.getNextTokenTime())
+}
