@@ -36,47 +36,42 @@ type chainInput struct {
 	result          chain.Execution
 }
 
-func (i *chainInput) isEmpty() bool {
-	return len(i.messages)+len(i.requests) == 0 && !i.isCheckpointDue
-}
-
 // Build returns the batch at NextHeight with as much of input as can apply and
 // fits, and the checkpoints that are due. It leaves out chains that are not running.
 func (l *Ledger) Build(input Input) (*Execution, error) {
-	if l.failure != nil {
-		return nil, l.failure
+	if l.states.failure != nil {
+		return nil, l.states.failure
 	}
 	context := &chain.Context{Network: l.config.Network, Epoch: input.Epoch, BatchHeight: l.NextHeight(), Timestamp: input.Timestamp}
 	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context}
-	due := l.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
-	changes, inputs := splitInput(&input, due)
-	buildChange := func(index int, draft *chain.Draft) error {
-		return changes[index].buildEffects(context, draft, &inputs[index])
-	}
+	due := l.schedule.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
+	changes := splitInput(&input, due)
 	execution.changes = changes
-	l.runChanges(execution, inputs, buildChange)
-	if l.removeExcessInputs(changes, inputs) {
-		l.runChanges(execution, inputs, buildChange)
+	buildChange := func(index int, draft *chain.Draft) error { return changes[index].buildEffects(context, draft) }
+	l.executor.runChanges(execution, buildChange)
+	if removeExcessInputs(changes, l.committed.height, min(l.config.MaxBatchBytes, maxBlocksBytes)) {
+		l.executor.runChanges(execution, buildChange)
 	}
 	execution.Authorizations = make([]chain.Request, 0, len(input.Operations))
 	for index := range changes {
-		if changes[index].result != nil {
-			execution.Authorizations = append(execution.Authorizations, inputs[index].result.Authorizations...)
+		if c := &changes[index]; c.result != nil {
+			execution.Authorizations = append(execution.Authorizations, c.input.result.Authorizations...)
 		}
 	}
 	execution.changes = slices.DeleteFunc(changes, func(c change) bool {
 		return c.result == nil || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
 	})
 	execution.assembleBody()
-	return execution, l.computeRoots(execution)
+	return execution, l.executor.computeRoots(execution)
 }
 
-// buildEffects applies the incoming acks and then input to draft, and completes c with the results.
-func (c *change) buildEffects(context *chain.Context, draft *chain.Draft, input *chainInput) (err error) {
+// buildEffects applies the incoming acks and then the input to draft, and completes c with the results.
+func (c *change) buildEffects(context *chain.Context, draft *chain.Draft) (err error) {
+	input := c.input
 	if err := draft.ApplyAcks(c.incomingAcks); err != nil {
 		return err
 	}
-	if draft.Chain().OutboxCount() == c.worker.current.OutboxCount() {
+	if draft.Chain().OutboxCount() == c.slot.current.OutboxCount() {
 		c.incomingAcks = nil // They would only cause another checkpoint.
 	}
 	if len(input.messages)+len(input.requests) > 0 {
@@ -85,7 +80,7 @@ func (c *change) buildEffects(context *chain.Context, draft *chain.Draft, input 
 		}
 	}
 	c.block, c.emittedAcks, c.checkpoint = input.result.Block, input.result.Acks, nil
-	if input.isCheckpointDue && (c.block != nil || c.worker.exists()) {
+	if input.isCheckpointDue && (c.block != nil || c.slot.exists()) {
 		if c.checkpoint, err = draft.BuildCheckpoint(context); err != nil {
 			return err
 		}
@@ -94,9 +89,9 @@ func (c *change) buildEffects(context *chain.Context, draft *chain.Draft, input 
 	return nil
 }
 
-// splitInput returns, in chain order, a change and its inputs for each chain
+// splitInput returns, in chain order, a change for each chain
 // that input or due names.
-func splitInput(input *Input, due []protocol.ChainID) ([]change, []chainInput) {
+func splitInput(input *Input, due []protocol.ChainID) []change {
 	acks := groupByChain(input.Acks[:min(len(input.Acks), maxIncomingAcks)], getAckSender)
 	messages := groupByChain(input.Messages, func(message *protocol.Message) protocol.ChainID { return message.Recipient })
 	requests := groupByChain(input.Operations, func(request *chain.Request) protocol.ChainID { return request.Operation.Chain })
@@ -112,20 +107,21 @@ func splitInput(input *Input, due []protocol.ChainID) ([]change, []chainInput) {
 			offered = chainInput{}
 		}
 		offered.isCheckpointDue = len(checkpoints.takeItems(id)) > 0
-		changes, inputs = append(changes, change{id: id, incomingAcks: acks.takeItems(id)}), append(inputs, offered)
+		inputs = append(inputs, offered)
+		changes = append(changes, change{id: id, incomingAcks: acks.takeItems(id), input: &inputs[len(inputs)-1]})
 	}
-	return changes, inputs
+	return changes
 }
 
 // removeExcessInputs empties each input whose block and emitted acks do not fit the batch,
 // and reports whether there was one. The first chain varies with the height, so that a
 // sustained overload starves no range of IDs.
-func (l *Ledger) removeExcessInputs(changes []change, inputs []chainInput) (hasRemoved bool) {
+func removeExcessInputs(changes []change, height protocol.BatchHeight, limitBytes int) (hasRemoved bool) {
 	const rotationMultiplier = 0x9e3779b1
-	usedBytes, limitBytes := 0, min(l.config.MaxBatchBytes, maxBlocksBytes)
-	for step := range uint64(len(inputs)) {
-		index := (uint64(uint32(l.height)*rotationMultiplier) + step) % uint64(len(inputs))
-		c, input := &changes[index], &inputs[index]
+	usedBytes, count := 0, uint64(len(changes))
+	for step := range count {
+		c := &changes[(uint64(uint32(height)*rotationMultiplier)+step)%count]
+		input := c.input
 		size := input.result.BlockBytes + len(input.result.Acks)*ackBytes
 		switch {
 		case c.result == nil || size == 0:

@@ -1,164 +1,138 @@
 package ledger
 
 import (
-	"fmt"
-
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// findWorker returns the worker of a chain, or a new one that is not registered
-// or loaded. It does not modify the ledger, so parallel tasks may call it.
-func (l *Ledger) findWorker(id protocol.ChainID) *worker {
-	if w := l.workers.findWorker(id); w != nil {
-		return w
-	}
-	return l.initializeWorker(new(worker), id)
+// chainCache holds the loaded chains, within Options.CacheBytes.
+type chainCache struct {
+	config    *Config
+	committed *committedState
+	pages     *chainStore
+
+	slots         chainTable
+	slab          slotSlab
+	evictionQueue []*chainSlot
+	// residentBytes and outboxMessages are totals of the current versions.
+	residentBytes  int
+	outboxMessages uint64
 }
 
-// initializeWorker sets w, which is unused, to the chain's latest checkpoint and returns
+// findSlot returns the slot of a chain, or a new one that is not registered
+// or loaded. It does not modify the ledger, so parallel tasks may call it.
+func (c *chainCache) findSlot(id protocol.ChainID) *chainSlot {
+	if slot := c.slots.findSlot(id); slot != nil {
+		return slot
+	}
+	return c.initializeSlot(new(chainSlot), id)
+}
+
+// initializeSlot sets slot, which is unused, to the chain's latest checkpoint and returns
 // it. It reads only the manifest.
-func (l *Ledger) initializeWorker(w *worker, id protocol.ChainID) *worker {
-	entry, found, err := l.FindManifestEntry(id)
+func (c *chainCache) initializeSlot(slot *chainSlot, id protocol.ChainID) *chainSlot {
+	entry, found, err := c.committed.findEntry(id)
 	if err != nil {
 		panic(err) // The manifest is in memory, and Open has decoded every entry.
 	}
-	if w.id = id; found {
-		w.storedRecord.entry = entry
-		w.stored.checkpointRecord, w.latest.checkpointRecord = &w.storedRecord, &w.storedRecord
+	if slot.id = id; found {
+		slot.storedRecord.entry = entry
+		slot.stored.checkpointRecord, slot.latest.checkpointRecord = &slot.storedRecord, &slot.storedRecord
 	}
-	return w
+	return slot
 }
 
-// loadWorker loads the chain of a worker that is not registered. Like
-// findWorker, it does not modify the ledger.
-func (l *Ledger) loadWorker(w *worker, readKey keyReader) error {
-	if !w.stored.exists() {
-		w.current = chain.NewPlaceholder(w.id, l.pages).Pack()
-		return nil
-	}
-	loaded, err := l.readCheckpoint(w.id, w.stored.entry, readKey)
-	if err == nil {
-		w.current, w.latest = loaded.version, loaded
-		w.setStored(loaded)
-	}
-	return err
-}
-
-// loadCheckpoint reads a head and verifies it against entry. It is safe from any goroutine.
-func (l *Ledger) loadCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry) (checkpoint, error) {
-	return l.readCheckpoint(id, entry, l.config.Store.Read)
-}
-
-// keyReader returns a stored value, which may be valid only until its next call.
-type keyReader func(storage.Key) ([]byte, error)
-
-func (l *Ledger) readCheckpoint(id protocol.ChainID, entry protocol.ManifestEntry, readKey keyReader) (checkpoint, error) {
-	data, err := readKey(l.config.Store.LocateHead(id, entry.BatchHeight))
-	if err != nil {
-		return checkpoint{}, fmt.Errorf("read checkpoint %d of chain %d: %w", entry.Height, id, err)
-	}
-	head, err := chain.DecodeHead(id, entry, data)
-	if err != nil {
-		return checkpoint{}, err
-	}
-	version, err := head.Restore()
-	if err != nil {
-		return checkpoint{}, err
-	}
-	return newCheckpoint(entry, &head.Block, version), nil
-}
-
-// registerWorker makes found, a result of findWorker, the worker of its chain. The
-// caller must use the returned worker instead.
-func (l *Ledger) registerWorker(found *worker) *worker {
+// registerSlot makes found, a result of findSlot, the slot of its chain. The
+// caller must use the returned slot instead.
+func (c *chainCache) registerSlot(found *chainSlot) *chainSlot {
 	if found.isReferenced = true; found.isRegistered {
 		return found
 	}
-	l.peekLock.beginWrite()
-	defer l.peekLock.endWrite()
-	w := l.slab.moveWorker(found)
-	if w.stored.exists() {
-		w.setStored(w.stored)
+	c.committed.peekLock.beginWrite()
+	defer c.committed.peekLock.endWrite()
+	slot := c.slab.moveSlot(found)
+	if slot.stored.exists() {
+		slot.setStored(slot.stored)
 	}
-	l.insertWorker(w)
-	return w
+	c.insertSlot(slot)
+	return slot
 }
 
-// insertWorker registers w where it is, which should be in a slab. The caller holds peekLock.
-func (l *Ledger) insertWorker(w *worker) {
-	current := w.shareVersion(l.height) // An execution can have replaced memory of an evicted worker.
-	w.isRegistered, w.isReferenced, w.current = true, true, chain.Packed{}
-	l.setCurrent(w, current)
-	l.workers.insertWorker(w)
-	l.evictionQueue = append(l.evictionQueue, w)
+// insertSlot registers slot where it is, which should be in a slab. The caller holds peekLock.
+func (c *chainCache) insertSlot(slot *chainSlot) {
+	current := slot.shareVersion(c.committed.height) // An execution can have replaced memory of an evicted slot.
+	slot.isRegistered, slot.isReferenced, slot.current = true, true, chain.Packed{}
+	c.setCurrent(slot, current)
+	c.slots.insertSlot(slot)
+	c.evictionQueue = append(c.evictionQueue, slot)
 }
 
-// ensureLoaded is registerWorker for a worker that may not be loaded. It refuses a
-// chain that it cannot load.
-func (l *Ledger) ensureLoaded(found *worker) *worker {
-	var err error
-	if !found.isRegistered {
-		err = l.loadWorker(found, l.config.Store.Read)
+// registerPreloaded registers loaded, unless its chain has a slot or a later checkpoint by now.
+func (c *chainCache) registerPreloaded(loaded *chainSlot) {
+	if entry, _, _ := c.committed.findEntry(loaded.id); entry == loaded.stored.entry && c.slots.findSlot(loaded.id) == nil {
+		c.registerSlot(loaded).isReferenced = false
 	}
-	w := l.registerWorker(found)
-	if err != nil {
-		l.refuseChain(w, err)
-	}
-	return w
 }
 
-// trimCache examines at most scanLimit workers, by the CLOCK algorithm, while the
+func (c *chainCache) measureBytes() int { return c.residentBytes + c.slots.count*slotOverheadBytes }
+
+// trimCache examines at most scanLimit slots, by the CLOCK algorithm, while the
 // cache exceeds its budget.
-func (l *Ledger) trimCache(scanLimit int) {
-	for range min(scanLimit, len(l.evictionQueue)) {
-		if l.residentBytes+l.workers.count*workerOverheadBytes <= l.config.CacheBytes {
+func (c *chainCache) trimCache(scanLimit int) {
+	for range min(scanLimit, len(c.evictionQueue)) {
+		if c.measureBytes() <= c.config.CacheBytes {
 			return
 		}
-		w := l.evictionQueue[0]
-		l.evictionQueue[0], l.evictionQueue = nil, l.evictionQueue[1:]
+		slot := c.evictionQueue[0]
+		c.evictionQueue[0], c.evictionQueue = nil, c.evictionQueue[1:]
 		switch {
-		case w.queuedSaves > 0 || l.unsaved[w.id] != nil || !w.stored.exists():
-			// The store cannot replace this worker's memory, or its failure state.
-		case w.isReferenced || w.uncoveredSince != 0 || w.current.OutboxCount() > 0:
-			if !w.isReleased {
-				w.isReleased = true
-				l.releasePages(w, chain.MapRecentChannels, chain.MapColdChannels, chain.MapOutcomes, chain.MapRecords, chain.MapOutbox)
+		case slot.queuedSaves > 0 || slot.isUnsaved || !slot.stored.exists():
+			// The store cannot replace this slot's memory, or its failure state.
+		case slot.isReferenced || slot.uncoveredSince != 0 || slot.current.OutboxCount() > 0:
+			if !slot.isReleased {
+				slot.isReleased = true
+				c.releasePages(slot, chain.MapRecentChannels, chain.MapColdChannels, chain.MapOutcomes, chain.MapRecords, chain.MapOutbox)
 			}
 		default:
-			l.evictWorker(w)
+			c.evictSlot(slot)
 			continue
 		}
-		w.isReferenced = false
-		l.evictionQueue = append(l.evictionQueue, w)
+		slot.isReferenced = false
+		c.evictionQueue = append(c.evictionQueue, slot)
 	}
 }
 
-func (l *Ledger) evictWorker(w *worker) {
-	l.peekLock.beginWrite()
-	defer l.peekLock.endWrite()
-	l.setCurrent(w, chain.Packed{})
-	l.workers.removeWorker(w.id)
-	l.slab.freeWorker(w)
+func (c *chainCache) evictSlot(slot *chainSlot) {
+	c.committed.peekLock.beginWrite()
+	defer c.committed.peekLock.endWrite()
+	c.setCurrent(slot, chain.Packed{})
+	c.slots.removeSlot(slot.id)
+	c.slab.freeSlot(slot)
 }
 
 // releaseColdPages leaves the cold channels of a saved chain to the store's cache, where
 // neither blocks nor the garbage collector pay for them. See journal/cold-channels.md.
-func (l *Ledger) releaseColdPages(w *worker) {
-	if w.current.HasColdPages() && w.queuedSaves == 0 {
-		l.releasePages(w, chain.MapColdChannels)
+func (c *chainCache) releaseColdPages(slot *chainSlot) {
+	if slot.current.HasColdPages() && slot.queuedSaves == 0 {
+		c.releasePages(slot, chain.MapColdChannels)
 	}
 }
 
 // releasePages drops the stored pages of a chain that must stay loaded.
-func (l *Ledger) releasePages(w *worker, kinds ...chain.MapKind) {
-	l.peekLock.beginWrite()
-	defer l.peekLock.endWrite()
-	saved := l.getExportBase(w.id, w.stored)
-	l.setCurrent(w, w.current.Unpack(l.pages).Release(saved, kinds...).Pack())
-	if !w.stored.version.IsZero() {
-		w.stored.version = saved.Release(saved, kinds...).Pack()
-		w.latest = w.stored
+func (c *chainCache) releasePages(slot *chainSlot, kinds ...chain.MapKind) {
+	c.committed.peekLock.beginWrite()
+	defer c.committed.peekLock.endWrite()
+	saved := c.pages.getExportBase(slot.id, slot.stored)
+	c.setCurrent(slot, slot.current.Unpack(c.pages).Release(saved, kinds...).Pack())
+	if slot.stored.version != nil {
+		slot.stored.version = new(saved.Release(saved, kinds...).Pack())
+		slot.latest = slot.stored
 	}
+}
+
+// setCurrent replaces the version of a registered slot and maintains the totals.
+func (c *chainCache) setCurrent(slot *chainSlot, next chain.Packed) {
+	c.outboxMessages += next.OutboxCount() - slot.current.OutboxCount()
+	c.residentBytes += next.ResidentBytes() - slot.current.ResidentBytes()
+	slot.current = next
 }

@@ -18,13 +18,24 @@ type change struct {
 	block, checkpoint         *protocol.Block
 	blockHash, checkpointHash *protocol.Hash
 
-	worker *worker
+	// input is set only by Build, which derives the blocks and emitted acks from it.
+	input *chainInput
+
+	slot   *chainSlot
 	result *changeResult // nil if the change was not executed
 	err    error
 }
 
 // hasEffects reports whether the change makes the chain due for a checkpoint.
 func (c *change) hasEffects() bool { return c.block != nil || len(c.incomingAcks) > 0 }
+
+// hasOnlyIncomingAcks reports whether the change needs nothing of its chain but the outbox.
+func (c *change) hasOnlyIncomingAcks() bool {
+	if c.input != nil {
+		return len(c.input.messages)+len(c.input.requests) == 0 && !c.input.isCheckpointDue
+	}
+	return c.block == nil && c.checkpoint == nil && len(c.emittedAcks) == 0
+}
 
 func findChange(changes []change, id protocol.ChainID) (index int, found bool) {
 	return sort.Find(len(changes), func(i int) int { return cmp.Compare(id, changes[i].id) })
@@ -103,20 +114,14 @@ func splitBody(body *protocol.Body, summary *protocol.Summary) []change {
 	return changes
 }
 
-// changeVerifier is the memory that consecutive calls to verifyChange share. Its
-// effects collect their authorizations.
-type changeVerifier struct {
-	draft   chain.Draft
-	effects chain.Effects
-}
-
-// verifyChange returns the version that c makes of version. It is safe from any goroutine.
-func (l *Ledger) verifyChange(context *chain.Context, c *change, version *chain.Packed, verifier *changeVerifier) (chain.Packed, error) {
-	verifier.draft.Load(version, l.pages)
-	if err := c.verifyEffects(context, &verifier.draft, &verifier.effects); err != nil {
+// verifyChange returns the version that c makes of version, without a pool.
+func (s *chainStore) verifyChange(context *chain.Context, c *change, version *chain.Packed) (chain.Packed, error) {
+	var draft chain.Draft
+	draft.Load(version, s)
+	if err := c.verifyEffects(context, &draft, &chain.Effects{}); err != nil {
 		return chain.Packed{}, err
 	}
-	return verifier.draft.Pack(), nil
+	return draft.Pack(), nil
 }
 
 // verifyEffects applies the change to draft: incoming acks, then the block,

@@ -158,9 +158,9 @@ func TestChannelsSurviveFailedSavesCrashesAndRepairs(t *testing.T) {
 		s.subject.faults.Set(fault.Settings{})
 		s.maxDelay, s.isFetchFailing, hasPageCache = 0, !s.allowsCorruption, false
 		s.subject.restartNode(s.random.Float64())
-		for id := range protocol.ChainID(len(s.versions[s.subject.height])) {
+		for id := range protocol.ChainID(len(s.versions[s.subject.committed.height])) {
 			if s.allowsCorruption { // A repair finds every corrupt page.
-				s.subject.postRefusal(id, storage.ErrInjected)
+				s.subject.repairer.postRefusal(id, storage.ErrInjected)
 			}
 		}
 		for range 10 {

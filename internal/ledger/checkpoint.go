@@ -8,12 +8,12 @@ import (
 // checkpoint is a chain at a checkpoint block. The zero checkpoint is none.
 type checkpoint struct {
 	*checkpointRecord
-	// version is zero if the chain is not running or not loaded. It is also zero once
+	// version is nil if the chain is not running or not loaded. It is also nil once
 	// the store has it, if the next save needs only exportBase.
-	version chain.Packed
+	version *chain.Packed
 }
 
-// checkpointRecord is what a worker needs of a checkpoint beside its version.
+// checkpointRecord is what a slot needs of a checkpoint beside its version.
 type checkpointRecord struct {
 	entry protocol.ManifestEntry
 	// nextEffect is the first batch with an effect after the checkpoint. It is 0
@@ -37,7 +37,10 @@ func newCheckpoint(entry protocol.ManifestEntry, block *protocol.Block, version 
 	record := &checkpointRecord{
 		entry: entry, previous: block.Previous, stateHash: block.StateHash, previousBatch: block.PreviousBatch, roots: *block.Checkpoint,
 	}
-	return checkpoint{record, version}
+	if version.IsZero() {
+		return checkpoint{record, nil}
+	}
+	return checkpoint{record, new(version)}
 }
 
 func (c checkpoint) exists() bool { return c.checkpointRecord != nil }
@@ -57,22 +60,28 @@ func (r *checkpointRecord) buildBlock(id protocol.ChainID) *protocol.Block {
 	}
 }
 
-// setStored records that the store holds saved, a checkpoint of w. It keeps the
+// setLoaded gives slot, which is not registered, the version of its stored checkpoint.
+func (slot *chainSlot) setLoaded(loaded checkpoint) {
+	slot.current, slot.latest = *loaded.version, loaded
+	slot.setStored(loaded)
+}
+
+// setStored records that the store holds saved, a checkpoint of slot. It keeps the
 // version only if the next save, or the proof of an unfinished message, needs it.
-func (w *worker) setStored(saved checkpoint) {
-	isLatest := w.latest.checkpointRecord == saved.checkpointRecord
-	if !isLatest && w.latest.checkpointRecord == &w.storedRecord {
-		// A repair saves checkpoints that are older than the one the worker started with.
-		w.latest.checkpointRecord = new(w.storedRecord)
+func (slot *chainSlot) setStored(saved checkpoint) {
+	isLatest := slot.latest.checkpointRecord == saved.checkpointRecord
+	if !isLatest && slot.latest.checkpointRecord == &slot.storedRecord {
+		// A repair saves checkpoints that are older than the one the slot started with.
+		slot.latest.checkpointRecord = new(slot.storedRecord)
 	}
-	w.storedRecord, w.isReleased = *saved.checkpointRecord, false
-	w.stored = checkpoint{&w.storedRecord, saved.version}
-	if saved.entry.UnfinishedMessages == 0 {
+	slot.storedRecord, slot.isReleased = *saved.checkpointRecord, false
+	slot.stored = checkpoint{&slot.storedRecord, saved.version}
+	if saved.version != nil && saved.entry.UnfinishedMessages == 0 {
 		if exportBase, found := saved.version.FindExportBase(); found {
-			w.stored.exportBase, w.stored.version = exportBase, chain.Packed{}
+			slot.stored.exportBase, slot.stored.version = exportBase, nil
 		}
 	}
 	if isLatest {
-		w.latest = w.stored
+		slot.latest = slot.stored
 	}
 }

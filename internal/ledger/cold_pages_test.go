@@ -46,7 +46,7 @@ func TestRepairReplacesACorruptColdPageThatIsCached(t *testing.T) {
 		snapshot, err := version.Export(block, nil)
 		require.NoError(t, err)
 		n.subject.corruptKey(n.subject.store.LocatePage(0, snapshot.Added[0].Kind, snapshot.Added[0].Ref))
-		n.subject.postRefusal(0, storage.ErrInjected)
+		n.subject.repairer.postRefusal(0, storage.ErrInjected)
 		n.certifyBatches(2)
 		require.True(t, n.subject.IsRunning(0))
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -13,77 +14,83 @@ import (
 // and its certificate must already be durable and readable by Config.ReadBatch.
 func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate) error {
 	header := &certificate.Header
-	if err := cmp.Or(l.failure, l.checkHeight(header.Height), l.checkHeight(execution.context.BatchHeight)); err != nil {
+	if err := cmp.Or(l.states.failure, l.committed.checkHeight(header.Height), l.committed.checkHeight(execution.context.BatchHeight)); err != nil {
 		return err
 	}
 	if header.BodyHash != execution.Summary.BodyHash || header.Timestamp != execution.context.Timestamp {
 		return fmt.Errorf("certificate %d of partition %d is not that of the executed batch", header.Height, l.config.Partition)
 	}
-	l.peekLock.beginWrite()
-	for i := range execution.changes {
-		if i+commitPrefetchDistance < len(execution.changes) {
-			execution.changes[i+commitPrefetchDistance].worker.prefetchFields()
-		}
-		l.commitChange(execution.context, &execution.changes[i], &execution.memories[i*len(execution.memories)/len(execution.changes)].pool)
-	}
-	for _, memory := range execution.memories {
-		memory.release()
-	}
-	execution.memories = nil
-	isSavepoint := l.config.Network.IsSavepoint(header, l.timestamp)
-	l.height, l.timestamp, l.manifest, l.certificate = header.Height, header.Timestamp, execution.manifest, certificate
-	l.peekLock.endWrite()
+	committed := l.committed
+	isSavepoint := l.config.Network.IsSavepoint(header, committed.timestamp)
+	committed.peekLock.beginWrite()
+	l.commitChanges(execution)
+	committed.height, committed.timestamp, committed.manifest, committed.certificate = header.Height, header.Timestamp, execution.manifest, certificate
+	committed.peekLock.endWrite()
 	if isSavepoint {
-		l.saver.queue = append(l.saver.queue, queuedSave{savepoint: &queuedSavepoint{certificate, l.manifest}})
+		l.saver.queueSavepoint(certificate, execution.manifest)
 	}
-	l.startSave()
-	l.startRepairStep()
-	l.trimCache(evictionScanFactor * (len(execution.changes) + 1))
+	l.saver.startSave()
+	l.repairer.startRepairStep()
+	l.cache.trimCache(evictionScanFactor * (len(execution.changes) + 1))
 	return nil
 }
 
-func (l *Ledger) commitChange(context *chain.Context, c *change, pool *merkle.Pool) {
-	w := c.worker
-	if !w.isRegistered || w.id != c.id {
-		w = l.findWorker(c.id) // The chain is new, or was evicted after execution.
+// commitChanges spreads the replaced memory over the tasks' pools, and then releases those.
+func (l *Ledger) commitChanges(execution *Execution) {
+	changes, memories := execution.changes, execution.memories
+	for i := range changes {
+		if ahead := i + commitPrefetchDistance; ahead < len(changes) {
+			changes[ahead].prefetchCommit()
+		}
+		l.commitChange(execution.context, &changes[i], &memories[i*len(memories)/len(changes)].pool)
 	}
-	if w = l.ensureLoaded(w); w.state == StateRunning && c.result == nil {
+	for _, memory := range memories {
+		memory.release()
+	}
+	execution.memories = nil
+}
+
+func (c *change) prefetchCommit() {
+	if c.checkpoint != nil {
+		cpucache.PrefetchValue(c.slot)
+	} else {
+		c.slot.prefetchFields()
+	}
+	if c.result != nil {
+		cpucache.PrefetchValue(c.result)
+	}
+}
+
+func (l *Ledger) commitChange(context *chain.Context, c *change, pool *merkle.Pool) {
+	slot := c.slot
+	if !slot.isRegistered || slot.id != c.id {
+		slot = l.cache.findSlot(c.id) // The chain is new, or was evicted after execution.
+	}
+	if slot = l.repairer.ensureLoaded(slot); slot.state == StateRunning && c.result == nil {
 		// The chain was repaired after the batch had been executed without it.
 		c.result = new(changeResult)
-		if c.result.version, c.err = l.verifyChange(context, c, &w.current, &changeVerifier{}); c.err != nil {
-			l.refuseChain(w, c.err)
+		if c.result.version, c.err = l.pages.verifyChange(context, c, &slot.current); c.err != nil {
+			l.repairer.refuseChain(slot, c.err)
 		}
 	}
-	if w.state == StateRunning {
-		l.setCurrent(w, c.result.version)
-		pool.FreeAllocations(c.result.replaced, merkle.Generation(w.sharedHeight+1))
+	if slot.state == StateRunning {
+		l.cache.setCurrent(slot, c.result.version)
+		pool.FreeAllocations(c.result.replaced, merkle.Generation(slot.sharedHeight+1))
 	}
 	switch {
 	case c.checkpoint != nil:
-		w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
-		if w.latest.exists() {
-			w.latest.nextEffect = cmp.Or(w.uncoveredSince, context.BatchHeight)
+		slot.unsavedSince = cmp.Or(slot.unsavedSince, context.BatchHeight)
+		if slot.latest.exists() {
+			slot.latest.nextEffect = cmp.Or(slot.uncoveredSince, context.BatchHeight)
 		}
-		l.markCovered(w)
-		delete(l.newChains, w.id)
-		if w.latest = c.newCheckpoint(context.BatchHeight, w.shareVersion(context.BatchHeight)); w.state == StateRunning {
-			l.queueSave(w, w.latest)
+		l.schedule.markCovered(slot)
+		if slot.latest = c.newCheckpoint(context.BatchHeight, slot.shareVersion(context.BatchHeight)); slot.state == StateRunning {
+			l.saver.queueSave(slot, slot.latest)
 		}
 	case c.hasEffects():
-		l.recordEffect(w, context)
+		l.schedule.recordEffect(slot, context)
 	}
-	l.releaseColdPages(w) // c.result has the pages of a save that ended after its execution.
-}
-
-// recordEffect makes the chain of w due for a checkpoint, unless it already is.
-func (l *Ledger) recordEffect(w *worker, context *chain.Context) {
-	w.unsavedSince = cmp.Or(w.unsavedSince, context.BatchHeight)
-	if w.uncoveredSince == 0 {
-		l.markUncovered(w, context.BatchHeight, context.Timestamp)
-		if !w.latest.exists() {
-			l.newChains[w.id] = struct{}{}
-		}
-	}
+	l.cache.releaseColdPages(slot) // c.result has the pages of a save that ended after its execution.
 }
 
 // newCheckpoint retains version, but not the body.

@@ -47,12 +47,16 @@ const (
 	typicalChainBytes = 4 << 10
 	// prefetchBytesPerChain keeps the prefetch of a quiet partition small.
 	prefetchBytesPerChain = 8 << 10
-	// workerOverheadBytes estimates the memory of a worker beside its current version.
-	workerOverheadBytes = 640
-	// evictionScanFactor is the number of workers examined for each chain used.
+	// chainsPerPreload is the number of heads that a preloader reads with one cursor.
+	chainsPerPreload = 512
+	// preloadPercent is the part of the cache that a preloader may fill.
+	preloadPercent = 75
+	// slotOverheadBytes estimates the memory of a slot beside its current version.
+	slotOverheadBytes = 640
+	// evictionScanFactor is the number of slots examined for each chain used.
 	evictionScanFactor = 4
-	// maxWorkersPerArray bounds the arrays of a workerSlab.
-	maxWorkersPerArray = 1024
+	// maxSlotsPerArray bounds the arrays of a slotSlab.
+	maxSlotsPerArray = 1024
 	// maxSavesPerWrite bounds the chains in one store write.
 	maxSavesPerWrite = 1024
 	// maxInlineRepairBatches is the lag at which a repair finishes on the loop.

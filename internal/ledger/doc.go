@@ -1,10 +1,13 @@
-// Package ledger owns the chains of one partition on one node: their fail-stop
-// workers, the manifest, the queue of changes that no checkpoint covers, saves,
-// savepoints, and the repair of single chains.
+// Package ledger owns the chains of one partition on one node.
 //
-// A Ledger is confined to its event loop, except for PeekChain. Build and Execute
-// are speculative; only Commit changes what readers see. The package checks no
-// signatures and no delivery proofs.
+// A Ledger consists of the committed header and manifest (committedState), verified reads from
+// the store (chainStore), the loaded chains (chainCache), their fail-stop states (failStop), the
+// changes that no checkpoint covers (checkpointSchedule), saves and savepoints (saver), the
+// repair of single chains (repairer), and execution (batchExecutor).
+//
+// Except for PeekChain, calls to a Ledger and the tasks of its loop must not overlap.
+// Build and Execute are speculative; only Commit changes what readers see. The package
+// checks no signatures and no delivery proofs.
 //
 // It may import codec, cpucache, eventloop, merkle, protocol, chain and storage.
 package ledger

@@ -226,7 +226,7 @@ func (node *testNode) fetchSnapshot(id protocol.ChainID, entry protocol.Manifest
 			done(errors.New("no source has the snapshot"))
 			return
 		}
-		source, err := n.reference.loadCheckpoint(id, entry)
+		source, err := n.reference.pages.loadCheckpoint(id, entry)
 		require.NoError(n.t, err)
 		snapshot, err := source.version.Unpack(n.reference.pages).Export(source.buildBlock(id), nil)
 		require.NoError(n.t, err)

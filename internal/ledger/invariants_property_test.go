@@ -78,8 +78,8 @@ func (s *randomSchedule) injectFault() {
 	case 1:
 		s.subject.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 0.3, Chain: &id}, AppliedFraction: 0.5})
 	case 2:
-		if _, exists := s.versions[s.subject.height][id]; exists {
-			s.subject.postRefusal(id, storage.ErrInjected) // a transient read error
+		if _, exists := s.versions[s.subject.committed.height][id]; exists {
+			s.subject.repairer.postRefusal(id, storage.ErrInjected) // a transient read error
 		}
 	default:
 		if entry, found, _ := s.subject.FindManifestEntry(id); found && s.allowsCorruption {
@@ -90,10 +90,10 @@ func (s *randomSchedule) injectFault() {
 
 // corruptSnapshot corrupts the head or a page of the stored checkpoint of chain id.
 func (s *randomSchedule) corruptSnapshot(id protocol.ChainID, entry protocol.ManifestEntry) {
-	if w := s.subject.workers.findWorker(id); w != nil {
-		entry = w.stored.getEntry()
+	if slot := s.subject.cache.slots.findSlot(id); slot != nil {
+		entry = slot.stored.getEntry()
 	}
-	stored, err := s.reference.loadCheckpoint(id, entry)
+	stored, err := s.reference.pages.loadCheckpoint(id, entry)
 	if err != nil {
 		return // The chain's first save has not ended.
 	}
@@ -105,7 +105,7 @@ func (s *randomSchedule) corruptSnapshot(id protocol.ChainID, entry protocol.Man
 	}
 	s.subject.corruptKey(keys[s.random.IntN(len(keys))])
 	if s.random.IntN(2) == 0 {
-		s.subject.postRefusal(id, storage.ErrCorrupt)
+		s.subject.repairer.postRefusal(id, storage.ErrCorrupt)
 	}
 }
 
@@ -158,8 +158,8 @@ func TestInvariantsHoldAfterEveryTask(t *testing.T) {
 		s.maxDelay, s.isFetchFailing = 0, !s.allowsCorruption
 		s.subject.restartNode(s.random.Float64())
 		for id := range protocol.ChainID(propertyChainCount + 2) { // A repair finds every corrupt page.
-			if _, exists := s.versions[s.subject.height][id]; exists && s.allowsCorruption {
-				s.subject.postRefusal(id, storage.ErrInjected)
+			if _, exists := s.versions[s.subject.committed.height][id]; exists && s.allowsCorruption {
+				s.subject.repairer.postRefusal(id, storage.ErrInjected)
 			}
 		}
 		s.certifyIdleBatches(5)

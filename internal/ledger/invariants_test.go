@@ -47,7 +47,7 @@ func (c *invariantChecker) recordReference() {
 		versions[id] = summarizeVersion(version)
 	}
 	c.versions = append(c.versions, versions)
-	if height := c.reference.height; height > 0 {
+	if height := c.reference.committed.height; height > 0 {
 		for _, change := range splitBody(c.batches[height-1].Body, c.batches[height-1].Summary) {
 			if change.hasEffects() || change.checkpoint != nil {
 				c.changeHeights[change.id] = append(c.changeHeights[change.id], height)
@@ -59,7 +59,7 @@ func (c *invariantChecker) recordReference() {
 // findChangeAfter returns the first batch above height that has changed chain id on the subject, or 0.
 func (c *invariantChecker) findChangeAfter(id protocol.ChainID, height protocol.BatchHeight) protocol.BatchHeight {
 	heights := c.changeHeights[id]
-	if index, _ := slices.BinarySearch(heights, height+1); index < len(heights) && heights[index] <= c.subject.height {
+	if index, _ := slices.BinarySearch(heights, height+1); index < len(heights) && heights[index] <= c.subject.committed.height {
 		return heights[index]
 	}
 	return 0
@@ -68,9 +68,9 @@ func (c *invariantChecker) findChangeAfter(id protocol.ChainID, height protocol.
 // requireInvariants does not modify the subject.
 func (c *invariantChecker) requireInvariants() {
 	l := c.subject.Ledger
-	require.NoError(c.t, cmp.Or(l.Err(), checkTotals(l)), "batch %d", l.height)
-	for _, w := range l.evictionQueue {
-		require.NoError(c.t, c.checkWorker(w), "%s chain %d at batch %d", w.state, w.id, l.height)
+	require.NoError(c.t, cmp.Or(l.Err(), checkTotals(l)), "batch %d", l.committed.height)
+	for _, slot := range l.cache.evictionQueue {
+		require.NoError(c.t, c.checkSlot(slot), "%s chain %d at batch %d", slot.state, slot.id, l.committed.height)
 	}
 	if savepoints := c.subject.store.ListSavepoints(); savepoints[len(savepoints)-1] != c.checkedSavepoint {
 		c.requireCompleteSavepoint(savepoints[len(savepoints)-1])
@@ -78,22 +78,22 @@ func (c *invariantChecker) requireInvariants() {
 }
 
 func checkTotals(l *Ledger) error {
-	type totals struct{ workers, residentBytes, outboxMessages, uncovered, linked, bucketed, newChains int }
+	type totals struct{ slots, residentBytes, outboxMessages, uncovered, linked, bucketed, newChains int }
 	actual := totals{
-		workers: l.workers.count, residentBytes: l.residentBytes, outboxMessages: int(l.outboxMessages), uncovered: l.uncoveredCount,
-		linked: len(l.ListUncovered()), newChains: len(l.newChains),
+		slots: l.cache.slots.count, residentBytes: l.cache.residentBytes, outboxMessages: int(l.cache.outboxMessages), uncovered: l.schedule.uncoveredCount,
+		linked: len(l.ListUncovered()), newChains: len(l.schedule.newChains),
 	}
-	for _, bucket := range l.buckets {
+	for _, bucket := range l.schedule.buckets {
 		actual.bucketed += bucket.chainCount
 	}
-	expected := totals{workers: len(l.evictionQueue)}
-	for _, w := range l.evictionQueue {
-		expected.residentBytes += w.current.ResidentBytes()
-		expected.outboxMessages += int(w.current.OutboxCount())
-		if w.uncoveredSince != 0 {
+	expected := totals{slots: len(l.cache.evictionQueue)}
+	for _, slot := range l.cache.evictionQueue {
+		expected.residentBytes += slot.current.ResidentBytes()
+		expected.outboxMessages += int(slot.current.OutboxCount())
+		if slot.uncoveredSince != 0 {
 			expected.uncovered++
 		}
-		if w.exists() && !w.latest.exists() {
+		if slot.exists() && !slot.latest.exists() {
 			expected.newChains++
 		}
 	}
@@ -103,40 +103,40 @@ func checkTotals(l *Ledger) error {
 	return nil
 }
 
-func (c *invariantChecker) checkWorker(w *worker) error {
+func (c *invariantChecker) checkSlot(slot *chainSlot) error {
 	l := c.subject.Ledger
-	entry, _, err := l.FindManifestEntry(w.id)
+	entry, _, err := l.FindManifestEntry(slot.id)
 	require.NoError(c.t, err)
-	isRunning, firstUncovered := w.state == StateRunning, c.findChangeAfter(w.id, entry.BatchHeight)
-	firstUnsaved := c.findChangeAfter(w.id, w.stored.getEntry().BatchHeight)
-	c.isStopped[w.id] = c.isStopped[w.id] || w.state == StateStopped
+	isRunning, firstUncovered := slot.state == StateRunning, c.findChangeAfter(slot.id, entry.BatchHeight)
+	firstUnsaved := c.findChangeAfter(slot.id, slot.stored.getEntry().BatchHeight)
+	c.isStopped[slot.id] = c.isStopped[slot.id] || slot.state == StateStopped
 	// No injected fault deletes data or alters a batch.
 	impossibleCauses := []error{storage.ErrNotFound, storage.ErrPruned, chain.ErrBlockMismatch, errCheckpointNotReached}
 	switch {
-	case l.workers.findWorker(w.id) != w || !w.isRegistered:
-		return errors.New("the worker is not registered")
-	case isRunning == w.current.IsZero() || isRunning != l.IsRunning(w.id):
+	case l.cache.slots.findSlot(slot.id) != slot || !slot.isRegistered:
+		return errors.New("the slot is not registered")
+	case isRunning == slot.current.IsZero() || isRunning != l.IsRunning(slot.id):
 		return errors.New("state disagrees with current or with IsRunning")
-	case c.isStopped[w.id] && w.state != StateStopped:
+	case c.isStopped[slot.id] && slot.state != StateStopped:
 		return errors.New("the chain has left the stopped state without a restart")
-	case w.latest.getEntry() != entry:
-		return fmt.Errorf("latest is %+v, expected %+v", w.latest.getEntry(), entry)
-	case w.uncoveredSince != firstUncovered:
-		return fmt.Errorf("uncoveredSince is %d, expected %d", w.uncoveredSince, firstUncovered)
-	case firstUnsaved != 0 && (w.unsavedSince == 0 || max(w.unsavedSince, l.RetentionFloor()) > firstUnsaved):
-		return fmt.Errorf("unsavedSince is %d and the retention floor %d, but batch %d is unsaved", w.unsavedSince, l.RetentionFloor(), firstUnsaved)
-	case slices.ContainsFunc(impossibleCauses, func(cause error) bool { return errors.Is(w.cause, cause) }):
-		return fmt.Errorf("no injected fault explains the cause: %w", w.cause)
+	case slot.latest.getEntry() != entry:
+		return fmt.Errorf("latest is %+v, expected %+v", slot.latest.getEntry(), entry)
+	case slot.uncoveredSince != firstUncovered:
+		return fmt.Errorf("uncoveredSince is %d, expected %d", slot.uncoveredSince, firstUncovered)
+	case firstUnsaved != 0 && (slot.unsavedSince == 0 || max(slot.unsavedSince, l.RetentionFloor()) > firstUnsaved):
+		return fmt.Errorf("unsavedSince is %d and the retention floor %d, but batch %d is unsaved", slot.unsavedSince, l.RetentionFloor(), firstUnsaved)
+	case slices.ContainsFunc(impossibleCauses, func(cause error) bool { return errors.Is(slot.cause, cause) }):
+		return fmt.Errorf("no injected fault explains the cause: %w", slot.cause)
 	case !isRunning:
 		return nil
-	case w.queuedSaves == 0 && w.stored.getEntry() != entry:
-		return fmt.Errorf("no save is queued, but stored is %+v, expected %+v", w.stored.getEntry(), entry)
+	case slot.queuedSaves == 0 && slot.stored.getEntry() != entry:
+		return fmt.Errorf("no save is queued, but stored is %+v, expected %+v", slot.stored.getEntry(), entry)
 	}
-	view, ok := l.PeekChain(w.id)
-	if _, exists := c.versions[l.height][w.id]; !ok && !exists {
+	view, ok := l.PeekChain(slot.id)
+	if _, exists := c.versions[l.committed.height][slot.id]; !ok && !exists {
 		return nil // A savepoint can list a chain whose first block is in a later batch.
 	}
-	return c.checkView(w.id, view.Chain, view.Checkpoint)
+	return c.checkView(slot.id, view.Chain, view.Checkpoint)
 }
 
 // checkView compares the result of a read with the reference.
@@ -144,7 +144,7 @@ func (c *invariantChecker) checkView(id protocol.ChainID, version *chain.Chain, 
 	entry, found, err := c.subject.FindManifestEntry(id)
 	require.NoError(c.t, err)
 	// During a replay, the checkpoint can be above the ledger's height.
-	if actual, expected := summarizeVersion(version), c.versions[max(c.subject.height, entry.BatchHeight)][id]; actual != expected {
+	if actual, expected := summarizeVersion(version), c.versions[max(c.subject.committed.height, entry.BatchHeight)][id]; actual != expected {
 		return fmt.Errorf("version is %+v, expected %+v", actual, expected)
 	}
 	if found != (checkpoint != nil) || found && checkpoint.ComputeHash() != entry.BlockHash {
@@ -171,7 +171,7 @@ func (c *invariantChecker) requireCompleteSavepoint(savepoint *storage.Savepoint
 		if !found {
 			continue
 		}
-		stored, err := c.subject.loadCheckpoint(id, entry)
+		stored, err := c.subject.pages.loadCheckpoint(id, entry)
 		if err == nil {
 			err = stored.version.Unpack(c.subject.store).VerifyPages()
 		}

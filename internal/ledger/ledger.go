@@ -5,88 +5,76 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 var errNotInSavepoint = errors.New("the store has no verified snapshot of its latest checkpoint")
 
-// Ledger is the state of one partition after a batch.
+// Ledger is the state of one partition after a batch. Each part uses only those above it.
 type Ledger struct {
-	config Config
-	pages  *pageSource
-	// pivot is the header of the savepoint that the ledger was opened from.
-	// Batches up to it are replayed under its manifest.
-	pivot         protocol.Header
-	height        protocol.BatchHeight // of the last committed batch
-	timestamp     protocol.Timestamp
-	manifest      merkle.Map
-	manifestEdits merkle.Batch          // scratch
-	manifestPaths merkle.PathPrefetcher // scratch
-	certificate   *protocol.Certificate // of the last committed batch
-	peekLock      peekLock
+	config    *Config
+	committed *committedState
+	pages     *chainStore
+	cache     *chainCache
+	states    *failStop
+	schedule  *checkpointSchedule
+	saver     *saver
+	repairer  *repairer
+	executor  *batchExecutor
 
-	workers chainTable
-	slab    workerSlab
-	// uncovered is the sentinel of the ring of workers with uncovered effects.
-	uncovered      worker
-	uncoveredCount int
-	buckets        []*timestampBucket // of the workers in uncovered, oldest first
-	// newChains holds the chains that have a block and no checkpoint.
-	newChains map[protocol.ChainID]struct{}
-	// unsaved holds the workers that are not running, or were not at the last savepoint.
-	unsaved map[protocol.ChainID]*worker
+	rebuiltOutboxMessages uint64
+}
 
-	evictionQueue []*worker
-	residentBytes int
-	saver         saver
-	repairer      repairer
-
-	outboxMessages, rebuiltOutboxMessages uint64
-
-	failure  error
-	isClosed bool
+func newLedger(config *Config, savepoint *storage.Savepoint) *Ledger {
+	header := &savepoint.Certificate.Header
+	committed := &committedState{
+		partition: config.Partition, pivot: *header, height: header.ReplayFrom - 1, timestamp: header.Timestamp, certificate: savepoint.Certificate,
+	}
+	pages := &chainStore{config: config, committed: committed}
+	cache := &chainCache{config: config, committed: committed, pages: pages, slots: newChainTable()}
+	states := &failStop{config: config, committed: committed, cache: cache, unsaved: map[protocol.ChainID]*chainSlot{}}
+	schedule := newCheckpointSchedule(config, committed, states)
+	saver := &saver{config: config, committed: committed, pages: pages, cache: cache, states: states, durable: savepoint}
+	repairer := &repairer{config: config, committed: committed, pages: pages, cache: cache, states: states, saver: saver}
+	pages.postRefusal, saver.scheduleRepair = repairer.postRefusal, repairer.scheduleRepair
+	return &Ledger{
+		config: config, committed: committed, pages: pages, cache: cache, states: states, schedule: schedule, saver: saver, repairer: repairer,
+		executor: &batchExecutor{config: config, committed: committed, pages: pages, cache: cache, schedule: schedule, repairer: repairer},
+	}
 }
 
 // Open returns the ledger at savepoint, with every outbox rebuilt. The caller must then
 // pass the batches from NextHeight to ReplayTail while IsReplaying is true. Open fails only
 // if the manifest is unreadable; a chain with unusable data is refused and repaired.
 func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
-	header := &savepoint.Certificate.Header
-	l := &Ledger{
-		config: config, pivot: *header, height: header.ReplayFrom - 1, timestamp: header.Timestamp,
-		workers: newChainTable(), unsaved: map[protocol.ChainID]*worker{},
-		newChains: map[protocol.ChainID]struct{}{}, certificate: savepoint.Certificate,
-	}
-	l.pages, l.uncovered.older, l.uncovered.newer = &pageSource{l}, &l.uncovered, &l.uncovered
-	senders, err := l.loadManifest(header.ManifestRoot)
+	l := newLedger(&config, savepoint)
+	senders, err := l.committed.loadManifest(config.Store.ManifestPages())
 	if err != nil {
-		return nil, fmt.Errorf("load manifest of partition %d at batch %d: %w", config.Partition, header.Height, err)
+		return nil, fmt.Errorf("load manifest of partition %d at batch %d: %w", config.Partition, savepoint.Height(), err)
 	}
-	l.saver = saver{durable: savepoint, durableManifest: l.manifest}
+	l.saver.durableManifest = l.committed.manifest
 	for _, previous := range config.PreviouslyUnavailable {
 		if previous.State == StateStopped {
-			l.disableChain(l.registerWorker(l.findWorker(previous.Chain)), StateStopped, previous.Cause)
+			l.states.disableChain(l.cache.registerSlot(l.cache.findSlot(previous.Chain)), StateStopped, previous.Cause)
 		}
 	}
 	for _, unsaved := range savepoint.Unsaved {
-		w := l.registerWorker(l.findWorker(unsaved.Chain))
-		w.stored, w.unsavedSince = checkpoint{}, unsaved.ReplayFrom
+		slot := l.cache.registerSlot(l.cache.findSlot(unsaved.Chain))
+		slot.stored, slot.unsavedSince = checkpoint{}, unsaved.ReplayFrom
 		state := StateRefused
 		if unsaved.ReplayFrom != 0 {
 			state = StateRestoring
 		}
 		if unsaved.Stored != nil {
-			w.stored = newUnloadedCheckpoint(*unsaved.Stored)
+			slot.stored = newUnloadedCheckpoint(*unsaved.Stored)
 		}
-		if w.state != StateStopped {
-			l.disableChain(w, state, errNotInSavepoint)
-			l.queueRepair(w, false)
+		if slot.state != StateStopped {
+			l.states.disableChain(slot, state, errNotInSavepoint)
+			l.repairer.queueRepair(slot, false)
 		}
 	}
 	for _, id := range senders {
-		l.rebuiltOutboxMessages += l.ensureLoaded(l.findWorker(id)).current.OutboxCount()
+		l.rebuiltOutboxMessages += l.repairer.ensureLoaded(l.cache.findSlot(id)).current.OutboxCount()
 	}
 	for _, previous := range config.PreviouslyUnavailable {
 		if config.OnChainStateChange != nil && l.IsRunning(previous.Chain) {
@@ -96,46 +84,14 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	return l, nil
 }
 
-// loadManifest reads the whole manifest into memory and returns the chains that
-// have unfinished messages.
-func (l *Ledger) loadManifest(root merkle.Ref) (senders []protocol.ChainID, err error) {
-	if l.manifest, err = merkle.LoadMap(protocol.ManifestLayout, root, l.config.Store.ManifestPages()); err != nil {
-		return nil, err
-	}
-	var decodeErr error
-	err = l.manifest.Iterate(nil, func(key, value []byte) bool {
-		var entry protocol.ManifestEntry
-		if entry, decodeErr = decodeManifestEntry(value); entry.UnfinishedMessages > 0 {
-			senders = append(senders, protocol.DecodeManifestKey(key))
-		}
-		return decodeErr == nil
-	})
-	return senders, errors.Join(err, decodeErr)
-}
-
-func decodeManifestEntry(value []byte) (entry protocol.ManifestEntry, err error) {
-	reader := codec.NewReader(value)
-	entry.Decode(reader)
-	return entry, reader.Finish()
-}
-
 // Close makes the ledger start no more saves or repairs.
-func (l *Ledger) Close() { l.isClosed = true }
+func (l *Ledger) Close() { l.states.isClosed = true }
 
 // Err returns the failure that has stopped every chain, if any.
-func (l *Ledger) Err() error { return l.failure }
+func (l *Ledger) Err() error { return l.states.failure }
 
 // Stop stops every chain until restart, because a write that they share failed.
-func (l *Ledger) Stop(cause error) {
-	if l.failure == nil {
-		l.failure = fmt.Errorf("%w: partition %d: %w", ErrChainStopped, l.config.Partition, cause)
-		if l.config.OnFailure != nil {
-			l.config.OnFailure(cause)
-		}
-	}
-}
-
-func (l *Ledger) isActive() bool { return l.failure == nil && !l.isClosed }
+func (l *Ledger) Stop(cause error) { l.states.stopAll(cause) }
 
 // NextHeight returns the height of the batch that Build, Execute and Commit expect.
-func (l *Ledger) NextHeight() protocol.BatchHeight { return l.height + 1 }
+func (l *Ledger) NextHeight() protocol.BatchHeight { return l.committed.getNextHeight() }

@@ -2,34 +2,11 @@ package ledger
 
 import (
 	"fmt"
-	"sync"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
-
-// peekLock lets PeekChain run outside the loop. It guards the ledger's workers,
-// manifest and certificate, and current, latest and uncoveredSince of each registered worker.
-// The loop is the only writer, so it reads them without the lock. It does not hold the
-// lock while it executes a batch. See journal/reads-outside-the-loop.md.
-type peekLock struct {
-	mutex sync.RWMutex
-	// depth counts the loop's nested calls to beginWrite.
-	depth int
-}
-
-func (p *peekLock) beginWrite() {
-	if p.depth++; p.depth == 1 {
-		p.mutex.Lock()
-	}
-}
-
-func (p *peekLock) endWrite() {
-	if p.depth--; p.depth == 0 {
-		p.mutex.Unlock()
-	}
-}
 
 // ChainView is a running chain after one committed batch. It is immutable.
 type ChainView struct {
@@ -45,7 +22,7 @@ type ChainView struct {
 type ChainHandle struct {
 	id     protocol.ChainID
 	source *viewSource
-	// view lacks Chain. version is zero for a chain that has no worker.
+	// view lacks Chain. version is zero for a chain that has no slot.
 	view    ChainView
 	version chain.Packed
 	err     error
@@ -53,10 +30,10 @@ type ChainHandle struct {
 
 // TakeChainHandle returns the handle of the committed version of a chain.
 func (l *Ledger) TakeChainHandle(id protocol.ChainID) ChainHandle {
-	w := l.workers.findWorker(id)
-	handle := l.newChainHandle(id, w)
-	if handle.err = l.failure; handle.err == nil && w != nil {
-		handle.err = w.checkRunning()
+	slot := l.cache.slots.findSlot(id)
+	handle := l.newChainHandle(id, slot)
+	if handle.err = l.states.failure; handle.err == nil && slot != nil {
+		handle.err = slot.checkRunning()
 	}
 	return handle
 }
@@ -64,25 +41,25 @@ func (l *Ledger) TakeChainHandle(id protocol.ChainID) ChainHandle {
 // PeekChain is TakeChainHandle and Load for any goroutine. It reports false instead
 // of an error, which only those can give. It does not notice Stop or Close.
 func (l *Ledger) PeekChain(id protocol.ChainID) (view ChainView, ok bool) {
-	l.peekLock.mutex.RLock()
-	w := l.workers.findWorker(id)
-	handle := l.newChainHandle(id, w)
-	l.peekLock.mutex.RUnlock()
-	if w != nil && handle.version.IsZero() {
+	l.committed.peekLock.mutex.RLock()
+	slot := l.cache.slots.findSlot(id)
+	handle := l.newChainHandle(id, slot)
+	l.committed.peekLock.mutex.RUnlock()
+	if slot != nil && handle.version.IsZero() {
 		return handle.view, false
 	}
 	view, err := handle.Load()
 	return view, err == nil
 }
 
-// newChainHandle leaves the version out if w is nil, is not running or has no block yet.
-func (l *Ledger) newChainHandle(id protocol.ChainID, w *worker) ChainHandle {
-	handle := ChainHandle{id: id, source: l.newViewSource(), view: ChainView{Certificate: l.certificate, Manifest: l.manifest}}
-	if w == nil || w.current.IsZero() || !w.exists() {
+// newChainHandle leaves the version out if slot is nil, is not running or has no block yet.
+func (l *Ledger) newChainHandle(id protocol.ChainID, slot *chainSlot) ChainHandle {
+	handle := ChainHandle{id: id, source: l.pages.newViewSource(), view: ChainView{Certificate: l.committed.certificate, Manifest: l.committed.manifest}}
+	if slot == nil || slot.current.IsZero() || !slot.exists() {
 		return handle
 	}
-	if handle.version = w.shareVersion(l.height); w.latest.exists() {
-		handle.view.Checkpoint = w.latest.buildBlock(id)
+	if handle.version = slot.shareVersion(l.committed.height); slot.latest.exists() {
+		handle.view.Checkpoint = slot.latest.buildBlock(id)
 	}
 	return handle
 }
@@ -105,7 +82,7 @@ func (h *ChainHandle) Load() (ChainView, error) {
 	if !found {
 		return view, fmt.Errorf("%w %d", ErrUnknownChain, h.id)
 	}
-	loaded, err := h.source.ledger.loadCheckpoint(h.id, entry)
+	loaded, err := h.source.pages.loadCheckpoint(h.id, entry)
 	if err != nil {
 		return view, h.source.handleReadError(h.id, err)
 	}

@@ -41,7 +41,7 @@ func TestPeekChainSeesOnlyWholeCommitsInOrder(t *testing.T) {
 		}
 		n.certifyBatch(n.reference, time.Millisecond, 0)
 		n.subject.loop.runUntilIdle()
-		n.subject.trimCache(chainCount)
+		n.subject.cache.trimCache(chainCount)
 	}
 	cancel()
 	require.NoError(t, readers.Wait())

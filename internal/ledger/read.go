@@ -14,12 +14,12 @@ import (
 // ReadChain returns the committed version of a chain. The error wraps
 // ErrUnknownChain, ErrChainStopped, ErrChainRefused or ErrChainRestoring.
 func (l *Ledger) ReadChain(id protocol.ChainID) (*chain.Chain, error) {
-	w, err := l.loadRunningWorker(id)
+	slot, err := l.loadRunningSlot(id)
 	if err != nil {
 		return nil, err
 	}
-	version := w.shareVersion(l.height)
-	return version.Unpack(l.newViewSource()), nil
+	version := slot.shareVersion(l.committed.height)
+	return version.Unpack(l.pages.newViewSource()), nil
 }
 
 // ReadChainOrPlaceholder is ReadChain, except that it returns the implicit
@@ -35,70 +35,59 @@ func (l *Ledger) ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, erro
 // ReadCheckpoint returns the version and the block that the manifest names. A
 // chain that has no checkpoint yet gives ErrUnknownChain.
 func (l *Ledger) ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error) {
-	w, err := l.loadRunningWorker(id)
+	slot, err := l.loadRunningSlot(id)
 	if err != nil {
 		return nil, nil, err
 	}
-	if !w.latest.exists() {
+	if !slot.latest.exists() {
 		return nil, nil, fmt.Errorf("%w: chain %d has no checkpoint yet", ErrUnknownChain, id)
 	}
-	latest := w.latest
-	if latest.version.IsZero() {
-		if latest, err = l.loadCheckpoint(id, latest.entry); err != nil {
-			l.refuseChain(w, err)
-			return nil, nil, w.checkRunning()
+	latest := slot.latest
+	if latest.version == nil {
+		if latest, err = l.pages.loadCheckpoint(id, latest.entry); err != nil {
+			l.repairer.refuseChain(slot, err)
+			return nil, nil, slot.checkRunning()
 		}
 	}
-	return latest.version.Unpack(l.newViewSource()), latest.buildBlock(id), nil
+	return latest.version.Unpack(l.pages.newViewSource()), latest.buildBlock(id), nil
 }
 
-func (l *Ledger) loadRunningWorker(id protocol.ChainID) (*worker, error) {
-	if l.failure != nil {
-		return nil, l.failure
+func (l *Ledger) loadRunningSlot(id protocol.ChainID) (*chainSlot, error) {
+	if l.states.failure != nil {
+		return nil, l.states.failure
 	}
-	w := l.findWorker(id)
-	if !w.exists() {
+	slot := l.cache.findSlot(id)
+	if !slot.exists() {
 		return nil, fmt.Errorf("%w %d", ErrUnknownChain, id)
 	}
-	if !w.isRegistered && !l.IsReplaying() { // ReplayTail needs the workers that it has started from.
-		l.trimCache(evictionScanFactor)
+	if !slot.isRegistered && !l.IsReplaying() { // ReplayTail needs the slots that it has started from.
+		l.cache.trimCache(evictionScanFactor)
 	}
-	w = l.ensureLoaded(w)
-	return w, w.checkRunning()
+	slot = l.repairer.ensureLoaded(slot)
+	return slot, slot.checkRunning()
 }
 
 // IsRunning reports whether the chain is not known to be stopped, refused or
 // restoring. It does not load the chain.
-func (l *Ledger) IsRunning(id protocol.ChainID) bool {
-	w := l.unsaved[id]
-	return l.failure == nil && (w == nil || w.state == StateRunning)
-}
+func (l *Ledger) IsRunning(id protocol.ChainID) bool { return l.states.isRunning(id) }
 
 // Manifest returns the committed manifest. It is hashed and entirely in memory.
-func (l *Ledger) Manifest() merkle.Map { return l.manifest }
+func (l *Ledger) Manifest() merkle.Map { return l.committed.manifest }
 
 // FindManifestEntry returns the latest checkpoint of a chain, whatever its state.
 func (l *Ledger) FindManifestEntry(id protocol.ChainID) (entry protocol.ManifestEntry, found bool, err error) {
-	return findManifestEntry(l.manifest, id)
-}
-
-func findManifestEntry(manifest merkle.Map, id protocol.ChainID) (entry protocol.ManifestEntry, found bool, err error) {
-	value, found, err := manifest.Get(protocol.EncodeManifestKey(id))
-	if found {
-		entry, err = decodeManifestEntry(value)
-	}
-	return entry, found, err
+	return l.committed.findEntry(id)
 }
 
 // ListChains returns, in order, at most limit chain IDs starting at from. It
 // includes the chains that have no checkpoint yet.
 func (l *Ledger) ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error) {
 	var ids []protocol.ChainID
-	err := l.manifest.Iterate(protocol.EncodeManifestKey(from), func(key, _ []byte) bool {
+	err := l.committed.manifest.Iterate(protocol.EncodeManifestKey(from), func(key, _ []byte) bool {
 		ids = append(ids, protocol.DecodeManifestKey(key))
 		return len(ids) < limit
 	})
-	for id := range l.newChains {
+	for id := range l.schedule.newChains {
 		if id >= from {
 			ids = append(ids, id)
 		}
@@ -110,9 +99,9 @@ func (l *Ledger) ListChains(from protocol.ChainID, limit int) ([]protocol.ChainI
 // ListSenders returns, in order, the running chains whose outbox is not empty. It
 // examines every loaded chain.
 func (l *Ledger) ListSenders() (ids []protocol.ChainID) {
-	for _, w := range l.evictionQueue {
-		if w.current.OutboxCount() > 0 {
-			ids = append(ids, w.id)
+	for _, slot := range l.cache.evictionQueue {
+		if slot.current.OutboxCount() > 0 {
+			ids = append(ids, slot.id)
 		}
 	}
 	slices.Sort(ids)
@@ -130,9 +119,9 @@ type UnavailableChain struct {
 // running. If Err is not nil, all other chains are stopped too.
 func (l *Ledger) ListUnavailable() []UnavailableChain {
 	var unavailable []UnavailableChain
-	for _, id := range slices.Sorted(maps.Keys(l.unsaved)) {
-		if w := l.unsaved[id]; w.state != StateRunning {
-			unavailable = append(unavailable, UnavailableChain{id, w.state, w.cause})
+	for _, id := range slices.Sorted(maps.Keys(l.states.unsaved)) {
+		if slot := l.states.unsaved[id]; slot.state != StateRunning {
+			unavailable = append(unavailable, UnavailableChain{id, slot.state, slot.cause})
 		}
 	}
 	return unavailable
@@ -160,10 +149,10 @@ type Status struct {
 func (l *Ledger) Status() Status {
 	oldestUncovered, _ := l.FindOldestUncovered(nil)
 	return Status{
-		ChainCount:     l.manifest.Count() + uint64(len(l.newChains)),
-		OutboxMessages: l.outboxMessages, RebuiltOutboxMessages: l.rebuiltOutboxMessages,
-		UncoveredChains: l.uncoveredCount, OldestUncovered: oldestUncovered,
-		LoadedChains: l.workers.count, ResidentBytes: l.residentBytes,
+		ChainCount:     l.committed.manifest.Count() + uint64(len(l.schedule.newChains)),
+		OutboxMessages: l.cache.outboxMessages, RebuiltOutboxMessages: l.rebuiltOutboxMessages,
+		UncoveredChains: l.schedule.uncoveredCount, OldestUncovered: oldestUncovered,
+		LoadedChains: l.cache.slots.count, ResidentBytes: l.cache.residentBytes,
 		QueuedSaves: len(l.saver.queue), SavepointHeight: l.saver.durable.Certificate.Header.Height,
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 // waitForState runs the tasks of node until chain id has state, and returns the error of a read.
 func (node *testNode) waitForState(id protocol.ChainID, state ChainState) error {
-	for node.findWorker(id).state != state {
+	for node.cache.findSlot(id).state != state {
 		require.NotEmpty(node.network.t, node.loop.tasks, "chain %d never became %s", id, state)
 		node.loop.runTasks(1)
 	}
@@ -33,7 +33,7 @@ func TestSaveThatFindsACorruptPageRefusesTheChainUntilItIsFetched(t *testing.T) 
 	n.subject.loop.runUntilIdle()
 	n.subject.restartNode(0)
 	n.certifyRecordCheckpoint(2, 0)
-	n.subject.corruptKey(n.subject.store.LocatePage(0, chain.MapRecords, n.subject.workers.findWorker(0).stored.exportBase.RecordsRoot))
+	n.subject.corruptKey(n.subject.store.LocatePage(0, chain.MapRecords, n.subject.cache.slots.findSlot(0).stored.exportBase.RecordsRoot))
 
 	require.ErrorIs(t, n.subject.waitForState(0, StateRefused), ErrChainRefused)
 

@@ -16,15 +16,22 @@ var errCheckpointNotReached = errors.New("replay did not reach the checkpoint in
 // verifies the stored checkpoint and replays the log from there, in one pass for
 // all chains. If it fails, the latest checkpoint is fetched and the attempt repeats.
 type repairer struct {
+	config    *Config
+	committed *committedState
+	pages     *chainStore
+	cache     *chainCache
+	states    *failStop
+	saver     *saver
+
 	pending    []*repair
 	isStepping bool
-	fetchQueue []*worker
+	fetchQueue []*chainSlot
 	fetchCount int
 }
 
-// repair is one attempt for one chain. An offloaded step owns every field except worker.
+// repair is one attempt for one chain. An offloaded step owns every field except slot.
 type repair struct {
-	worker     *worker
+	slot       *chainSlot
 	id         protocol.ChainID
 	generation uint32
 	wasFetched bool
@@ -39,51 +46,51 @@ type repair struct {
 	err      error
 }
 
-func (l *Ledger) queueRepair(w *worker, wasFetched bool) {
-	l.repairer.pending = append(l.repairer.pending, &repair{worker: w, id: w.id, generation: w.generation, wasFetched: wasFetched, base: w.stored})
-	l.config.Loop.Post(l.startRepairStep)
+func (p *repairer) queueRepair(slot *chainSlot, wasFetched bool) {
+	p.pending = append(p.pending, &repair{slot: slot, id: slot.id, generation: slot.generation, wasFetched: wasFetched, base: slot.stored})
+	p.config.Loop.Post(p.startRepairStep)
 }
 
-func (l *Ledger) startRepairStep() {
-	if len(l.repairer.pending) == 0 || l.repairer.isStepping || !l.isActive() || l.height < l.pivot.Height {
+func (p *repairer) startRepairStep() {
+	if len(p.pending) == 0 || p.isStepping || !p.states.isActive() || p.committed.height < p.committed.pivot.Height {
 		return
 	}
 	var repairs []*repair
-	first, areLoaded := l.NextHeight(), true
-	l.repairer.pending = slices.DeleteFunc(l.repairer.pending, func(r *repair) bool {
-		if r.base.exists() && r.base.entry.BatchHeight > l.height {
+	first, areLoaded := p.committed.getNextHeight(), true
+	p.pending = slices.DeleteFunc(p.pending, func(r *repair) bool {
+		if r.base.exists() && r.base.entry.BatchHeight > p.committed.height {
 			return false // The stored checkpoint is ahead of the replayed log.
 		}
 		// Each step skips the batches before the first effect, because the log does not keep them.
-		firstEffect := min(cmp.Or(r.worker.unsavedSince, l.NextHeight()), l.findReplayStart(r.worker))
+		firstEffect := min(cmp.Or(r.slot.unsavedSince, p.committed.getNextHeight()), p.findReplayStart(r.slot))
 		r.nextHeight = max(r.nextHeight, firstEffect, r.base.getEntry().BatchHeight+1)
 		repairs, first, areLoaded = append(repairs, r), min(first, r.nextHeight), areLoaded && !r.version.IsZero()
 		return true
 	})
-	last := min(l.height, first+l.config.RepairStepBatches-1)
+	last := min(p.committed.height, first+p.config.RepairStepBatches-1)
 	if len(repairs) == 0 {
 		return
 	}
-	l.repairer.isStepping = true
+	p.isStepping = true
 	// The last step runs on the loop, where no batch can be committed meanwhile.
-	if areLoaded && l.NextHeight()-first <= maxInlineRepairBatches {
-		l.runRepairStep(repairs, first, last)
-		l.finishRepairStep(repairs)
+	if areLoaded && p.committed.getNextHeight()-first <= maxInlineRepairBatches {
+		p.runRepairStep(repairs, first, last)
+		p.finishRepairStep(repairs)
 		return
 	}
-	l.config.Loop.Offload(func() { l.runRepairStep(repairs, first, last) }, func() { l.finishRepairStep(repairs) })
+	p.config.Loop.Offload(func() { p.runRepairStep(repairs, first, last) }, func() { p.finishRepairStep(repairs) })
 }
 
-// findReplayStart returns the first batch that the latest checkpoint of w may not cover.
-func (l *Ledger) findReplayStart(w *worker) protocol.BatchHeight {
-	return cmp.Or(w.uncoveredSince, l.NextHeight())
+// findReplayStart returns the first batch that the latest checkpoint of slot may not cover.
+func (p *repairer) findReplayStart(slot *chainSlot) protocol.BatchHeight {
+	return cmp.Or(slot.uncoveredSince, p.committed.getNextHeight())
 }
 
 // runRepairStep replays the batches from first to last. It is safe from any goroutine.
-func (l *Ledger) runRepairStep(repairs []*repair, first, last protocol.BatchHeight) {
+func (p *repairer) runRepairStep(repairs []*repair, first, last protocol.BatchHeight) {
 	for _, r := range repairs {
 		if r.version.IsZero() {
-			r.err = l.loadRepairBase(r)
+			r.err = p.loadRepairBase(r)
 		}
 	}
 	for height := first; height <= last; height++ {
@@ -91,139 +98,171 @@ func (l *Ledger) runRepairStep(repairs []*repair, first, last protocol.BatchHeig
 		if !slices.ContainsFunc(repairs, needsBatch) {
 			continue
 		}
-		context, changes, err := l.readChanges(height)
+		context, changes, err := p.readChanges(height)
 		for _, r := range repairs {
 			if !needsBatch(r) {
 				continue
 			}
 			r.nextHeight, r.err = height+1, err
 			if index, found := findChange(changes, r.id); found {
-				l.applyRepairChange(r, context, &changes[index])
+				p.applyRepairChange(r, context, &changes[index])
 			}
 		}
 	}
 }
 
-func (l *Ledger) loadRepairBase(r *repair) error {
+func (p *repairer) loadRepairBase(r *repair) error {
 	if !r.base.exists() {
-		r.version = chain.NewPlaceholder(r.id, l.pages).Pack()
+		r.version = chain.NewPlaceholder(r.id, p.pages).Pack()
 		return nil
 	}
-	base, err := l.loadCheckpoint(r.id, r.base.entry)
+	base, err := p.pages.loadCheckpoint(r.id, r.base.entry)
 	if err != nil {
 		return err
 	}
-	r.base, r.last, r.version = base, base, base.version
-	return r.version.Unpack(l.config.Store.UncachedPages()).VerifyPages()
+	r.base, r.last, r.version = base, base, *base.version
+	return r.version.Unpack(p.config.Store.UncachedPages()).VerifyPages()
 }
 
-func (l *Ledger) readChanges(height protocol.BatchHeight) (*chain.Context, []change, error) {
-	batch, err := l.config.ReadBatch(height)
+func (p *repairer) readChanges(height protocol.BatchHeight) (*chain.Context, []change, error) {
+	batch, err := p.config.ReadBatch(height)
 	if err != nil {
 		return nil, nil, fmt.Errorf("read batch %d: %w", height, err)
 	}
-	context, err := l.newContext(&batch.Certificate.Header)
+	context, err := p.config.newContext(&batch.Certificate.Header)
 	if err != nil {
 		return nil, nil, err
 	}
 	return context, splitBody(batch.Body, batch.Summary), nil
 }
 
-func (l *Ledger) applyRepairChange(r *repair, context *chain.Context, c *change) {
-	if r.version, r.err = l.verifyChange(context, c, &r.version, &changeVerifier{}); r.err == nil && c.checkpoint != nil {
+func (p *repairer) applyRepairChange(r *repair, context *chain.Context, c *change) {
+	if r.version, r.err = p.pages.verifyChange(context, c, &r.version); r.err == nil && c.checkpoint != nil {
 		r.last = c.newCheckpoint(context.BatchHeight, r.version)
 		r.unqueued = append(r.unqueued, r.last)
 	}
 }
 
-func (l *Ledger) finishRepairStep(repairs []*repair) {
-	l.repairer.isStepping = false
+func (p *repairer) finishRepairStep(repairs []*repair) {
+	p.isStepping = false
 	for _, r := range repairs {
-		if l.isActive() && r.generation == r.worker.generation {
-			l.advanceRepair(r)
+		if p.states.isActive() && r.generation == r.slot.generation {
+			p.advanceRepair(r)
 		}
 	}
-	l.config.Loop.Post(l.startRepairStep)
+	p.config.Loop.Post(p.startRepairStep)
 }
 
-func (l *Ledger) advanceRepair(r *repair) {
-	w, isCurrent := r.worker, r.nextHeight > l.height
+func (p *repairer) advanceRepair(r *repair) {
+	slot, isCurrent := r.slot, r.nextHeight > p.committed.height
 	if r.err == nil && isCurrent {
-		r.err = l.checkLastCheckpoint(r)
+		r.err = p.checkLastCheckpoint(r)
 	}
 	if r.err != nil {
-		l.disableChain(w, StateRefused, r.err)
+		p.states.disableChain(slot, StateRefused, r.err)
 		// A save that ends after the fetch could make a fetched page obsolete.
-		if r.wasFetched || !w.latest.exists() || w.isSaving {
-			l.scheduleRepair(w)
+		if r.wasFetched || !slot.latest.exists() || slot.isSaving {
+			p.scheduleRepair(slot)
 		} else {
-			l.repairer.fetchQueue = append(l.repairer.fetchQueue, w)
-			l.startFetches()
+			p.fetchQueue = append(p.fetchQueue, slot)
+			p.startFetches()
 		}
 		return
 	}
 	if r.base.exists() {
-		w.stored, r.base = r.base, checkpoint{}
+		slot.stored, r.base = r.base, checkpoint{}
 	}
 	for _, passed := range r.unqueued {
-		l.queueSave(w, passed)
+		p.saver.queueSave(slot, passed)
 	}
 	if r.unqueued = nil; isCurrent {
-		l.peekLock.beginWrite()
-		if w.latest = r.last; w.queuedSaves == 0 {
-			w.unsavedSince = w.uncoveredSince
+		p.committed.peekLock.beginWrite()
+		if slot.latest = r.last; slot.queuedSaves == 0 {
+			slot.unsavedSince = slot.uncoveredSince
 		}
-		l.setCurrent(w, r.version)
-		l.setState(w, StateRunning, nil)
-		l.peekLock.endWrite()
+		p.cache.setCurrent(slot, r.version)
+		p.states.setState(slot, StateRunning, nil)
+		p.committed.peekLock.endWrite()
 	} else {
-		l.repairer.pending = append(l.repairer.pending, r)
+		p.pending = append(p.pending, r)
 	}
-	l.startSave()
+	p.saver.startSave()
 }
 
 // checkLastCheckpoint compares a complete repair with the certified manifest, so that
-// no error in a worker's own fields can make a stale version run.
-func (l *Ledger) checkLastCheckpoint(r *repair) error {
-	entry, _, err := l.FindManifestEntry(r.id)
+// no error in a slot's own fields can make a stale version run.
+func (p *repairer) checkLastCheckpoint(r *repair) error {
+	entry, _, err := p.committed.findEntry(r.id)
 	if err == nil && entry != r.last.getEntry() {
 		return errCheckpointNotReached
 	}
 	return err
 }
 
-func (l *Ledger) scheduleRepair(w *worker) {
-	l.config.Loop.Schedule(l.config.RepairRetryInterval, func() {
-		if l.isActive() && w.state == StateRefused {
-			l.queueRepair(w, false)
+func (p *repairer) scheduleRepair(slot *chainSlot) {
+	p.config.Loop.Schedule(p.config.RepairRetryInterval, func() {
+		if p.states.isActive() && slot.state == StateRefused {
+			p.queueRepair(slot, false)
 		}
 	})
 }
 
-func (l *Ledger) startFetches() {
-	for l.isActive() && len(l.repairer.fetchQueue) > 0 && l.repairer.fetchCount < maxConcurrentFetches {
-		w := l.repairer.fetchQueue[0]
-		l.repairer.fetchQueue = l.repairer.fetchQueue[1:]
-		l.repairer.fetchCount++
-		entry, replayStart := w.latest.entry, l.findReplayStart(w)
+func (p *repairer) startFetches() {
+	for p.states.isActive() && len(p.fetchQueue) > 0 && p.fetchCount < maxConcurrentFetches {
+		slot := p.fetchQueue[0]
+		p.fetchQueue = p.fetchQueue[1:]
+		p.fetchCount++
+		entry, replayStart := slot.latest.entry, p.findReplayStart(slot)
 		var stored *protocol.ManifestEntry
-		if w.stored.exists() {
-			stored = new(w.stored.entry)
+		if slot.stored.exists() {
+			stored = new(slot.stored.entry)
 		}
-		l.config.FetchSnapshot(w.id, entry, stored, func(err error) {
-			l.repairer.fetchCount--
+		p.config.FetchSnapshot(slot.id, entry, stored, func(err error) {
+			p.fetchCount--
 			switch {
-			case w.state != StateRefused:
+			case slot.state != StateRefused:
 			case err != nil:
-				w.cause = fmt.Errorf("fetch checkpoint %d: %w", entry.Height, err)
-				l.scheduleRepair(w)
+				slot.cause = fmt.Errorf("fetch checkpoint %d: %w", entry.Height, err)
+				p.scheduleRepair(slot)
 			default:
-				if w.stored = newUnloadedCheckpoint(entry); w.unsavedSince != 0 {
-					w.unsavedSince = max(w.unsavedSince, replayStart)
+				if slot.stored = newUnloadedCheckpoint(entry); slot.unsavedSince != 0 {
+					slot.unsavedSince = max(slot.unsavedSince, replayStart)
 				}
-				l.queueRepair(w, true)
+				p.queueRepair(slot, true)
 			}
-			l.config.Loop.Post(l.startFetches)
+			p.config.Loop.Post(p.startFetches)
 		})
 	}
+}
+
+// refuseChain disables a running chain whose local data is unusable, and starts
+// its repair.
+func (p *repairer) refuseChain(slot *chainSlot, cause error) {
+	if slot.state == StateRunning {
+		p.states.disableChain(slot, StateRefused, cause)
+		p.queueRepair(slot, false)
+	}
+}
+
+// postRefusal refuses a chain from any goroutine.
+func (p *repairer) postRefusal(id protocol.ChainID, cause error) {
+	p.config.Loop.Post(func() {
+		if p.states.isActive() {
+			p.refuseChain(p.cache.registerSlot(p.cache.findSlot(id)), cause)
+		}
+	})
+}
+
+// ensureLoaded is registerSlot for a slot that may not be loaded. It refuses a
+// chain that it cannot load.
+func (p *repairer) ensureLoaded(found *chainSlot) *chainSlot {
+	var err error
+	if !found.isRegistered {
+		err = p.pages.loadSlot(found, p.config.Store.Read)
+	}
+	slot := p.cache.registerSlot(found)
+	if err != nil {
+		p.refuseChain(slot, err)
+	}
+	return slot
 }

@@ -52,7 +52,7 @@ func TestSavepointListsRepairedChainWhoseSaveIsStillQueued(t *testing.T) {
 	releaseWrite := n.subject.loop.holdTasks()
 	n.certifyBatch(n.reference, 5*time.Second, 0)
 	n.certifyRecordCheckpoint(1, 5*time.Second)
-	n.subject.postRefusal(0, storage.ErrInjected)
+	n.subject.repairer.postRefusal(0, storage.ErrInjected)
 	n.subject.loop.runUntilIdle()
 	require.True(t, n.subject.IsRunning(0))
 
@@ -70,8 +70,8 @@ func TestRepairOfIdleChainNeedsNoBatchThatWasPrunedMeanwhile(t *testing.T) {
 		if n.isFetchFailing = !isFetchSlow; isFetchSlow {
 			n.subject.corruptKey(n.subject.store.LocateHead(0, 0))
 		}
-		n.subject.postRefusal(0, storage.ErrInjected)
-		for r := &n.subject.repairer; isFetchSlow && r.fetchCount == 0 || !isFetchSlow && !r.isStepping; {
+		n.subject.repairer.postRefusal(0, storage.ErrInjected)
+		for r := n.subject.repairer; isFetchSlow && r.fetchCount == 0 || !isFetchSlow && !r.isStepping; {
 			n.subject.loop.runTasks(1)
 		}
 		releaseRepair := n.subject.loop.holdTasks()
@@ -93,7 +93,7 @@ func TestSlowSaveDoesNotMakeFetchedPageObsolete(t *testing.T) {
 	releaseSave := n.subject.loop.holdTasks()
 	n.certifyRecordCheckpoint(1, 0)
 	n.subject.corruptKey(n.subject.store.LocateHead(0, 1))
-	n.subject.postRefusal(0, storage.ErrCorrupt)
+	n.subject.repairer.postRefusal(0, storage.ErrCorrupt)
 	n.subject.loop.runUntilIdle()
 
 	releaseSave()
@@ -124,7 +124,7 @@ func TestSaveThatFailsAfterRepairNeedsNoPrunedBatch(t *testing.T) {
 	n.isFetchFailing = true
 	n.certifyRecordCheckpoint(1, 0)
 	releaseSave := n.subject.loop.holdTasks()
-	n.subject.postRefusal(0, storage.ErrInjected)
+	n.subject.repairer.postRefusal(0, storage.ErrInjected)
 	n.certifyBatch(n.reference, 0, 2)  // The first repair step starts below this batch.
 	for range maxInlineRepairBatches { // The second is then offloaded too.
 		n.certifyBatch(n.reference, 0, 0)

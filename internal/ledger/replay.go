@@ -10,7 +10,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // ReplayTail executes a complete tail outside the loop, one chain at a time, and then
@@ -19,7 +18,7 @@ import (
 func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
 	for index := range tail.batches {
 		var err error
-		if tail.batches[index].context, err = l.newContext(tail.batches[index].header); err != nil {
+		if tail.batches[index].context, err = l.config.newContext(tail.batches[index].header); err != nil {
 			l.config.Loop.Post(func() { done(err) })
 			return
 		}
@@ -29,17 +28,13 @@ func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
 		if err := prefetch.LoadPages(min(len(chains)*prefetchBytesPerChain, l.config.CacheBytes/2)); err != nil {
 			l.config.Logger.Warn("replaying without a prefetch", "error", err)
 		}
-		// This is the order of their heads in the store.
 		slices.SortFunc(chains, func(a, b *tailChain) int {
-			if a.coveredHeight != b.coveredHeight {
-				return cmp.Compare(a.coveredHeight, b.coveredHeight)
-			}
-			return cmp.Compare(a.worker.id, b.worker.id)
+			return compareStoredHeads(storedHead{a.slot.id, a.coveredHeight}, storedHead{b.slot.id, b.coveredHeight})
 		})
 		tasks := slices.Collect(slices.Chunk(chains, replayedChainsPerTask))
 		l.config.Loop.RunParallel(len(tasks), func(task int) { l.replayChains(tail, tasks[task]) })
 	}, func() {
-		if l.isActive() {
+		if l.states.isActive() {
 			done(l.commitTail(tail, chains))
 		}
 	})
@@ -55,9 +50,9 @@ func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
 		chains = slices.Clone(tail.changed)
 	}
 	return slices.DeleteFunc(chains, func(c *tailChain) bool {
-		if w := l.workers.findWorker(c.worker.id); w != nil {
-			c.worker.current = w.shareVersion(l.height)
-			return w.state != StateRunning
+		if slot := l.cache.slots.findSlot(c.slot.id); slot != nil {
+			c.slot.current = slot.shareVersion(l.committed.height)
+			return slot.state != StateRunning
 		}
 		return false
 	})
@@ -65,18 +60,15 @@ func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
 
 // replayChains loads chains and applies their effects. It is safe from any goroutine.
 func (l *Ledger) replayChains(tail *Tail, chains []*tailChain) {
-	cursorErr := l.config.Store.UseCursor(func(cursor storage.Cursor) {
-		readKey := func(key storage.Key) ([]byte, error) { return cursor(key[:]) }
-		for _, c := range chains {
-			if c.worker.current.IsZero() {
-				c.err = l.loadWorker(c.worker, readKey)
-			}
-		}
-	})
+	slots := make([]*chainSlot, len(chains))
+	for index, c := range chains {
+		slots[index] = c.slot
+	}
+	l.pages.loadSlots(slots, func(index int, err error) { chains[index].err = cmp.Or(chains[index].err, err) })
 	var replayer chainReplayer
 	for _, c := range chains {
-		if c.err = cmp.Or(c.err, cursorErr); c.err == nil && c.firstEffect != 0 {
-			c.worker.current, c.err = replayer.replayChain(tail, c)
+		if c.err == nil && c.firstEffect != 0 {
+			c.slot.current, c.err = replayer.replayChain(tail, c)
 		}
 	}
 }
@@ -99,7 +91,7 @@ func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, err
 			r.acks[len(r.acks)-1].Decode(codec.NewReader(tail.getEncoding(effect)))
 		}
 	}
-	err := r.Start(&c.worker.current, tail.ledger.pages, r.acks)
+	err := r.Start(&c.slot.current, tail.ledger.pages, r.acks)
 	for _, effect := range r.effects {
 		if encoded := tail.getEncoding(effect); err == nil && !effect.isAck {
 			r.reader = *codec.NewReader(encoded)
@@ -117,31 +109,31 @@ func (l *Ledger) commitTail(tail *Tail, replayed []*tailChain) error {
 	newError := func(cause error) error {
 		return fmt.Errorf("%w among %d to %d of partition %d: %w", ErrInvalidBatch, l.NextHeight(), tail.nextHeight-1, l.config.Partition, cause)
 	}
-	l.peekLock.beginWrite()
-	defer l.peekLock.endWrite()
+	l.committed.peekLock.beginWrite()
+	defer l.committed.peekLock.endWrite()
 	for _, c := range replayed {
 		if errors.Is(c.err, chain.ErrBlockMismatch) {
 			return newError(c.err)
 		}
-		w := l.workers.findWorker(c.worker.id)
-		if w == nil {
-			w = c.worker
-			l.insertWorker(w)
+		slot := l.cache.slots.findSlot(c.slot.id)
+		if slot == nil {
+			slot = c.slot
+			l.cache.insertSlot(slot)
 		}
 		if c.err != nil {
-			l.refuseChain(w, c.err)
-		} else if w.state == StateRunning {
-			l.setCurrent(w, c.worker.current)
+			l.repairer.refuseChain(slot, c.err)
+		} else if slot.state == StateRunning {
+			l.cache.setCurrent(slot, c.slot.current)
 		}
 	}
 	for _, c := range tail.changed {
-		l.recordEffect(l.workers.findWorker(c.worker.id), tail.batches[tail.getEffect(c.firstEffect).batchIndex].context)
+		l.schedule.recordEffect(l.cache.slots.findSlot(c.slot.id), tail.batches[tail.getEffect(c.firstEffect).batchIndex].context)
 	}
-	if replayFrom := cmp.Or(l.uncovered.newer.uncoveredSince, tail.nextHeight); tail.endsAtPivot() && replayFrom != l.pivot.ReplayFrom {
-		return newError(fmt.Errorf("replay starts at batch %d, expected %d", l.pivot.ReplayFrom, replayFrom))
+	if replayFrom := cmp.Or(l.schedule.uncovered.newer.uncoveredSince, tail.nextHeight); tail.endsAtPivot() && replayFrom != l.committed.pivot.ReplayFrom {
+		return newError(fmt.Errorf("replay starts at batch %d, expected %d", l.committed.pivot.ReplayFrom, replayFrom))
 	}
-	l.height = tail.nextHeight - 1
-	l.startRepairStep()
-	l.trimCache(evictionScanFactor * len(replayed))
+	l.committed.height = tail.nextHeight - 1
+	l.repairer.startRepairStep()
+	l.cache.trimCache(evictionScanFactor * len(replayed))
 	return nil
 }

@@ -93,10 +93,10 @@ func TestChainThatStopsDuringReplayGetsNoVersion(t *testing.T) {
 	n := newNetworkWithTail(t)
 	n.subject.reopenLedger(1)
 	n.subject.loop.Post(func() {
-		n.subject.disableChain(n.subject.registerWorker(n.subject.findWorker(1)), StateStopped, errWriteFailed)
+		n.subject.states.disableChain(n.subject.cache.registerSlot(n.subject.cache.findSlot(1)), StateStopped, errWriteFailed)
 	})
 	require.NoError(t, n.subject.replayToPivot())
-	require.True(t, n.subject.workers.findWorker(1).current.IsZero())
+	require.True(t, n.subject.cache.slots.findSlot(1).current.IsZero())
 	require.Equal(t, []protocol.ChainID{0, 1}, n.subject.ListUncovered())
 }
 

@@ -21,6 +21,14 @@ var errWriteFailed = errors.New("the store reported a failed write")
 // must repeat the same differences, or a page that the earlier run made obsolete
 // could be needed again without being written again.
 type saver struct {
+	config    *Config
+	committed *committedState
+	pages     *chainStore
+	cache     *chainCache
+	states    *failStop
+	// scheduleRepair is called for a chain that a save has refused.
+	scheduleRepair func(*chainSlot)
+
 	queue           []queuedSave
 	isWriting       bool
 	durable         *storage.Savepoint
@@ -31,7 +39,7 @@ type saver struct {
 type queuedSave struct {
 	savepoint *queuedSavepoint
 
-	worker               *worker
+	slot                 *chainSlot
 	generation           uint32
 	checkpoint, previous checkpoint
 	exportErr            error
@@ -42,9 +50,13 @@ type queuedSavepoint struct {
 	manifest    merkle.Map
 }
 
-func (l *Ledger) queueSave(w *worker, saved checkpoint) {
-	w.queuedSaves++
-	l.saver.queue = append(l.saver.queue, queuedSave{worker: w, generation: w.generation, checkpoint: saved})
+func (s *saver) queueSave(slot *chainSlot, saved checkpoint) {
+	slot.queuedSaves++
+	s.queue = append(s.queue, queuedSave{slot: slot, generation: slot.generation, checkpoint: saved})
+}
+
+func (s *saver) queueSavepoint(certificate *protocol.Certificate, manifest merkle.Map) {
+	s.queue = append(s.queue, queuedSave{savepoint: &queuedSavepoint{certificate, manifest}})
 }
 
 func (s *saver) popSave() queuedSave {
@@ -54,136 +66,127 @@ func (s *saver) popSave() queuedSave {
 }
 
 // startSave starts the next write unless one is in progress.
-func (l *Ledger) startSave() {
-	s := &l.saver
-	if s.isWriting || !l.isActive() {
+func (s *saver) startSave() {
+	if s.isWriting || !s.states.isActive() {
 		return
 	}
 	var saves []queuedSave
-	for len(s.queue) > 0 && len(saves) < maxSavesPerWrite && s.queue[0].savepoint == nil && !s.queue[0].worker.isSaving {
-		if save := s.popSave(); save.generation == save.worker.generation {
-			save.worker.isSaving, save.previous = true, save.worker.stored
+	for len(s.queue) > 0 && len(saves) < maxSavesPerWrite && s.queue[0].savepoint == nil && !s.queue[0].slot.isSaving {
+		if save := s.popSave(); save.generation == save.slot.generation {
+			save.slot.isSaving, save.previous = true, save.slot.stored
 			saves = append(saves, save)
 		}
 	}
 	switch {
 	case len(saves) > 0:
 		var failed []protocol.ChainID
-		l.offloadWrite(func() (err error) {
-			failed, err = l.config.Store.SaveChains(l.exportSaves(saves))
+		s.offloadWrite(func() (err error) {
+			failed, err = s.config.Store.SaveChains(s.exportSaves(saves))
 			return err
-		}, func() { l.finishSaves(saves, failed) })
+		}, func() { s.finishSaves(saves, failed) })
 	case len(s.queue) > 0:
-		l.startSavepoint(s.popSave().savepoint)
+		s.startSavepoint(s.popSave().savepoint)
 	}
 }
 
 // offloadWrite runs write outside the loop. An error stops every chain.
-func (l *Ledger) offloadWrite(write func() error, onSuccess func()) {
+func (s *saver) offloadWrite(write func() error, onSuccess func()) {
 	var err error
-	l.saver.isWriting = true
-	l.config.Loop.Offload(func() { err = write() }, func() {
-		if !l.isActive() {
+	s.isWriting = true
+	s.config.Loop.Offload(func() { err = write() }, func() {
+		if !s.states.isActive() {
 			return
 		}
 		if err != nil {
-			l.Stop(err)
+			s.states.stopAll(err)
 			return
 		}
 		onSuccess()
-		l.saver.isWriting = false
-		l.startSave()
+		s.isWriting = false
+		s.startSave()
 	})
 }
 
 // exportSaves is safe from any goroutine.
-func (l *Ledger) exportSaves(saves []queuedSave) []storage.ChainSave {
+func (s *saver) exportSaves(saves []queuedSave) []storage.ChainSave {
 	exported := make([]storage.ChainSave, 0, len(saves))
 	for i := range saves {
-		save, id := &saves[i], saves[i].worker.id
+		save, id := &saves[i], saves[i].slot.id
 		chainSave := storage.ChainSave{Chain: id, BatchHeight: save.checkpoint.entry.BatchHeight}
 		var previous *chain.Chain
 		if save.previous.exists() {
-			previous, chainSave.Previous = l.getExportBase(id, save.previous), &save.previous.entry
+			previous, chainSave.Previous = s.pages.getExportBase(id, save.previous), &save.previous.entry
 		}
-		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Unpack(l.pages).Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
+		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Unpack(s.pages).Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
 			exported = append(exported, chainSave)
 		}
 	}
 	return exported
 }
 
-// getExportBase returns the version of stored, a checkpoint of running chain id, or its substitute.
-func (l *Ledger) getExportBase(id protocol.ChainID, stored checkpoint) *chain.Chain {
-	if !stored.version.IsZero() {
-		return stored.version.Unpack(l.pages)
-	}
-	return stored.exportBase.Unpack(id, l.pages)
-}
-
-func (l *Ledger) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
-	l.peekLock.beginWrite()
-	defer l.peekLock.endWrite()
+func (s *saver) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
+	s.committed.peekLock.beginWrite()
+	defer s.committed.peekLock.endWrite()
 	slices.Sort(failed)
 	for i := range saves {
-		save, w := &saves[i], saves[i].worker
-		w.isSaving = false
-		switch _, hasFailed := slices.BinarySearch(failed, w.id); {
+		save, slot := &saves[i], saves[i].slot
+		slot.isSaving = false
+		switch _, hasFailed := slices.BinarySearch(failed, slot.id); {
 		case hasFailed:
-			l.disableChain(w, StateStopped, fmt.Errorf("save checkpoint %d: %w", save.checkpoint.entry.Height, errWriteFailed))
-		case save.generation != w.generation:
+			s.states.disableChain(slot, StateStopped, fmt.Errorf("save checkpoint %d: %w", save.checkpoint.entry.Height, errWriteFailed))
+		case save.generation != slot.generation:
 		case save.exportErr != nil:
-			l.disableChain(w, StateRefused, save.exportErr)
-			l.scheduleRepair(w)
+			s.states.disableChain(slot, StateRefused, save.exportErr)
+			s.scheduleRepair(slot)
 		default:
-			w.setStored(save.checkpoint)
-			w.unsavedSince = cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
-			if w.queuedSaves--; w.queuedSaves == 0 && w.state == StateRunning {
-				w.unsavedSince = w.uncoveredSince
-				l.releaseColdPages(w)
+			slot.setStored(save.checkpoint)
+			slot.unsavedSince = cmp.Or(save.checkpoint.nextEffect, save.checkpoint.entry.BatchHeight+1)
+			if slot.queuedSaves--; slot.queuedSaves == 0 && slot.state == StateRunning {
+				slot.unsavedSince = slot.uncoveredSince
+				s.cache.releaseColdPages(slot)
 			}
 		}
 	}
 }
 
 // startSavepoint writes a savepoint after every earlier checkpoint's write has ended.
-func (l *Ledger) startSavepoint(queued *queuedSavepoint) {
-	savepoint := &storage.Savepoint{Certificate: queued.certificate, Unsaved: l.collectUnsaved(queued)}
-	previousManifest := l.saver.durableManifest
-	l.offloadWrite(func() error {
+func (s *saver) startSavepoint(queued *queuedSavepoint) {
+	savepoint := &storage.Savepoint{Certificate: queued.certificate, Unsaved: s.collectUnsaved(queued)}
+	previousManifest := s.durableManifest
+	s.offloadWrite(func() error {
 		added, removed, err := merkle.Diff(previousManifest, queued.manifest)
 		if err != nil {
 			return err
 		}
-		if err := l.config.Store.SaveSavepoint(savepoint, added, removed); err != nil {
+		if err := s.config.Store.SaveSavepoint(savepoint, added, removed); err != nil {
 			return err
 		}
-		return l.config.Store.Sync()
+		return s.config.Store.Sync()
 	}, func() {
-		l.saver.durable, l.saver.durableManifest = savepoint, queued.manifest
+		s.durable, s.durableManifest = savepoint, queued.manifest
 	})
 }
 
 // collectUnsaved returns the chains whose checkpoint in the manifest of queued the store
 // lacks or has not verified, and stops tracking those that are running and saved again.
-func (l *Ledger) collectUnsaved(queued *queuedSavepoint) (unsaved []storage.UnsavedChain) {
-	for _, id := range slices.Sorted(maps.Keys(l.unsaved)) {
-		w := l.unsaved[id]
+func (s *saver) collectUnsaved(queued *queuedSavepoint) (unsaved []storage.UnsavedChain) {
+	for _, id := range slices.Sorted(maps.Keys(s.states.unsaved)) {
+		slot := s.states.unsaved[id]
 		entry, _, err := findManifestEntry(queued.manifest, id)
 		switch {
-		case err != nil || entry != w.stored.getEntry() || w.state == StateRefused || w.state == StateRestoring:
-			missing := storage.UnsavedChain{Chain: id, ReplayFrom: w.unsavedSince}
-			if w.stored.exists() {
-				missing.Stored = new(w.stored.entry)
+		case err != nil || entry != slot.stored.getEntry() || slot.state == StateRefused || slot.state == StateRestoring:
+			missing := storage.UnsavedChain{Chain: id, ReplayFrom: slot.unsavedSince}
+			if slot.stored.exists() {
+				missing.Stored = new(slot.stored.entry)
 			}
-			if w.state == StateStopped && l.config.MayDropLog != nil && l.config.MayDropLog(id) {
+			if slot.state == StateStopped && s.config.MayDropLog != nil && s.config.MayDropLog(id) {
 				missing.ReplayFrom = 0
 			}
 			unsaved = append(unsaved, missing)
-		case w.state == StateRunning && w.queuedSaves == 0: // A repair queues its saves behind later savepoints.
-			delete(l.unsaved, id)
-		case w.unsavedSince != 0: // The savepoint lets the log drop the earlier batches.
-			w.unsavedSince = max(w.unsavedSince, queued.certificate.Header.ReplayFrom)
+		case slot.state == StateRunning && slot.queuedSaves == 0: // A repair queues its saves behind later savepoints.
+			s.states.markSaved(slot)
+		case slot.unsavedSince != 0: // The savepoint lets the log drop the earlier batches.
+			slot.unsavedSince = max(slot.unsavedSince, queued.certificate.Header.ReplayFrom)
 		}
 	}
 	return unsaved

@@ -11,32 +11,32 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-func TestEvictionDuringDelayedSaveKeepsOneWorkerAndLosesNoUpdate(t *testing.T) {
+func TestEvictionDuringDelayedSaveKeepsOneSlotAndLosesNoUpdate(t *testing.T) {
 	options := DefaultOptions()
 	options.CacheBytes = 0
 	n := newTestNetwork(t, 2, options)
 	n.isFetchFailing = true
-	evictWorkers := func() {
+	evictSlots := func() {
 		for range 3 {
-			n.subject.trimCache(n.subject.workers.count)
+			n.subject.cache.trimCache(n.subject.cache.slots.count)
 		}
 	}
-	var first *worker
+	var first *chainSlot
 	for key := range byte(3) {
 		n.submitOperation(protocol.Operation{Chain: 1, Kind: protocol.OperationSetRecord, Key: []byte{key}, Value: []byte("value")})
 		n.next.Checkpoints = []protocol.ChainID{1}
 		require.Empty(t, n.certifyBatch(n.reference, time.Second, 0)) // No task runs, so every save is delayed.
 		if first == nil {
-			first = n.subject.workers.findWorker(1)
+			first = n.subject.cache.slots.findSlot(1)
 		}
-		evictWorkers()
+		evictSlots()
 		require.NoError(t, n.compareNodes(2*initialBalance))
-		require.Same(t, first, n.subject.workers.findWorker(1))
+		require.Same(t, first, n.subject.cache.slots.findSlot(1))
 	}
 
 	n.certifyBatches(3)
-	evictWorkers()
-	require.Zero(t, n.subject.workers.count, "a saved chain can be evicted")
+	evictSlots()
+	require.Zero(t, n.subject.cache.slots.count, "a saved chain can be evicted")
 	require.NoError(t, n.compareNodes(2*initialBalance))
 	n.subject.pruneHistory()
 	n.subject.restartNode(0)

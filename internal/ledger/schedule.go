@@ -1,11 +1,33 @@
 package ledger
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
+
+// checkpointSchedule orders the chains with changes that no checkpoint covers, and selects those that are due.
+type checkpointSchedule struct {
+	config    *Config
+	committed *committedState
+	states    *failStop
+
+	// uncovered is the sentinel of the ring of slots with uncovered effects.
+	uncovered      chainSlot
+	uncoveredCount int
+	buckets        []*timestampBucket // of the slots in uncovered, oldest first
+	// newChains holds the chains that have a block and no checkpoint.
+	newChains map[protocol.ChainID]struct{}
+}
+
+func newCheckpointSchedule(config *Config, committed *committedState, states *failStop) *checkpointSchedule {
+	s := &checkpointSchedule{config: config, committed: committed, states: states, newChains: map[protocol.ChainID]struct{}{}}
+	s.uncovered.older, s.uncovered.newer = &s.uncovered, &s.uncovered
+	return s
+}
 
 // timestampBucket counts the uncovered chains that first changed at one timestamp.
 type timestampBucket struct {
@@ -13,35 +35,38 @@ type timestampBucket struct {
 	chainCount int
 }
 
-func (l *Ledger) markUncovered(w *worker, height protocol.BatchHeight, timestamp protocol.Timestamp) {
-	if len(l.buckets) == 0 || l.buckets[len(l.buckets)-1].timestamp != timestamp {
-		l.buckets = append(l.buckets, &timestampBucket{timestamp: timestamp})
+func (s *checkpointSchedule) markUncovered(slot *chainSlot, height protocol.BatchHeight, timestamp protocol.Timestamp) {
+	if len(s.buckets) == 0 || s.buckets[len(s.buckets)-1].timestamp != timestamp {
+		s.buckets = append(s.buckets, &timestampBucket{timestamp: timestamp})
 	}
-	w.uncoveredSince, w.bucket, w.older, w.newer = height, l.buckets[len(l.buckets)-1], l.uncovered.older, &l.uncovered
-	w.older.newer, w.newer.older = w, w
-	l.uncoveredCount++
-	w.bucket.chainCount++
+	slot.uncoveredSince, slot.bucket, slot.older, slot.newer = height, s.buckets[len(s.buckets)-1], s.uncovered.older, &s.uncovered
+	slot.older.newer, slot.newer.older = slot, slot
+	s.uncoveredCount++
+	slot.bucket.chainCount++
 }
 
-func (l *Ledger) markCovered(w *worker) {
-	if w.uncoveredSince == 0 {
+func (s *checkpointSchedule) markCovered(slot *chainSlot) {
+	if slot.uncoveredSince == 0 {
 		return
 	}
-	w.older.newer, w.newer.older = w.newer, w.older
-	l.uncoveredCount--
-	w.bucket.chainCount--
-	w.uncoveredSince, w.bucket, w.older, w.newer = 0, nil, nil, nil
-	if len(l.buckets) > 2*l.uncoveredCount { // Empty buckets accumulate behind a chain that is down.
-		l.buckets = slices.DeleteFunc(l.buckets, func(c *timestampBucket) bool { return c.chainCount == 0 })
+	if !slot.latest.exists() {
+		delete(s.newChains, slot.id)
 	}
-	for len(l.buckets) > 0 && l.buckets[0].chainCount == 0 {
-		l.buckets = l.buckets[1:]
+	slot.older.newer, slot.newer.older = slot.newer, slot.older
+	s.uncoveredCount--
+	slot.bucket.chainCount--
+	slot.uncoveredSince, slot.bucket, slot.older, slot.newer = 0, nil, nil, nil
+	if len(s.buckets) > 2*s.uncoveredCount { // Empty buckets accumulate behind a chain that is down.
+		s.buckets = slices.DeleteFunc(s.buckets, func(c *timestampBucket) bool { return c.chainCount == 0 })
+	}
+	for len(s.buckets) > 0 && s.buckets[0].chainCount == 0 {
+		s.buckets = s.buckets[1:]
 	}
 }
 
-func (l *Ledger) iterateUncovered(yield func(*worker) bool) {
-	for w := l.uncovered.newer; w != &l.uncovered; w = w.newer {
-		if !yield(w) {
+func (s *checkpointSchedule) iterateUncovered(yield func(*chainSlot) bool) {
+	for slot := s.uncovered.newer; slot != &s.uncovered; slot = slot.newer {
+		if !yield(slot) {
 			return
 		}
 	}
@@ -49,12 +74,12 @@ func (l *Ledger) iterateUncovered(yield func(*worker) bool) {
 
 // computeCheckpointRate returns the lowest constant rate, per second, that covers
 // every change which is not overdue by its deadline.
-func (l *Ledger) computeCheckpointRate(timestamp protocol.Timestamp) (rate float64) {
+func (s *checkpointSchedule) computeCheckpointRate(timestamp protocol.Timestamp) (rate float64) {
 	chainCount := 0
-	for _, c := range l.buckets {
-		if deadline := c.timestamp.Add(l.config.Network.CheckpointInterval); deadline > timestamp {
+	for _, c := range s.buckets {
+		if deadline := c.timestamp.Add(s.config.Network.CheckpointInterval); deadline > timestamp {
 			chainCount += c.chainCount
-			rate = max(rate, float64(chainCount)/deadline.Sub(l.timestamp).Seconds())
+			rate = max(rate, float64(chainCount)/deadline.Sub(s.committed.timestamp).Seconds())
 		}
 	}
 	return rate
@@ -66,18 +91,18 @@ func (l *Ledger) computeCheckpointRate(timestamp protocol.Timestamp) (rate float
 // A change may be checkpointed after half the interval and must be after the
 // whole. The rate in between keeps a burst of changes from returning as a burst
 // of checkpoints one interval later.
-func (l *Ledger) selectCheckpoints(timestamp protocol.Timestamp, requested []protocol.ChainID, maxCount int, skip func(protocol.ChainID) bool) []protocol.ChainID {
-	interval, limit := l.config.Network.CheckpointInterval, min(l.config.MaxBatchCheckpoints, maxCheckpoints, maxCount)
-	quota := math.Ceil(l.computeCheckpointRate(timestamp) * timestamp.Sub(l.timestamp).Seconds())
-	isEligible := func(id protocol.ChainID) bool { return l.IsRunning(id) && (skip == nil || !skip(id)) }
+func (s *checkpointSchedule) selectCheckpoints(timestamp protocol.Timestamp, requested []protocol.ChainID, maxCount int, skip func(protocol.ChainID) bool) []protocol.ChainID {
+	interval, limit := s.config.Network.CheckpointInterval, min(s.config.MaxBatchCheckpoints, maxCheckpoints, maxCount)
+	quota := math.Ceil(s.computeCheckpointRate(timestamp) * timestamp.Sub(s.committed.timestamp).Seconds())
+	isEligible := func(id protocol.ChainID) bool { return s.states.isRunning(id) && (skip == nil || !skip(id)) }
 	var selected []protocol.ChainID
-	for w := range l.iterateUncovered {
-		age := timestamp.Sub(w.bucket.timestamp)
+	for slot := range s.iterateUncovered {
+		age := timestamp.Sub(slot.bucket.timestamp)
 		if len(selected) == limit || age < interval/2 || age < interval && float64(len(selected)) >= quota {
 			break
 		}
-		if isEligible(w.id) {
-			selected = append(selected, w.id)
+		if isEligible(slot.id) {
+			selected = append(selected, slot.id)
 		}
 	}
 	for _, id := range requested {
@@ -94,15 +119,15 @@ func (l *Ledger) selectCheckpoints(timestamp protocol.Timestamp, requested []pro
 
 // HasDueCheckpoints reports whether a batch built at timestamp would have a checkpoint.
 func (l *Ledger) HasDueCheckpoints(timestamp protocol.Timestamp, skip func(protocol.ChainID) bool) bool {
-	return len(l.selectCheckpoints(timestamp, nil, 1, skip)) > 0
+	return len(l.schedule.selectCheckpoints(timestamp, nil, 1, skip)) > 0
 }
 
 // FindOldestUncovered returns the timestamp of the oldest change that no
 // checkpoint covers, among the chains that skip, which may be nil, does not report.
 func (l *Ledger) FindOldestUncovered(skip func(protocol.ChainID) bool) (timestamp protocol.Timestamp, found bool) {
-	for w := range l.iterateUncovered {
-		if skip == nil || !skip(w.id) {
-			return w.bucket.timestamp, true
+	for slot := range l.schedule.iterateUncovered {
+		if skip == nil || !skip(slot.id) {
+			return slot.bucket.timestamp, true
 		}
 	}
 	return 0, false
@@ -110,9 +135,20 @@ func (l *Ledger) FindOldestUncovered(skip func(protocol.ChainID) bool) (timestam
 
 // ListUncovered returns the chains with changes that no checkpoint covers, oldest first.
 func (l *Ledger) ListUncovered() []protocol.ChainID {
-	ids := make([]protocol.ChainID, 0, l.uncoveredCount)
-	for w := range l.iterateUncovered {
-		ids = append(ids, w.id)
+	ids := make([]protocol.ChainID, 0, l.schedule.uncoveredCount)
+	for slot := range l.schedule.iterateUncovered {
+		ids = append(ids, slot.id)
 	}
 	return ids
+}
+
+// recordEffect makes the chain of slot due for a checkpoint, unless it already is.
+func (s *checkpointSchedule) recordEffect(slot *chainSlot, context *chain.Context) {
+	slot.unsavedSince = cmp.Or(slot.unsavedSince, context.BatchHeight)
+	if slot.uncoveredSince == 0 {
+		s.markUncovered(slot, context.BatchHeight, context.Timestamp)
+		if !slot.latest.exists() {
+			s.newChains[slot.id] = struct{}{}
+		}
+	}
 }

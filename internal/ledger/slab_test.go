@@ -12,7 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// Without a cache, each read evicts the idle workers and reuses the slot of one.
+// Without a cache, each read evicts the idle slots and reuses the slot of one.
 func TestSlotReuseBetweenExecuteAndCommitLosesNoUpdate(t *testing.T) {
 	reuseCount := 0
 	rapid.Check(t, func(t *rapid.T) {
@@ -30,7 +30,7 @@ func TestSlotReuseBetweenExecuteAndCommitLosesNoUpdate(t *testing.T) {
 				require.NoError(t, err)
 			}
 			for index := range execution.changes {
-				if c := &execution.changes[index]; c.worker.isRegistered && c.worker.id != c.id {
+				if c := &execution.changes[index]; c.slot.isRegistered && c.slot.id != c.id {
 					reuseCount++
 				}
 			}
@@ -48,12 +48,12 @@ func TestSlotReuseBetweenExecuteAndCommitLosesNoUpdate(t *testing.T) {
 func TestVoidSaveStaysVoidAfterItsSlotIsReused(t *testing.T) {
 	const evictedChain, loadedChain = 0, 1
 	n := newTestNetwork(t, 2, DefaultOptions())
-	evicted := n.subject.ensureLoaded(n.subject.findWorker(evictedChain))
-	n.subject.queueSave(evicted, checkpoint{evicted.latest.checkpointRecord, evicted.current})
-	n.subject.disableChain(evicted, StateRefused, errors.New("corrupt page"))
-	n.subject.evictWorker(evicted)
-	require.Same(t, evicted, n.subject.ensureLoaded(n.subject.findWorker(loadedChain)))
+	evicted := n.subject.repairer.ensureLoaded(n.subject.cache.findSlot(evictedChain))
+	n.subject.saver.queueSave(evicted, checkpoint{evicted.latest.checkpointRecord, new(evicted.current)})
+	n.subject.states.disableChain(evicted, StateRefused, errors.New("corrupt page"))
+	n.subject.cache.evictSlot(evicted)
+	require.Same(t, evicted, n.subject.repairer.ensureLoaded(n.subject.cache.findSlot(loadedChain)))
 
-	n.subject.startSave()
+	n.subject.saver.startSave()
 	require.False(t, n.subject.saver.isWriting)
 }

@@ -22,7 +22,7 @@ type Tail struct {
 	// effects is in arrays, so that it grows without copying. Index 0 is unused and means none.
 	effects     []*[tailEffectsPerArray]tailEffect
 	effectCount uint32
-	slab        workerSlab
+	slab        slotSlab
 }
 
 type tailBatch struct {
@@ -44,14 +44,14 @@ type tailChain struct {
 	coveredHeight           protocol.BatchHeight
 	firstEffect, lastEffect uint32
 
-	// worker is registered only by commitTail, unless the chain has another by then.
-	worker *worker
-	err    error
+	// slot is registered only by commitTail, unless the chain has another by then.
+	slot *chainSlot
+	err  error
 }
 
 // IsReplaying reports whether the ledger is below its pivot. Until then it accepts
 // batches only through ReplayTail.
-func (l *Ledger) IsReplaying() bool { return l.height < l.pivot.Height }
+func (l *Ledger) IsReplaying() bool { return l.committed.isReplaying() }
 
 // NewTail returns an empty Tail. IsReplaying must be true.
 func (l *Ledger) NewTail() *Tail {
@@ -66,14 +66,14 @@ func (t *Tail) IsComplete() bool {
 	return t.endsAtPivot() || t.bodyBytes > min(t.ledger.config.CacheBytes/2, maxTailBytes)
 }
 
-func (t *Tail) endsAtPivot() bool { return t.nextHeight > t.ledger.pivot.Height }
+func (t *Tail) endsAtPivot() bool { return t.nextHeight > t.ledger.committed.pivot.Height }
 
 // AddBatch adds the encoded body of a certified header, and retains both. It
 // reports whether the body can concern the committee. After an error, t is unusable.
 func (t *Tail) AddBatch(header *protocol.Header, body []byte) (concernsCommittee bool, err error) {
 	if header.Height != t.nextHeight || t.endsAtPivot() {
 		return false, fmt.Errorf("batch of partition %d has height %d, expected %d and at most %d",
-			header.Partition, header.Height, t.nextHeight, t.ledger.pivot.Height)
+			header.Partition, header.Height, t.nextHeight, t.ledger.committed.pivot.Height)
 	}
 	concernsCommittee, err = protocol.ScanEffects(header, body, t.addEffect)
 	t.batches, t.bodyBytes, t.nextHeight = append(t.batches, tailBatch{header: header, body: body}), t.bodyBytes+len(body), t.nextHeight+1
@@ -83,8 +83,8 @@ func (t *Tail) AddBatch(header *protocol.Header, body []byte) (concernsCommittee
 func (t *Tail) addEffect(effect protocol.Effect) {
 	c := t.chains[effect.Chain]
 	if c == nil {
-		w := t.ledger.initializeWorker(t.slab.allocateWorker(), effect.Chain) // The manifest does not change during a replay.
-		c = &tailChain{coveredHeight: w.latest.getEntry().BatchHeight, worker: w}
+		slot := t.ledger.cache.initializeSlot(t.slab.allocateSlot(), effect.Chain) // The manifest does not change during a replay.
+		c = &tailChain{coveredHeight: slot.latest.getEntry().BatchHeight, slot: slot}
 		t.chains[effect.Chain] = c
 	}
 	if t.nextHeight <= c.coveredHeight {
