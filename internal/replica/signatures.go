@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
 // Signatures are verified in groups, on several cores. A large group costs a third less per
@@ -51,6 +52,11 @@ func (s *signatureStage) verifyRequests(requests []chain.Request) []error {
 		groupSize = smallSignatureGroup
 	}
 	return s.verifyInGroups(requests, groupSize, new(atomic.Bool))
+}
+
+// verifyCheck is verifyRequests for the mempool's operations.
+func (s *signatureStage) verifyCheck(check *mempool.Check) []error {
+	return append(s.verifyRequests(check.Requests[:check.FirstSuspect]), s.verifyRequests(check.Requests[check.FirstSuspect:])...)
 }
 
 // verifyInGroups gives ErrInterrupted for the groups that have not begun when isCanceled is set.

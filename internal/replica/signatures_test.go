@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
 func TestVerdictDependsOnTheExecutedKeyAndNotOnThePredictedOne(t *testing.T) {
@@ -45,5 +47,51 @@ func TestVerdictDependsOnTheExecutedKeyAndNotOnThePredictedOne(t *testing.T) {
 			require.ErrorIs(t, signatures.findError(), test.expected)
 			require.Len(t, signatures.late.requests, test.expectedLateCount)
 		})
+	}
+}
+
+// groupRecorder records the validity of each signature of each group.
+type groupRecorder struct {
+	protocol.Scheme
+	groups [][]bool
+}
+
+func (r *groupRecorder) VerifyBatch(checks []protocol.SignatureCheck) (bool, []bool) {
+	var group []bool
+	for _, check := range checks {
+		group = append(group, r.Verify(check.Key, check.Digest, check.Signature))
+	}
+	r.groups = append(r.groups, group)
+	return !slices.Contains(group, false), group
+}
+
+func TestPeerThatForwardsInvalidSignaturesSpoilsNoOtherGroup(t *testing.T) {
+	const operationCount = 3 * mempool.MaxSuspectRequests
+	c := launchCluster(t, nil, withLeaderTerm(time.Hour))
+	leader, forger := c.findLeaderAndVoter()
+	forwardForgeries := func(count int) {
+		operations := c.newTransfers(count)
+		for _, operation := range operations {
+			operation.Signature[0]++
+		}
+		leader.receiveOperations(forger, operations)
+	}
+	forwardForgeries(1)
+	c.RunFor(time.Second)
+	recorder := &groupRecorder{Scheme: protocol.Ed25519}
+	var err error
+	leader.signatures.verifier, err = protocol.NewVerifier(c.committee.Genesis, recorder, nil)
+	require.NoError(t, err)
+
+	forwardForgeries(operationCount)
+	results := leader.startOperations(c.newTransfers(operationCount)...)
+	c.waitUntil("results", func() bool { return len(results) == operationCount && leader.mempool.CountOperations() == 0 })
+
+	require.Len(t, slices.Concat(recorder.groups...), 2*operationCount)
+	for _, group := range recorder.groups {
+		if slices.Contains(group, false) {
+			require.NotContains(t, group, true)
+			require.LessOrEqual(t, len(group), mempool.MaxSuspectRequests)
+		}
 	}
 }

@@ -6,11 +6,17 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 )
 
+// MaxSuspectRequests bounds the time for which restricted peers can delay one Check.
+const MaxSuspectRequests = 64
+
 // Check is a group of operations whose authorization the caller verifies.
 type Check struct {
 	// Requests may be read from any goroutine.
 	Requests []chain.Request
-	entries  []*entry
+	// FirstSuspect is the index from which the requests come from restricted peers. One invalid
+	// signature makes its whole group expensive, so the caller verifies those separately.
+	FirstSuspect int
+	entries      []*entry
 }
 
 // IsChecking reports whether a Check has not finished.
@@ -24,26 +30,39 @@ func (p *Pool) StartCheck(batchLimit int) *Check {
 	if p.check != nil || p.CountUnverified() == 0 {
 		return nil
 	}
-	var entries []*entry
+	var entries, suspects []*entry
 	now, limit := p.config.Now(), min(batchLimit, VerifiedWindowBatches*batchLimit+p.blockedCount-len(p.verified))
 	relayLimit := min(batchLimit, MaxRelayedOperations) + p.blockedCount
-	for idleCount := 0; len(entries) < limit && idleCount < len(p.sources); idleCount++ {
+	for idleCount := 0; len(entries)+len(suspects) < limit && idleCount < len(p.sources); idleCount++ {
 		p.sourceTurn = (p.sourceTurn + 1) % len(p.sources)
 		next := p.sources[p.sourceTurn]
 		if next != p.clients && p.proposer != p.config.Self && p.checkedPeerCount >= relayLimit {
 			continue
 		}
-		if taken := p.takeUndecided(next, now); taken != nil {
-			taken.checkTime, entries, idleCount = now, append(entries, taken), -1
-			if taken.source != p.clients {
-				p.checkedPeerCount++
-			}
+		isSuspect := next != p.clients && now.Before(next.restrictedUntil)
+		if isSuspect && len(suspects) == MaxSuspectRequests {
+			continue
+		}
+		taken := p.takeUndecided(next, now)
+		if taken == nil {
+			continue
+		}
+		taken.checkTime, idleCount = now, -1
+		if taken.source != p.clients {
+			p.checkedPeerCount++
+		}
+		if isSuspect {
+			suspects = append(suspects, taken)
+		} else {
+			entries = append(entries, taken)
 		}
 	}
+	firstSuspect := len(entries)
+	entries = append(entries, suspects...)
 	if entries == nil {
 		return nil
 	}
-	p.check = &Check{Requests: make([]chain.Request, len(entries)), entries: entries}
+	p.check = &Check{Requests: make([]chain.Request, len(entries)), FirstSuspect: firstSuspect, entries: entries}
 	for index, taken := range entries {
 		p.check.Requests[index] = taken.Request
 	}
