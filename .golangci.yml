@@ -66,9 +66,11 @@ linters:
             - pkg: net
               desc: pure state machines do no I/O
         operator-formats:
-          files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
+          files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/health$
+            - github.com/corvane-pay/cairn/proto/cairn/v1$
             - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/config$
@@ -144,9 +146,10 @@ linters:
           deny:
             - *other-packages
         client-services:
-          files: ["**/internal/{ops/governance,ops/netclient,ops/netstatus,ops/web}/*.go", "!$test"]
+          files: ["**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/client$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
@@ -186,6 +189,9 @@ linters:
           files: ["**/internal/{node,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/health$
+            - github.com/corvane-pay/cairn/internal/ops/maintenance$
+            - github.com/corvane-pay/cairn/proto/cairn/v1$
             - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/budget$
@@ -269,12 +275,12 @@ linters:
             - "!**/internal/{async,cpucache,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
             - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
-            - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/trace,ops/netdir,ops/table}/*.go"
+            - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/statesync}/*.go"
             - "!**/internal/{replica,replica/batchlog,replica/mempool,replica/proposer}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
-            - "!**/internal/{ops/governance,ops/netclient,ops/netstatus,ops/web}/*.go"
+            - "!**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go"
             - "!**/internal/node/api/*.go"
             - "!**/internal/{node,ops/offline}/*.go"
             - "!**/internal/ops/audit/*.go"

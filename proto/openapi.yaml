@@ -549,6 +549,44 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.ListRecordsResponse'
+  /cairn.v1.CairnService/StoreReservations:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: StoreReservations
+      description: |-
+        StoreReservations durably records planned outages on the node itself. It judges
+         nothing: "cairn maintenance" decides from the status of all nodes.
+      operationId: cairn.v1.CairnService.StoreReservations
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.StoreReservationsRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.StoreReservationsResponse'
   /cairn.v1.CairnService/StreamBatches: {}
   /cairn.v1.CairnService/StreamStatement: {}
   /cairn.v1.CairnService/Submit:
@@ -1181,6 +1219,10 @@ components:
           title: equivocations
           format: int64
           description: The conflicting proposals and votes that the node has received.
+        hasWithdrawn:
+          type: boolean
+          title: has_withdrawn
+          description: Whether the member does not lead and has told the committee to skip it.
       title: ConsensusStatus
       additionalProperties: false
       description: ConsensusStatus describes a node's part in voting. Peers are named by key.
@@ -2234,9 +2276,54 @@ components:
           items:
             $ref: '#/components/schemas/cairn.v1.PartitionStatus'
           title: partitions
+        warningsByKind:
+          type: object
+          title: warnings_by_kind
+          additionalProperties:
+            type: string
+            title: value
+          description: The entries of warnings, by the kind that the metric cairn_warning shows.
+        storageFailed:
+          type: boolean
+          title: storage_failed
+          description: Whether a disk error has stopped the store or a batch log.
+        diskFreeBytes:
+          type:
+            - integer
+            - string
+          title: disk_free_bytes
+          format: int64
+          description: The file system of the data directory. Both are 0 if it was not measured.
+        diskSizeBytes:
+          type:
+            - integer
+            - string
+          title: disk_size_bytes
+          format: int64
+        reservations:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Reservation'
+          title: reservations
+          description: The planned outages that the node has stored.
+        draining:
+          type: boolean
+          title: draining
+          description: Whether the node has left leadership and clients to others, before its own planned outage.
       title: NodeStatus
       additionalProperties: false
       description: NodeStatus is what one node reports about itself.
+    cairn.v1.NodeStatus.WarningsByKindEntry:
+      type: object
+      properties:
+        key:
+          type: string
+          title: key
+        value:
+          type: string
+          title: value
+      title: WarningsByKindEntry
+      additionalProperties: false
     cairn.v1.Operation:
       type: object
       properties:
@@ -2417,6 +2504,17 @@ components:
         traffic:
           title: traffic
           $ref: '#/components/schemas/cairn.v1.TrafficStatus'
+        stalledMs:
+          type:
+            - integer
+            - string
+          title: stalled_ms
+          format: int64
+          description: If the partition is not ready, the time since any such partition of the node advanced.
+        hasRecentEquivocation:
+          type: boolean
+          title: has_recent_equivocation
+          description: Whether the node has received conflicting proposals or votes in the last ten minutes.
       title: PartitionStatus
       additionalProperties: false
       description: PartitionStatus is the state of one partition on one node.
@@ -2709,6 +2807,39 @@ components:
       title: Record
       additionalProperties: false
       description: Record is an owner-written name and value.
+    cairn.v1.Reservation:
+      type: object
+      properties:
+        id:
+          type: string
+          title: id
+          description: Unique, and at most 64 bytes. Of two conflicting requests, the lower ID goes first.
+        key:
+          type: string
+          title: key
+          description: The key of the validator or archive.
+        state:
+          title: state
+          $ref: '#/components/schemas/cairn.v1.ReservationState'
+        remainingMs:
+          type:
+            - integer
+            - string
+          title: remaining_ms
+          format: int64
+          description: The time until the node forgets the reservation, at most 24 hours.
+      title: Reservation
+      additionalProperties: false
+      description: Reservation announces the outage of one validator or archive.
+    cairn.v1.ReservationState:
+      type: string
+      title: ReservationState
+      enum:
+        - RESERVATION_STATE_UNSPECIFIED
+        - RESERVATION_STATE_REQUESTED
+        - RESERVATION_STATE_GRANTED
+        - RESERVATION_STATE_RELEASED
+      description: ReservationState only ever increases on a node.
     cairn.v1.RestoreStatus:
       type: object
       properties:
@@ -2879,6 +3010,27 @@ components:
         - STATUS_DECLINED
         - STATUS_REFUNDED
       description: Status is the progress of an operation or of one leg.
+    cairn.v1.StoreReservationsRequest:
+      type: object
+      properties:
+        reservations:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Reservation'
+          title: reservations
+      title: StoreReservationsRequest
+      additionalProperties: false
+    cairn.v1.StoreReservationsResponse:
+      type: object
+      properties:
+        reservations:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Reservation'
+          title: reservations
+          description: Every reservation that the node now holds and that is not released.
+      title: StoreReservationsResponse
+      additionalProperties: false
     cairn.v1.StreamBatchesRequest:
       type: object
       properties:

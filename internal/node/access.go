@@ -81,7 +81,7 @@ func (n *node) startAdmin() error {
 	if err != nil {
 		return fmt.Errorf("admin.listen: %w", err)
 	}
-	listener = budget.NewListener(listener, min(maxAdminConnections, getOpenFileLimit()/adminOpenFileDivisor))
+	listener = budget.NewListener(listener, min(maxAdminConnections, GetOpenFileLimit()/adminOpenFileDivisor))
 	authenticate := access.AdmitEveryone
 	if settings.Authentication.IsRequired(settings.Listen) {
 		listener, authenticate = n.guard.OfferTLS(listener), n.authenticateOperator
@@ -97,7 +97,8 @@ func (n *node) startAdmin() error {
 	return nil
 }
 
-func getOpenFileLimit() int64 {
+// GetOpenFileLimit returns the number of files that the process may have open.
+func GetOpenFileLimit() int64 {
 	limit := syscall.Rlimit{Cur: math.MaxInt32}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // Fails only for an invalid argument.
 	return int64(min(limit.Cur, math.MaxInt32))

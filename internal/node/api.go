@@ -19,10 +19,11 @@ func (n *node) startAPI() error {
 	serverConfig := api.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Signer: n.signer, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
 		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndex: n.historyIndex,
-		Version: version.Get(), ListWarnings: n.warnings.listWarnings, Logger: n.logger,
+		Version: version.Get(), DescribeHost: n.describeHost, Logger: n.logger,
+		StoreReservations: n.storeReservations, IsDraining: n.reservations.IsDraining,
 		ForwardCredentials: n.credentials,
 		Limits: api.Limits{
-			MemoryBytes: int64(n.config.MemoryLimit), OpenFiles: getOpenFileLimit(),
+			MemoryBytes: int64(n.config.MemoryLimit), OpenFiles: GetOpenFileLimit(),
 			RequestsPerSecond: settings.RequestsPerSecond, OperationsPerSecond: settings.OperationsPerSecond,
 			Exempt: settings.ExemptClients, RelayBacklog: n.tuning.Replica.MaxChannelBacklog,
 		},

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -15,28 +14,18 @@ import (
 // of every hosted partition and, if it is a member, votes in each.
 func (n *node) GetStatus() admin.Status {
 	status := admin.Status{Key: n.signer.PublicKey()}
-	partitions := n.listPartitions()
-	if err := n.warnings.getWarning(warningStorage); err != nil {
-		status.Reasons = append(status.Reasons, err.Error())
-	} else if len(partitions) == 0 {
-		status.Reasons = append(status.Reasons, "opening data_directory")
-	} else if !n.hasStarted() {
-		status.Reasons = append(status.Reasons, "starting the client API")
+	status.Problems = n.listProblems()
+	status.Ready = status.Problems.IsReady()
+	for _, problem := range status.Problems {
+		if !status.Ready {
+			status.Reasons = append(status.Reasons, problem.Causes...)
+		}
 	}
-	for _, hosted := range partitions {
+	for _, hosted := range n.listPartitions() {
 		current := hosted.replica.Status()
 		status.Partitions = append(status.Partitions, admin.PartitionStatus{
 			Partition: current.Partition, Height: current.AppliedHeight, OutboxMessages: current.Ledger.OutboxMessages,
 		})
-		if reason := n.explainUnready(current); reason != "" {
-			status.Reasons = append(status.Reasons, reason)
-		}
-	}
-	status.Ready = len(status.Reasons) == 0
-	for _, kind := range []warningKind{warningDuplicateKey, warningOutdatedPeers} {
-		if cause := n.warnings.getWarning(kind); cause != nil && !status.Ready {
-			status.Reasons = slices.Insert(status.Reasons, 0, cause.Error())
-		}
 	}
 	return status
 }
@@ -48,27 +37,6 @@ func (n *node) hasStarted() bool {
 	default:
 		return false
 	}
-}
-
-// explainUnready returns why a partition is not ready, or "" if it is.
-func (n *node) explainUnready(status *replica.Status) string {
-	switch {
-	case status.Err != nil:
-		return status.Err.Error()
-	case status.Phase == replica.PhaseStale:
-		return fmt.Sprintf("partition %d is stale: %v", status.Partition, status.Staleness)
-	case status.Phase != replica.PhaseReady && len(status.Consensus.WaitingFor) > 0:
-		return fmt.Sprintf("partition %d is %s and has %s",
-			status.Partition, status.Phase, replica.DescribeFenceWait(&status.Consensus, n.replicas.Load().transport))
-	case status.Phase != replica.PhaseReady:
-		return fmt.Sprintf("partition %d is %s at batch height %d of %d",
-			status.Partition, status.Phase, status.AppliedHeight, status.Consensus.CertifiedHeight)
-	case len(status.UnavailableChains) > 0:
-		first := status.UnavailableChains[0]
-		return fmt.Sprintf("partition %d has %d unavailable chains: chain %d is %s: %v",
-			status.Partition, len(status.UnavailableChains), first.Chain, first.State, first.Cause)
-	}
-	return ""
 }
 
 // CheckLiveness implements admin.Backend. A node that has stopped after a storage

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -24,6 +25,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/clock"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/node/trace"
+	"github.com/corvane-pay/cairn/internal/ops/maintenance"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -58,8 +60,13 @@ type node struct {
 	credentials apitls.Credentials
 	apiServer   atomic.Pointer[api.Server]
 
-	addresses addressBook
-	warnings  warningSet
+	addresses    addressBook
+	warnings     warningSet
+	changes      changeTracker
+	diskUsage    atomic.Pointer[vfs.DiskUsage]
+	reservations *maintenance.Book
+	// hasWithdrawn is the latest value of reservations.IsDraining that the replicas were told.
+	hasWithdrawn bool
 	// replicas is nil while the data directory is being opened, and if that failed.
 	replicas atomic.Pointer[replicaSet]
 	// historyIndex is nil unless the node is an archive and has opened it.
@@ -159,6 +166,7 @@ func (n *node) startServices(ctx context.Context) error {
 	if err := n.loadAccess(); err != nil {
 		return err
 	}
+	n.openReservations()
 	if err := n.startAdmin(); err != nil {
 		return err
 	}
@@ -247,6 +255,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		n.cpuMeter.recordSample(readCPUSample(), float64(coreCount))
 		n.refreshAccess()
 		n.updateWarnings()
+		n.updateLeadership()
 	}
 	return nil
 }

@@ -7,9 +7,12 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/storage"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // warningKind is a problem of the node as a whole.
@@ -30,10 +33,14 @@ const (
 	warningTrace
 	warningUnhostedData
 	warningSetAside
+	warningOpenFiles
 	warningKindCount
 )
 
-var warningNames = [warningKindCount]string{"storage", "resources", "duplicate_key", "outdated_peers", "clock_step", "certified_time", "nodes_file", "credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside"}
+var warningNames = [warningKindCount]string{
+	health.WarningStorage, health.WarningResources, health.WarningDuplicateKey, "outdated_peers", "clock_step", "certified_time", "nodes_file",
+	"credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside", "open_files",
+}
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
 type warningSet struct {
@@ -59,16 +66,22 @@ func (s *warningSet) getWarning(kind warningKind) error {
 	return nil
 }
 
-func (s *warningSet) listWarnings() (messages []string) {
+func (s *warningSet) describeWarnings(status *cairnv1.NodeStatus) {
+	status.WarningsByKind = map[string]string{}
 	for kind := range warningKindCount {
 		if cause := s.getWarning(kind); cause != nil {
-			messages = append(messages, cause.Error())
+			status.Warnings, status.WarningsByKind[warningNames[kind]] = append(status.Warnings, cause.Error()), cause.Error()
 		}
 	}
-	return messages
 }
 
 func (n *node) updateWarnings() {
+	n.warnings.setWarning(warningOpenFiles, health.CheckOpenFileLimit(GetOpenFileLimit()))
+	// Taking the status records its changes, so that a stall is timed from its start.
+	n.apiServer.Load().GetNodeStatus()
+	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDirectory); err == nil {
+		n.diskUsage.Store(&usage)
+	}
 	if n.traceWriter != nil {
 		n.warnings.setWarning(warningTrace, n.traceWriter.Flush())
 	}

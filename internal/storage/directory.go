@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -112,6 +113,9 @@ func (d *Directory) OpenHistoryIndex(logger *slog.Logger) (Engine, error) {
 
 func (d *Directory) acquireLock() error {
 	lock, err := d.files.Lock(d.files.PathJoin(d.path, lockName))
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) && errors.As(err, new(*fs.PathError)) {
+		return fmt.Errorf("%w: %s is not writable for this user: %w", ErrIncompatible, d.path, err)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: another process may be using %s: %w", ErrIncompatible, d.path, err)
 	}

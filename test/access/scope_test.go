@@ -47,6 +47,7 @@ var expectedPermissions = map[protoreflect.Name]struct{ request, scopes string }
 	"CheckpointPartition": {`{}`, "operate"},
 	"GetNetwork":          {`{}`, anyScope},
 	"ListEpochChanges":    {`{}`, anyScope},
+	"StoreReservations":   {`{}`, "operate"},
 	"GetStatus":           {`{}`, "read-all operate"},
 }
 

@@ -2,10 +2,13 @@ package alerts
 
 import (
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
@@ -27,6 +30,9 @@ func TestEveryAlertFiresOnARealFault(t *testing.T) {
 			n := launchNetwork(t, entry.configure)
 			entry.inject(n)
 			waitUntilAlertFires(t, n.Network, name)
+			if !slices.Contains(slowAlerts, name) {
+				n.waitUntilToolsAgree(name)
+			}
 		})
 	}
 }
@@ -36,6 +42,7 @@ func TestNoAlertFiresOnAHealthyNetwork(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) { spec.Archives = 2 })
 	n.sendPayment()
 	waitUntilQueryIsEmpty(t, n.Network, `ALERTS{alertstate="firing"} or absent(cairn_ready == 1)`)
+	require.EventuallyWithT(t, func(c *assert.CollectT) { require.Empty(c, n.listStatusProblems(c)) }, harness.Timeout, time.Second)
 }
 
 func TestDashboardShowsNoQuorumDuringAnOutage(t *testing.T) {

@@ -102,6 +102,8 @@ var alertFaults = map[string]struct {
 type network struct {
 	*harness.Network
 	t *testing.T
+	// toolPath is a copy of the network directory, which no fault changes.
+	toolPath string
 }
 
 func launchNetwork(t *testing.T, configure func(*testnet.Spec)) *network {
@@ -110,7 +112,10 @@ func launchNetwork(t *testing.T, configure func(*testnet.Spec)) *network {
 	if configure != nil {
 		configure(&spec)
 	}
-	return &network{harness.Launch(t, spec), t}
+	n := &network{harness.Launch(t, spec), t, t.TempDir()}
+	require.NoError(t, netdir.WriteGenesis(filepath.Join(n.toolPath, netdir.GenesisFile), n.Directory.Genesis))
+	require.NoError(t, netdir.WriteNodes(filepath.Join(n.toolPath, netdir.NodesFile), n.Directory.Nodes))
+	return n
 }
 
 func (n *network) applyAction(action func(context.Context, []localnet.Node) error, indexes ...int) {

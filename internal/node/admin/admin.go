@@ -1,6 +1,6 @@
 // Package admin implements both ends of a node's administrative HTTP interface:
 // health checks, metrics, the web page, profiles, fault injection and governance
-// statements. It may import fault and protocol.
+// statements. It may import fault, health and protocol.
 package admin
 
 import (
@@ -8,6 +8,7 @@ import (
 	"errors"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -43,6 +44,8 @@ type Readiness struct {
 	Ready bool `json:"ready"`
 	// Reasons says why the node is not ready.
 	Reasons []string `json:"reasons,omitempty"`
+	// Problems also has those that leave the node ready.
+	Problems health.Problems `json:"problems,omitempty"`
 }
 
 // Status is the response of /status: what a supervisor needs to know. The client

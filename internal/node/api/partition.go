@@ -22,6 +22,8 @@ type partition struct {
 	credits   *creditTracker
 	network   *protocol.Network
 	verifier  *protocol.Verifier
+	// isDraining is Config.IsDraining, or nil.
+	isDraining func() bool
 	// index is nil on a node without a history index.
 	index    atomic.Pointer[history.Index]
 	consumed fingerprintRing

@@ -34,7 +34,7 @@ func authorizeRequest(caller *access.Caller, request any) error {
 		return caller.RequireReadAll()
 	case *cairnv1.GetStatusRequest:
 		return caller.RequireStatus()
-	case *cairnv1.CheckpointChainRequest, *cairnv1.CheckpointPartitionRequest:
+	case *cairnv1.CheckpointChainRequest, *cairnv1.CheckpointPartitionRequest, *cairnv1.StoreReservationsRequest:
 		return caller.RequireOperate()
 	default:
 		return fmt.Errorf("%w: no permission covers %T", access.ErrPermissionDenied, request)

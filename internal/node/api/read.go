@@ -158,7 +158,7 @@ func (p *partition) describePosition(certificate *protocol.Certificate, options 
 		TimestampMs: int64(certificate.Header.Timestamp),
 		Validator:   p.validator,
 		AgeMs:       p.replica.MeasureAge(certificate).Milliseconds(),
-		Stale:       options.GetAllowStale() && p.checkFreshness(nil) != nil,
+		Stale:       options.GetAllowStale() && p.replica.Status().Staleness != nil,
 	}
 	p.floor.raiseTo(position.BatchHeight)
 	if options.GetIncludeProof() {

@@ -43,9 +43,13 @@ type Config struct {
 	// HistoryIndex, if not nil, stores the history index. It must stay open until Close returns.
 	HistoryIndex storage.Engine
 	Version      string
-	// ListWarnings, if not nil, returns the problems of the node as a whole.
-	ListWarnings func() []string
-	Limits       Limits
+	// DescribeHost adds to status what concerns the node as a whole.
+	DescribeHost func(status *cairnv1.NodeStatus)
+	// StoreReservations returns the reservations that the node holds afterwards.
+	StoreReservations func([]*cairnv1.Reservation) ([]*cairnv1.Reservation, error)
+	// IsDraining reports that clients must move to other nodes before a planned outage.
+	IsDraining func() bool
+	Limits     Limits
 	// TLS, if not nil, holds the server's certificate.
 	TLS *tls.Config
 	// Authenticate identifies each caller. Nil admits everyone with the full scope.
@@ -97,6 +101,7 @@ func NewServer(config Config) *Server {
 	s.pool.SetNodes(config.ListNodes())
 	for id, hosted := range config.Replicas {
 		s.partitions[id] = newPartition(id, config.Self.Name, hosted, config.Verifier)
+		s.partitions[id].isDraining = config.IsDraining
 	}
 	for _, p := range s.partitions {
 		unsubscribe := p.replica.Subscribe(p.handleBatch)

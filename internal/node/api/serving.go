@@ -21,10 +21,13 @@ func (p *partition) checkServing() error {
 	return cairnv1.NewError(reason, "partition %d is %s", p.id, explainPhase(status))
 }
 
-// checkFreshness refuses a read of a stale replica, unless options allow it.
+// checkFreshness refuses a read of a stale or draining replica, unless options allow stale data.
 func (p *partition) checkFreshness(options *cairnv1.ReadOptions) error {
 	if cause := p.replica.Status().Staleness; cause != nil && !options.GetAllowStale() {
 		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "partition %d is stale: %v", p.id, cause)
+	}
+	if p.isDraining != nil && p.isDraining() && !options.GetAllowStale() {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "%s is drained for maintenance", p.validator)
 	}
 	return nil
 }

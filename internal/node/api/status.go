@@ -27,9 +27,6 @@ func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
 		Node: apiconv.DescribeNode(s.config.Self), NetworkId: s.network.ID.String(), Version: s.config.Version,
 		TimeMs: now.UnixMilli(), StartTimeMs: s.startedAt.UnixMilli(), Ready: len(s.partitions) > 0,
 	}
-	if s.config.ListWarnings != nil {
-		status.Warnings = s.config.ListWarnings()
-	}
 	for _, id := range slices.Sorted(maps.Keys(s.partitions)) {
 		described := describeReplica(s.partitions[id].replica.Status(), now)
 		if readable := s.partitions[id].replica.ListReadableRanges(); len(readable) > 0 {
@@ -37,6 +34,7 @@ func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
 		}
 		status.Partitions, status.Ready = append(status.Partitions, described), status.Ready && described.Ready
 	}
+	s.config.DescribeHost(status)
 	return status
 }
 
@@ -92,6 +90,7 @@ func describeConsensus(status *consensus.Status, equivocations uint64) *cairnv1.
 		Leader: status.Leader.String(), Member: status.Member, Voting: status.Voting, Intact: status.Intact,
 		Fence: string(status.Fence), FenceHeight: uint64(status.FencePosition.Height), WaitingFor: apiconv.FormatKeys(status.WaitingFor),
 		ActiveMembers: uint32(len(status.ActiveMembers)), MarginMissed: status.MarginMissed, Equivocations: equivocations,
+		HasWithdrawn: status.HasWithdrawn,
 	}
 }
 

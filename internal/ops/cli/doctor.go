@@ -16,9 +16,10 @@ import (
 func newDoctorCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check genesis, clocks, disk, reachability and partition coverage, and name the fix",
+		Short: "Check genesis, clocks, disk, reachability, partition coverage and health, and name the fix",
 		Long: "Check a node's files and its view of the network (--config), or only the network (--network).\n" +
-			"The command fails on an error. A node that does not answer is a warning, so it can run before a launch.",
+			"The command fails on an error, such as a launched network without a quorum. A node that does not answer is a\n" +
+			"warning, so it can run before a launch.",
 		Args: cobra.NoArgs,
 	}
 	configPath := command.Flags().String("config", "", "configuration `file` of a node on this machine")
@@ -44,6 +45,9 @@ func newDoctorCommand() *cobra.Command {
 				fmt.Fprintf(output, "%s\t%s\t%s\n", finding.Level, finding.Check, strings.ReplaceAll(finding.Detail, "\n", "\n\t\t"))
 				if finding.Fix != "" {
 					fmt.Fprintf(output, "\t\tfix: %s\n", finding.Fix)
+				}
+				if finding.Runbook != "" {
+					fmt.Fprintf(output, "\t\trunbook: %s\n", finding.Runbook)
 				}
 			}
 		})

@@ -5,7 +5,11 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"strings"
+	"sync"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -40,10 +44,31 @@ func newNodeCommand() *cobra.Command {
 			}()
 		}
 		handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: configuration.LogLevel})
-		return node.Run(ctx, configuration, slog.New(handler))
+		logger := slog.New(handler)
+		defer handleHangups(func() { logger.Info(hangupMessage) })()
+		return node.Run(ctx, configuration, logger)
 	}
 	command.AddCommand(newNodeTuningCommand())
 	return command
+}
+
+const hangupMessage = "SIGHUP has no effect: changed credentials, certificates and a node's nodes_file are reread by themselves, and other changes need a restart"
+
+// handleHangups calls report for each SIGHUP, which would otherwise end the process, until stop is called.
+func handleHangups(report func()) (stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	var task sync.WaitGroup
+	task.Go(func() {
+		for range signals {
+			report()
+		}
+	})
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+		task.Wait()
+	}
 }
 
 func newNodeTuningCommand() *cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -103,6 +104,9 @@ func (c *connection) submitOperation(ctx context.Context, operation *client.Oper
 			apiconv.FormatEnum(failure.Reason, "ERROR_REASON_"), apiconv.FormatEnum(failure.Effect, "ERROR_EFFECT_"), failure.Retryable, failure.Message,
 		}
 		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, report))
+		if failure.Is(client.ErrExpired) || failure.Reason == cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST {
+			err = errors.Join(err, c.checkLocalClock(ctx, operation.Chain))
+		}
 	case result.Status == client.StatusDeclined:
 		err = fmt.Errorf("operation %v was declined: %s", operation.ID, result.DeclineReason)
 	case result.Status == client.StatusRefunded:
@@ -114,6 +118,28 @@ func (c *connection) submitOperation(ctx context.Context, operation *client.Oper
 			fmt.Fprintf(output, "block\theight %d of chain %d, in batch %d\n", report.Height, report.Chain, report.BatchHeight)
 		}
 	}))
+}
+
+// checkLocalClock returns an error if this machine's clock, which new operation IDs carry, differs from certified time.
+func (c *connection) checkLocalClock(ctx context.Context, chain client.ChainID) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancel()
+	certificate, err := c.GetCertificate(ctx, c.Network().PartitionOf(chain), client.ReadOptions{})
+	if err != nil {
+		return nil // The caller reports the operation's own error.
+	}
+	return describeClockOffset(time.Since(certificate.Header.Timestamp.Time()), c.Network().MaxClockSkew)
+}
+
+func describeClockOffset(offset, maxClockSkew time.Duration) error {
+	if offset.Abs() <= 2*maxClockSkew {
+		return nil
+	}
+	direction := "ahead of"
+	if offset < 0 {
+		direction = "behind"
+	}
+	return fmt.Errorf("this machine's clock is %v %s the network's, and operation IDs carry its time: synchronize it with NTP", offset.Abs().Round(time.Second), direction)
 }
 
 func explainEffect(failure *client.Error, report operationReport) string {

@@ -5,11 +5,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/corvane-pay/cairn/internal/ops/maintenance"
 	"github.com/corvane-pay/cairn/internal/version"
 )
 
@@ -25,6 +27,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root.SetErr(stderr)
 	if command, err := root.ExecuteContextC(ctx); err != nil {
 		fmt.Fprintf(stderr, "%s: %v\n", command.CommandPath(), err)
+		if errors.As(err, new(*maintenance.UnsafeError)) {
+			return exitCodeUnsafe
+		}
 		return 1
 	}
 	return 0
@@ -33,35 +38,36 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 // listCommandConstructors returns the top-level commands by name.
 func listCommandConstructors() map[string]func() *cobra.Command {
 	return map[string]func() *cobra.Command{
-		"archive":    newArchiveCommand,
-		"audit":      newAuditCommand,
-		"bench":      newBenchCommand,
-		"chain":      newChainCommand,
-		"committee":  newCommitteeCommand,
-		"credential": newCredentialCommand,
-		"delivery":   newDeliveryCommand,
-		"demo":       newDemoCommand,
-		"deploy":     newDeployCommand,
-		"doctor":     newDoctorCommand,
-		"drop":       newDropCommand,
-		"genesis":    newGenesisCommand,
-		"init":       newInitCommand,
-		"inspect":    newInspectCommand,
-		"keygen":     newKeygenCommand,
-		"load":       newLoadCommand,
-		"localnet":   newLocalnetCommand,
-		"lost-disk":  newLostDiskCommand,
-		"node":       newNodeCommand,
-		"pay":        newPayCommand,
-		"payroll":    newPayrollCommand,
-		"prune":      newPruneCommand,
-		"receipt":    newReceiptCommand,
-		"resume":     newResumeCommand,
-		"snapshot":   newSnapshotCommand,
-		"statement":  newStatementCommand,
-		"status":     newStatusCommand,
-		"version":    newVersionCommand,
-		"web":        newWebCommand,
+		"archive":     newArchiveCommand,
+		"audit":       newAuditCommand,
+		"bench":       newBenchCommand,
+		"chain":       newChainCommand,
+		"committee":   newCommitteeCommand,
+		"credential":  newCredentialCommand,
+		"delivery":    newDeliveryCommand,
+		"demo":        newDemoCommand,
+		"deploy":      newDeployCommand,
+		"doctor":      newDoctorCommand,
+		"drop":        newDropCommand,
+		"genesis":     newGenesisCommand,
+		"init":        newInitCommand,
+		"inspect":     newInspectCommand,
+		"keygen":      newKeygenCommand,
+		"load":        newLoadCommand,
+		"localnet":    newLocalnetCommand,
+		"lost-disk":   newLostDiskCommand,
+		"maintenance": newMaintenanceCommand,
+		"node":        newNodeCommand,
+		"pay":         newPayCommand,
+		"payroll":     newPayrollCommand,
+		"prune":       newPruneCommand,
+		"receipt":     newReceiptCommand,
+		"resume":      newResumeCommand,
+		"snapshot":    newSnapshotCommand,
+		"statement":   newStatementCommand,
+		"status":      newStatusCommand,
+		"version":     newVersionCommand,
+		"web":         newWebCommand,
 	}
 }
 

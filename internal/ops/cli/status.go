@@ -13,27 +13,30 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// maxPrintedProblems bounds the text output for one validator. JSON has them all.
-const maxPrintedProblems = 5
+// maxPrintedCauses bounds the text output for one problem. JSON has them all.
+const maxPrintedCauses = 5
 
 // nodeStatusTimeout is how long a paused or unreachable node delays a survey.
 const nodeStatusTimeout = 2 * time.Second
 
 type statusReport struct {
-	Name       string                       `json:"name"`
-	NetworkID  protocol.Hash                `json:"network_id"`
-	Epoch      uint64                       `json:"epoch"`
-	Members    int                          `json:"members"`
-	Quorum     int                          `json:"quorum"`
-	Margin     int                          `json:"margin"`
-	Partitions []netstatus.PartitionSummary `json:"partitions"`
-	Validators []validatorReport            `json:"validators"`
-	Archives   []validatorReport            `json:"archives,omitempty"`
-	// Wipe assesses the validators in --can-wipe together.
+	Name         string                       `json:"name"`
+	NetworkID    protocol.Hash                `json:"network_id"`
+	Epoch        uint64                       `json:"epoch"`
+	Members      int                          `json:"members"`
+	Quorum       int                          `json:"quorum"`
+	Margin       int                          `json:"margin"`
+	Partitions   []netstatus.PartitionSummary `json:"partitions"`
+	Validators   []validatorReport            `json:"validators"`
+	Archives     []validatorReport            `json:"archives,omitempty"`
+	Problems     health.Problems              `json:"problems"`
+	Reservations []netstatus.Reservation      `json:"reservations,omitempty"`
+	// Wipe assesses the validators in --can-wipe together with the reserved ones.
 	Wipe *netstatus.WipeAssessment `json:"wipe,omitempty"`
 }
 
@@ -48,11 +51,12 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the health of every partition and validator",
-		Long: "Show the health of every partition and validator, whom starting nodes wait for, and whether each validator\n" +
+		Long: "Show the health of every partition and validator, each problem with its next step, and whether each validator\n" +
 			"can be wiped now without losing the quorum, the durability margin or history that no other node holds.",
 		Args: cobra.NoArgs,
 	}
 	wiped := command.Flags().StringSlice("can-wipe", nil, "fail unless the validators or archives with these `names`, keys or indexes can be wiped together")
+	isCheck := command.Flags().Bool("check", false, "fail unless every partition has a quorum and no payment is overdue")
 	nodeTimeout := command.Flags().Duration("node-timeout", nodeStatusTimeout, "how long to wait for each node")
 	return withConnection(command, 0, func(ctx context.Context, network *connection, _ []string) error {
 		if command.Flags().Changed("can-wipe") && len(*wiped) == 0 {
@@ -62,8 +66,8 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(survey.Nodes, func(node netstatus.NodeReport) bool { return node.Err == nil }) {
-			return fmt.Errorf("none of the %d nodes answered; %s: %w", len(survey.Nodes), survey.Nodes[0].Node.Name, survey.Nodes[0].Err)
+		if err := survey.CheckAnswered(); err != nil {
+			return err
 		}
 		wipedKeys := make([]protocol.PublicKey, len(*wiped))
 		for index, name := range *wiped {
@@ -73,9 +77,12 @@ func newStatusCommand() *cobra.Command {
 		}
 		report := buildStatusReport(network, survey)
 		if len(wipedKeys) > 0 {
-			if report.Wipe = new(survey.AssessWipe(wipedKeys...)); !report.Wipe.Safe {
+			if report.Wipe = new(survey.AssessWipeDuring(report.Reservations, wipedKeys...)); !report.Wipe.Safe {
 				err = fmt.Errorf("wiping %s now is not safe: %s", strings.Join(*wiped, ","), strings.Join(report.Wipe.Reasons, "; "))
 			}
+		}
+		if *isCheck {
+			err = errors.Join(err, netstatus.CheckSettlement(report.Problems))
 		}
 		return errors.Join(err, printResult(command, report, report.printText))
 	})
@@ -86,13 +93,16 @@ func buildStatusReport(network *connection, survey *netstatus.Survey) *statusRep
 	report := &statusReport{
 		Name: network.Genesis().Name, NetworkID: network.Network().ID, Epoch: uint64(committee.Epoch),
 		Members: len(committee.Members), Quorum: committee.Quorum(), Margin: committee.Margin(), Partitions: survey.SummarizePartitions(),
+		Problems: survey.ListProblems(), Reservations: survey.ListReservations(),
 	}
 	for _, summary := range survey.SummarizeValidators() {
 		list := &report.Validators
 		if summary.Archive {
 			list = &report.Archives
 		}
-		validator := validatorReport{Index: len(*list), ValidatorSummary: summary, Wipe: survey.AssessWipe(summary.Key), Nodes: []apiconv.MessageJSON{}}
+		validator := validatorReport{
+			Index: len(*list), ValidatorSummary: summary, Wipe: survey.AssessWipeDuring(report.Reservations, summary.Key), Nodes: []apiconv.MessageJSON{},
+		}
 		for _, node := range survey.Nodes {
 			if node.Node.Key == summary.Key && node.Err == nil {
 				validator.Nodes = append(validator.Nodes, apiconv.MessageJSON{Message: node.Status})
@@ -129,28 +139,27 @@ func (r *statusReport) printText(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%d/%d\t%s\t%d\t%d\t%s\n", index, validator.Name, validator.ReadyPartitions, len(r.Partitions),
 			voting, validator.OutboxMessages, validator.RebuiltOutboxMessages, formatWipe(validator.Wipe))
 	}
-	for _, validator := range all {
-		validator.printProblems(output)
+	for _, reservation := range r.Reservations {
+		fmt.Fprintf(output, "\nMaintenance: %s\n", reservation)
+	}
+	for _, problem := range r.Problems {
+		printProblem(output, problem)
 	}
 	if r.Wipe != nil {
 		fmt.Fprintf(output, "\nThe named validators can be wiped together: %s\n", formatWipe(*r.Wipe))
 	}
 }
 
-func (v validatorReport) printProblems(output io.Writer) {
-	if len(v.WaitingFor)+len(v.Problems) > 0 {
-		fmt.Fprintf(output, "\n%s:\n", v.Name)
-	}
-	if len(v.WaitingFor) > 0 {
-		fmt.Fprintf(output, "  waiting for %s\n", strings.Join(v.WaitingFor, ", "))
-	}
-	for index, problem := range v.Problems {
-		if index == maxPrintedProblems {
-			fmt.Fprintf(output, "  and %d more; see --json\n", len(v.Problems)-index)
+func printProblem(output io.Writer, problem health.Problem) {
+	fmt.Fprintf(output, "\n%s (%s)\n", problem.FormatHeading(), problem.Severity)
+	for index, cause := range problem.Causes {
+		if index == maxPrintedCauses {
+			fmt.Fprintf(output, "  and %d more; see --json\n", len(problem.Causes)-index)
 			break
 		}
-		fmt.Fprintf(output, "  %s\n", problem)
+		fmt.Fprintf(output, "  %s\n", cause)
 	}
+	fmt.Fprintf(output, "  next step: %s\n  runbook: %s\n", problem.NextStep, problem.Runbook)
 }
 
 func formatWipe(assessment netstatus.WipeAssessment) string {

@@ -63,6 +63,7 @@ func newWebCommand() *cobra.Command {
 			defer followGuardFiles(command, guard)()
 			scheme, authenticate, listener = "https", guard.AuthenticateClient, guard.OfferTLS(listener)
 		}
+		defer handleHangups(func() { printProgress(command, hangupMessage) })()
 		page := web.NewServer(func() client.Config { return netclient.BuildConfig(directory) })
 		defer page.Close()
 		server := access.NewHTTPServer(access.RequireCaller(authenticate, page))

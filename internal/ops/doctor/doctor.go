@@ -20,10 +20,11 @@ const (
 
 // Finding is the result of one check.
 type Finding struct {
-	Check  string `json:"check"`
-	Level  Level  `json:"level"`
-	Detail string `json:"detail"`
-	Fix    string `json:"fix,omitempty"`
+	Check   string `json:"check"`
+	Level   Level  `json:"level"`
+	Detail  string `json:"detail"`
+	Fix     string `json:"fix,omitempty"`
+	Runbook string `json:"runbook,omitempty"`
 }
 
 // Report lists findings in the order of the checks.
@@ -39,7 +40,7 @@ func (r *Report) HasErrors() bool {
 // addProblem adds a finding if cause is not nil, and reports whether it did.
 func (r *Report) addProblem(check string, level Level, cause error, fix string) bool {
 	if cause != nil {
-		r.Findings = append(r.Findings, Finding{check, level, cause.Error(), fix})
+		r.Findings = append(r.Findings, Finding{Check: check, Level: level, Detail: cause.Error(), Fix: fix})
 	}
 	return cause != nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -79,6 +80,14 @@ func (r *Report) checkNetwork(ctx context.Context, directory *netdir.Directory) 
 		r.addSuccess("clock", "%d nodes agree with this machine", answeredCount)
 	}
 	r.checkCoverage(directory, network.LatestEpoch(), isCommitteeCurrent)
+	if answeredCount > 0 {
+		survey := netstatus.NewSurvey(network)
+		for index, result := range probes {
+			survey.Nodes = append(survey.Nodes, netstatus.NodeReport{Node: netclient.ConvertNode(directory.Nodes[index]), Status: result.status, Err: result.statusErr})
+		}
+		r.checkHealth(survey, hasLaunched)
+		r.checkLogGrowth(survey)
+	}
 }
 
 // syncCommittee verifies the committee changes up to reportedEpoch, and reports whether it could.
@@ -156,8 +165,5 @@ func (r *Report) checkStatus(result *probe, entry *netdir.Node, maxClockSkew tim
 	if !slices.Equal(hosted, entry.Partitions) {
 		r.addProblem("coverage", LevelError, fmt.Errorf("%s hosts partitions %v, but the nodes file says %v", result.label, hosted, entry.Partitions),
 			"correct the nodes file, or restart the node with those partitions")
-	}
-	for _, warning := range result.status.Warnings {
-		r.addProblem("health", LevelWarning, fmt.Errorf("%s: %s", result.label, warning), "see the node's log and \"cairn status\"")
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -76,6 +77,7 @@ func CheckNode(ctx context.Context, path string) *Report {
 	r.checkDisk(configuration.DataDirectory, tuning.Runtime.MinFreeDiskBytes)
 	r.checkListeners(ctx, &configuration, admin.Client{Address: configuration.Admin.Listen, Key: key, Credentials: directory.Credentials})
 	r.checkAccess(&configuration)
+	r.addProblem("limits", LevelWarning, health.CheckOpenFileLimit(node.GetOpenFileLimit()), "this is the limit of the current shell; a node that starts from it inherits it")
 	r.checkNetwork(ctx, directory)
 	return r
 }

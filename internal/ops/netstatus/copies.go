@@ -41,3 +41,13 @@ func (s *Survey) FindArchivedHeight(partition protocol.PartitionID, archiveQuoru
 	}
 	return 0, err
 }
+
+// HasArchivedBatches reports whether any voter of partition may prune a batch.
+func (s *Survey) HasArchivedBatches(partition int) bool {
+	for report, status := range s.iterateReplicas(partition) {
+		if s.IsVoter(report, status) && status.Log.GetArchivedBatchHeight() > 0 {
+			return true
+		}
+	}
+	return false
+}

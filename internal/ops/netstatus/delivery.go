@@ -43,10 +43,13 @@ type ChannelReport struct {
 	// OldestID is the operation that sent the oldest of them.
 	OldestID    string `json:"oldest_id"`
 	OldestAgeMs int64  `json:"oldest_age_ms"`
-	Cause       Cause  `json:"cause"`
-	Explanation string `json:"explanation"`
+	// UndeliveredID is the operation of the oldest message that is not known to have arrived, or empty.
+	UndeliveredID    string `json:"undelivered_id,omitempty"`
+	UndeliveredAgeMs int64  `json:"undelivered_age_ms,omitempty"`
+	Cause            Cause  `json:"cause"`
+	Explanation      string `json:"explanation"`
 
-	firstSequence uint64
+	entries []*cairnv1.OutboxEntry
 }
 
 // DeliveryReport explains the outbox of one chain.
@@ -55,7 +58,7 @@ type DeliveryReport struct {
 	Messages int              `json:"messages"`
 	// Truncated reports that the outbox has more than Messages entries.
 	Truncated bool `json:"truncated"`
-	// Channels is sorted by age, oldest first.
+	// Channels is sorted by age, oldest first. Those that lack only acks are last.
 	Channels []*ChannelReport `json:"channels"`
 }
 
@@ -68,11 +71,18 @@ func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, se
 		}
 		return nil, fmt.Errorf("read the outbox of chain %d: %w", sender, err)
 	}
-	countConsumed(ctx, network, report)
+	recipients := make([]protocol.ChainID, len(report.Channels))
+	for index, channel := range report.Channels {
+		recipients[index] = channel.Recipient
+	}
+	received := ReadReceivedSequences(ctx, network, sender, recipients)
 	for _, channel := range report.Channels {
+		channel.setReceived(received[channel.Recipient])
 		channel.Cause, channel.Explanation = s.explainChannel(network.Network(), sender, channel)
 	}
-	slices.SortStableFunc(report.Channels, func(a, b *ChannelReport) int { return cmp.Compare(b.OldestAgeMs, a.OldestAgeMs) })
+	slices.SortStableFunc(report.Channels, func(a, b *ChannelReport) int {
+		return cmp.Or(cmp.Compare(b.UndeliveredAgeMs, a.UndeliveredAgeMs), cmp.Compare(b.OldestAgeMs, a.OldestAgeMs))
+	})
 	return report, nil
 }
 
@@ -87,10 +97,11 @@ func summarizeOutbox(ctx context.Context, network *client.Client, sender protoco
 			if message := entry.Message; last == nil || message.Recipient != last.Recipient {
 				report.Channels = append(report.Channels, &ChannelReport{
 					Recipient: protocol.ChainID(message.Recipient), OldestID: message.OperationId,
-					OldestAgeMs: time.Now().UnixMilli() - entry.TimestampMs, firstSequence: message.Sequence,
+					OldestAgeMs: time.Now().UnixMilli() - entry.TimestampMs,
 				})
 			}
-			report.Channels[len(report.Channels)-1].Messages++
+			channel := report.Channels[len(report.Channels)-1]
+			channel.Messages, channel.entries = channel.Messages+1, append(channel.entries, entry)
 			last = entry.Message
 		}
 		report.Messages, report.Truncated = report.Messages+len(page.Entries), page.HasMore
@@ -98,33 +109,44 @@ func summarizeOutbox(ctx context.Context, network *client.Client, sender protoco
 	return report, nil
 }
 
-// countConsumed sets Consumed where the recipient can be read. The survey explains the others.
-func countConsumed(ctx context.Context, network *client.Client, report *DeliveryReport) {
+// setReceived divides the messages at the last sequence that the recipient has consumed.
+func (c *ChannelReport) setReceived(sequence uint64) {
+	for _, entry := range c.entries {
+		if entry.Message.Sequence > sequence {
+			c.UndeliveredID, c.UndeliveredAgeMs = entry.Message.OperationId, max(1, time.Now().UnixMilli()-entry.TimestampMs)
+			return
+		}
+		c.Consumed++
+	}
+}
+
+// ReadReceivedSequences returns the last sequence from sender that each of recipients has consumed.
+// It omits a recipient that cannot be read within lookupTimeout.
+func ReadReceivedSequences(ctx context.Context, network *client.Client, sender protocol.ChainID, recipients []protocol.ChainID) map[protocol.ChainID]uint64 {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	groups := map[protocol.PartitionID][]*ChannelReport{}
-	for _, channel := range report.Channels {
-		partition := network.Network().PartitionOf(channel.Recipient)
-		groups[partition] = append(groups[partition], channel)
+	groups := map[protocol.PartitionID][]*cairnv1.ChannelQuery{}
+	for _, recipient := range recipients {
+		partition := network.Network().PartitionOf(recipient)
+		groups[partition] = append(groups[partition], &cairnv1.ChannelQuery{Chain: uint64(recipient), Sender: new(uint64(sender))})
 	}
 	var lookups sync.WaitGroup
-	defer lookups.Wait()
+	var mutex sync.Mutex
+	received := map[protocol.ChainID]uint64{}
 	for partition, group := range groups {
-		for channels := range slices.Chunk(group, channelsPerLookup) {
+		for queries := range slices.Chunk(group, channelsPerLookup) {
 			lookups.Go(func() {
-				queries := make([]*cairnv1.ChannelQuery, len(channels))
-				for index, channel := range channels {
-					queries[index] = &cairnv1.ChannelQuery{Chain: uint64(channel.Recipient), Sender: new(uint64(report.Chain))}
-				}
 				response, _ := network.GetChannels(ctx, partition, queries, client.ReadOptions{AllowStale: true})
-				for index, channel := range channels[:min(len(channels), len(response.GetStates()))] {
-					if received := response.States[index].Received; received >= channel.firstSequence {
-						channel.Consumed = min(channel.Messages, received-channel.firstSequence+1)
-					}
+				mutex.Lock()
+				defer mutex.Unlock()
+				for index, query := range queries[:min(len(queries), len(response.GetStates()))] {
+					received[protocol.ChainID(query.Chain)] = response.States[index].Received
 				}
 			})
 		}
 	}
+	lookups.Wait()
+	return received
 }
 
 func (s *Survey) explainChannel(network *protocol.Network, sender protocol.ChainID, channel *ChannelReport) (Cause, string) {
@@ -147,7 +169,7 @@ func (s *Survey) explainChannel(network *protocol.Network, sender protocol.Chain
 func (s *Survey) explainChain(network *protocol.Network, id protocol.ChainID) (Cause, string) {
 	partition := network.PartitionOf(id)
 	voters := map[protocol.PublicKey]bool{}
-	var absent, exclusions []string
+	var exclusions []string
 	for report, status := range s.iterateReplicas(int(partition)) {
 		if !s.IsVoter(report, status) {
 			continue
@@ -166,16 +188,17 @@ func (s *Survey) explainChain(network *protocol.Network, id protocol.ChainID) (C
 	if len(voters) >= quorum {
 		return CauseChainUnavailable, fmt.Sprintf("fewer than %d validators run chain %d: it is %s", quorum, id, strings.Join(exclusions, ", "))
 	}
-	// Without a quorum every member's latest batch is old, so readiness shows who is missing.
-	ready := map[protocol.PublicKey]bool{}
-	for report, status := range s.iterateReplicas(int(partition)) {
-		ready[report.Node.Key] = status.Ready
-	}
-	for _, member := range s.Committee.Members {
-		if !ready[member.Key] {
-			absent = append(absent, member.Name)
+	return CauseNoQuorum, s.explainNoQuorum(int(partition))
+}
+
+// ListChainFailures describes each node on which chain id is stopped, refused or being restored.
+func (s *Survey) ListChainFailures(network *protocol.Network, id protocol.ChainID) (failures []string) {
+	for report, status := range s.iterateReplicas(int(network.PartitionOf(id))) {
+		for _, unavailable := range status.Ledger.GetUnavailableChains() {
+			if unavailable.Chain == uint64(id) {
+				failures = append(failures, fmt.Sprintf("%s on %s: %s", unavailable.State, report.Node.Name, unavailable.Cause))
+			}
 		}
 	}
-	return CauseNoQuorum, fmt.Sprintf("partition %d has no quorum of %d; unreachable or not ready: %s", partition, quorum,
-		cmp.Or(strings.Join(absent, ", "), "none, so check the links between the validators"))
+	return failures
 }

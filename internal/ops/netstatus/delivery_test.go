@@ -6,7 +6,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
+
+func TestOldestUndeliveredMessageIsNotACreditedOne(t *testing.T) {
+	for received, expectedID := range map[uint64]string{0: "fifth", 5: "sixth", 6: ""} {
+		channel := &ChannelReport{entries: []*cairnv1.OutboxEntry{
+			{Message: &cairnv1.Message{Sequence: 5, OperationId: "fifth"}}, {Message: &cairnv1.Message{Sequence: 6, OperationId: "sixth"}},
+		}}
+		channel.setReceived(received)
+		require.Equal(t, expectedID, channel.UndeliveredID)
+		require.Equal(t, max(received, 4)-4, channel.Consumed)
+	}
+}
 
 func TestExplainChannel(t *testing.T) {
 	const sender, recipient = 1, 2

@@ -11,7 +11,7 @@ import (
 // FindArchiveKey returns the key of the only archive called name.
 func (s *Survey) FindArchiveKey(name string) (protocol.PublicKey, error) {
 	key, err := s.ResolveKey(name)
-	if err == nil && !slices.ContainsFunc(s.Nodes, func(report NodeReport) bool { return report.Node.Archive && report.Node.Key == key }) {
+	if err == nil && !s.IsArchive(key) {
 		err = fmt.Errorf("no archive is called %q", name)
 	}
 	return key, err
@@ -46,6 +46,11 @@ func (s *Survey) ResolveKey(text string) (protocol.PublicKey, error) {
 		return matches[0], nil
 	}
 	return protocol.PublicKey{}, fmt.Errorf("%q is ambiguous: give %s or %s instead", text, s.describeKey(matches[0]), s.describeKey(matches[1]))
+}
+
+// IsArchive reports whether key is that of an archive.
+func (s *Survey) IsArchive(key protocol.PublicKey) bool {
+	return slices.ContainsFunc(s.Nodes, func(report NodeReport) bool { return report.Node.Archive && report.Node.Key == key })
 }
 
 func (s *Survey) isMember(key protocol.PublicKey) bool {

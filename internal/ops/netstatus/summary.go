@@ -1,10 +1,9 @@
 package netstatus
 
 import (
-	"fmt"
 	"slices"
-	"time"
 
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -21,7 +20,14 @@ type PartitionSummary struct {
 	OutboxMessages      uint64 `json:"outbox_messages"`
 	OldestUndeliveredMs int64  `json:"oldest_undelivered_ms"`
 	OldestUncoveredMs   int64  `json:"oldest_uncovered_ms"`
+	// OldestSender sent the oldest undelivered message, if OldestUndeliveredMs is not 0.
+	OldestSender protocol.ChainID `json:"oldest_sender"`
+	// IsKnown reports that a node with the partition's ledger answered. Otherwise the ledger's values are 0.
+	IsKnown bool `json:"known"`
 }
+
+// IsOverdue reports whether a message of the partition has had no ack for longer than one in transit.
+func (p *PartitionSummary) IsOverdue() bool { return p.OldestUndeliveredMs >= stallAge.Milliseconds() }
 
 // SummarizePartitions returns one summary for each partition.
 func (s *Survey) SummarizePartitions() []PartitionSummary {
@@ -44,6 +50,7 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 			HasMargin:  voterCount >= s.Committee.Margin() && !s.isMarginMissed(partition),
 			ChainCount: ledger.GetChainCount(), OutboxMessages: ledger.GetOutboxMessages(),
 			OldestUndeliveredMs: ledger.GetOldestUndeliveredMs(), OldestUncoveredMs: ledger.GetOldestUncoveredMs(),
+			OldestSender: protocol.ChainID(ledger.GetOldestSender()), IsKnown: latest.GetBatchTimestampMs() != 0,
 		}
 	}
 	return summaries
@@ -79,13 +86,15 @@ type ValidatorSummary struct {
 	RebuiltOutboxMessages uint64 `json:"rebuilt_outbox_messages"`
 	// WaitingFor names the peers whose answers a starting node lacks.
 	WaitingFor []string `json:"waiting_for"`
-	Problems   []string `json:"problems"`
+	// Problems holds the causes of the problems of its nodes.
+	Problems []string `json:"problems"`
 }
 
 // SummarizeValidators returns one summary for each key, in the order of the nodes.
 func (s *Survey) SummarizeValidators() []*ValidatorSummary {
 	var summaries []*ValidatorSummary
 	byKey := map[protocol.PublicKey]*ValidatorSummary{}
+	reservations := s.ListReservations()
 	for _, report := range s.Nodes {
 		node := report.Node
 		summary := byKey[node.Key]
@@ -94,10 +103,11 @@ func (s *Survey) SummarizeValidators() []*ValidatorSummary {
 			_, summary.Member = s.Committee.FindMember(node.Key)
 			summaries, byKey[node.Key] = append(summaries, summary), summary
 		}
-		if report.Err != nil {
-			summary.Problems = append(summary.Problems, fmt.Sprintf("node at %s gave no status: %v", node.Address, report.Err))
+		var problems health.Problems
+		s.addNodeProblems(&problems, &report, reservations)
+		for _, problem := range problems {
+			summary.Problems = append(summary.Problems, problem.Causes...)
 		}
-		summary.Problems = append(summary.Problems, report.Status.GetWarnings()...)
 		for _, status := range report.Status.GetPartitions() {
 			s.addPartition(summary, &report, status)
 		}
@@ -117,25 +127,7 @@ func (s *Survey) addPartition(summary *ValidatorSummary, report *NodeReport, sta
 			summary.WaitingFor = append(summary.WaitingFor, name)
 		}
 	}
-	problems := slices.Clone(status.Reasons)
-	if restore := status.Restore; !status.Ready && restore.GetDoneBytes() < restore.GetTotalBytes() {
-		problems = append(problems, fmt.Sprintf("%d%% restored, %v left",
-			100*restore.DoneBytes/restore.TotalBytes, (time.Duration(restore.EtaMs)*time.Millisecond).Round(time.Second)))
-	}
 	if status.Ready {
 		summary.ReadyPartitions++
-		if age := measureBatchAge(report, status); age > maxBatchAge {
-			problems = append(problems, fmt.Sprintf("the latest batch is %v old", age.Round(time.Second)))
-		}
-	}
-	if slices.ContainsFunc(status.Ledger.GetUnavailableChains(), func(entry *cairnv1.UnavailableChain) bool { return entry.State == "stopped" }) {
-		problems = append(problems, fmt.Sprintf("the log grows until the node restarts: it keeps batches %d to %d for its stopped chains",
-			status.Log.GetFirstBatchHeight(), status.Log.GetLastBatchHeight()))
-	}
-	for _, unavailable := range status.Ledger.GetUnavailableChains() {
-		problems = append(problems, fmt.Sprintf("chain %d is %s: %s", unavailable.Chain, unavailable.State, unavailable.Cause))
-	}
-	for _, problem := range problems {
-		summary.Problems = append(summary.Problems, fmt.Sprintf("partition %d: %s", status.Partition, problem))
 	}
 }

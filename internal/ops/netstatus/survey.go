@@ -28,15 +28,20 @@ type NodeReport struct {
 type Survey struct {
 	Committee      *protocol.EpochRecord
 	PartitionCount int
-	Nodes          []NodeReport
+	// CheckpointInterval is that of the genesis file.
+	CheckpointInterval time.Duration
+	Nodes              []NodeReport
+}
+
+// NewSurvey returns a Survey of network without any report.
+func NewSurvey(network *client.Client) *Survey {
+	return &Survey{Committee: network.LatestEpoch(), PartitionCount: network.Network().PartitionCount, CheckpointInterval: network.Network().CheckpointInterval}
 }
 
 // CollectSurvey asks all known nodes concurrently, and waits at most timeout for each.
 func CollectSurvey(ctx context.Context, network *client.Client, timeout time.Duration) (*Survey, error) {
-	nodes := network.ListNodes()
-	survey := &Survey{
-		Committee: network.LatestEpoch(), PartitionCount: network.Network().PartitionCount, Nodes: make([]NodeReport, len(nodes)),
-	}
+	nodes, survey := network.ListNodes(), NewSurvey(network)
+	survey.Nodes = make([]NodeReport, len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {

@@ -119,6 +119,15 @@ func (s *Survey) checkOtherCopies(partition int, key protocol.PublicKey, wiped [
 }
 
 func (s *Survey) checkArchivesAreCurrent(partition int, wiped []protocol.PublicKey) error {
+	configured, current := s.countArchives(partition, wiped)
+	if expected := min(configured, minCurrentArchives); current < expected {
+		return fmt.Errorf("partition %d would have %d current archives, expected %d", partition, current, expected)
+	}
+	return nil
+}
+
+// countArchives returns the number of archives that host partition, and of those outside wiped that are current.
+func (s *Survey) countArchives(partition int, wiped []protocol.PublicKey) (configuredCount, currentCount int) {
 	configured, current := map[protocol.PublicKey]bool{}, map[protocol.PublicKey]bool{}
 	for _, report := range s.Nodes {
 		if report.Node.Archive && report.Node.HostsPartition(protocol.PartitionID(partition)) {
@@ -130,8 +139,5 @@ func (s *Survey) checkArchivesAreCurrent(partition int, wiped []protocol.PublicK
 			current[report.Node.Key] = true
 		}
 	}
-	if expected := min(len(configured), minCurrentArchives); len(current) < expected {
-		return fmt.Errorf("partition %d would have %d current archives, expected %d", partition, len(current), expected)
-	}
-	return nil
+	return len(configured), len(current)
 }

@@ -129,8 +129,8 @@ func TestSummariesNameWhomAStartingNodeWaitsFor(t *testing.T) {
 
 	validators := survey.SummarizeValidators()
 	require.Equal(t, []string{"node-2", "node-4"}, validators[0].WaitingFor)
-	require.Equal(t, []string{"partition 0: querying the fence"}, validators[0].Problems)
+	require.Equal(t, []string{"partition 0: querying the fence; the node has no answer from node-2, node-4"}, validators[0].Problems)
 	require.True(t, validators[1].Ready)
 	require.Contains(t, validators[2].Problems[0], "connection refused")
-	require.Equal(t, []PartitionSummary{{BatchHeight: 100, VoterCount: 2}}, survey.SummarizePartitions())
+	require.Equal(t, []PartitionSummary{{BatchHeight: 100, VoterCount: 2, IsKnown: true}}, survey.SummarizePartitions())
 }

@@ -83,6 +83,9 @@ const (
 	CairnServiceListEpochChangesProcedure = "/cairn.v1.CairnService/ListEpochChanges"
 	// CairnServiceGetStatusProcedure is the fully-qualified name of the CairnService's GetStatus RPC.
 	CairnServiceGetStatusProcedure = "/cairn.v1.CairnService/GetStatus"
+	// CairnServiceStoreReservationsProcedure is the fully-qualified name of the CairnService's
+	// StoreReservations RPC.
+	CairnServiceStoreReservationsProcedure = "/cairn.v1.CairnService/StoreReservations"
 )
 
 // CairnServiceClient is a client for the cairn.v1.CairnService service.
@@ -133,6 +136,9 @@ type CairnServiceClient interface {
 	// GetStatus returns the state of the node itself, also while it is starting or
 	// stopped. It is never forwarded.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// StoreReservations durably records planned outages on the node itself. It judges
+	// nothing: "cairn maintenance" decides from the status of all nodes.
+	StoreReservations(context.Context, *StoreReservationsRequest) (*StoreReservationsResponse, error)
 }
 
 // NewCairnServiceClient constructs a client for the cairn.v1.CairnService service. By default, it
@@ -272,6 +278,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(cairnServiceMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		storeReservations: connect.NewClient[StoreReservationsRequest, StoreReservationsResponse](
+			httpClient,
+			baseURL+CairnServiceStoreReservationsProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("StoreReservations")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -298,6 +310,7 @@ type cairnServiceClient struct {
 	getNetwork          *connect.Client[GetNetworkRequest, GetNetworkResponse]
 	listEpochChanges    *connect.Client[ListEpochChangesRequest, ListEpochChangesResponse]
 	getStatus           *connect.Client[GetStatusRequest, GetStatusResponse]
+	storeReservations   *connect.Client[StoreReservationsRequest, StoreReservationsResponse]
 }
 
 // Submit calls cairn.v1.CairnService.Submit.
@@ -473,6 +486,15 @@ func (c *cairnServiceClient) GetStatus(ctx context.Context, req *GetStatusReques
 	return nil, err
 }
 
+// StoreReservations calls cairn.v1.CairnService.StoreReservations.
+func (c *cairnServiceClient) StoreReservations(ctx context.Context, req *StoreReservationsRequest) (*StoreReservationsResponse, error) {
+	response, err := c.storeReservations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CairnServiceHandler is an implementation of the cairn.v1.CairnService service.
 type CairnServiceHandler interface {
 	// Submit executes operations and returns when all of them have a result.
@@ -521,6 +543,9 @@ type CairnServiceHandler interface {
 	// GetStatus returns the state of the node itself, also while it is starting or
 	// stopped. It is never forwarded.
 	GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error)
+	// StoreReservations durably records planned outages on the node itself. It judges
+	// nothing: "cairn maintenance" decides from the status of all nodes.
+	StoreReservations(context.Context, *StoreReservationsRequest) (*StoreReservationsResponse, error)
 }
 
 // NewCairnServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -656,6 +681,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(cairnServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	cairnServiceStoreReservationsHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceStoreReservationsProcedure,
+		svc.StoreReservations,
+		connect.WithSchema(cairnServiceMethods.ByName("StoreReservations")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cairn.v1.CairnService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CairnServiceSubmitProcedure:
@@ -700,6 +731,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceListEpochChangesHandler.ServeHTTP(w, r)
 		case CairnServiceGetStatusProcedure:
 			cairnServiceGetStatusHandler.ServeHTTP(w, r)
+		case CairnServiceStoreReservationsProcedure:
+			cairnServiceStoreReservationsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -791,4 +824,8 @@ func (UnimplementedCairnServiceHandler) ListEpochChanges(context.Context, *ListE
 
 func (UnimplementedCairnServiceHandler) GetStatus(context.Context, *GetStatusRequest) (*GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetStatus is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) StoreReservations(context.Context, *StoreReservationsRequest) (*StoreReservationsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.StoreReservations is not implemented"))
 }

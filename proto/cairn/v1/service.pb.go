@@ -24,7 +24,7 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xd4\f\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xb2\r\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
@@ -51,7 +51,8 @@ const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"GetNetwork\x12\x1b.cairn.v1.GetNetworkRequest\x1a\x1c.cairn.v1.GetNetworkResponse\x12Y\n" +
 	"\x10ListEpochChanges\x12!.cairn.v1.ListEpochChangesRequest\x1a\".cairn.v1.ListEpochChangesResponse\x12D\n" +
-	"\tGetStatus\x12\x1a.cairn.v1.GetStatusRequest\x1a\x1b.cairn.v1.GetStatusResponseB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\tGetStatus\x12\x1a.cairn.v1.GetStatusRequest\x1a\x1b.cairn.v1.GetStatusResponse\x12\\\n" +
+	"\x11StoreReservations\x12\".cairn.v1.StoreReservationsRequest\x1a#.cairn.v1.StoreReservationsResponseB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var file_cairn_v1_service_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 0: cairn.v1.SubmitRequest
@@ -75,27 +76,29 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*GetNetworkRequest)(nil),           // 18: cairn.v1.GetNetworkRequest
 	(*ListEpochChangesRequest)(nil),     // 19: cairn.v1.ListEpochChangesRequest
 	(*GetStatusRequest)(nil),            // 20: cairn.v1.GetStatusRequest
-	(*SubmitResponse)(nil),              // 21: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 22: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 23: cairn.v1.SubmitStreamResponse
-	(*GetChainResponse)(nil),            // 24: cairn.v1.GetChainResponse
-	(*GetChainsResponse)(nil),           // 25: cairn.v1.GetChainsResponse
-	(*ListChainsResponse)(nil),          // 26: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 27: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 28: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 29: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 30: cairn.v1.GetChannelsResponse
-	(*GetBlockResponse)(nil),            // 31: cairn.v1.GetBlockResponse
-	(*StreamBatchesResponse)(nil),       // 32: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 33: cairn.v1.WatchChainResponse
-	(*GetPaymentResponse)(nil),          // 34: cairn.v1.GetPaymentResponse
-	(*FindBlockResponse)(nil),           // 35: cairn.v1.FindBlockResponse
-	(*StreamStatementResponse)(nil),     // 36: cairn.v1.StreamStatementResponse
-	(*CheckpointChainResponse)(nil),     // 37: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 38: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 39: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 40: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 41: cairn.v1.GetStatusResponse
+	(*StoreReservationsRequest)(nil),    // 21: cairn.v1.StoreReservationsRequest
+	(*SubmitResponse)(nil),              // 22: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 23: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 24: cairn.v1.SubmitStreamResponse
+	(*GetChainResponse)(nil),            // 25: cairn.v1.GetChainResponse
+	(*GetChainsResponse)(nil),           // 26: cairn.v1.GetChainsResponse
+	(*ListChainsResponse)(nil),          // 27: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 28: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 29: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 30: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 31: cairn.v1.GetChannelsResponse
+	(*GetBlockResponse)(nil),            // 32: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 33: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 34: cairn.v1.WatchChainResponse
+	(*GetPaymentResponse)(nil),          // 35: cairn.v1.GetPaymentResponse
+	(*FindBlockResponse)(nil),           // 36: cairn.v1.FindBlockResponse
+	(*StreamStatementResponse)(nil),     // 37: cairn.v1.StreamStatementResponse
+	(*CheckpointChainResponse)(nil),     // 38: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 39: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 40: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 41: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 42: cairn.v1.GetStatusResponse
+	(*StoreReservationsResponse)(nil),   // 43: cairn.v1.StoreReservationsResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
@@ -119,29 +122,31 @@ var file_cairn_v1_service_proto_depIdxs = []int32{
 	18, // 18: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
 	19, // 19: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
 	20, // 20: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
-	21, // 21: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	22, // 22: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	23, // 23: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	24, // 24: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	25, // 25: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
-	26, // 26: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	27, // 27: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	28, // 28: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	29, // 29: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	30, // 30: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	31, // 31: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
-	32, // 32: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	33, // 33: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	34, // 34: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
-	35, // 35: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
-	36, // 36: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
-	37, // 37: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	38, // 38: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	39, // 39: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	40, // 40: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	41, // 41: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	21, // [21:42] is the sub-list for method output_type
-	0,  // [0:21] is the sub-list for method input_type
+	21, // 21: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
+	22, // 22: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	23, // 23: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	24, // 24: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	25, // 25: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	26, // 26: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
+	27, // 27: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	28, // 28: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	29, // 29: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	30, // 30: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	31, // 31: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	32, // 32: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	33, // 33: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	34, // 34: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	35, // 35: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
+	36, // 36: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
+	37, // 37: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
+	38, // 38: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	39, // 39: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	40, // 40: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	41, // 41: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	42, // 42: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	43, // 43: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
+	22, // [22:44] is the sub-list for method output_type
+	0,  // [0:22] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -153,6 +158,7 @@ func file_cairn_v1_service_proto_init() {
 		return
 	}
 	file_cairn_v1_history_proto_init()
+	file_cairn_v1_maintenance_proto_init()
 	file_cairn_v1_network_proto_init()
 	file_cairn_v1_payment_proto_init()
 	file_cairn_v1_read_proto_init()

@@ -113,8 +113,19 @@ type NodeStatus struct {
 	// Whether every hosted partition is ready.
 	Ready bool `protobuf:"varint,6,opt,name=ready,proto3" json:"ready,omitempty"`
 	// Problems of the whole node, such as a failed store or a duplicate key.
-	Warnings      []string           `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Partitions    []*PartitionStatus `protobuf:"bytes,8,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Warnings   []string           `protobuf:"bytes,7,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Partitions []*PartitionStatus `protobuf:"bytes,8,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The entries of warnings, by the kind that the metric cairn_warning shows.
+	WarningsByKind map[string]string `protobuf:"bytes,30,rep,name=warnings_by_kind,json=warningsByKind,proto3" json:"warnings_by_kind,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Whether a disk error has stopped the store or a batch log.
+	StorageFailed bool `protobuf:"varint,31,opt,name=storage_failed,json=storageFailed,proto3" json:"storage_failed,omitempty"`
+	// The file system of the data directory. Both are 0 if it was not measured.
+	DiskFreeBytes uint64 `protobuf:"varint,32,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	DiskSizeBytes uint64 `protobuf:"varint,33,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
+	// The planned outages that the node has stored.
+	Reservations []*Reservation `protobuf:"bytes,34,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	// Whether the node has left leadership and clients to others, before its own planned outage.
+	Draining      bool `protobuf:"varint,35,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +216,48 @@ func (x *NodeStatus) GetPartitions() []*PartitionStatus {
 	return nil
 }
 
+func (x *NodeStatus) GetWarningsByKind() map[string]string {
+	if x != nil {
+		return x.WarningsByKind
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetStorageFailed() bool {
+	if x != nil {
+		return x.StorageFailed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskSizeBytes() uint64 {
+	if x != nil {
+		return x.DiskSizeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
 // PartitionStatus is the state of one partition on one node.
 type PartitionStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -228,8 +281,12 @@ type PartitionStatus struct {
 	// The admitted operations that have no result yet.
 	PendingOperations uint64         `protobuf:"varint,13,opt,name=pending_operations,json=pendingOperations,proto3" json:"pending_operations,omitempty"`
 	Traffic           *TrafficStatus `protobuf:"bytes,20,opt,name=traffic,proto3" json:"traffic,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If the partition is not ready, the time since any such partition of the node advanced.
+	StalledMs int64 `protobuf:"varint,30,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
+	// Whether the node has received conflicting proposals or votes in the last ten minutes.
+	HasRecentEquivocation bool `protobuf:"varint,31,opt,name=has_recent_equivocation,json=hasRecentEquivocation,proto3" json:"has_recent_equivocation,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -358,6 +415,20 @@ func (x *PartitionStatus) GetTraffic() *TrafficStatus {
 		return x.Traffic
 	}
 	return nil
+}
+
+func (x *PartitionStatus) GetStalledMs() int64 {
+	if x != nil {
+		return x.StalledMs
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetHasRecentEquivocation() bool {
+	if x != nil {
+		return x.HasRecentEquivocation
+	}
+	return false
 }
 
 // TrafficStatus counts the payments that a node has seen credited since it started.
@@ -581,6 +652,8 @@ type ConsensusStatus struct {
 	MarginMissed  bool     `protobuf:"varint,12,opt,name=margin_missed,json=marginMissed,proto3" json:"margin_missed,omitempty"`
 	// The conflicting proposals and votes that the node has received.
 	Equivocations uint64 `protobuf:"varint,13,opt,name=equivocations,proto3" json:"equivocations,omitempty"`
+	// Whether the member does not lead and has told the committee to skip it.
+	HasWithdrawn  bool `protobuf:"varint,30,opt,name=has_withdrawn,json=hasWithdrawn,proto3" json:"has_withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -704,6 +777,13 @@ func (x *ConsensusStatus) GetEquivocations() uint64 {
 		return x.Equivocations
 	}
 	return 0
+}
+
+func (x *ConsensusStatus) GetHasWithdrawn() bool {
+	if x != nil {
+		return x.HasWithdrawn
+	}
+	return false
 }
 
 // LedgerStatus describes a partition's chains and outboxes.
@@ -997,10 +1077,10 @@ var File_cairn_v1_status_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/status.proto\x12\bcairn.v1\x1a\x16cairn/v1/network.proto\"\x12\n" +
+	"\x15cairn/v1/status.proto\x12\bcairn.v1\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\"\x12\n" +
 	"\x10GetStatusRequest\"A\n" +
 	"\x11GetStatusResponse\x12,\n" +
-	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\"\x93\x02\n" +
+	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\"\xf8\x04\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x04node\x18\x01 \x01(\v2\x0e.cairn.v1.NodeR\x04node\x12\x1d\n" +
@@ -1013,7 +1093,16 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\bwarnings\x18\a \x03(\tR\bwarnings\x129\n" +
 	"\n" +
 	"partitions\x18\b \x03(\v2\x19.cairn.v1.PartitionStatusR\n" +
-	"partitions\"\xa6\x04\n" +
+	"partitions\x12R\n" +
+	"\x10warnings_by_kind\x18\x1e \x03(\v2(.cairn.v1.NodeStatus.WarningsByKindEntryR\x0ewarningsByKind\x12%\n" +
+	"\x0estorage_failed\x18\x1f \x01(\bR\rstorageFailed\x12&\n" +
+	"\x0fdisk_free_bytes\x18  \x01(\x04R\rdiskFreeBytes\x12&\n" +
+	"\x0fdisk_size_bytes\x18! \x01(\x04R\rdiskSizeBytes\x129\n" +
+	"\freservations\x18\" \x03(\v2\x15.cairn.v1.ReservationR\freservations\x12\x1a\n" +
+	"\bdraining\x18# \x01(\bR\bdraining\x1aA\n" +
+	"\x13WarningsByKindEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x04\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x14\n" +
@@ -1030,7 +1119,10 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x06ledger\x18\v \x01(\v2\x16.cairn.v1.LedgerStatusR\x06ledger\x121\n" +
 	"\arestore\x18\f \x01(\v2\x17.cairn.v1.RestoreStatusR\arestore\x12-\n" +
 	"\x12pending_operations\x18\r \x01(\x04R\x11pendingOperations\x121\n" +
-	"\atraffic\x18\x14 \x01(\v2\x17.cairn.v1.TrafficStatusR\atraffic\"|\n" +
+	"\atraffic\x18\x14 \x01(\v2\x17.cairn.v1.TrafficStatusR\atraffic\x12\x1d\n" +
+	"\n" +
+	"stalled_ms\x18\x1e \x01(\x03R\tstalledMs\x126\n" +
+	"\x17has_recent_equivocation\x18\x1f \x01(\bR\x15hasRecentEquivocation\"|\n" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
@@ -1044,7 +1136,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"BatchRange\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
-	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\"\x94\x03\n" +
+	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\"\xb9\x03\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12)\n" +
@@ -1060,7 +1152,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"waitingFor\x12%\n" +
 	"\x0eactive_members\x18\v \x01(\rR\ractiveMembers\x12#\n" +
 	"\rmargin_missed\x18\f \x01(\bR\fmarginMissed\x12$\n" +
-	"\requivocations\x18\r \x01(\x04R\requivocations\"\xd2\x03\n" +
+	"\requivocations\x18\r \x01(\x04R\requivocations\x12#\n" +
+	"\rhas_withdrawn\x18\x1e \x01(\bR\fhasWithdrawn\"\xd2\x03\n" +
 	"\fLedgerStatus\x12\x1f\n" +
 	"\vchain_count\x18\x01 \x01(\x04R\n" +
 	"chainCount\x12'\n" +
@@ -1104,7 +1197,7 @@ func file_cairn_v1_status_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_status_proto_rawDescData
 }
 
-var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cairn_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: cairn.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 1: cairn.v1.GetStatusResponse
@@ -1117,27 +1210,31 @@ var file_cairn_v1_status_proto_goTypes = []any{
 	(*LedgerStatus)(nil),      // 8: cairn.v1.LedgerStatus
 	(*UnavailableChain)(nil),  // 9: cairn.v1.UnavailableChain
 	(*RestoreStatus)(nil),     // 10: cairn.v1.RestoreStatus
-	nil,                       // 11: cairn.v1.RestoreStatus.InvalidItemsEntry
-	(*Node)(nil),              // 12: cairn.v1.Node
+	nil,                       // 11: cairn.v1.NodeStatus.WarningsByKindEntry
+	nil,                       // 12: cairn.v1.RestoreStatus.InvalidItemsEntry
+	(*Node)(nil),              // 13: cairn.v1.Node
+	(*Reservation)(nil),       // 14: cairn.v1.Reservation
 }
 var file_cairn_v1_status_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.GetStatusResponse.status:type_name -> cairn.v1.NodeStatus
-	12, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
+	13, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
 	3,  // 2: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
-	5,  // 3: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
-	7,  // 4: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
-	8,  // 5: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
-	10, // 6: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
-	4,  // 7: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
-	6,  // 8: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
-	6,  // 9: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
-	9,  // 10: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	11, // 11: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 3: cairn.v1.NodeStatus.warnings_by_kind:type_name -> cairn.v1.NodeStatus.WarningsByKindEntry
+	14, // 4: cairn.v1.NodeStatus.reservations:type_name -> cairn.v1.Reservation
+	5,  // 5: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
+	7,  // 6: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
+	8,  // 7: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
+	10, // 8: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
+	4,  // 9: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
+	6,  // 10: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
+	6,  // 11: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
+	9,  // 12: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	12, // 13: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
@@ -1145,6 +1242,7 @@ func file_cairn_v1_status_proto_init() {
 	if File_cairn_v1_status_proto != nil {
 		return
 	}
+	file_cairn_v1_maintenance_proto_init()
 	file_cairn_v1_network_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1152,7 +1250,7 @@ func file_cairn_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_status_proto_rawDesc), len(file_cairn_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
