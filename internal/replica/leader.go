@@ -25,7 +25,7 @@ func (r *Replica) followLeader() {
 		afterTimeout := r.machine.Status().Position.Round > 0 || r.machine.HighestCertificate().Round > 0
 		r.leader.current = leader
 		r.policy.RecordLeaderChange(r.config.Loop.Now())
-		r.delivery.SetLeader(leader, afterTimeout)
+		r.delivery.SetLeader(leader)
 		r.forwardCheckpointRequests()
 		if afterTimeout {
 			r.leader.next = protocol.PublicKey{}

@@ -87,13 +87,17 @@ func (r *Replica) startDelivery() {
 	r.mempool.Open(r.ledger, &applied.Header)
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
-		Send: func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
-			r.config.Sender.Send(to, partition, peer.LaneDelivery, payload)
-		},
-		ReadBatch: r.ReadBatch, Faults: r.config.Faults, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
+		Send: r.sendDeliveryMessage, IsChainBlocked: r.machine.IsChainBlocked,
+		ReadBatch: r.ReadBatch, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
 	}, applied, r.ledger.ListSenders())
 	r.enterStage(stageParticipating)
 	r.publishStatus()
+}
+
+func (r *Replica) sendDeliveryMessage(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
+	if !r.config.Faults.IsDeliveryHeld() || !delivery.IsStreamMessage(payload) {
+		r.config.Sender.Send(to, partition, peer.LaneDelivery, payload)
+	}
 }
 
 // handleChainStateChange runs inside calls to the ledger, so it defers its use of the ledger.

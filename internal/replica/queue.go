@@ -14,8 +14,8 @@ const (
 	// reservedPeerBytes can add that much to a full queue, so its votes always arrive.
 	maxQueuedPeerBytes = 32 << 20
 	reservedPeerBytes  = 256 << 10
-	// Deliveries are dropped much earlier, so that they cannot delay the votes that
-	// would consume them. Notices are smaller than minDeliveryBytes.
+	// Other validators' deliveries are dropped much earlier, so that they cannot delay
+	// the votes that would consume them. Notices are smaller than minDeliveryBytes.
 	maxQueuedDeliveryBytes = 8 << 20
 	minDeliveryBytes       = 256
 	// messageOverheadBytes is what a message counts for beside its payload.
@@ -60,7 +60,10 @@ func (q *messageQueue) countBytes() int {
 // HandleMessage processes a payload from an authenticated peer and retains it.
 func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload []byte) {
 	size, limit := len(payload)+messageOverheadBytes, maxQueuedMessageBytes
-	if lane == peer.LaneDelivery && len(payload) >= minDeliveryBytes {
+	if lane == peer.LaneDelivery && r.relay.HandleMessage(from, payload) {
+		return
+	}
+	if lane == peer.LaneDelivery && from != r.self && len(payload) >= minDeliveryBytes {
 		limit = maxQueuedDeliveryBytes
 	}
 	if !r.queue.reserveBytes(from, size, limit) {

@@ -29,14 +29,14 @@ func TestFloodingPeersLeaveRoomForOtherPeers(t *testing.T) {
 
 func TestDeliveryFloodLeavesRoomForVotes(t *testing.T) {
 	c := launchCluster(t, nil)
-	flooded := c.nodes[0]
+	flooded, faulty := c.nodes[0], c.nodes[1]
 	payload := make([]byte, 1<<20)
 	for range 2 * maxQueuedMessageBytes / len(payload) {
-		flooded.HandleMessage(flooded.self, peer.LaneDelivery, payload)
+		flooded.HandleMessage(faulty.self, peer.LaneDelivery, payload)
 	}
 	queuedBytes := flooded.queue.countBytes()
 	require.LessOrEqual(t, queuedBytes, maxQueuedDeliveryBytes)
-	flooded.HandleMessage(flooded.self, peer.LaneConsensus, payload)
+	flooded.HandleMessage(faulty.self, peer.LaneConsensus, payload)
 	require.Greater(t, flooded.queue.countBytes(), queuedBytes)
 	require.NoError(t, flooded.submitOperation(c.newTransfer(0, 1, 0)).Err)
 }

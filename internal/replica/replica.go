@@ -41,6 +41,7 @@ type Replica struct {
 	failure  error
 	ledger   *ledger.Ledger
 	delivery *delivery.Service
+	relay    *delivery.Relay
 
 	startup     startupState
 	follower    follower
@@ -80,6 +81,7 @@ func New(config Config) (*Replica, error) {
 		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate,
 	}
 	r.options = &r.config.Options
+	r.relay = delivery.NewRelay(config.Verifier, r.self, r.sendDeliveryMessage)
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}
@@ -174,6 +176,9 @@ func (r *Replica) runMaintenance() {
 	r.refiller.continueRefill()
 	if r.isParticipating() {
 		r.sweepMempool()
+		if r.delivery.TakeSuspicion() {
+			r.machine.SuspectLeader(r.config.Loop.Now())
+		}
 		r.refuseBlockedCheckpointRequests()
 		r.forwardCheckpointRequests()
 		r.checkCheckpointAge()

@@ -76,7 +76,7 @@ func Record(ctx context.Context, directory string, options RecordOptions) (Summa
 		return summary, err
 	}
 	spec.LeaderTerm = leaderTerm
-	spec.Config.Tuning.Set("replica.delivery.retry_interval", retryInterval.String())
+	spec.Config.Testing.InternalOptions.Set("replica.delivery.retry_interval", retryInterval.String())
 	spec.Config.Tuning.Set("replica.consensus.round_timeout", roundTimeout.String())
 	if remaining := leaderTerm - time.Duration(time.Now().UnixNano())%leaderTerm; remaining < options.estimateDuration() {
 		if err := async.Sleep(ctx, remaining); err != nil {

@@ -18,95 +18,125 @@ type backlog struct {
 	messages map[protocol.Ack]pendingMessage
 	// peakCount is the largest size of messages, which keeps that much memory.
 	peakCount int
-	// streams is indexed by destination partition.
-	streams []stream
+	// queues is indexed by destination partition.
+	queues []messageQueue
 	// unreadSenders lists the chains whose outboxes may have entries that messages lacks.
 	unreadSenders []protocol.ChainID
 }
 
 type pendingMessage struct {
 	height protocol.BatchHeight
-	// provenPass is the last retry pass that sent a checkpoint proof of the message.
-	provenPass int
+	// sentOffset is above the start of the latest delivery of the message in this node's stream, or 0.
+	sentOffset int64
+	// isExcess is set beyond senderShare.
+	isExcess bool
 }
 
 // pendingBatch is what one source batch sent to one destination.
 type pendingBatch struct {
 	height    protocol.BatchHeight
 	timestamp protocol.Timestamp
-	// identities may still include acknowledged messages. pendingCount does not.
-	identities   []protocol.Ack
-	pendingCount int
+	// identities may still include acknowledged messages. The counts do not.
+	identities                []protocol.Ack
+	pendingCount, excessCount int
+	// While the stream is at scannedGeneration, no message is due before its lostOffset reaches dueOffset.
+	scannedGeneration int
+	dueOffset         int64
 }
 
-// stream is the traffic to one destination partition.
-type stream struct {
+// messageQueue holds the messages to one destination partition.
+type messageQueue struct {
 	// batches is in height order. Each has a message without an ack.
 	batches []*pendingBatch
 	// foundIndex is the latest result of findBatch. Consecutive messages and acks mostly share their batch.
-	foundIndex         int
-	lastAckTime        time.Time
-	highestAckedHeight protocol.BatchHeight
-	// progress describes the acks since TakeProgress, and the current queue.
-	progress Progress
-	// recentAckedCount is about the number of messages acknowledged in the last retry interval,
-	// plus minRetryWeight for each retry among them.
-	recentAckedCount int
-	retryState
+	foundIndex int
+	// ackTime is the timestamp of the latest batch with an ack.
+	ackTime protocol.Timestamp
+	// ackPeriods describes the acks of the current half interval and of the one before it.
+	ackPeriods [2]ackPeriod
+	// ackedOffset is the highest sentOffset of an acknowledged message.
+	ackedOffset int64
+	progress    Progress
+}
+
+type ackPeriod struct {
+	start        protocol.Timestamp
+	oldestHeight protocol.BatchHeight
+	maxDelay     time.Duration
 }
 
 // Progress describes how well a destination keeps up with this partition's messages.
 type Progress struct {
-	// AckedCount messages were acknowledged, the newest of them Delay after it was sent.
+	// AckedCount messages were acknowledged. Delay is the wait of the slowest recent one.
 	AckedCount int
 	Delay      time.Duration
-	// QueuedCount is the number of messages that are newer than every acknowledged one.
-	// It leaves out those that wait for a stopped chain while others are served.
+	// QueuedCount messages are newer than the oldest that was recently acknowledged. That leaves out those
+	// that wait for a stopped chain while others are served. ExcessCount of them exceed their sender's share.
 	QueuedCount, ExcessCount int
 }
 
 // TakeProgress returns the progress of destination since the previous call.
 func (s *Service) TakeProgress(destination protocol.PartitionID) Progress {
-	stream := &s.backlog.streams[destination]
-	progress := stream.progress
-	stream.progress = Progress{QueuedCount: progress.QueuedCount}
-	return progress
+	queue := &s.backlog.queues[destination]
+	progress := &queue.progress
+	if progress.AckedCount > 0 {
+		progress.Delay, progress.QueuedCount, progress.ExcessCount = max(queue.ackPeriods[0].maxDelay, queue.ackPeriods[1].maxDelay), 0, 0
+		for _, batch := range queue.listBatchesFrom(queue.getServedHeight() + 1) {
+			progress.QueuedCount, progress.ExcessCount = progress.QueuedCount+batch.pendingCount, progress.ExcessCount+batch.excessCount
+		}
+	}
+	taken := *progress
+	progress.AckedCount = 0
+	return taken
+}
+
+// getServedHeight returns the oldest batch that the destination was lately working on. It has passed over any older one.
+func (q *messageQueue) getServedHeight() protocol.BatchHeight {
+	return min(q.ackPeriods[0].oldestHeight, q.ackPeriods[1].oldestHeight)
 }
 
 // findBatch returns the index that the batch at height has, or would have.
-func (s *stream) findBatch(height protocol.BatchHeight) (index int, found bool) {
-	if s.foundIndex < len(s.batches) && s.batches[s.foundIndex].height == height {
-		return s.foundIndex, true
+func (q *messageQueue) findBatch(height protocol.BatchHeight) (index int, found bool) {
+	if q.foundIndex < len(q.batches) && q.batches[q.foundIndex].height == height {
+		return q.foundIndex, true
 	}
-	s.foundIndex, found = slices.BinarySearchFunc(s.batches, height, func(batch *pendingBatch, height protocol.BatchHeight) int {
+	q.foundIndex, found = slices.BinarySearchFunc(q.batches, height, func(batch *pendingBatch, height protocol.BatchHeight) int {
 		return cmp.Compare(batch.height, height)
 	})
-	return s.foundIndex, found
+	return q.foundIndex, found
+}
+
+func (q *messageQueue) listBatchesFrom(height protocol.BatchHeight) []*pendingBatch {
+	index, _ := q.findBatch(height)
+	return q.batches[index:]
 }
 
 // countBatchesUntil returns the number of batches that are not newer than deadline.
-func (s *stream) countBatchesUntil(deadline time.Time) int {
-	timestamp := protocol.NewTimestamp(deadline)
-	return sort.Search(len(s.batches), func(index int) bool { return s.batches[index].timestamp > timestamp })
+func (q *messageQueue) countBatchesUntil(deadline protocol.Timestamp) int {
+	return sort.Search(len(q.batches), func(index int) bool { return q.batches[index].timestamp > deadline })
 }
 
-// addPendingMessage only resets provenPass if the message is pending already.
+// addPendingMessage only resets sentOffset if the message is pending already.
 // expectedCount is the number of messages in its pendingBatch, or 0.
-func (s *Service) addPendingMessage(identity protocol.Ack, height protocol.BatchHeight, timestamp protocol.Timestamp, expectedCount int) {
+func (s *Service) addPendingMessage(identity protocol.Ack, message pendingMessage, timestamp protocol.Timestamp, expectedCount int) {
 	previousCount := len(s.backlog.messages)
-	if s.backlog.messages[identity] = (pendingMessage{height: height}); len(s.backlog.messages) == previousCount {
+	s.backlog.messages[identity] = message
+	queue := &s.backlog.queues[s.network.PartitionOf(identity.Recipient)]
+	index, found := queue.findBatch(message.height)
+	if !found {
+		added := &pendingBatch{height: message.height, timestamp: timestamp, identities: make([]protocol.Ack, 0, expectedCount)}
+		queue.batches = slices.Insert(queue.batches, index, added)
+	}
+	batch := queue.batches[index]
+	batch.dueOffset = 0
+	if len(s.backlog.messages) == previousCount {
 		return
 	}
-	stream := &s.backlog.streams[s.network.PartitionOf(identity.Recipient)]
-	index, found := stream.findBatch(height)
-	if !found {
-		added := &pendingBatch{height: height, timestamp: timestamp, identities: make([]protocol.Ack, 0, expectedCount)}
-		stream.batches = slices.Insert(stream.batches, index, added)
-	}
-	batch := stream.batches[index]
 	batch.identities, batch.pendingCount = append(batch.identities, identity), batch.pendingCount+1
-	if height > stream.highestAckedHeight {
-		stream.progress.QueuedCount++
+	queue.progress.QueuedCount++
+	if message.isExcess {
+		batch.excessCount++
+		queue.progress.ExcessCount++
 	}
 }
 
@@ -115,61 +145,74 @@ func (s *Service) isPending(identity protocol.Ack) bool {
 	return isPending
 }
 
-// isOldestPending reports whether identity is the first message of its channel without an ack.
-func (s *Service) isOldestPending(identity protocol.Ack) bool {
-	previous := identity
-	previous.Sequence--
-	return s.isPending(identity) && !s.isPending(previous)
-}
-
-func (s *Service) removeAckedMessages(ack protocol.Ack, now time.Time) {
-	stream := &s.backlog.streams[s.network.PartitionOf(ack.Recipient)]
-	stream.lastAckTime = now
-	stream.recordAck(ack)
+func (s *Service) removeAckedMessages(ack protocol.Ack) {
+	queue := &s.backlog.queues[s.network.PartitionOf(ack.Recipient)]
 	for ; ; ack.Sequence-- {
 		message, isPending := s.backlog.messages[ack]
 		if !isPending {
 			return
 		}
 		delete(s.backlog.messages, ack)
-		index, _ := stream.findBatch(message.height)
-		for passed := index; passed >= 0 && stream.batches[passed].height > stream.highestAckedHeight; passed-- {
-			stream.progress.QueuedCount -= stream.batches[passed].pendingCount
+		index, _ := queue.findBatch(message.height)
+		batch := queue.batches[index]
+		queue.recordAck(batch, s.tip.Header.Timestamp, s.config.Options.RetryInterval)
+		queue.ackedOffset = max(queue.ackedOffset, message.sentOffset)
+		if message.isExcess && batch.excessCount > 0 {
+			batch.excessCount--
 		}
-		stream.highestAckedHeight = max(stream.highestAckedHeight, message.height)
-		if delay := s.tip.Header.Timestamp.Sub(stream.batches[index].timestamp); stream.progress.AckedCount == 0 || delay < stream.progress.Delay {
-			stream.progress.Delay = delay
-		}
-		stream.progress.AckedCount++
-		stream.recentAckedCount++
-		switch stream.batches[index].pendingCount--; {
-		case stream.batches[index].pendingCount > 0:
+		switch batch.pendingCount--; {
+		case batch.pendingCount > 0:
 		case index == 0:
-			stream.batches[0], stream.batches = nil, stream.batches[1:]
+			queue.batches[0], queue.batches = nil, queue.batches[1:]
 		default:
-			stream.batches = slices.Delete(stream.batches, index, index+1)
+			queue.batches = slices.Delete(queue.batches, index, index+1)
 		}
 	}
 }
 
-func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {
-	header, now, backlog := &batch.Certificate.Header, s.config.Loop.Now(), &s.backlog
-	for _, ack := range batch.Body.IncomingAcks {
-		s.removeAckedMessages(ack, now)
+// recordAck notes that the batch with timestamp now has acknowledged a message of batch.
+func (q *messageQueue) recordAck(batch *pendingBatch, now protocol.Timestamp, interval time.Duration) {
+	period := &q.ackPeriods[0]
+	if age := now.Sub(period.start); age >= interval/2 {
+		q.ackPeriods = [2]ackPeriod{{start: now, oldestHeight: batch.height}, *period}
+		if age >= interval {
+			q.ackPeriods[1] = *period
+		}
 	}
+	period.oldestHeight, period.maxDelay = min(period.oldestHeight, batch.height), max(period.maxDelay, now.Sub(batch.timestamp))
+	q.ackTime = now
+	q.progress.AckedCount++
+}
+
+func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {
+	header, backlog := &batch.Certificate.Header, &s.backlog
+	for _, ack := range batch.Body.IncomingAcks {
+		s.removeAckedMessages(ack)
+	}
+	// Within a destination, the messages of one sender are consecutive.
+	var sender protocol.ChainID
+	var destination protocol.PartitionID
+	senderCount := 0
 	for _, bundle := range batch.Summary.Bundles {
 		for index := range bundle.Messages {
-			s.addPendingMessage(identifyMessage(&bundle.Messages[index]), header.Height, header.Timestamp, len(bundle.Messages))
+			message := &bundle.Messages[index]
+			if message.Sender != sender || bundle.Destination != destination {
+				sender, destination, senderCount = message.Sender, bundle.Destination, 0
+			}
+			senderCount++
+			added := pendingMessage{height: header.Height, isExcess: senderCount > senderShare}
+			s.addPendingMessage(identifyMessage(message), added, header.Timestamp, len(bundle.Messages))
 		}
 	}
 	const shrinkFactor = 16
 	count := len(backlog.messages)
-	if backlog.peakCount = max(backlog.peakCount, count); backlog.peakCount > max(shrinkFactor*count, maxScannedMessages) {
+	backlog.peakCount = max(backlog.peakCount, count)
+	if backlog.peakCount > max(shrinkFactor*count, maxScannedMessages) {
 		backlog.messages, backlog.peakCount = maps.Collect(maps.All(backlog.messages)), count
 	}
 }
 
-// TrackSender starts retries for a chain whose outbox was rebuilt.
+// TrackSender adds the rebuilt outbox of a chain to the repair loop.
 func (s *Service) TrackSender(id protocol.ChainID) {
 	s.backlog.unreadSenders = append(s.backlog.unreadSenders, id)
 }
@@ -188,12 +231,14 @@ func (s *Service) readOutboxes() {
 				return true
 			})
 		}
-		if scannedCount += 1 + len(entries); err != nil {
-			s.TrackSender(id) // Other validators retry for the chain until it is readable here.
+		scannedCount += 1 + len(entries)
+		if err != nil {
+			s.TrackSender(id) // Other validators provide its messages until it is readable here.
 			continue
 		}
-		for _, entry := range entries {
-			s.addPendingMessage(identifyMessage(&entry.Message), entry.BatchHeight, entry.Timestamp, 0)
+		for index, entry := range entries {
+			added := pendingMessage{height: entry.BatchHeight, isExcess: index >= senderShare}
+			s.addPendingMessage(identifyMessage(&entry.Message), added, entry.Timestamp, 0)
 		}
 	}
 }
@@ -202,8 +247,8 @@ func (s *Service) readOutboxes() {
 // has had no ack for a retry interval, or zeros.
 func (s *Service) findOldestOverdue() (protocol.Timestamp, protocol.ChainID) {
 	var oldest *pendingBatch
-	for index := range s.backlog.streams {
-		if batches := s.backlog.streams[index].batches; len(batches) > 0 && (oldest == nil || batches[0].height < oldest.height) {
+	for index := range s.backlog.queues {
+		if batches := s.backlog.queues[index].batches; len(batches) > 0 && (oldest == nil || batches[0].height < oldest.height) {
 			oldest = batches[0]
 		}
 	}
@@ -213,17 +258,17 @@ func (s *Service) findOldestOverdue() (protocol.Timestamp, protocol.ChainID) {
 	return oldest.timestamp, oldest.identities[slices.IndexFunc(oldest.identities, s.isPending)].Sender
 }
 
-// FindRetentionFloor returns the first height that the log should keep for retries.
-// A batch proves the messages of all its senders at once, so a long backlog drains
-// many times faster from the log than through checkpoints.
+// FindRetentionFloor returns the first height that the log should keep for the repair loop.
+// A batch proves the messages of all its senders at once, so a long backlog
+// takes fewer bytes from the log than through checkpoints.
 func (s *Service) FindRetentionFloor() protocol.BatchHeight {
 	floor, expiry := s.tip.Header.Height+1, s.config.Loop.Now().Add(-logRetentionIntervals*s.network.CheckpointInterval)
 	if len(s.backlog.messages) < minRetainedMessages {
 		return floor
 	}
-	for index := range s.backlog.streams {
-		stream := &s.backlog.streams[index]
-		if retained := stream.batches[stream.countBatchesUntil(expiry):]; len(retained) > 0 {
+	for index := range s.backlog.queues {
+		queue := &s.backlog.queues[index]
+		if retained := queue.batches[queue.countBatchesUntil(protocol.NewTimestamp(expiry)):]; len(retained) > 0 {
 			floor = min(floor, retained[0].height)
 		}
 	}

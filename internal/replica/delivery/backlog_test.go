@@ -14,7 +14,9 @@ func BenchmarkBacklog(b *testing.B) {
 	const messageCount, ackDelayBatches = 1000, 3
 	committee := protocoltest.NewCommittee(4, 1)
 	loop := eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()).NewLoop()
-	service := Start(Config{Verifier: committee.NewVerifier(b), Self: protocol.PublicKey{1}, Loop: loop, Options: DefaultOptions()}, committee.Genesis.Certificate(0), nil)
+	service := Start(Config{
+		Verifier: committee.NewVerifier(b), Loop: loop, Options: DefaultOptions(), Send: func(protocol.PublicKey, protocol.PartitionID, []byte) {},
+	}, committee.Genesis.Certificate(0), nil)
 	var batches [64]protocol.CertifiedBatch
 	for index := range batches {
 		batches[index].Certificate, batches[index].Body = &protocol.Certificate{}, &protocol.Body{}

@@ -5,58 +5,80 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
+// Limits on one delivery. They keep the largest below maxDeliveryBytes.
 const (
-	// maxDeliveryBundles keeps the largest delivery below protocol.MaxEvidenceBytes.
-	maxDeliveryBundles = 8
 	maxDeliveryBytes   = protocol.MaxEvidenceBytes / 2
-	// proofBytesPerItem is the size of a checkpoint proof that costs about as much as one message.
-	proofBytesPerItem = 256
-	// maxProvenEntries bounds the key range of one checkpoint proof.
-	maxProvenEntries    = 1024
-	maxInboxBytes       = 32 << 20
-	maxMisdirectedBytes = 8 << 20
-	// maxForwardCount lets a delivery follow several quick leader changes.
-	maxForwardCount = 3
-	// For each destination, a retry tick examines about maxScannedMessages messages
-	// and reads at most maxRetriedBatches batches.
-	maxScannedMessages    = 1 << 14
-	maxRetriedBatches     = 64
-	maxCachedBatches      = maxRetriedBatches
-	ticksPerRetryInterval = 10
-	// maxInFlightMessages bounds the unacknowledged retries to one destination from all
-	// sources. probeWindow is the bound for each source while the destination sends no acks.
-	maxInFlightMessages = 1 << 15
-	probeWindow         = 8 * minRetryWeight
-	// maxQueuedIntervals is the age, in retry intervals, at which a retry expires although others are
-	// acknowledged. The window holds about one interval of acks, and other members' retries cause acks too.
-	maxQueuedIntervals = 2
-	// minRetryWeight is the number of messages that cost about as much as a delivery's proof.
-	minRetryWeight = 32
+	maxDeliveryBundles = 4
+	// A checkpoint proof ends at maxProvenEntries outbox entries, maxProvenSenders or maxProvenBytes.
+	maxProvenEntries = 1024
+	maxProvenSenders = 256
+	maxProvenBytes   = 1 << 20
+	// maxManifestGap is the number of chains between two senders at which separate manifest proofs are smaller.
+	maxManifestGap = 64
+)
+
+// A stream is measured in weight: one for each message or ack, or for each bytesPerWeight of proof if that is more.
+const (
+	bytesPerWeight    = 512
+	minDeliveryWeight = 16
+	// A stream's window is the weight that may wait at the leader. All windows together hold about windowBatches batches.
+	minWindow, initialWindow, maxWindow = 512, 4096, 1 << 15
+	windowBatches                       = 2
+	// senderShare is the number of one chain's messages, in one batch to one destination, that go ahead of a backlog.
+	senderShare = protocol.MaxBundleItems
+	// maxSelectionCount bounds the certified batches that may leave out a message which a delivery offers.
+	maxSelectionCount = 8
+)
+
+// Timeouts, in ticks.
+const (
+	ticksPerInterval = 10
+	// A leader renews a subscription every renewalTicks, and at each tick after probeTicks of silence.
+	renewalTicks, probeTicks = 5, 3
+	leaseTicks               = 4 * renewalTicks
+	// After that many ticks of silence, a leader adds a substitute for its own provider, or replaces the substitute.
+	ownSilenceTicks, substituteSilenceTicks = probeTicks + 2, probeTicks + 5
+	reportTicks                             = 5
+	// maxProxiedPerTick bounds the subscriptions to one source that a member passes on for its leader.
+	maxProxiedPerTick = 8
+)
+
+// Timeouts, in retry intervals.
+const (
+	// retainedIntervals is how long a node keeps the bundles of a batch in memory.
+	retainedIntervals = 3
+	// overdueIntervals is the age at which voters start to watch a message, and suspicionIntervals how long they watch it.
+	overdueIntervals, suspicionIntervals = 2, 3
+	// relayTimeoutDivisor gives the part of an interval for which a voter waits for its validator's Relay.
+	relayTimeoutDivisor = 20
+)
+
+// Limits on the repair loop.
+const (
+	// maxScannedMessages bounds the messages that one step examines.
+	maxScannedMessages = 1 << 14
+	maxReadBatches     = 16
+	maxCachedBatches   = 4 * maxReadBatches
 	// The log keeps a backlog of at least minRetainedMessages for up to
 	// logRetentionIntervals checkpoint intervals.
 	minRetainedMessages   = 4096
 	logRetentionIntervals = 4
 )
 
-// Options holds the intervals of a Service.
+// Options holds the interval from which every timeout of a Service follows.
 type Options struct {
-	// RetryInterval is the age at which an unacknowledged message counts as lost, and the
-	// shortest period of further retries. Half of it suffices if a later message has an ack.
+	// RetryInterval is how long after the destination has taken a message its ack counts as lost.
 	RetryInterval time.Duration
-	// Retention is how long a source keeps batches for a destination whose
-	// leader fails, and how long an inbox keeps messages that wait for earlier ones.
-	Retention time.Duration
 }
 
-// DefaultOptions returns the production intervals.
-func DefaultOptions() Options { return Options{RetryInterval: time.Second, Retention: 3 * time.Second} }
+// DefaultOptions returns the production interval.
+func DefaultOptions() Options { return Options{RetryInterval: time.Second} }
 
 // Ledger is the certified state of the partition, at the latest batch passed to the Service.
 type Ledger interface {
@@ -76,11 +98,12 @@ type Config struct {
 	Verifier  *protocol.Verifier
 	Loop      eventloop.Loop
 	Ledger    Ledger
-	// Send transmits payload to HandleMessage of a validator's Service for partition.
+	// Send transmits payload to a validator's Relay or Service for partition.
 	Send func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
+	// IsChainBlocked reports that too few validators run a chain for a quorum.
+	IsChainBlocked func(protocol.ChainID) bool
 	// ReadBatch reads the log. It is called outside the loop.
 	ReadBatch func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
-	Faults    *fault.Injector
 	Logger    *slog.Logger
 	Rand      *rand.Rand
 	Options   Options
@@ -93,9 +116,11 @@ type Status struct {
 	OldestUndelivered protocol.Timestamp
 	OldestSender      protocol.ChainID
 	InboxDeliveries   int
-	// BatchRetries and CheckpointRetries count the batches and the checkpoint proofs that were sent again.
+	// BatchRetries and CheckpointRetries count the deliveries that repeated a batch's messages, and the checkpoint proofs.
 	BatchRetries      uint64
 	CheckpointRetries uint64
+	// Substitutions counts the subscriptions to another validator, and Suspicions the results of TakeSuspicion.
+	Substitutions, Suspicions uint64
 	// CertificateFetches counts the proposals for which this node asked the leader for omitted votes.
 	CertificateFetches uint64
 }

@@ -47,6 +47,7 @@ func deliverPayments(t testing.TB, paymentCount int, throughCheckpoint bool) *cl
 	c.RunFor(withoutRetry)
 	if throughCheckpoint {
 		clear(c.source.log)
+		c.source.restartServices()
 	}
 	c.destination.isIsolated = false
 	c.requireDelivered(paymentCount, withRetries)
@@ -96,7 +97,7 @@ func TestEvidenceMustProveEveryAck(t *testing.T) {
 
 func TestCheckpointProofIsCheckedAtEveryLink(t *testing.T) {
 	replaceRecord := func(p *proposal) merkle.Ref {
-		message, proof := &p.body.Blocks[0].Consumed[0], p.deliveries[0].Checkpoint
+		message, proof := &p.body.Blocks[0].Consumed[0], &p.deliveries[0].Checkpoint.Senders[0]
 		message.Amount++
 		record, err := merkle.OpenMap(protocol.OutboxLayout, merkle.Ref{}, nil).Set(proof.First[:], codec.Encode(&protocol.OutboxEntry{Message: *message}))
 		require.NoError(t, err)
@@ -105,11 +106,17 @@ func TestCheckpointProofIsCheckedAtEveryLink(t *testing.T) {
 		return record.Root()
 	}
 	requireRejected(t, deliverPayments(t, 1, true).destination, map[string]func(*proposal){
-		"other record":           func(p *proposal) { replaceRecord(p) },
-		"other record and block": func(p *proposal) { p.deliveries[0].Checkpoint.Block.Checkpoint.Unfinished = replaceRecord(p) },
-		"ordinary block":         func(p *proposal) { p.deliveries[0].Checkpoint.Block.Checkpoint = nil },
-		"unlisted chain":         func(p *proposal) { p.deliveries[0].Checkpoint.Block.Chain = 1 << 40 },
-		"no manifest proof":      func(p *proposal) { p.deliveries[0].Checkpoint.Manifest.Pages = nil },
+		"other record": func(p *proposal) { replaceRecord(p) },
+		"other record and block": func(p *proposal) {
+			p.deliveries[0].Checkpoint.Senders[0].Block.Checkpoint.Unfinished = replaceRecord(p)
+		},
+		"ordinary block": func(p *proposal) { p.deliveries[0].Checkpoint.Senders[0].Block.Checkpoint = nil },
+		"unlisted chain": func(p *proposal) { p.deliveries[0].Checkpoint.Senders[0].Block.Chain = 1 << 40 },
+		"no senders":     func(p *proposal) { p.deliveries[0].Checkpoint.Senders = nil },
+		"repeated sender": func(p *proposal) {
+			p.deliveries[0].Checkpoint.Senders = slices.Repeat(p.deliveries[0].Checkpoint.Senders, 2)
+		},
+		"no manifest proof": func(p *proposal) { p.deliveries[0].Checkpoint.Manifest.Pages = nil },
 	})
 }
 
@@ -137,22 +144,26 @@ func FuzzDeliveryOpen(f *testing.F) {
 	})
 }
 
-// FuzzHandleMessage requires that no payload makes a leader select what voters would reject.
+// FuzzHandleMessage requires that no payload of another validator makes a leader select what voters would reject.
 func FuzzHandleMessage(f *testing.F) {
 	for _, throughCheckpoint := range []bool{false, true} {
 		for _, payload := range deliverPayments(f, 3, throughCheckpoint).destination.payloads {
 			f.Add(payload)
 		}
 	}
-	for kind := range byte(8) {
+	for kind := range byte(15) {
 		f.Add(codec.AppendArrays([]byte{kind}, []protocol.Hash{{1}}))
 		f.Add(codec.AppendList([]byte{kind}, []protocol.Certificate{{Phase: protocol.PhaseCommit}}))
 	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := newCluster(t)
 		c.destination.addChains(3)
+		payload = c.destination.services[0].OpenSubstitute(c.source.id, c.keys[1])(payload)
 		for member, service := range c.destination.services[:2] {
-			_ = service.HandleMessage(c.keys[member], payload) // Most inputs are invalid.
+			_ = service.HandleMessage(c.keys[1-member], payload) // Most inputs are invalid.
+		}
+		if !delivery.IsDelivery(append(payload, 0)) { // A node trusts the certificates of its own validator.
+			_ = c.destination.services[0].HandleMessage(c.keys[0], payload)
 		}
 		c.destination.certifyBatch(nil)
 		require.LessOrEqual(t, c.destination.countCredits(), 3)

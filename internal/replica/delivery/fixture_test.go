@@ -42,6 +42,10 @@ type cluster struct {
 	source, destination *partition
 	// crossValidatorCount counts the payloads from one validator to another.
 	crossValidatorCount int
+	// dropsPayload, if set, decides which payloads are lost. maxJitter is added at random between validators.
+	dropsPayload func(from, to protocol.PublicKey, partition protocol.PartitionID, payload []byte) bool
+	maxJitter    time.Duration
+	random       *rand.Rand
 }
 
 // partition is a delivery.Ledger and the services that use it.
@@ -56,6 +60,7 @@ type partition struct {
 	requests    map[protocol.ChainID][]chain.Request
 	lastChain   protocol.ChainID
 	services    [memberCount]*delivery.Service
+	relays      [memberCount]*delivery.Relay
 	leader      int
 	maxItems    int
 	interval    time.Duration
@@ -63,6 +68,8 @@ type partition struct {
 	stoppedChains   map[protocol.ChainID]bool
 	isCheckpointDue bool
 	retainsLog      bool
+	// alterSelection, if set, lets the leader withhold its input.
+	alterSelection func(*delivery.Selection)
 	// isIsolated drops every payload for this partition.
 	isIsolated bool
 	// payloads records what was sent to this partition, dropped or not.
@@ -79,6 +86,7 @@ func newCluster(t testing.TB) *cluster {
 	t.Helper()
 	committee := protocoltest.NewCommittee(memberCount, 2)
 	c := &cluster{Scheduler: eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()), t: t, committee: committee, verifier: committee.NewVerifier(t)}
+	c.random = rand.New(rand.NewPCG(1, 1))
 	for _, member := range committee.Record.Members {
 		c.keys = append(c.keys, member.Key)
 	}
@@ -102,21 +110,33 @@ func (c *cluster) newPartition(id protocol.PartitionID) *partition {
 
 // restartServices replaces every service with one that knows only the ledger.
 func (p *partition) restartServices() {
-	for member, self := range p.cluster.keys {
-		p.killService(member)
-		verifier := p.cluster.verifier
-		if own := p.cluster.nodeVerifiers[member]; own != nil && p == p.cluster.destination {
-			verifier = own
-		}
-		p.services[member] = delivery.Start(delivery.Config{
-			Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
-			Send: func(to protocol.PublicKey, id protocol.PartitionID, payload []byte) {
-				p.cluster.Schedule(networkDelay, func() { p.cluster.receivePayload(self, to, id, payload) })
-			},
-			Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(uint64(p.id), uint64(member))), Options: delivery.DefaultOptions(),
-		}, p.tip, slices.Sorted(maps.Keys(p.chains)))
-		p.services[member].SetLeader(p.cluster.keys[p.leader], false)
+	for member := range p.cluster.keys {
+		p.startService(member, slices.Sorted(maps.Keys(p.chains)))
 	}
+}
+
+// startService replaces the service of member with one that reads the outboxes of senders.
+func (p *partition) startService(member int, senders []protocol.ChainID) {
+	self := p.cluster.keys[member]
+	p.killService(member)
+	verifier := p.cluster.verifier
+	if own := p.cluster.nodeVerifiers[member]; own != nil && p == p.cluster.destination {
+		verifier = own
+	}
+	send := func(to protocol.PublicKey, id protocol.PartitionID, payload []byte) {
+		delay := networkDelay
+		if to != self {
+			delay += time.Duration(p.cluster.random.Int64N(int64(p.cluster.maxJitter) + 1))
+		}
+		p.cluster.Schedule(delay, func() { p.cluster.receivePayload(self, to, id, payload) })
+	}
+	p.relays[member] = delivery.NewRelay(verifier, self, send)
+	p.services[member] = delivery.Start(delivery.Config{
+		Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
+		Send: send, IsChainBlocked: func(id protocol.ChainID) bool { return p.stoppedChains[id] },
+		Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(p.cluster.random.Uint64(), 0)), Options: delivery.DefaultOptions(),
+	}, p.tip, senders)
+	p.services[member].SetLeader(p.cluster.keys[p.leader])
 }
 
 func (p *partition) killService(member int) {
@@ -126,11 +146,11 @@ func (p *partition) killService(member int) {
 	}
 }
 
-func (p *partition) setLeader(leader int, afterTimeout bool) {
+func (p *partition) setLeader(leader int) {
 	p.leader = leader
 	for _, service := range p.services {
 		if service != nil {
-			service.SetLeader(p.cluster.keys[leader], afterTimeout)
+			service.SetLeader(p.cluster.keys[leader])
 		}
 	}
 }
@@ -141,7 +161,10 @@ func (c *cluster) receivePayload(from, to protocol.PublicKey, id protocol.Partit
 	if from != to {
 		c.crossValidatorCount++
 	}
-	if member := slices.Index(c.keys, to); member >= 0 && p.services[member] != nil && !p.isIsolated {
+	if c.dropsPayload != nil && c.dropsPayload(from, to, id, payload) {
+		return
+	}
+	if member := slices.Index(c.keys, to); member >= 0 && p.services[member] != nil && !p.isIsolated && !p.relays[member].HandleMessage(from, payload) {
 		require.NoError(c.t, p.services[member].HandleMessage(from, payload))
 	}
 }
@@ -209,6 +232,9 @@ func (p *partition) runBatchTick() {
 func (p *partition) certifyBatch(change *protocol.EpochChange) {
 	c, leader, header := p.cluster, p.services[p.leader], p.tip.Header
 	selection := leader.Select(0, p.maxItems, func(id protocol.ChainID) bool { return p.stoppedChains[id] })
+	if p.alterSelection != nil {
+		p.alterSelection(selection)
+	}
 	header.Height, header.Timestamp = header.Height+1, max(protocol.NewTimestamp(c.Now()), selection.MinimumTimestamp)
 	body := p.executeSelection(selection, &chain.Context{
 		Network: c.committee.Network, Epoch: &c.committee.Record, BatchHeight: header.Height, Timestamp: header.Timestamp,
@@ -293,6 +319,11 @@ func (p *partition) countCredits() (count int) {
 		count += int(version.State().Balance) - initialBalance
 	}
 	return count
+}
+
+// listDeliveries returns the payloads with a Delivery that were sent to p.
+func (p *partition) listDeliveries() [][]byte {
+	return slices.DeleteFunc(slices.Clone(p.payloads), func(payload []byte) bool { return !delivery.IsDelivery(payload) })
 }
 
 // takeReceivedBytes returns the bytes sent to p since the previous call.

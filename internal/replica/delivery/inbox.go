@@ -1,149 +1,182 @@
 package delivery
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
-// inbox holds verified deliveries until a certified batch has used them.
+// inbox is the subscriber's end of the streams from all partitions. Only a leader has lanes, and it
+// accepts nothing outside them, so no member can take more of a batch than the turns of one lane.
 type inbox struct {
-	// entries is in compareEntries order.
-	entries []*inboxEntry
-	known   map[protocol.Hash]*inboxEntry
-	bytes   int
-	hasWork bool
-	// mayHaveUsed is false if no entry has been used, so that a full inbox refuses in constant time.
-	mayHaveUsed bool
+	// sources is indexed by partition.
+	sources []inboxSource
+	// window is granted to each lane.
+	window int64
+	// firstSource has the first turn in the next selection.
+	firstSource int
+	// skippedRecipients ascends, and lists the chains that a selection has skipped.
+	skippedRecipients []protocol.ChainID
+}
+
+type inboxSource struct {
+	// own comes from this validator. substitute, if not nil, comes from another member.
+	own, substitute *lane
+	complaints      []complaint
+	// isProxy is set once this node has subscribed for the leader. proxiedCount counts that within a tick.
+	isProxy      bool
+	proxiedCount int
+}
+
+// lane is one session of a stream.
+type lane struct {
+	source   protocol.PartitionID
+	provider protocol.PublicKey
+	session  uint64
+	// entries holds the verified deliveries from releasedOffset to receivedOffset. early holds, by offset, those after a gap.
+	entries     []*inboxEntry
+	early       map[int64]*inboxEntry
+	earlyWeight int64
+	// The provider has sent up to announcedOffset. It may send up to limitOffset.
+	releasedOffset, receivedOffset, announcedOffset, limitOffset int64
+	// The previous leader may have used the deliveries from batches up to startTime.
+	startTime protocol.Timestamp
+	status    streamStatus
+	// silentTicks counts from the provider's latest message, and gapTicks from the latest progress during a gap.
+	startTick, renewalTick, silentTicks, gapTicks int
 }
 
 type inboxEntry struct {
 	*envelope
-	hash    protocol.Hash
-	content protocol.Bundle
-	// usedAt is when a certified batch last took the entry's acks and answered
-	// its duplicates, or when a copy arrived after that. It is zero until then, and
-	// again after a retry of overdue messages.
-	usedAt  time.Time
-	removed bool
-	// isInOrder is set if the entry's messages are most likely the next of their channels:
-	// it is an unused first delivery, and follows all earlier ones from its source.
-	isInOrder bool
+	// content has only the selected messages.
+	content      protocol.Bundle
+	weight       int64
+	payloadBytes int
+	// selectionCount is the number of certified batches that used the entry.
+	selectionCount int
+	// isFresh is set if the messages are most likely the next of their channels.
+	isFresh, isDone bool
 }
 
-func (i *inbox) takeEntries() []*inboxEntry {
-	entries := i.entries
-	*i = inbox{known: map[protocol.Hash]*inboxEntry{}}
-	return entries
-}
-
-func (i *inbox) releaseEntry(entry *inboxEntry) {
-	i.bytes -= len(entry.encodedDelivery)
-	delete(i.known, entry.hash)
-}
-
-func (i *inbox) dropRemoved() {
-	i.entries = slices.DeleteFunc(i.entries, func(entry *inboxEntry) bool {
-		if entry.removed {
-			i.releaseEntry(entry)
+func (i *inbox) iterateLanes(yield func(*lane) bool) {
+	for step := range i.sources {
+		source := &i.sources[(i.firstSource+step)%len(i.sources)]
+		if source.own != nil && !yield(source.own) || source.substitute != nil && !yield(source.substitute) {
+			return
 		}
-		return entry.removed
-	})
-}
-
-// compareEntries orders entries so that each channel's sequences ascend.
-// Checkpoint proofs come first, because they hold the oldest messages.
-func compareEntries(a, b *inboxEntry) int {
-	first, second := &a.delivery, &b.delivery
-	switch {
-	case first.Checkpoint != nil && second.Checkpoint != nil:
-		return slices.Compare(first.Checkpoint.First[:], second.Checkpoint.First[:])
-	case first.Checkpoint != nil:
-		return -1
-	case second.Checkpoint != nil:
-		return 1
 	}
-	return cmp.Or(cmp.Compare(first.Certificate.Header.Timestamp, second.Certificate.Header.Timestamp),
-		cmp.Compare(first.Certificate.Header.Height, second.Certificate.Header.Height), cmp.Compare(first.Path.Start, second.Path.Start))
 }
 
-// reserveBytes reports whether added fits. If necessary it evicts the entries that only
-// wait, for an earlier message or for a chain that is down, and then newer entries.
-func (i *inbox) reserveBytes(added *inboxEntry) bool {
-	size := len(added.encodedDelivery)
-	if i.bytes+size > maxInboxBytes && i.mayHaveUsed {
-		i.mayHaveUsed = false
-		for _, entry := range i.entries {
-			entry.removed = !entry.usedAt.IsZero()
+func (i *inbox) findLane(provider protocol.PublicKey, header *streamHeader) *lane {
+	source := &i.sources[header.partition]
+	for _, found := range [...]*lane{source.own, source.substitute} {
+		if found != nil && found.provider == provider && found.session == header.session {
+			return found
 		}
-		i.dropRemoved()
 	}
-	for last := len(i.entries) - 1; i.bytes+size > maxInboxBytes && i.hasNewerEntry(added); last-- {
-		i.releaseEntry(i.entries[last])
-		i.entries = slices.Delete(i.entries, last, last+1)
-	}
-	return i.bytes+size <= maxInboxBytes
-}
-
-func (i *inbox) hasNewerEntry(entry *inboxEntry) bool {
-	return len(i.entries) > 0 && compareEntries(entry, i.entries[len(i.entries)-1]) < 0
-}
-
-func (s *Service) admitEnvelope(received *envelope) error {
-	delivery, encoded := &received.delivery, received.encodedDelivery
-	slices.SortFunc(received.overdue, protocol.CompareEmittedAcks)
-	hash := merkle.ComputeHash(encoded)
-	if entry := s.inbox.known[hash]; entry != nil {
-		if len(received.overdue) > 0 {
-			entry.overdue, entry.usedAt, entry.isInOrder, s.inbox.hasWork = received.overdue, time.Time{}, false, true
-		} else if !entry.usedAt.IsZero() {
-			entry.usedAt = s.config.Loop.Now() // The source now waits for its acks, so it must not expire.
-		}
-		return nil
-	}
-	entry := &inboxEntry{envelope: received, hash: hash}
-	if s.inbox.bytes+len(encoded) > maxInboxBytes && !s.inbox.mayHaveUsed && !s.inbox.hasNewerEntry(entry) {
-		return nil // The source retries.
-	}
-	var err error
-	if entry.content, err = delivery.Open(s.network, s.config.Partition); err != nil {
-		return err
-	}
-	// Voters may lack the header, so these exact votes must be valid.
-	if err := s.config.Verifier.VerifyCertificate(&delivery.Certificate); err != nil {
-		return err
-	}
-	s.learnRoute(&delivery.Certificate.Header)
-	if !s.inbox.reserveBytes(entry) {
-		return nil
-	}
-	entry.isInOrder = s.recordArrival(received)
-	index, _ := slices.BinarySearchFunc(s.inbox.entries, entry, compareEntries)
-	s.inbox.entries, s.inbox.known[hash] = slices.Insert(s.inbox.entries, index, entry), entry
-	s.inbox.bytes += len(encoded)
-	s.inbox.hasWork = true
 	return nil
 }
 
-// recordArrival reports whether received continues the sequence of first deliveries from
-// its source. At the start of a term, sources repeat what the previous leader may have used.
-func (s *Service) recordArrival(received *envelope) bool {
-	header, start := &received.delivery.Certificate.Header, int(received.delivery.Path.Start)
-	route := &s.routes[header.Partition]
-	if received.delivery.Checkpoint != nil || cmp.Or(cmp.Compare(header.Height, route.arrivedHeight), cmp.Compare(start, route.arrivedBundle)) <= 0 {
-		return false
+// handleStreamMessage takes a delivery or a status. It decodes only the header of one that belongs to no lane.
+func (s *Service) handleStreamMessage(from protocol.PublicKey, payload []byte) error {
+	var header streamHeader
+	header.Decode(codec.NewReader(payload[1:]))
+	found := s.inbox.findLane(from, &header)
+	if found == nil {
+		switch source := &s.inbox.sources[header.partition]; {
+		case from != s.config.Self:
+		case source.isProxy:
+			s.config.Send(s.leader, s.config.Partition, payload)
+		case source.own != nil && header.session == 0: // The provider has started.
+			s.renewLane(source.own)
+		}
+		return nil
 	}
-	route.arrivedHeight, route.arrivedBundle = header.Height, start
-	return len(received.overdue) == 0 && header.Timestamp > s.routes[s.config.Partition].updatedAt
+	found.announcedOffset = max(found.announcedOffset, header.offset)
+	var err error
+	if messageKind(payload[0]) == kindStreamStatus {
+		err = decodeAndApply(payload[1:], func(status *streamStatus) { found.status = *status })
+	} else if header.offset >= found.receivedOffset && header.offset < found.limitOffset && found.hasSpaceFor(header.offset) {
+		err = decodeAndHandle(payload[1:], func(received *envelope) error { return s.admitDelivery(found, received, len(payload)) })
+	}
+	if err == nil {
+		found.silentTicks = 0
+	} else if from != s.config.Self {
+		// Its further deliveries would each cost a check. The next tick replaces it.
+		found.limitOffset, found.silentTicks, found.session = 0, substituteSilenceTicks, 0
+	}
+	return err
+}
+
+// hasSpaceFor bounds the deliveries that arrive before their predecessors.
+func (l *lane) hasSpaceFor(offset int64) bool {
+	return offset == l.receivedOffset || l.early[offset] == nil && l.earlyWeight < l.limitOffset-l.receivedOffset
+}
+
+func (s *Service) admitDelivery(to *lane, received *envelope, payloadBytes int) error {
+	certificate := &received.delivery.Certificate
+	header, isOwn := &certificate.Header, to.provider == s.config.Self
+	if header.Partition != to.source {
+		return fmt.Errorf("%w: batch is from partition %d, expected %d", ErrInvalidDelivery, header.Partition, to.source)
+	}
+	content, err := received.delivery.Open(s.network, s.config.Partition)
+	if err != nil {
+		return err
+	}
+	// Voters may lack the header, so these exact votes must be valid. This validator's provider has verified them.
+	if _, known := s.config.Verifier.FindEpoch(header.Epoch); isOwn && known {
+		s.config.Verifier.MarkVerified(certificate)
+	} else if err := s.config.Verifier.VerifyCertificate(certificate); err != nil {
+		return err
+	}
+	content.Messages = filterMessages(content.Messages, received.maskBits)
+	entry := &inboxEntry{
+		envelope: received, content: content, payloadBytes: payloadBytes, weight: computeWeight(len(content.Messages)+len(content.Acks), payloadBytes),
+		isFresh: isOwn && received.delivery.Checkpoint == nil && header.Timestamp > to.startTime,
+	}
+	// Acks from before the tip are for messages that this node has indexed.
+	entry.isDone = len(content.Messages) == 0 && header.Timestamp < s.tip.Header.Timestamp &&
+		!slices.ContainsFunc(content.Acks, func(ack protocol.Ack) bool { return !s.isAckApplied(ack) })
+	to.addEntry(entry)
+	s.releaseEntries(to)
+	return nil
+}
+
+func (l *lane) addEntry(added *inboxEntry) {
+	l.early[added.offset], l.earlyWeight = added, l.earlyWeight+added.weight
+	for next := l.early[l.receivedOffset]; next != nil; next = l.early[l.receivedOffset] {
+		delete(l.early, next.offset)
+		l.entries, l.receivedOffset, l.earlyWeight, l.gapTicks = append(l.entries, next), next.offset+next.weight, l.earlyWeight-next.weight, 0
+	}
+}
+
+// releaseEntries removes the leading entries that are done, and opens the window once that is worth a message.
+func (s *Service) releaseEntries(from *lane) {
+	const renewalDivisor = 4
+	for len(from.entries) > 0 && from.entries[0].isDone {
+		from.releasedOffset += from.entries[0].weight
+		from.entries[0], from.entries = nil, from.entries[1:]
+	}
+	if from.releasedOffset+s.inbox.window-from.limitOffset >= s.inbox.window/renewalDivisor {
+		s.renewLane(from)
+	}
 }
 
 // HasWork reports whether Select may return a message or an ack.
-func (s *Service) HasWork() bool { return s.inbox.hasWork }
+func (s *Service) HasWork() bool { return s.hasEntry(func(*inboxEntry) bool { return true }) }
 
 // HasMessages is HasWork, except that it reports false if only acks wait.
 func (s *Service) HasMessages() bool {
-	return s.inbox.hasWork && slices.ContainsFunc(s.inbox.entries, func(entry *inboxEntry) bool { return len(entry.content.Messages) > 0 })
+	return s.hasEntry(func(entry *inboxEntry) bool { return len(entry.content.Messages) > 0 })
+}
+
+func (s *Service) hasEntry(condition func(*inboxEntry) bool) bool {
+	for lane := range s.inbox.iterateLanes {
+		if slices.ContainsFunc(lane.entries, func(entry *inboxEntry) bool { return !entry.isDone && condition(entry) }) {
+			return true
+		}
+	}
+	return false
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
 )
 
 // certifyPayments certifies batchCount source batches, in each of which every payer pays recipient.
@@ -139,22 +138,6 @@ func requireChannelDrainAfterOutage(t *testing.T, hasOtherPayers bool) {
 		}
 		require.Zero(t, c.source.chains[payers[0]].OutboxCount(), "after an outage of %d batches", batchCount)
 	}
-}
-
-func TestRetryKeepsAWaitingDeliveryInTheInbox(t *testing.T) {
-	c := newCluster(t)
-	c.destination.isIsolated, c.destination.payloads = true, nil
-	c.certifyPayments(2, c.source.addChains(1), c.destination.addChains(1)[0])
-	c.RunFor(batchInterval)
-	first, second, leader := c.destination.payloads[0], c.destination.payloads[1], c.destination.services[0]
-	require.NoError(t, leader.HandleMessage(c.keys[0], second))
-	c.RunFor(delivery.DefaultOptions().Retention - withoutRetry)
-
-	require.NoError(t, leader.HandleMessage(c.keys[0], second))
-	c.RunFor(2 * withoutRetry)
-	require.NoError(t, leader.HandleMessage(c.keys[0], first))
-	c.RunFor(withoutRetry)
-	require.Equal(t, 2, c.destination.countCredits())
 }
 
 func TestStoppedRecipientDoesNotSlowTheDrainOfItsBatches(t *testing.T) {

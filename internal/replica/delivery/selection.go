@@ -20,19 +20,42 @@ type Selection struct {
 	omitted       map[protocol.Hash]*protocol.Certificate
 	answeredPeers []protocol.PublicKey
 
-	used []*inboxEntry
-	// complete lists the used entries that have no message left if all
-	// consumableCount selected messages are consumed.
-	complete        []*inboxEntry
+	used []usedEntry
+	// consumableCount is the number of Messages that are expected to be the next of their channels.
 	consumableCount int
+}
+
+type usedEntry struct {
+	*inboxEntry
+	hasConsumable bool
 }
 
 type channelID struct{ sender, recipient protocol.ChainID }
 
 // channelPosition is the last sequence that the ledger has consumed, and the last one selected.
 type channelPosition struct {
-	consumed, selected protocol.Sequence
-	isAvailable        bool
+	consumed, selected        protocol.Sequence
+	isAvailable, isAckEmitted bool
+}
+
+// selector builds a Selection.
+type selector struct {
+	*Selection
+	service   *Service
+	skip      func(protocol.ChainID) bool
+	next      *protocol.Header
+	positions map[channelID]channelPosition
+	// weight and proofBytes are those of the batch so far.
+	weight, proofBytes int
+	hasNewSkip         bool
+}
+
+// laneReader holds the entries of a lane that a selector has not reached.
+type laneReader struct {
+	entries []*inboxEntry
+	// isFresh lets the selector pass the messages on without reading their channels. Execution reads those
+	// anyway and skips what does not apply. If it has to, the entries stay, and the next selection reads them.
+	isFresh bool
 }
 
 // computeMaxProofCount bounds the deliveries of one proposal. Every source adds one per
@@ -46,119 +69,120 @@ func computeMaxProofCount(partitionCount int, round protocol.Round) int {
 	return min(max(countPerSource*partitionCount, 128), protocol.MaxEvidenceDeliveries)
 }
 
-// newSelection returns an empty Selection with capacity for about maxItems items of the unused entries.
-func newSelection(entries []*inboxEntry, maxItems int) *Selection {
-	messageCount, ackCount := 0, 0
-	for _, entry := range entries {
-		if messageCount+ackCount >= maxItems {
+// Select returns about maxItems messages and acks, one delivery from each stream in turn, without
+// messages for the chains that skip reports. They stay in the inbox until ConfirmSelection.
+func (s *Service) Select(round protocol.Round, maxItems int, skip func(protocol.ChainID) bool) *Selection {
+	s.resumeRecipients(skip)
+	readers, selection := s.openReaders(maxItems)
+	builder := selector{Selection: selection, service: s, skip: skip, next: s.describeNextBatch(), positions: map[channelID]channelPosition{}}
+	for maxProofCount := computeMaxProofCount(s.network.PartitionCount, round); len(readers) > 0; {
+		reader := readers[0]
+		entry := reader.entries[0]
+		if builder.weight >= maxItems || len(selection.proofs) == maxProofCount || builder.proofBytes+entry.payloadBytes > maxDeliveryBytes {
 			break
 		}
-		if entry.usedAt.IsZero() {
-			messageCount, ackCount = messageCount+len(entry.content.Messages), ackCount+len(entry.content.Acks)
+		builder.addEntry(entry, reader.isFresh)
+		readers, reader.entries = readers[1:], reader.entries[1:]
+		if len(reader.entries) > 0 {
+			readers = append(readers, reader)
 		}
 	}
-	return &Selection{
-		Messages: slices.Grow([]protocol.Message(nil), messageCount), Acks: slices.Grow([]protocol.Ack(nil), ackCount),
+	s.latestSelection, s.inbox.firstSource = selection, (s.inbox.firstSource+1)%s.network.PartitionCount
+	s.inbox.window = int64(min(max(windowBatches*maxItems/max(len(readers), 1), minWindow), maxWindow))
+	if builder.hasNewSkip {
+		for lane := range s.inbox.iterateLanes {
+			s.renewLane(lane)
+		}
+	}
+	return selection
+}
+
+// openReaders also returns an empty Selection with capacity for about maxItems of their items.
+func (s *Service) openReaders(maxItems int) (readers []laneReader, selection *Selection) {
+	messageCount, ackCount := 0, 0
+	for lane := range s.inbox.iterateLanes {
+		reader := laneReader{lane.entries, s.inbox.sources[lane.source].substitute == nil}
+		for _, entry := range lane.entries {
+			reader.isFresh = reader.isFresh && (entry.isFresh || entry.isDone)
+			messageCount, ackCount = messageCount+len(entry.content.Messages), ackCount+len(entry.content.Acks)
+		}
+		if len(reader.entries) > 0 {
+			readers = append(readers, reader)
+		}
+	}
+	return readers, &Selection{
+		Messages: slices.Grow([]protocol.Message(nil), min(messageCount, maxItems)), Acks: slices.Grow([]protocol.Ack(nil), min(ackCount, maxItems)),
 		omitted: map[protocol.Hash]*protocol.Certificate{},
 	}
 }
 
-// Select returns about maxItems messages and acks, oldest first, without
-// messages for the chains that skip reports. They stay in the inbox until
-// ConfirmSelection.
-func (s *Service) Select(round protocol.Round, maxItems int, skip func(protocol.ChainID) bool) *Selection {
-	expiry := s.config.Loop.Now().Add(-s.config.Options.Retention)
-	selection := newSelection(s.inbox.entries, maxItems)
-	s.latestSelection = selection
-	next := s.describeNextBatch()
-	positions := map[channelID]channelPosition{}
-	// Execution reads each channel anyway and skips what does not apply. If it has
-	// to skip a message, the entries stay, and the next selection reads the channels.
-	isInOrder := !slices.ContainsFunc(s.inbox.entries, func(entry *inboxEntry) bool { return !entry.isInOrder })
-	proofBytes, checkpointBytes, maxProofCount := 0, 0, computeMaxProofCount(len(s.routes), round)
-	for _, entry := range s.inbox.entries {
-		source := &entry.delivery.Certificate.Header
-		if max(len(selection.Messages)+len(selection.Acks), checkpointBytes/proofBytesPerItem) >= maxItems || len(selection.proofs) == maxProofCount ||
-			proofBytes+len(entry.encodedDelivery) > maxDeliveryBytes {
-			break
-		}
-		isUsed := !entry.usedAt.IsZero()
-		if entry.removed = isUsed && entry.usedAt.Before(expiry) || !s.network.IsEpochAccepted(source.Epoch, next); entry.removed {
-			continue
-		}
-		provenCount := selection.consumableCount + len(selection.Acks)
-		if isInOrder {
-			selection.addAllMessages(entry, skip)
-		} else {
-			s.selectNextMessages(selection, entry, positions, skip)
-		}
-		if !isUsed {
-			s.selectAcks(selection, entry)
-		}
-		if selection.consumableCount+len(selection.Acks) > provenCount {
-			selection.proofs, proofBytes = append(selection.proofs, entry), proofBytes+len(entry.encodedDelivery)
-			if entry.delivery.Checkpoint != nil {
-				checkpointBytes += len(entry.encodedDelivery)
-			}
-			selection.MinimumTimestamp = max(selection.MinimumTimestamp, source.Timestamp)
-		}
+func (b *selector) addEntry(entry *inboxEntry, isFresh bool) {
+	source := &entry.delivery.Certificate.Header
+	entry.isDone = entry.isDone || !b.service.network.IsEpochAccepted(source.Epoch, b.next)
+	if entry.isDone {
+		return
 	}
-	s.inbox.dropRemoved()
-	return selection
-}
-
-func (s *Selection) addAllMessages(entry *inboxEntry, skip func(protocol.ChainID) bool) {
-	previousCount := len(s.Messages)
-	for index := range entry.content.Messages {
-		if message := &entry.content.Messages[index]; !skip(message.Recipient) {
-			s.Messages = append(s.Messages, *message)
-		}
+	messageCount, consumableCount, ackCount := len(b.Messages), b.consumableCount, len(b.Acks)
+	if isFresh {
+		b.addAllMessages(entry)
+	} else {
+		b.addNextMessages(entry)
 	}
-	if s.consumableCount = len(s.Messages); s.consumableCount-previousCount == len(entry.content.Messages) {
-		s.complete = append(s.complete, entry)
-	}
-}
-
-func (s *Service) selectAcks(selection *Selection, entry *inboxEntry) {
 	for _, ack := range entry.content.Acks {
-		if !s.isAckApplied(ack) {
-			selection.Acks = append(selection.Acks, ack)
+		if entry.selectionCount == 0 && !b.service.isAckApplied(ack) {
+			b.Acks = append(b.Acks, ack)
 		}
 	}
-	selection.used = append(selection.used, entry)
+	b.used = append(b.used, usedEntry{entry, b.consumableCount > consumableCount})
+	weight := len(b.Messages) - messageCount + len(b.Acks) - ackCount
+	if b.consumableCount > consumableCount || len(b.Acks) > ackCount {
+		b.proofs, b.proofBytes, weight = append(b.proofs, entry), b.proofBytes+entry.payloadBytes, max(weight, entry.payloadBytes/bytesPerWeight)
+		b.MinimumTimestamp = max(b.MinimumTimestamp, source.Timestamp)
+	}
+	b.weight += weight
 }
 
-func (s *Service) selectNextMessages(
-	selection *Selection, entry *inboxEntry, positions map[channelID]channelPosition, skip func(protocol.ChainID) bool,
-) {
-	isComplete := true
+func (b *selector) isSkipped(recipient protocol.ChainID) bool {
+	isSkipped := b.skip(recipient)
+	if isSkipped && b.service.inbox.skipRecipient(recipient) {
+		b.hasNewSkip = true
+	}
+	return isSkipped
+}
+
+func (b *selector) addAllMessages(entry *inboxEntry) {
+	for index := range entry.content.Messages {
+		if message := &entry.content.Messages[index]; !b.isSkipped(message.Recipient) {
+			b.Messages = append(b.Messages, *message)
+			b.consumableCount++
+		}
+	}
+}
+
+// addNextMessages drops a message after a gap, which its provider sends again. It adds
+// one duplicate for each channel, unless the first ack may still be on its way.
+func (b *selector) addNextMessages(entry *inboxEntry) {
+	age := b.service.config.Loop.Now().Sub(entry.delivery.Certificate.Header.Timestamp.Time())
+	repeatsAcks := entry.selectionCount == 0 && (entry.delivery.Checkpoint != nil || age >= b.service.config.Options.RetryInterval/2)
 	for index := range entry.content.Messages {
 		message := &entry.content.Messages[index]
 		id := channelID{message.Sender, message.Recipient}
-		position, known := positions[id]
-		if !known && !skip(id.recipient) {
-			position = s.readChannelPosition(id)
+		position, known := b.positions[id]
+		if !known && !b.isSkipped(id.recipient) {
+			position = b.service.readChannelPosition(id)
 		}
 		switch {
-		case !position.isAvailable || message.Sequence > position.selected+1:
-			isComplete = false
+		case !position.isAvailable:
 		case message.Sequence == position.selected+1:
-			position.selected++
-			selection.consumableCount++
-			selection.Messages = append(selection.Messages, *message)
-		case message.Sequence <= position.consumed && entry.usedAt.IsZero() && entry.isOverdue(message):
-			selection.Messages = append(selection.Messages, *message)
+			position.selected, position.isAckEmitted = message.Sequence, true
+			b.Messages = append(b.Messages, *message)
+			b.consumableCount++
+		case message.Sequence <= position.consumed && repeatsAcks && !position.isAckEmitted:
+			position.isAckEmitted = true
+			b.Messages = append(b.Messages, *message)
 		}
-		positions[id] = position
+		b.positions[id] = position
 	}
-	if isComplete {
-		selection.complete = append(selection.complete, entry)
-	}
-}
-
-func (e *inboxEntry) isOverdue(message *protocol.Message) bool {
-	index, found := slices.BinarySearchFunc(e.overdue, identifyMessage(message), protocol.CompareEmittedAcks)
-	return found && e.overdue[index].Sequence == message.Sequence
 }
 
 // isAckApplied reports whether ack is known to remove nothing from its outbox.
@@ -182,13 +206,12 @@ func (s *Service) ConfirmSelection(selection *Selection, body *protocol.Body) {
 	for index := range body.Blocks {
 		consumedCount += len(body.Blocks[index].Consumed)
 	}
-	isConsumed := consumedCount == selection.consumableCount
 	for _, entry := range selection.used {
-		entry.usedAt, entry.isInOrder, s.inbox.mayHaveUsed = s.config.Loop.Now(), false, true
+		entry.selectionCount++
+		entry.isFresh = false
+		entry.isDone = consumedCount == selection.consumableCount || !entry.hasConsumable || entry.selectionCount == maxSelectionCount
 	}
-	for _, entry := range selection.complete {
-		entry.removed = isConsumed
+	for lane := range s.inbox.iterateLanes {
+		s.releaseEntries(lane)
 	}
-	s.inbox.dropRemoved()
-	s.inbox.hasWork = !isConsumed || slices.ContainsFunc(s.inbox.entries, func(entry *inboxEntry) bool { return entry.usedAt.IsZero() })
 }

@@ -2,6 +2,8 @@ package delivery_test
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestDeliveryAfterAGapWaitsForTheMissingOne(t *testing.T) {
@@ -12,7 +14,8 @@ func TestDeliveryAfterAGapWaitsForTheMissingOne(t *testing.T) {
 	c.RunFor(withoutRetry)
 	c.destination.isIsolated = false
 	c.certifyPayments(1, payers, recipient)
-	c.RunFor(withoutRetry)
-	c.receivePayload(c.keys[1], c.keys[1], c.destination.id, c.destination.payloads[0])
+	c.RunFor(2 * batchInterval)
+	require.Zero(t, c.destination.countCredits())
+	c.receivePayload(c.keys[1], c.keys[1], c.destination.id, c.destination.listDeliveries()[0])
 	c.requireDelivered(2, withoutRetry)
 }

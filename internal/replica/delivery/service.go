@@ -1,56 +1,35 @@
 package delivery
 
 import (
-	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
-
-// sourceBatch is the part of a certified batch that proves its messages.
-type sourceBatch struct {
-	certificate  *protocol.Certificate
-	bundles      []protocol.Bundle
-	bundleHashes []protocol.Hash
-}
-
-func newSourceBatch(batch *protocol.CertifiedBatch) sourceBatch {
-	return sourceBatch{batch.Certificate, batch.Summary.Bundles, batch.Summary.BundleHashes}
-}
-
-// proveBundles returns the deliveries of b for the selected destinations.
-func (b sourceBatch) proveBundles(isSelected func(protocol.PartitionID) bool) (deliveries []Delivery) {
-	buildTree := sync.OnceValue(func() merkle.ListTree { return merkle.NewListTree(b.bundleHashes) })
-	for start, end := 0, 0; start < len(b.bundles); start = end {
-		destination := b.bundles[start].Destination
-		for end < len(b.bundles) && end-start < maxDeliveryBundles && b.bundles[end].Destination == destination {
-			end++
-		}
-		if isSelected(destination) {
-			deliveries = append(deliveries, Delivery{Certificate: *b.certificate, Bundles: b.bundles[start:end], Path: buildTree().ProveRange(start, end)})
-		}
-	}
-	return deliveries
-}
 
 // Service is both ends of delivery for one partition on one node.
 type Service struct {
-	config          Config
-	network         *protocol.Network
-	tip             *protocol.Certificate
-	routes          []route
-	recent          []sourceBatch
+	config  Config
+	network *protocol.Network
+	tip     *protocol.Certificate
+	leader  protocol.PublicKey
+	// tickCount advances ticksPerInterval times per retry interval, and more slowly while the loop is late.
+	tickCount int
+
+	// As a source. streams is indexed by destination partition.
+	backlog backlog
+	batches batchSource
+	streams []stream
+
+	// As a destination. watches is indexed by the other partition.
 	inbox           inbox
-	misdirected     misdirectedQueue
-	backlog         backlog
-	batchCache      batchCache
-	counters        Status
+	watches         []watch
 	fetches         []*certificateFetch
 	latestSelection *Selection
-	// unprovableHeight is the highest batch found to be unusable as a proof.
-	unprovableHeight protocol.BatchHeight
-	closed           bool
+	isRelaySilent   bool
+	isSuspecting    bool
+
+	counters Status
+	isClosed bool
 }
 
 // Start returns a running Service for a ledger that is at tip. senders lists
@@ -58,57 +37,88 @@ type Service struct {
 func Start(config Config, tip *protocol.Certificate, senders []protocol.ChainID) *Service {
 	network := config.Verifier.Network()
 	s := &Service{
-		config: config, network: network, tip: tip, routes: make([]route, network.PartitionCount),
-		inbox:   inbox{known: map[protocol.Hash]*inboxEntry{}},
-		backlog: backlog{messages: map[protocol.Ack]pendingMessage{}, streams: make([]stream, network.PartitionCount), unreadSenders: senders},
+		config: config, network: network, tip: tip, streams: make([]stream, network.PartitionCount), watches: make([]watch, network.PartitionCount),
+		inbox:   inbox{sources: make([]inboxSource, network.PartitionCount), window: initialWindow},
+		backlog: backlog{messages: map[protocol.Ack]pendingMessage{}, queues: make([]messageQueue, network.PartitionCount), unreadSenders: senders},
 	}
-	for index := range s.backlog.streams {
-		s.backlog.streams[index].silentSince = map[protocol.ChainID]time.Time{}
+	for index := range s.streams {
+		s.streams[index] = stream{service: s, destination: protocol.PartitionID(index), queue: &s.backlog.queues[index]}
+		s.sendMessage(config.Self, protocol.PartitionID(index), kindStreamStatus, &streamStatus{streamHeader: s.streams[index].newHeader()})
 	}
-	s.runRetryTick()
+	s.runTick()
 	return s
 }
 
-// Close ends all retries.
-func (s *Service) Close() { s.closed = true }
+// Close ends all streams.
+func (s *Service) Close() { s.isClosed = true }
 
 // HandleBatch must be called for each batch once the ledger has applied it.
 func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 	s.tip = batch.Certificate
 	s.updateBacklog(batch)
-	expiry := s.tip.Header.Timestamp.Add(-s.config.Options.Retention)
-	for len(s.recent) > 0 && s.recent[0].certificate.Header.Timestamp < expiry {
-		s.recent[0], s.recent = sourceBatch{}, s.recent[1:]
+	s.batches.addBatch(batch, s.tip.Header.Timestamp.Add(-retainedIntervals*s.config.Options.RetryInterval))
+	for index := range s.streams {
+		if stream := &s.streams[index]; stream.isSubscribed() {
+			stream.detectLoss()
+			stream.sendDeliveries()
+		}
 	}
-	for partition := range s.routes {
-		s.updateReceiver(protocol.PartitionID(partition))
-	}
-	source := newSourceBatch(batch)
-	s.recent = append(s.recent, source)
-	s.sendBundles(source, s.isFirstSender)
+	s.checkEmittedAcks(batch.Body.EmittedAcks)
 }
+
+// SetLeader records this partition's leader. A new leader needs nothing from
+// the previous one: the outboxes say where each of its streams starts.
+func (s *Service) SetLeader(leader protocol.PublicKey) {
+	s.leader, s.isSuspecting = leader, false
+	s.restartWatches()
+	s.resetInbox()
+}
+
+func (s *Service) isLeader() bool { return s.leader == s.config.Self }
 
 // Status returns a snapshot of s.
 func (s *Service) Status() Status {
 	status := s.counters
-	status.InboxDeliveries = len(s.inbox.entries)
+	for lane := range s.inbox.iterateLanes {
+		status.InboxDeliveries += len(lane.entries)
+	}
 	status.OldestUndelivered, status.OldestSender = s.findOldestOverdue()
 	return status
 }
 
-// sendBundles sends the bundles of batch to the leaders of the selected destinations.
-func (s *Service) sendBundles(batch sourceBatch, isSelected func(protocol.PartitionID) bool) {
-	for _, delivery := range batch.proveBundles(isSelected) {
-		destination := delivery.Bundles[0].Destination
-		s.sendEnvelope(s.findLeader(destination), destination, &envelope{delivery: delivery})
+func (s *Service) runTick() {
+	if s.isClosed {
+		return
 	}
+	s.tickCount++
+	s.readOutboxes()
+	if s.tickCount%(retainedIntervals*ticksPerInterval) == 0 {
+		s.batches.readers = nil
+	}
+	for partition := range protocol.PartitionID(s.network.PartitionCount) {
+		s.streams[partition].runTick()
+		s.maintainSource(partition)
+		if s.tickCount%reportTicks == 0 {
+			s.reportOverdue(partition)
+		}
+	}
+	s.config.Loop.Schedule(s.config.Options.RetryInterval/ticksPerInterval, s.runTick)
 }
 
-func (s *Service) sendEnvelope(to protocol.PublicKey, destination protocol.PartitionID, outgoing *envelope) {
-	const typicalBytes = 4 << 10
-	if !s.config.Faults.IsDeliveryHeld() {
-		s.config.Send(to, destination, outgoing.AppendTo(append(make([]byte, 0, typicalBytes), kindDelivery)))
+// hasRecentBatch reports whether the node is about current. An idle partition has a batch every second.
+func (s *Service) hasRecentBatch() bool {
+	return s.config.Loop.Now().Sub(s.tip.Header.Timestamp.Time()) < max(s.config.Options.RetryInterval, time.Second)*3/2
+}
+
+// isVoting reports whether the latest header lists validator as active, or lists nobody yet.
+func (s *Service) isVoting(validator protocol.PublicKey) bool {
+	record, known := s.config.Verifier.FindEpoch(s.tip.Header.NextEpoch())
+	if !known {
+		return false
 	}
+	member, isMember := record.FindMember(validator)
+	active := s.tip.Header.Leadership.Active
+	return isMember && (active.Contains(member) || active.Count() == 0)
 }
 
 // describeNextBatch returns the header fields that decide which epochs the

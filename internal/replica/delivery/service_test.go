@@ -18,6 +18,8 @@ import (
 const (
 	withoutRetry = 100 * time.Millisecond
 	withRetries  = 5 * time.Second
+	// failureDetection is how long a leader takes to replace a silent provider. It is about a round timeout.
+	failureDetection = 600 * time.Millisecond
 )
 
 func (c *cluster) submitPayment() {
@@ -30,8 +32,8 @@ func TestPaymentIsDeliveredAndAcknowledgedWithOnePayloadEachWay(t *testing.T) {
 	c.submitPayment()
 	c.requireDelivered(1, withoutRetry)
 	c.RunFor(withRetries)
-	require.Len(t, c.destination.payloads, 1)
-	require.Len(t, c.source.payloads, 1)
+	require.Len(t, c.destination.listDeliveries(), 1)
+	require.Len(t, c.source.listDeliveries(), 1)
 }
 
 func TestPaymentArrivesAfterALongOutageWithNoFurtherTraffic(t *testing.T) {
@@ -83,6 +85,7 @@ func TestUnreadableBatchIsProvenByTheNextCheckpoint(t *testing.T) {
 	c.submitPayment()
 	c.RunFor(withoutRetry)
 	clear(c.source.log)
+	c.source.restartServices()
 	c.destination.isIsolated = false
 	c.RunFor(withRetries)
 	require.Zero(t, c.destination.countCredits())
@@ -107,8 +110,8 @@ func TestKilledDestinationLeaderCostsNoRetryInterval(t *testing.T) {
 	c := newCluster(t)
 	c.destination.killService(0)
 	c.submitPayment()
-	c.RunFor(withoutRetry)
-	c.destination.setLeader(1, true)
+	c.RunFor(failureDetection)
+	c.destination.setLeader(1)
 	c.requireDelivered(1, withoutRetry)
 }
 
@@ -119,7 +122,8 @@ func TestSourceLeaderKilledBeforeSendingCostsNoRetryInterval(t *testing.T) {
 	c.RunFor(withoutRetry)
 	c.destination.isIsolated = false
 	c.source.killService(0)
-	c.source.setLeader(1, true)
+	c.RunFor(failureDetection)
+	c.source.setLeader(1)
 	c.requireDelivered(1, withoutRetry)
 }
 
@@ -127,23 +131,22 @@ func TestDeliveryThatReachesTheNextLeaderEarlyCostsNoRetryInterval(t *testing.T)
 	c := newCluster(t)
 	c.destination.leader = 1
 	for _, member := range []int{0, 2, 3} {
-		c.destination.services[member].SetLeader(c.keys[1], false)
+		c.destination.services[member].SetLeader(c.keys[1])
 	}
 	c.submitPayment()
 	c.RunFor(2 * batchInterval)
-	c.destination.services[1].SetLeader(c.keys[1], false)
+	c.destination.services[1].SetLeader(c.keys[1])
 	c.requireDelivered(1, withoutRetry)
 }
 
-func TestRouteIsLearnedFromHeadersWhileTheOwnNodeIsDown(t *testing.T) {
+func TestPaymentsFlowWhileTheSourceLeadersNodeForTheDestinationIsDown(t *testing.T) {
 	c := newCluster(t)
 	c.destination.killService(0)
-	c.destination.setLeader(1, true)
+	c.destination.setLeader(1)
 	c.submitPayment()
 	c.requireDelivered(1, withRetries)
 	c.submitPayment()
 	c.requireDelivered(2, withoutRetry)
-	// The new leader's local copies end after the retention period.
 	for creditCount := 3; creditCount < 9; creditCount++ {
 		c.RunFor(time.Second)
 		c.submitPayment()
@@ -201,7 +204,9 @@ func TestRepeatedAckIsNotSelected(t *testing.T) {
 	c.submitPayment()
 	c.requireDelivered(1, withoutRetry)
 	leader := c.source.services[0]
-	require.NoError(t, leader.HandleMessage(c.keys[1], c.source.payloads[len(c.source.payloads)-1]))
+	renumber := leader.OpenSubstitute(c.destination.id, c.keys[1])
+	require.NoError(t, leader.HandleMessage(c.keys[1], renumber(c.source.listDeliveries()[0])))
+	require.False(t, leader.HasWork())
 	require.Empty(t, leader.Select(0, 100, func(protocol.ChainID) bool { return false }).Acks)
 }
 
@@ -224,9 +229,10 @@ func TestPaymentOutlivesTheCommitteeThatCertifiedIt(t *testing.T) {
 	c.RunFor(next.Network.EpochGrace + time.Second)
 
 	c.destination.isIsolated = false
-	for _, payload := range c.destination.payloads {
-		require.NoError(t, c.destination.services[0].HandleMessage(c.keys[1], payload))
-	}
+	renumber := c.destination.services[0].OpenSubstitute(c.source.id, c.keys[1])
+	require.NoError(t, c.destination.services[0].HandleMessage(c.keys[1], renumber(c.destination.listDeliveries()[0])))
+	require.True(t, c.destination.services[0].HasMessages())
+	c.destination.certifyBatch(nil)
 	c.RunFor(withRetries)
 	require.Zero(t, c.destination.countCredits(), "proofs of the retired committee have expired")
 	c.source.isCheckpointDue = true
@@ -256,7 +262,8 @@ func (c *cluster) submitPaymentsUnderRandomFaults(seed int) int {
 		case 1:
 			p.isCheckpointDue = true
 		case 2:
-			p.setLeader(random.IntN(memberCount), random.IntN(2) == 0)
+			p.setLeader(random.IntN(memberCount))
+			random.IntN(2) // Keeps the faults that each seed draws.
 		case 3:
 			p.restartServices()
 		case 4:

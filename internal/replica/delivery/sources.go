@@ -1,7 +1,6 @@
 package delivery
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -11,39 +10,47 @@ import (
 // A batch has a source in nearly every partition, and the votes of those sources
 // would cost more to send and verify than its own payments. So evidence omits the
 // votes of source batches. A voter learns that they are certified from its own
-// validator's node for the source partition, which holds the same key and has
-// verified them already. If that node is down or slow, the voter fetches the
-// votes from the leader. See journal/source-certificates.md.
+// validator, whose nodes hold the same key and have verified them already. If
+// those are down or slow, the voter fetches the votes from the leader. See journal/source-certificates.md.
 
 // certificateFetch is a voter's wait for the votes that evidence omitted.
 type certificateFetch struct {
 	headerHashes []protocol.Hash
+	leader       protocol.PublicKey
+	isRequested  bool
 	done         func(areCertified bool)
 }
 
-// AnnounceCertificate tells this validator's nodes for the destinations of
-// bundles that certificate, which the caller has verified, certifies their batch.
+// AnnounceCertificate tells this validator's Relay that certificate, which the
+// caller has verified, certifies the batch of bundles.
 func (s *Service) AnnounceCertificate(certificate *protocol.Certificate, bundles []protocol.Bundle) {
-	notice := codec.AppendArrays([]byte{kindCertifiedNotice}, []protocol.Hash{certificate.Header.ComputeHash()})
-	for index, bundle := range bundles {
-		switch destination := bundle.Destination; {
-		case destination == s.config.Partition || index > 0 && bundles[index-1].Destination == destination:
-		case s.routes[destination].leader == s.config.Self:
-			// A leader serves the votes to others, so it must know that these exact ones are valid.
-			s.sendVerifiedCertificate(destination, certificate)
-		default:
-			s.config.Send(s.config.Self, destination, notice)
-		}
+	if slices.ContainsFunc(bundles, func(bundle protocol.Bundle) bool { return bundle.Destination != s.config.Partition }) {
+		s.sendToRelay(kindCertifiedNotice, []protocol.Hash{certificate.Header.ComputeHash()})
 	}
 }
 
-// FetchCertificates asks leader for the certificates that VerifyEvidence
-// reported missing. It calls done exactly once, within the retry interval.
+// sendToRelay uses one node of the validator. The choice varies with the key, so that no partition has all relays.
+func (s *Service) sendToRelay(kind messageKind, headerHashes []protocol.Hash) {
+	relay := protocol.PartitionID(int(s.config.Self[0]) % s.network.PartitionCount)
+	s.sendMessage(s.config.Self, relay, kind, &hashList{s.config.Partition, headerHashes})
+}
+
+// FetchCertificates asks this validator's Relay, and then leader, about the headers that
+// VerifyEvidence reported missing. It calls done exactly once, within the retry interval.
 func (s *Service) FetchCertificates(leader protocol.PublicKey, headerHashes []protocol.Hash, done func(areCertified bool)) {
-	fetch := &certificateFetch{headerHashes, done}
+	fetch := &certificateFetch{headerHashes: headerHashes, leader: leader, done: done}
 	s.fetches = append(s.fetches, fetch)
-	s.counters.CertificateFetches++
-	s.config.Send(leader, s.config.Partition, codec.AppendArrays([]byte{kindCertificateRequest}, headerHashes))
+	s.sendToRelay(kindCertifiedQuery, headerHashes)
+	if s.isRelaySilent {
+		s.requestCertificates(fetch)
+	}
+	s.config.Loop.Schedule(s.config.Options.RetryInterval/relayTimeoutDivisor, func() {
+		s.completeFetches()
+		if len(fetch.headerHashes) > 0 && !fetch.isRequested {
+			s.isRelaySilent = true
+			s.requestCertificates(fetch)
+		}
+	})
 	s.config.Loop.Schedule(s.config.Options.RetryInterval, func() {
 		s.completeFetches()
 		if index := slices.Index(s.fetches, fetch); index >= 0 {
@@ -51,6 +58,14 @@ func (s *Service) FetchCertificates(leader protocol.PublicKey, headerHashes []pr
 			done(false)
 		}
 	})
+}
+
+func (s *Service) requestCertificates(fetch *certificateFetch) {
+	if !fetch.isRequested {
+		fetch.isRequested = true
+		s.counters.CertificateFetches++
+		s.sendMessage(fetch.leader, s.config.Partition, kindCertificateRequest, &hashList{s.config.Partition, fetch.headerHashes})
+	}
 }
 
 func (s *Service) completeFetches() {
@@ -65,35 +80,24 @@ func (s *Service) completeFetches() {
 	}
 }
 
-func decodeHeaderHashes(encoded []byte) ([]protocol.Hash, error) {
-	reader := codec.NewReader(encoded)
-	hashes := codec.ReadArrays[protocol.Hash](reader, protocol.MaxEvidenceDeliveries)
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("%w: header hashes: %w", ErrInvalidDelivery, err)
-	}
-	return hashes, nil
-}
-
-func (s *Service) handleCertifiedNotice(from protocol.PublicKey, encoded []byte) error {
-	if from != s.config.Self {
-		return fmt.Errorf("%w: certified notice is from another validator, %s", ErrInvalidDelivery, from)
-	}
-	hashes, err := decodeHeaderHashes(encoded)
-	for _, hash := range hashes {
+func (s *Service) handleCertifiedAnswer(answer *hashList) {
+	s.isRelaySilent = false
+	for _, hash := range answer.hashes {
 		s.config.Verifier.MarkCertified(hash)
 	}
 	s.completeFetches()
-	return err
+	for _, fetch := range s.fetches {
+		s.requestCertificates(fetch)
+	}
 }
 
 // handleCertificateRequest answers each peer once for the latest selection.
-func (s *Service) handleCertificateRequest(from protocol.PublicKey, encoded []byte) error {
-	hashes, err := decodeHeaderHashes(encoded)
+func (s *Service) handleCertificateRequest(from protocol.PublicKey, hashes []protocol.Hash) {
 	selection := s.latestSelection
-	if err != nil || selection == nil || slices.Contains(selection.answeredPeers, from) {
-		return err
+	if selection == nil || slices.Contains(selection.answeredPeers, from) {
+		return
 	}
-	var certificates []protocol.Certificate
+	var certificates certificateList
 	for _, hash := range hashes[:min(len(hashes), len(selection.omitted))] {
 		if certificate := selection.omitted[hash]; certificate != nil {
 			certificates = append(certificates, *certificate)
@@ -101,21 +105,13 @@ func (s *Service) handleCertificateRequest(from protocol.PublicKey, encoded []by
 	}
 	if len(certificates) == len(hashes) {
 		selection.answeredPeers = append(selection.answeredPeers, from)
-		s.config.Send(from, s.config.Partition, codec.AppendList([]byte{kindCertificates}, certificates))
+		s.sendMessage(from, s.config.Partition, kindCertificates, &certificates)
 	}
-	return nil
 }
 
-func (s *Service) handleCertificates(from protocol.PublicKey, encoded []byte) error {
-	reader := codec.NewReader(encoded)
-	certificates := codec.ReadList[protocol.Certificate](reader, protocol.MaxEvidenceDeliveries)
-	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("%w: certificates: %w", ErrInvalidDelivery, err)
-	}
+func (s *Service) handleCertificates(certificates certificateList) error {
 	for index := range certificates {
-		if certificate := &certificates[index]; from == s.config.Self {
-			s.config.Verifier.MarkVerified(certificate)
-		} else if s.isAwaited(certificate.Header.ComputeHash()) {
+		if certificate := &certificates[index]; s.isAwaited(certificate.Header.ComputeHash()) {
 			if err := s.config.Verifier.VerifyCertificate(certificate); err != nil {
 				return err
 			}

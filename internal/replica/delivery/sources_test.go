@@ -1,10 +1,12 @@
 package delivery_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -22,6 +24,7 @@ func startFetch(t *testing.T) (c *cluster, source *protocol.CertifiedBatch, resu
 	c, results = newCluster(t), &[]bool{}
 	c.nodeVerifiers = map[int]*protocol.Verifier{fetchingVoter: c.committee.NewVerifier(t)}
 	c.destination.restartServices()
+	c.source.relays[fetchingVoter] = c.destination.relays[fetchingVoter] // It must not share the source node's Verifier.
 	c.submitPayment()
 	c.requireDelivered(1, withoutRetry)
 	proposed := c.destination.copyFirstProposal()
@@ -39,9 +42,12 @@ func TestLeaderSuppliesOmittedVotesOncePerVoter(t *testing.T) {
 	c, _, results := startFetch(t)
 	c.RunFor(batchInterval)
 	require.Equal(t, []bool{true}, *results)
-	require.NoError(t, c.destination.services[0].HandleMessage(c.keys[fetchingVoter], c.destination.payloads[0]))
+	exchanged := slices.DeleteFunc(c.destination.payloads, delivery.IsStreamMessage)
+	request := exchanged[len(exchanged)-2]
+	c.destination.payloads = nil
+	require.NoError(t, c.destination.services[0].HandleMessage(c.keys[fetchingVoter], request))
 	c.RunFor(withRetries)
-	require.Len(t, c.destination.payloads, 2)
+	require.Empty(t, slices.DeleteFunc(c.destination.payloads, delivery.IsStreamMessage))
 	require.Len(t, *results, 1)
 }
 
@@ -57,18 +63,74 @@ func TestAnotherValidatorCannotDeclareAHeaderCertified(t *testing.T) {
 	c, source, results := startFetch(t)
 	c.destination.isIsolated = true
 	c.RunFor(batchInterval)
-	c.destination.payloads = nil
-	unsigned := &protocol.Certificate{Header: source.Certificate.Header, Phase: protocol.PhaseCommit}
-	for _, service := range c.source.services[:2] {
-		service.AnnounceCertificate(unsigned, source.Summary.Bundles)
-	}
+	c.source.payloads, c.destination.payloads = nil, nil
+	c.source.services[0].AnnounceCertificate(source.Certificate, source.Summary.Bundles)
 	c.RunFor(batchInterval)
-	require.Len(t, c.destination.payloads, 2, "the announcement for a leader and the one for a voter")
-	for _, payload := range c.destination.payloads {
+	notices := slices.DeleteFunc(slices.Concat(c.source.payloads, c.destination.payloads), delivery.IsStreamMessage)
+	require.Len(t, notices, 1)
+	for _, payload := range append(notices, delivery.EncodeCertifiedAnswer(source.Certificate.Header.ComputeHash())) {
+		require.False(t, c.destination.relays[fetchingVoter].HandleMessage(c.keys[0], payload))
 		require.Error(t, c.destination.services[fetchingVoter].HandleMessage(c.keys[0], payload))
 	}
 	c.RunFor(withRetries)
 	require.Equal(t, []bool{false}, *results)
+}
+
+func TestVoterAsksTheLeaderWhileItsRelayIsDown(t *testing.T) {
+	c, _, results := startFetch(t)
+	c.dropsPayload = func(from, to protocol.PublicKey, _ protocol.PartitionID, payload []byte) bool {
+		return from == to && !delivery.IsStreamMessage(payload)
+	}
+	c.RunFor(withoutRetry)
+	require.Equal(t, []bool{true}, *results)
+}
+
+// Each partition is on its own node, sends to all others in every batch, and votes on a batch from all others.
+func TestVoterSendsTwoMessagesPerBatchForAnyPartitionCount(t *testing.T) {
+	const batchCount = 10
+	for _, partitionCount := range []int{4, 32} {
+		committee := protocoltest.NewCommittee(memberCount, partitionCount)
+		scheduler, self := eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()), committee.Record.Members[1].Key
+		services, relays := make([]*delivery.Service, partitionCount), make([]*delivery.Relay, partitionCount)
+		var bundles []protocol.Bundle
+		sentCount, certifiedCount := 0, 0
+		send := func(to protocol.PublicKey, id protocol.PartitionID, payload []byte) {
+			require.Equal(t, self, to)
+			sentCount++
+			scheduler.Schedule(networkDelay, func() {
+				if !relays[id].HandleMessage(self, payload) {
+					require.NoError(t, services[id].HandleMessage(self, payload))
+				}
+			})
+		}
+		for id := range protocol.PartitionID(partitionCount) {
+			verifier := committee.NewVerifier(t)
+			relays[id], bundles = delivery.NewRelay(verifier, self, send), append(bundles, protocol.Bundle{Destination: id})
+			services[id] = delivery.Start(delivery.Config{
+				Partition: id, Self: self, Verifier: verifier, Loop: scheduler.NewLoop(), Send: send, Options: delivery.DefaultOptions(),
+			}, committee.Genesis.Certificate(id), nil)
+			services[id].SetLeader(committee.Record.Members[0].Key)
+		}
+		sentCount = 0
+		for height := range protocol.BatchHeight(batchCount) {
+			var hashes []protocol.Hash
+			for id, service := range services {
+				certificate := &protocol.Certificate{Header: protocol.Header{Partition: protocol.PartitionID(id), Height: height + 1}}
+				hashes = append(hashes, certificate.Header.ComputeHash())
+				service.AnnounceCertificate(certificate, bundles)
+			}
+			scheduler.RunFor(batchInterval)
+			for _, service := range services {
+				service.FetchCertificates(committee.Record.Members[0].Key, slices.Clone(hashes), func(areCertified bool) {
+					require.True(t, areCertified)
+					certifiedCount++
+				})
+			}
+			scheduler.RunFor(batchInterval)
+		}
+		require.Equal(t, batchCount*partitionCount, certifiedCount)
+		require.Equal(t, 3*certifiedCount, sentCount, "a notice, a query and the Relay's answer")
+	}
 }
 
 // BenchmarkVerifyEvidence is a voter's cost for one batch with 40 members and 32

@@ -1,0 +1,137 @@
+package delivery
+
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// A voter cannot see what a leader leaves out, but its own validator can. The node for the source picks one overdue
+// message per destination, and reports it to the node for the destination, which then expects a batch to emit its ack.
+// After that, the source expects a batch to include the ack. Whichever node waits complains to its
+// leader, and in the end suspects it. The nodes share a key, so none of this needs a proof.
+
+// watch is what this node expects, from or about one other partition.
+type watch struct {
+	// outgoing is the overdue message to the partition. Its expectation starts once the ack was emitted.
+	outgoing expectation
+	// incoming is the partition's overdue message to this one.
+	incoming expectation
+}
+
+type expectation struct {
+	// identity has sequence 0 if there is no message.
+	identity protocol.Ack
+	// startTime, unless 0, is the certified time from which the leader owes a batch for the message.
+	startTime protocol.Timestamp
+	// reportTick is when the message was last reported.
+	reportTick int
+}
+
+// TakeSuspicion reports whether, since the previous call, the leader was found to leave
+// out a message or an ack that it could have included.
+func (s *Service) TakeSuspicion() bool {
+	isSuspecting := s.isSuspecting
+	s.isSuspecting = false
+	return isSuspecting
+}
+
+func (s *Service) restartWatches() {
+	for index := range s.watches {
+		s.watches[index].outgoing.startTime, s.watches[index].incoming.startTime = 0, 0
+	}
+}
+
+// reportOverdue keeps to one message until it has its ack. The messages that a destination has not
+// reached yet are only queued, however old they are.
+func (s *Service) reportOverdue(destination protocol.PartitionID) {
+	outgoing, queue := &s.watches[destination].outgoing, &s.backlog.queues[destination]
+	if len(queue.batches) == 0 || !s.hasRecentBatch() {
+		*outgoing = expectation{}
+		return
+	}
+	if !s.canWatch(outgoing.identity) {
+		now, interval := s.tip.Header.Timestamp, s.config.Options.RetryInterval
+		overdueCount := queue.countBatchesUntil(now.Add(-overdueIntervals * interval))
+		if now.Sub(queue.ackTime) < interval {
+			passedCount, _ := queue.findBatch(queue.getServedHeight())
+			overdueCount = min(overdueCount, passedCount)
+		}
+		*outgoing = expectation{identity: s.drawMessage(queue.batches[:overdueCount])}
+	}
+	if outgoing.identity.Sequence == 0 {
+		return
+	}
+	s.sendMessage(s.config.Self, destination, kindOverdueReport, &overdueNotice{s.config.Partition, outgoing.identity})
+	if outgoing.startTime != 0 {
+		s.enforceExpectation(destination, outgoing)
+	}
+}
+
+func (s *Service) canWatch(identity protocol.Ack) bool {
+	return s.isPending(identity) && s.config.Ledger.IsRunning(identity.Sender) && !s.config.IsChainBlocked(identity.Sender)
+}
+
+// drawMessage returns a message of a random one of batches, or the zero value.
+func (s *Service) drawMessage(batches []*pendingBatch) protocol.Ack {
+	if len(batches) == 0 {
+		return protocol.Ack{}
+	}
+	identities := batches[s.config.Rand.IntN(len(batches))].identities
+	start := s.config.Rand.IntN(len(identities))
+	for step := range min(len(identities), maxScannedMessages) {
+		if identity := identities[(start+step)%len(identities)]; s.canWatch(identity) {
+			return identity
+		}
+	}
+	return protocol.Ack{}
+}
+
+func (s *Service) handleOverdueReport(report *overdueNotice) {
+	incoming := &s.watches[report.partition].incoming
+	if s.config.IsChainBlocked(report.identity.Recipient) {
+		*incoming = expectation{}
+		s.sendMessage(s.config.Self, report.partition, kindRecipientBlocked, &overdueNotice{s.config.Partition, report.identity})
+		return
+	}
+	if incoming.identity != report.identity || incoming.startTime == 0 || s.tickCount-incoming.reportTick > leaseTicks || !s.hasRecentBatch() {
+		*incoming = expectation{identity: report.identity, startTime: s.tip.Header.Timestamp}
+	}
+	incoming.reportTick = s.tickCount
+	s.enforceExpectation(report.partition, incoming)
+}
+
+// checkEmittedAcks ends the wait for each watched message whose channel has an ack in acks.
+func (s *Service) checkEmittedAcks(acks []protocol.Ack) {
+	for partition := range s.watches {
+		incoming := &s.watches[partition].incoming
+		if incoming.identity.Sequence == 0 {
+			continue
+		}
+		if index, found := slices.BinarySearchFunc(acks, incoming.identity, protocol.CompareEmittedAcks); found {
+			if acks[index].Sequence >= incoming.identity.Sequence {
+				s.sendMessage(s.config.Self, protocol.PartitionID(partition), kindAckEmitted, &overdueNotice{s.config.Partition, incoming.identity})
+			}
+			*incoming = expectation{}
+		}
+	}
+}
+
+func (s *Service) handleOverdueAnswer(answer *overdueNotice, isAckEmitted bool) {
+	switch outgoing := &s.watches[answer.partition].outgoing; {
+	case outgoing.identity != answer.identity:
+	case !isAckEmitted:
+		*outgoing = expectation{}
+	case outgoing.startTime == 0:
+		outgoing.startTime = s.tip.Header.Timestamp
+	}
+}
+
+// enforceExpectation measures the wait in certified time, so only batches that left the item out count as evidence.
+func (s *Service) enforceExpectation(source protocol.PartitionID, expected *expectation) {
+	s.sendMessage(s.leader, s.config.Partition, kindComplaint, &overdueNotice{source, expected.identity})
+	if !s.isSuspecting && s.tip.Header.Timestamp.Sub(expected.startTime) >= suspicionIntervals*s.config.Options.RetryInterval {
+		s.isSuspecting = true
+		s.counters.Suspicions++
+	}
+}
