@@ -70,7 +70,8 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	collectTransport(sink, set.transport.Status())
 	for id, hosted := range set.partitions {
 		status, sink := hosted.replica.Status(), sink.withLabel("partition", strconv.Itoa(int(id)))
-		sink.add("loop_busy_seconds_total", "Time that the partition's event loop spent in tasks.", hosted.loop.BusyTime().Seconds())
+		sink.add("loop_busy_seconds_total", "Time that the partition spent in its event loop and executing batches.",
+			(hosted.loop.BusyTime() + hosted.replica.ExecutionTime()).Seconds())
 		collectReplica(sink, status)
 		collectLedger(sink, status)
 		collectConsensus(sink, &status.Consensus)

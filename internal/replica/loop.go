@@ -91,6 +91,9 @@ func (r *Replica) runExecution(prepare func() (work, done func())) {
 	})
 }
 
+// ExecutionTime returns the total time for which batches have executed outside the loop.
+func (r *Replica) ExecutionTime() time.Duration { return r.gate.ClosedTime() }
+
 // handleLedgerReport runs report, a callback of the ledger, on the loop and before any vote for
 // the execution that causes it (P3).
 func (r *Replica) handleLedgerReport(report func()) {

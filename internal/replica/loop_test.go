@@ -48,6 +48,7 @@ func TestHeartbeatsContinueWhileTheLeaderBuilds(t *testing.T) {
 	results := leader.startSlowExecution(leader.options.Consensus.RoundTimeout * 3 / 2)
 	c.waitUntil("result", func() bool { return len(results) == 1 })
 	require.NoError(t, results[0].Err)
+	require.Greater(t, leader.ExecutionTime(), leader.options.Consensus.RoundTimeout)
 	require.Equal(t, expectedTimeouts, voter.machine.Status().Counters.Timeouts)
 }
 

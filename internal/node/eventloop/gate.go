@@ -15,6 +15,7 @@ type Gate struct {
 	Loop
 	held                []func()
 	isClosed, isRunning bool
+	closedNanoseconds   atomic.Int64
 }
 
 // NewGate returns an open gate on loop.
@@ -45,6 +46,9 @@ func (g *Gate) Offload(work, done func()) { g.Loop.Offload(work, func() { g.RunT
 // IsClosed reports whether exclusive work is under way. That work may call it too.
 func (g *Gate) IsClosed() bool { return g.isClosed }
 
+// ClosedTime returns the total duration of the finished exclusive work. Any goroutine may call it.
+func (g *Gate) ClosedTime() time.Duration { return time.Duration(g.closedNanoseconds.Load()) }
+
 // RunTask runs task as soon as the gate is open and its earlier tasks have returned.
 func (g *Gate) RunTask(task func()) {
 	g.held = append(g.held, task)
@@ -60,7 +64,9 @@ func (g *Gate) RunExclusive(prepare func() (work, done func())) {
 			return
 		}
 		g.isClosed = true
+		start := g.Now()
 		g.Loop.Offload(work, func() {
+			g.closedNanoseconds.Add(int64(max(g.Now().Sub(start), 0)))
 			g.isClosed, g.held = false, slices.Insert(g.held, 0, done)
 			g.runHeldTasks()
 		})
