@@ -186,7 +186,7 @@ linters:
           deny:
             - *other-packages
         node:
-          files: ["**/internal/{node,ops/offline}/*.go", "!$test"]
+          files: ["**/internal/{node,node/host,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/node/health$
@@ -208,6 +208,8 @@ linters:
             - github.com/corvane-pay/cairn/internal/ledger/genesis$
             - github.com/corvane-pay/cairn/internal/node/clock$
             - github.com/corvane-pay/cairn/internal/lab/cputime$
+            - github.com/corvane-pay/cairn/internal/node/host$
+            - github.com/corvane-pay/cairn/internal/replica/delivery$
             - github.com/corvane-pay/cairn/internal/node/hugepage$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/ops/netclient$
@@ -282,7 +284,7 @@ linters:
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
             - "!**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go"
             - "!**/internal/node/api/*.go"
-            - "!**/internal/{node,ops/offline}/*.go"
+            - "!**/internal/{node,node/host,ops/offline}/*.go"
             - "!**/internal/ops/audit/*.go"
             - "!**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go"
             - "!**/internal/{ops/cli,ops/cli/docgen}/*.go"

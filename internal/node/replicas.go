@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/node/host"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -22,44 +22,16 @@ import (
 // replicaSet is the hosted partitions with the disk and the transport that they
 // share. It does not change once it has started.
 type replicaSet struct {
-	directory   *storage.Directory
-	transport   *peer.Transport
-	budget      *statesync.Budget
-	partitions  map[protocol.PartitionID]hostedPartition
-	limiter     eventloop.Limiter
-	hasRejoined atomic.Bool
+	*host.Host
+	directory  *storage.Directory
+	transport  *peer.Transport
+	partitions map[protocol.PartitionID]hostedPartition
+	limiter    eventloop.Limiter
 }
 
 type hostedPartition struct {
 	loop    *eventloop.Runner
 	replica *replica.Replica
-}
-
-// isRejoining reports true until every partition has caught up at once, or has stopped.
-func (s *replicaSet) isRejoining() bool {
-	if s.hasRejoined.Load() {
-		return false
-	}
-	for _, hosted := range s.partitions {
-		switch hosted.replica.Status().Phase {
-		case replica.PhaseStarting, replica.PhaseRestoring, replica.PhaseReplaying:
-			return true
-		}
-	}
-	s.hasRejoined.Store(true)
-	return false
-}
-
-// HandleMessage implements peer.Receiver.
-func (s *replicaSet) HandleMessage(from protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
-	s.partitions[partition].replica.HandleMessage(from, lane, payload)
-}
-
-// HandleUnreachable implements peer.Receiver.
-func (s *replicaSet) HandleUnreachable(key protocol.PublicKey, partition protocol.PartitionID) {
-	if hosted, isHosted := s.partitions[partition]; isHosted {
-		hosted.replica.HandleUnreachable(key)
-	}
 }
 
 func (n *node) openReplicas() (*replicaSet, error) {
@@ -69,12 +41,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		return nil, err
 	}
 	n.addCloser(directory.Close)
-	if err := directory.Store.LoadEpochChanges(n.verifier); err != nil {
-		return nil, err
-	}
-	set := &replicaSet{
-		directory: directory, limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{},
-	}
+	set := &replicaSet{directory: directory, limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{}}
 	set.transport, err = peer.NewTransport(peer.Config{
 		PrivateKey: n.privateKey, Partitions: n.partitionIDs, Address: n.findOwnEntry().PeerAddress,
 		Verifier: n.verifier, Now: n.clock.Now, Receiver: set, Faults: n.faults, Logger: n.logger, Options: n.tuning.Peer,
@@ -82,14 +49,21 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	set.budget = statesync.NewNodeBudget(statesync.Resources{
+	budget := statesync.NewNodeBudget(statesync.Resources{
 		PartitionCount: len(n.partitionIDs), CoreCount: coreCount, MemoryBytes: int64(n.config.MemoryLimit),
 		CountBulkBytes: set.transport.CountBulkBytes, GetSpareCores: n.cpuMeter.getSpareCores,
 	})
-	for _, partition := range n.partitionIDs {
-		if err := n.openReplica(set, partition); err != nil {
-			return nil, fmt.Errorf("partition %d: %w", partition, err)
-		}
+	set.Host, err = host.Open(host.Config{
+		Genesis: n.genesis, Accounts: genesis.IterateFile(n.config.AccountsFile), Verifier: n.verifier, Partitions: n.partitionIDs,
+		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget,
+		ConfigureReplica: func(config *replica.Config) error { return n.configureReplica(set, config) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, opened := range set.ListReplicas() {
+		partition := n.partitionIDs[index]
+		set.partitions[partition] = hostedPartition{set.partitions[partition].loop, opened}
 	}
 	n.warnings.setWarning(warningUnhostedData, n.checkStoredPartitions(directory))
 	if err := directory.AllocateReserve(); err != nil {
@@ -98,40 +72,23 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	return set, nil
 }
 
-func (n *node) openReplica(set *replicaSet, partition protocol.PartitionID) error {
-	log, recovered, err := set.directory.OpenLog(partition)
-	if err != nil {
+func (n *node) configureReplica(set *replicaSet, config *replica.Config) (err error) {
+	if config.History, err = n.openPartitionHistory(config.Partition, config.Store, config.Log); err != nil {
 		return err
 	}
-	store, err := set.directory.Store.OpenPartition(partition)
-	if err != nil {
-		return err
-	}
-	history, err := n.openPartitionHistory(partition, store, log)
-	if err != nil {
-		return err
-	}
-	loop := eventloop.NewRunner(set.limiter, n.clock.Now)
+	partition, loop := config.Partition, eventloop.NewRunner(set.limiter, n.clock.Now)
 	n.addStopper(loop.Stop)
-	opened, err := replica.New(replica.Config{
-		Genesis: n.genesis, Verifier: n.verifier, Partition: partition, Signer: n.signer,
-		Loop: loop, Sender: set.transport, Store: store, Log: log, Recovered: recovered, RestoreBudget: set.budget,
-		Archive: n.config.Archive, History: history, ListArchives: func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) },
-		ArchiveQuorum: n.config.History.ArchiveQuorum, PruneWithoutArchive: n.config.History.PruneWithoutArchive,
-		HasLaunched: n.hasLaunchRecord(partition), RecordLaunch: func() { n.writeLaunchRecord(partition) },
-		ImportGenesis: func() error {
-			return genesis.ImportPartition(n.genesis, partition, genesis.IterateFile(n.config.AccountsFile), store)
-		},
-		GetRoundTrip:  func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) },
-		GetSpareCores: n.cpuMeter.getSpareCores, HostedPartitionCount: len(n.partitionIDs),
-		SetUrgent:      loop.SetUrgent,
-		IsRejoining:    set.isRejoining,
-		CheckResources: func() error { return n.warnings.getWarning(warningResources) },
-		Faults:         n.faults, Observer: n.newObserver(), Logger: n.logger.With("partition", partition),
-		Rand: rand.New(rand.NewChaCha8(netdir.GenerateKey())), Options: n.tuning.Replica,
-	})
-	set.partitions[partition] = hostedPartition{loop, opened}
-	return err
+	set.partitions[partition] = hostedPartition{loop: loop}
+	config.Loop, config.SetUrgent, config.Signer, config.Archive = loop, loop.SetUrgent, n.signer, n.config.Archive
+	config.ListArchives = func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) }
+	config.ArchiveQuorum, config.PruneWithoutArchive = n.config.History.ArchiveQuorum, n.config.History.PruneWithoutArchive
+	config.HasLaunched, config.RecordLaunch = n.hasLaunchRecord(partition), func() { n.writeLaunchRecord(partition) }
+	config.GetRoundTrip = func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) }
+	config.GetSpareCores = n.cpuMeter.getSpareCores
+	config.CheckResources = func() error { return n.warnings.getWarning(warningResources) }
+	config.Observer, config.Logger = n.newObserver(), n.logger.With("partition", partition)
+	config.Rand, config.Options = rand.New(rand.NewChaCha8(netdir.GenerateKey())), n.tuning.Replica
+	return nil
 }
 
 func (n *node) startReplicas(set *replicaSet) error {
@@ -142,12 +99,11 @@ func (n *node) startReplicas(set *replicaSet) error {
 	// The transport closes before the loops, so peers replace a leader at once.
 	n.addStopper(set.transport.Close)
 	n.addresses.attachTransport(set.transport)
-	// No loop runs before every replica has queued its start, which must precede its first message.
 	allQueued := make(chan struct{})
 	for _, hosted := range set.partitions {
 		hosted.loop.Post(func() { <-allQueued })
-		hosted.replica.Start()
 	}
+	set.Start()
 	close(allQueued)
 	set.transport.Start(listener)
 	n.replicas.Store(set)

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -111,7 +112,7 @@ func (n *testNode) restartProcess() {
 	n.loop = c.NewLoop()
 	config := Config{
 		Genesis: c.committee.Genesis, Verifier: c.committee.NewVerifier(c.t), Signer: n.signer, Loop: n.loop, Sender: n,
-		RestoreBudget: statesync.NewBudget(1, 4, 2), Faults: n.faults, Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
+		RestoreBudget: statesync.NewBudget(1, 4, 2), Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
 		Rand:         rand.New(rand.NewPCG(uint64(c.Now().UnixNano()), uint64(slices.Index(c.nodes, n)))),
 		ListArchives: func() []protocol.PublicKey { return nil },
 	}
@@ -139,6 +140,9 @@ func (n *testNode) restartProcess() {
 }
 
 func (n *testNode) Send(to protocol.PublicKey, _ protocol.PartitionID, lane peer.Lane, payload []byte) {
+	if lane == peer.LaneDelivery && n.faults.IsDeliveryHeld() && delivery.IsStreamMessage(payload) {
+		return
+	}
 	if to == n.self && n.cluster.oneWayDelay > 0 {
 		n.HandleMessage(to, lane, payload)
 		return

@@ -91,7 +91,7 @@ func New(config Config) (*Replica, error) {
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}
 	r.stateSync = statesync.New(statesync.Config{
 		Partition: config.Partition, Verifier: config.Verifier, Loop: &r.startup.storeLoop, Store: config.Store,
-		Sender: config.Sender, Budget: config.RestoreBudget, Faults: config.Faults, Logger: config.Logger,
+		Sender: config.Sender, Budget: config.RestoreBudget, Logger: config.Logger,
 		Rand: config.Rand, Options: r.options.StateSync,
 	})
 	if err := r.recoverLog(); err != nil {

@@ -41,10 +41,16 @@ type Options struct {
 	ReserveBytes int64
 	// PageCacheBytes bounds the PageCache. Below 32 MiB there is none.
 	PageCacheBytes int
+	// WriteBufferBytes is the size at which a partition writes to the engine before its savepoint.
+	WriteBufferBytes int
+	// StoreEngine, if set, replaces Pebble as the engine of the store.
+	StoreEngine Engine
 }
 
 // DefaultOptions returns the sizes for a validator.
-func DefaultOptions() Options { return Options{SegmentBytes: 16 << 20, ReserveBytes: 64 << 20} }
+func DefaultOptions() Options {
+	return Options{SegmentBytes: 16 << 20, ReserveBytes: 64 << 20, WriteBufferBytes: maxBufferedBytes}
+}
 
 // Directory is a node's locked data directory.
 type Directory struct {
@@ -77,7 +83,7 @@ func OpenDirectory(
 		return nil, errors.Join(err, d.Close())
 	}
 	d.Store = NewStore(engine, faults)
-	d.Store.PageCache = NewPageCache(options.PageCacheBytes)
+	d.Store.PageCache, d.Store.writeBufferBytes = NewPageCache(options.PageCacheBytes), options.WriteBufferBytes
 	d.closers = append(d.closers, d.Store.PageCache, engine)
 	return d, nil
 }
@@ -90,8 +96,8 @@ func (d *Directory) openStoreEngine(logger *slog.Logger) (Engine, error) {
 	if err == nil && !hasIdentityFile {
 		err = writeFile(d.files, d.files.PathJoin(d.path, identityName), []byte(formatIdentity(d.identity.Network)))
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || d.options.StoreEngine != nil {
+		return d.options.StoreEngine, err
 	}
 	return d.openEngine(storeName, logger)
 }

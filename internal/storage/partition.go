@@ -31,8 +31,8 @@ type PartitionStore struct {
 // OpenPartition loads the savepoints and pending deletions of partition.
 func (s *Store) OpenPartition(partition protocol.PartitionID) (*PartitionStore, error) {
 	p := &PartitionStore{Store: new(*s), partition: partition}
-	if _, isPebble := s.engine.(*pebbleEngine); isPebble {
-		p.engine = newBufferedEngine(s.engine, maxBufferedBytes)
+	if s.writeBufferBytes > 0 {
+		p.engine = newBufferedEngine(s.engine, s.writeBufferBytes)
 	}
 	var savepoints []*Savepoint
 	err := scanValues(s.engine, p.appendPrefix(nil, spaceSavepoint), func(_ []byte, savepoint *Savepoint) error {

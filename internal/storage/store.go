@@ -14,6 +14,8 @@ import (
 type Store struct {
 	// PageCache holds pages of cold channels. It may be nil, and must be set before OpenPartition.
 	PageCache *PageCache
+	// writeBufferBytes bounds the writes that each partition holds until its Sync. With 0 it holds none.
+	writeBufferBytes int
 
 	engine Engine
 	faults *fault.Injector
@@ -21,7 +23,11 @@ type Store struct {
 
 // NewStore returns a Store on engine. faults may be nil.
 func NewStore(engine Engine, faults *fault.Injector) *Store {
-	return &Store{engine: engine, faults: faults}
+	s := &Store{engine: engine, faults: faults}
+	if _, isPebble := engine.(*pebbleEngine); isPebble {
+		s.writeBufferBytes = maxBufferedBytes
+	}
+	return s
 }
 
 // Err returns the error that made the store unusable, if any.

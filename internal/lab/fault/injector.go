@@ -91,15 +91,12 @@ func (i *Injector) DrawChainSave(chain protocol.ChainID) WriteOutcome {
 // HasFailedWrite reports whether DrawWrite or DrawChainSave has ever drawn a failure.
 func (i *Injector) HasFailedWrite() bool { return i != nil && i.hasFailedWrite.Load() }
 
-// DrawSnapshotCorruption reports whether to alter served data of chain.
-func (i *Injector) DrawSnapshotCorruption(chain protocol.ChainID) bool {
-	return i.drawRule(i.Settings().CorruptSnapshots, &chain)
-}
-
-// DrawManifestCorruption reports whether to alter served data that belongs to
-// no single chain.
-func (i *Injector) DrawManifestCorruption() bool {
-	return i.drawRule(i.Settings().CorruptSnapshots, nil)
+// CorruptSnapshot flips a bit of served data if CorruptSnapshots selects it. chain
+// is nil for data that belongs to no single chain.
+func (i *Injector) CorruptSnapshot(chain *protocol.ChainID, data []byte) {
+	if i.drawRule(i.Settings().CorruptSnapshots, chain) {
+		data[i.DrawIndex(len(data))] ^= 1
+	}
 }
 
 // IsDiskFull reports whether file system writes must fail with ENOSPC.

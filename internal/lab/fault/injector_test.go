@@ -9,12 +9,18 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+func isSnapshotCorrupted(injector *Injector, chain *protocol.ChainID) bool {
+	data := []byte{0}
+	injector.CorruptSnapshot(chain, data)
+	return data[0] != 0
+}
+
 func TestNilInjectorInjectsNothing(t *testing.T) {
 	var injector *Injector
 	require.Equal(t, WriteSucceeds, injector.DrawWrite())
 	require.Equal(t, WriteSucceeds, injector.DrawChainSave(1))
 	require.False(t, injector.Draw(1))
-	require.False(t, injector.DrawSnapshotCorruption(1))
+	require.False(t, isSnapshotCorrupted(injector, new(protocol.ChainID(1))))
 	require.False(t, injector.IsDiskFull())
 	require.False(t, injector.IsDeliveryHeld())
 	require.False(t, injector.IsPeerCut(protocol.PublicKey{}))
@@ -28,9 +34,9 @@ func TestRuleWithChainSelectsOnlyThatChain(t *testing.T) {
 	require.Equal(t, WriteLost, injector.DrawChainSave(0))
 	require.Equal(t, WriteSucceeds, injector.DrawChainSave(1))
 	require.Equal(t, WriteSucceeds, injector.DrawWrite())
-	require.True(t, injector.DrawSnapshotCorruption(0))
-	require.False(t, injector.DrawSnapshotCorruption(1))
-	require.False(t, injector.DrawManifestCorruption())
+	require.True(t, isSnapshotCorrupted(injector, new(protocol.ChainID(0))))
+	require.False(t, isSnapshotCorrupted(injector, new(protocol.ChainID(1))))
+	require.False(t, isSnapshotCorrupted(injector, nil))
 }
 
 func TestOutcomesDependOnlyOnSeed(t *testing.T) {

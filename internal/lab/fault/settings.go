@@ -1,5 +1,5 @@
 // Package fault describes the faults that tests inject into a node, and decides
-// when each one occurs. Storage, the transport, the replica and state sync
+// when each one occurs. Storage, the transport and its wrapper in node/host
 // consult it. The package imports only protocol.
 package fault
 

@@ -157,7 +157,7 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 		}
 	}
 	if a.twin != nil {
-		a.twin.replicas[message.partition].HandleMessage(message.from.Key, message.lane, message.payload)
+		a.twin.host.HandleMessage(message.from.Key, message.partition, message.lane, message.payload)
 	}
 	return true
 }

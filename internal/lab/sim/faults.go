@@ -32,6 +32,7 @@ var faultKinds = []faultKind{
 	{"held delivery", (*simulation).injectHeldDelivery},
 	{"corrupt snapshots", (*simulation).injectCorruptSnapshots},
 	{"committee change", (*simulation).startCommitteeChange},
+	{"resource shortage", (*simulation).injectResourceShortage},
 }
 
 func (s *simulation) injectRandomFault() {
@@ -212,6 +213,12 @@ func (s *simulation) injectDiskFault(n *node) bool {
 		fault.Settings{FailWrites: fault.Rule{Probability: 0.1}, AppliedFraction: 0.5},
 		fault.Settings{FileSystem: fault.FileSystemSettings{WriteError: 0.03, ShortWrite: 0.05, SyncError: 0.05}},
 	), n)
+}
+
+func (s *simulation) injectResourceShortage(n *node) bool {
+	n.resourceShortage = errResourceShortage
+	s.scheduleFaultEnd(func() { n.resourceShortage = nil })
+	return true
 }
 
 func (s *simulation) injectStoreCorruption(n *node) bool {

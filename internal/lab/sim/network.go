@@ -53,7 +53,7 @@ func (p *process) Send(to protocol.PublicKey, partition protocol.PartitionID, la
 	case message.to == nil:
 	case message.to == p.node:
 		s.checker.observeMessage(message)
-		p.replicas[partition].HandleMessage(to, lane, payload)
+		p.host.HandleMessage(to, partition, lane, payload)
 	case p.node.adversary != nil:
 		p.node.adversary.interceptOutgoing(p, message)
 	default:
@@ -82,8 +82,8 @@ func (s *simulation) deliverMessage(message envelope) {
 		return
 	}
 	if receiver != nil {
-		receiver.replicas[message.partition].HandleMessage(message.from.Key, message.lane, message.payload)
+		receiver.host.HandleMessage(message.from.Key, message.partition, message.lane, message.payload)
 	} else if sender := message.from.process; sender != nil && s.drawBool(s.scenario.refusalProbability) {
-		sender.replicas[message.partition].HandleUnreachable(message.to.Key)
+		sender.host.HandleUnreachable(message.to.Key, message.partition)
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/node/host"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -22,6 +24,11 @@ import (
 
 // logSegmentBytes is small, so that short runs rotate and prune segments.
 const logSegmentBytes = 16 << 10
+
+// writeBufferSizes alternate between nodes. The small one fills between two savepoints.
+var writeBufferSizes = [...]int{storage.DefaultOptions().WriteBufferBytes, 2 << 10, 2 << 10}
+
+var errResourceShortage = errors.New("the node is short of disk or memory")
 
 // node is a validator or an archive: what outlives a process.
 type node struct {
@@ -37,6 +44,8 @@ type node struct {
 	// isCorrupt from a corruption until a wipe. Both count against the fault limit.
 	isRecovering, isCorrupt bool
 	isRetired               bool
+	// resourceShortage is the result of replica.Config.CheckResources.
+	resourceShortage error
 }
 
 type disk struct {
@@ -65,6 +74,7 @@ type process struct {
 	node       *node
 	loop       *eventloop.VirtualLoop
 	verifier   *protocol.Verifier
+	host       *host.Host
 	stores     []*storage.PartitionStore
 	replicas   []*replica.Replica
 	// unavailableChains holds the chains that the replicas report as not running.
@@ -109,9 +119,7 @@ func (s *simulation) startProcess(n *node, d *disk) *process {
 		s.checker.reportViolation("%s cannot start: %w", n.Name, err)
 		return nil
 	}
-	for _, r := range p.replicas {
-		r.Start()
-	}
+	p.host.Start()
 	return p
 }
 
@@ -120,37 +128,36 @@ func (p *process) openReplicas(d *disk) (err error) {
 	if p.verifier, err = protocol.NewVerifier(s.genesis, scheme{}, nil); err != nil {
 		return err
 	}
-	restoreSlots := 1 + n.index%2*s.genesis.PartitionCount // Every other node restores all its partitions at once.
-	store, budget := storage.NewStore(d.engine, n.faults), statesync.NewBudget(restoreSlots, 4, 2)
-	if err := store.LoadEpochChanges(p.verifier); err != nil {
+	options := storage.Options{SegmentBytes: logSegmentBytes, WriteBufferBytes: writeBufferSizes[n.index%len(writeBufferSizes)], StoreEngine: d.engine}
+	directory, err := storage.OpenDirectory(d.files, "/", storage.Identity{Network: s.network.ID, Archive: n.Archive}, options, n.faults, s.logger)
+	if err != nil {
 		return err
 	}
+	var partitions []protocol.PartitionID
 	for partition := range protocol.PartitionID(s.genesis.PartitionCount) {
-		config := replica.Config{
-			Genesis: s.genesis, Verifier: p.verifier, Partition: partition, Loop: p.loop, Sender: p, RestoreBudget: budget,
-			Signer:       observedSigner{signer(n.Key), func(digest protocol.Hash) { s.checker.observeSignature(p, digest) }},
-			ListArchives: func() []protocol.PublicKey { return s.archives },
-			GetRoundTrip: p.getRoundTrip,
-			Archive:      n.Archive, ArchiveQuorum: len(s.archives), PruneWithoutArchive: len(s.archives) == 0,
-			Faults: n.faults, Observer: p, Logger: s.logger.With("node", n.Name, "partition", partition),
-			Rand: rand.New(rand.NewPCG(s.random.Uint64(), 0)), Options: n.adversary.alterOptions(s.scenario.options),
-		}
-		if config.Store, err = store.OpenPartition(partition); err != nil {
-			return err
-		}
-		files := storage.InjectFaults(d.files, n.faults)
-		if config.Log, config.Recovered, err = storage.OpenLog(files, formatLogDirectory(partition), logSegmentBytes, n.faults); err != nil {
-			return err
-		}
-		config.ImportGenesis = func() error {
-			return genesis.ImportPartition(s.genesis, partition, genesis.IterateSlice(s.accounts), config.Store)
-		}
-		r, err := replica.New(config)
-		if err != nil {
-			return err
-		}
-		p.stores, p.replicas = append(p.stores, config.Store), append(p.replicas, r)
+		partitions = append(partitions, partition)
 	}
+	restoreSlots := 1 + n.index%2*len(partitions) // Every other node restores all its partitions at once.
+	p.host, err = host.Open(host.Config{
+		Genesis: s.genesis, Accounts: genesis.IterateSlice(s.accounts), Verifier: p.verifier, Partitions: partitions, Directory: directory,
+		Sender: p, RestoreBudget: statesync.NewBudget(restoreSlots, 4, 2), Faults: n.faults, ConfigureReplica: p.configureReplica,
+	})
+	if err == nil {
+		p.replicas = p.host.ListReplicas()
+	}
+	return err
+}
+
+func (p *process) configureReplica(config *replica.Config) error {
+	s, n := p.simulation, p.node
+	p.stores = append(p.stores, config.Store)
+	config.Loop, config.GetRoundTrip, config.Observer = p.loop, p.getRoundTrip, p
+	config.Signer = observedSigner{signer(n.Key), func(digest protocol.Hash) { s.checker.observeSignature(p, digest) }}
+	config.Archive, config.ListArchives = n.Archive, func() []protocol.PublicKey { return s.archives }
+	config.ArchiveQuorum, config.PruneWithoutArchive = len(s.archives), len(s.archives) == 0
+	config.CheckResources = func() error { return n.resourceShortage }
+	config.Logger = s.logger.With("node", n.Name, "partition", config.Partition)
+	config.Rand, config.Options = rand.New(rand.NewPCG(s.random.Uint64(), 0)), n.adversary.alterOptions(s.scenario.options)
 	return nil
 }
 

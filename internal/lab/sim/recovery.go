@@ -20,6 +20,7 @@ func (s *simulation) healNetwork() {
 		if n.isHonest() {
 			n.faults.Set(fault.Settings{})
 		}
+		n.resourceShortage = nil
 		if n.setClockSkew(0); n.isRunning() {
 			n.process.loop.Resume()
 		}

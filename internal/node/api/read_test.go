@@ -111,7 +111,7 @@ func (f *readFixture) startReplica(t *testing.T, signer protocol.Signer, account
 	options.Ledger.CacheBytes = 16 << 10 // The ledger then drops the saved pages of a large chain from memory.
 	hosted, err := replica.New(replica.Config{
 		Genesis: document, Verifier: verifier, Signer: signer, Loop: f.loop, Sender: memorySender{f, signer.PublicKey()},
-		Store: store, Log: log, Recovered: recovered, RestoreBudget: statesync.NewBudget(1, 4, 2), Faults: faults,
+		Store: store, Log: log, Recovered: recovered, RestoreBudget: statesync.NewBudget(1, 4, 2),
 		Logger: slog.New(slog.DiscardHandler), Options: options, Rand: rand.New(rand.NewPCG(1, 1)),
 		ListArchives:  func() []protocol.PublicKey { return nil },
 		ImportGenesis: func() error { return genesis.ImportPartition(document, 0, genesis.IterateSlice(accounts), store) },

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -71,7 +70,6 @@ type Config struct {
 	Store     *storage.PartitionStore
 	Sender    peer.Sender
 	Budget    *Budget
-	Faults    *fault.Injector
 	Logger    *slog.Logger
 	Rand      *rand.Rand
 	Options   Options

@@ -36,15 +36,16 @@ type testNetwork struct {
 }
 
 type testNode struct {
-	network  *testNetwork
-	key      protocol.PublicKey
-	faults   *fault.Injector
-	engine   *storage.MemoryEngine
-	stores   []*storage.PartitionStore
-	loop     *eventloop.VirtualLoop
-	budget   *Budget
-	services []*Service
-	log      bytes.Buffer
+	network     *testNetwork
+	key         protocol.PublicKey
+	faults      *fault.Injector
+	interceptor *Interceptor
+	engine      *storage.MemoryEngine
+	stores      []*storage.PartitionStore
+	loop        *eventloop.VirtualLoop
+	budget      *Budget
+	services    []*Service
+	log         bytes.Buffer
 
 	bytesPerSecond        int
 	sendTime, receiveTime time.Time
@@ -99,11 +100,12 @@ func (n *testNetwork) addJoiner() *testNode {
 
 func (n *testNode) startProcess() {
 	n.loop, n.budget, n.results = n.network.scheduler.NewLoop(), newTestBudget(), nil
+	n.interceptor = NewInterceptor(n.faults.CorruptSnapshot)
 	n.stores = n.network.openStores(storage.NewStore(n.engine, n.faults))
 	for partition, store := range n.stores {
 		n.services = append(n.services, New(Config{
 			Partition: protocol.PartitionID(partition), Verifier: n.network.verifier, Loop: n.loop, Store: store, Sender: n, Budget: n.budget,
-			Faults: n.faults, Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Rand: n.network.random, Options: n.network.options,
+			Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Rand: n.network.random, Options: n.network.options,
 		}))
 	}
 }
@@ -178,6 +180,7 @@ func (n *testNode) ListPeers() (peers []peer.Info) {
 
 func (n *testNode) Send(to protocol.PublicKey, partition protocol.PartitionID, _ peer.Lane, payload []byte) {
 	receiver := n.network.nodes[to[0]]
+	payload = n.interceptor.AlterResponse(to, partition, payload)
 	if n.filterPayload != nil {
 		payload = n.filterPayload(payload)
 	}
@@ -192,6 +195,7 @@ func (n *testNode) Send(to protocol.PublicKey, partition protocol.PartitionID, _
 	n.loop.Schedule(n.reserveLink(&n.sendTime, len(payload))+linkLatency, func() {
 		loop.Schedule(receiver.reserveLink(&receiver.receiveTime, len(payload)), func() {
 			receiver.readBytes += len(payload)
+			receiver.interceptor.RecordRequest(n.key, partition, payload)
 			if err := service.HandleMessage(n.key, payload); n.filterPayload == nil {
 				require.NoError(n.network.t, err)
 			}

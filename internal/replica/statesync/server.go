@@ -119,11 +119,6 @@ func (s *Service) appendPages(payload []byte, cursor storage.Cursor, requested *
 	if err != nil {
 		return payload[:start]
 	}
-	faults, answer := s.config.Faults, payload[start:]
-	if requested.kind == itemManifestPage && faults.DrawManifestCorruption() ||
-		requested.kind != itemManifestPage && faults.DrawSnapshotCorruption(requested.chain) {
-		answer[faults.DrawIndex(len(answer))] ^= 1
-	}
 	return payload
 }
 

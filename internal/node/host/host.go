@@ -1,0 +1,128 @@
+// Package host assembles the replicas of one process on its data directory and its
+// transport, and injects faults into their messages. A node and the simulator both use
+// it, and differ only in the loops, the network and the disk that they supply.
+package host
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// Config holds what the replicas of a process share.
+type Config struct {
+	Genesis  *protocol.Genesis
+	Accounts genesis.Accounts
+	Verifier *protocol.Verifier
+	// Partitions is in ascending order.
+	Partitions    []protocol.PartitionID
+	Directory     *storage.Directory
+	Sender        peer.Sender
+	RestoreBudget *statesync.Budget
+	// Faults may be nil.
+	Faults *fault.Injector
+	// ConfigureReplica sets the fields that the others do not determine: the loop, the signer,
+	// the role, the options and the logger. The partition's store and log are open by then.
+	ConfigureReplica func(*replica.Config) error
+}
+
+// Host is the replicas of one process. It implements peer.Receiver, and is safe for concurrent use.
+type Host struct {
+	partitions []protocol.PartitionID
+	replicas   []*replica.Replica
+	// faults is nil without Config.Faults.
+	faults      *faultySender
+	hasRejoined atomic.Bool
+}
+
+// Open recovers the stored epochs and one replica per partition. They do nothing until Start.
+func Open(config Config) (*Host, error) {
+	if err := config.Directory.Store.LoadEpochChanges(config.Verifier); err != nil {
+		return nil, err
+	}
+	h := &Host{partitions: config.Partitions}
+	if config.Faults != nil {
+		h.faults = newFaultySender(config.Sender, config.Faults)
+		config.Sender = h.faults
+	}
+	for _, partition := range config.Partitions {
+		opened, err := h.openReplica(&config, partition)
+		if err != nil {
+			return nil, fmt.Errorf("partition %d: %w", partition, err)
+		}
+		h.replicas = append(h.replicas, opened)
+	}
+	return h, nil
+}
+
+func (h *Host) openReplica(shared *Config, partition protocol.PartitionID) (*replica.Replica, error) {
+	log, recovered, err := shared.Directory.OpenLog(partition)
+	if err != nil {
+		return nil, err
+	}
+	store, err := shared.Directory.Store.OpenPartition(partition)
+	if err != nil {
+		return nil, err
+	}
+	config := replica.Config{
+		Genesis: shared.Genesis, Verifier: shared.Verifier, Partition: partition, HostedPartitionCount: len(shared.Partitions),
+		Sender: shared.Sender, Store: store, Log: log, Recovered: recovered, RestoreBudget: shared.RestoreBudget,
+		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, store) },
+		IsRejoining:   h.isRejoining,
+	}
+	if err := shared.ConfigureReplica(&config); err != nil {
+		return nil, err
+	}
+	return replica.New(config)
+}
+
+// ListReplicas returns the replicas in the order of Config.Partitions. The caller must not modify the slice.
+func (h *Host) ListReplicas() []*replica.Replica { return h.replicas }
+
+// Start queues the start of every replica. No loop may run a task until it has
+// returned, because a replica's start must precede its first message.
+func (h *Host) Start() {
+	for _, hosted := range h.replicas {
+		hosted.Start()
+	}
+}
+
+// isRejoining reports true until every partition has caught up at once, or has stopped.
+func (h *Host) isRejoining() bool {
+	if h.hasRejoined.Load() {
+		return false
+	}
+	for _, hosted := range h.replicas {
+		switch hosted.Status().Phase {
+		case replica.PhaseStarting, replica.PhaseRestoring, replica.PhaseReplaying:
+			return true
+		}
+	}
+	h.hasRejoined.Store(true)
+	return false
+}
+
+// HandleMessage implements peer.Receiver.
+func (h *Host) HandleMessage(from protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
+	if h.faults != nil {
+		h.faults.observeMessage(from, partition, lane, payload)
+	}
+	if index, isHosted := slices.BinarySearch(h.partitions, partition); isHosted {
+		h.replicas[index].HandleMessage(from, lane, payload)
+	}
+}
+
+// HandleUnreachable implements peer.Receiver.
+func (h *Host) HandleUnreachable(key protocol.PublicKey, partition protocol.PartitionID) {
+	if index, isHosted := slices.BinarySearch(h.partitions, partition); isHosted {
+		h.replicas[index].HandleUnreachable(key)
+	}
+}
