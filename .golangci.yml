@@ -225,6 +225,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/version$
             - github.com/corvane-pay/cairn/internal/ops/web$
             - github.com/corvane-pay/cairn/internal/ops/offline$
+            - github.com/corvane-pay/cairn/internal/storage/history$
             - github.com/corvane-pay/cairn/internal/storage/historystore$
             - github.com/corvane-pay/cairn/internal/ledger$
           deny:

@@ -9,16 +9,15 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
-	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/version"
 )
 
 func (n *node) startAPI() error {
 	settings := &n.config.API
-	n.historyIndex = n.openHistoryIndex()
+	n.historyIndexes = n.openHistoryIndexes()
 	serverConfig := api.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Signer: n.signer, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
-		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndex: n.historyIndex,
+		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndexes: n.historyIndexes,
 		Version: version.Get(), DescribeHost: n.describeHost, Logger: n.logger,
 		StoreReservations: n.storeReservations, IsDraining: n.reservations.IsDraining,
 		ForwardCredentials: n.credentials,
@@ -46,20 +45,6 @@ func (n *node) startAPI() error {
 	n.addCloser(server.Close)
 	n.tasks.Go(func() error { return server.Serve(listener) })
 	return nil
-}
-
-// openHistoryIndex returns nil on a validator, and on an archive that must run without its index.
-func (n *node) openHistoryIndex() storage.Engine {
-	if !n.config.Archive || n.replicas.Load() == nil {
-		return nil
-	}
-	index, err := n.replicas.Load().directory.OpenHistoryIndex(n.logger)
-	if err != nil {
-		n.warnings.setWarning(warningHistoryIndex, fmt.Errorf("open the history index: %w", err))
-		return nil
-	}
-	n.addCloser(index.Close)
-	return index
 }
 
 func (n *node) listPoolNodes() []nodepool.Node {

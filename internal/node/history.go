@@ -93,6 +93,7 @@ func (n *node) startHistoryTasks() {
 		})
 	}
 	repeatTask(time.Second, n.uploadDueSnapshots)
+	repeatTask(time.Second, n.uploadIndexParts)
 	repeatTask(n.tuning.Replica.LogScrubInterval, n.scrubSnapshots)
 	repeatTask(maintenanceInterval, n.updateHistoryWarning)
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/history"
 	"github.com/corvane-pay/cairn/internal/version"
 )
 
@@ -69,8 +70,8 @@ type node struct {
 	hasWithdrawn bool
 	// replicas is nil while the data directory is being opened, and if that failed.
 	replicas atomic.Pointer[replicaSet]
-	// historyIndex is nil unless the node is an archive and has opened it.
-	historyIndex storage.Engine
+	// historyIndexes is nil unless the node is an archive and has opened them.
+	historyIndexes map[protocol.PartitionID]*history.Index
 	// history is nil unless the node is an archive with a history store.
 	history *historyService
 	// repairCount is the number of times that this process has restarted its services.

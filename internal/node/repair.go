@@ -15,8 +15,8 @@ var (
 	errWriteFailedDuringRepair = errors.New("every chain is stopped until restart: a write failed while the node was closing its corrupt store")
 )
 
-// findRepairableCorruption returns the checksum error of the checkpoint store or
-// the history index, if the node may restart its services to discard that store.
+// findRepairableCorruption returns the checksum error of the checkpoint store,
+// if the node may restart its services to discard that store.
 // After a failed write it may not, because that would resume a stopped chain (P3).
 func (n *node) findRepairableCorruption() error {
 	set := n.replicas.Load()
@@ -24,9 +24,6 @@ func (n *node) findRepairableCorruption() error {
 		return nil
 	}
 	err := set.directory.Store.Err()
-	if err == nil && n.historyIndex != nil {
-		err = n.historyIndex.Err()
-	}
 	if !errors.Is(err, storage.ErrCorrupt) || set.directory.HasFailedWrite() {
 		return nil
 	}

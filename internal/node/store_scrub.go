@@ -34,9 +34,6 @@ func (n *node) scrubStores(ctx context.Context) error {
 	}
 	for delay := min(options.StoreScrubInterval, maxFirstScrubDelay); set != nil && async.Sleep(ctx, delay) == nil; delay = options.StoreScrubInterval {
 		err := set.directory.Store.Scrub(ctx, waitForRead)
-		if err == nil && n.historyIndex != nil {
-			err = storage.ScrubEngine(ctx, n.historyIndex, waitForRead)
-		}
 		if err == nil {
 			n.storeScrub.passCount.Add(1)
 			n.logger.Info("scrubbed the store")

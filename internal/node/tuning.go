@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/history"
 )
 
 // The shares of memory_limit, in percent.
@@ -39,10 +40,11 @@ var coreCount = runtime.GOMAXPROCS(0)
 
 // Tuning holds the options of every part of a node. ListKeys names those that an operator can set.
 type Tuning struct {
-	Runtime RuntimeOptions
-	Storage storage.Options
-	Peer    peer.Options
-	Replica replica.Options
+	Runtime      RuntimeOptions
+	Storage      storage.Options
+	Peer         peer.Options
+	Replica      replica.Options
+	HistoryIndex history.Options
 }
 
 // RuntimeOptions holds the limits of the process as a whole.
@@ -94,9 +96,10 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			StoreScrubInterval:       time.Hour,
 			StoreScrubBytesPerSecond: 4 << 20,
 		},
-		Storage: storage.DefaultOptions(),
-		Peer:    peer.DefaultOptions(),
-		Replica: replica.DefaultOptions(),
+		Storage:      storage.DefaultOptions(),
+		Peer:         peer.DefaultOptions(),
+		Replica:      replica.DefaultOptions(),
+		HistoryIndex: history.DefaultOptions(),
 	}
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))

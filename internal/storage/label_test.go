@@ -24,11 +24,8 @@ func openArchiveParts(files vfs.FS) (err error) {
 	if _, _, err := directory.OpenLog(0); err != nil {
 		return err
 	}
-	index, err := directory.OpenHistoryIndex(discardLogger)
-	if err != nil {
-		return err
-	}
-	return index.Close()
+	_, _, err = directory.PrepareHistoryIndex()
+	return err
 }
 
 func TestPartWithAnotherLabelIsRefusedByName(t *testing.T) {

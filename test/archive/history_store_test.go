@@ -29,7 +29,7 @@ func useHistoryStores(spec *testnet.Spec, addresses ...string) {
 	spec.Archives, spec.OperationTTL, spec.OutcomeRetention = 2, 5*time.Second, 6*time.Second
 	history := &spec.Config.History
 	history.StoreURLs, history.CacheSize, history.SnapshotInterval = addresses, 1, config.Duration(5*time.Second)
-	spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"log_scrub_interval": "1s"}}
+	spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"log_scrub_interval": "1s"}, "history_index": smallIndexFiles}
 }
 
 // pastPeriod is a closed period with some payments of chain 1.
@@ -138,11 +138,13 @@ func TestWipedArchivesServeAllHistoryFromS3(t *testing.T) {
 	n.waitUntilStored()
 	require.Equal(t, expected, n.readPastPeriod(period))
 
+	n.waitUntil(func() bool { return len(server.ListObjects("partition-0/index/")) > 1 })
 	require.NoError(t, n.Wipe(n.NewContext(), archives))
 	n.WaitUntilReady(archives)
 	require.Contains(t, n.readLog(archives[0]), "importing a snapshot from the history store")
 	require.NotContains(t, n.readLog(archives[0]), "restoring from peers")
 	require.Equal(t, expected, n.readPastPeriod(period))
+	require.NotContains(t, n.readLog(archives[0]), "rebuilding a file of the history index")
 	n.sendPayments(1, "credited")
 	n.waitUntilPruned()
 	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
@@ -171,6 +173,7 @@ func TestLostAndAlteredObjectsAreNamedAndRepairedFromTheOtherStore(t *testing.T)
 		overwriteFileStarts(t, []string{path})
 	}
 	require.NoError(t, os.Remove(segments[0]))
+	overwriteFileStarts(t, listObjects(t, directories[0], "index/*"))
 
 	require.NoError(t, n.Wipe(n.NewContext(), archives))
 	n.WaitUntilReady(archives)

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -13,21 +15,20 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/storage"
-	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
-	"github.com/corvane-pay/cairn/test/harness"
 )
+
+var smallIndexFiles = map[string]any{"window_batches": 8, "part_windows": 3}
 
 func TestArchiveRebuildsItsHistoryIndex(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) {
 		spec.Validators, spec.Partitions, spec.Archives = 1, 1, 1
-		// The index saves a window only after about a thousand batches.
-		spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"batch_interval": "1ms", "idle_interval": "1ms"}}
+		spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"idle_interval": "50ms"}, "history_index": smallIndexFiles}
 	})
 	archive := n.ListArchiveNodes()
 	indexPath := filepath.Join(n.loadFiles(archive[0]).Config.DataDirectory, "history")
-	listTables := func() []string {
-		paths, _ := filepath.Glob(filepath.Join(indexPath, "*.sst")) // The pattern is valid.
+	listParts := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(indexPath, "partition-0", "*.part")) // The pattern is valid.
 		return paths
 	}
 	readRows := func() (rows []string) {
@@ -45,27 +46,42 @@ func TestArchiveRebuildsItsHistoryIndex(t *testing.T) {
 	n.waitUntilPruned()
 	expectedRows := readRows()
 	require.Len(t, expectedRows, 5)
-	// Each window is one table. The next one completes the index of the payments.
-	expectedTableCount := len(listTables()) + 1
+	// isIndexed reports whether valid parts cover every batch up to the payments.
+	isIndexed := func() bool {
+		next := uint64(1)
+		for _, path := range listParts() {
+			var first, last uint64
+			content, readErr := os.ReadFile(path)
+			if _, err := fmt.Sscanf(filepath.Base(path), "%d-%d", &first, &last); err == nil && readErr == nil && first == next && !bytes.HasPrefix(content, []byte("overwritten")) {
+				next = last + 1
+			}
+		}
+		return next > paidHeight
+	}
 	requireCompleteIndex := func() {
-		require.Eventually(t, func() bool { return len(listTables()) >= expectedTableCount }, harness.Timeout, pollInterval)
 		n.WaitUntilReady(archive)
 		require.Equal(t, expectedRows, readRows())
+		n.waitUntil(isIndexed)
+		require.Equal(t, expectedRows, readRows())
 		require.NoError(t, n.Kill(n.NewContext(), archive))
-		engine, err := storage.OpenPebbleEngine(vfs.Default, indexPath, slog.Default())
-		require.NoError(t, err)
-		index, err := history.OpenIndex(engine, 0)
-		require.NoError(t, errors.Join(err, engine.Close()))
-		require.Greater(t, uint64(index.NextHeight()), paidHeight)
 	}
 	requireCompleteIndex()
 
+	// The first release kept a Pebble database here.
 	require.NoError(t, os.RemoveAll(indexPath))
+	engine, err := storage.OpenPebbleEngine(vfs.Default, indexPath, slog.Default())
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(engine.Write([]storage.Mutation{{Key: []byte{2}, Value: []byte{1}}}), engine.Sync(), engine.Close()))
 	require.NoError(t, n.Start(n.NewContext(), archive))
 	requireCompleteIndex()
+	remaining, err := filepath.Glob(filepath.Join(indexPath, "*"))
+	require.NoError(t, err)
+	require.Equal(t, []string{filepath.Join(indexPath, "LABEL"), filepath.Join(indexPath, "partition-0")}, remaining)
 
-	overwriteFileStarts(t, listTables())
+	for _, path := range listParts() {
+		require.NoError(t, os.WriteFile(path, []byte("overwritten"), 0o600))
+	}
 	require.NoError(t, n.Start(n.NewContext(), archive))
-	n.waitUntilDiscarded(archive[0], indexPath)
 	requireCompleteIndex()
+	require.Contains(t, n.readLog(archive[0]), "rebuilding a file of the history index")
 }

@@ -2,52 +2,43 @@ package api
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// maintainIndex adds each applied batch to the history index until ctx ends or a
-// write fails. Reads do not depend on it: they take unindexed batches from the log.
-func (p *partition) maintainIndex(ctx context.Context, engine storage.Engine) error {
-	index, err := history.OpenIndex(engine, p.id)
-	if err != nil {
-		return err
-	}
+const (
+	// indexInterval is short enough that new batches are still in memory.
+	indexInterval   = 100 * time.Millisecond
+	indexRetryDelay = time.Second
+)
+
+// maintainIndex adds the applied batches to index until ctx ends. Reads do not
+// depend on it: they take unindexed batches from the log.
+func (p *partition) maintainIndex(ctx context.Context, index *history.Index, logger *slog.Logger) {
 	p.index.Store(index)
-	for ctx.Err() == nil {
-		nextBatch := p.watchNextBatch()
-		if index.NextHeight() > p.replica.Status().AppliedHeight {
-			select {
-			case <-ctx.Done():
-			case <-nextBatch:
-			case <-time.After(cursorInterval): // A replica that is catching up announces no batches.
-			}
-			continue
+	for isFailing := false; ctx.Err() == nil; {
+		applied := protocol.NewBatchRanges(1, p.replica.Status().AppliedHeight)
+		hasAdvanced, err := index.Advance(ctx, history.Source{Readable: p.replica.ListReadableRanges().Intersect(applied), ReadBatch: p.readBatch})
+		if err != nil && !isFailing && ctx.Err() == nil {
+			logger.Warn("cannot extend the history index; retrying", "partition", p.id, "error", err)
 		}
-		batch, err := p.readBatch(index.NextHeight())
-		if err != nil && (storage.IsTransient(err) || isNodeFailure(convertError(err))) {
-			_ = async.Sleep(ctx, cursorInterval) // The replica refills the batch, and reports it until then.
-			continue
-		}
-		if err == nil {
-			err = index.AddBatch(batch)
-		}
-		if err != nil {
-			return err
+		if isFailing = err != nil; isFailing {
+			async.Sleep(ctx, indexRetryDelay)
+		} else if !hasAdvanced {
+			async.Sleep(ctx, indexInterval)
 		}
 	}
-	return nil
 }
 
 // newHistoryReader returns a reader of the batches up to position.
-func (p *partition) newHistoryReader(position *cairnv1.Position, reportProgress func() error) *history.Reader {
+func (p *partition) newHistoryReader(ctx context.Context, position *cairnv1.Position, reportProgress func() error) *history.Reader {
 	return &history.Reader{
-		Index: p.index.Load(), Readable: p.replica.ListReadableRanges(), LastHeight: protocol.BatchHeight(position.BatchHeight),
+		Context: ctx, Index: p.index.Load(), Readable: p.replica.ListReadableRanges(), LastHeight: protocol.BatchHeight(position.BatchHeight),
 		ReadBatch: p.readBatch, ReadTimestamp: p.readTimestamp, ReportProgress: reportProgress,
 	}
 }

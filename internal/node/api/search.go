@@ -72,7 +72,7 @@ func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.Fi
 	if err != nil {
 		return nil, err
 	}
-	search := blockSearch{reader: p.newHistoryReader(position, ctx.Err), partition: p, current: current}
+	search := blockSearch{reader: p.newHistoryReader(ctx, position, ctx.Err), partition: p, current: current}
 	if len(request.OperationId) > 0 {
 		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
 	} else {

@@ -23,7 +23,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
-	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -40,9 +40,9 @@ type Config struct {
 	Replicas  map[protocol.PartitionID]*replica.Replica
 	// StorageFailure, if not nil, is why the partitions of Self have no Replicas.
 	StorageFailure error
-	// HistoryIndex, if not nil, stores the history index. It must stay open until Close returns.
-	HistoryIndex storage.Engine
-	Version      string
+	// HistoryIndexes holds the index of each partition that has one. The server maintains them.
+	HistoryIndexes map[protocol.PartitionID]*history.Index
+	Version        string
 	// DescribeHost adds to status what concerns the node as a whole.
 	DescribeHost func(status *cairnv1.NodeStatus)
 	// StoreReservations returns the reservations that the node holds afterwards.
@@ -111,12 +111,8 @@ func NewServer(config Config) *Server {
 		})
 		s.tasks.Go(func() { p.credits.traceWaiters(s.ctx, creditLookup{s, p}) })
 		s.tasks.Go(func() { p.monitorServing(s.ctx) })
-		if config.HistoryIndex != nil {
-			s.tasks.Go(func() {
-				if err := p.maintainIndex(s.ctx, config.HistoryIndex); err != nil {
-					config.Logger.Error("history indexing is stopped until restart", "partition", p.id, "error", err)
-				}
-			})
+		if index := config.HistoryIndexes[p.id]; index != nil {
+			s.tasks.Go(func() { p.maintainIndex(s.ctx, index, config.Logger) })
 		}
 	}
 	s.tasks.Go(s.refreshNodes)

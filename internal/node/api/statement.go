@@ -56,7 +56,7 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 	}
 	w.request.ToMs = to // Another node then need not wait for a further batch.
 	defer releaseStreamWorker(ctx)
-	reader := p.newHistoryReader(position, func() error {
+	reader := p.newHistoryReader(ctx, position, func() error {
 		if time.Since(w.sentAt) > cursorInterval {
 			if err := w.flushRows(); err != nil {
 				return err

@@ -1,197 +1,175 @@
 package history
 
 import (
-	"encoding/binary"
+	"cmp"
+	"context"
 	"errors"
-	"fmt"
-	"maps"
-	"math"
+	"io"
+	"io/fs"
+	"log/slog"
 	"slices"
-	"sort"
-	"sync/atomic"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-const (
-	// formatVersion starts every key.
-	formatVersion = storage.HistoryIndexVersion
-	// A window ends at either limit. They bound the memory of Index.AddBatch and the
-	// batches that a Reader takes from the log.
-	maxWindowBytes   = 8 << 20
-	maxWindowBatches = 1024
-)
+// cachedFooterCount covers the windows and the latest parts. The footer of a part takes about 150 KB.
+const cachedFooterCount = 96
 
-// window describes the last of a run of batches that are indexed together.
-type window struct {
-	lastHeight    protocol.BatchHeight
-	lastTimestamp protocol.Timestamp
+// Options holds the sizes of an Index.
+type Options struct {
+	// A window ends at either limit. They bound the memory of the open window, and the batches that a Reader takes from the log.
+	WindowBytes, WindowBatches int
+	// PartWindows is the number of windows that are merged into one part.
+	PartWindows int
 }
 
-func (w *window) AppendTo(buffer []byte) []byte {
-	return codec.AppendInt64(codec.AppendUvarint(buffer, w.lastHeight), w.lastTimestamp)
+// DefaultOptions returns the production sizes, with which a busy partition's part has about 5 million rows.
+func DefaultOptions() Options {
+	return Options{WindowBytes: 8 << 20, WindowBatches: 1024, PartWindows: 32}
 }
 
-func (w *window) Decode(reader *codec.Reader) {
-	w.lastHeight, w.lastTimestamp = protocol.BatchHeight(reader.ReadUvarint()), protocol.Timestamp(reader.ReadInt64())
+// PartStore keeps index parts outside the disk. It is not trusted.
+type PartStore interface {
+	ListIndexParts(ctx context.Context, partition protocol.PartitionID) ([]string, error)
+	// ReadIndexPart returns up to length bytes. An offset of -1 selects the end. The error for an absent part wraps fs.ErrNotExist.
+	ReadIndexPart(ctx context.Context, partition protocol.PartitionID, name string, offset, length int64) ([]byte, error)
+	WriteIndexPart(ctx context.Context, partition protocol.PartitionID, name string, content io.Reader, size int64) error
+	FormatIndexPartURL(partition protocol.PartitionID, name string) string
 }
 
-// Index is the history index of one partition. One goroutine may call NextHeight
-// and AddBatch while any number of Readers use it.
+// Config describes the Index of one partition.
+type Config struct {
+	Options
+	Partition protocol.PartitionID
+	Verifier  *protocol.Verifier
+	// Directory holds the files of this index and no others.
+	Files     vfs.FS
+	Directory string
+	// Signer signs the files, because no certificate covers them. Those of the keys that IsArchive accepts are trusted too.
+	Signer    protocol.Signer
+	IsArchive func(protocol.PublicKey) bool
+	// Stores, which may be empty, get each part once GetStoredHeight has reached its end. A part that
+	// got there earlier could outlive its batches in a disaster. IsCache then deletes the local copy.
+	Stores          []PartStore
+	GetStoredHeight func() protocol.BatchHeight
+	IsCache         bool
+	Logger          *slog.Logger
+}
+
+// Index is the history index of one partition. One goroutine may call Advance while any number of Readers use it.
 type Index struct {
-	engine      storage.Engine
-	partition   protocol.PartitionID
-	windowCount atomic.Int64
+	config  Config
+	footers *lru.Cache[*indexFile, *footer]
 
-	// The window that is being built.
-	open       window
-	chains     map[protocol.ChainID]*chainBuilder
-	batchCount int
-	byteCount  int
+	mutex sync.Mutex
+	// files is in ascending order, and no two overlap. The slice is replaced, never modified.
+	files []*indexFile
+
+	builderState
 }
 
-// OpenIndex opens the index of partition in engine, which partitions may share.
-func OpenIndex(engine storage.Engine, partition protocol.PartitionID) (*Index, error) {
-	index := &Index{engine: engine, partition: partition, chains: map[protocol.ChainID]*chainBuilder{}}
-	count, err := searchFirst(0, math.MaxInt32, func(number int) (bool, error) {
-		_, err := index.readWindow(number)
-		if errors.Is(err, storage.ErrNotFound) {
-			return true, nil
-		}
-		return false, err
-	})
-	if err == nil {
-		index.open, err = index.readWindow(count - 1)
-	}
-	if err != nil {
+// OpenIndex lists the local files. It verifies each when it is first read.
+func OpenIndex(config Config) (*Index, error) {
+	footers, err := lru.New[*indexFile, *footer](cachedFooterCount)
+	if err := errors.Join(err, config.Files.MkdirAll(config.Directory, 0o700)); err != nil {
 		return nil, err
 	}
-	index.windowCount.Store(int64(count))
-	return index, nil
+	x := &Index{config: config, footers: footers}
+	names, err := config.Files.List(config.Directory)
+	var local []*indexFile
+	for _, name := range names {
+		if file := parseFileName(name); file != nil {
+			file.isLocal, local = true, append(local, file)
+		}
+	}
+	x.adoptFiles(local)
+	return x, err
 }
 
-// NextHeight returns the height of the batch that AddBatch expects.
-func (x *Index) NextHeight() protocol.BatchHeight { return x.open.lastHeight + 1 }
+func (x *Index) getPath(name string) string { return x.config.Files.PathJoin(x.config.Directory, name) }
 
-// AddBatch indexes the batch at NextHeight. After an error the caller must add no more.
-func (x *Index) AddBatch(batch *protocol.CertifiedBatch) error {
-	header := &batch.Certificate.Header
-	if header.Height != x.NextHeight() {
-		return fmt.Errorf("history index of partition %d received batch %d, expected %d", x.partition, header.Height, x.NextHeight())
-	}
-	var entry Entry
-	for index := range batch.Body.Blocks {
-		block := &batch.Body.Blocks[index]
-		visitBlockEntries(header, block, &entry, func(entry *Entry) bool {
-			builder := x.chains[block.Chain]
-			if builder == nil {
-				builder = &chainBuilder{}
-				x.chains[block.Chain] = builder
-			}
-			x.byteCount += builder.addEntry(entry)
-			return true
-		})
-	}
-	x.open = window{header.Height, header.Timestamp}
-	if x.batchCount++; x.batchCount < maxWindowBatches && x.byteCount < maxWindowBytes {
+func (x *Index) listFiles() []*indexFile {
+	if x == nil {
 		return nil
 	}
-	return x.saveWindow()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.files
 }
 
-func (x *Index) saveWindow() error {
-	number := int(x.windowCount.Load())
-	mutations := []storage.Mutation{{Key: x.encodeWindowKey(number), Value: codec.Encode(&x.open)}}
-	for _, id := range slices.Sorted(maps.Keys(x.chains)) {
-		builder := x.chains[id]
-		mutations = append(mutations, storage.Mutation{Key: x.encodeChainKey(number, id), Value: codec.Encode(&builder.chainSummary)})
-		for part, entries := range builder.parts {
-			mutations = append(mutations, storage.Mutation{Key: x.encodePartKey(number, id, part), Value: entries})
+// ListIndexedRanges returns the batches that the files cover.
+func (x *Index) ListIndexedRanges() protocol.BatchRanges {
+	var ranges []protocol.BatchRange
+	for _, file := range x.listFiles() {
+		ranges = append(ranges, file.BatchRange)
+	}
+	return protocol.MergeBatchRanges(ranges...)
+}
+
+// adoptFiles adds candidates. Of files that overlap it keeps a part before a window, and then a local one. It deletes the other local ones.
+func (x *Index) adoptFiles(candidates []*indexFile) {
+	getRank := func(file *indexFile) int {
+		switch {
+		case !file.isPart:
+			return 2
+		case !file.isLocal:
+			return 1
+		}
+		return 0
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	candidates = slices.Concat(x.files, candidates)
+	slices.SortStableFunc(candidates, func(a, b *indexFile) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.First, b.First)) })
+	x.files = make([]*indexFile, 0, len(candidates))
+	for _, file := range candidates {
+		if index := findFile(x.files, file.First); index == len(x.files) || x.files[index].First > file.Last {
+			x.files = slices.Insert(x.files, index, file)
+		} else {
+			x.deleteLocalCopy(file)
 		}
 	}
-	if err := x.engine.Ingest(mutations); err != nil {
-		return fmt.Errorf("save the history index of partition %d up to batch %d: %w", x.partition, x.open.lastHeight, err)
-	}
-	clear(x.chains)
-	x.batchCount, x.byteCount = 0, 0
-	x.windowCount.Add(1)
-	return nil
 }
 
-func (x *Index) encodeWindowKey(number int) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16([]byte{formatVersion}, uint16(x.partition)), uint32(number))
+// findFile returns the index of the first of files that ends at or after height.
+func findFile(files []*indexFile, height protocol.BatchHeight) int {
+	index, _ := slices.BinarySearchFunc(files, height, func(file *indexFile, height protocol.BatchHeight) int { return cmp.Compare(file.Last, height) })
+	return index
 }
 
-func (x *Index) encodeChainKey(number int, id protocol.ChainID) []byte {
-	return binary.BigEndian.AppendUint64(x.encodeWindowKey(number), uint64(id))
+// replaceFile replaces file with at most one other, and deletes its local copy unless that has one. It reports false if file is not in the index.
+func (x *Index) replaceFile(file *indexFile, replacement ...*indexFile) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	index := slices.Index(x.files, file)
+	if index < 0 {
+		return false
+	}
+	x.files = slices.Concat(x.files[:index], replacement, x.files[index+1:])
+	if len(replacement) == 0 || !replacement[0].isLocal {
+		x.deleteLocalCopy(file)
+	}
+	return true
 }
 
-func (x *Index) encodePartKey(number int, id protocol.ChainID, part int) []byte {
-	return binary.BigEndian.AppendUint32(x.encodeChainKey(number, id), uint32(part))
+func (x *Index) deleteLocalCopy(file *indexFile) {
+	x.footers.Remove(file)
+	if !file.isLocal {
+		return
+	}
+	if err := x.config.Files.Remove(x.getPath(file.formatName())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		x.config.Logger.Warn("cannot delete a file of the history index", "error", err)
+	}
 }
 
-// readWindow returns a saved window. Window -1 ends at genesis.
-func (x *Index) readWindow(number int) (window, error) {
-	if number < 0 {
-		return window{}, nil
+// discardFile returns errFileRemoved.
+func (x *Index) discardFile(file *indexFile, cause error) error {
+	if x.replaceFile(file) {
+		x.config.Logger.Error("rebuilding a file of the history index", "error", cause)
 	}
-	var decoded *window
-	value, err := x.engine.Get(x.encodeWindowKey(number))
-	if err == nil {
-		decoded, err = codec.Decode[window](value)
-	}
-	if err != nil {
-		return window{}, fmt.Errorf("window %d of the history index of partition %d: %w", number, x.partition, err)
-	}
-	return *decoded, nil
-}
-
-// readSummary returns the summary of chain id in a saved window. It is zero if the chain has no entry there.
-func (x *Index) readSummary(number int, id protocol.ChainID) (summary *chainSummary, err error) {
-	value, err := x.engine.Get(x.encodeChainKey(number, id))
-	if errors.Is(err, storage.ErrNotFound) {
-		return &chainSummary{}, nil
-	}
-	if err == nil {
-		summary, err = codec.Decode[chainSummary](value)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("chain %d in window %d of the history index: %w", id, number, err)
-	}
-	return summary, nil
-}
-
-// visitEntries calls visit for the entries of summary, which is that of chain id in a saved
-// window, until it returns false. It skips the parts that end before from.
-func (x *Index) visitEntries(number int, id protocol.ChainID, summary *chainSummary, from protocol.Timestamp, visit func(*Entry) bool,
-) (isStopped bool, err error) {
-	var entry Entry
-	for part, _ := slices.BinarySearch(summary.partEnds, from); part <= len(summary.partEnds); part++ {
-		encoded := summary.lastEntries
-		if part < len(summary.partEnds) {
-			if encoded, err = x.engine.Get(x.encodePartKey(number, id, part)); err != nil {
-				return true, fmt.Errorf("part %d of chain %d in window %d of the history index: %w", part, id, number, err)
-			}
-		}
-		for entries := codec.NewReader(encoded); entries.Remaining() > 0; {
-			if entry.Decode(entries); entries.Err() != nil || !visit(&entry) {
-				return true, entries.Err()
-			}
-		}
-	}
-	return false, nil
-}
-
-// searchFirst returns the lowest value in [start, end) for which the monotonic
-// predicate holds, or end.
-func searchFirst(start, end int, predicate func(int) (bool, error)) (first int, err error) {
-	first = start + sort.Search(end-start, func(offset int) (holds bool) {
-		if err == nil {
-			holds, err = predicate(start + offset)
-		}
-		return holds
-	})
-	return first, err
+	return errFileRemoved
 }

@@ -1,8 +1,11 @@
 package history
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -10,6 +13,7 @@ import (
 
 // Reader reads one partition's history up to a fixed height.
 type Reader struct {
+	Context context.Context
 	// Index may be nil.
 	Index *Index
 	// Readable holds the batches that ReadBatch can return, and LastHeight is the last one to read.
@@ -18,7 +22,7 @@ type Reader struct {
 	ReadBatch  func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
 	// ReadTimestamp returns the timestamp of a batch.
 	ReadTimestamp func(protocol.BatchHeight) (protocol.Timestamp, error)
-	// ReportProgress is called after each window or batch. Its error ends the read.
+	// ReportProgress is called after each file or batch. Its error ends the read.
 	ReportProgress func() error
 }
 
@@ -26,77 +30,133 @@ type Reader struct {
 // chain id with a timestamp in [from, to). visit must not retain its argument. The
 // error wraps storage.ErrPruned if a missing batch could hold such an entry.
 func (r *Reader) VisitEntries(id protocol.ChainID, from, to protocol.Timestamp, visit func(*Entry) bool) error {
-	return r.scanEntries(id, from, to, func(protocol.BatchHeight) bool { return true }, visit)
+	return r.visitPeriod(id, from, to, nil, visit)
 }
 
-// scanEntries is VisitEntries. Of the log, it reads only the batches that mayHaveBlock accepts.
-func (r *Reader) scanEntries(id protocol.ChainID, from, to protocol.Timestamp, mayHaveBlock func(protocol.BatchHeight) bool, visit func(*Entry) bool) error {
-	visitInRange := func(entry *Entry) bool { return entry.Timestamp < from || entry.Timestamp < to && visit(entry) }
-	indexed, isComplete, err := r.scanIndex(id, from, to, nil, visitInRange)
-	if isComplete || err != nil {
+func (r *Reader) visitPeriod(id protocol.ChainID, from, to protocol.Timestamp, mayHaveBlock func(protocol.BatchHeight) bool, visit func(*Entry) bool) error {
+	start, err := r.findStart(r.Index.listFiles(), from)
+	for errors.Is(err, errFileRemoved) {
+		start, err = r.findStart(r.Index.listFiles(), from)
+	}
+	if err != nil {
 		return err
 	}
-	first, err := r.findLogStart(id, indexed.lastHeight+1, from)
-	var entry Entry
-	for height := first; err == nil && height <= r.LastHeight; height, err = height+1, r.ReportProgress() {
-		if !mayHaveBlock(height) {
-			continue
-		}
-		batch, err := r.ReadBatch(height)
-		if err != nil || batch.Certificate.Header.Timestamp >= to {
-			return err
-		}
-		if block := findBlock(batch.Body.Blocks, id); block != nil && !visitBlockEntries(&batch.Certificate.Header, block, &entry, visitInRange) {
-			return nil
+	return r.scanEntries(id, protocol.BatchRange{First: start, Last: r.LastHeight}, from, to, mayHaveBlock, visit)
+}
+
+// findStart returns a height below which every batch is known to be earlier than from. The
+// names of files are not trusted, so it verifies the one on which the result depends.
+func (r *Reader) findStart(files []*indexFile, from protocol.Timestamp) (protocol.BatchHeight, error) {
+	index := sort.Search(len(files), func(index int) bool { return files[index].lastTimestamp >= from })
+	switch {
+	case index < len(files) && files[index].firstTimestamp < from:
+		return files[index].First, r.verifyFile(files[index])
+	case index > 0:
+		return files[index-1].Last + 1, r.verifyFile(files[index-1])
+	}
+	return 1, nil
+}
+
+func (r *Reader) verifyFile(file *indexFile) (err error) {
+	if !file.isVerified.Load() {
+		_, err = r.Index.loadFooter(r.Context, file)
+	}
+	return err
+}
+
+// entryScan is the state of one scanEntries.
+type entryScan struct {
+	*Reader
+	chain        protocol.ChainID
+	from, to     protocol.Timestamp
+	mayHaveBlock func(protocol.BatchHeight) bool
+	visit        func(*Entry) bool
+	// remaining holds the batches with unvisited entries. visitedCount entries of its first have been visited.
+	remaining    protocol.BatchRange
+	visitedCount int
+	isDone       bool
+}
+
+// scanEntries is VisitEntries for the batches of heights. Where no file covers them, it reads those that mayHaveBlock, which may be nil, accepts.
+func (r *Reader) scanEntries(
+	id protocol.ChainID, heights protocol.BatchRange, from, to protocol.Timestamp, mayHaveBlock func(protocol.BatchHeight) bool, visit func(*Entry) bool,
+) (err error) {
+	s := &entryScan{Reader: r, chain: id, from: from, to: to, mayHaveBlock: mayHaveBlock, visit: visit, remaining: heights}
+	for err == nil && !s.isDone && s.remaining.First <= s.remaining.Last {
+		files := r.Index.listFiles()
+		switch index := findFile(files, s.remaining.First); {
+		case index == len(files):
+			err = s.scanBatches(s.remaining.Last)
+		case files[index].First > s.remaining.First:
+			err = s.scanBatches(min(s.remaining.Last, files[index].First-1))
+		default:
+			if err = s.scanFile(files[index]); err == nil || errors.Is(err, errFileRemoved) {
+				err = r.ReportProgress()
+			}
 		}
 	}
 	return err
 }
 
-// scanIndex returns the last window that it has read or skipped. If addWindow is not
-// nil, it receives the balance change of the windows that are known to start at or
-// after from, instead of their entries.
-func (r *Reader) scanIndex(id protocol.ChainID, from, to protocol.Timestamp, addWindow func(protocol.Amount), visit func(*Entry) bool,
-) (last window, isComplete bool, err error) {
-	if r.Index == nil {
-		return last, false, nil
+// newVisitor returns the callback for one source of entries. A file can fail in the middle
+// of a block, so the callback skips the entries that an earlier source has supplied.
+func (s *entryScan) newVisitor() func(*Entry) bool {
+	skipCount := s.visitedCount
+	return func(entry *Entry) bool {
+		switch {
+		case entry.BatchHeight < s.remaining.First || entry.Timestamp < s.from:
+			return true
+		case entry.BatchHeight > s.remaining.First:
+			s.remaining.First, s.visitedCount, skipCount = entry.BatchHeight, 0, 0
+		case skipCount > 0:
+			skipCount--
+			return true
+		}
+		s.visitedCount++
+		s.isDone = entry.BatchHeight > s.remaining.Last || entry.Timestamp >= s.to || !s.visit(entry)
+		return !s.isDone
 	}
-	count := int(r.Index.windowCount.Load())
-	first, err := searchFirst(0, count, func(number int) (bool, error) {
-		candidate, err := r.Index.readWindow(number)
-		return candidate.lastTimestamp >= from || candidate.lastHeight > r.LastHeight, err
-	})
-	if err != nil {
-		return last, false, err
-	}
-	last, err = r.Index.readWindow(first - 1)
-	for number := first; err == nil && number < count && last.lastTimestamp < to; number, err = number+1, r.ReportProgress() {
-		next, err := r.Index.readWindow(number)
-		if err != nil || next.lastHeight > r.LastHeight {
-			return last, false, err
-		}
-		last = next
-		summary, err := r.Index.readSummary(number, id)
-		if err != nil {
-			return last, false, err
-		}
-		if addWindow != nil && number > first {
-			addWindow(summary.balanceChange)
-			continue
-		}
-		if isStopped, err := r.Index.visitEntries(number, id, summary, from, visit); isStopped {
-			return last, true, err
-		}
-	}
-	return last, last.lastTimestamp >= to, err
 }
 
-// findLogStart returns the first batch from height start whose timestamp is at least from. It
+func (s *entryScan) scanFile(file *indexFile) error {
+	cursor, err := s.Index.openCursor(s.Context, file, s.chain, s.chain, s.from)
+	if err == nil {
+		_, _, err = cursor.visitChain(s.Context, s.chain, s.newVisitor())
+	}
+	if err == nil {
+		s.remaining.First, s.visitedCount, s.isDone = file.Last+1, 0, s.isDone || file.lastTimestamp >= s.to
+	}
+	return err
+}
+
+func (s *entryScan) scanBatches(last protocol.BatchHeight) error {
+	first, err := s.findLogStart(s.chain, protocol.BatchRange{First: s.remaining.First, Last: last}, s.from)
+	var entry Entry
+	visit := s.newVisitor()
+	for height := first; err == nil && !s.isDone && height <= last; height, err = height+1, s.ReportProgress() {
+		if s.mayHaveBlock != nil && !s.mayHaveBlock(height) {
+			continue
+		}
+		batch, err := s.ReadBatch(height)
+		if err != nil {
+			return err
+		}
+		header := &batch.Certificate.Header
+		if s.isDone = header.Timestamp >= s.to; !s.isDone {
+			if block := findBlock(batch.Body.Blocks, s.chain); block != nil {
+				visitBlockEntries(header, block, &entry, visit)
+			}
+		}
+	}
+	s.remaining.First, s.visitedCount = last+1, 0
+	return err
+}
+
+// findLogStart returns the first batch of heights whose timestamp is at least from. It
 // searches around the gaps, from the latest, and fails if that batch could be in one.
-func (r *Reader) findLogStart(id protocol.ChainID, start protocol.BatchHeight, from protocol.Timestamp) (protocol.BatchHeight, error) {
-	first := r.LastHeight + 1
-	gap := protocol.BatchRange{First: start, Last: r.LastHeight}
-	for _, run := range slices.Backward(r.Readable.Intersect(protocol.NewBatchRanges(start, r.LastHeight))) {
+func (r *Reader) findLogStart(id protocol.ChainID, heights protocol.BatchRange, from protocol.Timestamp) (protocol.BatchHeight, error) {
+	first, gap := heights.Last+1, heights
+	for _, run := range slices.Backward(r.Readable.Intersect(protocol.MergeBatchRanges(heights))) {
 		found, err := searchFirst(int(run.First), int(run.Last)+1, func(height int) (bool, error) {
 			timestamp, err := r.ReadTimestamp(protocol.BatchHeight(height))
 			return timestamp >= from, err
@@ -116,6 +176,18 @@ func (r *Reader) findLogStart(id protocol.ChainID, start protocol.BatchHeight, f
 		return 0, fmt.Errorf("%w: the history of chain %d from %v needs batches %s", storage.ErrPruned, id, from.Time(), protocol.BatchRanges{gap})
 	}
 	return first, nil
+}
+
+// searchFirst returns the lowest value in [start, end) for which the monotonic
+// predicate holds, or end.
+func searchFirst(start, end int, predicate func(int) (bool, error)) (first int, err error) {
+	first = start + sort.Search(end-start, func(offset int) (holds bool) {
+		if err == nil {
+			holds, err = predicate(start + offset)
+		}
+		return holds
+	})
+	return first, err
 }
 
 // findBlock returns the block of chain id among blocks in chain order, or nil.

@@ -1,172 +1,183 @@
 package history
 
 import (
-	"encoding/binary"
-	"log/slog"
-	"math/rand/v2"
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// generateBatch returns a batch in which each of chainCount chains may have a block.
-// Three consecutive batches share a timestamp.
-func generateBatch(height protocol.BatchHeight, chainCount int) *protocol.CertifiedBatch {
-	random := rand.New(rand.NewPCG(uint64(height), 0))
-	header := protocol.Header{Height: height, Timestamp: protocol.Timestamp(1 + height/3)}
-	batch := &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: &protocol.Body{}}
-	drawMessages := func() []protocol.Message {
-		messages := make([]protocol.Message, random.IntN(3))
-		for index := range messages {
-			messages[index] = protocol.Message{Kind: protocol.MessageCredit, Amount: protocol.Amount(random.IntN(1000)), Data: []byte("invoice")}
-			binary.BigEndian.PutUint64(messages[index].OperationID[8:], random.Uint64())
-		}
-		return messages
+// damagePart alters, truncates, deletes or renames a stored part.
+func damagePart(t *rapid.T, parts map[string][]byte) {
+	if len(parts) == 0 {
+		return
 	}
-	for id := range protocol.ChainID(chainCount) {
-		block := protocol.Block{Chain: id, PreviousBatch: findLatestBatch(id, height-1)}
-		switch {
-		case findLatestBatch(id, height) != height:
-		case random.IntN(8) == 0:
-			batch.Body.Checkpoints = append(batch.Body.Checkpoints, block)
-		default:
-			block.Consumed, block.Outgoing, block.Operations = drawMessages(), drawMessages(), make([]protocol.ExecutedOperation, random.IntN(8)/7)
-			batch.Body.Blocks = append(batch.Body.Blocks, block)
-		}
+	name := rapid.SampledFrom(slices.Sorted(maps.Keys(parts))).Draw(t, "part")
+	content := bytes.Clone(parts[name])
+	offset := len(content) * rapid.IntRange(0, 99).Draw(t, "percent") / 100
+	delete(parts, name)
+	switch file := parseFileName(name); rapid.IntRange(0, 4).Draw(t, "damage") {
+	case 0:
+		parts[name] = append(content[:offset:offset], append([]byte{0xa5}, content[min(offset+1, len(content)):]...)...)
+	case 1:
+		parts[name] = content[:offset]
+	case 2:
+		file.firstTimestamp, file.lastTimestamp = 0, 0
+		parts[file.formatName()] = content
+	case 3:
+		file.Last, file.lastTimestamp = file.Last+partBatches, file.lastTimestamp+partBatches
+		parts[file.formatName()] = content
 	}
-	return batch
-}
-
-// findLatestBatch returns the last generated batch up to height with a block of chain id, or 0.
-func findLatestBatch(id protocol.ChainID, height protocol.BatchHeight) protocol.BatchHeight {
-	for height > 0 && rand.NewPCG(uint64(height), uint64(id)).Uint64()%4 == 0 {
-		height--
-	}
-	return height
-}
-
-func newTestReader(index *Index, lastHeight protocol.BatchHeight, chainCount int) *Reader {
-	return &Reader{
-		Index: index, Readable: protocol.NewBatchRanges(1, lastHeight), LastHeight: lastHeight, ReportProgress: func() error { return nil },
-		ReadTimestamp: func(height protocol.BatchHeight) (protocol.Timestamp, error) {
-			return generateBatch(height, 0).Certificate.Header.Timestamp, nil
-		},
-		ReadBatch: func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
-			return generateBatch(height, chainCount), nil
-		},
-	}
-}
-
-// extendIndex opens the index in engine and adds the batches up to lastHeight.
-func extendIndex(t testing.TB, engine storage.Engine, lastHeight protocol.BatchHeight, chainCount int) *Index {
-	index, err := OpenIndex(engine, 0)
-	require.NoError(t, err)
-	for index.NextHeight() <= lastHeight {
-		require.NoError(t, index.AddBatch(generateBatch(index.NextHeight(), chainCount)))
-	}
-	return index
 }
 
 func TestReaderAgreesWithAFullScan(t *testing.T) {
-	const batchCount, chainCount = 3*maxWindowBatches + 100, 2
-	engine := storage.NewMemoryEngine(nil)
-	extendIndex(t, engine, batchCount/2, chainCount) // A restart loses the open window.
-	index := extendIndex(t, engine, batchCount, chainCount)
-	var entries []Entry
-	for height := protocol.BatchHeight(1); height <= batchCount; height++ {
-		if batch := generateBatch(height, chainCount); len(batch.Body.Blocks) > 0 && batch.Body.Blocks[0].Chain == 0 {
-			visitBlockEntries(&batch.Certificate.Header, &batch.Body.Blocks[0], &Entry{}, func(entry *Entry) bool { entries = append(entries, *entry); return true })
-		}
-	}
+	const batchCount, chainCount = 7*partBatches + 2*windowBatches + 5, absentChain
+	batches := generateBatches(batchCount, chainCount)
 	nearBoundary := rapid.Custom(func(t *rapid.T) int {
-		return max(1, rapid.IntRange(0, 3).Draw(t, "window")*maxWindowBatches+rapid.IntRange(-6, 6).Draw(t, "offset"))
+		return min(batchCount, max(1, rapid.IntRange(0, batchCount/windowBatches).Draw(t, "window")*windowBatches+rapid.IntRange(-4, 4).Draw(t, "offset")))
 	})
 	heights := rapid.OneOf(nearBoundary, rapid.IntRange(1, batchCount))
 	rapid.Check(t, func(t *rapid.T) {
-		reader := newTestReader(nil, protocol.BatchHeight(heights.Draw(t, "last")), chainCount)
-		if rapid.Bool().Draw(t, "indexed") {
-			reader.Index = index
+		a := newTestArchive(t, batches)
+		all := a.readable
+		if rapid.Bool().Draw(t, "gap") {
+			a.readable = all.Subtract(protocol.NewBatchRanges(protocol.BatchHeight(heights.Draw(t, "gap first")), protocol.BatchHeight(heights.Draw(t, "gap last"))))
 		}
-		from, to := protocol.Timestamp(heights.Draw(t, "from")/3), protocol.Timestamp(heights.Draw(t, "to")/3)
-		var expected, actual []Entry
-		var expectedSum protocol.Amount
-		for _, entry := range entries {
-			if entry.Timestamp >= from && entry.BatchHeight <= reader.LastHeight {
-				if expectedSum += entry.ComputeBalanceChange(); entry.Timestamp < to {
-					expected = append(expected, entry)
-				}
+		a.advanceIndex(rapid.SampledFrom([]int{0, 30, allSteps}).Draw(t, "steps"))
+		a.readable = all
+		for range 6 {
+			switch rapid.IntRange(0, 4).Draw(t, "event") {
+			case 0:
+				a.wipeDisk()
+				a.advanceIndex(1)
+			case 1:
+				a.restartIndex()
+				a.advanceIndex(1)
+			case 2, 3:
+				damagePart(t, a.store.parts)
 			}
+			reader := a.newReader(protocol.BatchHeight(heights.Draw(t, "last")))
+			if rapid.Bool().Draw(t, "builds during the read") {
+				reader.ReportProgress = func() error { a.advanceIndex(1); return nil }
+			}
+			id := protocol.ChainID(rapid.IntRange(0, chainCount).Draw(t, "chain"))
+			a.requireCorrectPeriod(reader, id, protocol.Timestamp(heights.Draw(t, "from")/3), protocol.Timestamp(heights.Draw(t, "to")/3))
 		}
-		require.NoError(t, reader.VisitEntries(0, from, to, func(entry *Entry) bool { actual = append(actual, *entry); return true }))
-		require.Equal(t, expected, actual)
-		statement, err := reader.OpenStatement(0, findLatestBatch(0, reader.LastHeight), from)
-		require.NoError(t, err)
-		require.Equal(t, expectedSum, statement.BalanceChange)
-		actual = nil
-		require.NoError(t, statement.VisitEntries(to, func(entry *Entry) bool { actual = append(actual, *entry); return true }))
-		require.Equal(t, expected, actual)
 	})
 }
 
-func TestIndexOfFormatVersion1IsRebuilt(t *testing.T) {
-	engine, windowKey := storage.NewMemoryEngine(nil), []byte{1, 0, 0, 0, 0, 0, 0}
-	require.NoError(t, engine.Ingest([]storage.Mutation{
-		{Key: windowKey, Value: codec.Encode(&window{maxWindowBatches, 1 + maxWindowBatches/3})},
-		{Key: binary.BigEndian.AppendUint64(windowKey, 0), Value: (&Entry{Timestamp: 1, Direction: Executed}).AppendTo(make([]byte, 8))},
-	}))
-	require.EqualValues(t, 1, extendIndex(t, engine, 0, 1).NextHeight())
-	listEntries := func(index *Index) (entries []Entry) {
-		addEntry := func(entry *Entry) bool { entries = append(entries, *entry); return true }
-		require.NoError(t, newTestReader(index, maxWindowBatches, 1).VisitEntries(0, 0, maxWindowBatches, addEntry))
-		return entries
-	}
-	require.Equal(t, listEntries(nil), listEntries(extendIndex(t, engine, maxWindowBatches, 1)))
+func TestReaderWithoutAnIndexScansTheLog(t *testing.T) {
+	a := newTestArchive(t, generateBatches(100, 1))
+	a.index = nil
+	a.requireCorrectPeriod(a.newReader(100), 0, 5, 20)
 }
 
-type countingEngine struct {
-	storage.Engine
-	readBytes int
-}
+func TestWipedArchiveReadsStoredPartsInsteadOfBatches(t *testing.T) {
+	const batchCount = 10 * partBatches
+	a := newTestArchive(t, generateBatches(batchCount, 1))
+	a.advanceIndex(allSteps)
+	require.Empty(t, a.listLocalFiles(t))
+	require.Len(t, a.store.parts, 10)
 
-func (e *countingEngine) Get(key []byte) ([]byte, error) {
-	value, err := e.Engine.Get(key)
-	e.readBytes += len(value)
-	return value, err
-}
-
-func TestShortPeriodOfABusyChainReadsOnlyItsParts(t *testing.T) {
-	const creditsPerBatch = 50
-	engine := &countingEngine{Engine: storage.NewMemoryEngine(nil)}
-	index := extendIndex(t, engine, 0, 0)
-	body := &protocol.Body{Blocks: []protocol.Block{{Consumed: slices.Repeat([]protocol.Message{{Kind: protocol.MessageCredit}}, creditsPerBatch)}}}
-	for height := protocol.BatchHeight(1); height <= maxWindowBatches; height++ {
-		header := protocol.Header{Height: height, Timestamp: protocol.Timestamp(height)}
-		require.NoError(t, index.AddBatch(&protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body}))
-	}
-	reader := newTestReader(index, maxWindowBatches, 0)
-	for from := protocol.Timestamp(1); from <= maxWindowBatches; from++ {
-		entryCount := 0
-		engine.readBytes = 0
-		require.NoError(t, reader.VisitEntries(0, from, from+1, func(*Entry) bool { entryCount++; return true }))
-		require.Equal(t, creditsPerBatch, entryCount)
-		require.Less(t, engine.readBytes, 4*partBytes)
+	writer := a.config.Signer.PublicKey()
+	a.config.Signer = protocoltest.NewSigner("replacement")
+	for _, isWriterKnown := range []bool{true, false} {
+		a.config.IsArchive, a.batchReadCount = func(key protocol.PublicKey) bool { return isWriterKnown && key == writer }, 0
+		a.wipeDisk()
+		a.advanceIndex(allSteps)
+		a.requireCorrectPeriod(a.newReader(batchCount), 0, 0, batchCount)
+		require.Equal(t, isWriterKnown, a.batchReadCount == 0)
 	}
 }
 
-func TestPrunedRangeIsReported(t *testing.T) {
-	reader := newTestReader(nil, 100, 1)
-	reader.Readable = protocol.NewBatchRanges(31, 100) // Batches 30 to 32 have timestamp 11.
-	_, err := reader.OpenStatement(0, findLatestBatch(0, 100), 11)
-	require.ErrorIs(t, err, storage.ErrPruned)
-	_, err = reader.OpenStatement(0, findLatestBatch(0, 100), 12)
+func TestDamagedPartIsRebuilt(t *testing.T) {
+	const batchCount = 4 * partBatches
+	a := newTestArchive(t, generateBatches(batchCount, 1))
+	a.advanceIndex(allSteps)
+	expected := maps.Clone(a.store.parts)
+	name := slices.Sorted(maps.Keys(expected))[1]
+	a.store.parts[name] = append([]byte{0xff}, expected[name][1:]...)
+	a.requireCorrectPeriod(a.newReader(batchCount), 0, 0, batchCount)
+	a.advanceIndex(allSteps)
+	require.Equal(t, expected, a.store.parts)
+}
+
+func TestPartStaysOnDiskUntilItsBatchesAndItselfAreStored(t *testing.T) {
+	a := newTestArchive(t, generateBatches(2*partBatches, 1))
+	storedHeight := protocol.BatchHeight(2*partBatches - 1)
+	a.index.config.GetStoredHeight = func() protocol.BatchHeight { return storedHeight }
+	a.advanceIndex(allSteps)
+	require.Len(t, a.store.parts, 1)
+
+	a.store.isFailing, storedHeight = true, 2*partBatches
+	require.ErrorIs(t, a.index.UploadParts(t.Context()), errOutage)
+	require.Len(t, a.listLocalFiles(t), 1)
+	require.ErrorIs(t, a.newReader(storedHeight).VisitEntries(0, 0, 5, func(*Entry) bool { return true }), storage.ErrCorrupt)
+	require.EqualValues(t, 2*partBatches, a.index.ListIndexedRanges().CountBatches(), "an outage must not discard a part")
+}
+
+func TestOldStatementReadsNoMoreWithLongerHistory(t *testing.T) {
+	countReads := func(partCount int) int {
+		a := newTestArchive(t, generateBatches(partCount*partBatches+windowBatches, 1))
+		a.advanceIndex(allSteps)
+		a.restartIndex()
+		a.advanceIndex(1)
+		a.store.readCount = 0
+		a.requireCorrectPeriod(a.newReader(protocol.BatchHeight(len(a.batches))), 0, 10, 10+partBatches)
+		return a.store.readCount
+	}
+	require.Equal(t, countReads(6), countReads(60))
+}
+
+func TestShortPeriodOfABusyChainReadsOnlyItsPages(t *testing.T) {
+	a := newTestArchive(t, generateBatches(partBatches, 2))
+	a.advanceIndex(allSteps)
+	loaded, err := a.index.loadFooter(t.Context(), a.index.listFiles()[0])
 	require.NoError(t, err)
+	require.Greater(t, len(loaded.pages), 4)
+	for from := range protocol.Timestamp(partBatches / 3) {
+		a.store.readCount = 0
+		require.NoError(t, a.newReader(partBatches).VisitEntries(1, from, from+1, func(*Entry) bool { return true }))
+		require.LessOrEqual(t, a.store.readCount, 2)
+	}
+}
+
+func TestGapIsNamedAndLaterIndexed(t *testing.T) {
+	const batchCount = 5 * partBatches
+	for _, hasIndex := range []bool{false, true} {
+		a := newTestArchive(t, generateBatches(batchCount, 1))
+		all := a.readable
+		a.readable = all.Subtract(protocol.NewBatchRanges(91, 120)) // Batches 120 to 122 have timestamp 41.
+		if hasIndex {
+			a.advanceIndex(allSteps)
+		}
+		reader := a.newReader(batchCount)
+		for _, from := range []protocol.Timestamp{32, 41} {
+			_, err := reader.OpenStatement(0, findLatestBatch(0, batchCount), from)
+			require.ErrorIs(t, err, storage.ErrPruned)
+			require.ErrorContains(t, err, "needs batches 91-120")
+		}
+		_, err := reader.OpenStatement(0, findLatestBatch(0, batchCount), 10)
+		require.Error(t, err)
+		require.Error(t, reader.VisitEntries(0, 10, 50, func(*Entry) bool { return true }))
+		require.NoError(t, reader.VisitEntries(0, 10, 30, func(*Entry) bool { return true }))
+		a.requireCorrectPeriod(reader, 0, 42, math.MaxInt64)
+
+		a.readable = all
+		a.advanceIndex(allSteps)
+		require.Len(t, a.index.ListIndexedRanges(), 1)
+		a.requireCorrectPeriod(a.newReader(batchCount), 0, 10, math.MaxInt64)
+	}
 }
 
 func FuzzEntry(f *testing.F) {
@@ -178,29 +189,28 @@ func FuzzEntry(f *testing.F) {
 	})
 }
 
-func BenchmarkIndex(b *testing.B) {
-	const batchCount, chainCount = 8 * maxWindowBatches, 400
-	engine, err := storage.OpenPebbleEngine(vfs.Default, b.TempDir(), slog.New(slog.DiscardHandler))
-	require.NoError(b, err)
-	b.Cleanup(func() { require.NoError(b, engine.Close()) })
-	index := extendIndex(b, engine, batchCount, chainCount)
-	b.Run("read", func(b *testing.B) {
-		entryCount := 0
-		for b.Loop() {
-			require.NoError(b, newTestReader(index, batchCount, chainCount).VisitEntries(7, 0, batchCount/4, func(*Entry) bool { entryCount++; return true }))
-		}
-		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(entryCount), "ns/entry")
-	})
-	b.Run("add", func(b *testing.B) {
-		batch, blockCount := generateBatch(1, chainCount), 0
-		for b.Loop() {
-			batch.Certificate.Header.Height = index.NextHeight()
-			for blockIndex := range batch.Body.Blocks {
-				batch.Body.Blocks[blockIndex].Chain = protocol.ChainID(blockCount % 30_000)
-				blockCount++
+// BenchmarkHistoryLength reads the same early period of a quiet chain from stored parts, after a start on an empty disk.
+func BenchmarkHistoryLength(b *testing.B) {
+	const periodParts = 30
+	for _, factor := range []int{1, 10} {
+		a := newTestArchive(b, generateBatches(factor*(periodParts+2)*partBatches+windowBatches, 12))
+		a.advanceIndex(allSteps)
+		a.wipeDisk()
+		a.advanceIndex(allSteps)
+		reader := a.newReader(protocol.BatchHeight(len(a.batches)))
+		b.Run(fmt.Sprintf("statement/%dx", factor), func(b *testing.B) {
+			for b.Loop() {
+				a.index.footers.Purge()
+				statement, err := reader.OpenStatement(7, findLatestBatch(7, reader.LastHeight), 10)
+				require.NoError(b, err)
+				require.NoError(b, statement.VisitEntries(10+periodParts*partBatches/3, func(*Entry) bool { return true }))
 			}
-			require.NoError(b, index.AddBatch(batch))
-		}
-		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(blockCount), "ns/block")
-	})
+		})
+		b.Run(fmt.Sprintf("lookup/%dx", factor), func(b *testing.B) {
+			for b.Loop() {
+				a.index.footers.Purge()
+				require.NoError(b, reader.VisitEntries(7, 50, 52, func(*Entry) bool { return true }))
+			}
+		})
+	}
 }

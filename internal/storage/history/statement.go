@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"math"
 
@@ -15,44 +16,120 @@ type Statement struct {
 	reader *Reader
 	chain  protocol.ChainID
 	from   protocol.Timestamp
-	// hasBlock holds the unindexed batches in which the chain has an ordinary block.
-	hasBlock map[protocol.BatchHeight]bool
+	// hasBlock holds the batches from tailStart in which the chain has an ordinary block.
+	tailStart protocol.BatchHeight
+	hasBlock  map[protocol.BatchHeight]bool
 }
 
-// OpenStatement sums the entries of chain id at or after from. latest is the batch of
-// the chain's latest block. It follows each block's link to the previous one, so it
-// reads no batch without a block of the chain. Errors are those of VisitEntries.
+// OpenStatement sums the entries of chain id at or after from. latest is the batch of the chain's latest block.
+// Its time does not depend on the number of parts since from. Errors are those of VisitEntries.
 func (r *Reader) OpenStatement(id protocol.ChainID, latest protocol.BatchHeight, from protocol.Timestamp) (*Statement, error) {
-	s := &Statement{reader: r, chain: id, from: from, hasBlock: map[protocol.BatchHeight]bool{}}
-	addEntry := func(entry *Entry) bool {
-		if entry.Timestamp >= from {
-			s.BalanceChange += entry.ComputeBalanceChange()
+	for {
+		s := &Statement{reader: r, chain: id, from: from, hasBlock: map[protocol.BatchHeight]bool{}}
+		err := s.addIndexedEntries()
+		if err == nil {
+			err = s.addTailEntries(latest)
 		}
-		return true
+		if !errors.Is(err, errFileRemoved) {
+			return s, err
+		}
 	}
-	indexed, _, err := r.scanIndex(id, from, math.MaxInt64, func(change protocol.Amount) { s.BalanceChange += change }, addEntry)
-	if err != nil {
-		return nil, err
+}
+
+func (s *Statement) addEntry(entry *Entry) bool {
+	if entry.Timestamp >= s.from {
+		s.BalanceChange += entry.ComputeBalanceChange()
 	}
-	first, err := r.findLogStart(id, indexed.lastHeight+1, from)
+	return true
+}
+
+// addIndexedEntries covers the batches up to the last file that ends within the reader's range, and sets tailStart.
+func (s *Statement) addIndexedEntries() (err error) {
+	r := s.reader
+	files := r.Index.listFiles()
+	if s.tailStart, err = r.findStart(files, s.from); err != nil {
+		return err
+	}
+	files = files[:findFile(files, r.LastHeight+1)]
+	if files = files[findFile(files, s.tailStart):]; len(files) == 0 {
+		return nil
+	}
+	// Only the first file can hold entries before from.
+	heights := protocol.BatchRange{First: s.tailStart, Last: files[0].Last}
+	if err := r.scanEntries(s.chain, heights, s.from, math.MaxInt64, nil, s.addEntry); err != nil {
+		return err
+	}
+	s.tailStart = files[len(files)-1].Last + 1
+	if err := r.verifyFile(files[0]); err != nil {
+		return err
+	}
+	return s.addTotals(files)
+}
+
+// addTotals covers the batches after the first of files, up to the end of the last. Two parts with one origin
+// give that as a difference. Otherwise it bisects, down to the totals of single files and the gaps between them.
+func (s *Statement) addTotals(files []*indexFile) error {
+	r, first, last := s.reader, files[0], files[len(files)-1]
+	if len(files) == 1 {
+		return r.ReportProgress()
+	}
+	if first.isPart && last.isPart {
+		before, firstOrigin, firstErr := r.Index.readTotals(r.Context, first, s.chain)
+		after, lastOrigin, lastErr := r.Index.readTotals(r.Context, last, s.chain)
+		if err := errors.Join(firstErr, lastErr); err != nil || firstOrigin == lastOrigin {
+			s.BalanceChange += after.cumulative - before.cumulative
+			return err
+		}
+	}
+	if len(files) > 2 {
+		middle := len(files) / 2
+		if first.isPart && !last.isPart {
+			middle = len(files) - 2 // The windows are at the end, so this reaches the last part without reading any other.
+		}
+		if err := s.addTotals(files[:middle+1]); err != nil {
+			return err
+		}
+		return s.addTotals(files[middle:])
+	}
+	totals, _, err := r.Index.readTotals(r.Context, last, s.chain)
+	if s.BalanceChange += totals.change; err != nil {
+		return err
+	}
+	if err := r.ReportProgress(); err != nil {
+		return err
+	}
+	return r.scanEntries(s.chain, protocol.BatchRange{First: first.Last + 1, Last: last.First - 1}, s.from, math.MaxInt64, nil, s.addEntry)
+}
+
+// addTailEntries follows each block's link to the previous one, so it reads no batch without a block of the chain.
+func (s *Statement) addTailEntries(latest protocol.BatchHeight) error {
+	r := s.reader
+	if files := r.Index.listFiles(); findFile(files, s.tailStart) < len(files) {
+		// A file reaches beyond the reader's range. Reading it is faster than following the links through it.
+		heights := protocol.BatchRange{First: s.tailStart, Last: r.LastHeight}
+		s.tailStart = r.LastHeight + 1
+		return r.scanEntries(s.chain, heights, s.from, math.MaxInt64, nil, s.addEntry)
+	}
+	first, err := r.findLogStart(s.chain, protocol.BatchRange{First: s.tailStart, Last: r.LastHeight}, s.from)
 	for height := latest; err == nil && height >= first; err = r.ReportProgress() {
 		batch, err := r.ReadBatch(height)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		block := findBlock(batch.Body.Blocks, id)
+		block := findBlock(batch.Body.Blocks, s.chain)
 		if block != nil {
 			s.hasBlock[height] = true
-			visitBlockEntries(&batch.Certificate.Header, block, &Entry{}, addEntry)
-		} else if block = findBlock(batch.Body.Checkpoints, id); block == nil {
-			return nil, fmt.Errorf("batch %d lacks the linked block of chain %d", height, id)
+			visitBlockEntries(&batch.Certificate.Header, block, &Entry{}, s.addEntry)
+		} else if block = findBlock(batch.Body.Checkpoints, s.chain); block == nil {
+			return fmt.Errorf("batch %d lacks the linked block of chain %d", height, s.chain)
 		}
 		height = block.PreviousBatch
 	}
-	return s, err
+	return err
 }
 
 // VisitEntries is Reader.VisitEntries for the statement's entries before to.
 func (s *Statement) VisitEntries(to protocol.Timestamp, visit func(*Entry) bool) error {
-	return s.reader.scanEntries(s.chain, s.from, to, func(height protocol.BatchHeight) bool { return s.hasBlock[height] }, visit)
+	mayHaveBlock := func(height protocol.BatchHeight) bool { return height < s.tailStart || s.hasBlock[height] }
+	return s.reader.visitPeriod(s.chain, s.from, to, mayHaveBlock, visit)
 }

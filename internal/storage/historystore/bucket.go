@@ -15,6 +15,8 @@ type bucket interface {
 	putObject(ctx context.Context, name string, content io.Reader, size int64) error
 	// openObject returns an error that wraps fs.ErrNotExist for an absent object.
 	openObject(ctx context.Context, name string) (io.ReadCloser, error)
+	// readRange returns up to length bytes, and has the errors of openObject. An offset of -1 selects the end.
+	readRange(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// listNames returns, in ascending order, the base names of the objects and directories in directory.
 	listNames(ctx context.Context, directory string) ([]string, error)
 	deleteObject(ctx context.Context, name string) error

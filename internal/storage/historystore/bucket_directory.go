@@ -54,6 +54,24 @@ func (b directoryBucket) openObject(_ context.Context, name string) (io.ReadClos
 	return os.Open(b.getPath(name))
 }
 
+func (b directoryBucket) readRange(_ context.Context, name string, offset, length int64) ([]byte, error) {
+	file, err := os.Open(b.getPath(name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if offset < 0 {
+		offset = max(0, info.Size()-length)
+	}
+	content := make([]byte, max(0, min(length, info.Size()-offset)))
+	_, err = file.ReadAt(content, offset)
+	return content, err
+}
+
 func (b directoryBucket) listNames(_ context.Context, directory string) (names []string, err error) {
 	entries, err := os.ReadDir(b.getPath(directory))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -69,7 +69,30 @@ func (b *s3Bucket) putObject(ctx context.Context, name string, content io.Reader
 }
 
 func (b *s3Bucket) openObject(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), minio.GetObjectOptions{})
+	return b.getObject(ctx, name, minio.GetObjectOptions{})
+}
+
+func (b *s3Bucket) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	var options minio.GetObjectOptions
+	start, end := offset, offset+length-1
+	if offset < 0 {
+		start, end = 0, -length
+	}
+	if err := options.SetRange(start, end); err != nil {
+		return nil, err
+	}
+	content, err := b.getObject(ctx, name, options)
+	if minio.ToErrorResponse(err).Code == minio.InvalidRange {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer content.Close()
+	return io.ReadAll(io.LimitReader(content, length))
+}
+
+func (b *s3Bucket) getObject(ctx context.Context, name string, options minio.GetObjectOptions) (io.ReadCloser, error) {
+	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
 	}

@@ -96,6 +96,14 @@ func (p *Partition) ListConfirmedRanges() protocol.BatchRanges {
 	return confirmed
 }
 
+// GetConfirmedHeight returns the last height of ListConfirmedRanges, or 0.
+func (p *Partition) GetConfirmedHeight() protocol.BatchHeight {
+	if confirmed := p.ListConfirmedRanges(); len(confirmed) > 0 {
+		return confirmed[len(confirmed)-1].Last
+	}
+	return 0
+}
+
 // ListStoredRanges returns the batches that some store should have and is not known to have lost.
 func (p *Partition) ListStoredRanges() (stored protocol.BatchRanges) {
 	for _, m := range p.mirrors {

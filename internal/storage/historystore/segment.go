@@ -24,7 +24,7 @@ const (
 // The options are constant and valid, so the constructors cannot fail.
 var (
 	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithAllLitEntropyCompression(true))
 		return encoder
 	})
 	getDecoder = sync.OnceValue(func() *zstd.Decoder {

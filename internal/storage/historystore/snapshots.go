@@ -16,7 +16,8 @@ import (
 const (
 	// snapshotNameFormat holds the height and the timestamp of the pivot. The object is a snapshot file in zstd frames.
 	snapshotNameFormat = "%012d-%013d.snapshot.zst"
-	snapshotTimeout    = 2 * time.Hour
+	// longTransferTimeout bounds the transfer of a snapshot or an index part.
+	longTransferTimeout = 2 * time.Hour
 	// maxSnapshotWindowBytes bounds the memory with which a snapshot is decompressed.
 	maxSnapshotWindowBytes = 64 << 20
 )
@@ -52,7 +53,7 @@ func (s *Store) ListSnapshots(ctx context.Context, partition protocol.PartitionI
 
 // WriteContent stores what write produces. If write fails, no object is created.
 func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error) error {
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
 	defer cancel()
 	reader, writer := io.Pipe()
 	encoder, err := zstd.NewWriter(writer, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
@@ -73,7 +74,7 @@ func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error)
 
 // ReadContent passes the snapshot file to read, which must verify it.
 func (s Snapshot) ReadContent(ctx context.Context, read func(io.Reader) error) error {
-	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
 	defer cancel()
 	object, err := s.Store.bucket.openObject(ctx, s.Store.getKey(s.getName()))
 	if err != nil {

@@ -1,0 +1,228 @@
+package history
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// A page is one length-prefixed zstd frame for each of these columns.
+const (
+	columnRuns = iota
+	columnFlags
+	columnBatches
+	columnTimes
+	columnBlocks
+	columnPeers
+	columnSequences
+	columnIDTimes
+	columnIDs
+	columnAmounts
+	columnOther
+	columnCount
+)
+
+// The flags of a row hold its Direction in the lowest two bits.
+const (
+	directionMask = 3
+	flagRefund    = 1 << (iota + 1)
+	flagOtherPayer
+	flagLeg
+	flagFinalRecipient
+	flagData
+)
+
+const (
+	idTimeBytes = 6
+	// maxColumnBytes exceeds pageRowCount rows with the longest reference.
+	maxColumnBytes = 16 << 20
+)
+
+// The options are constant and valid, so the constructors cannot fail.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true), zstd.WithWindowSize(1<<20))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(maxColumnBytes))
+		return decoder
+	})
+)
+
+// chainTotals sums the balance changes of one chain, modulo 2^64.
+type chainTotals struct {
+	// change covers one file, and cumulative all batches from the file's origin to its end.
+	change, cumulative protocol.Amount
+}
+
+// run is the consecutive rows of one chain in one page. Only the chain's last run in a file has its totals.
+type run struct {
+	chain    protocol.ChainID
+	rowCount int
+	chainTotals
+}
+
+// pageEncoder stores each row as its difference from the previous row of its run.
+type pageEncoder struct {
+	columns       [columnCount][]byte
+	previous      Entry
+	previousChain protocol.ChainID
+	runRowCount   int
+}
+
+func (e *pageEncoder) appendNumber(column int, value uint64) {
+	e.columns[column] = binary.AppendUvarint(e.columns[column], value)
+}
+
+// addRow takes an entry of a certified block, so the chain itself is one end of its message.
+func (e *pageEncoder) addRow(entry *Entry) {
+	message, flags := &entry.Message, byte(entry.Direction)
+	e.appendNumber(columnBatches, uint64(entry.BatchHeight-e.previous.BatchHeight))
+	if entry.BatchHeight != e.previous.BatchHeight {
+		e.appendNumber(columnTimes, uint64(entry.Timestamp-e.previous.Timestamp))
+		e.appendNumber(columnBlocks, uint64(entry.BlockHeight-e.previous.BlockHeight))
+	}
+	e.columns[columnIDTimes] = binary.AppendVarint(e.columns[columnIDTimes], int64(entry.Timestamp-message.OperationID.Timestamp()))
+	e.columns[columnIDs] = append(e.columns[columnIDs], message.OperationID[idTimeBytes:]...)
+	if entry.Direction != Executed {
+		peer := message.Recipient
+		if entry.Direction == Incoming {
+			peer = message.Sender
+		}
+		e.appendNumber(columnPeers, uint64(peer))
+		e.appendNumber(columnSequences, uint64(message.Sequence))
+		e.appendNumber(columnAmounts, uint64(message.Amount))
+		flags |= e.appendOptionalFields(message)
+	}
+	e.columns[columnFlags] = append(e.columns[columnFlags], flags)
+	e.previous = Entry{Timestamp: entry.Timestamp, BatchHeight: entry.BatchHeight, BlockHeight: entry.BlockHeight}
+	e.runRowCount++
+}
+
+func (e *pageEncoder) appendOptionalFields(message *protocol.Message) (flags byte) {
+	appendIf := func(isPresent bool, flag byte, value uint64) {
+		if isPresent {
+			flags |= flag
+			e.appendNumber(columnOther, value)
+		}
+	}
+	appendIf(message.Payer != message.Sender, flagOtherPayer, uint64(message.Payer))
+	appendIf(message.Leg != 0, flagLeg, uint64(message.Leg))
+	appendIf(message.HasFinalRecipient, flagFinalRecipient, uint64(message.FinalRecipient))
+	appendIf(len(message.Data) > 0, flagData, uint64(len(message.Data)))
+	e.columns[columnOther] = append(e.columns[columnOther], message.Data...)
+	if message.Kind == protocol.MessageRefund {
+		flags |= flagRefund
+	}
+	return flags
+}
+
+// finishRun assigns the rows since the previous run to chain. The first row of the next run is relative to base.
+func (e *pageEncoder) finishRun(chain protocol.ChainID, totals chainTotals, base Entry) {
+	e.appendNumber(columnRuns, uint64(chain-e.previousChain))
+	e.appendNumber(columnRuns, uint64(e.runRowCount))
+	e.columns[columnRuns] = binary.AppendVarint(binary.AppendVarint(e.columns[columnRuns], int64(totals.change)), int64(totals.cumulative))
+	e.previous, e.previousChain, e.runRowCount = base, chain, 0
+}
+
+// finishPage appends the page to buffer, and empties e.
+func (e *pageEncoder) finishPage(buffer []byte) []byte {
+	var frame []byte
+	for index, content := range e.columns {
+		frame = getEncoder().EncodeAll(content, frame[:0])
+		buffer, e.columns[index] = codec.AppendBytes(buffer, frame), content[:0]
+	}
+	e.previousChain = 0
+	return buffer
+}
+
+// pageDecoder reads the runs of a page whose hash has been verified.
+type pageDecoder struct {
+	columns [columnCount]*codec.Reader
+	base    Entry
+	// run.rowCount is the number of unread rows of the current run.
+	run   run
+	entry Entry
+}
+
+func newPageDecoder(page []byte, base Entry) (*pageDecoder, error) {
+	d, frames := &pageDecoder{base: base}, codec.NewReader(page)
+	for index := range d.columns {
+		content, err := getDecoder().DecodeAll(frames.ReadBytes(math.MaxInt32), nil)
+		if err != nil {
+			return nil, err
+		}
+		d.columns[index] = codec.NewReader(content)
+	}
+	return d, frames.Finish()
+}
+
+func readSigned(reader *codec.Reader) uint64 {
+	zigzag := reader.ReadUvarint()
+	return zigzag>>1 ^ -(zigzag & 1)
+}
+
+// nextRun skips the unread rows of the current run, and reports whether another follows.
+func (d *pageDecoder) nextRun() bool {
+	for d.nextRow() {
+		continue
+	}
+	runs := d.columns[columnRuns]
+	if runs.Remaining() == 0 {
+		return false
+	}
+	d.run.chain += protocol.ChainID(runs.ReadUvarint())
+	d.run.rowCount = int(min(runs.ReadUvarint(), uint64(d.columns[columnFlags].Remaining())))
+	d.run.chainTotals = chainTotals{protocol.Amount(readSigned(runs)), protocol.Amount(readSigned(runs))}
+	d.entry = d.base
+	return true
+}
+
+// nextRow sets d.entry, or reports false at the end of the run.
+func (d *pageDecoder) nextRow() bool {
+	if d.run.rowCount == 0 {
+		return false
+	}
+	d.run.rowCount--
+	entry, message, flags := &d.entry, &d.entry.Message, d.columns[columnFlags].ReadUint8()
+	if distance := d.columns[columnBatches].ReadUvarint(); distance != 0 {
+		entry.BatchHeight += protocol.BatchHeight(distance)
+		entry.Timestamp += protocol.Timestamp(d.columns[columnTimes].ReadUvarint())
+		entry.BlockHeight += protocol.BlockHeight(d.columns[columnBlocks].ReadUvarint())
+	}
+	entry.Direction, *message = Direction(flags&directionMask), protocol.Message{Payer: d.run.chain}
+	binary.BigEndian.PutUint64(message.OperationID[:], (uint64(entry.Timestamp)-readSigned(d.columns[columnIDTimes]))<<16)
+	d.columns[columnIDs].ReadFixed(message.OperationID[idTimeBytes:])
+	if entry.Direction == Executed {
+		return true
+	}
+	message.Sender, message.Recipient = d.run.chain, protocol.ChainID(d.columns[columnPeers].ReadUvarint())
+	if entry.Direction == Incoming {
+		message.Sender, message.Recipient = message.Recipient, message.Sender
+	}
+	message.Sequence, message.Amount = protocol.Sequence(d.columns[columnSequences].ReadUvarint()), protocol.Amount(d.columns[columnAmounts].ReadUvarint())
+	message.Kind, message.Payer = protocol.MessageCredit, message.Sender
+	if flags&flagRefund != 0 {
+		message.Kind = protocol.MessageRefund
+	}
+	other := d.columns[columnOther]
+	if flags&flagOtherPayer != 0 {
+		message.Payer = protocol.ChainID(other.ReadUvarint())
+	}
+	if flags&flagLeg != 0 {
+		message.Leg = uint16(other.ReadUvarint())
+	}
+	if message.HasFinalRecipient = flags&flagFinalRecipient != 0; message.HasFinalRecipient {
+		message.FinalRecipient = protocol.ChainID(other.ReadUvarint())
+	}
+	if flags&flagData != 0 {
+		message.Data = other.ReadBytes(protocol.MaxEventBytes)
+	}
+	return true
+}
