@@ -40,6 +40,7 @@ type proposal struct {
 	header     protocol.Header
 	round      protocol.Round
 	forwarders []protocol.MemberIndex
+	sharesTree bool
 	// timeoutCertificate stays encoded, with its presence flag.
 	timeoutCertificate, body, evidence []byte
 }
@@ -49,6 +50,7 @@ func (p *proposal) AppendTo(buffer []byte) []byte {
 		buffer = p.header.AppendTo(buffer)
 	}
 	buffer = codec.AppendUvarints(append(buffer, p.timeoutCertificate...), p.forwarders)
+	buffer = codec.AppendBool(buffer, p.sharesTree)
 	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
 
@@ -68,6 +70,7 @@ func (p *proposal) Decode(reader *codec.Reader) {
 		}
 	}
 	p.timeoutCertificate, p.forwarders = reader.SliceFrom(start), codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+	p.sharesTree = reader.ReadBool()
 	p.body, p.evidence = reader.ReadBytes(math.MaxInt), reader.ReadBytes(math.MaxInt)
 }
 

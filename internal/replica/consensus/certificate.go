@@ -30,7 +30,7 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 	default:
 		// Observers, and members that receive few votes, expect the certificate from its proposer.
 		if m.tree.payload != nil && received.hash == m.proposalHash {
-			m.broadcastImmediately(&commitMessage{*certificate})
+			m.voteTree.sendCertificate(certificate)
 		}
 		m.raiseHighest(from, received)
 	}
@@ -68,6 +68,7 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 	m.output.Certified = append(m.output.Certified, certified)
 	m.highest, m.highestTime = certificate, m.now
 	m.buffer.pruneDeferredMessages()
+	m.voteTree.forwardCertificate(certificate.Certificate)
 	if certificate.Header.NextEpoch() > m.getLatestEpoch() {
 		m.requestEpochs(from)
 	}

@@ -16,16 +16,37 @@ type collector struct {
 	verifiedCount int
 	// senders includes members whose signature was invalid, so that each member
 	// can cause at most one failed verification.
-	senders    protocol.MemberSet
+	senders protocol.MemberSet
+	// bundled holds the members whose vote a forwarder has passed on, and may have forged.
+	bundled    protocol.MemberSet
 	quorumTime time.Time
 	complete   bool
 }
 
+// addVote adds a vote that its member has sent. It replaces a bundled one that is not verified yet.
 func (c *collector) addVote(vote protocol.Vote) {
-	if !c.senders.Contains(vote.Member) {
-		c.senders.Add(vote.Member)
+	if c.senders.Contains(vote.Member) {
+		return
+	}
+	c.senders.Add(vote.Member)
+	switch index := c.findVote(vote.Member); {
+	case index < 0:
+		c.votes = append(c.votes, vote)
+	case index >= c.verifiedCount:
+		c.votes[index] = vote
+	}
+}
+
+func (c *collector) addBundledVote(vote protocol.Vote) {
+	if !c.senders.Contains(vote.Member) && !c.bundled.Contains(vote.Member) {
+		c.bundled.Add(vote.Member)
 		c.votes = append(c.votes, vote)
 	}
+}
+
+// findVote returns the index in votes of the vote of member, or -1.
+func (c *collector) findVote(member protocol.MemberIndex) int {
+	return slices.IndexFunc(c.votes, func(vote protocol.Vote) bool { return vote.Member == member })
 }
 
 // verifyVotes removes the votes with invalid signatures and reports whether there

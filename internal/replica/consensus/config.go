@@ -100,6 +100,8 @@ type ProposalOptions struct {
 	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
 	// It grows with the size of the proposal and the round trip time to the forwarder.
 	ForwarderWait time.Duration
+	// VotesThroughTree sends every proposal of round 0 through the tree, with its votes, lock and certificate.
+	VotesThroughTree bool
 	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
 	// from which a voter sends its votes to every member. With 0 it always sends them
 	// to the leader only. See journal/three-regions.md.

@@ -23,12 +23,16 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 		m.handlePosition(from, message)
 	case *reportMessage:
 		m.reports.handleReport(from, message)
+	case *voteBundle:
+		m.voteTree.handleBundle(from, message)
 	case *bodyRequest:
 		m.candidates.handleBodyRequest(from, message)
 	case *bodyResponse:
 		m.locks.handleBodyResponse(from, message)
 	case *proposalMessage:
-		m.tree.forwardProposal(from, message)
+		if leaves := m.tree.forwardProposal(from, message); len(leaves) > 0 && message.sharesTree {
+			m.voteTree.startBranch(from, message, leaves)
+		}
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	case roundMessage:
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})

@@ -30,6 +30,10 @@ const (
 	forwarderWaitRoundTrips = 2
 	// forwarderRoundTripDivisor bounds a leader's round trip time to its forwarders, as a part of ProposalOptions.ForwarderWait.
 	forwarderRoundTripDivisor = 2
+	// bundleWaitDivisor bounds the time for which a forwarder holds a vote, as a part of ProposalOptions.ForwarderWait.
+	bundleWaitDivisor = 3
+	// membersPerLateVoter is the size of a branch whose first bundle leaves without one vote. The durability margin can spare almost a quarter.
+	membersPerLateVoter = 5
 	// membersPerLeaderChoice is the number of members that give a proposer of protocol version 1 one more choice of the next leader.
 	membersPerLeaderChoice = 10
 	// missWeight is the weight of the latest certificate in a member's miss rate.

@@ -33,6 +33,7 @@ type Machine struct {
 	fence      fence
 	recovery   recovery
 	tree       proposalTree
+	voteTree   voteTree
 	reports    reportSet
 	leadership leadership
 	buffer     messageBuffer
@@ -95,6 +96,7 @@ func (m *Machine) connectParts() {
 	m.recovery = recovery{view: shared, fence: &m.fence, timeouts: &m.timeouts}
 	m.reports = reportSet{view: shared, activity: &m.activity}
 	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, recovery: &m.recovery}
+	m.voteTree = voteTree{view: shared, activity: &m.activity, votes: &m.votes}
 	m.leadership = leadership{view: shared, activity: &m.activity, reports: &m.reports}
 	m.buffer = messageBuffer{view: shared}
 }
@@ -192,6 +194,7 @@ func (m *Machine) applyRules() {
 		m.checkRoundTimeout()
 	}
 	m.tree.checkForwarderTimeout()
+	m.voteTree.sendBundleIfDue()
 	m.retransmitMessages()
 	m.reports.updateReports()
 }
@@ -234,6 +237,7 @@ func (m *Machine) startEpoch() {
 	m.activity.startEpoch()
 	m.candidates.startEpoch()
 	m.votes.startEpoch()
+	m.voteTree.startEpoch()
 	m.fence.startEpoch()
 	m.reports.startEpoch()
 	m.leadership.startEpoch()
@@ -253,6 +257,7 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.timeouts.startRound(certificate)
 	m.votes.startRound()
 	m.tree.startRound()
+	m.voteTree.startRound()
 	m.leadership.startRound()
 	m.timer.startRound(m.now)
 	for member, timeout := range m.timeouts.received {

@@ -25,6 +25,7 @@ const (
 	kindBodyResponse
 	kindReport
 	kindTreeNotice
+	kindVoteBundle
 )
 
 type message interface {
@@ -68,6 +69,8 @@ func newMessage(kind messageKind) message {
 		return &reportMessage{}
 	case kindTreeNotice:
 		return &treeNotice{}
+	case kindVoteBundle:
+		return &voteBundle{}
 	}
 	return nil
 }
@@ -109,7 +112,9 @@ type proposalMessage struct {
 	// timeoutCertificate ended the previous round. It is nil in round 0.
 	timeoutCertificate *timeoutCertificate
 	// forwarders lists the members that forward the proposal, if any do.
-	forwarders     []protocol.MemberIndex
+	forwarders []protocol.MemberIndex
+	// sharesTree makes the votes, the lock and the certificate pass through forwarders too.
+	sharesTree     bool
 	body, evidence []byte
 	// payload is the whole message as it was received.
 	payload []byte
@@ -129,6 +134,7 @@ func (p *proposalMessage) AppendTo(buffer []byte) []byte {
 		buffer = p.header.AppendTo(buffer)
 	}
 	buffer = codec.AppendUvarints(codec.AppendOptional(buffer, p.timeoutCertificate), p.forwarders)
+	buffer = codec.AppendBool(buffer, p.sharesTree)
 	buffer = slices.Grow(buffer, len(p.body)+len(p.evidence)+smallMessageBytes)
 	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
@@ -141,6 +147,7 @@ func (p *proposalMessage) Decode(reader *codec.Reader) {
 	}
 	p.timeoutCertificate = readTimeoutCertificate(reader, p.header.Height)
 	p.forwarders = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+	p.sharesTree = reader.ReadBool()
 	p.body = reader.ReadBytes(protocol.MaxBodyBytes)
 	p.evidence = reader.ReadBytes(protocol.MaxEvidenceBytes)
 }
@@ -193,6 +200,25 @@ func (v *voteMessage) Decode(reader *codec.Reader) {
 	}
 	reader.ReadFixed(v.headerHash[:])
 	v.vote.Decode(reader)
+}
+
+// voteBundle carries votes from a forwarder to the leader.
+type voteBundle struct{ votes []voteMessage }
+
+func (*voteBundle) getKind() messageKind { return kindVoteBundle }
+
+func (b *voteBundle) AppendTo(buffer []byte) []byte { return codec.AppendList(buffer, b.votes) }
+
+func (b *voteBundle) Decode(reader *codec.Reader) {
+	b.votes = codec.ReadList[voteMessage](reader, protocol.MaxMembers)
+}
+
+// newCertificateMessage returns the message that carries a certificate of either phase.
+func newCertificateMessage(certificate *protocol.Certificate) message {
+	if certificate.Phase == protocol.PhaseCommit {
+		return &commitMessage{*certificate}
+	}
+	return &lockMessage{*certificate}
 }
 
 // lockMessage carries a prepare certificate from the leader to the voters.

@@ -86,6 +86,7 @@ func (m *Machine) sendProposal(headerHash protocol.Hash, message *proposalMessag
 	m.timer.recordProgress(m.now)
 	clear(m.candidates.transferTimes) // Each member may request each new proposal at once.
 	m.tree.disseminateProposal(message)
+	m.voteTree.recordProposal(message)
 }
 
 // acceptForwardedCopy handles a forwarder's copy as the leader's own message, once the notice has authenticated it.
@@ -93,6 +94,9 @@ func (m *Machine) acceptForwardedCopy() error {
 	message, err := m.tree.takeCopy()
 	if message == nil {
 		return err
+	}
+	if leaf := &m.tree.leaf; message.sharesTree && !leaf.requested {
+		m.voteTree.parent = m.committee.keys[leaf.notice.forwarder]
 	}
 	return m.handleProposal(m.leader, message, m.tree.leaf.noticeTime)
 }

@@ -49,6 +49,11 @@ func (m *Machine) retransmitMessages() {
 		m.recovery.sendPosition(purposeHeartbeat, m.committee.otherKeys...)
 	}
 
+	if leading && m.voteTree.isReminderDue() {
+		m.counters.TreeFallbacks++
+		m.remindVoters()
+	}
+
 	interval := m.timer.getRetransmitInterval()
 	adopting := m.canSign() && m.fence.needsAdoption()
 	stallTime := m.timer.progressTime
@@ -89,21 +94,17 @@ func (r *recovery) pollNextMember() {
 // or sends them the lock.
 func (m *Machine) remindVoters() {
 	lock := m.locks.lock
-	locked := lock != nil && lock.Round == m.position.Round
-	votes := &m.votes.prepares
-	if locked {
-		votes = &m.votes.commits
-	}
-	var missing []protocol.PublicKey
-	for member, key := range m.committee.keys {
-		if key != m.key && !votes.senders.Contains(protocol.MemberIndex(member)) {
-			missing = append(missing, key)
-		}
-	}
-	if locked {
-		m.sendImmediately(&lockMessage{*lock.Certificate}, missing...)
+	if lock != nil && lock.Round == m.position.Round {
+		m.sendImmediately(&lockMessage{*lock.Certificate}, m.votes.listMissingVoters(protocol.PhaseCommit)...)
 	} else {
-		m.recovery.sendPosition(purposeProposalNotice, missing...)
+		m.recovery.sendPosition(purposeProposalNotice, m.votes.listMissingVoters(protocol.PhasePrepare)...)
+	}
+}
+
+// voteDirectly answers a leader's reminder if the node's vote went to a forwarder.
+func (m *Machine) voteDirectly() {
+	if m.voteTree.leaveTree() {
+		m.round.isResendDue = m.round.vote != nil
 	}
 }
 
@@ -131,6 +132,8 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 		m.recordHeartbeat()
 	case message.purpose == purposeProposalNotice && fromLeader && m.proposalHash == protocol.Hash{} && !m.timeouts.timedOut:
 		m.recovery.sendPosition(purposeProposalRequest, from)
+	case message.purpose == purposeProposalNotice && fromLeader:
+		m.voteDirectly()
 	case message.purpose == purposeProposalRequest && m.tree.payload != nil && m.candidates.allowBodyTransfer(member):
 		m.sendPayload(m.tree.payload, from)
 	case message.purpose == purposeTimeoutRequest:

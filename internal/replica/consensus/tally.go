@@ -31,11 +31,33 @@ func (t *voteTally) countVote(member protocol.MemberIndex, message *voteMessage)
 	switch {
 	case message == nil || message.vote.Member != member:
 	case message.position != t.position || message.headerHash != t.proposalHash || message.headerHash == protocol.Hash{}:
-	case message.phase == protocol.PhasePrepare:
-		t.prepares.addVote(message.vote)
 	default:
-		t.commits.addVote(message.vote)
+		t.getCollector(message.phase).addVote(message.vote)
 	}
+}
+
+func (t *voteTally) getCollector(phase protocol.Phase) *collector {
+	if phase == protocol.PhaseCommit {
+		return &t.commits
+	}
+	return &t.prepares
+}
+
+// listMissingVoters returns the other members that have sent no vote of phase, and for which no forwarder has sent a valid one.
+func (t *voteTally) listMissingVoters(phase protocol.Phase) (missing []protocol.PublicKey) {
+	c := t.getCollector(phase)
+	if c.bundled.Count() > 0 {
+		c.verifyVotes(t.config.Verifier.Scheme(), t.committee.keys, func(vote *protocol.Vote) protocol.Hash {
+			return t.computeVoteDigest(phase, t.proposalHash, vote.Excluded)
+		})
+	}
+	for index, key := range t.committee.keys {
+		member := protocol.MemberIndex(index)
+		if key != t.key && !c.senders.Contains(member) && c.findVote(member) < 0 {
+			missing = append(missing, key)
+		}
+	}
+	return missing
 }
 
 // countEarlyVotes counts the votes that arrived before the round's proposal.

@@ -35,12 +35,18 @@ func (t *proposalTree) startRound() { t.payload, t.leaf = nil, leafState{} }
 // disseminateProposal sends message to every other member, directly or through forwarders.
 func (t *proposalTree) disseminateProposal(message *proposalMessage) {
 	message.forwarders = t.selectForwarders(len(message.body) + len(message.evidence))
+	message.sharesTree = len(message.forwarders) > 0 && t.shouldShareTree()
 	t.payload = encodeMessage(message)
 	if len(message.forwarders) > 0 {
 		t.sendThroughForwarders(message.forwarders)
 	} else {
 		t.sendPayload(t.payload, t.committee.otherKeys...)
 	}
+}
+
+// shouldShareTree reports whether votes should follow the tree. Those of a distant committee go to every member.
+func (t *proposalTree) shouldShareTree() bool {
+	return t.config.Proposals.VotesThroughTree && len(t.listVoteRecipients()) == 1
 }
 
 // leafState is the state of a node that gets the round's proposal from a forwarder.
@@ -75,7 +81,8 @@ func (c *committee) listLeaves(leader protocol.PublicKey, forwarders []protocol.
 // it directly. Forwarders change with the height, and have voted on the previous batch.
 func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberIndex {
 	c, minTotalBytes := t.committee, t.config.Proposals.TreeMinTotalBytes
-	if minTotalBytes == 0 || proposalBytes*len(c.otherKeys) < minTotalBytes || t.position.Round > 0 {
+	isLarge := minTotalBytes > 0 && proposalBytes*len(c.otherKeys) >= minTotalBytes
+	if !isLarge && !t.shouldShareTree() || t.position.Round > 0 {
 		return nil
 	}
 	var forwarders []protocol.MemberIndex
@@ -115,16 +122,19 @@ func (t *proposalTree) sendThroughForwarders(forwarders []protocol.MemberIndex) 
 
 // forwardProposal passes message on if its leader has made this node a forwarder, at
 // most once per height. It does not wait until the node has applied the parent batch.
-func (t *proposalTree) forwardProposal(from protocol.PublicKey, message *proposalMessage) {
+// It returns the leaves that it sent message to.
+func (t *proposalTree) forwardProposal(from protocol.PublicKey, message *proposalMessage) (leaves []protocol.PublicKey) {
 	c, position := t.committee, message.getPosition()
 	forwarderIndex := slices.Index(message.forwarders, c.self)
 	if forwarderIndex < 0 || !c.isMember || len(message.forwarders) != c.countForwarders() || message.header.Epoch != c.epoch {
-		return
+		return nil
 	}
 	if position == t.getKnownPosition() && position.Round == 0 && position.Height > t.forwardedHeight && from == t.getLeaderKey() {
 		t.forwardedHeight = position.Height
-		t.sendPayload(message.payload, c.listLeaves(from, message.forwarders, forwarderIndex)...)
+		leaves = c.listLeaves(from, message.forwarders, forwarderIndex)
+		t.sendPayload(message.payload, leaves...)
 	}
+	return leaves
 }
 
 func (t *proposalTree) recordNotice(member protocol.MemberIndex, notice *treeNotice, receiveTime time.Time) error {

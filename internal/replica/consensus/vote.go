@@ -63,7 +63,7 @@ func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash, exclu
 	}
 	message.vote.Signature = m.config.Signer.Sign(m.computeVoteDigest(phase, headerHash, excluded))
 	m.round.vote, m.stateChanged = message, true
-	m.sendDurably(message, m.listVoteRecipients()...)
+	m.sendDurably(message, m.voteTree.listRecipients()...)
 }
 
 // resendVote repeats the node's latest vote, unless a chain that the vote covers
@@ -93,6 +93,7 @@ func (m *Machine) handleVote(from protocol.PublicKey, message *voteMessage, payl
 	if !ok {
 		return nil
 	}
+	m.voteTree.bundleVote(from, message)
 	if message.position.Height > m.position.Height {
 		m.buffer.deferMessage(deferredMessage{from, message, m.now, payloadBytes})
 		return nil
@@ -130,14 +131,14 @@ func (m *Machine) collectVotes() {
 		m.locks.offered[m.committee.self] = lock
 		m.timer.recordProgress(m.now)
 		if m.isLeader() {
-			m.sendImmediately(&lockMessage{*lock.Certificate}, m.committee.otherKeys...)
+			m.voteTree.sendCertificate(lock.Certificate)
 		}
 	}
 	if certificate := m.votes.buildCertificate(&m.votes.commits, protocol.PhaseCommit, proposal); certificate != nil {
 		m.reports.margin.recordCertificate(len(m.votes.commits.votes) >= m.committee.record.Margin(), m.now, m.reports.getReportLifetime())
 		m.config.Verifier.MarkVerified(certificate.Certificate)
 		if m.isLeader() {
-			m.broadcastImmediately(&commitMessage{*certificate.Certificate})
+			m.voteTree.sendCertificate(certificate.Certificate)
 		}
 		m.raiseHighest(m.committee.keys[m.leader], certificate)
 	}
@@ -151,7 +152,13 @@ func (m *Machine) handleLock(member protocol.MemberIndex, message *lockMessage) 
 	lock, prepares := m.locks.offered[member], &m.votes.prepares
 	if m.tree.payload != nil && !prepares.complete && lock != nil && lock.Round == m.position.Round {
 		prepares.complete = true
-		m.sendImmediately(&lockMessage{*lock.Certificate}, m.committee.otherKeys...)
+		m.voteTree.sendCertificate(lock.Certificate)
+	}
+	if member == m.leader && lock != nil {
+		m.voteTree.forwardCertificate(lock.Certificate)
+	}
+	if member == m.leader {
+		m.voteDirectly()
 	}
 	return nil
 }
