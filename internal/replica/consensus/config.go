@@ -48,11 +48,11 @@ type Timing struct {
 	HeartbeatInterval time.Duration
 	// maxIdle is MaxIdle outside tests.
 	maxIdle time.Duration
-	// RetransmitInterval is the time without progress after which messages are
-	// sent again. It grows slowly with the round timeout.
+	// RetransmitInterval is the shortest time without progress after which messages are
+	// sent again. It grows with the typical protocol step, and slowly with the round timeout.
 	RetransmitInterval time.Duration
 	// MarginWait bounds the wait for the durability margin once a quorum exists.
-	// It grows in proportion to the round timeout. 0 disables the margin.
+	// It grows with the round timeout, and with the distance from a quorum to the margin. 0 disables the margin.
 	MarginWait time.Duration
 	// ActivityWindow is how long a member counts as voting after its last vote,
 	// and as unreachable after a refused connection.

@@ -30,6 +30,7 @@ func (m *Machine) updateMarginRoundTrip() {
 	slices.Sort(roundTrips)
 	if len(roundTrips) > 0 {
 		m.marginRoundTrip = roundTrips[m.committee.record.Margin()-1]
+		m.timer.marginDistance = min(m.marginRoundTrip-roundTrips[m.committee.record.Quorum()-1], m.config.Timing.RoundTimeout/maxMarginDistanceDivisor)
 	}
 }
 

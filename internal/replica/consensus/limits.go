@@ -62,6 +62,9 @@ const (
 	decayPeriodTimeouts = 4
 	// minDecayBatches is the number of batches whose steps alone can set the timeout.
 	minDecayBatches = 8
+	// retransmitToStepRatio sets the retransmit interval from the slowest step of a batch, averaged over typicalStepBatches.
+	retransmitToStepRatio = 2
+	typicalStepBatches    = 8
 	// retransmitGrowthDivisor makes the retransmit interval grow more slowly than
 	// the timeout, so that a longer round also allows more attempts.
 	retransmitGrowthDivisor = 16
@@ -70,6 +73,8 @@ const (
 	silentMemberDivisor = 6
 	// lockedBodyWaitDivisor bounds a leader's wait for the body of a higher lock.
 	lockedBodyWaitDivisor = 2
+	// maxMarginDistanceDivisor bounds what distant members, or ones that only seem so, add to the margin wait.
+	maxMarginDistanceDivisor = 4
 	// splitWaitDivisor bounds a leader's wait for the votes of one half once it has a quorum.
 	splitWaitDivisor = 2
 	// roundPacingDivisor gives the minimum duration of a round per round number,

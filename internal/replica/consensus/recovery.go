@@ -111,7 +111,7 @@ func (m *Machine) voteDirectly() {
 // recordHeartbeat counts a heartbeat as progress, for at most MaxIdle per round.
 func (m *Machine) recordHeartbeat() {
 	if m.now.Sub(m.timer.roundStart) <= m.config.Timing.maxIdle {
-		m.timer.recordProgress(m.now)
+		m.timer.recordHeartbeat(m.now)
 	}
 }
 

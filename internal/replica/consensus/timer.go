@@ -2,7 +2,11 @@ package consensus
 
 import "time"
 
-const maxDecayPeriod = 10 * time.Second
+const (
+	maxDecayPeriod = 10 * time.Second
+	// maxRetransmitInterval leaves one attempt within the shortest round timeout.
+	maxRetransmitInterval = 450 * time.Millisecond
+)
 
 // roundTimer adapts the round timeout to the delays that the node observes. The
 // timeout runs from the last progress in a round, not from its start, so it has
@@ -17,15 +21,25 @@ type roundTimer struct {
 	// slowestStep is the longest step since changeTime, and batchCount the number of batches.
 	slowestStep time.Duration
 	batchCount  int
+	// heightStep is the longest step of the current height other than a heartbeat, and typicalStep its moving average.
+	heightStep, typicalStep time.Duration
+	// marginDistance is the round trip time to the durability margin, less that to a quorum.
+	marginDistance time.Duration
 }
 
 func (t *roundTimer) startRound(now time.Time) { t.roundStart, t.progressTime = now, now }
 
 func (t *roundTimer) hasProgress() bool { return t.progressTime.After(t.roundStart) }
 
-// recordProgress ends a protocol step. The sample is capped at the timeout, so
-// that a pause of this process does not raise the timeout to its maximum.
+// recordProgress ends a step of a batch.
 func (t *roundTimer) recordProgress(now time.Time) {
+	t.heightStep = max(t.heightStep, min(now.Sub(t.progressTime), t.timeout))
+	t.recordHeartbeat(now)
+}
+
+// recordHeartbeat ends a protocol step. The sample is capped at the timeout, so
+// that a pause of this process does not raise the timeout to its maximum.
+func (t *roundTimer) recordHeartbeat(now time.Time) {
 	step := min(now.Sub(t.progressTime), t.timeout)
 	t.progressTime = now
 	t.slowestStep = max(t.slowestStep, step)
@@ -42,6 +56,8 @@ func (t *roundTimer) recordExpiry(now time.Time) { t.setTimeout(now, t.timeout+t
 // never falls while rounds are failing.
 func (t *roundTimer) decayTimeout(now time.Time) {
 	t.batchCount++
+	t.typicalStep += (t.heightStep - t.typicalStep) / typicalStepBatches
+	t.heightStep = 0
 	switch elapsed := now.Sub(t.changeTime); {
 	case t.batchCount >= minDecayBatches && elapsed >= decayPeriodTimeouts*t.timing.RoundTimeout:
 		t.setTimeout(now, timeoutToStepRatio*t.slowestStep)
@@ -55,11 +71,17 @@ func (t *roundTimer) setTimeout(now time.Time, timeout time.Duration) {
 	t.changeTime, t.slowestStep, t.batchCount = now, 0, 0
 }
 
-// getMarginWait returns MarginWait times the factor by which the timeout has grown.
+// getMarginWait returns MarginWait times the factor by which the timeout has grown, plus the margin's distance.
 func (t *roundTimer) getMarginWait() time.Duration {
-	return time.Duration(float64(t.timing.MarginWait) * float64(t.timeout) / float64(t.timing.RoundTimeout))
+	if t.timing.MarginWait == 0 {
+		return 0
+	}
+	return time.Duration(float64(t.timing.MarginWait)*float64(t.timeout)/float64(t.timing.RoundTimeout)) + t.marginDistance
 }
 
+// getRetransmitInterval exceeds the typical step, so that a slow leader gets no repeated messages on top of its load. Under
+// message loss the steps include this interval, so only a fixed limit keeps it from raising itself.
 func (t *roundTimer) getRetransmitInterval() time.Duration {
-	return t.timing.RetransmitInterval + (t.timeout-t.timing.RoundTimeout)/retransmitGrowthDivisor
+	interval := max(t.timing.RetransmitInterval, min(retransmitToStepRatio*t.typicalStep, maxRetransmitInterval))
+	return interval + (t.timeout-t.timing.RoundTimeout)/retransmitGrowthDivisor
 }

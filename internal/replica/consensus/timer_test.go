@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 func TestRoundTimeoutReturnsToNormalSoonAfterOutages(t *testing.T) {
@@ -21,4 +24,40 @@ func TestRoundTimeoutReturnsToNormalSoonAfterOutages(t *testing.T) {
 		timer.decayTimeout(now)
 	}
 	require.Equal(t, timing.RoundTimeout, timer.timeout)
+}
+
+func TestSlowHostsCauseNoRetransmissionOrTimeout(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 16, 0)
+	c.maxDelay, c.batchInterval = 120*time.Millisecond, 250*time.Millisecond
+	c.runFor(20 * time.Second)
+	reminderCount, timeoutCount := 0, c.countTimeouts()
+	c.filter = func(_, _ *node, sent message) bool {
+		if position, isPosition := sent.(*positionMessage); isPosition && position.purpose == purposeProposalNotice {
+			reminderCount++
+		}
+		return true
+	}
+	require.True(t, c.runBatches(50, time.Minute))
+	require.Zero(t, reminderCount)
+	require.Equal(t, timeoutCount, c.countTimeouts())
+}
+
+func TestMarginWaitCoversADistantRegion(t *testing.T) {
+	t.Parallel()
+	c := newCluster(1, 7, 0)
+	c.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = time.Hour })
+	c.proposalOptions.BroadcastRoundTripPerMember = 0
+	distant := startCluster(t, c).listFollowers()[:2]
+	c.getDelay = func(from, to *node) time.Duration {
+		if slices.Contains(distant, from) != slices.Contains(distant, to) {
+			return 55 * time.Millisecond
+		}
+		return 0
+	}
+	c.getRoundTrip = func(from, to *node) time.Duration { return 2 * c.getDelay(from, to) }
+	require.True(t, c.runBatches(2, time.Second))
+	missCount := c.sumCounters(getMarginMisses)
+	require.True(t, c.runBatches(20, time.Minute))
+	require.Equal(t, missCount, c.sumCounters(getMarginMisses))
 }
