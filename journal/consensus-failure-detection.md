@@ -86,3 +86,24 @@ a batch on 40 machines took 350 to 430 ms at p99 (from [another entry](latency-a
 
 The timeout used to halve once per four timeouts, so it needed 42 s to return from 16 s (calculated), and the next outage started from a high
 value. Eight batches and 2 s now set it from their slowest step.
+
+## Intervals from measurements
+
+On shared one-core hosts, operators had to raise the round timeout and the retransmit interval. The timeout already follows the steps. The interval did not: with steps above
+220 ms, every voter repeated its vote to a leader that was only slow. It is now twice the typical slowest step of a batch, from 220 to 450 ms.
+The limit is fixed because under loss a step includes the interval. Sixteen members, 250 ms batches, three runs of 120 s (**measured in simulated time**):
+
+| Delay per message, write and validation | Messages per batch, before / after | Round changes, before / after |
+|---|---|---|
+| 0 to 4 ms | 90 / 90 | 0 / 0 |
+| 0 to 120 ms | 148 / 90 | 0 / 0 |
+| 0 to 20 ms, and the leader pauses for 0 to 800 ms every 4 s | 102 / 104 | 30 / 35 |
+| 0 to 80 ms, with those pauses | 114 / 102 | 17 / 12 |
+
+A longer memory of slow steps might avoid the remaining round changes, but each costs less than the pause, and a paused leader would be replaced later. Not built.
+
+The margin wait now adds the difference between the round trips to the margin and to a quorum. Without that, a leader of seven missed the margin
+when two members were 110 ms away.
+
+Slowest payment (**measured**: 10 validators on a shared machine, 2 partitions, 2,000 payments/s, five clients):
+232, 190, 242 and 258 ms with a leader killed, and 608, 762, 710 and 794 ms with one paused. Those runs had the shorter wait for silent members, but not yet the two intervals above.

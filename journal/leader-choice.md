@@ -20,6 +20,8 @@ was in 85% of recent certificates, or else the best. Always taking the best woul
 A Byzantine proposer could already skip f members by calling them inactive. It can now skip four more of 40. Terms still end, and a
 leader that censors is still replaced by timeouts. Committees under ten members keep the fixed schedule.
 
+Since [leader cycles](leader-cycles.md), a proposer takes the first eligible member that was in half of them.
+
 ## Gain
 
 It landed with [packed chains](garbage-collection.md), and was not timed alone. Its own effect shows in who leads. Of the node-seconds in which a

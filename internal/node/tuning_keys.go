@@ -22,7 +22,6 @@ func (t *Tuning) ListKeys() []config.TuningKey {
 		{Name: "replica.log_scrub_interval", Field: &options.LogScrubInterval},
 		{Name: "replica.log_scrub_bytes_per_second", Field: &options.LogScrubBytesPerSecond},
 		{Name: "replica.consensus.round_timeout", Field: &options.Consensus.RoundTimeout},
-		{Name: "replica.consensus.retransmit_interval", Field: &options.Consensus.RetransmitInterval},
 		{Name: "replica.consensus.margin_wait", Field: &options.Consensus.MarginWait, AllowsZero: true},
 		{Name: "replica.proposals.split_min_operations", Field: &options.Proposals.SplitMinOperations, AllowsZero: true},
 		{Name: "replica.proposals.broadcast_round_trip_per_member", Field: &options.Proposals.BroadcastRoundTripPerMember, AllowsZero: true},
@@ -50,7 +49,7 @@ var removedTuningKeys = []config.RemovedKeys{
 	}},
 	{Replacement: "it is now automatic; for slow hosts, set replica.consensus.round_timeout", Names: []string{
 		"replica.censorship_timeout", "replica.consensus.activity_window", "replica.consensus.heartbeat_interval",
-		"replica.consensus.max_round_timeout", "replica.consensus.report_interval",
+		"replica.consensus.max_round_timeout", "replica.consensus.report_interval", "replica.consensus.retransmit_interval",
 	}},
 	{Replacement: "it is now automatic, so delete the key", Names: []string{
 		"runtime.sibling_timeout", "runtime.time_slice", "runtime.download_slots", "storage.segment_bytes",

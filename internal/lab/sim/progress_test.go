@@ -21,6 +21,7 @@ func runUnderAttack(seed uint64, validatorCount int, template adversary) (s *sim
 	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
 	chosen.validatorCount, chosen.partitionCount, chosen.leaderTerm = validatorCount, 1, 3*time.Second
 	chosen.maxNetworkDelay, chosen.maxDiskDelay = 10*time.Millisecond, 5*time.Millisecond
+	chosen.options.Proposals.VotesThroughTree = seed%2 == 0
 	s = newSimulation(seed, chosen, nil)
 	if err := s.createNetwork(); err != nil {
 		return s, 0, err
@@ -61,7 +62,7 @@ func TestPaymentsSettleWithinABoundDuringAnAttack(t *testing.T) {
 		for _, validatorCount := range []int{7, 10} {
 			t.Run(fmt.Sprintf("%s/%d", name, validatorCount), func(t *testing.T) {
 				t.Parallel()
-				for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+				for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
 					s, slowest, err := runUnderAttack(seed, validatorCount, test.template)
 					require.NoError(t, err, "seed %d", seed)
 					require.Positive(t, s.counters[test.expectedEvent], "seed %d", seed)

@@ -68,7 +68,6 @@ func drawScenario(random *rand.Rand) scenario {
 	}
 	drawn.distantCount = drawElement(random, 0, 0, drawn.validatorCount-1, math.MaxInt)
 	drawn.options.Ledger.RepairStepBatches = drawElement(random, 2, 8, drawn.options.Ledger.RepairStepBatches)
-	drawn.options.Proposals.VotesThroughTree = random.IntN(3) == 0
 	return drawn
 }
 

@@ -59,14 +59,17 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 	certified := Certified{Certificate: certificate.Certificate, HeaderHash: certificate.hash, Source: from}
 	recovered, logged := m.candidates.logged[certificate.hash]
 	if found := m.candidates.findCandidate(certificate.hash); recovered != nil {
-		certified.Body, certified.Logged = recovered, true
+		certified.Body = recovered
+		certified.Logged = true
 	} else if found != nil {
-		certified.Body, certified.Logged = found.body, logged && found.state == candidateValid
+		certified.Body = found.body
+		certified.Logged = logged && found.state == candidateValid
 	} else {
 		certified.Body = m.buffer.findDeferredBody(certificate)
 	}
 	m.output.Certified = append(m.output.Certified, certified)
-	m.highest, m.highestTime = certificate, m.now
+	m.highest = certificate
+	m.highestTime = m.now
 	m.buffer.pruneDeferredMessages()
 	m.voteTree.forwardCertificate(certificate.Certificate)
 	if certificate.Header.NextEpoch() > m.getLatestEpoch() {

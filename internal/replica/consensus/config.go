@@ -24,8 +24,6 @@ type Config struct {
 	Nonce     Nonce
 	Timing    Timing
 	Proposals ProposalOptions
-	// ListExcluded is never called. CastVote takes the list.
-	ListExcluded func(headerHash protocol.Hash) []protocol.ChainID
 	// GetRoundTrip, if set, returns the network's round trip time to a member, or 0
 	// if it is unknown. It selects the routes of votes and proposals.
 	GetRoundTrip func(member protocol.PublicKey) time.Duration
@@ -101,6 +99,9 @@ type ProposalOptions struct {
 	// It grows with the size of the proposal and the round trip time to the forwarder.
 	ForwarderWait time.Duration
 	// VotesThroughTree sends every proposal of round 0 through the tree, with its votes, lock and certificate.
+	// With 40 members a leader then handles 73 messages per batch instead of 195, and uses 18% less CPU time
+	// at light load. It is off because voters use 10% more, and a batch takes five more hops. Turn it on
+	// where one core per host limits the leader. See journal/votes-through-the-tree.md.
 	VotesThroughTree bool
 	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
 	// from which a voter sends its votes to every member. With 0 it always sends them

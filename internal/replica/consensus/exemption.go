@@ -26,7 +26,8 @@ func computeExemption(committee *protocol.EpochRecord, header *protocol.Header, 
 			continue
 		}
 		if member == self {
-			result.ringIndex, result.exemptCount = result.ringSize, committee.Quorum()-committee.FaultLimit()-1
+			result.ringIndex = result.ringSize
+			result.exemptCount = committee.Quorum() - committee.FaultLimit() - 1
 		}
 		result.ringSize++
 	}

@@ -123,7 +123,8 @@ func (f *fence) summarizeAnswers(record *protocol.EpochRecord, getAnswer func(me
 	summary.sufficient = len(summary.missing) == 0 || len(summary.missing) <= faultLimit && intactCount > faultLimit
 	summary.confirmed = len(summary.missing) == 0 || passedCount > faultLimit
 	summary.fewIntact = intactCount <= faultLimit
-	summary.anyIntact, summary.anyPassed = intactCount > 0, passedCount > 0
+	summary.anyIntact = intactCount > 0
+	summary.anyPassed = passedCount > 0
 	return summary
 }
 

@@ -26,7 +26,8 @@ type lockSet struct {
 }
 
 func (l *lockSet) startHeight() {
-	l.lock, l.fetch = nil, bodyFetch{}
+	l.lock = nil
+	l.fetch = bodyFetch{}
 	l.offered = make([]*hashedCertificate, len(l.committee.keys))
 }
 
@@ -97,7 +98,8 @@ func (l *lockSet) raiseLock() {
 		}
 		l.candidates.loadLoggedBody(offered)
 		if l.candidates.findValidCandidate(offered.hash) != nil {
-			l.lock, l.stateChanged = offered, true
+			l.lock = offered
+			l.stateChanged = true
 		}
 	}
 	l.requestMissingBody()

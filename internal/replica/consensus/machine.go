@@ -156,7 +156,8 @@ func (m *Machine) SetReady(now time.Time, ready bool) {
 	if ready == m.ready {
 		return
 	}
-	m.now, m.ready = now, ready
+	m.now = now
+	m.ready = ready
 	m.candidates.voidValidations()
 	m.timer.startRound(now)
 	m.applyRules()
@@ -248,7 +249,8 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.locks.pruneCandidates()
 	m.position.Round = 0
 	if certificate != nil {
-		m.position, m.roundChangeTime = certificate.getPosition(), m.now
+		m.position = certificate.getPosition()
+		m.roundChangeTime = m.now
 		m.activity.recordRoundChange(m.timer.timeout)
 	}
 	m.leader = m.committee.findLeader(&m.tip.Header, m.position.Round)

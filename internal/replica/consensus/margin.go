@@ -25,7 +25,8 @@ func (h *marginHistory) recordCertificate(hasMargin bool, now time.Time, lifetim
 	if !now.Before(h.expiry) && hasMargin {
 		h.misses = 0 // Those of an earlier term.
 	}
-	h.misses, h.expiry = h.misses<<1, now.Add(lifetime)
+	h.misses <<= 1
+	h.expiry = now.Add(lifetime)
 	if !hasMargin {
 		h.misses |= 1
 	}

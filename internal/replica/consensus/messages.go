@@ -130,7 +130,8 @@ func (p *proposalMessage) getPosition() Position {
 }
 
 func (p *proposalMessage) AppendTo(buffer []byte) []byte {
-	if buffer = codec.AppendOptional(buffer, p.lock); p.lock == nil {
+	buffer = codec.AppendOptional(buffer, p.lock)
+	if p.lock == nil {
 		buffer = p.header.AppendTo(buffer)
 	}
 	buffer = codec.AppendUvarints(codec.AppendOptional(buffer, p.timeoutCertificate), p.forwarders)
@@ -140,7 +141,8 @@ func (p *proposalMessage) AppendTo(buffer []byte) []byte {
 }
 
 func (p *proposalMessage) Decode(reader *codec.Reader) {
-	if p.lock = codec.ReadOptional[protocol.Certificate](reader); p.lock != nil {
+	p.lock = codec.ReadOptional[protocol.Certificate](reader)
+	if p.lock != nil {
 		p.header = p.lock.Header
 	} else {
 		p.header.Decode(reader)
@@ -195,7 +197,8 @@ func (v *voteMessage) AppendTo(buffer []byte) []byte {
 
 func (v *voteMessage) Decode(reader *codec.Reader) {
 	v.position = readPosition(reader)
-	if v.phase = protocol.Phase(reader.ReadUint8()); v.phase != protocol.PhasePrepare && v.phase != protocol.PhaseCommit {
+	v.phase = protocol.Phase(reader.ReadUint8())
+	if v.phase != protocol.PhasePrepare && v.phase != protocol.PhaseCommit {
 		reader.Failf("unknown vote phase %d", v.phase)
 	}
 	reader.ReadFixed(v.headerHash[:])
@@ -326,7 +329,8 @@ func (p *positionMessage) AppendTo(buffer []byte) []byte {
 
 func (p *positionMessage) Decode(reader *codec.Reader) {
 	p.position = readPosition(reader)
-	if p.purpose = positionPurpose(reader.ReadUint8()); p.purpose > purposeTimeoutRequest {
+	p.purpose = positionPurpose(reader.ReadUint8())
+	if p.purpose > purposeTimeoutRequest {
 		reader.Failf("unknown position purpose %d", p.purpose)
 	}
 	p.awaitsBatch = reader.ReadBool()
@@ -364,7 +368,9 @@ func (a *fenceAnswer) AppendTo(buffer []byte) []byte {
 
 func (a *fenceAnswer) Decode(reader *codec.Reader) {
 	reader.ReadFixed(a.nonce[:])
-	a.intact, a.passed, a.authorized = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	a.intact = reader.ReadBool()
+	a.passed = reader.ReadBool()
+	a.authorized = reader.ReadBool()
 	a.latestEpoch = codec.ReadUnsigned[protocol.Epoch](reader)
 	a.certificate.Decode(reader)
 	a.timeoutCertificate = readTimeoutCertificate(reader, a.certificate.Header.Height+1)

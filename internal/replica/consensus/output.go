@@ -107,7 +107,8 @@ func (m *Machine) TakeOutput() Output {
 	if m.stateChanged {
 		output.VotingState = m.encodeVotingState()
 	}
-	m.output, m.stateChanged = Output{}, false
+	m.output = Output{}
+	m.stateChanged = false
 	return output
 }
 

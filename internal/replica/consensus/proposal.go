@@ -54,8 +54,11 @@ func (m *Machine) fillHeader(header *protocol.Header) error {
 	if _, ok := m.CanPropose(); !ok {
 		return ErrCannotPropose
 	}
-	header.Network, header.Partition = m.network.ID, m.config.Partition
-	header.Epoch, header.Height, header.Parent = m.committee.epoch, m.position.Height, m.tip.hash
+	header.Network = m.network.ID
+	header.Partition = m.config.Partition
+	header.Epoch = m.committee.epoch
+	header.Height = m.position.Height
+	header.Parent = m.tip.hash
 	header.SplitsChecks = header.SplitsChecks && m.canSplitChecks()
 	header.EpochStart = m.computeEpochStart(header)
 	next, known := m.config.Verifier.FindEpoch(header.NextEpoch())

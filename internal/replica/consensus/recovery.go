@@ -58,7 +58,8 @@ func (m *Machine) retransmitMessages() {
 	adopting := m.canSign() && m.fence.needsAdoption()
 	stallTime := m.timer.progressTime
 	if adopting {
-		interval, stallTime = m.config.Timing.RetransmitInterval, m.timer.roundStart
+		interval = m.config.Timing.RetransmitInterval
+		stallTime = m.timer.roundStart
 	}
 	if !m.isDue(stallTime.Add(interval)) || !m.startInterval(&m.recovery.retransmitTime, interval) {
 		return
@@ -164,7 +165,8 @@ func (r *recovery) requestPositionProof(peer protocol.PublicKey, peerPosition Po
 		return
 	}
 	if r.requestPosition != known || r.now.Sub(r.requestTime) >= r.config.Timing.RetransmitInterval {
-		r.requestPosition, r.requestTime = known, r.now
+		r.requestPosition = known
+		r.requestTime = r.now
 		r.sendPosition(purposePoll, peer)
 	}
 }

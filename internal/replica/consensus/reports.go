@@ -127,7 +127,8 @@ func (r *reportSet) suspectTerm() {
 	if !r.suspectsTerm(&r.own) {
 		term := &r.tip.Header.Leadership
 		r.own.suspects = true
-		r.own.leader, r.own.termStart = term.Leader, term.TermStart
+		r.own.leader = term.Leader
+		r.own.termStart = term.TermStart
 		r.changed = true
 	}
 }
@@ -160,7 +161,8 @@ func (r *reportSet) handleReport(from protocol.PublicKey, report *reportMessage)
 func (r *reportSet) updateReports() {
 	timing := &r.config.Timing
 	if isMissed := r.margin.isMarginMissed(r.now); isMissed != r.own.marginMissed {
-		r.own.marginMissed, r.changed = isMissed, true
+		r.own.marginMissed = isMissed
+		r.changed = true
 	}
 	expiry := r.now.Add(-r.getReportLifetime())
 	r.anyUnavailable = false
@@ -168,7 +170,9 @@ func (r *reportSet) updateReports() {
 		state := &r.members[index]
 		if !state.reportTime.IsZero() && state.reportTime.Before(expiry) {
 			// A suspicion lasts for its term, and a silent member's withdrawal until it votes again.
-			state.report.unavailable, state.report.marginMissed, state.report.loadPercent = nil, false, 0
+			state.report.unavailable = nil
+			state.report.marginMissed = false
+			state.report.loadPercent = 0
 			state.reportTime = time.Time{}
 		}
 		r.anyUnavailable = r.anyUnavailable || len(state.report.unavailable) > 0

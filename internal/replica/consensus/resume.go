@@ -80,7 +80,8 @@ func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeSt
 	named, found := statement.FindBatch(m.config.Partition)
 	switch {
 	case named == known:
-		m.now, m.fence.guard.statement = now, statement
+		m.now = now
+		m.fence.guard.statement = statement
 		m.applyRules()
 	case found && m.fence.state == FenceQuerying:
 		return fmt.Errorf("resume statement names batch %s, but the last known batch is %s", named, known)

@@ -134,9 +134,11 @@ func (m *Machine) Status() Status {
 	}
 	if m.fence.state == FenceQuerying {
 		summary := m.fence.summarizeFenceAnswers()
-		status.WaitingFor, status.WaitCause = summary.missing, summary.describeWait()
+		status.WaitingFor = summary.missing
+		status.WaitCause = summary.describeWait()
 	} else if m.canSign() && m.fence.needsAdoption() {
-		status.WaitingFor, status.WaitCause = m.fence.summarizeTimeouts().missing, "their timeouts may carry a lock that the node must adopt"
+		status.WaitingFor = m.fence.summarizeTimeouts().missing
+		status.WaitCause = "their timeouts may carry a lock that the node must adopt"
 	}
 	return status
 }

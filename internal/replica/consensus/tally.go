@@ -22,7 +22,9 @@ type latestVotes struct{ prepare, commit *voteMessage }
 func (t *voteTally) startEpoch() { t.latest = make([]latestVotes, len(t.committee.keys)) }
 
 func (t *voteTally) startRound() {
-	t.prepares, t.commits, t.timeouts = collector{}, collector{}, collector{}
+	t.prepares = collector{}
+	t.commits = collector{}
+	t.timeouts = collector{}
 }
 
 // countVote adds message, which may be nil, to its collector if it is the vote of

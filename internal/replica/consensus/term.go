@@ -113,7 +113,8 @@ func (v *view) newTermRules(header *protocol.Header, next *protocol.EpochRecord,
 	if round > 0 {
 		rules.current = rules.startTerm(proposer)
 	}
-	rules.current.Leader, rules.current.Active = proposer, header.Leadership.Active
+	rules.current.Leader = proposer
+	rules.current.Active = header.Leadership.Active
 	if rules.hasCycles() {
 		rules.current.PastLeaders.Add(proposer) // Genesis and a header of version 1 list nobody.
 	}

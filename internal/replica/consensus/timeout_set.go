@@ -29,7 +29,8 @@ func (t *timeoutSet) startHeight() {
 }
 
 func (t *timeoutSet) startRound(certificate *timeoutCertificate) {
-	t.certificate, t.timedOut = certificate, false
+	t.certificate = certificate
+	t.timedOut = false
 }
 
 func (t *timeoutSet) recordTimeout(member protocol.MemberIndex, message *timeoutMessage) {

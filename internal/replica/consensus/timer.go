@@ -68,7 +68,9 @@ func (t *roundTimer) decayTimeout(now time.Time) {
 
 func (t *roundTimer) setTimeout(now time.Time, timeout time.Duration) {
 	t.timeout = min(max(timeout, t.timing.RoundTimeout), t.timing.MaxRoundTimeout)
-	t.changeTime, t.slowestStep, t.batchCount = now, 0, 0
+	t.changeTime = now
+	t.slowestStep = 0
+	t.batchCount = 0
 }
 
 // getMarginWait returns MarginWait times the factor by which the timeout has grown, plus the margin's distance.

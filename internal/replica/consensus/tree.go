@@ -99,7 +99,8 @@ func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberInde
 		if t.getRoundTrip(member) > t.config.Proposals.ForwarderWait/forwarderRoundTripDivisor {
 			continue
 		}
-		if forwarders = append(forwarders, member); len(forwarders) == forwarderCount {
+		forwarders = append(forwarders, member)
+		if len(forwarders) == forwarderCount {
 			return forwarders
 		}
 	}
@@ -145,7 +146,8 @@ func (t *proposalTree) recordNotice(member protocol.MemberIndex, notice *treeNot
 	if int(notice.forwarder) >= len(t.committee.keys) {
 		return fmt.Errorf("forwarder notice names unknown member %d", notice.forwarder)
 	}
-	leaf.notice, leaf.noticeTime = notice, receiveTime
+	leaf.notice = notice
+	leaf.noticeTime = receiveTime
 	return nil
 }
 

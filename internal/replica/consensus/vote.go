@@ -44,10 +44,12 @@ func (m *Machine) findNextVote() (phase protocol.Phase, headerHash protocol.Hash
 	switch {
 	case !m.canVote():
 	case lock != nil && lock.Round == m.position.Round:
-		phase, headerHash = protocol.PhaseCommit, lock.hash
+		phase = protocol.PhaseCommit
+		headerHash = lock.hash
 		found = previous == nil || previous.phase == protocol.PhasePrepare
 	case previous == nil:
-		phase, headerHash = protocol.PhasePrepare, m.proposalHash
+		phase = protocol.PhasePrepare
+		headerHash = m.proposalHash
 		found = lock == nil || lock.hash == headerHash
 	}
 	return phase, headerHash, found && m.candidates.findValidCandidate(headerHash) != nil
@@ -62,7 +64,8 @@ func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash, exclu
 		vote: protocol.Vote{Member: m.committee.self, Excluded: slices.Clone(excluded)},
 	}
 	message.vote.Signature = m.config.Signer.Sign(m.computeVoteDigest(phase, headerHash, excluded))
-	m.round.vote, m.stateChanged = message, true
+	m.round.vote = message
+	m.stateChanged = true
 	m.sendDurably(message, m.voteTree.listRecipients()...)
 }
 

@@ -61,7 +61,8 @@ func (m *Machine) restoreVotingState(recovered Recovered) error {
 	m.stateChanged = m.fence.intact != state.intact
 	if state.height == m.position.Height && provable {
 		m.enterRound(state.timeoutCertificate)
-		m.round.vote, m.timeouts.timedOut = state.vote, state.timedOut
+		m.round.vote = state.vote
+		m.timeouts.timedOut = state.timedOut
 		if state.lock != nil {
 			m.locks.lock = hashCertificate(state.lock)
 		}

@@ -1,0 +1,21 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSeedsWithVotesThroughTheTree(t *testing.T) {
+	t.Parallel()
+	treeProposalCount := 0
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+		chosen.options.Proposals.VotesThroughTree, chosen.options.Proposals.TreeMinTotalBytes = true, 0
+		report, err := newSimulation(seed, chosen, nil).runScenario()
+		require.NoError(t, err, "seed %d", seed)
+		treeProposalCount += report.Counters["proposal through the tree"]
+	}
+	require.Positive(t, treeProposalCount)
+}
