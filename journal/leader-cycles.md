@@ -54,4 +54,6 @@ throughout 45 s. The slowest took 4.2 s in 70 runs of five attacks on 7 and 10 m
 | The named leader is not a past leader | "collusion" and "collusion and withheld votes" settle nothing |
 | The past leaders follow from the parent's | "collusion with false cycles" settles nothing |
 
+Without the bound on a voter index in `VerifyCertificate`, "malformed messages" panics.
+
 The Spin model has no leaders: any batch can be proposed in any round. It covers this rule unchanged.
