@@ -22,6 +22,10 @@ A batch at 30,000 payments/s has about 100 signatures per voter, so the larger g
 That is below the noise of [the voter benchmark](execution-off-the-loop.md), whose profile had 18.6% in owner signatures afterwards (**measured** once).
 Three quarters of the multiplications' time was then in groups of 95 or more, for which the library uses Pippenger's method.
 
+The first version stored every transfer's key at the commit, and looked it up before asking whose share the signature was. That cost 1.15 us per payment,
+mostly in cache misses, and so cancelled the gain. It now learns only from mispredictions, and costs about 0.7 us (**measured**, one profile each, on different
+streams). So the prediction shortens a round, and saves little CPU time until batches are large.
+
 A wrong prediction fails its group, which then costs [2.5 times as much](owner-key-cache.md). So any operation but a transfer ends a chain's prediction.
 
 ## Invalid signatures at admission

@@ -150,7 +150,7 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 	if !r.isParticipating() {
 		return nil
 	}
-	r.signatures.learnKeys(executed.execution.Authorizations)
+	r.signatures.forgetChangedKeys(executed.execution.Authorizations)
 	r.recordBatchDuration(batch, executed.selection != nil)
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)

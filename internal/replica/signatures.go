@@ -24,7 +24,7 @@ const (
 type signatureStage struct {
 	loop     eventloop.Loop
 	verifier *protocol.Verifier
-	// predictedKeys holds the key of each chain's latest transfer, so that a signature can be
+	// predictedKeys holds the key of each chain's latest checked transfer, so that a signature can be
 	// checked before the execution names its key. No verdict depends on a prediction.
 	predictedKeys map[protocol.ChainID]protocol.PublicKey
 }
@@ -39,6 +39,12 @@ type signatureJob struct {
 // proposalSignatures is the check of one proposal. The early job runs beside
 // the execution, with predicted keys. The late job has what that one lacks.
 type proposalSignatures struct {
+	// isAssigned reports this voter's share of the digests, and isVerified what admission has checked.
+	isAssigned func(protocol.Hash) bool
+	isVerified func(chain.Request) bool
+	// onJobDone runs on the loop.
+	onJobDone func()
+
 	early, late signatureJob
 	// confirmedIndexes lists the early requests that the execution turned out to need.
 	confirmedIndexes []int
@@ -98,70 +104,78 @@ func newSignatureCheck(request *chain.Request) protocol.SignatureCheck {
 	return protocol.SignatureCheck{Key: request.Key, Digest: request.Digest, Signature: request.Operation.Signature}
 }
 
-// learnKeys must receive the authorizations of each committed batch. Any operation but a transfer
-// may change the owner, and a wrong prediction makes its whole group expensive.
-func (s *signatureStage) learnKeys(authorizations []chain.Request) {
-	if s.predictedKeys == nil || len(s.predictedKeys) >= maxPredictedKeys {
-		s.predictedKeys = map[protocol.ChainID]protocol.PublicKey{}
-	}
+// forgetChangedKeys must receive the authorizations of each committed batch. Any operation but
+// a transfer may change the owner, and a wrong prediction makes its whole group expensive.
+func (s *signatureStage) forgetChangedKeys(authorizations []chain.Request) {
 	for index := range authorizations {
-		request := &authorizations[index]
-		if request.Operation.Kind == protocol.OperationTransfer {
-			s.predictedKeys[request.Operation.Chain] = request.Key
-		} else {
-			delete(s.predictedKeys, request.Operation.Chain)
+		if operation := authorizations[index].Operation; operation.Kind != protocol.OperationTransfer {
+			delete(s.predictedKeys, operation.Chain)
 		}
 	}
 }
 
-// startEarlyJob starts to check the transfers of body that have a predicted key and satisfy
-// needsCheck. onDone runs on the loop after each job of the result.
-func (s *signatureStage) startEarlyJob(body *protocol.Body, needsCheck func(chain.Request) bool, onDone func()) *proposalSignatures {
-	signatures, networkID := &proposalSignatures{}, s.verifier.Network().ID
+func (s *signatureStage) learnKey(request *chain.Request) {
+	if s.predictedKeys == nil || len(s.predictedKeys) >= maxPredictedKeys {
+		s.predictedKeys = map[protocol.ChainID]protocol.PublicKey{}
+	}
+	if request.Operation.Kind == protocol.OperationTransfer {
+		s.predictedKeys[request.Operation.Chain] = request.Key
+	}
+}
+
+// startEarlyJob starts to check the transfers of body that have a predicted key.
+func (s *signatureStage) startEarlyJob(signatures *proposalSignatures, body *protocol.Body) {
+	networkID := s.verifier.Network().ID
 	for blockIndex := range body.Blocks {
 		block := &body.Blocks[blockIndex]
 		for index := range block.Operations {
-			operation := &block.Operations[index].Operation
-			key, isPredicted := s.predictedKeys[block.Chain]
-			if !isPredicted || operation.Kind != protocol.OperationTransfer {
+			request := chain.Request{Operation: &block.Operations[index].Operation}
+			if request.Operation.Kind != protocol.OperationTransfer {
 				break
 			}
-			request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(networkID), Key: key}
-			if needsCheck(request) {
+			request.Digest = request.Operation.ComputeDigest(networkID)
+			if !signatures.isAssigned(request.Digest) {
+				continue
+			}
+			request.Key = s.predictedKeys[block.Chain]
+			if !request.Key.IsZero() && !signatures.isVerified(request) {
 				signatures.early.requests = append(signatures.early.requests, request)
 			}
 		}
 	}
-	s.startJob(&signatures.early, &signatures.isCanceled, onDone)
-	return signatures
+	s.startJob(signatures, &signatures.early)
 }
 
-// startLateJob starts to check the authorizations that satisfy needsCheck, except for
-// those whose key, digest and signature are in the early job.
-func (s *signatureStage) startLateJob(signatures *proposalSignatures, authorizations []chain.Request, needsCheck func(chain.Request) bool, onDone func()) {
-	earlyIndexes := make(map[protocol.Hash]int, len(signatures.early.requests))
-	for index := range signatures.early.requests {
-		earlyIndexes[signatures.early.requests[index].Digest] = index
-	}
-	for _, request := range authorizations {
-		index, found := earlyIndexes[request.Digest]
-		if found && newSignatureCheck(&signatures.early.requests[index]) == newSignatureCheck(&request) {
-			signatures.confirmedIndexes = append(signatures.confirmedIndexes, index)
-		} else if needsCheck(request) {
-			signatures.late.requests = append(signatures.late.requests, request)
+// startLateJob starts to check the authorizations of the executed body, except for those
+// whose key, digest and signature are in the early job. Both lists are in block order.
+func (s *signatureStage) startLateJob(signatures *proposalSignatures, authorizations []chain.Request) {
+	early, earlyIndex := signatures.early.requests, 0
+	for index := range authorizations {
+		request := &authorizations[index]
+		for earlyIndex < len(early) && early[earlyIndex].Operation.Chain < request.Operation.Chain {
+			earlyIndex++
+		}
+		switch {
+		case request.Operation.Kind != protocol.OperationChangeCommittee && !signatures.isAssigned(request.Digest):
+		case earlyIndex < len(early) && newSignatureCheck(&early[earlyIndex]) == newSignatureCheck(request):
+			signatures.confirmedIndexes = append(signatures.confirmedIndexes, earlyIndex)
+			earlyIndex++
+		case !signatures.isVerified(*request):
+			signatures.late.requests = append(signatures.late.requests, *request)
+			s.learnKey(request)
 		}
 	}
-	s.startJob(&signatures.late, &signatures.isCanceled, onDone)
+	s.startJob(signatures, &signatures.late)
 }
 
-func (s *signatureStage) startJob(job *signatureJob, isCanceled *atomic.Bool, onDone func()) {
+func (s *signatureStage) startJob(signatures *proposalSignatures, job *signatureJob) {
 	if len(job.requests) == 0 {
 		job.isDone = true
 		return
 	}
-	s.loop.Offload(func() { job.results = s.verifyInGroups(job.requests, largeSignatureGroup, isCanceled) }, func() {
+	s.loop.Offload(func() { job.results = s.verifyInGroups(job.requests, largeSignatureGroup, &signatures.isCanceled) }, func() {
 		job.isDone = true
-		onDone()
+		signatures.onJobDone()
 	})
 }
 

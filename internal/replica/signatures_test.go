@@ -35,17 +35,20 @@ func TestVerdictDependsOnTheExecutedKeyAndNotOnThePredictedOne(t *testing.T) {
 			digest := operation.ComputeDigest(committee.Network.ID)
 			operation.Signature = test.signer.Sign(digest)
 			if test.predicted != nil {
-				stage.learnKeys([]chain.Request{{Operation: &operation, Key: test.predicted.PublicKey()}})
+				stage.learnKey(&chain.Request{Operation: &operation, Key: test.predicted.PublicKey()})
 			}
 			body := &protocol.Body{Blocks: []protocol.Block{{Chain: 7, Operations: []protocol.ExecutedOperation{{Operation: operation}}}}}
-			needsCheck := func(chain.Request) bool { return true }
+			signatures := &proposalSignatures{
+				isAssigned: func(protocol.Hash) bool { return true }, isVerified: func(chain.Request) bool { return false }, onJobDone: func() {},
+			}
 
-			signatures := stage.startEarlyJob(body, needsCheck, func() {})
-			stage.startLateJob(signatures, []chain.Request{{Operation: &operation, Digest: digest, Key: ownerSigner.PublicKey()}}, needsCheck, func() {})
+			stage.startEarlyJob(signatures, body)
+			stage.startLateJob(signatures, []chain.Request{{Operation: &operation, Digest: digest, Key: ownerSigner.PublicKey()}})
 
 			require.True(t, scheduler.RunUntil(time.Second, signatures.isDone))
 			require.ErrorIs(t, signatures.findError(), test.expected)
 			require.Len(t, signatures.late.requests, test.expectedLateCount)
+			require.Equal(t, ownerSigner.PublicKey(), stage.predictedKeys[7])
 		})
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
@@ -93,12 +92,10 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 		result.execution, err = r.ledger.Execute(header, batch.Body, batch.Summary)
 		return nil, err
 	}
-	needsCheck := func(request chain.Request) bool {
-		isAssigned := request.Operation.Kind == protocol.OperationChangeCommittee || proposal.MustCheckSignature(request.Digest)
-		return isAssigned && !r.mempool.IsVerified(request)
+	result.signatures = &proposalSignatures{
+		isAssigned: proposal.MustCheckSignature, isVerified: r.mempool.IsVerified, onJobDone: func() { r.runTask(func() {}) },
 	}
-	onSignaturesChecked := func() { r.runTask(func() {}) }
-	result.signatures = r.signatures.startEarlyJob(batch.Body, needsCheck, onSignaturesChecked)
+	r.signatures.startEarlyJob(result.signatures, batch.Body)
 	if missingSources, err = delivery.VerifyEvidence(r.config.Verifier, header, batch.Body, proposal.Evidence); err != nil {
 		return nil, err
 	}
@@ -110,7 +107,7 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 			return nil, fmt.Errorf("committee change starts epoch %d, expected %d", request.Operation.Change.Record.Epoch, header.Epoch+1)
 		}
 	}
-	r.signatures.startLateJob(result.signatures, result.execution.Authorizations, needsCheck, onSignaturesChecked)
+	r.signatures.startLateJob(result.signatures, result.execution.Authorizations)
 	return missingSources, nil
 }
 

@@ -17,10 +17,12 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/node"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -78,6 +80,12 @@ func Record(ctx context.Context, directory string, options RecordOptions) (Summa
 	spec.LeaderTerm = leaderTerm
 	spec.Config.Testing.InternalOptions.Set("replica.delivery.retry_interval", retryInterval.String())
 	spec.Config.Tuning.Set("replica.consensus.round_timeout", roundTimeout.String())
+	tuning, err := node.ResolveTuning(spec.Config, 1)
+	if err != nil {
+		return summary, err
+	}
+	// The leader has the whole machine, so its idle CPU time says nothing about a validator's.
+	spec.Config.Tuning.Set(node.BatchIntervalKey, cmp.Or(tuning.Replica.BatchInterval, proposer.NominalInterval).String())
 	if remaining := leaderTerm - time.Duration(time.Now().UnixNano())%leaderTerm; remaining < options.estimateDuration() {
 		if err := async.Sleep(ctx, remaining); err != nil {
 			return summary, err
