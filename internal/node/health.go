@@ -91,7 +91,7 @@ func (n *node) listProblems() health.Problems {
 		problems.AddCause(health.Joining, "", "%s", step)
 	}
 	problems.AddNode("", status, n.findPeerName)
-	problems.SortBySeverity()
+	problems.SortByUrgency()
 	return problems
 }
 

@@ -6,13 +6,14 @@ import (
 	"testing"
 
 	"github.com/go-rod/rod"
+	"github.com/go-rod/rod/lib/proto"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
-const viewportWidth, viewportHeight = 1280, 800
+const viewportWidth, viewportHeight, phoneWidth = 1280, 800, 375
 
 // browserPage is a tab of headless Chromium. Its Must methods fail the test.
 type browserPage struct {
@@ -33,7 +34,20 @@ func openBrowser(t *testing.T) browserPage {
 	}
 	address := startServer(t, `DevTools listening on (\S+)`, harness.FindProgram(t, "chromium"), arguments...)
 	browser := rod.New().ControlURL(address).Context(t.Context()).Timeout(3 * harness.Timeout).WithPanic(func(cause any) { t.Fatal(cause) })
-	page := browser.MustConnect().MustPage().MustSetViewport(viewportWidth, viewportHeight, 1, false)
+	return preparePage(t, browser.MustConnect().MustPage())
+}
+
+// openWindow shows address in a window of its own, which stays visible beside the others.
+func (p browserPage) openWindow(address string) browserPage {
+	page, err := p.Browser().Page(proto.TargetCreateTarget{NewWindow: true})
+	require.NoError(p.t, err)
+	opened := preparePage(p.t, page)
+	opened.MustNavigate(address)
+	return opened
+}
+
+func preparePage(t *testing.T, page *rod.Page) browserPage {
+	page.MustSetViewport(viewportWidth, viewportHeight, 1, false)
 	page.MustEvalOnNewDocument(`window.pageErrors = [];
 		for (const type of ["error", "unhandledrejection", "securitypolicyviolation"]) {
 			addEventListener(type, (event) => pageErrors.push(String(event.message ?? event.reason ?? event.violatedDirective)));
@@ -75,4 +89,15 @@ func (p browserPage) checkRendering(screenshotName string) {
 	p.MustScreenshotFullPage(filepath.Join(p.t.ArtifactDir(), screenshotName+".png"))
 	require.Empty(p.t, p.MustEval(`() => pageErrors.join("\n")`).Str())
 	require.Zero(p.t, p.MustEval(`() => document.documentElement.scrollWidth - document.documentElement.clientWidth`).Int(), "horizontal overflow")
+}
+
+// checkPhoneRendering is checkRendering at a phone's width. It also requires that the element at
+// selector is on the first screen, and that no table of a chain needs horizontal scrolling.
+func (p browserPage) checkPhoneRendering(screenshotName, selector string) {
+	p.t.Helper()
+	p.MustSetViewport(phoneWidth, viewportHeight, 1, false)
+	defer p.MustSetViewport(viewportWidth, viewportHeight, 1, false)
+	p.checkRendering(screenshotName + "-phone")
+	require.Less(p.t, p.MustEval(`(selector) => document.querySelector(selector).getBoundingClientRect().bottom + scrollY`, selector).Int(), viewportHeight)
+	require.True(p.t, p.MustEval(`() => [...document.querySelectorAll("#chain .scroll")].every((element) => element.scrollWidth <= element.clientWidth)`).Bool())
 }

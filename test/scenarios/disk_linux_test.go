@@ -1,9 +1,7 @@
 package scenarios
 
 import (
-	"errors"
 	"os"
-	"strconv"
 	"syscall"
 	"testing"
 
@@ -76,7 +74,7 @@ func startOnSmallDisk(t *testing.T) (s *scenario, nodes []localnet.Node, filler 
 	nodes = s.ListValidatorNodes(3)
 	path := nodes[0].GetPath(testnet.DataDirectory)
 	s.applyAction(s.EraseData, nodes)
-	mountSmallDisk(t, path)
+	harness.MountFileSystem(t, path, smallDiskBytes)
 	s.applyAction(s.Start, nodes)
 	s.WaitUntilReady(nodes)
 	s.waitForSettlement()
@@ -102,13 +100,4 @@ func startOnFullDisk(t *testing.T) (s *scenario, nodes []localnet.Node, filler *
 	})
 	s.requireStoppedNode(nodes[0])
 	return s, nodes, filler
-}
-
-func mountSmallDisk(t *testing.T, path string) {
-	err := syscall.Mount("tmpfs", path, "tmpfs", 0, "size="+strconv.Itoa(smallDiskBytes))
-	if errors.Is(err, os.ErrPermission) {
-		t.Skipf("mounting a small file system needs CAP_SYS_ADMIN: %v", err)
-	}
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(path, syscall.MNT_DETACH)) })
 }

@@ -29,7 +29,7 @@ type Kind struct {
 	NextStep string   `json:"next_step"`
 }
 
-// The kinds of the network, in the order in which to resolve them, and then those of a node.
+// The kinds of the network, and then those of a node.
 var (
 	PartitionStalled = Kind{"CairnPartitionStalled", SeverityCritical, "No quorum",
 		"Start or reconnect the named validators. If a quorum is running, compare their clocks. Wipe nothing."}
@@ -42,7 +42,7 @@ var (
 	ArchiveLag = Kind{"CairnArchiveLag", SeverityWarning, "History is not archived",
 		"Bring back the archives. Until then the validators' logs grow, so wipe no validator."}
 
-	NodeDown = Kind{"CairnNodeDown", SeverityCritical, "No status",
+	NodeDown = Kind{"CairnNodeDown", SeverityCritical, "Node unreachable",
 		"Check the process, its log and the route to its api_address. Starting it is safe with any data directory."}
 	StorageFailed = Kind{"CairnStorageFailed", SeverityCritical, "Storage failed",
 		"Repair or replace the disk, then restart the node."}
@@ -74,6 +74,13 @@ var (
 	PlannedOutage = Kind{"CairnNodeDown", SeverityInfo, "Down for maintenance", `Start the node, and run "cairn maintenance end NAME".`}
 )
 
+// kindsByUrgency descends in severity, and has a cause before its effects.
+var kindsByUrgency = []Kind{
+	PartitionStalled, DeliveryStalled, Equivocation, DuplicateKey, DiskFull, StorageFailed, PartitionStopped, ChainsStopped, ChainsRefused,
+	HistoryMissing, NodeDown, AdmissionThrottled, JoinStalled, NodeBehind, MarginLost, ArchiveLag, CheckpointsOverdue, NodeWarning,
+	PlannedOutage, Draining, Joining,
+}
+
 // Problem is everything of one Kind about one subject.
 type Problem struct {
 	Kind
@@ -102,11 +109,10 @@ func (p *Problems) HasKind(kinds ...Kind) bool {
 	return slices.ContainsFunc(*p, func(problem Problem) bool { return slices.Contains(kinds, problem.Kind) })
 }
 
-// SortBySeverity puts the most severe entries first, and otherwise keeps the order.
-func (p *Problems) SortBySeverity() {
-	order := []Severity{SeverityCritical, SeverityWarning, SeverityInfo}
+// SortByUrgency puts the entries in the order in which to resolve them.
+func (p *Problems) SortByUrgency() {
 	slices.SortStableFunc(*p, func(a, b Problem) int {
-		return cmp.Compare(slices.Index(order, a.Severity), slices.Index(order, b.Severity))
+		return cmp.Compare(slices.Index(kindsByUrgency, a.Kind), slices.Index(kindsByUrgency, b.Kind))
 	})
 }
 

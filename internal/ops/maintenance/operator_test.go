@@ -204,6 +204,26 @@ func TestReservationOutlastsRestartsAndTheReplacementOfEveryOtherMachine(t *test
 	})
 }
 
+func TestRequestWaitsForTheDecisionOfALaterOne(t *testing.T) {
+	for _, decision := range []cairnv1.ReservationState{stateGranted, stateReleased} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newMockNetwork(t, 7, 1)
+			storeLaterRequest := func(state cairnv1.ReservationState) {
+				for _, member := range n.members {
+					require.NoError(t, member.book.StoreReservations([]*cairnv1.Reservation{{Id: "z", Key: n.members[1].node.Key.String(), State: state, RemainingMs: 60_000}}))
+				}
+			}
+			storeLaterRequest(stateRequested)
+			result := make(chan error, 1)
+			go func() { result <- n.beginOutage("member-0") }()
+			time.Sleep(10 * time.Second)
+			require.Empty(t, result)
+			storeLaterRequest(decision)
+			require.Equal(t, decision == stateGranted, errors.As(<-result, new(*UnsafeError)))
+		})
+	}
+}
+
 func TestReservationExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newMockNetwork(t, 7, 1)

@@ -58,7 +58,7 @@ func (s *Survey) ListProblems() health.Problems {
 	if !slices.ContainsFunc(summaries, func(summary PartitionSummary) bool { return summary.HasQuorum }) {
 		problems = slices.DeleteFunc(problems, func(problem health.Problem) bool { return problem.Kind == health.NodeBehind })
 	}
-	problems.SortBySeverity()
+	problems.SortByUrgency()
 	return problems
 }
 
@@ -102,6 +102,10 @@ func (s *Survey) addPartitionProblems(problems *health.Problems, summary *Partit
 	}
 	if !summary.HasQuorum {
 		return
+	}
+	if voterCount := s.countRemainingVoters(partition, nil); voterCount < s.Committee.Quorum() {
+		problems.AddCause(health.DeliveryStalled, "", "partition %d: a stopped or refused chain has %d voters, and its payments need %d",
+			partition, voterCount, s.Committee.Quorum())
 	}
 	if margin := s.Committee.Margin(); summary.VoterCount < margin {
 		problems.AddCause(health.MarginLost, "", "partition %d has %d voters, and the margin is %d; not voting: %s",
@@ -171,7 +175,7 @@ func (s *Survey) ExplainAbsence(key protocol.PublicKey) string {
 			}
 		}
 	}
-	problems.SortBySeverity()
+	problems.SortByUrgency()
 	for index, problem := range problems {
 		if single := problems[index : index+1]; problem.Kind == health.Draining || problem.Kind != health.NodeDown && single.IsReady() {
 			continue

@@ -57,6 +57,17 @@ func TestListProblems(t *testing.T) {
 			s.CheckpointInterval = time.Hour
 			setLedger(&cairnv1.LedgerStatus{OldestUncoveredMs: 121_000})(s)
 		}, nil},
+		"the latest replica has stopped the sender": {func(s *Survey) {
+			for index := range archiveIndex {
+				getPartition(s, index).Ledger = &cairnv1.LedgerStatus{OldestUndeliveredMs: 5000}
+			}
+			getPartition(s, archiveIndex).Ledger = &cairnv1.LedgerStatus{UnavailableChainCount: 1, UnavailableChains: []*cairnv1.UnavailableChain{{State: "stopped"}}}
+		}, []health.Kind{health.DeliveryStalled, health.ChainsStopped}},
+		"a chain has no quorum": {func(s *Survey) {
+			for index := range 3 {
+				getPartition(s, index).Ledger = &cairnv1.LedgerStatus{UnavailableChainCount: 1, UnavailableChains: []*cairnv1.UnavailableChain{{State: "refused"}}}
+			}
+		}, []health.Kind{health.DeliveryStalled, health.ChainsRefused, health.ChainsRefused, health.ChainsRefused}},
 		"a restore advances": {func(s *Survey) { getPartition(s, 0).Ready = false }, []health.Kind{health.Joining}},
 		"a restore is cut off": {
 			func(s *Survey) { getPartition(s, 0).Ready, getPartition(s, 0).StalledMs = false, 10_000 }, []health.Kind{health.JoinStalled},

@@ -43,7 +43,7 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 				latest = status
 			}
 		}
-		ledger := latest.GetLedger()
+		ledger := s.selectLedger(partition, latest)
 		summaries[partition] = PartitionSummary{
 			Partition: partition, BatchHeight: latest.GetBatchHeight(), Leader: s.findName(latest.GetConsensus().GetLeader()),
 			VoterCount: voterCount, HasQuorum: voterCount >= s.Committee.Quorum(),
@@ -54,6 +54,18 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 		}
 	}
 	return summaries
+}
+
+// selectLedger returns the ledger of latest, unless a ready replica runs more of the chains.
+// A replica does not count the outbox of a chain that it has stopped.
+func (s *Survey) selectLedger(partition int, latest *cairnv1.PartitionStatus) *cairnv1.LedgerStatus {
+	ledger := latest.GetLedger()
+	for _, status := range s.iterateReplicas(partition) {
+		if status.Ready && status.Ledger.GetUnavailableChainCount() < ledger.GetUnavailableChainCount() {
+			ledger = status.Ledger
+		}
+	}
+	return ledger
 }
 
 // isMarginMissed reports whether most voters of partition see certificates without the

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -20,10 +23,16 @@ type overview struct {
 	Margin     int                          `json:"margin"`
 	Partitions []netstatus.PartitionSummary `json:"partitions"`
 	Validators []*validatorRow              `json:"validators"`
-	// OldestSender sent the oldest undelivered message, if OldestUndeliveredMs is not 0.
-	OldestSender        uint64   `json:"oldest_sender,string"`
-	OldestUndeliveredMs int64    `json:"oldest_undelivered_ms"`
-	Samples             []sample `json:"samples"`
+	// Problems omits the joins that advance, which Validators shows.
+	Problems health.Problems `json:"problems"`
+	// OldestSender sent the oldest overdue message, if OldestUndeliveredMs is not 0.
+	OldestSender        client.ChainID `json:"oldest_sender"`
+	OldestUndeliveredMs int64          `json:"oldest_undelivered_ms"`
+	Samples             []sample       `json:"samples"`
+	// The data is AgeMs old, and comes from AnsweredCount of NodeCount nodes.
+	AgeMs         int64 `json:"age_ms"`
+	AnsweredCount int   `json:"answered_count"`
+	NodeCount     int   `json:"node_count"`
 }
 
 type validatorRow struct {
@@ -31,7 +40,7 @@ type validatorRow struct {
 	// Replicas is indexed by partition.
 	Replicas []replicaCell `json:"replicas"`
 	// Restore adds up the downloads of the nodes that are not ready.
-	Restore restoreProgress `json:"restore"`
+	Restore health.RestoreProgress `json:"restore"`
 }
 
 type replicaCell struct {
@@ -43,20 +52,13 @@ type replicaCell struct {
 	RestoredFraction float64 `json:"restored_fraction,omitempty"`
 }
 
-type restoreProgress struct {
-	DoneBytes  uint64 `json:"done_bytes"`
-	TotalBytes uint64 `json:"total_bytes"`
-	// EtaMs is 0 if it is unknown.
-	EtaMs int64 `json:"eta_ms"`
-}
-
 func (s *Server) readOverview(ctx context.Context, network *client.Client, _ *http.Request) (any, error) {
-	survey, samples, err := s.refreshSurvey(ctx, network)
+	observed, err := s.observeNetwork(ctx, network)
 	if err != nil {
 		return nil, err
 	}
-	document := buildOverview(survey)
-	document.Name, document.Samples = network.Genesis().Name, samples
+	document := buildOverview(observed.survey)
+	document.Name, document.Samples, document.AgeMs = network.Genesis().Name, observed.samples, time.Since(observed.startTime).Milliseconds()
 	return document, nil
 }
 
@@ -64,7 +66,13 @@ func buildOverview(survey *netstatus.Survey) *overview {
 	committee := survey.Committee
 	document := &overview{
 		Epoch: uint64(committee.Epoch), Members: len(committee.Members), Quorum: committee.Quorum(), Margin: committee.Margin(),
-		Partitions: survey.SummarizePartitions(),
+		Partitions: survey.SummarizePartitions(), AnsweredCount: survey.CountAnswers(), NodeCount: len(survey.Nodes),
+		Problems: slices.DeleteFunc(survey.ListProblems(), func(problem health.Problem) bool { return problem.Kind == health.Joining }),
+	}
+	for _, summary := range document.Partitions {
+		if summary.IsOverdue() && summary.OldestUndeliveredMs > document.OldestUndeliveredMs {
+			document.OldestUndeliveredMs, document.OldestSender = summary.OldestUndeliveredMs, summary.OldestSender
+		}
 	}
 	rows := map[client.PublicKey]*validatorRow{}
 	for _, summary := range survey.SummarizeValidators() {
@@ -76,12 +84,12 @@ func buildOverview(survey *netstatus.Survey) *overview {
 	}
 	for index := range survey.Nodes {
 		report := &survey.Nodes[index]
-		document.addNode(survey, report, rows[report.Node.Key])
+		rows[report.Node.Key].addNode(survey, report)
 	}
 	return document
 }
 
-func (o *overview) addNode(survey *netstatus.Survey, report *netstatus.NodeReport, row *validatorRow) {
+func (row *validatorRow) addNode(survey *netstatus.Survey, report *netstatus.NodeReport) {
 	// A node that could not open its data directory reports warnings and no partitions.
 	absent := replicaCell{State: "stopped", Address: report.Node.Address, Detail: strings.Join(report.Status.GetWarnings(), "; ")}
 	if report.Err != nil {
@@ -93,34 +101,13 @@ func (o *overview) addNode(survey *netstatus.Survey, report *netstatus.NodeRepor
 		}
 	}
 	if !report.Status.GetReady() {
-		row.Restore.addNode(report.Status)
+		row.Restore.AddNode(report.Status)
 	}
 	for _, status := range report.Status.GetPartitions() {
 		if int(status.Partition) >= survey.PartitionCount {
 			continue
 		}
 		row.Replicas[status.Partition] = describeReplica(report.Node.Address, status, row.Member, survey.IsVoter(report, status))
-		// Only the replica that the partition's summary describes counts: a lagging one lacks acks.
-		if ageMs := status.Ledger.GetOldestUndeliveredMs(); ageMs > o.OldestUndeliveredMs && ageMs == o.Partitions[status.Partition].OldestUndeliveredMs {
-			o.OldestUndeliveredMs, o.OldestSender = ageMs, status.Ledger.OldestSender
-		}
-	}
-}
-
-// addNode estimates the remaining time from the node's total rate, because its
-// partitions share one download budget. Compressed pages make the estimate too long.
-func (p *restoreProgress) addNode(node *cairnv1.NodeStatus) {
-	var remainingBytes, downloadedBytes, elapsedMs float64
-	for _, status := range node.GetPartitions() {
-		if restore := status.Restore; restore != nil {
-			p.DoneBytes, p.TotalBytes = p.DoneBytes+restore.DoneBytes, p.TotalBytes+restore.TotalBytes
-			remainingBytes += float64(restore.TotalBytes) - float64(restore.DoneBytes)
-			downloadedBytes += float64(restore.DownloadedBytes)
-			elapsedMs = max(elapsedMs, float64(node.TimeMs-restore.StartTimeMs))
-		}
-	}
-	if downloadedBytes > 0 {
-		p.EtaMs = max(p.EtaMs, int64(remainingBytes/downloadedBytes*elapsedMs))
 	}
 }
 
@@ -129,6 +116,8 @@ func describeReplica(address string, status *cairnv1.PartitionStatus, isMember, 
 	switch unavailableCount := status.Ledger.GetUnavailableChainCount(); {
 	case status.Failure != "":
 		cell.State = "stopped"
+	case status.Phase == "stale":
+		cell.State = "degraded"
 	case !status.Ready:
 		cell.State = "joining"
 		if totalBytes := status.Restore.GetTotalBytes(); totalBytes > 0 {
@@ -146,17 +135,17 @@ func describeReplica(address string, status *cairnv1.PartitionStatus, isMember, 
 	return cell
 }
 
-// explainOldestMessage returns the channel with a chain's oldest undelivered message, or nil.
+// explainOldestMessage returns the channel with a chain's oldest undelivered message or, if all have arrived, its oldest missing ack, or nil.
 func (s *Server) explainOldestMessage(ctx context.Context, network *client.Client, request *http.Request) (any, error) {
 	id, err := parseInteger("chain", request.PathValue("chain"))
 	if err != nil {
 		return nil, err
 	}
-	survey, _, err := s.refreshSurvey(ctx, network)
+	observed, err := s.observeNetwork(ctx, network)
 	if err != nil {
 		return nil, err
 	}
-	report, err := survey.ExplainDelivery(ctx, network, client.ChainID(id))
+	report, err := observed.survey.ExplainDelivery(ctx, network, client.ChainID(id))
 	if err != nil || len(report.Channels) == 0 {
 		return nil, err
 	}

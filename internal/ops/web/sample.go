@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
@@ -15,6 +16,8 @@ type sample struct {
 	PaymentsPerSecond *float64 `json:"payments_per_second"`
 	P50Ms             *float64 `json:"p50_ms"`
 	P99Ms             *float64 `json:"p99_ms"`
+	// A quantile that equals MaxLatencyMs, the bound of the last bucket, may be any higher.
+	MaxLatencyMs uint64 `json:"max_latency_ms"`
 }
 
 // trafficInterval holds one replica's counters in two consecutive surveys.
@@ -43,7 +46,7 @@ func (s *sample) measureTraffic(previous, current *netstatus.Survey) {
 		median := intervals[len(intervals)/2]
 		rate += median.computeRate()
 		latencies.addInterval(median)
-		s.PaymentsPerSecond = &rate
+		s.PaymentsPerSecond, s.MaxLatencyMs = &rate, max(s.MaxLatencyMs, slices.Max(median.after.LatencyBoundsMs))
 	}
 	s.P50Ms, s.P99Ms = latencies.estimateQuantile(0.5), latencies.estimateQuantile(0.99)
 }
@@ -75,15 +78,17 @@ func listIntervals(previous, current *netstatus.Survey) map[uint32][]trafficInte
 // histogram maps the upper bound of each bucket, in milliseconds, to its count.
 type histogram map[uint64]float64
 
-// addInterval counts latencies above the last bound in the last bounded bucket.
+// noBound is the key of the bucket above the last bound.
+const noBound = math.MaxUint64
+
 func (h histogram) addInterval(interval trafficInterval) {
-	bounds := interval.after.LatencyBoundsMs
+	bounds := append(slices.Clone(interval.after.LatencyBoundsMs), noBound)
 	for index, count := range interval.after.LatencyCounts {
-		h[bounds[min(index, len(bounds)-1)]] += float64(count - min(count, interval.before.LatencyCounts[index]))
+		h[bounds[index]] += float64(count - min(count, interval.before.LatencyCounts[index]))
 	}
 }
 
-// estimateQuantile interpolates linearly within a bucket. It returns nil if h is empty.
+// estimateQuantile interpolates linearly within a bucket. It returns the last bound for a quantile above that, and nil if h is empty.
 func (h histogram) estimateQuantile(quantile float64) *float64 {
 	var total, lowerBound float64
 	for _, count := range h {
@@ -92,6 +97,9 @@ func (h histogram) estimateQuantile(quantile float64) *float64 {
 	rank := quantile * total
 	for _, bound := range slices.Sorted(maps.Keys(h)) {
 		if count := h[bound]; count > 0 && rank <= count {
+			if bound == noBound {
+				return &lowerBound
+			}
 			return new(lowerBound + (float64(bound)-lowerBound)*rank/count)
 		}
 		rank, lowerBound = rank-h[bound], float64(bound)

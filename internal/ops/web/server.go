@@ -21,19 +21,11 @@ import (
 )
 
 const (
-	// All open pages share one survey per minSurveyInterval or, in a large
-	// network, per surveyIntervalPerNode times the node count.
-	minSurveyInterval     = time.Second
-	surveyIntervalPerNode = 2 * time.Millisecond
 	nodeTimeout           = 2 * time.Second
 	requestTimeout        = 10 * time.Second
 	maxConcurrentRequests = 32
-	// plotDuration is the age at which a sample is dropped.
-	plotDuration = 5 * time.Minute
-	// maxSampleInterval is the longest time between two surveys that yields a sample.
-	maxSampleInterval = 30 * time.Second
-	blocksPerPage     = 20
-	// maxListedMessages bounds the rows of the outbox and of one block.
+	blocksPerPage         = 20
+	// maxListedMessages bounds the rows of one page of the outbox, and of one block.
 	maxListedMessages = 50
 )
 
@@ -58,10 +50,7 @@ type Server struct {
 	network     *client.Client
 	isClosed    bool
 
-	surveyMutex sync.Mutex
-	survey      *netstatus.Survey
-	surveyTime  time.Time
-	samples     []sample
+	observer observer
 }
 
 // NewServer returns a Server, which the caller must close. It calls getConfig and
@@ -73,7 +62,7 @@ func NewServer(getConfig func() client.Config) *Server {
 	})
 	s.mux.Handle("GET /static/{file}", http.FileServerFS(staticFiles))
 	s.addDocument("overview", authorizeStatus, s.readOverview)
-	s.addDocument("chains/{chain}", authorizeChain, readChain)
+	s.addDocument("chains/{chain}", authorizeChain, s.readChain)
 	s.addDocument("chains/{chain}/delivery", authorizeAllChains, s.explainOldestMessage)
 	return s
 }
@@ -87,6 +76,7 @@ func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 // Close closes the connections to the network.
 func (s *Server) Close() {
+	defer s.observer.waitUntilIdle()
 	s.clientMutex.Lock()
 	defer s.clientMutex.Unlock()
 	if s.isClosed = true; s.network != nil {
@@ -149,6 +139,8 @@ func (s *Server) addDocument(pattern string, authorize func(*http.Request) error
 			http.Error(writer, err.Error(), http.StatusForbidden)
 		case errors.Is(err, errInvalidParameter):
 			http.Error(writer, err.Error(), http.StatusBadRequest)
+		case errors.Is(err, client.ErrUnknownChain):
+			http.Error(writer, fmt.Sprintf("chain %s does not exist", request.PathValue("chain")), http.StatusNotFound)
 		case err != nil:
 			http.Error(writer, err.Error(), http.StatusBadGateway)
 		default:
@@ -158,31 +150,13 @@ func (s *Server) addDocument(pattern string, authorize func(*http.Request) error
 	})
 }
 
-// refreshSurvey returns a recent survey and the samples up to it. Neither is modified later.
-func (s *Server) refreshSurvey(ctx context.Context, network *client.Client) (*netstatus.Survey, []sample, error) {
-	s.surveyMutex.Lock()
-	defer s.surveyMutex.Unlock()
-	now := time.Now()
-	elapsed := now.Sub(s.surveyTime)
-	if s.survey != nil && elapsed < max(minSurveyInterval, time.Duration(len(s.survey.Nodes))*surveyIntervalPerNode) {
-		return s.survey, s.samples, nil
-	}
-	// The survey is shared, so one canceled request must not mark every node as unreachable.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-	defer cancel()
-	survey, err := netstatus.CollectSurvey(ctx, network, nodeTimeout)
-	if err != nil {
-		return nil, nil, err
-	}
-	next := sample{TimeMs: now.UnixMilli()}
-	if elapsed <= maxSampleInterval {
-		next.measureTraffic(s.survey, survey)
-	}
-	s.survey, s.surveyTime, s.samples = survey, now, append(s.samples, next)
-	for s.samples[0].TimeMs < now.Add(-plotDuration).UnixMilli() {
-		s.samples = s.samples[1:]
-	}
-	return s.survey, s.samples, nil
+func (s *Server) observeNetwork(ctx context.Context, network *client.Client) (*observation, error) {
+	return s.observer.getObservation(ctx, func() (*netstatus.Survey, error) {
+		// The survey is shared, so one canceled request must not mark every node as unreachable.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		defer cancel()
+		return netstatus.CollectSurvey(ctx, network, nodeTimeout)
+	})
 }
 
 func parseInteger(name, text string) (uint64, error) {

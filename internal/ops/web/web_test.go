@@ -4,11 +4,16 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -47,6 +52,44 @@ func TestSampleUsesTheMedianReplica(t *testing.T) {
 	require.InDelta(t, 195, *actual.P99Ms, 1e-9)
 }
 
+func TestLatencyAboveTheLastBoundIsMarked(t *testing.T) {
+	later := newVotingStatus(10, 10)
+	later.Traffic.LatencyCounts[2] = 5
+	var actual sample
+	actual.measureTraffic(newSurvey(1000, newVotingStatus(0, 0)), newSurvey(2000, later))
+	require.Less(t, *actual.P50Ms, float64(actual.MaxLatencyMs))
+	require.InDelta(t, actual.MaxLatencyMs, *actual.P99Ms, 0)
+}
+
+func TestSlowSurveyDelaysNoPageThatHasData(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var shared observer
+		defer shared.waitUntilIdle()
+		surveyCount := 0
+		collectSurvey := func() (*netstatus.Survey, error) {
+			surveyCount++
+			time.Sleep(nodeTimeout)
+			return newSurvey(0, nil), nil
+		}
+		var pages sync.WaitGroup
+		for range 9 {
+			pages.Go(func() {
+				for request := range 10 {
+					start := time.Now()
+					observed, err := shared.getObservation(t.Context(), collectSurvey)
+					assert.NoError(t, err)
+					assert.True(t, request == 0 || time.Since(start) <= refreshTimeout)
+					assert.Less(t, time.Since(observed.startTime), 3*nodeTimeout)
+					time.Sleep(time.Second)
+				}
+			})
+		}
+		pages.Wait()
+		shared.waitUntilIdle()
+		require.LessOrEqual(t, surveyCount, 7)
+	})
+}
+
 func TestSampleIgnoresIncomparableCounters(t *testing.T) {
 	for name, modifyReport := range map[string]func(*netstatus.NodeReport){
 		"unreachable":       func(r *netstatus.NodeReport) { r.Status = nil },
@@ -67,16 +110,16 @@ func TestSampleIgnoresIncomparableCounters(t *testing.T) {
 
 func TestOverviewClassifiesReplicas(t *testing.T) {
 	current, lagging := newVotingStatus(0, 0), newVotingStatus(0, 0)
-	current.BatchHeight, current.BatchTimestampMs, current.Ledger = 9, 60_000, &cairnv1.LedgerStatus{OldestUndeliveredMs: 2000, OldestSender: 5}
+	current.BatchHeight, current.BatchTimestampMs, current.Ledger = 9, 60_000, &cairnv1.LedgerStatus{OldestUndeliveredMs: 6000, OldestSender: 5}
 	lagging.Ledger = &cairnv1.LedgerStatus{OldestUndeliveredMs: 50_000, OldestSender: 6}
-	restoring := &cairnv1.PartitionStatus{Restore: &cairnv1.RestoreStatus{StartTimeMs: 58_000, TotalBytes: 400, DoneBytes: 100, DownloadedBytes: 100}}
+	restoring := &cairnv1.PartitionStatus{Restore: &cairnv1.RestoreStatus{StartTimeMs: 56_000, TotalBytes: 400, DoneBytes: 100, DownloadedBytes: 100}}
 
 	document := buildOverview(newSurvey(60_000, current, lagging, restoring, &cairnv1.PartitionStatus{Failure: "ENOSPC"}, nil))
 
 	for index, expected := range []string{"voting", "degraded", "joining", "stopped", "unreachable"} {
 		require.Equal(t, expected, document.Validators[index].Replicas[0].State)
 	}
-	require.Equal(t, restoreProgress{DoneBytes: 100, TotalBytes: 400, EtaMs: 6000}, document.Validators[2].Restore)
+	require.Equal(t, health.RestoreProgress{DoneBytes: 100, TotalBytes: 400, EtaMs: 12_000}, document.Validators[2].Restore)
 	require.EqualValues(t, 5, document.OldestSender)
 }
 

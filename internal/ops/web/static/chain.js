@@ -1,6 +1,6 @@
 // Renders the view of one chain.
 
-import { createChainLink, createCode, createElement, createFields, createFigure, createNote, createTable, getElement, setChildren } from "./dom.js";
+import { createChainLink, createCode, createElement, createFields, createFigure, createNote, createTable, getElement, setChildren, setTitle } from "./dom.js";
 import { decodeText, formatAmount, formatBytes, formatCount, formatInteger, formatKind, formatTimestamp } from "./format.js";
 
 const hashPrefixLength = 12;
@@ -39,13 +39,19 @@ function createBlockContent(row, page) {
   return createElement("details", {}, createElement("summary", {}, summary), createElement("ul", {}, ...items));
 }
 
+// Returns a link to the current view with some query parameters replaced.
+function createPageLink(text, parameters) {
+  const [path, query] = location.hash.split("?");
+  const href = `${path}?${new URLSearchParams({ ...Object.fromEntries(new URLSearchParams(query)), ...parameters })}`;
+  return createElement("p", {}, createElement("a", { href }, text));
+}
+
 function createBlocksFooter({ blocks, blocks_error: error }) {
   const oldest = blocks.at(-1)?.block;
   if (error) return createElement("p", { className: "warning" }, `Older blocks are not available: ${error}`);
   if (!oldest) return createNote("The chain has had no block since genesis.");
   if (oldest.previous_batch_height === "0") return createNote("There are no older blocks.");
-  const href = `#chain/${oldest.chain}?height=${BigInt(oldest.height) - 1n}&batch=${oldest.previous_batch_height}`;
-  return createElement("p", {}, createElement("a", { href }, "Older blocks"));
+  return createPageLink("Older blocks", { height: BigInt(oldest.height) - 1n, batch: oldest.previous_batch_height });
 }
 
 function renderBlocks(page) {
@@ -60,32 +66,57 @@ function renderBlocks(page) {
   setChildren("blocks", table, createBlocksFooter(page));
 }
 
+function createDeliveryState({ delivered }) {
+  if (delivered === null) return "unknown";
+  return delivered ? "delivered; ack pending" : createElement("span", { className: "warning" }, "not delivered");
+}
+
 function renderOutbox(page) {
   const table = createTable([
     ["Recipient", "", ({ message }) => createChainLink(message.recipient)],
+    ["State", "", createDeliveryState],
     ["Sequence", "number", ({ message }) => formatInteger(message.sequence)],
     ["Kind", "", ({ message }) => formatKind(message.kind)],
     ["Amount", "number", ({ message }) => formatAmount(message.amount, page)],
     ["Sent (UTC)", "", (entry) => formatTimestamp(entry.timestamp_ms)],
     ["Operation ID", "", ({ message }) => createCode(message.operation_id)],
     ["Reference", "text", ({ message }) => createUserText(message.data)],
-  ], page.outbox);
+  ], page.outbox.map(({ entry, delivered }) => ({ ...entry, delivered })));
   table.hidden = page.outbox.length === 0;
   const totalCount = Math.max(page.outbox.length, Number(page.chain.outbox_messages));
-  setChildren("outbox", table,
-    createNote(table.hidden ? "Every sent message is acknowledged." : `Showing ${page.outbox.length} of ${formatCount(totalCount, "message")}, by recipient.`));
+  const footer = [createNote(totalCount === 0 ? "Every sent message is acknowledged." : `Showing ${page.outbox.length} of ${formatCount(totalCount, "message")}, by recipient.`)];
+  if (page.has_more_outbox) {
+    const { recipient, sequence } = page.outbox.at(-1).entry.message;
+    footer.push(createPageLink("More messages", { recipient, sequence }));
+  }
+  setChildren("outbox", table, ...footer);
+}
+
+function renderFailures(failures) {
+  getElement("chain-failures").hidden = failures.length === 0;
+  setChildren("chain-failures",
+    createElement("h3", {}, `This chain is unavailable on ${formatCount(failures.length, "node")}`),
+    createElement("ul", {}, ...failures.map((failure) => createElement("li", {}, failure))),
+    createElement("p", {}, "Another node gave the values below. The ", createElement("a", { href: "#" }, "overview"), " has the next step."));
 }
 
 export function renderChain(page) {
   const { chain } = page;
   getElement("chain-title").textContent = `Chain ${chain.id}`;
+  getElement("network").textContent = page.network_name;
+  setTitle(`Chain ${chain.id}`, page.network_name);
+  renderFailures(page.failures ?? []);
   setChildren("chain-summary",
     createFigure(page.stale ? `Balance ${formatCount(Math.round(page.age_ms / 1000), "second")} ago (stale)` : "Balance",
       formatAmount(chain.balance, page), `${formatKind(chain.kind)} in partition ${page.partition}`),
     createFigure("Block height", formatInteger(chain.height), `in batch ${formatInteger(chain.batch_height)}`),
     createFigure("Checkpoint height", formatInteger(chain.checkpoint_height), `${formatCount(chain.height - chain.checkpoint_height, "block")} since`),
     createFigure("Outbox", formatInteger(chain.outbox_messages), "unacknowledged messages"));
-  setChildren("chain-keys", ...createFields({ Owner: createCode(chain.owner), "State hash": createCode(chain.state_hash) }));
+  setChildren("chain-keys", ...createFields({
+    Owner: createCode(chain.owner),
+    "State hash": createCode(chain.state_hash),
+    Source: `${page.source}, batch ${formatInteger(page.batch_height)}, read at ${formatTimestamp(Date.now())} UTC`,
+  }));
   renderBlocks(page);
   renderOutbox(page);
 }

@@ -9,11 +9,16 @@ export function createElement(tag, properties, ...children) {
 }
 
 // Replaces the children of an element unless they are unchanged, which keeps the user's selection.
-export function setChildren(id, ...children) {
-  const parent = getElement(id);
+export function replaceChangedChildren(parent, children) {
   if (parent.childNodes.length !== children.length || children.some((child, index) => !child.isEqualNode(parent.childNodes[index]))) {
     parent.replaceChildren(...children);
   }
+}
+
+export const setChildren = (id, ...children) => replaceChangedChildren(getElement(id), children);
+
+export function setTitle(...parts) {
+  document.title = [...parts, "Cairn"].join(" · ");
 }
 
 export const createNote = (text) => createElement("p", { className: "muted" }, text);
@@ -36,6 +41,11 @@ export function createFields(valuesByLabel) {
 // Each column is [heading, className, function from a row to the cell's content].
 export function createTable(columns, rows) {
   const headings = columns.map(([heading, className]) => createElement("th", { className, scope: "col" }, heading));
-  const createRow = (row) => createElement("tr", {}, ...columns.map(([, className, getContent]) => createElement("td", { className }, getContent(row))));
+  const createRow = (row) => createElement("tr", {}, ...columns.map(([heading, className, getContent]) => {
+    const cell = createElement("td", { className }, getContent(row));
+    // A narrow window shows each row as a list of labelled values.
+    cell.dataset.label = heading;
+    return cell;
+  }));
   return createElement("table", { className: "data" }, createElement("tr", {}, ...headings), ...rows.map(createRow));
 }

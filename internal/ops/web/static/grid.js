@@ -12,7 +12,7 @@ let validators = [];
 let selectedCell = null;
 
 function renderDetail() {
-  let text = "● marks a leader. Point at a cell for details.";
+  let text = "● marks a leader. Point at a cell, or use the arrow keys, for details.";
   if (selectedCell?.isConnected) {
     const validator = validators[selectedCell.parentNode.rowIndex - 1];
     const partition = selectedCell.cellIndex - 1;
@@ -23,9 +23,24 @@ function renderDetail() {
   grid.title = selectedCell ? text : "";
 }
 
-grid.addEventListener("pointerover", (event) => {
+function selectCell(event) {
   selectedCell = event.target.closest("td");
   renderDetail();
+}
+
+grid.addEventListener("pointerover", selectCell);
+grid.addEventListener("focusin", selectCell);
+
+// One cell is in the tab order, and the arrow keys choose which.
+grid.addEventListener("keydown", (event) => {
+  const [rowStep, columnStep] = { ArrowUp: [-1, 0], ArrowDown: [1, 0], ArrowLeft: [0, -1], ArrowRight: [0, 1] }[event.key] ?? [];
+  if (rowStep === undefined) return;
+  event.preventDefault();
+  const next = grid.rows[event.target.parentNode.rowIndex + rowStep]?.cells[event.target.cellIndex + columnStep];
+  if (next?.tagName !== "TD") return;
+  next.tabIndex = 0;
+  next.focus();
+  event.target.removeAttribute("tabindex");
 });
 
 function rebuildGrid(partitions) {
@@ -34,6 +49,7 @@ function rebuildGrid(partitions) {
   grid.replaceChildren(
     createElement("tr", {}, createElement("th"), ...partitions.map(({ partition }) => createElement("th", { scope: "col" }, partition))),
     ...validators.map(() => createElement("tr", {}, createElement("th", { scope: "row" }), ...partitions.map(() => createElement("td")))));
+  grid.querySelector("td").tabIndex = 0;
 }
 
 export function renderGrid(overview) {
@@ -46,7 +62,8 @@ export function renderGrid(overview) {
     heading.textContent = heading.title = validator.name;
     validator.replicas.forEach((replica, partition) => {
       const cell = cells[partition];
-      cell.className = cell.ariaLabel = replica.state + (overview.partitions[partition].leader === validator.name ? " leader" : "");
+      cell.className = replica.state + (overview.partitions[partition].leader === validator.name ? " leader" : "");
+      cell.ariaLabel = [cell.className, replica.detail].filter(Boolean).join(": ");
       cell.style.setProperty("--progress", `${100 * (replica.restored_fraction ?? 0)}%`);
     });
   });

@@ -1,8 +1,8 @@
 // Selects the view from the URL fragment and loads its documents.
 
 import { renderChain } from "./chain.js";
-import { createElement, getElement } from "./dom.js";
-import { renderOverview, renderUndelivered } from "./overview.js";
+import { createElement, getElement, setTitle } from "./dom.js";
+import { renderOverview, renderSource, renderUndelivered } from "./overview.js";
 
 const overviewIntervalMs = 1000;
 // An explanation reads the sender's whole outbox, so it is requested less often.
@@ -10,6 +10,15 @@ const deliveryIntervalMs = 5000;
 const requestTimeoutMs = 15_000;
 
 let navigation = new AbortController();
+// The latest overview, and when it was received.
+let shown = null;
+
+function renderAge() {
+  if (!shown) return;
+  renderSource(shown.overview, performance.now() - shown.time);
+  // A hidden tab loads nothing, so its title must not claim a state.
+  if (document.hidden && !getElement("overview").hidden) setTitle(shown.overview.name);
+}
 
 async function fetchDocument(path, signal) {
   const response = await fetch(`data/${path}`, { signal: AbortSignal.any([signal, AbortSignal.timeout(requestTimeoutMs)]) });
@@ -30,7 +39,9 @@ async function loadView(id, path, renderView, signal) {
     showError("");
     return result;
   } catch (error) {
-    if (!signal.aborted) showError(`Cannot load the ${id}: ${error.message}`);
+    if (signal.aborted) return null;
+    showError(`Cannot load the ${id}: ${error.message}`);
+    setTitle(`Cannot load the ${id}`);
     return null;
   }
 }
@@ -51,8 +62,9 @@ async function pollOverview(signal) {
   let nextDeliveryTime = 0;
   while (!signal.aborted) {
     const overview = document.hidden ? null : await loadView("overview", "overview", renderOverview, signal);
+    if (overview) shown = { overview, time: performance.now() };
+    renderAge();
     if (overview?.oldest_undelivered_ms === 0) {
-      renderUndelivered(null, null);
       if (nextDeliveryTime !== Infinity) nextDeliveryTime = 0;
     } else if (overview && performance.now() >= nextDeliveryTime) {
       nextDeliveryTime = Infinity;
@@ -82,4 +94,6 @@ getElement("search").addEventListener("submit", (event) => {
 });
 getElement("refresh").addEventListener("click", showRoute);
 window.addEventListener("hashchange", showRoute);
+// The age keeps counting while a request hangs.
+setInterval(renderAge, overviewIntervalMs);
 showRoute();

@@ -1,34 +1,51 @@
 // Renders the view of the whole network.
 
-import { createChainLink, createCode, createElement, createFields, createFigure, createNote, createTable, getElement, setChildren } from "./dom.js";
+import { createChainLink, createCode, createElement, createFields, createFigure, createNote, createTable, getElement, setChildren, setTitle } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatInteger } from "./format.js";
 import { renderGrid } from "./grid.js";
 import { drawPlot } from "./plot.js";
+import { renderProblems } from "./problems.js";
 
 const formatOptional = (value, formatValue) => value === null ? "–" : formatValue(value);
 const formatAge = (milliseconds) => formatOptional(milliseconds || null, formatDuration);
 const hasState = (validator, ...states) => validator.replicas.some(({ state }) => states.includes(state));
 
-function createHealthFigure({ partitions, quorum, margin }) {
-  for (const [field, title, required, severity] of [["has_quorum", "No quorum", quorum, "critical"], ["has_margin", "No margin", margin, "warning"]]) {
-    const count = partitions.filter((partition) => !partition[field]).length;
-    if (count > 0) return createFigure("Network", title, `under ${required} voters in ${formatCount(count, "partition")}`, severity);
-  }
-  return createFigure("Network", "Certifying", "with the durability margin", "ok");
+// Returns the title, the note and the severity of the headline.
+function describeHealth({ problems, answered_count: answeredCount }) {
+  if (answeredCount === 0) return ["Unknown", "no node answers", "critical"];
+  const open = problems.filter(({ severity }) => severity !== "info");
+  if (open.length === 0) return ["Certifying", "with the durability margin", "ok"];
+  const [{ title, subject, severity }] = open;
+  const hasQuorum = subject || severity !== "critical";
+  return [title, [subject, open.length > 1 && formatCount(open.length - 1, "more problem"), hasQuorum && "the quorum holds"].filter(Boolean).join(" · "), severity];
+}
+
+function formatLatency(sample, field) {
+  const prefix = sample[field] !== null && sample[field] >= sample.max_latency_ms ? "over " : "";
+  return prefix + formatOptional(sample[field], formatDuration);
 }
 
 function renderSummary(overview) {
   const latest = overview.samples.at(-1);
+  const isKnown = overview.partitions.every(({ known }) => known);
   const sumField = (field) => overview.partitions.reduce((sum, partition) => sum + partition[field], 0);
   const votingCount = overview.validators.filter((validator) => validator.voting_partitions === overview.partitions.length).length;
   const overdueMs = overview.oldest_undelivered_ms;
+  const overdueNote = overdueMs ? `oldest sent ${formatDuration(overdueMs)} ago` : isKnown ? "none overdue" : "unknown";
+  const health = describeHealth(overview);
+  setTitle(health[0], overview.name);
   setChildren("summary",
-    createHealthFigure(overview),
-    createFigure("Validators fully voting", `${votingCount} of ${overview.members}`, `quorum ${overview.quorum}, margin ${overview.margin}`),
-    createFigure("Payments per second", formatOptional(latest.payments_per_second, formatInteger), `on ${formatCount(sumField("chains"), "chain")}`),
-    createFigure("Settlement p99", formatOptional(latest.p99_ms, formatDuration), `p50 ${formatOptional(latest.p50_ms, formatDuration)}`),
-    createFigure("Messages in outboxes", formatInteger(sumField("outbox_messages")),
-      overdueMs ? `oldest sent ${formatDuration(overdueMs)} ago` : "none overdue", overdueMs ? "warning" : ""));
+    createFigure("Network", ...health),
+    createFigure("Validators fully voting", overview.answered_count ? `${votingCount} of ${overview.members}` : "–", `quorum ${overview.quorum}, margin ${overview.margin}`),
+    createFigure("Payments per second", formatOptional(latest.payments_per_second, formatInteger), isKnown ? `on ${formatCount(sumField("chains"), "chain")}` : "chain count unknown"),
+    createFigure("Settlement p99", formatLatency(latest, "p99_ms"), `p50 ${formatLatency(latest, "p50_ms")}`),
+    createFigure("Messages in outboxes", isKnown ? formatInteger(sumField("outbox_messages")) : "–", overdueNote, overdueMs ? "critical" : ""));
+}
+
+// elapsedMs is the time since overview was received.
+export function renderSource(overview, elapsedMs) {
+  const ageSeconds = Math.round((overview.age_ms + elapsedMs) / 1000);
+  getElement("source").textContent = `reported by ${formatInteger(overview.answered_count)} of ${formatCount(overview.node_count, "node")} ${ageSeconds} s ago, via ${location.host}`;
 }
 
 function createRestore({ name, replicas, restore, waiting_for: waitingFor }) {
@@ -44,28 +61,22 @@ function createRestore({ name, replicas, restore, waiting_for: waitingFor }) {
     createElement("progress", { value: fraction, ariaLabel: `Restore of ${name}` }));
 }
 
-function createProblems({ name, problems }) {
-  return createElement("div", { className: "spread" },
-    createElement("span", {}, name),
-    createElement("small", {}, problems.length > 1 ? `${problems.length - 1} more in cairn status` : ""),
-    createElement("small", {}, problems[0]));
-}
-
 function renderList(id, items, emptyText) {
   setChildren(id, ...(items.length > 0 ? items : [createNote(emptyText)]));
 }
 
 function renderPartitions(partitions) {
   const getSeverity = (row) => row.has_margin ? "" : row.has_quorum ? "warning" : "critical";
+  const ifKnown = (getContent) => (row) => row.known ? getContent(row) : "unknown";
   setChildren("partitions", createTable([
     ["Partition", "", (row) => row.partition],
     ["Leader", "", (row) => row.leader],
     ["Voters", "number", (row) => createElement("span", { className: getSeverity(row) }, row.voters)],
-    ["Batch height", "number", (row) => formatInteger(row.batch_height)],
-    ["Chains", "number", (row) => formatInteger(row.chains)],
-    ["Outbox messages", "number", (row) => formatInteger(row.outbox_messages)],
-    ["Oldest undelivered", "number", (row) => formatAge(row.oldest_undelivered_ms)],
-    ["Oldest change without a checkpoint", "number", (row) => formatAge(row.oldest_uncovered_ms)],
+    ["Batch height", "number", ifKnown((row) => formatInteger(row.batch_height))],
+    ["Chains", "number", ifKnown((row) => formatInteger(row.chains))],
+    ["Outbox messages", "number", ifKnown((row) => formatInteger(row.outbox_messages))],
+    ["Oldest undelivered", "number", ifKnown((row) => formatAge(row.oldest_undelivered_ms))],
+    ["Oldest change without a checkpoint", "number", ifKnown((row) => formatAge(row.oldest_uncovered_ms))],
   ], partitions));
 }
 
@@ -74,27 +85,30 @@ export function renderOverview(overview) {
   getElement("network").textContent = `${overview.name} · epoch ${overview.epoch}`;
   renderSummary(overview);
   renderGrid(overview);
-  renderList("restores", validators.filter((validator) => hasState(validator, "joining")).map(createRestore), "No validator is restoring.");
-  // An ordinary restore is not repeated as a problem.
-  const hasProblems = (validator) => validator.problems.length > 0 &&
-    (!hasState(validator, "joining") || hasState(validator, "degraded", "stopped", "unreachable"));
-  renderList("problems", validators.filter(hasProblems).map(createProblems), "None reported.");
+  renderList("restores", validators.filter((validator) => hasState(validator, "joining")).map(createRestore),
+    overview.answered_count ? "No validator is restoring." : "Unknown.");
+  renderProblems(overview.problems);
+  if (overview.oldest_undelivered_ms === 0) {
+    setChildren("undelivered", createNote(overview.partitions.every(({ known }) => known) ? "No message is overdue." : "Unknown."));
+  }
   renderPartitions(overview.partitions);
   drawPlot(getElement("rate-plot"), samples, { primary: "payments_per_second" }, formatInteger);
   drawPlot(getElement("latency-plot"), samples, { secondary: "p99_ms", primary: "p50_ms" }, formatDuration);
 }
 
-// channel is null if no message is overdue, or an Error if the outbox of sender could not be read.
-export function renderUndelivered(sender, channel) {
-  if (!channel) {
-    setChildren("undelivered", createNote("No message is overdue."));
-    return;
-  }
-  const fields = channel instanceof Error ? { Error: channel.message } : {
+function describeChannel(channel) {
+  if (channel instanceof Error) return { Error: channel.message };
+  if (!channel) return { State: "acknowledged meanwhile" };
+  return {
     To: createChainLink(channel.recipient),
-    Age: formatDuration(channel.oldest_age_ms),
-    ID: createCode(channel.oldest_id),
+    State: channel.undelivered_id ? "not delivered" : "credited; only its ack is missing",
+    Age: formatDuration(channel.undelivered_age_ms ?? channel.oldest_age_ms),
+    ID: createCode(channel.undelivered_id ?? channel.oldest_id),
     Cause: channel.explanation,
   };
-  setChildren("undelivered", createElement("dl", { className: "fields" }, ...createFields({ From: createChainLink(sender), ...fields })));
+}
+
+// channel is null if the outbox of sender is empty, or an Error if it could not be read.
+export function renderUndelivered(sender, channel) {
+  setChildren("undelivered", createElement("dl", { className: "fields" }, ...createFields({ From: createChainLink(sender), ...describeChannel(channel) })));
 }
