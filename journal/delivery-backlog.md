@@ -1,5 +1,7 @@
 # Draining a delivery backlog
 
+[Streams](delivery-streams.md) later replaced these retries. The index remains.
+
 ## Problem
 
 On separate machines a backlog drained at 4,000 to 5,000 payments/s, and at 1,000/s on starved hosts. In a profile of
@@ -23,7 +25,7 @@ sending 40,000 checkpoint proofs and 158 MB per second, for 1,100 credits.
 **The destination pulls source batches.** Not built. Certified state does not say which source heights a partition has consumed, so a
 new leader must ask the source anyway. One stopped recipient would also hold the cursor back forever.
 
-**The source indexes what is unacknowledged, and acks pace its retries.** Chosen; see [the rules](../docs/internals/backlogs.md). It
+**The source indexes what is unacknowledged, and acks pace its retries.** Chosen. It
 adds no message kind and no stored state. The index takes 0.8% to 1.1% of a node's CPU time under steady load.
 
 ## Results

@@ -55,3 +55,17 @@ the square of the partition count, are the likely next bottleneck.
 
 Keeping a 1.5 KB table per committee key cut a batch of 27 signatures from 764, 680 and 603 us to 642, 524 and 457 us
 (measured, interleaved). That gain is independent of the above and applies to every vote.
+
+## One registry per validator
+
+On 960 one-core machines the number of messages set a node's cost, and 62 of them per batch were these notices (taken from that run's report).
+
+| Option | Messages per batch at 32 partitions | Verdict |
+|---|---|---|
+| A notice to every sibling | 62 on every node | Before |
+| One node collects them and pushes a digest on a timer | 2, and 64 on that node | Not built: a vote would wait for the timer. |
+| **One node collects them, and a voter asks about what it lacks** | 3, and 96 on that node | Chosen |
+
+`TestVoterSendsTwoMessagesPerBatchForAnyPartitionCount` counts them. The cost is one round trip inside the validator before a vote, so the registry
+answers outside its loop. If it is down, that validator's voters wait 50 ms once and then fetch all votes from their leaders. A validator in one process
+shares its verifier, so it asks nothing, and a notice no longer wakes the other loops. This has not run on separate machines.

@@ -76,12 +76,12 @@ func (c *testCluster) pauseQuorum() (leader, follower *testNode) {
 	return c.nodes[index], c.nodes[(index+1)%len(c.nodes)]
 }
 
-func TestFollowerRelaysOnlyAFewOperationsOfPeers(t *testing.T) {
+func TestFollowerForwardsOnlyAFewOperationsOfPeers(t *testing.T) {
 	c := launchCluster(t, nil)
 	leader, follower := c.pauseQuorum()
-	follower.receiveOperations(leader, c.newTransfers(3*mempool.MaxRelayedOperations))
+	follower.receiveOperations(leader, c.newTransfers(3*mempool.MaxForwardedPeerOperations))
 	c.RunFor(offerInterval)
-	require.Equal(t, mempool.MaxRelayedOperations, leader.mempool.CountOperations())
+	require.Equal(t, mempool.MaxForwardedPeerOperations, leader.mempool.CountOperations())
 }
 
 func TestLeaderAdmitsAllThatTheClientsOfOneNodeCanSubmit(t *testing.T) {

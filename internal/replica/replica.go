@@ -41,7 +41,7 @@ type Replica struct {
 	failure  error
 	ledger   *ledger.Ledger
 	delivery *delivery.Service
-	relay    *delivery.Relay
+	registry *delivery.Registry
 
 	startup     startupState
 	follower    follower
@@ -81,7 +81,7 @@ func New(config Config) (*Replica, error) {
 		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate,
 	}
 	r.options = &r.config.Options
-	r.relay = delivery.NewRelay(config.Verifier, r.self, r.sendDeliveryMessage)
+	r.registry = delivery.NewRegistry(config.Verifier, r.self, r.sendDeliveryMessage)
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}

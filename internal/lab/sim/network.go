@@ -50,7 +50,7 @@ func (p *process) Send(to protocol.PublicKey, partition protocol.PartitionID, la
 	s := p.simulation
 	message := envelope{p.node, s.nodesByKey[to], partition, lane, payload}
 	switch {
-	case message.to == nil:
+	case message.to == nil || s.interceptSend != nil && s.interceptSend(message):
 	case message.to == p.node:
 		s.checker.observeMessage(message)
 		p.host.HandleMessage(to, partition, lane, payload)

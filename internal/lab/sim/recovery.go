@@ -116,6 +116,8 @@ func (s *simulation) collectCounters(p *process) {
 		s.counters["fetch of source certificates"] += int(status.Delivery.CertificateFetches)
 		s.counters["delivery retry with a batch proof"] += int(status.Delivery.BatchRetries)
 		s.counters["delivery retry with a checkpoint proof"] += int(status.Delivery.CheckpointRetries)
+		s.counters["substitute provider"] += int(status.Delivery.Substitutions)
+		s.counters["suspicion of withholding"] += int(status.Delivery.Suspicions)
 		s.counters["rebuilt outbox message"] += int(status.Ledger.RebuiltOutboxMessages)
 		s.counters["invalid snapshot source"] += len(status.Restore.InvalidItems)
 		s.counters["reported equivocation"] += int(status.Equivocations)

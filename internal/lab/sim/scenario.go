@@ -15,6 +15,8 @@ type scenario struct {
 	hasArchive                                     bool
 	options                                        replica.Options
 	leaderTerm                                     time.Duration
+	// parameters, if not nil, replaces newParameters.
+	parameters *protocol.Parameters
 	// switchesVersion starts the network at protocol version 1.
 	switchesVersion bool
 	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.

@@ -60,6 +60,8 @@ type simulation struct {
 	cutLinks   map[link]int
 	operations []*protocol.Operation
 	isHealed   bool
+	// interceptSend, if set, sees every message first. It reports whether it takes over the delivery.
+	interceptSend func(message envelope) bool
 }
 
 // Run simulates the scenario that seed determines, and returns the first
@@ -112,6 +114,7 @@ func (s *simulation) runScenario() (report Report, err error) {
 	for _, index := range candidates[:s.scenario.byzantineCount] {
 		s.makeByzantine(s.nodes[index])
 	}
+	s.drawDeliveryAdversary()
 	s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)
 	s.repeatUntilHealed(maxReadGap, s.readRandomChain)
 	if s.scenario.switchesVersion {
@@ -135,6 +138,9 @@ func (s *simulation) createNetwork() error {
 			GovernanceKeys: []protocol.PublicKey{governanceSigner.PublicKey()}, GovernanceThreshold: 1,
 			RegistrarKey: registrarSigner.PublicKey(), ProtocolVersion: protocol.Version, LeaderTerm: s.scenario.leaderTerm,
 		},
+	}
+	if s.scenario.parameters != nil {
+		s.genesis.Parameters = *s.scenario.parameters
 	}
 	if s.scenario.switchesVersion {
 		s.genesis.Committee.ProtocolVersion, s.genesis.Committee.LeaderTerm = protocol.Version1, 0

@@ -83,12 +83,19 @@ func (s *simulation) submitRandomOperation() {
 
 func (s *simulation) submitOperation(operation *protocol.Operation, onCertified func()) {
 	if n := s.drawNode((*node).isHonestAndRunning); n != nil {
-		n.process.replicas[s.network.PartitionOf(operation.Chain)].Submit([]*protocol.Operation{operation}, func(_ int, result replica.Result) {
-			if s.checker.observeResult(n, operation, result); result.Err == nil {
+		s.submitToNode(n, operation, func(err error) {
+			if err == nil {
 				onCertified()
 			}
 		})
 	}
+}
+
+func (s *simulation) submitToNode(n *node, operation *protocol.Operation, onResult func(error)) {
+	n.process.replicas[s.network.PartitionOf(operation.Chain)].Submit([]*protocol.Operation{operation}, func(_ int, result replica.Result) {
+		s.checker.observeResult(n, operation, result)
+		onResult(result.Err)
+	})
 }
 
 // requirePayments retries a transfer from each open chain until one is certified.

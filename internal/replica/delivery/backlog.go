@@ -18,18 +18,23 @@ type backlog struct {
 	messages map[protocol.Ack]pendingMessage
 	// peakCount is the largest size of messages, which keeps that much memory.
 	peakCount int
+	// senderCounts holds the number of each chain's messages that have isCounted set.
+	senderCounts map[protocol.ChainID]int
 	// queues is indexed by destination partition.
 	queues []messageQueue
 	// unreadSenders lists the chains whose outboxes may have entries that messages lacks.
 	unreadSenders []protocol.ChainID
+	// readHeight is the highest batch of an entry that was read from an outbox. The ledger may have committed
+	// that batch before HandleBatch.
+	readHeight protocol.BatchHeight
 }
 
 type pendingMessage struct {
 	height protocol.BatchHeight
 	// sentOffset is above the start of the latest delivery of the message in this node's stream, or 0.
 	sentOffset int64
-	// isExcess is set beyond senderShare.
-	isExcess bool
+	// isExcess is set beyond senderShare counted messages.
+	isCounted, isExcess bool
 }
 
 // pendingBatch is what one source batch sent to one destination.
@@ -116,23 +121,22 @@ func (q *messageQueue) countBatchesUntil(deadline protocol.Timestamp) int {
 	return sort.Search(len(q.batches), func(index int) bool { return q.batches[index].timestamp > deadline })
 }
 
-// addPendingMessage only resets sentOffset if the message is pending already.
-// expectedCount is the number of messages in its pendingBatch, or 0.
-func (s *Service) addPendingMessage(identity protocol.Ack, message pendingMessage, timestamp protocol.Timestamp, expectedCount int) {
-	previousCount := len(s.backlog.messages)
+// addPendingMessage adds a message that is not pending. position counts the earlier ones that its sender adds with
+// it, and expectedCount is the number of messages in its pendingBatch, or 0.
+func (s *Service) addPendingMessage(identity protocol.Ack, height protocol.BatchHeight, timestamp protocol.Timestamp, position, expectedCount int) {
+	message := pendingMessage{height: height}
+	if count := s.backlog.senderCounts[identity.Sender]; count > 0 || position >= minCountedMessages {
+		message.isCounted, message.isExcess, s.backlog.senderCounts[identity.Sender] = true, count >= senderShare, count+1
+	}
 	s.backlog.messages[identity] = message
 	queue := &s.backlog.queues[s.network.PartitionOf(identity.Recipient)]
-	index, found := queue.findBatch(message.height)
+	index, found := queue.findBatch(height)
 	if !found {
-		added := &pendingBatch{height: message.height, timestamp: timestamp, identities: make([]protocol.Ack, 0, expectedCount)}
+		added := &pendingBatch{height: height, timestamp: timestamp, identities: make([]protocol.Ack, 0, expectedCount)}
 		queue.batches = slices.Insert(queue.batches, index, added)
 	}
 	batch := queue.batches[index]
-	batch.dueOffset = 0
-	if len(s.backlog.messages) == previousCount {
-		return
-	}
-	batch.identities, batch.pendingCount = append(batch.identities, identity), batch.pendingCount+1
+	batch.identities, batch.pendingCount, batch.dueOffset = append(batch.identities, identity), batch.pendingCount+1, 0
 	queue.progress.QueuedCount++
 	if message.isExcess {
 		batch.excessCount++
@@ -157,8 +161,14 @@ func (s *Service) removeAckedMessages(ack protocol.Ack) {
 		batch := queue.batches[index]
 		queue.recordAck(batch, s.tip.Header.Timestamp, s.config.Options.RetryInterval)
 		queue.ackedOffset = max(queue.ackedOffset, message.sentOffset)
-		if message.isExcess && batch.excessCount > 0 {
+		if message.isExcess {
 			batch.excessCount--
+		}
+		if message.isCounted {
+			s.backlog.senderCounts[ack.Sender]--
+			if s.backlog.senderCounts[ack.Sender] == 0 {
+				delete(s.backlog.senderCounts, ack.Sender)
+			}
 		}
 		switch batch.pendingCount--; {
 		case batch.pendingCount > 0:
@@ -189,19 +199,16 @@ func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {
 	for _, ack := range batch.Body.IncomingAcks {
 		s.removeAckedMessages(ack)
 	}
-	// Within a destination, the messages of one sender are consecutive.
-	var sender protocol.ChainID
-	var destination protocol.PartitionID
-	senderCount := 0
 	for _, bundle := range batch.Summary.Bundles {
+		position := 0
 		for index := range bundle.Messages {
-			message := &bundle.Messages[index]
-			if message.Sender != sender || bundle.Destination != destination {
-				sender, destination, senderCount = message.Sender, bundle.Destination, 0
+			if index > 0 && bundle.Messages[index].Sender != bundle.Messages[index-1].Sender {
+				position = 0
 			}
-			senderCount++
-			added := pendingMessage{height: header.Height, isExcess: senderCount > senderShare}
-			s.addPendingMessage(identifyMessage(message), added, header.Timestamp, len(bundle.Messages))
+			if identity := identifyMessage(&bundle.Messages[index]); header.Height > backlog.readHeight || !s.isPending(identity) {
+				s.addPendingMessage(identity, header.Height, header.Timestamp, position, len(bundle.Messages))
+			}
+			position++
 		}
 	}
 	const shrinkFactor = 16
@@ -237,8 +244,10 @@ func (s *Service) readOutboxes() {
 			continue
 		}
 		for index, entry := range entries {
-			added := pendingMessage{height: entry.BatchHeight, isExcess: index >= senderShare}
-			s.addPendingMessage(identifyMessage(&entry.Message), added, entry.Timestamp, 0)
+			backlog.readHeight = max(backlog.readHeight, entry.BatchHeight)
+			if identity := identifyMessage(&entry.Message); !s.isPending(identity) {
+				s.addPendingMessage(identity, entry.BatchHeight, entry.Timestamp, index, 0)
+			}
 		}
 	}
 }

@@ -28,10 +28,11 @@ const (
 	bytesPerWeight    = 512
 	minDeliveryWeight = 16
 	// A stream's window is the weight that may wait at the leader. All windows together hold about windowBatches batches.
-	minWindow, initialWindow, maxWindow = 512, 4096, 1 << 15
-	windowBatches                       = 2
-	// senderShare is the number of one chain's messages, in one batch to one destination, that go ahead of a backlog.
-	senderShare = protocol.MaxBundleItems
+	minWindow, maxWindow = 256, 1 << 15
+	windowBatches        = 2
+	// senderShare is the number of one chain's messages without an ack that go ahead of a backlog. A chain's
+	// messages are counted once it sends minCountedMessages in one batch to one destination, which few do.
+	senderShare, minCountedMessages = protocol.MaxBundleItems, 8
 	// maxSelectionCount bounds the certified batches that may leave out a message which a delivery offers.
 	maxSelectionCount = 8
 )
@@ -55,8 +56,8 @@ const (
 	retainedIntervals = 3
 	// overdueIntervals is the age at which voters start to watch a message, and suspicionIntervals how long they watch it.
 	overdueIntervals, suspicionIntervals = 2, 3
-	// relayTimeoutDivisor gives the part of an interval for which a voter waits for its validator's Relay.
-	relayTimeoutDivisor = 20
+	// registryTimeoutDivisor gives the part of an interval for which a voter waits for its validator's Registry.
+	registryTimeoutDivisor = 20
 )
 
 // Limits on the repair loop.
@@ -98,7 +99,7 @@ type Config struct {
 	Verifier  *protocol.Verifier
 	Loop      eventloop.Loop
 	Ledger    Ledger
-	// Send transmits payload to a validator's Relay or Service for partition.
+	// Send transmits payload to a validator's Registry or Service for partition.
 	Send func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
 	// IsChainBlocked reports that too few validators run a chain for a quorum.
 	IsChainBlocked func(protocol.ChainID) bool

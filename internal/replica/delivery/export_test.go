@@ -8,7 +8,7 @@ import (
 // IsDelivery reports whether payload has a Delivery.
 func IsDelivery(payload []byte) bool { return messageKind(payload[0]) == kindDelivery }
 
-// EncodeCertifiedAnswer returns the answer of a Relay that finds headerHash certified.
+// EncodeCertifiedAnswer returns the answer of a Registry that finds headerHash certified.
 func EncodeCertifiedAnswer(headerHash protocol.Hash) []byte {
 	return (&hashList{hashes: []protocol.Hash{headerHash}}).AppendTo([]byte{byte(kindCertifiedAnswer)})
 }

@@ -60,7 +60,7 @@ type partition struct {
 	requests    map[protocol.ChainID][]chain.Request
 	lastChain   protocol.ChainID
 	services    [memberCount]*delivery.Service
-	relays      [memberCount]*delivery.Relay
+	registries  [memberCount]*delivery.Registry
 	leader      int
 	maxItems    int
 	interval    time.Duration
@@ -130,7 +130,7 @@ func (p *partition) startService(member int, senders []protocol.ChainID) {
 		}
 		p.cluster.Schedule(delay, func() { p.cluster.receivePayload(self, to, id, payload) })
 	}
-	p.relays[member] = delivery.NewRelay(verifier, self, send)
+	p.registries[member] = delivery.NewRegistry(verifier, self, send)
 	p.services[member] = delivery.Start(delivery.Config{
 		Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
 		Send: send, IsChainBlocked: func(id protocol.ChainID) bool { return p.stoppedChains[id] },
@@ -164,7 +164,7 @@ func (c *cluster) receivePayload(from, to protocol.PublicKey, id protocol.Partit
 	if c.dropsPayload != nil && c.dropsPayload(from, to, id, payload) {
 		return
 	}
-	if member := slices.Index(c.keys, to); member >= 0 && p.services[member] != nil && !p.isIsolated && !p.relays[member].HandleMessage(from, payload) {
+	if member := slices.Index(c.keys, to); member >= 0 && p.services[member] != nil && !p.isIsolated && !p.registries[member].HandleMessage(from, payload) {
 		require.NoError(c.t, p.services[member].HandleMessage(from, payload))
 	}
 }

@@ -60,6 +60,19 @@ type inboxEntry struct {
 	isFresh, isDone bool
 }
 
+// setWindow divides windowBatches batches of batchWeight among laneCount lanes.
+func (i *inbox) setWindow(batchWeight, laneCount int) {
+	i.window = int64(min(max(windowBatches*batchWeight/laneCount, minWindow), maxWindow))
+}
+
+// getWindow is small for a new substitute, because the own provider may only have been slow.
+func (s *Service) getWindow(of *lane) int64 {
+	if of.provider != s.config.Self && s.tickCount-of.startTick < probeTicks {
+		return minWindow
+	}
+	return s.inbox.window
+}
+
 func (i *inbox) iterateLanes(yield func(*lane) bool) {
 	for step := range i.sources {
 		source := &i.sources[(i.firstSource+step)%len(i.sources)]
@@ -136,8 +149,14 @@ func (s *Service) admitDelivery(to *lane, received *envelope, payloadBytes int) 
 		envelope: received, content: content, payloadBytes: payloadBytes, weight: computeWeight(len(content.Messages)+len(content.Acks), payloadBytes),
 		isFresh: isOwn && received.delivery.Checkpoint == nil && header.Timestamp > to.startTime,
 	}
+	// A new session repeats what the previous leader has consumed. That must not occupy the window until the next batch.
+	if !entry.isFresh && !received.repeatsAcks {
+		entry.content.Messages = slices.DeleteFunc(slices.Clone(content.Messages), func(message protocol.Message) bool {
+			return message.Sequence <= s.readChannelPosition(channelID{message.Sender, message.Recipient}).consumed
+		})
+	}
 	// Acks from before the tip are for messages that this node has indexed.
-	entry.isDone = len(content.Messages) == 0 && header.Timestamp < s.tip.Header.Timestamp &&
+	entry.isDone = len(entry.content.Messages) == 0 && header.Timestamp < s.tip.Header.Timestamp &&
 		!slices.ContainsFunc(content.Acks, func(ack protocol.Ack) bool { return !s.isAckApplied(ack) })
 	to.addEntry(entry)
 	s.releaseEntries(to)
@@ -159,7 +178,7 @@ func (s *Service) releaseEntries(from *lane) {
 		from.releasedOffset += from.entries[0].weight
 		from.entries[0], from.entries = nil, from.entries[1:]
 	}
-	if from.releasedOffset+s.inbox.window-from.limitOffset >= s.inbox.window/renewalDivisor {
+	if window := s.getWindow(from); from.releasedOffset+window-from.limitOffset >= window/renewalDivisor {
 		s.renewLane(from)
 	}
 }

@@ -71,7 +71,7 @@ func (t *stream) sendCheckpointProof(scanBudget *int) {
 		return
 	}
 	s.counters.CheckpointRetries++
-	t.sendDelivery(Delivery{Certificate: *s.tip, Checkpoint: &builder.proof}, &builder.mask, 0)
+	t.sendDelivery(Delivery{Certificate: *s.tip, Checkpoint: &builder.proof}, &builder.mask, 0, true)
 }
 
 func (b *checkpointBuilder) canAddSender(s *Service, id protocol.ChainID) bool {

@@ -88,11 +88,12 @@ func (s *Service) Select(round protocol.Round, maxItems int, skip func(protocol.
 		}
 	}
 	s.latestSelection, s.inbox.firstSource = selection, (s.inbox.firstSource+1)%s.network.PartitionCount
-	s.inbox.window = int64(min(max(windowBatches*maxItems/max(len(readers), 1), minWindow), maxWindow))
-	if builder.hasNewSkip {
-		for lane := range s.inbox.iterateLanes {
+	s.inbox.setWindow(maxItems, max(len(readers), 1))
+	for lane := range s.inbox.iterateLanes {
+		if builder.hasNewSkip {
 			s.renewLane(lane)
 		}
+		s.releaseEntries(lane)
 	}
 	return selection
 }
@@ -159,11 +160,10 @@ func (b *selector) addAllMessages(entry *inboxEntry) {
 	}
 }
 
-// addNextMessages drops a message after a gap, which its provider sends again. It adds
-// one duplicate for each channel, unless the first ack may still be on its way.
+// addNextMessages drops a message after a gap, which its provider sends again. On request,
+// it adds one duplicate for each channel.
 func (b *selector) addNextMessages(entry *inboxEntry) {
-	age := b.service.config.Loop.Now().Sub(entry.delivery.Certificate.Header.Timestamp.Time())
-	repeatsAcks := entry.selectionCount == 0 && (entry.delivery.Checkpoint != nil || age >= b.service.config.Options.RetryInterval/2)
+	repeatsAcks := entry.repeatsAcks && entry.selectionCount == 0
 	for index := range entry.content.Messages {
 		message := &entry.content.Messages[index]
 		id := channelID{message.Sender, message.Recipient}

@@ -21,12 +21,12 @@ type Service struct {
 	streams []stream
 
 	// As a destination. watches is indexed by the other partition.
-	inbox           inbox
-	watches         []watch
-	fetches         []*certificateFetch
-	latestSelection *Selection
-	isRelaySilent   bool
-	isSuspecting    bool
+	inbox            inbox
+	watches          []watch
+	fetches          []*certificateFetch
+	latestSelection  *Selection
+	isRegistrySilent bool
+	isSuspecting     bool
 
 	counters Status
 	isClosed bool
@@ -38,8 +38,11 @@ func Start(config Config, tip *protocol.Certificate, senders []protocol.ChainID)
 	network := config.Verifier.Network()
 	s := &Service{
 		config: config, network: network, tip: tip, streams: make([]stream, network.PartitionCount), watches: make([]watch, network.PartitionCount),
-		inbox:   inbox{sources: make([]inboxSource, network.PartitionCount), window: initialWindow},
-		backlog: backlog{messages: map[protocol.Ack]pendingMessage{}, queues: make([]messageQueue, network.PartitionCount), unreadSenders: senders},
+		inbox: inbox{sources: make([]inboxSource, network.PartitionCount), window: minWindow},
+		backlog: backlog{
+			messages: map[protocol.Ack]pendingMessage{}, senderCounts: map[protocol.ChainID]int{},
+			queues: make([]messageQueue, network.PartitionCount), unreadSenders: senders,
+		},
 	}
 	for index := range s.streams {
 		s.streams[index] = stream{service: s, destination: protocol.PartitionID(index), queue: &s.backlog.queues[index]}
@@ -62,6 +65,9 @@ func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 			stream.detectLoss()
 			stream.sendDeliveries()
 		}
+	}
+	if !s.isLeader() { // A term starts with a window that fits the latest traffic.
+		s.inbox.setWindow(len(batch.Body.IncomingAcks)+len(batch.Body.EmittedAcks), s.network.PartitionCount)
 	}
 	s.checkEmittedAcks(batch.Body.EmittedAcks)
 }

@@ -21,33 +21,33 @@ type certificateFetch struct {
 	done         func(areCertified bool)
 }
 
-// AnnounceCertificate tells this validator's Relay that certificate, which the
+// AnnounceCertificate tells this validator's Registry that certificate, which the
 // caller has verified, certifies the batch of bundles.
 func (s *Service) AnnounceCertificate(certificate *protocol.Certificate, bundles []protocol.Bundle) {
 	if slices.ContainsFunc(bundles, func(bundle protocol.Bundle) bool { return bundle.Destination != s.config.Partition }) {
-		s.sendToRelay(kindCertifiedNotice, []protocol.Hash{certificate.Header.ComputeHash()})
+		s.sendToRegistry(kindCertifiedNotice, []protocol.Hash{certificate.Header.ComputeHash()})
 	}
 }
 
-// sendToRelay uses one node of the validator. The choice varies with the key, so that no partition has all relays.
-func (s *Service) sendToRelay(kind messageKind, headerHashes []protocol.Hash) {
-	relay := protocol.PartitionID(int(s.config.Self[0]) % s.network.PartitionCount)
-	s.sendMessage(s.config.Self, relay, kind, &hashList{s.config.Partition, headerHashes})
+// sendToRegistry uses one node of the validator. The choice varies with the key, so that no partition has all registries.
+func (s *Service) sendToRegistry(kind messageKind, headerHashes []protocol.Hash) {
+	registry := protocol.PartitionID(int(s.config.Self[0]) % s.network.PartitionCount)
+	s.sendMessage(s.config.Self, registry, kind, &hashList{s.config.Partition, headerHashes})
 }
 
-// FetchCertificates asks this validator's Relay, and then leader, about the headers that
+// FetchCertificates asks this validator's Registry, and then leader, about the headers that
 // VerifyEvidence reported missing. It calls done exactly once, within the retry interval.
 func (s *Service) FetchCertificates(leader protocol.PublicKey, headerHashes []protocol.Hash, done func(areCertified bool)) {
 	fetch := &certificateFetch{headerHashes: headerHashes, leader: leader, done: done}
 	s.fetches = append(s.fetches, fetch)
-	s.sendToRelay(kindCertifiedQuery, headerHashes)
-	if s.isRelaySilent {
+	s.sendToRegistry(kindCertifiedQuery, headerHashes)
+	if s.isRegistrySilent {
 		s.requestCertificates(fetch)
 	}
-	s.config.Loop.Schedule(s.config.Options.RetryInterval/relayTimeoutDivisor, func() {
+	s.config.Loop.Schedule(s.config.Options.RetryInterval/registryTimeoutDivisor, func() {
 		s.completeFetches()
 		if len(fetch.headerHashes) > 0 && !fetch.isRequested {
-			s.isRelaySilent = true
+			s.isRegistrySilent = true
 			s.requestCertificates(fetch)
 		}
 	})
@@ -81,7 +81,7 @@ func (s *Service) completeFetches() {
 }
 
 func (s *Service) handleCertifiedAnswer(answer *hashList) {
-	s.isRelaySilent = false
+	s.isRegistrySilent = false
 	for _, hash := range answer.hashes {
 		s.config.Verifier.MarkCertified(hash)
 	}

@@ -24,7 +24,7 @@ func startFetch(t *testing.T) (c *cluster, source *protocol.CertifiedBatch, resu
 	c, results = newCluster(t), &[]bool{}
 	c.nodeVerifiers = map[int]*protocol.Verifier{fetchingVoter: c.committee.NewVerifier(t)}
 	c.destination.restartServices()
-	c.source.relays[fetchingVoter] = c.destination.relays[fetchingVoter] // It must not share the source node's Verifier.
+	c.source.registries[fetchingVoter] = c.destination.registries[fetchingVoter] // It must not share the source node's Verifier.
 	c.submitPayment()
 	c.requireDelivered(1, withoutRetry)
 	proposed := c.destination.copyFirstProposal()
@@ -69,14 +69,14 @@ func TestAnotherValidatorCannotDeclareAHeaderCertified(t *testing.T) {
 	notices := slices.DeleteFunc(slices.Concat(c.source.payloads, c.destination.payloads), delivery.IsStreamMessage)
 	require.Len(t, notices, 1)
 	for _, payload := range append(notices, delivery.EncodeCertifiedAnswer(source.Certificate.Header.ComputeHash())) {
-		require.False(t, c.destination.relays[fetchingVoter].HandleMessage(c.keys[0], payload))
+		require.False(t, c.destination.registries[fetchingVoter].HandleMessage(c.keys[0], payload))
 		require.Error(t, c.destination.services[fetchingVoter].HandleMessage(c.keys[0], payload))
 	}
 	c.RunFor(withRetries)
 	require.Equal(t, []bool{false}, *results)
 }
 
-func TestVoterAsksTheLeaderWhileItsRelayIsDown(t *testing.T) {
+func TestVoterAsksTheLeaderWhileItsRegistryIsDown(t *testing.T) {
 	c, _, results := startFetch(t)
 	c.dropsPayload = func(from, to protocol.PublicKey, _ protocol.PartitionID, payload []byte) bool {
 		return from == to && !delivery.IsStreamMessage(payload)
@@ -91,21 +91,21 @@ func TestVoterSendsTwoMessagesPerBatchForAnyPartitionCount(t *testing.T) {
 	for _, partitionCount := range []int{4, 32} {
 		committee := protocoltest.NewCommittee(memberCount, partitionCount)
 		scheduler, self := eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()), committee.Record.Members[1].Key
-		services, relays := make([]*delivery.Service, partitionCount), make([]*delivery.Relay, partitionCount)
+		services, registries := make([]*delivery.Service, partitionCount), make([]*delivery.Registry, partitionCount)
 		var bundles []protocol.Bundle
 		sentCount, certifiedCount := 0, 0
 		send := func(to protocol.PublicKey, id protocol.PartitionID, payload []byte) {
 			require.Equal(t, self, to)
 			sentCount++
 			scheduler.Schedule(networkDelay, func() {
-				if !relays[id].HandleMessage(self, payload) {
+				if !registries[id].HandleMessage(self, payload) {
 					require.NoError(t, services[id].HandleMessage(self, payload))
 				}
 			})
 		}
 		for id := range protocol.PartitionID(partitionCount) {
 			verifier := committee.NewVerifier(t)
-			relays[id], bundles = delivery.NewRelay(verifier, self, send), append(bundles, protocol.Bundle{Destination: id})
+			registries[id], bundles = delivery.NewRegistry(verifier, self, send), append(bundles, protocol.Bundle{Destination: id})
 			services[id] = delivery.Start(delivery.Config{
 				Partition: id, Self: self, Verifier: verifier, Loop: scheduler.NewLoop(), Send: send, Options: delivery.DefaultOptions(),
 			}, committee.Genesis.Certificate(id), nil)
@@ -129,7 +129,7 @@ func TestVoterSendsTwoMessagesPerBatchForAnyPartitionCount(t *testing.T) {
 			scheduler.RunFor(batchInterval)
 		}
 		require.Equal(t, batchCount*partitionCount, certifiedCount)
-		require.Equal(t, 3*certifiedCount, sentCount, "a notice, a query and the Relay's answer")
+		require.Equal(t, 3*certifiedCount, sentCount, "a notice, a query and the Registry's answer")
 	}
 }
 

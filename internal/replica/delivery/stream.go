@@ -166,7 +166,7 @@ func (t *stream) advanceHead() bool {
 func (t *stream) sendBundles(batch *sourceBatch, cursor *bundleCursor, isHead bool) {
 	first, end := batch.findBundles(t.destination)
 	var mask messageMask
-	start, stop, ackCount, isRepeated := first+cursor.bundle, first+cursor.bundle, 0, false
+	start, stop, ackCount, latestOffset := first+cursor.bundle, first+cursor.bundle, 0, int64(0)
 	for ; stop < end && stop-start < maxDeliveryBundles; stop++ {
 		bundle := &batch.bundles[stop]
 		for index := range bundle.Messages {
@@ -175,7 +175,7 @@ func (t *stream) sendBundles(batch *sourceBatch, cursor *bundleCursor, isHead bo
 			isDue = isDue && (!isHead || !message.isExcess)
 			mask.appendBit(isDue)
 			if isDue {
-				isRepeated = isRepeated || message.sentOffset > 0
+				latestOffset = max(latestOffset, message.sentOffset)
 				t.markSent(identity, message)
 			}
 		}
@@ -187,18 +187,24 @@ func (t *stream) sendBundles(batch *sourceBatch, cursor *bundleCursor, isHead bo
 	if cursor.bundle = stop - first; stop == end {
 		*cursor = bundleCursor{height: cursor.height + 1}
 	}
-	if isRepeated {
+	if latestOffset > 0 {
 		t.service.counters.BatchRetries++
 	}
 	if start < stop {
-		t.sendDelivery(batch.proveBundles(start, stop), &mask, ackCount)
+		t.sendDelivery(batch.proveBundles(start, stop), &mask, ackCount, latestOffset > t.startOffset || t.isPassedOver(&batch.certificate.Header))
 	}
 }
 
-func (t *stream) sendDelivery(delivery Delivery, mask *messageMask, ackCount int) {
+// isPassedOver reports that the acks for a batch, if it was consumed, are not merely on their way.
+func (t *stream) isPassedOver(header *protocol.Header) bool {
+	now, interval := t.service.tip.Header.Timestamp, t.service.config.Options.RetryInterval
+	return now.Sub(header.Timestamp) >= interval/2 && (header.Height < t.queue.getServedHeight() || now.Sub(t.queue.ackTime) >= interval)
+}
+
+func (t *stream) sendDelivery(delivery Delivery, mask *messageMask, ackCount int, repeatsAcks bool) {
 	const fixedBytes, typicalMessageBytes, typicalAckBytes = 3 << 10, 48, 10
 	payload := append(make([]byte, 0, fixedBytes+typicalMessageBytes*mask.totalCount+typicalAckBytes*ackCount), byte(kindDelivery))
-	payload = (&envelope{t.newHeader(), mask.bits, delivery}).AppendTo(payload)
+	payload = (&envelope{t.newHeader(), repeatsAcks, mask.bits, delivery}).AppendTo(payload)
 	t.sentOffset += computeWeight(mask.selectedCount+ackCount, len(payload))
 	t.service.config.Send(t.service.config.Self, t.destination, payload)
 }

@@ -50,7 +50,7 @@ func (s *Service) renewLane(renewed *lane) {
 	if renewed.session == 0 {
 		return
 	}
-	renewed.renewalTick, renewed.limitOffset = s.tickCount, max(renewed.limitOffset, renewed.releasedOffset+s.inbox.window)
+	renewed.renewalTick, renewed.limitOffset = s.tickCount, max(renewed.limitOffset, renewed.releasedOffset+s.getWindow(renewed))
 	request := subscription{
 		streamHeader:   streamHeader{session: renewed.session, offset: renewed.receivedOffset},
 		releasedOffset: renewed.releasedOffset, limitOffset: renewed.limitOffset, ackCursor: math.MaxInt64, skippedRecipients: s.inbox.skippedRecipients,

@@ -143,16 +143,19 @@ func filterMessages(messages []protocol.Message, bits []byte) []protocol.Message
 // envelope is a Delivery in a stream.
 type envelope struct {
 	streamHeader
-	maskBits []byte
-	delivery Delivery
+	// repeatsAcks asks for the acks of consumed messages to be emitted again, because they seem lost.
+	repeatsAcks bool
+	maskBits    []byte
+	delivery    Delivery
 }
 
 func (m *envelope) AppendTo(buffer []byte) []byte {
-	return m.delivery.AppendTo(codec.AppendBytes(m.streamHeader.AppendTo(buffer), m.maskBits))
+	return m.delivery.AppendTo(codec.AppendBytes(codec.AppendBool(m.streamHeader.AppendTo(buffer), m.repeatsAcks), m.maskBits))
 }
 
 func (m *envelope) Decode(reader *codec.Reader) {
 	m.streamHeader.Decode(reader)
+	m.repeatsAcks = reader.ReadBool()
 	m.maskBits = reader.ReadBytes(max(maxDeliveryBundles*protocol.MaxBundleItems, maxProvenEntries) / 8)
 	m.delivery.Decode(reader)
 }

@@ -32,11 +32,11 @@ func (p *Pool) StartCheck(batchLimit int) *Check {
 	}
 	var entries, suspects []*entry
 	now, limit := p.config.Now(), min(batchLimit, VerifiedWindowBatches*batchLimit+p.blockedCount-len(p.verified))
-	relayLimit := min(batchLimit, MaxRelayedOperations) + p.blockedCount
+	peerLimit := min(batchLimit, MaxForwardedPeerOperations) + p.blockedCount
 	for idleCount := 0; len(entries)+len(suspects) < limit && idleCount < len(p.sources); idleCount++ {
 		p.sourceTurn = (p.sourceTurn + 1) % len(p.sources)
 		next := p.sources[p.sourceTurn]
-		if next != p.clients && p.proposer != p.config.Self && p.checkedPeerCount >= relayLimit {
+		if next != p.clients && p.proposer != p.config.Self && p.checkedPeerCount >= peerLimit {
 			continue
 		}
 		isSuspect := next != p.clients && now.Before(next.restrictedUntil)

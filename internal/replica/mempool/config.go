@@ -11,9 +11,9 @@ const (
 	// MaxResultWaiters bounds the submissions that wait for one operation. Without
 	// a quorum nothing expires, and every retry of a client adds one.
 	MaxResultWaiters = 64
-	// MaxRelayedOperations bounds the peers' operations that a node checks and forwards unless it
+	// MaxForwardedPeerOperations bounds the peers' operations that a node checks and forwards unless it
 	// proposes next. Otherwise one peer could use every member's share of the leader's mempool.
-	MaxRelayedOperations = 128
+	MaxForwardedPeerOperations = 128
 	// VerifiedWindowBatches is the number of full batches whose operations a node checks and forwards ahead.
 	VerifiedWindowBatches = 2
 

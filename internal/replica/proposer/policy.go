@@ -23,6 +23,8 @@ const (
 	// handoverDivisor gives the part of a batch interval for which a new leader waits
 	// for the deliveries of its validator's other partitions.
 	handoverDivisor = 4
+	// handoverBatches of a term carry the work of the leader change, so their duration is no reason for another.
+	handoverBatches = 2
 )
 
 // Config holds the intervals of replica.Options, and describes the node.
@@ -51,6 +53,8 @@ type Policy struct {
 	proposalTime, applyTime, progressTime time.Time
 	// handoverEnd is the earliest time of the leader's first proposal in round 0.
 	handoverEnd time.Time
+	// ownBatchCount counts the own batches since the latest leader change.
+	ownBatchCount int
 	// wasFull reports that the latest batch was near the cost limit.
 	wasFull bool
 	// typicalDuration averages the time from proposal to application under other
@@ -71,6 +75,7 @@ func (p *Policy) RecordProposal(now time.Time) {
 // RecordLeaderChange notes that another member leads from now.
 func (p *Policy) RecordLeaderChange(now time.Time) {
 	p.progressTime, p.handoverEnd = now, now.Add(p.config.chooseInterval()/handoverDivisor)
+	p.ownBatchCount = 0
 }
 
 // RecordProgress notes that a batch has served the oldest waiting work.
@@ -138,7 +143,8 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	if cost > max(2*p.typicalCost, MinBatchCost) {
 		expectedDuration = max(expectedDuration, p.GetTargetDuration())
 	}
-	return totalDuration, duration > slownessFactor*expectedDuration
+	p.ownBatchCount++
+	return totalDuration, p.ownBatchCount > handoverBatches && duration > slownessFactor*expectedDuration
 }
 
 // IsLeaderCensoring reports whether batches have omitted work for the censorship timeout

@@ -8,10 +8,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
-// Relay collects the headers that a validator's nodes have found certified, and answers their
+// Registry collects the headers that a validator's nodes have found certified, and answers their
 // queries. A node then exchanges three messages per batch, however many partitions there are.
-// Votes wait for the answers, so a Relay runs outside the loop. It is safe for concurrent use.
-type Relay struct {
+// Votes wait for the answers, so a Registry runs outside the loop. It is safe for concurrent use.
+type Registry struct {
 	verifier *protocol.Verifier
 	self     protocol.PublicKey
 	send     func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
@@ -21,13 +21,13 @@ type Relay struct {
 	awaited [][]protocol.Hash
 }
 
-// NewRelay returns a Relay that answers through send, which is Config.Send.
-func NewRelay(verifier *protocol.Verifier, self protocol.PublicKey, send func(protocol.PublicKey, protocol.PartitionID, []byte)) *Relay {
-	return &Relay{verifier: verifier, self: self, send: send, awaited: make([][]protocol.Hash, verifier.Network().PartitionCount)}
+// NewRegistry returns a Registry that answers through send, which is Config.Send.
+func NewRegistry(verifier *protocol.Verifier, self protocol.PublicKey, send func(protocol.PublicKey, protocol.PartitionID, []byte)) *Registry {
+	return &Registry{verifier: verifier, self: self, send: send, awaited: make([][]protocol.Hash, verifier.Network().PartitionCount)}
 }
 
 // HandleMessage reports whether it has processed payload. The caller passes any other to the Service.
-func (r *Relay) HandleMessage(from protocol.PublicKey, payload []byte) bool {
+func (r *Registry) HandleMessage(from protocol.PublicKey, payload []byte) bool {
 	if from != r.self || len(payload) == 0 {
 		return false
 	}
@@ -46,7 +46,7 @@ func (r *Relay) HandleMessage(from protocol.PublicKey, payload []byte) bool {
 }
 
 // collectAnswers answers a query at once, even with nothing, and again for each late notice.
-func (r *Relay) collectAnswers(kind messageKind, received *hashList) (answers []hashList) {
+func (r *Registry) collectAnswers(kind messageKind, received *hashList) (answers []hashList) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if kind == kindCertifiedQuery {
@@ -64,7 +64,7 @@ func (r *Relay) collectAnswers(kind messageKind, received *hashList) (answers []
 	return answers
 }
 
-func (r *Relay) takeCertified(partition protocol.PartitionID) hashList {
+func (r *Registry) takeCertified(partition protocol.PartitionID) hashList {
 	answer, awaited := hashList{partition: partition}, r.awaited[partition]
 	r.awaited[partition] = nil
 	for _, hash := range awaited {

@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+const (
+	eventReplayedDelivery = "Byzantine replay of a delivery payload"
+	eventWithheldDelivery = "Byzantine withheld delivery payload"
+	eventFloodedOperation = "Byzantine flood of operations"
+
+	// maxCapturedPayloads bounds the payloads of each partition that an adversary keeps. It prefers large ones.
+	maxCapturedPayloads = 16
+	// A flood moves money between the last two open chains, so that it never runs out.
+	firstFloodChain = openChainCount - 2
+	// wireOperations is the first byte of a payload with forwarded operations.
+	wireOperations = 1
+)
+
+// deliveryAdversary attacks delivery and admission on behalf of all Byzantine members. It reads the
+// whole network, since a member could build any such payload from its own log. It never stops.
+type deliveryAdversary struct {
+	simulation *simulation
+	members    []*node
+
+	// replays sends old payloads of the delivery lane to every node, once per interval.
+	replays bool
+	// withholds keeps messages and acks out of the members' own proposals, and provides none to others.
+	withholds bool
+	// floodCount valid transfers, each with floodLegCount legs, go to every node per interval until the heal.
+	floodCount, floodLegCount int
+	interval                  time.Duration
+
+	// captured is indexed by partition.
+	captured [][]envelope
+}
+
+// drawDeliveryAdversary adds random attacks on delivery to the behaviors of the Byzantine members.
+func (s *simulation) drawDeliveryAdversary() {
+	members := s.listNodes(func(n *node) bool { return !n.isHonest() })
+	if len(members) > 0 && !s.scenario.onlyForgesSignatures {
+		s.startDeliveryAdversary(&deliveryAdversary{
+			members: members, replays: s.drawBool(0.35), withholds: s.drawBool(0.35),
+			floodCount: drawElement(s.random, 0, 0, 4), floodLegCount: 8, interval: 500 * time.Millisecond,
+		})
+	}
+}
+
+func (s *simulation) startDeliveryAdversary(a *deliveryAdversary) {
+	a.simulation, a.captured, s.interceptSend = s, make([][]envelope, s.network.PartitionCount), a.interceptMessage
+	a.attackRepeatedly()
+}
+
+func (a *deliveryAdversary) interceptMessage(message envelope) (isWithheld bool) {
+	if message.lane != peer.LaneDelivery {
+		return false
+	}
+	if a.replays {
+		a.capturePayload(message)
+	}
+	isWithheld = a.withholds && (slices.Contains(a.members, message.from) || slices.Contains(a.members, message.to))
+	if isWithheld {
+		a.simulation.counters[eventWithheldDelivery]++
+	}
+	return isWithheld
+}
+
+// capturePayload keeps the largest payloads in the first half of its list, and random ones in the second.
+func (a *deliveryAdversary) capturePayload(message envelope) {
+	captured := a.captured[message.partition]
+	if len(captured) < maxCapturedPayloads {
+		a.captured[message.partition] = append(captured, message)
+		return
+	}
+	largest := captured[:maxCapturedPayloads/2]
+	slices.SortStableFunc(largest, func(a, b envelope) int { return len(a.payload) - len(b.payload) })
+	if len(message.payload) > len(largest[0].payload) {
+		largest[0] = message
+	} else {
+		captured[len(largest)+a.simulation.random.IntN(len(largest))] = message
+	}
+}
+
+func (a *deliveryAdversary) attackRepeatedly() {
+	s := a.simulation
+	s.scheduler.Schedule(a.interval, a.attackRepeatedly)
+	for _, member := range a.members {
+		for _, old := range slices.Concat(a.captured...) {
+			a.broadcastPayload(member, old.partition, old.lane, old.payload)
+			s.counters[eventReplayedDelivery]++
+		}
+		if a.floodCount > 0 && !s.isHealed {
+			a.floodOperations(member, firstFloodChain, firstFloodChain+1)
+			a.floodOperations(member, firstFloodChain+1, firstFloodChain)
+		}
+	}
+}
+
+func (a *deliveryAdversary) floodOperations(member *node, sender, recipient protocol.ChainID) {
+	s, operations := a.simulation, make([]protocol.Operation, a.floodCount)
+	for index := range operations {
+		legs := slices.Repeat([]protocol.Leg{{Recipient: recipient, Amount: 1}}, a.floodLegCount)
+		operations[index] = *s.signOperation(protocol.Operation{Chain: sender, Kind: protocol.OperationTransfer, Legs: legs})
+	}
+	a.broadcastPayload(member, s.network.PartitionOf(sender), peer.LaneReplica, codec.AppendList([]byte{wireOperations}, operations))
+	s.counters[eventFloodedOperation] += len(operations)
+}
+
+func (a *deliveryAdversary) broadcastPayload(from *node, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
+	for _, to := range a.simulation.listNodes((*node).isHonestAndRunning) {
+		a.simulation.transmitMessage(envelope{from, to, partition, lane, payload})
+	}
+}
