@@ -42,3 +42,28 @@ time, probably because everything is copied through one memtable and flushed by 
 key ranges cost a quarter more bytes, which is why state sync requests items in key order. Record pages have since moved
 to direct I/O, as have the logs, because buffered writes cost 4 to 6 ms of CPU per MB on virtual machines and delayed
 log fsyncs (taken from the message of commit c2b10d8).
+
+## Extents outside Pebble
+
+Bulk data could go into plain files, a subtree's pages in order. A profile bounds the gain: ingesting 2 GB took 3.2 s of CPU
+time (measured, `go test ./internal/replica/statesync -run '^$' -bench 'Restore/chains=250000'`).
+
+| Part | CPU s | With extents (estimated) |
+|---|---|---|
+| Kernel writes and fsyncs | 0.9 | stays |
+| Creating one file per chunk | 0.7 | gone |
+| Pebble's ingestion: reading the table back, linking it, the manifest | 0.7 | a smaller index update |
+| Two copies, checksums and the table's index | 0.9 | one copy and the checksum |
+
+That is about 1.5 s of a joiner's 48 s, for a second format with its own garbage collection, scrub and migration. It was not built.
+
+Two cheaper changes were measured with `-state-bytes 1000000000`, alternately, at a load average of 30 to 80. The figures
+are CPU seconds of the source and the joiner together.
+
+| | CPU s | Kept |
+|---|---|---|
+| Blocks of 4 KiB | 9.7, 7.5, 7.5 | |
+| **Blocks of 60 KiB for ingested record pages** | 7.8, 6.7, 6.0 | yes |
+| Also no sync of earlier writes before an ingestion | 8.3, 6.8, 10.0 | no: it gained nothing, and loses the order of writes in a crash |
+
+The larger blocks cost an uncached read of one record page 60 KiB instead of 6 (not measured). A payment reads none.

@@ -32,7 +32,7 @@ The verdicts come from reading, except where a mutation is named. Later commits 
 | Test | Change |
 |---|---|
 | promises with `-promises.previous` | The older build skips three faults of single chains, because its admin listener refuses chain IDs as strings. It runs under its own load generator, which stops before the upgrade, so no client spans the upgrade. `TestReleasedNetworkUpgradesWithAllItsData` covers a kill under load with undelivered payments, but not data left by those three faults. Runs without the flag are unchanged. |
-| clientapi's nodes | They use the default `memory_limit`, because they share one heap. No assertion changed. |
+| clientapi's nodes | They use the default `memory_limit`, because they share one heap. No assertion changed. Measured with 32 tests at once: 1,058 MB were live, against the 768 MB at which a node with 1 GiB refuses operations. 406 MB of that were fixed buffers, about 4 MB per node, and the rest were the tests' requests and batches. After the last test 16 MB were live, so nothing leaks. |
 
 ## No change in strictness
 

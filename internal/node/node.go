@@ -190,7 +190,7 @@ func (n *node) startServices(ctx context.Context) error {
 	}
 	n.startHistoryTasks()
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
-	n.tasks.Go(func() error { return n.scrubStores(ctx) })
+	n.tasks.Go(func() error { return n.scrubStore(ctx) })
 	n.tasks.Go(func() error { return n.watchSetAside(ctx) })
 	n.tasks.Go(func() error { return n.watchClock(ctx) })
 	return nil

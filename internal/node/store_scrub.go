@@ -20,12 +20,12 @@ const (
 	setAsidePollInterval = 10 * time.Second
 )
 
-// storeScrubCounters holds the metrics of scrubStores.
+// storeScrubCounters holds the metrics of scrubStore.
 type storeScrubCounters struct{ byteCount, passCount atomic.Uint64 }
 
-// scrubStores verifies the checkpoint store and the history index in paced passes, until ctx ends.
-// Corruption fails the engine that has it, which findRepairableCorruption then reports.
-func (n *node) scrubStores(ctx context.Context) error {
+// scrubStore verifies the checkpoint store in paced passes, until ctx ends.
+// Corruption fails its engine, which findRepairableCorruption then reports.
+func (n *node) scrubStore(ctx context.Context) error {
 	set, options := n.replicas.Load(), &n.tuning.Runtime
 	limiter := rate.NewLimiter(rate.Limit(options.StoreScrubBytesPerSecond), storage.ScrubReadBytes)
 	waitForRead := func(byteCount int) error {

@@ -49,6 +49,7 @@ func newStoreBenchmark(b *testing.B, files vfs.FS, adjustOptions func(*pebble.Op
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, engine.Close()) })
 	s.engine = engine.(*pebbleEngine)
+	s.engine.pacer.stopPacing() // The benchmarks simulate time.
 	for partition := range protocol.PartitionID(benchmarkPartitions) {
 		store, err := NewStore(engine, nil).OpenPartition(partition)
 		require.NoError(b, err)

@@ -99,22 +99,11 @@ func (d *Directory) openStoreEngine(logger *slog.Logger) (Engine, error) {
 	if err != nil || d.options.StoreEngine != nil {
 		return d.options.StoreEngine, err
 	}
-	return d.openEngine(storeName, logger)
-}
-
-func (d *Directory) openEngine(part string, logger *slog.Logger) (Engine, error) {
-	path, err := d.preparePart(part)
+	path, err := d.preparePart(storeName)
 	if err != nil {
 		return nil, err
 	}
 	return OpenPebbleEngine(d.files, path, logger)
-}
-
-// OpenHistoryIndex opens the engine of an archive's history index, which the caller
-// closes. No chain depends on it, so its failures do not count for HasFailedWrite.
-func (d *Directory) OpenHistoryIndex(logger *slog.Logger) (Engine, error) {
-	untracked := Directory{files: InjectFaults(d.files.Unwrap(), d.Store.faults), path: d.path, identity: d.identity}
-	return untracked.openEngine(historyIndexName, logger)
 }
 
 func (d *Directory) acquireLock() error {

@@ -42,15 +42,15 @@ func countTableMutations(mutations []Mutation) int {
 }
 
 func (e *pebbleEngine) writeTable(path string, mutations []Mutation) error {
-	category := vfs.WriteCategoryUnspecified
+	category, options := vfs.WriteCategoryUnspecified, e.options.MakeWriterOptions(0, e.database.TableFormat())
 	if keySpace(mutations[0].Key[0]) == spaceRecordPage {
-		category = coldWrites
+		category, options.BlockSize = coldWrites, recordBlockBytes
 	}
 	file, err := e.options.FS.Create(path, category)
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	for index := 0; index < len(mutations) && err == nil; index++ {
 		if mutation := &mutations[index]; mutation.Value == nil {
 			err = writer.Delete(mutation.Key)

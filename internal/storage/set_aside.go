@@ -72,19 +72,14 @@ func moveFiles(files vfs.FS, names []string, source, target string) error {
 	return syncDirectory(files, source)
 }
 
-// ListSetAside returns, in order, the paths of the stores and history indexes that were set aside.
+// ListSetAside returns, in order, the paths of the stores that were set aside.
 func (d *Directory) ListSetAside() (paths []string, err error) {
-	for _, part := range []string{storeName, historyIndexName} {
-		names, err := listIfExists(d.files, d.files.PathJoin(d.path, part))
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range names {
-			if strings.HasPrefix(name, setAsidePrefix) {
-				paths = append(paths, d.files.PathJoin(d.path, part, name))
-			}
+	names, err := listIfExists(d.files, d.files.PathJoin(d.path, storeName))
+	for _, name := range names {
+		if strings.HasPrefix(name, setAsidePrefix) {
+			paths = append(paths, d.files.PathJoin(d.path, storeName, name))
 		}
 	}
 	slices.Sort(paths)
-	return paths, nil
+	return paths, err
 }

@@ -78,7 +78,8 @@ func (n *testNetwork) startNode(member localnet.Node) {
 	// All nodes share this process. A node that requests huge pages briefly allocates
 	// its whole heap, which the running nodes would count against their memory_limit.
 	configuration.Tuning.Set("runtime.huge_page_bytes", "0")
-	// Each node also counts the live heap of every other node and test.
+	// Each node also counts the live heap of every other node and test. Up to 110 nodes run
+	// at once, and with the largest requests they exceed the 1 GiB of a test network.
 	configuration.MemoryLimit = config.DefaultNode().MemoryLimit
 	ctx, cancel := context.WithCancel(context.WithoutCancel(n.ctx))
 	result := make(chan error, 1)
