@@ -16,7 +16,7 @@ had to set it. A batch costs every voter about 5 ms with 40 members and 2 ms wit
 | **A bucket of four, with an interval inversely proportional to the spare cores** | Chosen |
 
 Latency grows with the interval I, and with 1 / (1 - utilization), where the fixed cost adds F / I to the utilization. That product is
-lowest where F / I is about the idle share (estimated from that model). We leave 1.5 times as much idle. The spare cores are measured.
+lowest where F / I is about the idle share (estimated from that model). The spare cores are measured.
 F is a constant plus a term per member: measuring it would need a regression that separates batches from payments in one process's CPU time.
 
 The process's own CPU time misses its neighbours, so the meter also reads the host's. On a shared host a node counts on its present share
@@ -41,8 +41,17 @@ Four validators on one shared 32-core machine with a load average of 13 to 50, i
 So idle CPU time buys latency: below saturation a payment costs up to 75% more. Compare CPU time per payment at capacity, or with a fixed interval.
 The first row's CPU time did not rise, probably because acks no longer get batches of their own. The bucket and that rule were not timed separately.
 
+## The first formula was too slow on 40 machines
+
+The rows above used 1.5 x F x (partitions + 4) / spare cores. On 40 VMs of 4 cores at 30,000 payments/s, 526677d then certified 12 batches/s per partition,
+with p50 / p99 of 245 / 1,293 ms against 178 / 710 before (**measured**, one run each; the builds differ in much else). From the hosts' samples, the formula gave
+50 ms on the median host, and 90 to 115 ms on the six busiest, which is the number of leaders.
+
+**Wrong guess.** We took a leader's host for a typical one. Its additional load was counted twice, as four batches and as lost idle time, and most of that
+load is per payment, which a longer interval does not lower. The formula now has neither the factor nor the sum, and gives those hosts 20 and about 42 ms (computed).
+
 Only the leader's load sets the interval. A voter with half the speed can be saturated while the leader is not; it then skips signature checks
-once a lock arrives. Whether that suffices on 40 unequal machines was not measured here.
+once a lock arrives.
 
 ## Side effects
 

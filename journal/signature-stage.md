@@ -47,4 +47,4 @@ A lock or a certificate of 27 votes took 650 us. Decompressing the signatures an
 | Each voter checks half of a lock | Not built. A correct voter could then hold a forged lock, and clients would need a new rule for certificates. |
 | Aggregate BLS | 1,450 us (taken from elsewhere), and a new certified format |
 
-So the cost per batch stays. Per payment it falls only with longer batches: 5 us at 30,000 payments/s and 40 ms, and 1.2 us at 70,000 and 94 ms (estimated).
+So the cost per batch stays. Per payment it falls only with longer batches: 5 us at 30,000 payments/s and 40 ms, and 1.7 us at 70,000 and 50 ms (estimated).

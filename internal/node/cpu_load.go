@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxCountedUtilization bounds the batch interval of a saturated node.
-	maxCountedUtilization = 0.8
+	maxCountedUtilization = 0.85
 	// cpuSampleWeight averages about one second of samples.
 	cpuSampleWeight = 0.25
 )

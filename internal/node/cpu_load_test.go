@@ -10,7 +10,7 @@ import (
 func TestSpareCores(t *testing.T) {
 	for name, host := range map[string]struct{ maxCores, processCores, busyCores, totalCores, expected float64 }{
 		"dedicated":         {4, 1.5, 1.5, 4, 2.5},
-		"saturated":         {4, 4, 4, 4, 0.8},
+		"saturated":         {4, 4, 4, 4, 0.6},
 		"four nodes":        {32, 4, 16, 32, 4},
 		"busy neighbours":   {32, 0.1, 24, 32, 0.25},
 		"container's quota": {2, 1.5, 1.5, 32, 0.5},

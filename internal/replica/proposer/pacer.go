@@ -7,11 +7,9 @@ import "time"
 const (
 	batchBaseCost      = time.Millisecond
 	batchCostPerMember = 100 * time.Microsecond
-	// leaderCostBatches is the additional cost of leading a batch, in batches of a voter.
-	leaderCostBatches = 4
-	// spareToFixedCostRatio is the idle CPU time that the interval leaves for each unit of that fixed cost.
-	spareToFixedCostRatio = 1.5
-	maxMeasuredInterval   = 250 * time.Millisecond
+	// leaderCostBatches is the cost of leading a batch, in batches of a voter.
+	leaderCostBatches   = 5
+	maxMeasuredInterval = 250 * time.Millisecond
 	// burstBatches lets a payment be sent, relayed and credited without a wait.
 	burstBatches = 4
 )
@@ -40,10 +38,10 @@ func (p *batchPacer) getNextTokenTime() time.Time {
 	return p.fullTime.Add(-(burstBatches - 1) * p.interval)
 }
 
-// ComputeInterval returns the interval at which the fixed cost of partitionCount
-// partitions, one of which the node leads, is in proportion to spareCores.
+// ComputeInterval returns the interval at which the fixed cost of voting in partitionCount
+// partitions, or that of leading one if it is higher, equals spareCores.
 func ComputeInterval(memberCount, partitionCount int, spareCores float64) time.Duration {
 	batchCost := batchBaseCost + time.Duration(memberCount)*batchCostPerMember
-	fixedCost := float64(batchCost) * float64(partitionCount+leaderCostBatches)
-	return time.Duration(min(spareToFixedCostRatio*fixedCost/spareCores, float64(maxMeasuredInterval)))
+	fixedCost := float64(batchCost) * float64(max(partitionCount, leaderCostBatches))
+	return time.Duration(min(fixedCost/spareCores, float64(maxMeasuredInterval)))
 }
