@@ -144,6 +144,7 @@ func (l *slowLink) requireTransfer(byteCount int) {
 	c.t.Logf("%.2f times the link's time, %.2f times the bytes",
 		c.Now().Sub(start).Seconds()/l.computeDuration(byteCount).Seconds(), float64(l.totalBytes)/float64(byteCount))
 	require.True(c.t, isCurrent, "the node is %s after %s", l.node.Status().Phase, limit)
+	require.Less(c.t, l.totalBytes, byteCount*11/10, "repeated requests")
 }
 
 // runOnSlowLinks passes test the number of bytes that take the link 20 s.
