@@ -102,6 +102,8 @@ type Config struct {
 	// PreviouslyUnavailable is ListUnavailable of the ledger that this one replaces
 	// within a process, if any. Its stopped chains stay stopped (P3).
 	PreviouslyUnavailable []UnavailableChain
+	// Heads may be nil. Open empties it.
+	Heads *VerifiedHeads
 
 	// ReadBatch reads a committed batch from the log. It is called from any
 	// goroutine and may block.

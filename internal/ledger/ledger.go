@@ -73,6 +73,7 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 			l.repairer.queueRepair(slot, false)
 		}
 	}
+	l.loadVerifiedHeads()
 	for _, id := range senders {
 		l.rebuiltOutboxMessages += l.repairer.ensureLoaded(l.cache.findSlot(id)).current.OutboxCount()
 	}

@@ -13,6 +13,7 @@ import (
 type checkpointRequests struct {
 	waiters   []checkpointWaiter
 	requested checkpointRequest
+	expediter expediter
 }
 
 // checkpointWaiter waits for a checkpoint above height: of one chain, or of
@@ -90,10 +91,11 @@ func (r *Replica) hasRequestedCheckpoints() bool {
 func (r *Replica) takeRequestedCheckpoints() []protocol.ChainID {
 	requested := &r.checkpoints.requested
 	chains := requested.chains
-	if requested.chains = nil; requested.coverHeight >= r.follower.applied.Header.ReplayFrom {
-		chains = append(chains, r.ledger.ListUncovered()...)
+	requested.chains = nil
+	if requested.coverHeight >= r.follower.applied.Header.ReplayFrom && !r.checkpoints.expediter.wasLate {
+		return append(chains, r.ledger.ListUncovered()...)
 	}
-	return chains
+	return r.appendExpeditedCheckpoints(chains)
 }
 
 func (r *Replica) resolveCheckpointRequests() {

@@ -58,7 +58,7 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 		CertifiedBatch: batch, IsOwnProposal: isOwnProposal, RoundTrip: r.machine.MarginRoundTrip(),
 		Lag: r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
 	})
-	r.throttleServingIfLate(duration)
+	r.serveJoiners(duration)
 	if isSlowLeader {
 		r.machine.ResignLeadership()
 	}

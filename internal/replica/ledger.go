@@ -31,7 +31,7 @@ func (r *Replica) openLedger() error {
 			r.handleLedgerReport(func() { r.handleChainStateChange(id, state, cause) })
 		},
 		OnFailure:             func(cause error) { r.handleLedgerReport(func() { r.stopPartition(cause) }) },
-		PreviouslyUnavailable: r.unavailableChains,
+		PreviouslyUnavailable: r.unavailableChains, Heads: r.startup.heads,
 	}, savepoint)
 	if err != nil {
 		return err
@@ -84,6 +84,7 @@ func (r *Replica) startDelivery() {
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
 	r.config.Store.DiscardPrefetch()
+	r.ledger.PreloadChains()
 	r.mempool.Open(r.ledger, &applied.Header)
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,

@@ -114,7 +114,7 @@ func TestHaltIsReportedAfterWaitingForARestoreSlot(t *testing.T) {
 	budget, sender := statesync.NewBudget(1, 4, 2), &snapshotFilter{lagging, true}
 	otherLoop := c.NewLoop()
 	otherPartition := statesync.New(statesync.Config{
-		Partition: 1, Loop: otherLoop, Sender: sender, Budget: budget, Rand: lagging.config.Rand, Options: statesync.DefaultOptions(),
+		Partition: 1, Store: lagging.config.Store, Loop: otherLoop, Sender: sender, Budget: budget, Rand: lagging.config.Rand, Options: statesync.DefaultOptions(),
 	})
 	otherPartition.Restore(statesync.RestoreCallbacks{CountUnreplayed: func() uint64 { return 0 }})
 	c.waitUntil("slot for the other partition", func() bool { return !otherPartition.IsAwaitingSlot() })

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -35,6 +36,8 @@ type logRefiller struct {
 	// source is the source that was asked last, and deadline the time of the next request.
 	source   rangeSource
 	deadline time.Time
+	// transfer is set while source is a peer that has not answered.
+	transfer *peer.Transfer
 	// requested holds the sources whose next response may be verified, even if it is late.
 	requested map[rangeSource]bool
 	isStoring bool
@@ -54,6 +57,12 @@ func (f *logRefiller) continueRefill() {
 	if f.isStoring || now.Before(f.deadline) {
 		return
 	}
+	flow := f.config.RestoreBudget.GetFlowController()
+	if f.transfer != nil && flow.CheckProgress(f.transfer, now) {
+		f.deadline = now.Add(flow.ComputeTimeout(f.config.Options.FetchTimeout))
+		return
+	}
+	f.transfer = nil
 	missing := f.listMissing()
 	if len(f.untried) == 0 && f.sawRefusal {
 		f.unavailable, f.sawRefusal = f.unavailable.Union(protocol.BatchRanges{f.gap}), false
@@ -67,7 +76,10 @@ func (f *logRefiller) continueRefill() {
 	}
 	if len(f.untried) > 0 {
 		f.source, f.untried = f.untried[0], f.untried[1:]
-		f.deadline, f.requested[f.source] = now.Add(f.config.Options.FetchTimeout), true
+		f.deadline, f.requested[f.source] = now.Add(flow.ComputeTimeout(f.config.Options.FetchTimeout)), true
+		if source, isPeer := f.source.(peerSource); isPeer {
+			f.transfer = new(flow.StartTransfer(source.key, now))
+		}
 		f.source.requestRange(f.gap)
 	}
 }
@@ -81,6 +93,9 @@ func (f *logRefiller) selectNextGap(missing protocol.BatchRanges) {
 
 // handleResponse takes the consecutive batches that end at last. Without any, source lacks that batch.
 func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeight, batches []encodedBatch) {
+	if source == f.source {
+		f.transfer = nil
+	}
 	if !f.requested[source] || f.isStoring || last != f.gap.Last || f.gap.First+protocol.BatchHeight(len(batches)) > last+1 {
 		return
 	}
@@ -124,7 +139,7 @@ func (f *logRefiller) abandonSource(source rangeSource) {
 func (f *logRefiller) recordProgress(source rangeSource, batchCount int) {
 	first := f.gap.Last + 1 - protocol.BatchHeight(batchCount)
 	f.config.Logger.Info("refilled the batch log", "first_height", first, "last_height", f.gap.Last)
-	f.gap.Last, f.deadline, f.sawRefusal = first-1, time.Time{}, false
+	f.gap.Last, f.deadline, f.transfer, f.sawRefusal = first-1, time.Time{}, nil, false
 	f.untried = append([]rangeSource{source}, f.listSources()...)
 	f.onStored(nil)
 	f.continueRefill()

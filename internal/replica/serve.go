@@ -59,7 +59,7 @@ func (r *Replica) encodeBatchResponse(from protocol.BatchHeight, maxBytes int) [
 	for height := from; height <= last && size < maxBytes && len(response.batches) < maxFetchedBatches; {
 		batches, err := r.config.Log.ReadBatches(height, maxFetchedBatches-len(response.batches), maxBytes-size)
 		if err != nil {
-			batches, err = r.readLoggedBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
+			batches, err = r.config.Log.ReadBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
 		}
 		if err != nil {
 			response.pruned = height == from
@@ -73,12 +73,14 @@ func (r *Replica) encodeBatchResponse(from protocol.BatchHeight, maxBytes int) [
 	return response.AppendTo(append(make([]byte, 0, size), byte(kindBatchResponse)))
 }
 
-// throttleServingIfLate slows the serving of snapshots after a slow batch. A joiner
-// is slow because it restores, and other joiners need it as a source.
-func (r *Replica) throttleServingIfLate(batchDuration time.Duration) {
+// serveJoiners follows each applied batch. The work for joiners yields to slow batches, except on
+// a node that is slow because it restores, and that other joiners need as a source.
+func (r *Replica) serveJoiners(batchDuration time.Duration) {
+	targetDuration := r.policy.GetTargetDuration()
 	if !r.isNodeRejoining() {
-		r.stateSync.RecordBatch(batchDuration > r.policy.GetTargetDuration()/2)
+		r.stateSync.RecordBatch(batchDuration > targetDuration/2)
 	}
+	r.addRequestedSavepoint(batchDuration > targetDuration)
 }
 
 func (r *Replica) isNodeRejoining() bool {

@@ -111,6 +111,7 @@ func launchWithSlowLink(t *testing.T, bitsPerSecond int, roundTrip time.Duration
 	link := &slowLink{bitsPerSecond: bitsPerSecond, roundTrip: roundTrip, bulkBytes: map[protocol.PublicKey]uint64{}}
 	link.cluster = launchCommittee(t, 7, func(config *Config) {
 		config.Sender = slowSender{config.Sender, config.Signer.PublicKey(), link}
+		config.Options.LogScrubInterval = 5 * time.Second
 		config.RestoreBudget = statesync.NewNodeBudget(statesync.Resources{
 			PartitionCount: 1, CoreCount: 4, MemoryBytes: 4 << 30, GetSpareCores: func() float64 { return 4 },
 			CountBulkBytes: func(key protocol.PublicKey) uint64 { return link.bulkBytes[key] },
@@ -182,6 +183,28 @@ func TestBatchesCrossASlowLinkAtItsRate(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRefillCrossesASlowLinkWithoutRepeats(t *testing.T) {
+	const batchBytes = 4 << 20
+	link := launchWithSlowLink(t, 5e6, 200*time.Millisecond, writtenChainCount, 0)
+	c, n := link.cluster, link.node
+	first := c.nodes[0].Status().AppliedHeight + 1
+	c.writeRecords(batchBytes)
+	last := c.nodes[0].Status().AppliedHeight
+	c.RunFor(time.Second)
+	n.restartProcess()
+	c.waitUntilReady()
+	link.totalBytes = 0
+
+	for height := first; height <= last; height++ {
+		n.damageBatch(height)
+	}
+	c.waitUntil("reported damage", func() bool { return len(n.Status().MissingRanges) > 0 })
+	n.waitUntilLogComplete()
+	c.RunFor(virtualTimeout)
+
+	require.InEpsilon(t, batchBytes, link.totalBytes, 0.1)
 }
 
 // writeRecords submits operations of byteCount bytes at once, and waits for their results.

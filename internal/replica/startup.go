@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
@@ -20,6 +21,8 @@ type startupState struct {
 	// pivot is the certificate of the savepoint that is open or being downloaded.
 	pivot  *protocol.Certificate
 	replay replayState
+	// heads holds those of the pivot that is being downloaded.
+	heads *ledger.VerifiedHeads
 	// isRestoring covers the search for a pivot and its download.
 	isRestoring     bool
 	isImporting     bool
@@ -133,13 +136,14 @@ func (r *Replica) startRestore() {
 	if r.startup.isRestoring {
 		return
 	}
-	r.startup.isRestoring = true
+	r.startup.isRestoring, r.startup.heads = true, ledger.NewVerifiedHeads(&r.options.Ledger)
 	r.stateSync.Restore(statesync.RestoreCallbacks{
-		IsAcceptable: r.isPivotAcceptable, CountUnreplayed: r.countUnreplayedBatches,
+		IsAcceptable: r.isPivotAcceptable, CountUnreplayed: r.countUnreplayedBatches, OnHead: r.startup.heads.AddHead,
 		OnPivot: func(pivot *protocol.Certificate, proceed func()) {
 			r.runTask(func() {
 				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom)
 				r.closeLedger(ErrNotReady)
+				r.startup.heads.Clear()
 				if r.startup.pivot = pivot; !r.canLogReplay(pivot) {
 					r.resetLog()
 				}

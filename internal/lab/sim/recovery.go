@@ -119,6 +119,9 @@ func (s *simulation) collectCounters(p *process) {
 		s.counters["substitute provider"] += int(status.Delivery.Substitutions)
 		s.counters["suspicion of withholding"] += int(status.Delivery.Suspicions)
 		s.counters["rebuilt outbox message"] += int(status.Ledger.RebuiltOutboxMessages)
+		if status.Restore.UsedLatePivot {
+			s.counters["late pivot"]++
+		}
 		s.counters["invalid snapshot source"] += len(status.Restore.InvalidItems)
 		s.counters["reported equivocation"] += int(status.Equivocations)
 	}

@@ -92,6 +92,7 @@ func drawOptions(random *rand.Rand) (options replica.Options, leaderTerm time.Du
 	options.Consensus.LongFenceGrace = 2 * time.Second
 	options.Ledger.CacheBytes = drawElement(random, 0, options.Ledger.CacheBytes)
 	options.StateSync.ChunkBytes = drawElement(random, 2<<10, 256<<10)
+	options.StateSync.MinLatePivotBytes = 1
 	options.StateSync.SetLeaseDuration(2 * time.Second)
 	options.Proposals.SplitMinOperations, options.Proposals.SplitSpareVoters = drawElement(random, 0, 1, 1), 0
 	options.Proposals.TreeMinTotalBytes = drawElement(random, 0, 1, 2<<10)

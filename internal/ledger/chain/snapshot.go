@@ -127,13 +127,7 @@ func DecodeHead(id protocol.ChainID, entry protocol.ManifestEntry, data []byte) 
 
 func (h *Head) decodeAndVerify(id protocol.ChainID, data []byte) error {
 	reader := codec.NewReader(data)
-	if version := reader.ReadUint8(); version != headVersion {
-		reader.Failf("format version is %d, expected %d", version, headVersion)
-	}
-	h.Block.Decode(reader)
-	stateOffset := reader.Offset()
-	h.commitment.Decode(reader)
-	stateHash := merkle.ComputeHash(reader.SliceFrom(stateOffset))
+	state := h.readSummary(reader)
 	var rootPages [MapKindCount][]byte
 	for kind := range MapKind(MapKindCount) {
 		if kind.hasInlineRoot() {
@@ -143,13 +137,8 @@ func (h *Head) decodeAndVerify(id protocol.ChainID, data []byte) error {
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	switch blockHash := h.Block.ComputeHash(); {
-	case blockHash != h.entry.BlockHash:
-		return fmt.Errorf("block hash is %s, expected %s", blockHash, h.entry.BlockHash)
-	case h.Block.Checkpoint == nil || h.Block.Chain != id || h.Block.Height != h.entry.Height:
-		return fmt.Errorf("block %d of chain %d is not the expected checkpoint", h.Block.Height, h.Block.Chain)
-	case stateHash != h.Block.StateHash:
-		return fmt.Errorf("state hash is %s, expected %s", stateHash, h.Block.StateHash)
+	if err := h.verifySummary(id, state); err != nil {
+		return err
 	}
 	return h.verifyRootPages(&rootPages)
 }

@@ -26,16 +26,18 @@ type Budget struct {
 	// latestPivotBytes is the size of the pivot whose manifest was completed last.
 	latestPivotBytes atomic.Uint64
 	// pendingBytes is the estimated size of the chunks whose requests are neither answered nor expired.
-	pendingBytes atomic.Int64
-	flow         *peer.FlowController
-	pacer        servePacer
+	pendingBytes   atomic.Int64
+	flow           *peer.FlowController
+	pacer          servePacer
+	preliminary    preliminaryProgress
+	partitionCount int
 }
 
 // NewBudget returns a Budget for the given numbers of concurrent restores and chunks.
 func NewBudget(restoreSlots, downloadSlots, uploadSlots int) *Budget {
 	b := &Budget{
 		restores: semaphore{free: restoreSlots}, downloads: semaphore{free: downloadSlots}, uploads: semaphore{free: uploadSlots},
-		flow: peer.NewFlowController(nil), pacer: servePacer{coreCount: 1, getSpareCores: func() float64 { return 0 }},
+		partitionCount: 1, flow: peer.NewFlowController(nil), pacer: servePacer{coreCount: 1, getSpareCores: func() float64 { return 0 }},
 	}
 	b.downloads.isOpen = func() bool { return int(b.pendingBytes.Load()) < b.flow.GetWindowBytes() }
 	return b
@@ -56,7 +58,7 @@ func NewNodeBudget(resources Resources) *Budget {
 	downloadSlots := min(max(resources.MemoryBytes/downloadMemoryDivisor/downloadSlotBytes, minDownloadSlots), maxDownloadSlots)
 	restoreSlots := min(max(resources.PartitionCount/4, resources.CoreCount/2)+1, int(downloadSlots)/minDownloadSlots)
 	b := NewBudget(restoreSlots, int(downloadSlots), nodeUploadSlots)
-	b.flow = peer.NewFlowController(resources.CountBulkBytes)
+	b.partitionCount, b.flow = resources.PartitionCount, peer.NewFlowController(resources.CountBulkBytes)
 	b.pacer.coreCount, b.pacer.getSpareCores = resources.CoreCount, resources.GetSpareCores
 	return b
 }

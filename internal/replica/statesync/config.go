@@ -49,6 +49,8 @@ type Options struct {
 	ChunkBytes int
 	// ServeBytesPerSecond limits each serving slot of the Budget, also without a quorum. 0 sets no limit.
 	ServeBytesPerSecond int
+	// MinLatePivotBytes is the size of a node's state from which it may choose late pivots.
+	MinLatePivotBytes uint64
 
 	// leaseDuration is how long a pivot outlives a joiner's last message.
 	leaseDuration time.Duration
@@ -56,7 +58,7 @@ type Options struct {
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{ChunkBytes: 4 << 20, leaseDuration: 10 * time.Second}
+	return Options{ChunkBytes: 4 << 20, MinLatePivotBytes: 512 << 20, leaseDuration: 10 * time.Second}
 }
 
 // SetLeaseDuration sets how long a pivot outlives a joiner's last message, for a simulation with short intervals.
@@ -88,6 +90,8 @@ type Progress struct {
 	// DownloadedBytes counts the verified data from peers since the node started, as it was transferred.
 	DownloadedBytes uint64
 	SourceCount     int
+	// UsedLatePivot reports that the records and cold channels came from an earlier pivot.
+	UsedLatePivot bool
 	// InvalidItems counts, by peer, the served items that failed verification.
 	InvalidItems map[protocol.PublicKey]uint64
 }

@@ -20,10 +20,13 @@ type download struct {
 	// pivot is nil for the repair of one chain.
 	pivot *protocol.Header
 	// canRefuse lets the download continue without the chains that no source serves.
-	canRefuse bool
-	sources   []*source
-	done      func(error)
-	isStopped bool
+	canRefuse     bool
+	isPreliminary bool
+	// filterRoots, if set, replaces the items that the next round discovers. It runs outside the loop.
+	filterRoots func([]item) ([]item, error)
+	sources     []*source
+	done        func(error)
+	isStopped   bool
 
 	queue []*chunk
 	// unfinishedCount counts the chunks of the round that are queued, requested or being stored.
@@ -106,7 +109,12 @@ func (d *download) finishChunk() {
 		d.requestChunks()
 		return
 	}
-	discovered := d.discovered
-	d.discovered = nil
-	d.fetchItems(func() ([]item, error) { return discovered, nil }, d.done)
+	discovered, filterRoots := d.discovered, d.filterRoots
+	d.discovered, d.filterRoots = nil, nil
+	d.fetchItems(func() ([]item, error) {
+		if filterRoots != nil {
+			return filterRoots(discovered)
+		}
+		return discovered, nil
+	}, d.done)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Estimates for the items whose size is not known in advance.
-const typicalHeadBytes, branchPageBytes = 2 << 10, 1 << 10
+const typicalHeadBytes, typicalSummaryBytes, branchPageBytes = 2 << 10, 320, 1 << 10
 
 var errItemMissing = errors.New("the source does not have the item")
 
@@ -22,11 +22,13 @@ const (
 	itemManifestPage itemKind = iota + 1
 	itemHead
 	itemPage
+	// itemSummary is the start of a head. It is verified and not stored.
+	itemSummary
 )
 
-// item is the unit of a request: a head, a page, or a page with all its descendants.
+// item is the unit of a request: a head, its summary, a page, or a page with all its descendants.
 type item struct {
-	// entry is set for a head. A request carries only its BatchHeight.
+	// entry is set for a head and a summary. A request carries only its BatchHeight.
 	entry *protocol.ManifestEntry
 	chain protocol.ChainID
 	ref   merkle.Ref
@@ -38,7 +40,7 @@ type item struct {
 
 func (i *item) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(append(buffer, byte(i.kind)), i.chain)
-	if i.kind == itemHead {
+	if i.entry != nil {
 		return codec.AppendUvarint(buffer, i.entry.BatchHeight)
 	}
 	return codec.AppendBool(i.ref.AppendTo(append(buffer, byte(i.mapKind))), i.isSubtree)
@@ -46,7 +48,7 @@ func (i *item) AppendTo(buffer []byte) []byte {
 
 func (i *item) Decode(reader *codec.Reader) {
 	i.kind, i.chain = itemKind(reader.ReadUint8()), codec.ReadUnsigned[protocol.ChainID](reader)
-	if i.kind == itemHead {
+	if i.kind == itemHead || i.kind == itemSummary {
 		i.entry = &protocol.ManifestEntry{BatchHeight: codec.ReadUnsigned[protocol.BatchHeight](reader), SnapshotBytes: typicalHeadBytes}
 		return
 	}
@@ -64,6 +66,8 @@ func (i *item) String() string {
 		return "manifest page " + i.ref.Hash.String()
 	case itemHead:
 		return fmt.Sprintf("head of chain %d", i.chain)
+	case itemSummary:
+		return fmt.Sprintf("summary of chain %d", i.chain)
 	default:
 		return fmt.Sprintf("%s page of chain %d", i.mapKind, i.chain)
 	}
@@ -73,7 +77,7 @@ func (i *item) locateKey(store *storage.PartitionStore) storage.Key {
 	switch i.kind {
 	case itemManifestPage:
 		return store.LocateManifestPage(i.ref)
-	case itemHead:
+	case itemHead, itemSummary:
 		return store.LocateHead(i.chain, i.entry.BatchHeight)
 	default:
 		return store.LocatePage(i.chain, i.mapKind, i.ref)
@@ -89,6 +93,8 @@ func (i *item) getLayout() merkle.Layout {
 
 func (i *item) estimateBytes() int {
 	switch {
+	case i.kind == itemSummary:
+		return typicalSummaryBytes
 	case i.kind == itemHead:
 		return int(min(i.entry.SnapshotBytes, typicalHeadBytes))
 	case i.isSubtree:
@@ -101,7 +107,7 @@ func (i *item) estimateBytes() int {
 // countOwnBytes returns the uncompressed size of i, without that of children, which are fetched separately.
 func (i *item) countOwnBytes(children []item) uint64 {
 	ownBytes := i.ref.Bytes
-	if i.kind == itemHead {
+	if i.entry != nil {
 		ownBytes = i.entry.SnapshotBytes
 	}
 	for index := range children {
@@ -110,16 +116,27 @@ func (i *item) countOwnBytes(children []item) uint64 {
 	return ownBytes
 }
 
-// verifyData checks the head or page at the top of i, and returns the items that it refers to.
-func (i *item) verifyData(data []byte) ([]item, error) {
+// verifyData checks the head, summary or page at the top of i, and returns the items that it
+// refers to. It passes a valid head to onHead, which may be nil.
+func (i *item) verifyData(data []byte, onHead func(*chain.Head)) ([]item, error) {
 	var children []item
+	if i.kind == itemSummary {
+		roots, err := chain.DecodeSummary(i.chain, *i.entry, data)
+		for _, root := range roots {
+			children = append(children, i.newChild(root))
+		}
+		return children, err
+	}
 	if i.kind == itemHead {
 		head, err := chain.DecodeHead(i.chain, *i.entry, data)
 		if err != nil {
 			return nil, err
 		}
 		for _, child := range head.Children {
-			children = append(children, item{kind: itemPage, chain: i.chain, mapKind: child.Kind, ref: child.Ref})
+			children = append(children, i.newChild(child))
+		}
+		if onHead != nil {
+			onHead(&head)
 		}
 		return children, nil
 	}
@@ -130,20 +147,24 @@ func (i *item) verifyData(data []byte) ([]item, error) {
 	return children, err
 }
 
+func (i *item) newChild(page chain.PageRef) item {
+	return item{kind: itemPage, chain: i.chain, mapKind: page.Kind, ref: page.Ref}
+}
+
 // walkPages calls readData for i and, if it is a subtree, for its descendants
 // in pre-order. It returns the items below those. A page that is read only to be
 // served needs verification only if it has children.
-func (i *item) walkPages(isTrusted bool, readData func(*item) ([]byte, error)) (remaining []item, err error) {
+func (i *item) walkPages(isTrusted bool, onHead func(*chain.Head), readData func(*item) ([]byte, error)) (remaining []item, err error) {
 	data, err := readData(i)
 	if err != nil || isTrusted && (!i.isSubtree || i.getLayout().IsLeaf(i.ref)) {
 		return nil, err
 	}
-	children, err := i.verifyData(data)
+	children, err := i.verifyData(data, onHead)
 	if err != nil || !i.isSubtree {
 		return children, err
 	}
 	for index := range children {
-		if _, err := children[index].walkPages(isTrusted, readData); err != nil {
+		if _, err := children[index].walkPages(isTrusted, nil, readData); err != nil {
 			return nil, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -53,8 +54,9 @@ type testNode struct {
 	// filterPayload replaces each outgoing payload. A nil result drops it.
 	filterPayload func([]byte) []byte
 
-	pivots  []protocol.BatchHeight
-	results []error
+	pivots    []protocol.BatchHeight
+	results   []error
+	headCount int
 	// unreplayedCount is what every partition reports to its restore slot.
 	unreplayedCount uint64
 }
@@ -133,6 +135,7 @@ func (n *testNode) startRestore() {
 				n.pivots = append(n.pivots, pivot.Header.Height)
 				proceed()
 			},
+			OnHead:          func(*chain.Head) { n.headCount++ },
 			CountUnreplayed: func() uint64 { return n.unreplayedCount },
 			OnDone:          func(err error) { n.results = append(n.results, err) },
 		})

@@ -3,9 +3,11 @@ package statesync
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"sync/atomic"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -23,6 +25,10 @@ type planner struct {
 	isReferenced []bool
 	// isRepair fetches local keys again, which also cancels their pending deletion.
 	isRepair bool
+	// areLocalKeysVerified reports that this process has verified their pages, which therefore need not be read.
+	areLocalKeysVerified bool
+	// onHead may be nil.
+	onHead func(*chain.Head)
 	// reusedBytes is read by the loop while a round is planned.
 	reusedBytes atomic.Uint64
 	// subtrees wait until no other item is missing. Fetched in one sorted pass,
@@ -43,6 +49,34 @@ func (p *planner) loadChainKeys(id protocol.ChainID) (err error) {
 	p.localKeys, err = p.store.ListChainPages(id)
 	p.isReferenced, p.isRepair = make([]bool, len(p.localKeys)), true
 	return err
+}
+
+// addVerifiedSubtrees adds the keys of roots and their descendants to the local keys.
+func (p *planner) addVerifiedSubtrees(roots []item) error {
+	keys := p.listUnreferenced()
+	for len(roots) > 0 {
+		page := roots[len(roots)-1]
+		children, err := p.readChildren(&page)
+		if err != nil && !errors.Is(err, merkle.ErrInvalidPage) {
+			return err
+		}
+		roots, keys = append(roots[:len(roots)-1], children...), append(keys, page.locateKey(p.store))
+	}
+	slices.SortFunc(keys, compareKeys)
+	p.localKeys, p.isReferenced = keys, make([]bool, len(keys))
+	return nil
+}
+
+// readChildren returns the items that local, which is in the store, refers to.
+func (p *planner) readChildren(local *item) ([]item, error) {
+	if p.areLocalKeysVerified && local.entry == nil && local.getLayout().IsLeaf(local.ref) {
+		return nil, nil
+	}
+	data, err := p.store.Read(local.locateKey(p.store))
+	if err != nil {
+		return nil, err
+	}
+	return local.verifyData(data, p.onHead)
 }
 
 // markReferenced reports whether the store had key.
@@ -71,7 +105,7 @@ func (p *planner) planRound(needed []item) []*chunk {
 		next := needed[len(needed)-1]
 		children, isLocal := p.reuseItem(&next)
 		needed = append(needed[:len(needed)-1], children...)
-		if next.isSubtree = next.kind != itemHead && next.ref.Bytes <= p.getSubtreeLimit(&next); isLocal {
+		if next.isSubtree = next.entry == nil && next.ref.Bytes <= p.getSubtreeLimit(&next); isLocal {
 			continue
 		}
 		if next.isSubtree {
@@ -99,7 +133,9 @@ func (p *planner) planRound(needed []item) []*chunk {
 // store with data descends further, because it may have most of the pages.
 func (p *planner) getSubtreeLimit(page *item) uint64 {
 	limit := p.chunkBytes / 2
-	if len(p.localKeys) > 0 && !p.isRepair {
+	// A late pivot shares only records and cold channels with the preliminary one.
+	isShared := !p.areLocalKeysVerified || page.mapKind == chain.MapRecords || page.mapKind == chain.MapColdChannels
+	if len(p.localKeys) > 0 && !p.isRepair && isShared {
 		limit = p.chunkBytes / 64
 	}
 	return max(uint64(limit), uint64(page.getLayout().PageBytes))
@@ -107,18 +143,16 @@ func (p *planner) getSubtreeLimit(page *item) uint64 {
 
 // reuseItem reports whether the store has a valid copy of needed.
 func (p *planner) reuseItem(needed *item) (children []item, isLocal bool) {
-	key := needed.locateKey(p.store)
-	if !p.markReferenced(key) || p.isRepair {
+	if len(p.localKeys) == 0 || !p.markReferenced(needed.locateKey(p.store)) || p.isRepair {
 		return nil, false
 	}
-	data, err := p.store.Read(key)
-	if err == nil {
-		children, err = needed.verifyData(data)
-	}
+	children, err := p.readChildren(needed)
 	if err != nil {
 		return nil, false
 	}
-	p.reusedBytes.Add(needed.countOwnBytes(children))
+	if !p.areLocalKeysVerified {
+		p.reusedBytes.Add(needed.countOwnBytes(children))
+	}
 	return children, true
 }
 
@@ -129,7 +163,7 @@ func isRangeBoundary(last, next *item) bool {
 
 // compareItems follows the order of the store's keys.
 func compareItems(a, b item) int {
-	if a.kind == itemHead && b.kind == itemHead {
+	if a.entry != nil && b.entry != nil {
 		return cmp.Or(cmp.Compare(a.entry.BatchHeight, b.entry.BatchHeight), cmp.Compare(a.chain, b.chain))
 	}
 	return cmp.Or(cmp.Compare(a.kind, b.kind), storage.RankPages(a.mapKind)-storage.RankPages(b.mapKind),
@@ -138,6 +172,7 @@ func compareItems(a, b item) int {
 
 // listHeads returns an item for each chain of the stored manifest, and their total size.
 func (p *planner) listHeads(root merkle.Ref) (heads []item, totalBytes uint64, err error) {
+	heads = make([]item, 0, root.Count)
 	iterateErr := merkle.OpenMap(protocol.ManifestLayout, root, p.store.ManifestPages()).Iterate(nil, func(key, value []byte) bool {
 		var entry *protocol.ManifestEntry
 		if entry, err = codec.Decode[protocol.ManifestEntry](value); err == nil {

@@ -59,7 +59,7 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 			d.finishFetch(result.err)
 			return
 		}
-		d.recordResult(&result)
+		d.recordResult(&result, answered.items[0].kind)
 		d.assessSource(request, &result)
 		d.retryItems(result.failed, append(slices.Clip(answered.failedSources), request.source))
 		d.retryItems(answered.items[len(answers):], answered.failedSources)
@@ -73,12 +73,14 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 	stored := make([]storage.Item, 0, len(answers))
 	for index, answer := range answers {
 		reader, validCount := codec.NewReader(answer), len(stored)
-		children, err := items[index].walkPages(false, func(page *item) ([]byte, error) {
+		children, err := items[index].walkPages(false, d.planner.onHead, func(page *item) ([]byte, error) {
 			if len(answer) == 0 {
 				return nil, errItemMissing
 			}
 			data := reader.ReadBytes(len(answer))
-			stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
+			if page.kind != itemSummary {
+				stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
+			}
 			return data, reader.Err()
 		})
 		if err = cmp.Or(err, reader.Finish()); err != nil {
@@ -93,13 +95,20 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 			result.storedKeys = append(result.storedKeys, storedItem.Key)
 		}
 	}
-	result.err = store.Import(stored)
+	if len(stored) > 0 {
+		result.err = store.Import(stored)
+	}
 	return result
 }
 
-func (d *download) recordResult(result *chunkResult) {
+func (d *download) recordResult(result *chunkResult, kind itemKind) {
 	d.discovered = append(d.discovered, result.discovered...)
-	d.fetchedBytes += result.doneBytes
+	if kind != itemSummary {
+		d.fetchedBytes += result.doneBytes
+	}
+	if config := &d.service.config; d.isPreliminary {
+		config.Budget.preliminary.recordProgress(config.Partition, result.doneBytes, config.Loop.Now())
+	}
 	if d.service.progress.DownloadedBytes += uint64(result.storedBytes); result.storedBytes > 0 {
 		d.stallStart = time.Time{}
 	}

@@ -7,17 +7,20 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// RestoreCallbacks connect a restore to the replica. They run on the loop.
+// RestoreCallbacks connect a restore to the replica. All but OnHead run on the loop.
 type RestoreCallbacks struct {
 	// IsAcceptable reports whether the replica can continue from pivot, which may not be verified yet.
 	IsAcceptable func(pivot *protocol.Certificate) bool
 	// OnPivot reports the chosen pivot, and again each one that replaces an
 	// expired one. It must call proceed once nothing else writes to the store.
 	OnPivot func(pivot *protocol.Certificate, proceed func())
+	// OnHead, if set, receives each verified head of that pivot, from any goroutine. It must not retain the head.
+	OnHead func(*chain.Head)
 	// OnDone reports that the pivot is the store's durable savepoint, or a failed write.
 	OnDone func(error)
 	// CountUnreplayed returns the number of batches up to the pivot that an open ledger has yet to apply.
@@ -35,6 +38,12 @@ type restore struct {
 	// isRetry makes the search last a full poll even if every peer has answered.
 	isRetry        bool
 	isAwaitingSlot bool
+	// mayDefer is set for the first attempt of a partition without a savepoint.
+	mayDefer bool
+	// isAnnounced reports that OnPivot has been called, so the pivot is not preliminary.
+	isAnnounced bool
+	// preliminary is set for a late pivot.
+	preliminary *preliminaryState
 }
 
 // candidate is an offered pivot and the peers that hold it.
@@ -50,7 +59,13 @@ func (s *Service) Restore(callbacks RestoreCallbacks) {
 	if s.restore == nil {
 		s.progress.StartTime = s.config.Loop.Now()
 	}
-	s.restore = &restore{callbacks: callbacks, isAwaitingSlot: true}
+	s.restore = &restore{callbacks: callbacks, isAwaitingSlot: true, mayDefer: len(s.config.Store.ListSavepoints()) == 0}
+	if s.restore.mayDefer {
+		s.config.Budget.preliminary.addPartition(s.config.Partition)
+		if !s.isSendingNotices {
+			s.sendNotices()
+		}
+	}
 	s.waitForRestoreSlot(s.restore)
 }
 
@@ -63,6 +78,7 @@ func (s *Service) CancelRestore() {
 		s.restore.download.isStopped = true
 	}
 	s.restore = nil
+	s.config.Budget.preliminary.removePartition(s.config.Partition)
 }
 
 // pollOffers asks all peers for offers, with a delay that doubles up to the
@@ -79,10 +95,7 @@ func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
 	if attempt.download != nil {
 		request = newLeaseRequest(attempt.download.pivot)
 	}
-	payload := request.AppendTo([]byte{kindOfferRequest})
-	for _, info := range s.config.Sender.ListPeers() {
-		s.sendPayload(info.Key, payload)
-	}
+	s.broadcastPayload(request.AppendTo([]byte{kindOfferRequest}))
 	s.config.Loop.Schedule(delay, func() { s.pollOffers(attempt, min(2*delay, s.config.Options.leaseDuration/5)) })
 }
 
@@ -154,41 +167,81 @@ func (s *Service) choosePivot(attempt *restore) {
 				attempt.download.canRefuse, s.latestDownload = canRefuse, attempt.download
 				s.stopRepairs()
 				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)
-				attempt.callbacks.OnPivot(pivot, func() { s.downloadPivot(attempt, pivot) })
+				s.downloadPivot(attempt, pivot, attempt.mayDefer && s.mayDeferPivot(&pivot.Header, mostSources))
 				return
 			}
 		}
 	}
 }
 
-// downloadPivot fetches the manifest, then every chain, and then commits the savepoint.
-func (s *Service) downloadPivot(attempt *restore, pivot *protocol.Certificate) {
-	d, root := attempt.download, pivot.Header.ManifestRoot
+// downloadPivot fetches the manifest, then every chain, and then commits the savepoint. If
+// mayDefer is set, the manifest decides whether pivot is only preliminary.
+func (s *Service) downloadPivot(attempt *restore, pivot *protocol.Certificate, mayDefer bool) {
+	if !mayDefer {
+		s.announcePivot(attempt, pivot, func() { s.fetchManifest(attempt, func(heads []item) { s.fetchChains(attempt, pivot, heads) }) })
+		return
+	}
+	s.fetchManifest(attempt, func(heads []item) {
+		if s.shouldDeferPivot(attempt.download) {
+			s.fetchPreliminaryState(attempt, heads)
+		} else {
+			s.announcePivot(attempt, pivot, func() { s.fetchChains(attempt, pivot, heads) })
+		}
+	})
+}
+
+func (s *Service) announcePivot(attempt *restore, pivot *protocol.Certificate, proceed func()) {
+	attempt.isAnnounced, attempt.download.planner.onHead = true, attempt.callbacks.OnHead
+	s.config.Budget.preliminary.removePartition(s.config.Partition)
+	attempt.callbacks.OnPivot(pivot, proceed)
+}
+
+// fetchOrFinish is download.fetchItems, and ends attempt after an error.
+func (s *Service) fetchOrFinish(attempt *restore, listItems func() ([]item, error), onSuccess func()) {
+	attempt.download.fetchItems(listItems, func(err error) {
+		if err != nil {
+			s.finishRestore(attempt, err)
+		} else {
+			onSuccess()
+		}
+	})
+}
+
+// fetchManifest stores the manifest, and passes onSuccess the heads that it names.
+func (s *Service) fetchManifest(attempt *restore, onSuccess func(heads []item)) {
+	d, root := attempt.download, attempt.download.pivot.ManifestRoot
+	loadLocalKeys := d.planner.loadLocalKeys
+	if state := attempt.preliminary; state != nil {
+		d.planner.areLocalKeysVerified, d.fetchedBytes = true, state.doneBytes
+		s.progress.UsedLatePivot = true
+		loadLocalKeys = func() error { return d.planner.addVerifiedSubtrees([]item{state.manifest}) }
+	}
 	listManifest := func() ([]item, error) {
-		if err := d.planner.loadLocalKeys(); err != nil || root.IsZero() {
+		if err := loadLocalKeys(); err != nil || root.IsZero() {
 			return nil, err
 		}
 		return []item{{kind: itemManifestPage, ref: root}}, nil
 	}
-	listHeads := func() ([]item, error) {
-		heads, totalBytes, err := d.planner.listHeads(root)
-		s.config.Budget.latestPivotBytes.Store(totalBytes + root.Bytes)
-		s.config.Loop.Post(func() { s.progress.TotalBytes = totalBytes + root.Bytes })
-		return heads, err
+	var heads []item
+	var totalBytes uint64
+	listHeads := func() (_ []item, err error) {
+		heads, totalBytes, err = d.planner.listHeads(root)
+		return nil, err
 	}
-	d.fetchItems(listManifest, func(err error) {
-		if err != nil {
-			s.finishRestore(attempt, err)
-			return
-		}
-		d.fetchItems(listHeads, func(err error) {
-			if err != nil {
-				s.finishRestore(attempt, err)
-				return
-			}
-			s.commitPivot(attempt, pivot)
+	s.fetchOrFinish(attempt, listManifest, func() {
+		s.fetchOrFinish(attempt, listHeads, func() {
+			s.progress.TotalBytes = totalBytes + root.Bytes
+			s.config.Budget.latestPivotBytes.Store(s.progress.TotalBytes)
+			onSuccess(heads)
 		})
 	})
+}
+
+func (s *Service) fetchChains(attempt *restore, pivot *protocol.Certificate, heads []item) {
+	if d, state := attempt.download, attempt.preliminary; state != nil {
+		d.filterRoots = func(roots []item) ([]item, error) { return d.planner.reusePreliminaryRoots(state, roots) }
+	}
+	s.fetchOrFinish(attempt, func() ([]item, error) { return heads, nil }, func() { s.commitPivot(attempt, pivot) })
 }
 
 func (s *Service) commitPivot(attempt *restore, pivot *protocol.Certificate) {
@@ -207,14 +260,18 @@ func (s *Service) commitPivot(attempt *restore, pivot *protocol.Certificate) {
 }
 
 func (s *Service) finishRestore(attempt *restore, err error) {
+	if s.restore != attempt {
+		return
+	}
+	s.config.Budget.preliminary.removePartition(s.config.Partition)
 	switch {
-	case s.restore != attempt:
 	case errors.Is(err, ErrNoSource):
 		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.download.pivot.Height, "error", err)
 		// The longer wait lets more peers answer, and bounds the rate of attempts.
 		s.restore = &restore{callbacks: attempt.callbacks, isRetry: true}
 		s.pollOffers(s.restore, minChunkTimeout)
 	default:
+		s.progress, s.latestDownload = s.Progress(), nil
 		s.restore = nil
 		attempt.callbacks.OnDone(err)
 	}

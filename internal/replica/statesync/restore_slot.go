@@ -14,6 +14,14 @@ type restoreSlot struct {
 	// The partition had this progress first at progressTime.
 	downloadedBytes, unreplayedCount uint64
 	progressTime                     time.Time
+	isReleased                       bool
+}
+
+func (r *restoreSlot) releaseSlot() {
+	if !r.isReleased {
+		r.isReleased = true
+		r.service.config.Budget.restores.releaseSlot()
+	}
 }
 
 // waitForRestoreSlot starts the search of attempt once a slot is free. A random
@@ -35,9 +43,12 @@ func (s *Service) useRestoreSlot(attempt *restore) {
 	}
 	attempt.isAwaitingSlot = false
 	s.downloadRank = int(config.Budget.restoreCount.Add(1))
+	if attempt.preliminary != nil {
+		s.downloadRank = 0 // A late pivot would age behind preliminary downloads.
+	}
 	s.pollOffers(attempt, offerInterval)
-	slot := &restoreSlot{service: s, countUnreplayed: attempt.callbacks.CountUnreplayed, progressTime: config.Loop.Now()}
-	slot.checkProgress()
+	s.slot = &restoreSlot{service: s, countUnreplayed: attempt.callbacks.CountUnreplayed, progressTime: config.Loop.Now()}
+	s.slot.checkProgress()
 }
 
 // checkProgress releases the slot when the partition has finished, or has stalled
@@ -48,8 +59,8 @@ func (r *restoreSlot) checkProgress() {
 	if s.progress.DownloadedBytes != r.downloadedBytes || unreplayedCount != r.unreplayedCount {
 		r.downloadedBytes, r.unreplayedCount, r.progressTime = s.progress.DownloadedBytes, unreplayedCount, now
 	}
-	if s.restore == nil && unreplayedCount == 0 || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*minChunkTimeout {
-		config.Budget.restores.releaseSlot()
+	if r.isReleased || s.restore == nil && unreplayedCount == 0 || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*minChunkTimeout {
+		r.releaseSlot()
 		return
 	}
 	config.Loop.Schedule(slotCheckInterval, r.checkProgress)

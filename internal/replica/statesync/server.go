@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -110,9 +111,12 @@ func (s *Service) appendAnswers(payload []byte, cursor storage.Cursor, items []i
 // appendPages appends nothing unless the store has every page of requested.
 func (s *Service) appendPages(payload []byte, cursor storage.Cursor, requested *item) []byte {
 	start := len(payload)
-	_, err := requested.walkPages(true, func(page *item) ([]byte, error) {
+	_, err := requested.walkPages(true, nil, func(page *item) ([]byte, error) {
 		key := page.locateKey(s.config.Store)
 		data, err := cursor(key[:])
+		if err == nil && page.kind == itemSummary {
+			data, err = chain.ExtractSummary(data)
+		}
 		payload = codec.AppendBytes(payload, data)
 		return data, err
 	})

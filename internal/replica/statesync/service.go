@@ -18,11 +18,15 @@ type Service struct {
 	leases       map[protocol.PublicKey]lease
 	servedChunks map[protocol.PublicKey]int
 	unavailable  atomic.Pointer[[]protocol.ChainID]
+	expediting   expediting
 
 	// downloadRank orders the partitions of a node by their restore slots, so that
 	// the first ones replay their tails while the others download.
 	downloadRank int
-	// latestDownload is that of the latest pivot, also once it has ended.
+	// slot is the latest restore slot, which may have been released.
+	slot             *restoreSlot
+	isSendingNotices bool
+	// latestDownload is that of the latest pivot, until the restore ends.
 	latestDownload *download
 	repairs        []*download
 	restore        *restore
@@ -35,7 +39,7 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		config: config, leases: map[protocol.PublicKey]lease{}, servedChunks: map[protocol.PublicKey]int{},
-		progress: Progress{InvalidItems: map[protocol.PublicKey]uint64{}},
+		expediting: newExpediting(), progress: Progress{InvalidItems: map[protocol.PublicKey]uint64{}},
 	}
 	s.SetUnavailableChains(nil)
 	return s
@@ -54,6 +58,9 @@ func (s *Service) Progress() Progress {
 	if d := s.latestDownload; d != nil {
 		progress.ReusedBytes = d.planner.reusedBytes.Load()
 		progress.DoneBytes = progress.ReusedBytes + d.fetchedBytes
+		if d.planner.areLocalKeysVerified { // A late pivot replaces some of the preliminary pages.
+			progress.DoneBytes = min(progress.DoneBytes, progress.TotalBytes)
+		}
 	}
 	if progress.Active && progress.TotalBytes == 0 {
 		progress.TotalBytes = s.config.Budget.latestPivotBytes.Load()
@@ -74,6 +81,8 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 		return dispatchMessage(from, payload, func(from protocol.PublicKey, response *chunkResponse) {
 			s.handleChunkResponse(from, response, payload)
 		})
+	case kindLatePivotNotice:
+		return dispatchMessage(from, payload, s.handleNotice)
 	default:
 		return fmt.Errorf("%w: unknown snapshot message kind %d", codec.ErrMalformed, kind)
 	}
@@ -85,6 +94,12 @@ func dispatchMessage[T any, P codec.DecoderPointer[T]](from protocol.PublicKey, 
 		handle(from, message)
 	}
 	return err
+}
+
+func (s *Service) broadcastPayload(payload []byte) {
+	for _, info := range s.config.Sender.ListPeers() {
+		s.sendPayload(info.Key, payload)
+	}
 }
 
 func (s *Service) sendPayload(to protocol.PublicKey, payload []byte) {

@@ -30,6 +30,8 @@ type testState struct {
 	engine   storage.Engine
 	stores   []*storage.PartitionStore
 	random   *rand.ChaCha8
+	// extraBatches is the number of batches between two savepoints.
+	extraBatches protocol.BatchHeight
 }
 
 func newTestState(t require.TestingT, engine storage.Engine, partitionCount, chainCount int, recordBytes uint64) *testState {
@@ -101,7 +103,7 @@ func (s *testState) loadChain(store *storage.PartitionStore, id protocol.ChainID
 func (s *testState) addSavepoint(legCount int, ids ...protocol.ChainID) {
 	store := s.stores[0]
 	header := getLatestSavepoint(store).Certificate.Header
-	header.Height, header.Timestamp = header.Height+1, header.Timestamp+60_000
+	header.Height, header.Timestamp = header.Height+1+s.extraBatches, header.Timestamp+60_000
 	context := &chain.Context{Network: s.verifier.Network(), Epoch: &s.document.Committee, BatchHeight: header.Height, Timestamp: header.Timestamp}
 	var entries merkle.Batch
 	for _, id := range ids {

@@ -11,6 +11,7 @@ const (
 	kindOffer
 	kindChunkRequest
 	kindChunkResponse
+	kindLatePivotNotice
 )
 
 // leaseRequest takes or renews a lease on the pivot at height, if isSet. It is

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// The work for a joiner's late pivot, as parts of the network's intervals. See journal/late-pivot.md.
+const (
+	// Expedited checkpoints cover every chain within CheckpointInterval / passDivisor,
+	// except the changes of the last CheckpointInterval / minAgeDivisor.
+	passDivisor, minAgeDivisor = 8, 12
+	// maxExpeditedInterval is the time between two batches from which the second gets no more of them.
+	maxExpeditedInterval = 100 * time.Millisecond
+	// savepointFactor multiplies the rate of savepoints.
+	savepointFactor = 5
+)
+
+// expediter is what a replica needs of its previous batch to prepare a late pivot for a peer.
+type expediter struct {
+	previous *protocol.Header
+	wasLate  bool
+}
+
+// appendExpeditedCheckpoints appends the chains that the next proposal checkpoints early.
+func (r *Replica) appendExpeditedCheckpoints(ids []protocol.ChainID) []protocol.ChainID {
+	if r.checkpoints.expediter.wasLate || !r.stateSync.AreCheckpointsRequested() {
+		return ids
+	}
+	parent, now, interval := &r.follower.applied.Header, protocol.NewTimestamp(r.config.Loop.Now()), r.network.CheckpointInterval
+	elapsed := min(max(now.Sub(parent.Timestamp), 0), maxExpeditedInterval)
+	quota := math.Ceil(float64(parent.ManifestRoot.Count) * elapsed.Seconds() / (interval / passDivisor).Seconds())
+	return r.ledger.AppendOldestUncovered(ids, int(quota), now.Add(-interval/minAgeDivisor))
+}
+
+// addRequestedSavepoint follows each applied batch. Certified time selects the extra savepoints, so that peers offer the same ones.
+func (r *Replica) addRequestedSavepoint(isLate bool) {
+	certificate, previous := r.follower.applied, r.checkpoints.expediter.previous
+	header := &certificate.Header
+	r.checkpoints.expediter = expediter{previous: header, wasLate: isLate}
+	if r.config.Archive || previous == nil || previous.Height+1 != header.Height || !r.stateSync.AreSavepointsRequested() {
+		return
+	}
+	frequent := r.network.Parameters
+	frequent.SavepointInterval = max(frequent.SavepointInterval/savepointFactor, time.Millisecond)
+	if !frequent.IsSavepoint(header, previous.Timestamp) || r.network.IsSavepoint(header, previous.Timestamp) {
+		return
+	}
+	// Only parent hashes may have authenticated a fetched batch.
+	if r.config.Verifier.VerifyCertificate(certificate) == nil {
+		r.ledger.AddSavepoint()
+	}
+}
