@@ -109,7 +109,7 @@ linters:
           deny:
             - *other-packages
         replica:
-          files: ["**/internal/{replica,replica/batchlog,replica/mempool,replica/proposer}/*.go", "!$test"]
+          files: ["**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/ledger/chain$
@@ -117,6 +117,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/replica/delivery$
             - github.com/corvane-pay/cairn/internal/replica/batchlog$
+            - github.com/corvane-pay/cairn/internal/replica/catchup$
             - github.com/corvane-pay/cairn/internal/replica/mempool$
             - github.com/corvane-pay/cairn/internal/replica/proposer$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
@@ -281,7 +282,7 @@ linters:
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/statesync}/*.go"
-            - "!**/internal/{replica,replica/batchlog,replica/mempool,replica/proposer}/*.go"
+            - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
             - "!**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go"
             - "!**/internal/node/api/*.go"

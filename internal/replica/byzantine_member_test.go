@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 )
 
 // messageFilter returns the payload to send, or nil to drop the message.
@@ -44,18 +45,18 @@ func launchDefaultCluster(t *testing.T, memberCount int, options ...genesisOptio
 }
 
 // alterVoterIndexes sets Vote.Member to protocol.MaxMembers in each certificate of a
-// batchResponse whose votes verifyBatches does not check.
+// catchup.Response whose votes VerifyResponse does not check.
 func alterVoterIndexes(t *testing.T, source *testNode, payload []byte) []byte {
 	decoded, err := decodeMessage(payload)
 	require.NoError(t, err)
-	response := decoded.(*batchResponse)
-	for index := range max(len(response.batches)-1, 0) {
-		certificate, err := codec.Decode[protocol.Certificate](response.batches[index].certificate)
+	response := decoded.(*catchup.Response)
+	for index := range max(len(response.Batches)-1, 0) {
+		certificate, err := codec.Decode[protocol.Certificate](response.Batches[index].Certificate)
 		require.NoError(t, err)
 		parent, err := source.ReadBatch(certificate.Header.Height - 1)
 		if err == nil && !source.network.IsSavepoint(&certificate.Header, parent.Certificate.Header.Timestamp) {
 			certificate.Votes[0].Member = protocol.MaxMembers
-			response.batches[index].certificate = codec.Encode(certificate)
+			response.Batches[index].Certificate = codec.Encode(certificate)
 		}
 	}
 	return encodeMessage(kindBatchResponse, response)

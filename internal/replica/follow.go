@@ -34,7 +34,7 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 		return
 	}
 	if certified.Body == nil {
-		r.fetcher.hint = certified.Source
+		r.fetcher.SetHint(certified.Source)
 		return
 	}
 	if executed := r.candidates.byHash[certified.HeaderHash]; executed != nil && r.delivery != nil {
@@ -79,7 +79,7 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 }
 
 func (r *Replica) handleDurableBatch() {
-	r.serveWaitingRequests()
+	r.server.ServeWaitingRequests()
 	r.applyNextBatch()
 }
 

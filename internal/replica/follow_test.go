@@ -9,13 +9,14 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // fetchAlteredBatch stops the peers of node 0, and answers a fetch of that node with its next
 // batch: an empty one, altered by alterHeader and certified in epoch 0. It returns the batch's height.
 func (c *testCluster) fetchAlteredBatch(alterHeader func(*protocol.Header)) protocol.BatchHeight {
-	n, source := c.nodes[0], c.nodes[1].self
+	n := c.nodes[0]
 	for _, stopped := range c.nodes[1:] {
 		stopped.loop.Stop()
 	}
@@ -24,9 +25,9 @@ func (c *testCluster) fetchAlteredBatch(alterHeader func(*protocol.Header)) prot
 	header.Height, header.Parent = header.Height+1, header.ComputeHash()
 	alterHeader(&header)
 	batch := c.committee.CertifyBatch(header, &protocol.Body{})
-	response := &batchResponse{from: header.Height, batches: []encodedBatch{{codec.Encode(batch.Certificate), batch.Summary.Encoded}}}
-	n.fetcher.requested[source] = &peer.Transfer{Source: source, StartTime: c.Now()}
-	n.HandleMessage(source, peer.LaneBatches, encodeMessage(kindBatchResponse, response))
+	response := &catchup.Response{From: header.Height, Batches: []catchup.Batch{{Certificate: codec.Encode(batch.Certificate), Body: batch.Summary.Encoded}}}
+	n.fetcher.StartRequest(header.Height, true, c.Now())
+	n.HandleMessage(n.fetcher.Source(), peer.LaneBatches, encodeMessage(kindBatchResponse, response))
 	c.RunFor(virtualTimeout)
 	return header.Height
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -63,7 +64,7 @@ func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause erro
 		return
 	}
 	gapEnd := r.config.Log.GetIntegrity().Missing.FindFirstAbsent(height)
-	isLongArchivedGap := gapEnd-height > maxFetchedBatches && gapEnd-1 <= r.findArchivedHeight()
+	isLongArchivedGap := gapEnd-height > catchup.MaxBatches && gapEnd-1 <= r.findArchivedHeight()
 	isUnavailable := r.refiller.unavailable.Contains(height)
 	if r.refiller.blockedReadCount++; !isUnavailable {
 		r.refiller.blockedReadCount = 0

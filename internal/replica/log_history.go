@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -75,14 +76,14 @@ func (r *Replica) ListReadableRanges() protocol.BatchRanges {
 }
 
 // readRange returns as many of the last batches of heights as one response holds. It blocks.
-func (r *Replica) readRange(heights protocol.BatchRange) (batches []encodedBatch) {
-	for height, size := heights.Last, 0; height >= max(heights.First, 1) && size < r.options.FetchBytes && len(batches) < maxFetchedBatches; height-- {
+func (r *Replica) readRange(heights protocol.BatchRange) (batches []catchup.Batch) {
+	for height, size := heights.Last, 0; height >= max(heights.First, 1) && size < r.options.FetchBytes && len(batches) < catchup.MaxBatches; height-- {
 		logged, err := r.readLoggedBatches(height, 1, 0)
 		if err != nil {
 			break
 		}
-		batch := encodedBatch{logged[0].Certificate, logged[0].Body}
-		batches, size = append(batches, batch), size+len(batch.certificate)+len(batch.body)
+		batch := catchup.Batch(logged[0])
+		batches, size = append(batches, batch), size+len(batch.Certificate)+len(batch.Body)
 	}
 	slices.Reverse(batches)
 	return batches
@@ -97,7 +98,7 @@ func (s storeSource) requestRange(heights protocol.BatchRange) {
 		return
 	}
 	r.refiller.isReadingStore = true
-	var batches []encodedBatch
+	var batches []catchup.Batch
 	r.offloadTask(func() { batches = r.readRange(heights) }, func() {
 		r.refiller.isReadingStore = false
 		r.refiller.handleResponse(s, heights.Last, batches)

@@ -54,7 +54,7 @@ func (r *Replica) runTask(task func()) {
 		r.reportFence()
 		r.fetchMissingBatches()
 		r.log.Flush()
-		r.scheduleWake(r.proposal.deadline, r.fetcher.deadline)
+		r.scheduleWake(r.proposal.deadline, r.fetcher.Deadline())
 	}
 	r.publishLedger()
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -92,7 +93,7 @@ func (f *logRefiller) selectNextGap(missing protocol.BatchRanges) {
 }
 
 // handleResponse takes the consecutive batches that end at last. Without any, source lacks that batch.
-func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeight, batches []encodedBatch) {
+func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeight, batches []catchup.Batch) {
 	if source == f.source {
 		f.transfer = nil
 	}

@@ -1,11 +1,10 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 )
 
 // rangeRequest asks for as many of the last batches of heights as one response holds.
@@ -20,7 +19,7 @@ func (m *rangeRequest) Decode(reader *codec.Reader) { m.heights.Decode(reader) }
 // rangeResponse answers a rangeRequest with consecutive batches that end at last, or with none.
 type rangeResponse struct {
 	last    protocol.BatchHeight
-	batches []encodedBatch
+	batches []catchup.Batch
 }
 
 func (m *rangeResponse) AppendTo(buffer []byte) []byte {
@@ -29,7 +28,7 @@ func (m *rangeResponse) AppendTo(buffer []byte) []byte {
 
 func (m *rangeResponse) Decode(reader *codec.Reader) {
 	m.last = codec.ReadUnsigned[protocol.BatchHeight](reader)
-	m.batches = codec.ReadList[encodedBatch](reader, maxFetchedBatches)
+	m.batches = codec.ReadList[catchup.Batch](reader, catchup.MaxBatches)
 }
 
 // peerSource is the log of a validator or an archive as a rangeSource.
@@ -44,10 +43,7 @@ func (s peerSource) requestRange(heights protocol.BatchRange) {
 
 // handleRangeRequest ignores a request that arrives while another of the same peer is being read.
 func (r *Replica) handleRangeRequest(requester protocol.PublicKey, heights protocol.BatchRange) {
-	if slices.Contains(r.server.reading, requester) {
-		return
-	}
-	r.serveBatches(requester, func() []byte {
+	r.server.ServePayload(requester, func() []byte {
 		return encodeMessage(kindRangeResponse, &rangeResponse{heights.Last, r.readRange(heights)})
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -150,7 +151,7 @@ func TestRefillAcceptsOnlyTheHashChainOfTheLogWithValidVotes(t *testing.T) {
 		batch, err := n.ReadBatch(5)
 		require.NoError(t, err)
 		alter(batch)
-		_, err = authenticateRange(&n.config, n.getTargetCertificate(), 5, []encodedBatch{{codec.Encode(batch.Certificate), batch.Summary.Encoded}})
+		_, err = authenticateRange(&n.config, n.getTargetCertificate(), 5, []catchup.Batch{{Certificate: codec.Encode(batch.Certificate), Body: batch.Summary.Encoded}})
 		require.Equal(t, name == "unaltered", err == nil, "%s: %v", name, err)
 	}
 }

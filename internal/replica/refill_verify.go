@@ -6,13 +6,14 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // authenticateRange returns the log entries of consecutive batches that end at last. It requires one
 // hash chain through the stored batches on both sides, and valid votes, because each certificate is
 // served as a proof. highest is the highest verified certificate. It blocks.
-func authenticateRange(config *Config, highest *protocol.Certificate, last protocol.BatchHeight, batches []encodedBatch) ([]storage.Entry, error) {
+func authenticateRange(config *Config, highest *protocol.Certificate, last protocol.BatchHeight, batches []catchup.Batch) ([]storage.Entry, error) {
 	expectedHash := highest.Header.ComputeHash()
 	if highest.Header.Height != last {
 		child, err := readLoggedHeader(config.Log, last+1)
@@ -23,12 +24,12 @@ func authenticateRange(config *Config, highest *protocol.Certificate, last proto
 	}
 	first, entries := last+1-protocol.BatchHeight(len(batches)), make([]storage.Entry, 2*len(batches))
 	for index, batch := range slices.Backward(batches) {
-		certificate, err := codec.Decode[protocol.Certificate](batch.certificate)
+		certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
 		if err != nil {
 			return nil, err
 		}
 		header, height := &certificate.Header, first+protocol.BatchHeight(index)
-		if header.ComputeHash() != expectedHash || header.BodyHash != protocol.ComputeBodyHash(batch.body) {
+		if header.ComputeHash() != expectedHash || header.BodyHash != protocol.ComputeBodyHash(batch.Body) {
 			return nil, fmt.Errorf("%w: fetched batch %d is not the parent of batch %d", protocol.ErrInvalidCertificate, height, height+1)
 		}
 		if !config.Verifier.IsBeforeTrustRoot(header.Epoch) {
@@ -36,8 +37,8 @@ func authenticateRange(config *Config, highest *protocol.Certificate, last proto
 				return nil, err
 			}
 		}
-		entries[2*index] = storage.Entry{Kind: storage.EntryBody, Height: height, HeaderHash: expectedHash, Data: batch.body}
-		entries[2*index+1] = storage.Entry{Kind: storage.EntryCertificate, Height: height, HeaderHash: expectedHash, Data: batch.certificate}
+		entries[2*index] = storage.Entry{Kind: storage.EntryBody, Height: height, HeaderHash: expectedHash, Data: batch.Body}
+		entries[2*index+1] = storage.Entry{Kind: storage.EntryCertificate, Height: height, HeaderHash: expectedHash, Data: batch.Certificate}
 		expectedHash = header.Parent
 	}
 	if parent, err := readLoggedHeader(config.Log, first-1); err == nil && parent.ComputeHash() != expectedHash {

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
@@ -43,11 +44,10 @@ type Replica struct {
 	delivery *delivery.Service
 	registry *delivery.Registry
 
-	startup     startupState
-	follower    follower
-	fetcher     batchFetcher
+	startup  startupState
+	follower follower
+	catchUp
 	refiller    logRefiller
-	server      batchServer
 	policy      *proposer.Policy
 	proposal    proposalState
 	leader      leaderState
@@ -86,7 +86,7 @@ func New(config Config) (*Replica, error) {
 	r.policy = r.newPolicy()
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
-	r.fetcher = r.newFetcher()
+	r.catchUp = r.newCatchUp()
 	r.refiller = newLogRefiller(r)
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}
 	r.stateSync = statesync.New(statesync.Config{
@@ -138,9 +138,9 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.handleForwardedOperations(from, content)
 	case *checkpointRequest:
 		r.handleCheckpointRequest(content)
-	case *batchRequest:
-		r.handleBatchRequest(from, content)
-	case *batchResponse:
+	case *catchup.Request:
+		r.server.HandleRequest(from, content)
+	case *catchup.Response:
 		r.handleBatchResponse(from, content, payload)
 	case *epochRequest:
 		r.handleEpochRequest(from, content)
@@ -161,7 +161,7 @@ func (r *Replica) HandleUnreachable(key protocol.PublicKey) {
 	r.postTask(func() {
 		r.machine.HandleUnreachable(r.config.Loop.Now(), key)
 		r.stateSync.HandleUnreachable(key)
-		r.abandonFetchSource(key)
+		r.fetcher.AbandonSource(key, r.config.Loop.Now())
 	})
 }
 

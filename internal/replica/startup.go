@@ -147,7 +147,7 @@ func (r *Replica) startRestore() {
 				if r.startup.pivot = pivot; !r.canLogReplay(pivot) {
 					r.resetLog()
 				}
-				r.fetcher.fetchAttempt = fetchAttempt{}
+				r.fetcher.Reset()
 				r.startup.storeLoop.runAfterPending(proceed)
 			})
 		},

@@ -85,7 +85,7 @@ func (r *Replica) publishStatus() {
 	if r.isParticipating() {
 		status.Delivery = r.delivery.Status()
 	}
-	if status.Err == nil && r.fetcher.failedPasses >= maxFailedPasses {
+	if status.Err == nil && r.fetcher.FailedPasses() >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())
 	}
 	r.recordProgress(status, r.status.Load())

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 )
 
 // Limits on the messages between replicas.
@@ -12,8 +13,6 @@ const (
 	maxForwardedOperations = 1024
 	maxForwardedBytes      = 1 << 20
 	maxCheckpointRequests  = 4096
-	maxFetchedBatches      = 1024
-	maxFetchedItemBytes    = 64 << 20
 	maxEpochChanges        = 16
 	maxReportedRanges      = 1024
 )
@@ -51,9 +50,9 @@ func decodeMessage(payload []byte) (message, error) {
 	case kindCheckpointRequest:
 		content = &checkpointRequest{}
 	case kindBatchRequest:
-		content = &batchRequest{}
+		content = &catchup.Request{}
 	case kindBatchResponse:
-		content = &batchResponse{}
+		content = &catchup.Response{}
 	case kindEpochRequest:
 		content = &epochRequest{}
 	case kindEpochResponse:
@@ -100,54 +99,6 @@ func (m *checkpointRequest) AppendTo(buffer []byte) []byte {
 func (m *checkpointRequest) Decode(reader *codec.Reader) {
 	m.chains = codec.ReadUvarints[protocol.ChainID](reader, maxCheckpointRequests)
 	m.coverHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
-}
-
-// batchRequest asks for consecutive certified batches, until they have maxBytes.
-type batchRequest struct {
-	from     protocol.BatchHeight
-	maxBytes uint32
-}
-
-func (m *batchRequest) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(codec.AppendUvarint(buffer, m.from), m.maxBytes)
-}
-
-func (m *batchRequest) Decode(reader *codec.Reader) {
-	m.from = codec.ReadUnsigned[protocol.BatchHeight](reader)
-	m.maxBytes = codec.ReadUnsigned[uint32](reader)
-}
-
-// batchResponse answers a batchRequest. Without batches, the peer has either
-// pruned the height or not reached it.
-type batchResponse struct {
-	from    protocol.BatchHeight
-	pruned  bool
-	batches []encodedBatch
-}
-
-func (m *batchResponse) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendBool(codec.AppendUvarint(buffer, m.from), m.pruned)
-	return codec.AppendList(buffer, m.batches)
-}
-
-func (m *batchResponse) Decode(reader *codec.Reader) {
-	m.from = codec.ReadUnsigned[protocol.BatchHeight](reader)
-	m.pruned = reader.ReadBool()
-	m.batches = codec.ReadList[encodedBatch](reader, maxFetchedBatches)
-}
-
-// encodedBatch is a certified batch as the log stores it.
-type encodedBatch struct {
-	certificate, body []byte
-}
-
-func (b *encodedBatch) AppendTo(buffer []byte) []byte {
-	return codec.AppendBytes(codec.AppendBytes(buffer, b.certificate), b.body)
-}
-
-func (b *encodedBatch) Decode(reader *codec.Reader) {
-	b.certificate = reader.ReadBytes(maxFetchedItemBytes)
-	b.body = reader.ReadBytes(maxFetchedItemBytes)
 }
 
 // epochRequest asks for the committee changes that follow an epoch. The answer

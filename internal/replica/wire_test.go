@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
 )
 
 func addMessageSeeds(f *testing.F) {
@@ -21,12 +22,12 @@ func addMessageSeeds(f *testing.F) {
 	}}}))
 	for _, height := range []protocol.BatchHeight{0, 3, math.MaxUint64} {
 		f.Add(encodeMessage(kindCheckpointRequest, &checkpointRequest{[]protocol.ChainID{1, 1, testChainCount, protocol.AdminChain}, height}))
-		f.Add(encodeMessage(kindBatchRequest, &batchRequest{height, uint32(height)}))
-		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, pruned: true}))
-		f.Add(encodeMessage(kindBatchResponse, &batchResponse{from: height, batches: []encodedBatch{{codec.Encode(batch.Certificate), batch.Summary.Encoded}}}))
+		f.Add(encodeMessage(kindBatchRequest, &catchup.Request{From: height, MaxBytes: uint32(height)}))
+		f.Add(encodeMessage(kindBatchResponse, &catchup.Response{From: height, Pruned: true}))
+		f.Add(encodeMessage(kindBatchResponse, &catchup.Response{From: height, Batches: []catchup.Batch{{Certificate: codec.Encode(batch.Certificate), Body: batch.Summary.Encoded}}}))
 		f.Add(encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(1, height)}))
 		f.Add(encodeMessage(kindRangeRequest, &rangeRequest{protocol.BatchRange{Last: height}}))
-		f.Add(encodeMessage(kindRangeResponse, &rangeResponse{height, make([]encodedBatch, 1)}))
+		f.Add(encodeMessage(kindRangeResponse, &rangeResponse{height, make([]catchup.Batch, 1)}))
 	}
 	f.Add(encodeMessage(kindEpochRequest, &epochRequest{^protocol.Epoch(0), ^protocol.PartitionID(0)}))
 	f.Add(encodeMessage(kindEpochResponse, &epochResponse{[]protocol.EpochChange{*committee.CertifyChange(change, protocol.ResultApplied)}}))
@@ -49,7 +50,8 @@ func FuzzHandleMessage(f *testing.F) {
 		c := launchCluster(t, nil)
 		sender := c.nodes[0].self
 		for _, n := range c.nodes {
-			n.fetcher.requested[sender] = &peer.Transfer{Source: sender, StartTime: c.Now()}
+			n.fetcher.SetHint(sender)
+			n.fetcher.StartRequest(n.log.NextHeight(), true, c.Now())
 			n.HandleMessage(sender, peer.LaneReplica, payload)
 		}
 		require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)).Err)

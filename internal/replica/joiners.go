@@ -53,3 +53,17 @@ func (r *Replica) addRequestedSavepoint(isLate bool) {
 		r.ledger.AddSavepoint()
 	}
 }
+
+// serveJoiners follows each applied batch. The work for joiners yields to slow batches, except on
+// a node that is slow because it restores, and that other joiners need as a source.
+func (r *Replica) serveJoiners(batchDuration time.Duration) {
+	targetDuration := r.policy.GetTargetDuration()
+	if !r.isNodeRejoining() {
+		r.stateSync.RecordBatch(batchDuration > targetDuration/2)
+	}
+	r.addRequestedSavepoint(batchDuration > targetDuration)
+}
+
+func (r *Replica) isNodeRejoining() bool {
+	return r.config.IsRejoining != nil && r.config.IsRejoining()
+}

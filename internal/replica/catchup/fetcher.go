@@ -1,0 +1,208 @@
+package catchup
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const (
+	initialFetchBytes, minFetchBytes = 128 << 10, 16 << 10
+	// distantFetchFactor multiplies Config.MaxBytes on a link with a long round trip.
+	distantFetchFactor = 4
+	// explorationOdds is how rarely such a link tries a random source instead of the fastest.
+	explorationOdds = 16
+	// fetchDemotionTimeouts is how long other sources are preferred to one that has timed out.
+	fetchDemotionTimeouts = 10
+)
+
+// Fetcher decides which peer to ask for the batches that follow the log, for how
+// many bytes, and how long to wait. It has one request at a time, and does no I/O.
+type Fetcher struct {
+	config *Config
+	// requested holds the peers whose next response with batches may be verified.
+	// A response of any other peer could postpone the source's timeout indefinitely.
+	requested    map[protocol.PublicKey]*peer.Transfer
+	requestBytes int
+	isVerifying  bool
+	// passBytes is the count of bulk bytes from all peers at the end of the last pass.
+	passBytes uint64
+	fetchAttempt
+}
+
+// fetchAttempt is the search for one batch.
+type fetchAttempt struct {
+	// source is kept until it fails.
+	source protocol.PublicKey
+	// untried lists the peers that have not been asked since the last progress.
+	untried []protocol.PublicKey
+	// hint is a peer that is known to have the next batch.
+	hint protocol.PublicKey
+	// deadline is when the request, or the pause after a pass over all peers,
+	// ends. It is zero if neither is under way.
+	deadline     time.Time
+	sawPruned    bool
+	failedPasses int
+}
+
+// NewFetcher returns an idle Fetcher.
+func NewFetcher(config *Config) *Fetcher {
+	return &Fetcher{config: config, requested: map[protocol.PublicKey]*peer.Transfer{}, requestBytes: initialFetchBytes}
+}
+
+// SetHint names a peer that has the highest known batch.
+func (f *Fetcher) SetHint(source protocol.PublicKey) { f.hint = source }
+
+// Source returns the peer that is being asked, or the zero key.
+func (f *Fetcher) Source() protocol.PublicKey { return f.source }
+
+// Deadline returns when IsRequestDue must be called again, or the zero time.
+func (f *Fetcher) Deadline() time.Time { return f.deadline }
+
+// SawPruned reports that a peer has pruned the next batch.
+func (f *Fetcher) SawPruned() bool { return f.sawPruned }
+
+// FailedPasses counts the passes over all peers that did not yield the next batch.
+func (f *Fetcher) FailedPasses() int { return f.failedPasses }
+
+// Reset forgets the source and the failures, because the log now needs another batch.
+func (f *Fetcher) Reset() { f.fetchAttempt = fetchAttempt{} }
+
+// RecordProgress forgets the failures, because the log has the batch that was missing.
+func (f *Fetcher) RecordProgress() {
+	f.fetchAttempt = fetchAttempt{source: f.source, hint: f.hint}
+}
+
+// IsRequestDue handles an expired deadline, and reports whether a request may be sent at now.
+func (f *Fetcher) IsRequestDue(now time.Time) bool {
+	if now.Before(f.deadline) {
+		return false
+	}
+	if !f.deadline.IsZero() {
+		f.handleTimeout(now)
+	}
+	return f.deadline.IsZero() && !f.isVerifying
+}
+
+func (f *Fetcher) handleTimeout(now time.Time) {
+	if transfer := f.requested[f.source]; transfer != nil && !f.source.IsZero() {
+		if f.config.Flow.CheckProgress(transfer, now) {
+			f.deadline = now.Add(f.config.Flow.ComputeTimeout(f.config.MinTimeout))
+			return
+		}
+		f.requestBytes = max(f.requestBytes/2, minFetchBytes)
+		f.config.Flow.SetDemotion(f.source, now.Add(fetchDemotionTimeouts*f.config.MinTimeout))
+	}
+	f.AbandonSource(f.source, now)
+}
+
+// StartRequest returns the request to send to Source. isLastBatch reports that no batch above next is known.
+func (f *Fetcher) StartRequest(next protocol.BatchHeight, isLastBatch bool, now time.Time) *Request {
+	if f.source.IsZero() {
+		f.source = f.chooseSource(isLastBatch, now)
+	}
+	maxBytes := f.config.MaxBytes
+	if f.config.Flow.IsDistant() {
+		maxBytes *= distantFetchFactor
+	}
+	f.requestBytes = min(f.requestBytes, maxBytes)
+	f.deadline, f.requested[f.source] = now.Add(f.config.Flow.ComputeTimeout(f.config.MinTimeout)), new(f.config.Flow.StartTransfer(f.source, now))
+	return &Request{From: next, MaxBytes: uint32(f.requestBytes)}
+}
+
+// chooseSource spreads the requests over the peers. Over a long round trip it prefers the
+// fastest, because each new source costs a handshake and TCP's slow start.
+func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicKey {
+	if f.untried == nil {
+		f.untried = f.config.ListPeers()
+	}
+	if len(f.untried) == 0 {
+		return protocol.PublicKey{}
+	}
+	candidates := slices.DeleteFunc(slices.Clone(f.untried), func(key protocol.PublicKey) bool { return f.config.Flow.IsLastResort(key, now) })
+	if len(candidates) == 0 {
+		candidates = f.untried
+	}
+	source := candidates[f.config.Rand.IntN(len(candidates))]
+	switch {
+	case isLastBatch && slices.Contains(candidates, f.hint):
+		source = f.hint
+	case f.config.Flow.IsDistant() && f.config.Rand.IntN(explorationOdds) != 0:
+		source = slices.MaxFunc(append([]protocol.PublicKey{source}, candidates...), func(a, b protocol.PublicKey) int {
+			return cmp.Compare(f.config.Flow.GetRate(a), f.config.Flow.GetRate(b))
+		})
+	}
+	f.untried = slices.DeleteFunc(f.untried, func(key protocol.PublicKey) bool { return key == source })
+	return source
+}
+
+// AbandonSource ends the request to source, and pauses if every peer has failed.
+func (f *Fetcher) AbandonSource(source protocol.PublicKey, now time.Time) {
+	if source != f.source {
+		return
+	}
+	f.source, f.deadline = protocol.PublicKey{}, time.Time{}
+	if f.untried == nil || len(f.untried) > 0 {
+		return
+	}
+	// While data arrives, the peers may only be slow.
+	receivedBytes := f.config.Flow.CountBulkBytes(f.config.ListPeers())
+	if !f.config.IsRestoreQueued() && (receivedBytes == f.passBytes || f.sawPruned) {
+		f.failedPasses++
+	}
+	f.untried, f.passBytes, f.deadline = nil, receivedBytes, now.Add(f.config.MinTimeout/10)
+}
+
+// AcceptResponse returns the transfer of a response that has the batch at next, or nil. The caller must
+// then verify it and call FinishResponse. A late response counts too, so that a slow network makes progress.
+func (f *Fetcher) AcceptResponse(from protocol.PublicKey, response *Response, next protocol.BatchHeight, now time.Time) *peer.Transfer {
+	transfer, end := f.requested[from], response.From+protocol.BatchHeight(len(response.Batches))
+	switch {
+	case transfer == nil || f.isVerifying:
+		return nil
+	case response.From == next && end == next:
+		f.sawPruned = f.sawPruned || response.Pruned && from == f.source
+		f.AbandonSource(from, now)
+		return nil
+	case response.From > next || end <= next:
+		if from == f.source {
+			f.source, f.deadline = protocol.PublicKey{}, time.Time{}
+		}
+		return nil
+	}
+	delete(f.requested, from)
+	f.isVerifying, f.deadline = true, time.Time{}
+	return transfer
+}
+
+// Outcome describes an accepted response once it is verified.
+type Outcome struct {
+	ArrivalTime time.Time
+	// Err is the error of VerifyResponse.
+	Err error
+	// AppendedBytes is the size of the batches that have extended the log.
+	AppendedBytes int
+	// IsFarBehind reports that the log still lacks many batches.
+	IsFarBehind bool
+}
+
+// FinishResponse ends the verification that AcceptResponse has started.
+func (f *Fetcher) FinishResponse(transfer *peer.Transfer, outcome Outcome, now time.Time) {
+	arrivalTime, verifiedBytes := outcome.ArrivalTime, outcome.AppendedBytes
+	f.sawPruned = f.sawPruned || errors.Is(outcome.Err, errBeforeTrustRoot) && transfer.Source == f.source
+	f.isVerifying = false
+	if verifiedBytes == 0 {
+		f.AbandonSource(transfer.Source, now)
+		return
+	}
+	f.config.Flow.RecordResponse(transfer, arrivalTime, verifiedBytes)
+	f.requestBytes = max(f.config.Flow.ResizeRequest(f.requestBytes, verifiedBytes, arrivalTime.Sub(transfer.StartTime)), minFetchBytes)
+	f.RecordProgress()
+	if outcome.IsFarBehind {
+		f.source = protocol.PublicKey{} // A long download chooses its source for each request.
+	}
+}
