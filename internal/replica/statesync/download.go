@@ -34,7 +34,7 @@ type download struct {
 	isAwaitingSlot  bool
 	// stallStart is the send time of the first request that expired since the last valid answer.
 	stallStart time.Time
-	discovered []item
+	discovered [][]item
 	refused    []protocol.ChainID
 	// fetchedBytes is the part of Progress.DoneBytes that peers have served.
 	fetchedBytes uint64
@@ -109,12 +109,17 @@ func (d *download) finishChunk() {
 		d.requestChunks()
 		return
 	}
+	if d.filterRoots != nil {
+		// What remains is either independent of the pivot's age, or short. The next partition fills its pauses.
+		d.service.slot.releaseSlot()
+	}
 	discovered, filterRoots := d.discovered, d.filterRoots
 	d.discovered, d.filterRoots = nil, nil
 	d.fetchItems(func() ([]item, error) {
+		needed := slices.Concat(discovered...)
 		if filterRoots != nil {
-			return filterRoots(discovered)
+			return filterRoots(needed)
 		}
-		return discovered, nil
+		return needed, nil
 	}, d.done)
 }

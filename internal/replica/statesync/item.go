@@ -3,6 +3,7 @@ package statesync
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -13,6 +14,9 @@ import (
 
 // Estimates for the items whose size is not known in advance.
 const typicalHeadBytes, typicalSummaryBytes, branchPageBytes = 2 << 10, 320, 1 << 10
+
+// typicalRootCount is the number of pages that a head refers to directly.
+const typicalRootCount = 2
 
 var errItemMissing = errors.New("the source does not have the item")
 
@@ -116,29 +120,25 @@ func (i *item) countOwnBytes(children []item) uint64 {
 	return ownBytes
 }
 
-// verifyData checks the head, summary or page at the top of i, and returns the items that it
+// verifyData checks the head, summary or page at the top of i, and appends the items that it
 // refers to. It passes a valid head to onHead, which may be nil.
-func (i *item) verifyData(data []byte, onHead func(*chain.Head)) ([]item, error) {
-	var children []item
-	if i.kind == itemSummary {
+func (i *item) verifyData(children []item, data []byte, onHead func(*chain.Head)) ([]item, error) {
+	switch i.kind {
+	case itemSummary:
 		roots, err := chain.DecodeSummary(i.chain, *i.entry, data)
 		for _, root := range roots {
 			children = append(children, i.newChild(root))
 		}
 		return children, err
-	}
-	if i.kind == itemHead {
+	case itemHead:
 		head, err := chain.DecodeHead(i.chain, *i.entry, data)
-		if err != nil {
-			return nil, err
-		}
 		for _, child := range head.Children {
 			children = append(children, i.newChild(child))
 		}
-		if onHead != nil {
+		if err == nil && onHead != nil {
 			onHead(&head)
 		}
-		return children, nil
+		return children, err
 	}
 	refs, err := merkle.VerifyPage(i.getLayout(), i.ref, data)
 	for _, ref := range refs {
@@ -151,22 +151,35 @@ func (i *item) newChild(page chain.PageRef) item {
 	return item{kind: itemPage, chain: i.chain, mapKind: page.Kind, ref: page.Ref}
 }
 
-// walkPages calls readData for i and, if it is a subtree, for its descendants
-// in pre-order. It returns the items below those. A page that is read only to be
-// served needs verification only if it has children.
-func (i *item) walkPages(isTrusted bool, onHead func(*chain.Head), readData func(*item) ([]byte, error)) (remaining []item, err error) {
-	data, err := readData(i)
-	if err != nil || isTrusted && (!i.isSubtree || i.getLayout().IsLeaf(i.ref)) {
-		return nil, err
-	}
-	children, err := i.verifyData(data, onHead)
-	if err != nil || !i.isSubtree {
-		return children, err
-	}
-	for index := range children {
-		if _, err := children[index].walkPages(isTrusted, nil, readData); err != nil {
+// pageWalker visits the pages of one item after another, in reused memory.
+type pageWalker struct {
+	// isTrusted is set if the pages are read only to be served. Then only those with children need verification.
+	isTrusted bool
+	onHead    func(*chain.Head)
+	readData  func(*item) ([]byte, error)
+	pending   []item
+}
+
+// walkPages calls readData for top and, if it is a subtree, for its descendants in
+// pre-order. It returns the items below those, which are valid until the next call.
+func (w *pageWalker) walkPages(top *item) ([]item, error) {
+	w.pending = append(w.pending[:0], *top)
+	for len(w.pending) > 0 {
+		last := len(w.pending) - 1
+		data, err := w.readData(&w.pending[last])
+		if err != nil {
 			return nil, err
 		}
+		page := w.pending[last]
+		w.pending = w.pending[:last]
+		if w.isTrusted && (!page.isSubtree || page.getLayout().IsLeaf(page.ref)) {
+			continue
+		}
+		w.pending, err = page.verifyData(w.pending, data, w.onHead)
+		if err != nil || !page.isSubtree {
+			return w.pending, err
+		}
+		slices.Reverse(w.pending[last:])
 	}
 	return nil, nil
 }

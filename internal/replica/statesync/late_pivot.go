@@ -21,7 +21,7 @@ const (
 	// chainsPerChunk is the number of average chains in a chunk above which heads are most of the download.
 	chainsPerChunk = 1024
 	// latePivotLead is the remaining time of the node's preliminary downloads at which it chooses late pivots.
-	latePivotLead = 1500 * time.Millisecond
+	latePivotLead = 2 * time.Second
 	// expectedFirstSecondBytes stands in for the rate of those downloads until it is measured.
 	expectedFirstSecondBytes = 400 << 20
 )
@@ -39,7 +39,8 @@ type preliminaryState struct {
 func (s *Service) mayDeferPivot(pivot *protocol.Header, holderCount int) bool {
 	config, network := &s.config, s.config.Verifier.Network()
 	tailBatches := int64(pivot.Height) - int64(pivot.ReplayFrom)
-	isBusy := float64(tailBatches) > minBatchesPerSecond*network.CheckpointInterval.Seconds()
+	// The node's own requests shorten the tails of its other partitions.
+	isBusy := float64(tailBatches) > minBatchesPerSecond*network.CheckpointInterval.Seconds() || config.Budget.preliminary.hasStarted()
 	hasQuorum := config.Loop.Now().Sub(pivot.Timestamp.Time()) < 3*network.SavepointInterval
 	isShortOfResources := config.Budget.pacer.coreCount <= maxLatePivotCores || config.Budget.flow.IsDistant()
 	return isBusy && hasQuorum && isShortOfResources && 4*holderCount >= 3*len(config.Sender.ListPeers())
@@ -148,6 +149,12 @@ func (p *preliminaryProgress) startDownload(partition protocol.PartitionID, tota
 		p.startTime = now
 	}
 	p.remainingBytes[partition], p.partitionBytes, p.progressTime = totalBytes, totalBytes, now
+}
+
+func (p *preliminaryProgress) hasStarted() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.partitionBytes > 0
 }
 
 func (p *preliminaryProgress) recordProgress(partition protocol.PartitionID, doneBytes uint64, now time.Time) {

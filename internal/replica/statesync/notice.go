@@ -13,7 +13,7 @@ import (
 // the pivot's tail, and then asks all peers for extra savepoints, which make it recent.
 const (
 	// The joiner asks once its preliminary downloads have this much time left.
-	checkpointLead, savepointLead = 8 * time.Second, 3 * time.Second
+	checkpointLead, savepointLead = 8 * time.Second, latePivotLead + 1500*time.Millisecond
 	// It repeats its notice every noticeInterval. A notice expires after noticeDuration.
 	noticeInterval, noticeDuration = 250 * time.Millisecond, 750 * time.Millisecond
 

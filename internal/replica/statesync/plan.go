@@ -76,12 +76,16 @@ func (p *planner) readChildren(local *item) ([]item, error) {
 	if err != nil {
 		return nil, err
 	}
-	return local.verifyData(data, p.onHead)
+	return local.verifyData(nil, data, p.onHead)
+}
+
+func (p *planner) findLocalKey(key storage.Key) (index int, found bool) {
+	return slices.BinarySearchFunc(p.localKeys, key, compareKeys)
 }
 
 // markReferenced reports whether the store had key.
 func (p *planner) markReferenced(key storage.Key) bool {
-	index, found := slices.BinarySearchFunc(p.localKeys, key, compareKeys)
+	index, found := p.findLocalKey(key)
 	if found {
 		p.isReferenced[index] = true
 	}
@@ -97,23 +101,31 @@ func (p *planner) listUnreferenced() (keys []storage.Key) {
 	return keys
 }
 
-// planRound returns the chunks to fetch next, given newly needed items. It
-// returns none once the download is complete.
+// planRound returns the chunks to fetch next, given newly needed items, whose memory it
+// reuses. It returns none once the download is complete.
 func (p *planner) planRound(needed []item) []*chunk {
-	var missing []item
-	for len(needed) > 0 {
-		next := needed[len(needed)-1]
+	missingCount, subtreeCount := 0, 0
+	for index := 0; index < len(needed); index++ {
+		next := needed[index]
 		children, isLocal := p.reuseItem(&next)
-		needed = append(needed[:len(needed)-1], children...)
-		if next.isSubtree = next.entry == nil && next.ref.Bytes <= p.getSubtreeLimit(&next); isLocal {
+		needed = append(needed, children...)
+		if isLocal {
 			continue
 		}
+		next.isSubtree = next.entry == nil && next.ref.Bytes <= p.getSubtreeLimit(&next)
+		if next.isSubtree {
+			subtreeCount++
+		}
+		needed[missingCount], missingCount = next, missingCount+1
+	}
+	missing := needed[:missingCount]
+	p.subtrees = slices.Grow(p.subtrees, subtreeCount)
+	missing = slices.DeleteFunc(missing, func(next item) bool {
 		if next.isSubtree {
 			p.subtrees = append(p.subtrees, next)
-		} else {
-			missing = append(missing, next)
 		}
-	}
+		return next.isSubtree
+	})
 	if len(missing) == 0 {
 		missing, p.subtrees = p.subtrees, nil
 	}
@@ -166,8 +178,13 @@ func compareItems(a, b item) int {
 	if a.entry != nil && b.entry != nil {
 		return cmp.Or(cmp.Compare(a.entry.BatchHeight, b.entry.BatchHeight), cmp.Compare(a.chain, b.chain))
 	}
-	return cmp.Or(cmp.Compare(a.kind, b.kind), storage.RankPages(a.mapKind)-storage.RankPages(b.mapKind),
-		cmp.Compare(a.chain, b.chain), cmp.Compare(a.mapKind, b.mapKind), cmp.Compare(a.ref.Locator, b.ref.Locator))
+	if order := cmp.Or(int(a.kind)-int(b.kind), storage.RankPages(a.mapKind)-storage.RankPages(b.mapKind)); order != 0 {
+		return order
+	}
+	if a.chain != b.chain {
+		return cmp.Compare(a.chain, b.chain)
+	}
+	return cmp.Or(cmp.Compare(a.mapKind, b.mapKind), cmp.Compare(a.ref.Locator, b.ref.Locator))
 }
 
 // listHeads returns an item for each chain of the stored manifest, and their total size.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -12,6 +13,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+var storedItemBuffers = sync.Pool{New: func() any { return new([]storage.Item) }}
+
 // chunkResult is the outcome of verifying and storing one response.
 type chunkResult struct {
 	discovered, failed []item
@@ -19,7 +22,8 @@ type chunkResult struct {
 	storedBytes        int
 	// doneBytes is the share of the stored items in Progress.TotalBytes.
 	doneBytes  uint64
-	storedKeys []storage.Key
+	// localIndexes locates the stored keys that are among the planner's local keys.
+	localIndexes []int
 	err        error
 }
 
@@ -48,7 +52,10 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 	}
 	answered.isAnswered = true
 	// An empty response counts as lacking the first item, so that a source cannot stall the chunk.
-	answers := append(response.answers, nil)[:min(max(len(response.answers), 1), len(answered.items))]
+	answers := response.answers[:min(len(response.answers), len(answered.items))]
+	if len(answers) == 0 {
+		answers = [][]byte{nil}
+	}
 	var result chunkResult
 	s.config.Loop.Offload(func() { result = d.storeAnswers(answered.items, answers) }, func() {
 		peer.ReleasePayload(payload)
@@ -70,19 +77,32 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 // storeAnswers verifies each answer and imports the valid ones. It runs outside the loop.
 func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkResult) {
 	store := d.service.config.Store
-	stored := make([]storage.Item, 0, len(answers))
+	buffer := storedItemBuffers.Get().(*[]storage.Item)
+	stored := (*buffer)[:0]
+	defer func() {
+		clear(stored[:cap(stored)])
+		*buffer = stored
+		storedItemBuffers.Put(buffer)
+	}()
+	var reader codec.Reader
+	var answerBytes int
+	walker := pageWalker{onHead: d.planner.onHead, readData: func(page *item) ([]byte, error) {
+		if answerBytes == 0 {
+			return nil, errItemMissing
+		}
+		data := reader.ReadBytes(answerBytes)
+		if page.kind != itemSummary {
+			stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
+		}
+		return data, reader.Err()
+	}}
+	if items[0].entry != nil {
+		result.discovered = make([]item, 0, typicalRootCount*len(answers))
+	}
 	for index, answer := range answers {
-		reader, validCount := codec.NewReader(answer), len(stored)
-		children, err := items[index].walkPages(false, d.planner.onHead, func(page *item) ([]byte, error) {
-			if len(answer) == 0 {
-				return nil, errItemMissing
-			}
-			data := reader.ReadBytes(len(answer))
-			if page.kind != itemSummary {
-				stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
-			}
-			return data, reader.Err()
-		})
+		reader, answerBytes = *codec.NewReader(answer), len(answer)
+		validCount := len(stored)
+		children, err := walker.walkPages(&items[index])
 		if err = cmp.Or(err, reader.Finish()); err != nil {
 			stored, result.failed, result.failures = stored[:validCount], append(result.failed, items[index]), append(result.failures, err)
 			continue
@@ -91,8 +111,10 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 		result.doneBytes += items[index].countOwnBytes(children)
 	}
 	if len(d.planner.localKeys) > 0 {
-		for _, storedItem := range stored {
-			result.storedKeys = append(result.storedKeys, storedItem.Key)
+		for index := range stored {
+			if localIndex, isLocal := d.planner.findLocalKey(stored[index].Key); isLocal {
+				result.localIndexes = append(result.localIndexes, localIndex)
+			}
 		}
 	}
 	if len(stored) > 0 {
@@ -102,7 +124,7 @@ func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkRes
 }
 
 func (d *download) recordResult(result *chunkResult, kind itemKind) {
-	d.discovered = append(d.discovered, result.discovered...)
+	d.discovered = append(d.discovered, result.discovered)
 	if kind != itemSummary {
 		d.fetchedBytes += result.doneBytes
 	}
@@ -112,8 +134,8 @@ func (d *download) recordResult(result *chunkResult, kind itemKind) {
 	if d.service.progress.DownloadedBytes += uint64(result.storedBytes); result.storedBytes > 0 {
 		d.stallStart = time.Time{}
 	}
-	for _, key := range result.storedKeys {
-		d.planner.markReferenced(key)
+	for _, index := range result.localIndexes {
+		d.planner.isReferenced[index] = true
 	}
 }
 

@@ -94,34 +94,29 @@ func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 	return payload
 }
 
+// appendAnswers leaves an answer empty unless the store has every page of its item.
 func (s *Service) appendAnswers(payload []byte, cursor storage.Cursor, items []item) []byte {
 	unavailable := *s.unavailable.Load()
-	for index := 0; index < len(items) && len(payload) < maxResponseBytes; index++ {
-		requested, start := &items[index], len(payload)
-		_, isUnavailable := slices.BinarySearch(unavailable, requested.chain)
-		if (!isUnavailable || requested.kind == itemManifestPage) && (!requested.isSubtree || requested.ref.Bytes <= maxResponseBytes) {
-			payload = s.appendPages(payload, cursor, requested)
-		}
-		var lengthPrefix [binary.MaxVarintLen64]byte
-		payload = slices.Insert(payload, start, codec.AppendCount(lengthPrefix[:0], len(payload)-start)...)
-	}
-	return payload
-}
-
-// appendPages appends nothing unless the store has every page of requested.
-func (s *Service) appendPages(payload []byte, cursor storage.Cursor, requested *item) []byte {
-	start := len(payload)
-	_, err := requested.walkPages(true, nil, func(page *item) ([]byte, error) {
-		key := page.locateKey(s.config.Store)
+	var key storage.Key
+	walker := pageWalker{isTrusted: true, readData: func(page *item) ([]byte, error) {
+		key = page.locateKey(s.config.Store)
 		data, err := cursor(key[:])
 		if err == nil && page.kind == itemSummary {
 			data, err = chain.ExtractSummary(data)
 		}
 		payload = codec.AppendBytes(payload, data)
 		return data, err
-	})
-	if err != nil {
-		return payload[:start]
+	}}
+	for index := 0; index < len(items) && len(payload) < maxResponseBytes; index++ {
+		requested, start := &items[index], len(payload)
+		_, isUnavailable := slices.BinarySearch(unavailable, requested.chain)
+		if (!isUnavailable || requested.kind == itemManifestPage) && (!requested.isSubtree || requested.ref.Bytes <= maxResponseBytes) {
+			if _, err := walker.walkPages(requested); err != nil {
+				payload = payload[:start]
+			}
+		}
+		var lengthPrefix [binary.MaxVarintLen64]byte
+		payload = slices.Insert(payload, start, codec.AppendCount(lengthPrefix[:0], len(payload)-start)...)
 	}
 	return payload
 }

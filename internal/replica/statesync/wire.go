@@ -1,6 +1,8 @@
 package statesync
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -52,6 +54,10 @@ type chunkRequest struct {
 }
 
 func (m *chunkRequest) AppendTo(buffer []byte) []byte {
+	const maxItemBytes = 64
+	if len(m.items) > 0 && m.items[0].entry == nil {
+		buffer = slices.Grow(buffer, maxItemBytes*len(m.items))
+	}
 	return codec.AppendList(m.lease.AppendTo(codec.AppendUvarint(buffer, m.id)), m.items)
 }
 
@@ -74,6 +80,7 @@ type chunkResponse struct {
 func (m *chunkResponse) Decode(reader *codec.Reader) {
 	m.id = reader.ReadUvarint()
 	m.holdsPivot = reader.ReadBool()
+	m.answers = make([][]byte, 0, min(reader.Remaining()/typicalSummaryBytes+1, maxChunkItems))
 	for reader.Remaining() > 0 && len(m.answers) < maxChunkItems {
 		m.answers = append(m.answers, reader.ReadBytes(2*maxResponseBytes))
 	}
