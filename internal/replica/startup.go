@@ -141,7 +141,8 @@ func (r *Replica) startRestore() {
 		IsAcceptable: r.isPivotAcceptable, CountUnreplayed: r.countUnreplayedBatches, OnHead: r.startup.heads.AddHead,
 		OnPivot: func(pivot *protocol.Certificate, proceed func()) {
 			r.runTask(func() {
-				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom)
+				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom,
+					"late", r.stateSync.Progress().UsedLatePivot)
 				r.closeLedger(ErrNotReady)
 				r.startup.heads.Clear()
 				if r.startup.pivot = pivot; !r.canLogReplay(pivot) {

@@ -51,6 +51,8 @@ type Options struct {
 	ServeBytesPerSecond int
 	// MinLatePivotBytes is the size of a node's state from which it may choose late pivots.
 	MinLatePivotBytes uint64
+	// MaxLatePivotCores is the size above which a node on a fast link instead follows the batches with spare cores.
+	MaxLatePivotCores int
 
 	// leaseDuration is how long a pivot outlives a joiner's last message.
 	leaseDuration time.Duration
@@ -58,7 +60,7 @@ type Options struct {
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{ChunkBytes: 4 << 20, MinLatePivotBytes: 512 << 20, leaseDuration: 10 * time.Second}
+	return Options{ChunkBytes: 4 << 20, MinLatePivotBytes: 512 << 20, MaxLatePivotCores: 8, leaseDuration: 10 * time.Second}
 }
 
 // SetLeaseDuration sets how long a pivot outlives a joiner's last message, for a simulation with short intervals.

@@ -7,6 +7,9 @@
 // local store is only a cache of such items. That is how an old disk, an
 // interrupted download and an expired pivot all fetch only what is missing.
 //
+// An empty partition of a busy network downloads in two passes, and opens a late
+// pivot, for which it asks its peers to expedite checkpoints and savepoints.
+//
 // A Service is confined to its partition's event loop and needs no ledger. The
 // package may import storage, peer and every package below them.
 package statesync

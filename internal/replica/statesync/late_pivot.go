@@ -14,8 +14,6 @@ import (
 // preliminary pivot, and the rest under a late one. See journal/late-pivot.md.
 
 const (
-	// maxLatePivotCores is the size above which a node on a fast link follows the batches with spare cores.
-	maxLatePivotCores = 8
 	// minBatchesPerSecond is twice the rate of an idle partition.
 	minBatchesPerSecond = 2
 	// chainsPerChunk is the number of average chains in a chunk above which heads are most of the download.
@@ -42,7 +40,7 @@ func (s *Service) mayDeferPivot(pivot *protocol.Header, holderCount int) bool {
 	// The node's own requests shorten the tails of its other partitions.
 	isBusy := float64(tailBatches) > minBatchesPerSecond*network.CheckpointInterval.Seconds() || config.Budget.preliminary.hasStarted()
 	hasQuorum := config.Loop.Now().Sub(pivot.Timestamp.Time()) < 3*network.SavepointInterval
-	isShortOfResources := config.Budget.pacer.coreCount <= maxLatePivotCores || config.Budget.flow.IsDistant()
+	isShortOfResources := config.Budget.pacer.coreCount <= config.Options.MaxLatePivotCores || config.Budget.flow.IsDistant()
 	return isBusy && hasQuorum && isShortOfResources && 4*holderCount >= 3*len(config.Sender.ListPeers())
 }
 

@@ -128,6 +128,7 @@ func TestLatePivotIsUsedOnlyWhenItHelps(t *testing.T) {
 		"busy":        func(*testNetwork) {},
 		"small state": func(n *testNetwork) { n.options.MinLatePivotBytes = 2 << 20 },
 		"only heads":  func(n *testNetwork) { n.options.ChunkBytes = DefaultOptions().ChunkBytes * 2 },
+		"spare cores": func(n *testNetwork) { n.options.MaxLatePivotCores = 0 },
 		"idle":        func(n *testNetwork) { n.testState = idleState },
 		"no quorum":   func(n *testNetwork) { n.scheduler.RunFor(time.Hour) },
 		"many joiners": func(n *testNetwork) {

@@ -21,10 +21,10 @@ type chunkResult struct {
 	failures           []error
 	storedBytes        int
 	// doneBytes is the share of the stored items in Progress.TotalBytes.
-	doneBytes  uint64
+	doneBytes uint64
 	// localIndexes locates the stored keys that are among the planner's local keys.
 	localIndexes []int
-	err        error
+	err          error
 }
 
 func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkResponse, payload []byte) {

@@ -192,6 +192,7 @@ func (s *Service) downloadPivot(attempt *restore, pivot *protocol.Certificate, m
 
 func (s *Service) announcePivot(attempt *restore, pivot *protocol.Certificate, proceed func()) {
 	attempt.isAnnounced, attempt.download.planner.onHead = true, attempt.callbacks.OnHead
+	s.progress.UsedLatePivot = attempt.preliminary != nil
 	s.config.Budget.preliminary.removePartition(s.config.Partition)
 	attempt.callbacks.OnPivot(pivot, proceed)
 }
@@ -213,7 +214,6 @@ func (s *Service) fetchManifest(attempt *restore, onSuccess func(heads []item)) 
 	loadLocalKeys := d.planner.loadLocalKeys
 	if state := attempt.preliminary; state != nil {
 		d.planner.areLocalKeysVerified, d.fetchedBytes = true, state.doneBytes
-		s.progress.UsedLatePivot = true
 		loadLocalKeys = func() error { return d.planner.addVerifiedSubtrees([]item{state.manifest}) }
 	}
 	listManifest := func() ([]item, error) {

@@ -1,0 +1,46 @@
+# The late pivot
+
+**Problem.** On 40 machines a wiped validator took 12 to 15 s and 29 to 36 s of CPU time, against 6 to 7 s for a plain copy. A prototype's
+profile (taken from its report, at half scale and doubled) showed where an aged network's 44 CPU-seconds went: 19 to the batches certified
+*after* the pivots, 9 to the tail below them and to loading heads again, and only 10 to downloading, hashing and storing.
+
+## Options
+
+The first six rows are the prototype's **measurements**: median CPU-seconds on an aged network, against 44 to 45.
+
+| Option | CPU-seconds | Verdict |
+|---|---|---|
+| Two pivots, with all heads under both | 51 | Dropped: the second pivot's tail is as long as the first's. |
+| Replay by chain above the pivot | 36 | Left to the ledger. |
+| Two pivots with summaries, heads in memory, replay by chain | 28 | |
+| The same with requested savepoints | 33 | No gain by itself. |
+| **The same with requested checkpoints** | **19** | Built. |
+| Checkpoints every 5 s at all times | 48 | Dropped: 14% more CPU time on every validator. |
+| Transfer of current states instead of the tail | about 1 less (estimated) | Dropped: the state hash omits the outbox. |
+
+What differs from the prototype:
+
+- It kept an inventory of every chain, and compared children during verification. The planner already reuses local keys and lists the others for deletion, so the
+  first pass now keeps only the sorted roots. Unchanged roots are skipped, and the pages below the others become local keys.
+- It asked for checkpoints during the whole download. A 16 GB state or a slow link would make every validator pay for minutes. The joiner now estimates
+  the time left, and asks during the last 8 s. Peers have a budget, and a late batch suspends the work.
+- Its joiners could not serve each other: 30 took 19.7 instead of 16.6 s. Serving a first pass was rejected, because many joiners at once leave the
+  sources no CPU time for extra checkpoints, and without a quorum no pivot ages. They make one pass, as before.
+- The ledger takes all verified heads when it opens. With a tail of 3 s most chains are not in it, and would otherwise be read from the store while the node votes.
+
+## Results
+
+**Measured** at half scale: 4 validators, 125,000 chains, 1 GB, 15,000 payments/s, aged 15 minutes, snapshots paced to 195 MB/s, and a joiner
+pinned to two cores. The variants alternated on one network. The machine had a load average of 35 to 53 on 32 cores, so the times are mostly noise.
+
+| Variant | CPU-seconds | Of them in user mode | Peak memory, MB | Seconds |
+|---|---|---|---|---|
+| One pass | 25.0, 19.0, 17.6 | 15.3, 13.0, 11.9 | 1,769, 1,464, 1,450 | 15.2, 11.0, 11.7 |
+| With heads passed in memory | 18.0, 14.8, 13.2 | 13.0, 9.9, 7.5 | 1,477, 1,325, 1,252 | 11.1, 9.7, 9.3 |
+| With the late pivot too | 9.8, 12.8, 15.6 | 7.2, 6.9, 8.4 | 1,085, 1,089, 1,017 | 8.7, 11.5, 12.9 |
+
+The tails fell from about 450 batches to 47. The worst second's p99 was 244 and 486 ms during the first two late rejoins, and up to 739 ms during the others.
+The load had ended during the third.
+
+**What failed.** Once the joiner's requests had shortened the tails, its remaining partitions took the network for idle and made one pass. They now
+follow the first. And with two restore slots the link was idle while partitions planned, committed and replayed, so a two-pass download frees its slot earlier.
