@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/ops/maintenance"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -155,4 +157,21 @@ func TestVerifyingClientWorksWithinItsScope(t *testing.T) {
 	_, err = n.sendPayment(n.newClient(""), 5, 1)
 	require.ErrorIs(t, err, client.ErrUnauthenticated)
 	require.NoError(t, n.ctx.Err(), "a refused client waited for its deadline")
+}
+
+func TestMaintenanceNeedsThePermissionOperate(t *testing.T) {
+	n := startExposedNetwork(t, nil)
+	newOperator := func(name, scope string) *maintenance.Operator {
+		return maintenance.NewOperator(n.newClient(n.issueToken(name, scope)), func(string) {})
+	}
+	_, err := newOperator("auditor", "read-all").Begin(n.ctx, "validator-1", time.Minute, time.Minute)
+	require.ErrorIs(t, err, client.ErrPermissionDenied)
+	require.NotErrorAs(t, err, new(*maintenance.UnsafeError))
+
+	operator := newOperator("cron", "operate")
+	_, err = operator.Begin(n.ctx, "validator-1", time.Minute, time.Minute)
+	require.NoError(t, err)
+	wasReserved, err := operator.End(n.ctx, "validator-1", true)
+	require.NoError(t, err)
+	require.True(t, wasReserved)
 }

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,9 +17,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -178,4 +182,37 @@ func TestPlannedWipeOfALeaderCausesNoRoundTimeout(t *testing.T) {
 	timeoutCount := wipeLeader(false)
 	require.Positive(t, timeoutCount+wipeLeader(false), "an unplanned wipe of a leader causes a timeout")
 	finishLoad()
+}
+
+func TestEveryNodeOfADrainedValidatorSendsClientsElsewhere(t *testing.T) {
+	t.Parallel()
+	spec := harness.DefaultSpec()
+	spec.NodesPerValidator = 2
+	network := harness.Launch(t, spec)
+	connection := network.NewClient()
+	readChains := func(routing cairnv1.Routing) (validators []string, err error) {
+		for _, node := range network.ListValidatorNodes(1) {
+			chain := client.ChainID(1)
+			for connection.Network().PartitionOf(chain) != node.Partitions[0] {
+				chain++
+			}
+			response, failure := connection.ConnectNode(netclient.ConvertNode(node.BuildEntry())).GetChain(t.Context(),
+				&cairnv1.GetChainRequest{Chain: uint64(chain), Options: &cairnv1.ReadOptions{Routing: routing}})
+			validators, err = append(validators, response.GetPosition().GetValidator()), errors.Join(err, failure)
+		}
+		return validators, err
+	}
+	requireExitCode(t, 0, `"drained": true`, "maintenance begin validator-1 --wait 1m --json --network", network.Path)
+
+	validators, err := readChains(cairnv1.Routing_ROUTING_LOCAL)
+	require.ErrorContains(t, err, "drained for maintenance")
+	require.Equal(t, []string{"", ""}, validators)
+	validators, err = readChains(cairnv1.Routing_ROUTING_UNSPECIFIED)
+	require.NoError(t, err)
+	require.NotContains(t, validators, "validator-1")
+
+	requireExitCode(t, 0, "is released", "maintenance end validator-1 --no-wait --network", network.Path)
+	validators, err = readChains(cairnv1.Routing_ROUTING_LOCAL)
+	require.NoError(t, err)
+	require.Equal(t, []string{"validator-1", "validator-1"}, validators)
 }
