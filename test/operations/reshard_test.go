@@ -43,7 +43,7 @@ func TestTwoNodesNeverHostOnePartition(t *testing.T) {
 
 	configuration, err := config.LoadNode(original.GetPath(testnet.ConfigFile))
 	require.NoError(t, err)
-	configuration.Partitions, configuration.DataDirectory, configuration.Testing = added.Partitions, t.TempDir(), config.Testing{}
+	configuration.Partitions, configuration.DataDirectory, configuration.Testing = added.Partitions, t.TempDir(), config.DefaultNode().Testing
 	configuration.Peer.Listen, configuration.API.Listen, configuration.Admin.Listen = addresses[0].Peer, addresses[0].API, addresses[0].Admin
 	startAddedNode := func() func() string {
 		require.NoError(t, configuration.Save(added.GetPath(testnet.ConfigFile)))

@@ -75,7 +75,7 @@ func (p *Problems) AddNode(subject string, status *cairnv1.NodeStatus, findName 
 		case !partition.Ready && IsStalled(partition):
 			addCause(JoinStalled, "no progress for %v: %s", formatMilliseconds(partition.StalledMs), describeJoin(status, partition, findName))
 		case !partition.Ready:
-			addCause(Joining, "%s", describeJoin(status, partition, findName))
+			p.AddCause(Joining, subject, "partition %d is %s: %s", partition.Partition, partition.Phase, describeJoin(status, partition, findName))
 		}
 		addLedgerCauses(partition, addCause)
 	}

@@ -139,6 +139,11 @@ func (r *statusReport) printText(output io.Writer) {
 		fmt.Fprintf(output, "%s\t%s\t%d/%d\t%s\t%d\t%d\t%s\n", index, validator.Name, validator.ReadyPartitions, len(r.Partitions),
 			voting, validator.OutboxMessages, validator.RebuiltOutboxMessages, formatWipe(validator.Wipe))
 	}
+	for _, validator := range all {
+		if len(validator.WaitingFor) > 0 {
+			fmt.Fprintf(output, "\n%s is waiting for %s\n", validator.Name, strings.Join(validator.WaitingFor, ", "))
+		}
+	}
 	for _, reservation := range r.Reservations {
 		fmt.Fprintf(output, "\nMaintenance: %s\n", reservation)
 	}

@@ -123,13 +123,13 @@ func TestOneOfFourCanBeWipedButNotTwo(t *testing.T) {
 func TestSummariesNameWhomAStartingNodeWaitsFor(t *testing.T) {
 	survey := newHealthySurvey(4)
 	starting := getPartition(survey, 0)
-	starting.Ready, starting.Reasons = false, []string{"querying the fence"}
+	starting.Ready, starting.Phase, starting.Reasons = false, "starting", []string{"querying the fence"}
 	starting.Consensus.WaitingFor = []string{survey.Nodes[2].Node.Key.String(), survey.Nodes[4].Node.Key.String()}
 	survey.Nodes[2].Status, survey.Nodes[2].Err = nil, errors.New("connection refused")
 
 	validators := survey.SummarizeValidators()
 	require.Equal(t, []string{"node-2", "node-4"}, validators[0].WaitingFor)
-	require.Equal(t, []string{"partition 0: querying the fence; the node has no answer from node-2, node-4"}, validators[0].Problems)
+	require.Equal(t, []string{"partition 0 is starting: querying the fence; the node has no answer from node-2, node-4"}, validators[0].Problems)
 	require.True(t, validators[1].Ready)
 	require.Contains(t, validators[2].Problems[0], "connection refused")
 	require.Equal(t, []PartitionSummary{{BatchHeight: 100, VoterCount: 2, IsKnown: true}}, survey.SummarizePartitions())
