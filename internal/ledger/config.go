@@ -35,8 +35,8 @@ const (
 	changesPerTask = 128
 	// changesPerGroup is the number of chains that are prefetched together.
 	changesPerGroup = 32
-	// commitPrefetchDistance is the number of chains by which the prefetch of Commit runs ahead.
-	commitPrefetchDistance = 8
+	// commitPrefetchDistance and savePrefetchDistance are the numbers of chains by which those prefetches run ahead.
+	commitPrefetchDistance, savePrefetchDistance = 8, 2
 	// replayedChainsPerTask is the number of chains that one parallel task replays, with one cursor.
 	replayedChainsPerTask = 256
 	// tailEffectsPerArray is the unit in which a Tail grows.

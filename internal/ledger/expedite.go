@@ -6,7 +6,7 @@ import "github.com/corvane-pay/cairn/internal/protocol"
 // since a change before the given time, oldest first.
 func (l *Ledger) AppendOldestUncovered(ids []protocol.ChainID, maxCount int, before protocol.Timestamp) []protocol.ChainID {
 	for slot := range l.schedule.iterateUncovered {
-		if maxCount == 0 || slot.bucket.timestamp >= before {
+		if maxCount == 0 || slot.uncoveredAt >= before {
 			break
 		}
 		ids, maxCount = append(ids, slot.id), maxCount-1

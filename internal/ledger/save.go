@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -45,6 +46,12 @@ type queuedSave struct {
 	exportErr            error
 }
 
+func (s *queuedSave) prefetchVersion() {
+	cpucache.PrefetchValue(s.slot)
+	cpucache.PrefetchValue(s.checkpoint.checkpointRecord)
+	s.checkpoint.version.Prefetch(false)
+}
+
 type queuedSavepoint struct {
 	certificate *protocol.Certificate
 	manifest    merkle.Map
@@ -70,7 +77,7 @@ func (s *saver) startSave() {
 	if s.isWriting || !s.states.isActive() {
 		return
 	}
-	var saves []queuedSave
+	saves := make([]queuedSave, 0, min(len(s.queue), maxSavesPerWrite))
 	for len(s.queue) > 0 && len(saves) < maxSavesPerWrite && s.queue[0].savepoint == nil && !s.queue[0].slot.isSaving {
 		if save := s.popSave(); save.generation == save.slot.generation {
 			save.slot.isSaving, save.previous = true, save.slot.stored
@@ -110,14 +117,19 @@ func (s *saver) offloadWrite(write func() error, onSuccess func()) {
 // exportSaves is safe from any goroutine.
 func (s *saver) exportSaves(saves []queuedSave) []storage.ChainSave {
 	exported := make([]storage.ChainSave, 0, len(saves))
+	var exporter chain.Exporter
+	var unsaved checkpointRecord
 	for i := range saves {
-		save, id := &saves[i], saves[i].slot.id
-		chainSave := storage.ChainSave{Chain: id, BatchHeight: save.checkpoint.entry.BatchHeight}
-		var previous *chain.Chain
-		if save.previous.exists() {
-			previous, chainSave.Previous = s.pages.getExportBase(id, save.previous), &save.previous.entry
+		if ahead := i + savePrefetchDistance; ahead < len(saves) {
+			saves[ahead].prefetchVersion()
 		}
-		if chainSave.Snapshot, save.exportErr = save.checkpoint.version.Unpack(s.pages).Export(save.checkpoint.buildBlock(id), previous); save.exportErr == nil {
+		save, id := &saves[i], saves[i].slot.id
+		chainSave, previous := storage.ChainSave{Chain: id, BatchHeight: save.checkpoint.entry.BatchHeight}, &unsaved
+		if save.previous.exists() {
+			previous, chainSave.Previous = save.previous.checkpointRecord, &save.previous.entry
+		}
+		chainSave.Snapshot, save.exportErr = exporter.Export(save.checkpoint.version, save.checkpoint.buildBlock(id), save.previous.version, &previous.exportBase, s.pages)
+		if save.exportErr == nil {
 			exported = append(exported, chainSave)
 		}
 	}

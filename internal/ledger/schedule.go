@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -18,7 +19,7 @@ type checkpointSchedule struct {
 	// uncovered is the sentinel of the ring of slots with uncovered effects.
 	uncovered      chainSlot
 	uncoveredCount int
-	buckets        []*timestampBucket // of the slots in uncovered, oldest first
+	buckets        []batchBucket // of the slots in uncovered, oldest first
 	// newChains holds the chains that have a block and no checkpoint.
 	newChains map[protocol.ChainID]struct{}
 }
@@ -29,20 +30,22 @@ func newCheckpointSchedule(config *Config, committed *committedState, states *fa
 	return s
 }
 
-// timestampBucket counts the uncovered chains that first changed at one timestamp.
-type timestampBucket struct {
+// batchBucket counts the uncovered chains that first changed in one batch.
+type batchBucket struct {
+	height     protocol.BatchHeight
 	timestamp  protocol.Timestamp
 	chainCount int
 }
 
+// markUncovered needs a height that is at least that of every earlier call.
 func (s *checkpointSchedule) markUncovered(slot *chainSlot, height protocol.BatchHeight, timestamp protocol.Timestamp) {
-	if len(s.buckets) == 0 || s.buckets[len(s.buckets)-1].timestamp != timestamp {
-		s.buckets = append(s.buckets, &timestampBucket{timestamp: timestamp})
+	if len(s.buckets) == 0 || s.buckets[len(s.buckets)-1].height != height {
+		s.buckets = append(s.buckets, batchBucket{height: height, timestamp: timestamp})
 	}
-	slot.uncoveredSince, slot.bucket, slot.older, slot.newer = height, s.buckets[len(s.buckets)-1], s.uncovered.older, &s.uncovered
+	slot.uncoveredSince, slot.uncoveredAt, slot.older, slot.newer = height, timestamp, s.uncovered.older, &s.uncovered
 	slot.older.newer, slot.newer.older = slot, slot
 	s.uncoveredCount++
-	slot.bucket.chainCount++
+	s.buckets[len(s.buckets)-1].chainCount++
 }
 
 func (s *checkpointSchedule) markCovered(slot *chainSlot) {
@@ -54,10 +57,11 @@ func (s *checkpointSchedule) markCovered(slot *chainSlot) {
 	}
 	slot.older.newer, slot.newer.older = slot.newer, slot.older
 	s.uncoveredCount--
-	slot.bucket.chainCount--
-	slot.uncoveredSince, slot.bucket, slot.older, slot.newer = 0, nil, nil, nil
+	index := sort.Search(len(s.buckets), func(index int) bool { return s.buckets[index].height >= slot.uncoveredSince })
+	s.buckets[index].chainCount--
+	slot.uncoveredSince, slot.uncoveredAt, slot.older, slot.newer = 0, 0, nil, nil
 	if len(s.buckets) > 2*s.uncoveredCount { // Empty buckets accumulate behind a chain that is down.
-		s.buckets = slices.DeleteFunc(s.buckets, func(c *timestampBucket) bool { return c.chainCount == 0 })
+		s.buckets = slices.DeleteFunc(s.buckets, func(bucket batchBucket) bool { return bucket.chainCount == 0 })
 	}
 	for len(s.buckets) > 0 && s.buckets[0].chainCount == 0 {
 		s.buckets = s.buckets[1:]
@@ -97,7 +101,7 @@ func (s *checkpointSchedule) selectCheckpoints(timestamp protocol.Timestamp, req
 	isEligible := func(id protocol.ChainID) bool { return s.states.isRunning(id) && (skip == nil || !skip(id)) }
 	var selected []protocol.ChainID
 	for slot := range s.iterateUncovered {
-		age := timestamp.Sub(slot.bucket.timestamp)
+		age := timestamp.Sub(slot.uncoveredAt)
 		if len(selected) == limit || age < interval/2 || age < interval && float64(len(selected)) >= quota {
 			break
 		}
@@ -127,7 +131,7 @@ func (l *Ledger) HasDueCheckpoints(timestamp protocol.Timestamp, skip func(proto
 func (l *Ledger) FindOldestUncovered(skip func(protocol.ChainID) bool) (timestamp protocol.Timestamp, found bool) {
 	for slot := range l.schedule.iterateUncovered {
 		if skip == nil || !skip(slot.id) {
-			return slot.bucket.timestamp, true
+			return slot.uncoveredAt, true
 		}
 	}
 	return 0, false

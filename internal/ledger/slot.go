@@ -38,6 +38,7 @@ type chainSlot struct {
 	sharedHeight uint64
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
+	uncoveredAt    protocol.Timestamp // of that batch
 	// unsavedSince is at most the first batch with an effect after stored, or 0.
 	unsavedSince protocol.BatchHeight
 	// generation increases when queued saves and repair steps become void.
@@ -53,7 +54,6 @@ type chainSlot struct {
 	stored      checkpoint // the last one known to be in the store
 	queuedSaves int
 	cause       error
-	bucket      *timestampBucket
 	// older and newer link the slots that have uncovered effects.
 	older, newer *chainSlot
 	// storedRecord is memory that stored, latest or both may point to. Only setStored replaces it.

@@ -38,13 +38,33 @@ func (p *Packed) FindExportBase() (base ExportBase, found bool) {
 
 // Unpack returns a chain whose only use is as the saved version for Export and Release.
 func (b *ExportBase) Unpack(id protocol.ChainID, source PageSource) *Chain {
-	c := &Chain{id: id, source: source}
+	c := new(Chain)
+	b.unpackInto(c, id, source)
+	return c
+}
+
+func (b *ExportBase) unpackInto(c *Chain, id protocol.ChainID, source PageSource) {
+	*c = Chain{id: id, source: source}
 	c.roots[MapColdChannels] = merkle.EmbedStoredRoot(b.coldChannelsRoot)
 	if c.roots[MapRecords] = merkle.EmbedStoredRoot(b.RecordsRoot); b.branches != nil {
 		shape, leaves := splitPacked(b.branches)
 		unpackRoots(codec.NewReader(shape), leaves, c.listMapRoots(), nil)
 	}
-	return c
+}
+
+// Exporter is Chain.Export for packed versions, with memory that its calls share. The zero Exporter is ready to use.
+type Exporter struct{ current, previous Chain }
+
+// Export exports version, whose latest block is checkpoint. The store holds previous or,
+// if that is nil, the version of base, which is zero for a chain that was never saved.
+func (x *Exporter) Export(version *Packed, checkpoint *protocol.Block, previous *Packed, base *ExportBase, source PageSource) (Snapshot, error) {
+	version.unpackInto(&x.current, source, nil)
+	if previous != nil {
+		previous.unpackInto(&x.previous, source, nil)
+	} else {
+		base.unpackInto(&x.previous, checkpoint.Chain, source)
+	}
+	return x.current.Export(checkpoint, &x.previous)
 }
 
 // listMapRoots returns the maps that can change between checkpoints.

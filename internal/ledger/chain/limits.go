@@ -14,7 +14,7 @@ const (
 	// coldPageBytes is the page size of MapColdChannels.
 	coldPageBytes = 8 << 10
 	// maxPackedBytes bounds a chain that Packed holds as bytes, which each block copies.
-	maxPackedBytes = 16 << 10
+	maxPackedBytes = 8 << 10
 	// shapeSizeBytes is the size of the length that starts a result of packRoots.
 	shapeSizeBytes = 4
 	// typicalShapeBytes and typicalPackedPages are buffer sizes that usually suffice for packRoots.

@@ -92,9 +92,12 @@ func (l Layout) findChildRef(page, key []byte) (child Ref, err error) {
 		return Ref{}, reader.Err()
 	}
 	index, found := b.findChild(key)
-	for starts := b.spanStarts; found && bits.TrailingZeros16(starts) <= index; starts &= starts - 1 {
-		child = Ref{}
-		child.Decode(reader)
+	if !found {
+		return Ref{}, nil
 	}
+	for range bits.OnesCount16(b.spanStarts & (1<<index - 1)) {
+		skipRef(reader)
+	}
+	child.Decode(reader)
 	return child, reader.Err()
 }

@@ -1,16 +1,12 @@
 package merkle
 
-import (
-	"slices"
-
-	"github.com/corvane-pay/cairn/internal/cpucache"
-)
+import "slices"
 
 const (
 	// maxPooledBytes is the size of the largest buffer that a Pool keeps.
 	maxPooledBytes = 16 << 10
 	// poolListBytes bounds the memory in each free list of a Pool.
-	poolListBytes = 48 << 10
+	poolListBytes = 32 << 10
 	// maxRecordedAllocations bounds Allocator.Allocated, which keeps replaced pages reachable.
 	maxRecordedAllocations = 256
 	// capacityStep divides the capacity of every buffer of a Pool.
@@ -97,6 +93,14 @@ func takeLast[T any](list *[]T) (last T) {
 	return last
 }
 
+// takeObject removes and returns the last object of list, or returns a new one.
+func takeObject[T any](list *[]*T) *T {
+	if object := takeLast(list); object != nil {
+		return object
+	}
+	return new(T)
+}
+
 // Allocator takes the memory of a series of updates from a Pool, and records what they
 // allocate and replace. A nil Allocator uses the heap and records nothing.
 type Allocator struct {
@@ -115,11 +119,7 @@ func (a *Allocator) AllocateBytes(size int) []byte {
 	if a == nil || size > maxPooledBytes {
 		return slices.Grow([]byte(nil), size)
 	}
-	list := a.Pool.getBufferList(size)
-	if len(*list) > 1 {
-		cpucache.PrefetchBytes((*list)[len(*list)-2][:size])
-	}
-	if buffer := takeLast(list); buffer != nil {
+	if buffer := takeLast(a.Pool.getBufferList(size)); buffer != nil {
 		return buffer
 	}
 	return make([]byte, 0, poolCapacities[computeSizeClass(size)])
@@ -134,10 +134,7 @@ func (a *Allocator) allocateLeaf(pageSize int) *node {
 	if a == nil {
 		return &node{page: page}
 	}
-	n := takeLast(&a.Pool.leaves)
-	if n == nil {
-		n = new(node)
-	}
+	n := takeObject(&a.Pool.leaves)
 	*n = node{page: page, generation: a.Generation}
 	a.recordAllocated(Allocation{bytes: page, leaf: n})
 	return n
@@ -146,11 +143,10 @@ func (a *Allocator) allocateLeaf(pageSize int) *node {
 // allocateBranch returns the node of a copy of template. It has no totals and no hash.
 func (a *Allocator) allocateBranch(template *branch) *node {
 	var b *branch
-	if a != nil {
-		b = takeLast(&a.Pool.branches)
-	}
-	if b == nil {
+	if a == nil {
 		b = new(branch)
+	} else {
+		b = takeObject(&a.Pool.branches)
 	}
 	*b = *template
 	b.node = node{branch: b}

@@ -86,10 +86,16 @@ func (r *Ref) Decode(reader *codec.Reader) {
 		return
 	}
 	r.Bytes = reader.ReadUvarint()
-	var locator [2]byte
-	reader.ReadFixed(locator[:])
-	r.Locator = binary.BigEndian.Uint16(locator[:])
-	reader.ReadFixed(r.Hash[:])
+	if fixed := reader.ReadRaw(2 + HashSize); fixed != nil {
+		r.Locator, r.Hash = binary.BigEndian.Uint16(fixed), Hash(fixed[2:])
+	}
+}
+
+func skipRef(reader *codec.Reader) {
+	if reader.ReadUvarint() > 0 {
+		reader.ReadUvarint()
+		reader.ReadRaw(2 + HashSize)
+	}
 }
 
 // Page is the encoding of one trie node. Data must not be modified.
