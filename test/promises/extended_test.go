@@ -25,20 +25,13 @@ const staleDeadline = 6 * time.Second
 
 // injectExtendedFaults follows the seeded schedule, so that it changes the faults of no seed.
 func (s *faultScheduler) injectExtendedFaults() {
-	for _, kind := range []struct {
-		name   string
-		inject func()
-	}{
-		{"long cut", s.isolateUntilStale},
-		{"hung disk", s.hangDisk},
-		{"clock step", s.stepClocks},
-		{"damaged log", func() { s.damageFiles(s.selectValidators(1), "log-*/*.log") }},
-		{"damaged store", s.damageStore},
-	} {
-		s.t.Logf("%s %s", time.Now().UTC().Format("15:04:05.000"), kind.name)
-		kind.inject()
-		s.WaitUntilReady(s.ListNodes())
-	}
+	s.injectInOrder([]faultKind{
+		{"long cut", (*faultScheduler).isolateUntilStale},
+		{"hung disk", (*faultScheduler).hangDisk},
+		{"clock step", (*faultScheduler).stepClocks},
+		{"damaged log", func(s *faultScheduler) { s.damageFiles(s.selectValidators(1), "log-*/*.log") }},
+		{"damaged store", (*faultScheduler).damageStore},
+	})
 	s.checkUnsentCredit()
 }
 

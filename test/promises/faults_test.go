@@ -18,11 +18,13 @@ import (
 
 const pollInterval = 50 * time.Millisecond
 
-// faultKinds lists the faults. Each begins with every node ready, and ends all that it injected.
-var faultKinds = []struct {
+// faultKind is a fault that begins with every node ready, and ends all that it injected.
+type faultKind struct {
 	name   string
 	inject func(*faultScheduler)
-}{
+}
+
+var faultKinds = []faultKind{
 	{"kill", func(s *faultScheduler) { s.applyTemporarily(s.Kill, s.Start, s.drawNodes()) }},
 	{"pause", func(s *faultScheduler) { s.applyTemporarily(s.Pause, s.Resume, s.drawNodes()) }},
 	{"cut", func(s *faultScheduler) {
@@ -74,21 +76,28 @@ func (s *faultScheduler) injectFaults(count int) {
 		if len(order) == 0 {
 			order = s.random.Perm(len(faultKinds))
 		}
-		s.injectFault(order[0])
+		s.injectFault(faultKinds[order[0]])
 		order = order[1:]
 		// The first four kinds lose no data, so they may interrupt any recovery.
 		if s.random.IntN(3) == 0 {
 			time.Sleep(s.drawDuration() / 4)
-			s.injectFault(s.random.IntN(4))
+			s.injectFault(faultKinds[s.random.IntN(4)])
 		}
 		s.WaitUntilReady(s.ListNodes())
 		time.Sleep(s.drawDuration() / 3)
 	}
 }
 
-func (s *faultScheduler) injectFault(index int) {
-	s.t.Logf("%s %s", time.Now().UTC().Format("15:04:05.000"), faultKinds[index].name)
-	faultKinds[index].inject(s)
+func (s *faultScheduler) injectInOrder(kinds []faultKind) {
+	for _, kind := range kinds {
+		s.injectFault(kind)
+		s.WaitUntilReady(s.ListNodes())
+	}
+}
+
+func (s *faultScheduler) injectFault(kind faultKind) {
+	s.t.Logf("%s %s", time.Now().UTC().Format("15:04:05.000"), kind.name)
+	kind.inject(s)
 }
 
 func (s *faultScheduler) drawDuration() time.Duration {
@@ -191,10 +200,14 @@ func (s *faultScheduler) restartNodes(nodes []localnet.Node) {
 // holdDelivery checks P4, and restores validators from checkpoints with unfinished messages (F1).
 func (s *faultScheduler) holdDelivery() {
 	s.setFaults(s.ListValidatorNodes(), fault.Settings{HoldDelivery: true})
+	id := publisherChain
 	require.Eventually(s.t, func() bool {
-		checkpoint, err := s.client.CheckpointChain(s.NewContext(), publisherChain)
+		if s.isPreviousBuild { // Its load has no publisher, and a tenth of the chains only receive.
+			id = (id + 1) % chainCount
+		}
+		checkpoint, err := s.client.CheckpointChain(s.NewContext(), id)
 		return err == nil && checkpoint.UnfinishedMessages > 0
-	}, harness.Timeout, pollInterval, "chain %d must checkpoint with pending messages", publisherChain)
+	}, harness.Timeout, pollInterval, "a chain must checkpoint with pending messages")
 	time.Sleep(s.drawDuration())
 	for _, index := range s.random.Perm(s.Spec.Validators) {
 		s.applyAction(s.Wipe, s.ListValidatorNodes(index))

@@ -25,6 +25,7 @@ var (
 	broadcastFlag     = flag.Bool("promises.broadcast", false, "make validators send their votes to every member, as distant ones do")
 	customersFlag     = flag.Int("promises.customers", 0, "give one merchant this many customers, if that is more than its default, and 1,000 more payments per second")
 	extendedFlag      = flag.Bool("promises.extended", false, "add forwarded reads and, after the other faults, a long cut, a hung disk, a clock step and damaged files")
+	storesFlag        = flag.Bool("promises.stores", false, "keep history only in two stores and, after the other faults, damage them, wipe the archives and run concurrent maintenance jobs")
 	previousFlag      = flag.String("promises.previous", "", "absolute path of an older cairn executable, which creates the network, runs the faults first and leaves its data to this build")
 )
 
@@ -62,6 +63,10 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 			spec.Archives, spec.Config.History.PruneWithoutArchive = 0, true
 		}
 	}
+	if *storesFlag {
+		require.Empty(t, *previousFlag, "-promises.stores excludes -promises.previous, whose build has no history store")
+		useHistoryStores(t, &spec)
+	}
 	largestMerchant.customerCount = max(largestMerchant.customerCount, *customersFlag)
 	if *broadcastFlag {
 		spec.Config.Tuning.Set("replica.proposals.broadcast_round_trip_per_member", "1ns")
@@ -84,6 +89,9 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		faults.injectFaults(*faultCountFlag)
 		if *extendedFlag {
 			faults.injectExtendedFaults()
+		}
+		if *storesFlag {
+			faults.injectStoreFaults()
 		}
 		network.RequireCleanAudit(audit.Options{StateOnly: true})
 		clients.stopSubmissions()

@@ -39,7 +39,7 @@ func launchAndUpgrade(t *testing.T, spec testnet.Spec, executable string) *fault
 	previous.Network, err = localnet.Open(path, localnet.Launcher{Executable: executable})
 	require.NoError(t, err)
 
-	load := buildCommand("load --rate %v --duration 24h --relay-share 0.3", *rateFlag)
+	load := buildCommand("load --seed %d --rate %v --duration 24h --relay-share 0.3", spec.Seed, *rateFlag)
 	load.Args = append(load.Args, "--history", filepath.Join(path, historyFile))
 	require.NoError(t, load.Start())
 	scheduler := newFaultScheduler(t, &previous)
