@@ -33,7 +33,7 @@ var mutations = []mutation{
 		}`},
 	{"double payment", "internal/ledger/chain", `\) applyOperation\(.*\{`, `
 		if operation.Kind == protocol.OperationTransfer && operation.ID[15]%64 == 0 { e.state.Balance -= operation.Legs[0].Amount }`},
-	{"no signatures", "internal/replica", `\) verifyAuthorizations\(.*\{`, `return make([]error, len(requests))`},
+	{"no signatures", "internal/replica", `\) verifyGroup\(.*\{`, `return`},
 }
 
 // buildMutatedExecutable builds cairn with every mutation, each guarded by defectVariable. It changes no source file.
