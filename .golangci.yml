@@ -101,7 +101,6 @@ linters:
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/lab/fault$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/node/peer$
             - github.com/corvane-pay/cairn/internal/protocol$
@@ -121,7 +120,6 @@ linters:
             - github.com/corvane-pay/cairn/internal/replica/mempool$
             - github.com/corvane-pay/cairn/internal/replica/proposer$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/lab/fault$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/node/peer$
             - github.com/corvane-pay/cairn/internal/protocol$

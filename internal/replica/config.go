@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -128,8 +127,7 @@ type Config struct {
 	// precedes that of replicas which only vote.
 	SetUrgent func(bool)
 
-	// Faults and Observer may be nil.
-	Faults   *fault.Injector
+	// Observer may be nil.
 	Observer Observer
 	Logger   *slog.Logger
 	// Rand must be unpredictable outside a simulation: it draws the fence nonce.

@@ -96,9 +96,7 @@ func (r *Replica) startDelivery() {
 }
 
 func (r *Replica) sendDeliveryMessage(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
-	if !r.config.Faults.IsDeliveryHeld() || !delivery.IsStreamMessage(payload) {
-		r.config.Sender.Send(to, partition, peer.LaneDelivery, payload)
-	}
+	r.config.Sender.Send(to, partition, peer.LaneDelivery, payload)
 }
 
 // handleChainStateChange runs inside calls to the ledger, so it defers its use of the ledger.
