@@ -15,12 +15,7 @@ import (
 func (n *node) GetStatus() admin.Status {
 	status := admin.Status{Key: n.signer.PublicKey()}
 	status.Problems = n.listProblems()
-	status.Ready = status.Problems.IsReady()
-	for _, problem := range status.Problems {
-		if !status.Ready {
-			status.Reasons = append(status.Reasons, problem.Causes...)
-		}
-	}
+	status.Ready, status.Reasons = status.Problems.IsReady(), status.Problems.ListReasons()
 	for _, hosted := range n.listPartitions() {
 		current := hosted.replica.Status()
 		status.Partitions = append(status.Partitions, admin.PartitionStatus{

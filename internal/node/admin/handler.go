@@ -21,6 +21,10 @@ func NewHandler(backend Backend, metrics, webPage http.Handler) http.Handler {
 	})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		readiness, code := backend.GetStatus().Readiness, http.StatusOK
+		// This path is public, and causes can name files and chains.
+		for index := range readiness.Problems {
+			readiness.Problems[index].Causes = nil
+		}
 		if !readiness.Ready {
 			code = http.StatusServiceUnavailable
 		}

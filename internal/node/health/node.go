@@ -23,11 +23,12 @@ const (
 	MinOpenFiles = 8192
 )
 
-// The kinds of NodeStatus.WarningsByKind that have an alert rule of their own.
+// The kinds of NodeStatus.WarningsByKind that this package tells apart.
 const (
-	WarningStorage      = "storage"
-	WarningResources    = "resources"
-	WarningDuplicateKey = "duplicate_key"
+	WarningStorage       = "storage"
+	WarningResources     = "resources"
+	WarningDuplicateKey  = "duplicate_key"
+	WarningOutdatedPeers = "outdated_peers"
 )
 
 // CheckOpenFileLimit returns an error if limit is below MinOpenFiles.
@@ -41,6 +42,32 @@ func CheckOpenFileLimit(limit int64) error {
 // IsReady reports whether a node with these problems serves every chain and, if it is a member, votes.
 func (p *Problems) IsReady() bool {
 	return !p.HasKind(StorageFailed, DiskFull, PartitionStopped, ChainsStopped, ChainsRefused, NodeBehind, JoinStalled, Joining, Draining)
+}
+
+// ListReasons returns why a node with these problems is not ready, or nil. The result is public,
+// so it names one chain of each kind, and only the warnings that can keep a node from its peers.
+func (p *Problems) ListReasons() (reasons []string) {
+	if p.IsReady() {
+		return nil
+	}
+	for _, problem := range *p {
+		for index, cause := range problem.Causes {
+			switch problem.Kind {
+			case ChainsStopped, ChainsRefused:
+				if index == 0 {
+					reasons = append(reasons, cause)
+				}
+			case NodeWarning:
+				if strings.HasPrefix(cause, WarningOutdatedPeers) {
+					reasons = append(reasons, cause)
+				}
+			case AdmissionThrottled, HistoryMissing, Equivocation:
+			default:
+				reasons = append(reasons, cause)
+			}
+		}
+	}
+	return reasons
 }
 
 // AddNode adds the problems that status shows, under subject. findName converts a peer's key to its name.

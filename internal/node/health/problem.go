@@ -86,7 +86,7 @@ type Problem struct {
 	Kind
 	// Subject names a validator or archive. It is empty for the network, and in a node's own list.
 	Subject string   `json:"subject,omitempty"`
-	Causes  []string `json:"causes"`
+	Causes  []string `json:"causes,omitempty"`
 	// Runbook is a path in the repository and in the release archive.
 	Runbook string `json:"runbook"`
 }

@@ -1,0 +1,46 @@
+package health
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func TestPublicReasonsOmitWarningsAndFurtherChains(t *testing.T) {
+	partition := &cairnv1.PartitionStatus{Ready: true}
+	status := &cairnv1.NodeStatus{
+		WarningsByKind: map[string]string{"credentials_file": "line 3", WarningOutdatedPeers: "version mix"}, Partitions: []*cairnv1.PartitionStatus{partition},
+	}
+	listReasons := func() []string {
+		var problems Problems
+		problems.AddNode("", status, nil)
+		return problems.ListReasons()
+	}
+	require.Empty(t, listReasons())
+
+	partition.Ledger = &cairnv1.LedgerStatus{UnavailableChains: []*cairnv1.UnavailableChain{
+		{Chain: 1, State: "stopped", Cause: "EIO"}, {Chain: 2, State: "stopped", Cause: "EIO"},
+	}}
+	require.Equal(t, []string{"outdated_peers: version mix", "partition 0: chain 1 is stopped: EIO"}, listReasons())
+}
+
+func TestRestoreHasNoEstimateAtItsStartOrDuringAStall(t *testing.T) {
+	for name, test := range map[string]struct {
+		elapsedMs, stalledMs int64
+		doneBytes            uint64
+		expectedEtaMs        int64
+	}{
+		"start":      {1000, 0, 1, 0},
+		"half done":  {1000, 0, 500, 1000},
+		"after 3 s":  {3000, 0, 250, 9000},
+		"it stalled": {20_000, 10_000, 250, 0},
+	} {
+		var progress RestoreProgress
+		progress.AddNode(&cairnv1.NodeStatus{TimeMs: test.elapsedMs, Partitions: []*cairnv1.PartitionStatus{{
+			StalledMs: test.stalledMs, Restore: &cairnv1.RestoreStatus{TotalBytes: 1000, DoneBytes: test.doneBytes, DownloadedBytes: test.doneBytes},
+		}}})
+		require.Equal(t, test.expectedEtaMs, progress.EtaMs, name)
+	}
+}
