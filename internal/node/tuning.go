@@ -24,7 +24,15 @@ const (
 	chainCachePercent = 30
 	pageCachePercent  = 25
 	keyCachePercent   = 2
+	// These two only lower the store's defaults.
+	blockCachePercent  = 16
+	writeBufferPercent = 25
+	// minGoMemoryPercent applies if executableBytes would leave less.
+	minGoMemoryPercent = 65
 )
+
+// executableBytes is the resident part of the binary, with some margin.
+const executableBytes = 44 << 20
 
 // fixedMemoryBytes is the part of memory_limit of which the page cache, which never shrinks, gets no share.
 const fixedMemoryBytes = 500 << 20
@@ -80,12 +88,13 @@ type RuntimeOptions struct {
 // number of hosted partitions, with the configuration's overrides applied.
 func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error) {
 	percentBytes := int64(configuration.MemoryLimit) / 100
+	goMemoryBytes := min(goMemoryPercent*percentBytes, max(int64(configuration.MemoryLimit)-executableBytes, minGoMemoryPercent*percentBytes))
 	tuning := Tuning{
 		Runtime: RuntimeOptions{
 			SiblingTimeout:   500 * time.Millisecond,
 			GCPercent:        200,
-			GoMemoryBytes:    goMemoryPercent * percentBytes,
-			HugePageBytes:    goMemoryPercent * percentBytes,
+			GoMemoryBytes:    goMemoryBytes,
+			HugePageBytes:    goMemoryBytes,
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
 			keyCacheBytes:    keyCachePercent * percentBytes,
 			MinFreeDiskBytes: 1 << 30,
@@ -102,6 +111,8 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 		HistoryIndex: history.DefaultOptions(),
 	}
 	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
+	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(blockCachePercent*percentBytes))
+	tuning.Storage.WriteBufferBytes = min(tuning.Storage.WriteBufferBytes, int(writeBufferPercent*percentBytes)/partitionCount)
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
 	if err := configuration.Testing.InternalOptions.ApplyToFields(&tuning); err != nil {
 		return Tuning{}, fmt.Errorf("testing.internal_options: %w", err)

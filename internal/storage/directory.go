@@ -43,13 +43,15 @@ type Options struct {
 	PageCacheBytes int
 	// WriteBufferBytes is the size at which a partition writes to the engine before its savepoint.
 	WriteBufferBytes int
+	// BlockCacheBytes bounds Pebble's cache and memtables together.
+	BlockCacheBytes int
 	// StoreEngine, if set, replaces Pebble as the engine of the store.
 	StoreEngine Engine
 }
 
 // DefaultOptions returns the sizes for a validator.
 func DefaultOptions() Options {
-	return Options{SegmentBytes: 16 << 20, ReserveBytes: 64 << 20, WriteBufferBytes: maxBufferedBytes}
+	return Options{SegmentBytes: 16 << 20, ReserveBytes: 64 << 20, WriteBufferBytes: maxBufferedBytes, BlockCacheBytes: blockCacheBytes}
 }
 
 // Directory is a node's locked data directory.
@@ -103,7 +105,7 @@ func (d *Directory) openStoreEngine(logger *slog.Logger) (Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	return OpenPebbleEngine(d.files, path, logger)
+	return openSizedEngine(d.files, path, d.options.BlockCacheBytes, logger)
 }
 
 func (d *Directory) acquireLock() error {

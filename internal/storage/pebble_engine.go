@@ -56,7 +56,16 @@ type pebbleEngine struct {
 // aside and creates an empty one, which the node then fills from its peers. The
 // caller must hold the lock of the enclosing Directory.
 func OpenPebbleEngine(files vfs.FS, path string, logger *slog.Logger) (Engine, error) {
-	engine, cause := openPebble(files, path, newPebbleOptions(), logger)
+	return openSizedEngine(files, path, blockCacheBytes, logger)
+}
+
+func openSizedEngine(files vfs.FS, path string, cacheBytes int, logger *slog.Logger) (Engine, error) {
+	openEngine := func() (Engine, error) {
+		options := newPebbleOptions()
+		options.CacheSize = int64(cacheBytes)
+		return openPebble(files, path, options, logger)
+	}
+	engine, cause := openEngine()
 	if !errors.Is(cause, ErrCorrupt) {
 		return engine, cause
 	}
@@ -65,7 +74,7 @@ func OpenPebbleEngine(files vfs.FS, path string, logger *slog.Logger) (Engine, e
 		return nil, fmt.Errorf("set aside the corrupt store %s: %w", path, err)
 	}
 	logger.Error("discarding the corrupt checkpoint store", "path", path, "files_kept_in", target, "error", cause)
-	return openPebble(files, path, newPebbleOptions(), logger)
+	return openEngine()
 }
 
 func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog.Logger) (Engine, error) {
