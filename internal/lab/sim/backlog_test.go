@@ -126,16 +126,18 @@ func (m *loadModel) countBacklog() int {
 	return count
 }
 
-// measureCapacity returns the payments per second that settle while about concurrency are under way.
+// measureCapacity returns the payments per second that settle while enough are under way to fill every batch.
 func (m *loadModel) measureCapacity() float64 {
-	const concurrency, duration = 300, 10 * time.Second
+	const concurrency, duration = 1000, 20 * time.Second
 	start := m.getElapsed()
 	m.waitUntil("end of the measurement", func() bool {
 		m.credit = float64(concurrency - m.countBacklog())
 		return m.getElapsed()-start >= duration
 	})
 	m.credit = 0
-	return float64(m.offeredCount-m.countBacklog()) / duration.Seconds()
+	capacity := float64(m.offeredCount-m.countBacklog()) / duration.Seconds()
+	m.waitUntil("empty backlog", func() bool { return m.countBacklog() == 0 })
+	return capacity
 }
 
 func TestBacklogShrinksOnceAFaultEnds(t *testing.T) {
@@ -192,5 +194,26 @@ func TestBacklogShrinksOnceAFaultEnds(t *testing.T) {
 				require.NoError(t, m.checker.violation, "seed %d", seed)
 			}
 		})
+	}
+}
+
+func TestOverloadKeepsMostOfTheCapacity(t *testing.T) {
+	t.Parallel()
+	const onset, duration = 5 * time.Second, 15 * time.Second
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+		m := newLoadModel(t, seed)
+		capacity := m.measureCapacity()
+		m.rate = 2 * capacity
+		m.runFor(onset)
+		settledCount := m.offeredCount - m.countBacklog()
+		m.runFor(duration)
+		throughput := float64(m.offeredCount-m.countBacklog()-settledCount) / duration.Seconds()
+		t.Logf("seed %d: %.0f of %.0f payments/s", seed, throughput, capacity)
+		require.NoError(t, m.checker.violation, "seed %d", seed)
+		require.GreaterOrEqual(t, throughput, 0.8*capacity, "seed %d", seed)
+		for _, n := range m.nodes {
+			m.collectCounters(n.process)
+		}
+		require.Zero(t, m.counters["suspicion of withholding"], "seed %d", seed)
 	}
 }
