@@ -42,9 +42,12 @@ And the leader decodes nothing that it did not ask for. [The rules](../docs/inte
 The gain for checkpoints comes from one change: a proof covers up to 256 senders in chain order, which share the certificate and the manifest's pages. It costs 1.4 to 2.0 times
 the CPU time of the log, and still eight times the bytes. Senders more than 64 chains apart share nothing, and a sender's range includes its messages to other partitions.
 
+With 4 validators of 6 one-thread nodes, 100 ms batches and 300 payments/s, the change is within the noise. Alternately, the CPU time was 28.7, 29.4 and 28.6 s before and 28.4, 28.3 and 29.0 s after.
+The p99 was 258, 288 and 296 ms, and then 298, 277 and 306 ms. Nothing here has run on separate machines.
+
 ## What it costs
 
-When a leader's own node for a source is down, the leader must notice the silence: 0.5 s within a term, and 0.2 to 0.3 s at the start of each of its terms. Before, the source
+When a leader's own node for a source is killed, the refused connection brings a substitute at once. If it is paused, cut off or restoring, the leader must notice the silence: 0.5 s within a term, and 0.2 to 0.3 s at the start of each of its terms. Before, the source
 leader sent directly once the header listed that validator as inactive. Only validators of several nodes, or one that is rejoining, can be in that state.
 
 Suspicion samples one message per destination. A leader that withholds one among thousands for stopped chains, or serves one old message per second, keeps its term.
@@ -67,6 +70,9 @@ granted a window of 16 batches, was sent the whole backlog and every waiting ope
 | A term starts with a window that fits the latest batch, and a substitute with the smallest | 0 | 9.2 |
 | Consumed messages leave the window on arrival, and only the provider asks for an ack again | 0 | 9.5 |
 | A leader does not resign over its first two batches | 0 | 8.9 |
+
+These runs were at about 60% of the capacity, not 79%: we had measured it with too few payments under way, which showed when an overload settled more than the capacity.
+At the corrected load no backlog grew in 24 runs, and twice the capacity settled 100 to 109% of it in four.
 
 Only the first step is clearly above the noise. The second stays because the smaller window would otherwise be full of duplicates for the first batch of each term, and the third
 because it breaks the loop whatever makes a handover slow. We do not know whether this loop is what left 390,415 payments pending on 960 machines.

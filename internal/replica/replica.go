@@ -165,6 +165,17 @@ func (r *Replica) HandleUnreachable(key protocol.PublicKey) {
 	})
 }
 
+// HandleUnreachableSource reports that the node of a validator for another partition refused a connection.
+func (r *Replica) HandleUnreachableSource(key protocol.PublicKey, source protocol.PartitionID) {
+	if key == r.self && int(source) < r.network.PartitionCount {
+		r.postTask(func() {
+			if r.isParticipating() {
+				r.delivery.HandleUnreachableProvider(source)
+			}
+		})
+	}
+}
+
 func (r *Replica) runMaintenance() {
 	if err := r.config.Store.Err(); err != nil {
 		r.stopPartition(err)

@@ -124,5 +124,9 @@ func (h *Host) HandleMessage(from protocol.PublicKey, partition protocol.Partiti
 func (h *Host) HandleUnreachable(key protocol.PublicKey, partition protocol.PartitionID) {
 	if index, isHosted := slices.BinarySearch(h.partitions, partition); isHosted {
 		h.replicas[index].HandleUnreachable(key)
+		return
+	}
+	for _, hosted := range h.replicas {
+		hosted.HandleUnreachableSource(key, partition)
 	}
 }

@@ -118,7 +118,7 @@ func (p *partition) restartServices() {
 // startService replaces the service of member with one that reads the outboxes of senders.
 func (p *partition) startService(member int, senders []protocol.ChainID) {
 	self := p.cluster.keys[member]
-	p.killService(member)
+	p.silenceService(member)
 	verifier := p.cluster.verifier
 	if own := p.cluster.nodeVerifiers[member]; own != nil && p == p.cluster.destination {
 		verifier = own
@@ -139,7 +139,15 @@ func (p *partition) startService(member int, senders []protocol.ChainID) {
 	p.services[member].SetLeader(p.cluster.keys[p.leader])
 }
 
+// killService also lets the validator's other node see a refused connection.
 func (p *partition) killService(member int) {
+	p.silenceService(member)
+	if sibling := []*partition{p.cluster.destination, p.cluster.source}[p.id].services[member]; sibling != nil {
+		p.cluster.Schedule(networkDelay, func() { sibling.HandleUnreachableProvider(p.id) })
+	}
+}
+
+func (p *partition) silenceService(member int) {
 	if p.services[member] != nil {
 		p.services[member].Close()
 		p.services[member] = nil

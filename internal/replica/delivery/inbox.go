@@ -25,6 +25,8 @@ type inboxSource struct {
 	// own comes from this validator. substitute, if not nil, comes from another member.
 	own, substitute *lane
 	complaints      []complaint
+	// isOwnDown is set from a refused connection to this validator's provider until its next message. It outlasts terms.
+	isOwnDown bool
 	// isProxy is set once this node has subscribed for the leader. proxiedCount counts that within a tick.
 	isProxy      bool
 	proxiedCount int
@@ -67,7 +69,7 @@ func (i *inbox) setWindow(batchWeight, laneCount int) {
 
 // getWindow is small for a new substitute, because the own provider may only have been slow.
 func (s *Service) getWindow(of *lane) int64 {
-	if of.provider != s.config.Self && s.tickCount-of.startTick < probeTicks {
+	if of.provider != s.config.Self && !s.inbox.sources[of.source].isOwnDown && s.tickCount-of.startTick < probeTicks {
 		return minWindow
 	}
 	return s.inbox.window
@@ -96,6 +98,9 @@ func (i *inbox) findLane(provider protocol.PublicKey, header *streamHeader) *lan
 func (s *Service) handleStreamMessage(from protocol.PublicKey, payload []byte) error {
 	var header streamHeader
 	header.Decode(codec.NewReader(payload[1:]))
+	if from == s.config.Self {
+		s.inbox.sources[header.partition].isOwnDown = false
+	}
 	found := s.inbox.findLane(from, &header)
 	if found == nil {
 		switch source := &s.inbox.sources[header.partition]; {

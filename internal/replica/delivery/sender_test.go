@@ -27,7 +27,7 @@ func TestAnotherMemberSubstitutesOnlyWhileTheOwnProviderIsDown(t *testing.T) {
 	c := newClusterWithDistinctLeaders(t)
 	c.source.killService(1)
 	c.submitPayment()
-	c.requireDelivered(1, failureDetection+withoutRetry)
+	c.requireDelivered(1, withoutRetry)
 	for creditCount := 2; creditCount < 9; creditCount++ {
 		c.RunFor(time.Second)
 		c.submitPayment()
@@ -41,6 +41,22 @@ func TestAnotherMemberSubstitutesOnlyWhileTheOwnProviderIsDown(t *testing.T) {
 	c.submitPayment()
 	c.requireDelivered(9, withoutRetry)
 	require.Zero(t, c.crossValidatorCount)
+}
+
+func TestTermStartsWithASubstituteForAProviderThatIsDown(t *testing.T) {
+	c := newCluster(t)
+	c.source.killService(1)
+	c.RunFor(withoutRetry)
+	c.destination.setLeader(1)
+	c.submitPayment()
+	c.requireDelivered(1, withoutRetry)
+}
+
+func TestSilentProviderIsReplacedWithinARetryInterval(t *testing.T) {
+	c := newClusterWithDistinctLeaders(t)
+	c.source.silenceService(1)
+	c.submitPayment()
+	c.requireDelivered(1, failureDetection+withoutRetry)
 }
 
 func TestSubstituteDrainsABacklogOverALinkThatReordersAndLoses(t *testing.T) {

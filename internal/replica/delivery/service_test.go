@@ -110,7 +110,7 @@ func TestKilledDestinationLeaderCostsNoRetryInterval(t *testing.T) {
 	c := newCluster(t)
 	c.destination.killService(0)
 	c.submitPayment()
-	c.RunFor(failureDetection)
+	c.RunFor(withoutRetry)
 	c.destination.setLeader(1)
 	c.requireDelivered(1, withoutRetry)
 }
@@ -122,7 +122,6 @@ func TestSourceLeaderKilledBeforeSendingCostsNoRetryInterval(t *testing.T) {
 	c.RunFor(withoutRetry)
 	c.destination.isIsolated = false
 	c.source.killService(0)
-	c.RunFor(failureDetection)
 	c.source.setLeader(1)
 	c.requireDelivered(1, withoutRetry)
 }

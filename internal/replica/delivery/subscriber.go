@@ -22,12 +22,24 @@ func (s *Service) resetInbox() {
 	s.inbox.skippedRecipients = nil
 	for partition := range protocol.PartitionID(s.network.PartitionCount) {
 		previous := s.inbox.sources[partition]
-		s.inbox.sources[partition] = inboxSource{}
+		s.inbox.sources[partition] = inboxSource{isOwnDown: previous.isOwnDown}
 		if s.isLeader() {
 			s.inbox.sources[partition].own = s.openLane(partition, s.config.Self)
+			if previous.isOwnDown {
+				s.addSubstitute(partition, false)
+			}
 		} else if previous.own != nil || previous.isProxy {
 			s.sendSubscription(partition, s.config.Self, subscription{})
 		}
+	}
+}
+
+// HandleUnreachableProvider reports that this validator's node for partition is not running. A leader then need not wait for its silence.
+func (s *Service) HandleUnreachableProvider(partition protocol.PartitionID) {
+	source := &s.inbox.sources[partition]
+	source.isOwnDown = true
+	if source.own != nil && source.substitute == nil {
+		s.addSubstitute(partition, false)
 	}
 }
 
@@ -100,7 +112,7 @@ func (s *Service) maintainSource(partition protocol.PartitionID) {
 	}
 	s.maintainLane(source.own)
 	source.complaints = slices.DeleteFunc(source.complaints, func(old complaint) bool { return s.tickCount-old.tick > 2*reportTicks })
-	hasOwnFailed := source.own.silentTicks > ownSilenceTicks || source.own.status.isStale
+	hasOwnFailed := source.isOwnDown || source.own.silentTicks > ownSilenceTicks || source.own.status.isStale
 	hasComplaints := len(source.complaints) > s.config.Verifier.LatestEpoch().FaultLimit() && (hasOwnFailed || !source.own.status.hasBacklog)
 	if current := source.substitute; current != nil {
 		s.maintainLane(current)
