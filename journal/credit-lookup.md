@@ -13,3 +13,10 @@ The first two options were rejected by reasoning, and nothing here was timed.
 
 Sequence numbers still decide when to search, so a backlog in flight causes no log reads. A 16-bit hash of each consumed operation ID selects the recent batches
 to read, and each batch answers every query for its credits. That adds 2 bytes per message, or 10 MB at 30,000 payments/s (estimated). Older credits use the lookup of `GetPayment`.
+
+## Old queries starved
+
+The promise check with history stores (seed 20206, race-built nodes, a loaded machine) left two repeated payments without a credit result for 120 s. A pass
+searched the newest IDs first and stopped after 0.5 s, so while slow searches kept arriving, the oldest never had a turn: queries from 39:00, 39:02 and 39:06
+ended at 41:00, 40:36 and 40:10 (measured). Waiters now go in the order of the pass that first needed history for them. Within one such pass the newest still
+go first, because one pruned payment answers for all earlier ones. Oldest first throughout would cost a backlog of pruned payments one search each.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -105,33 +106,47 @@ func (l creditLookup) indexBatch(height protocol.BatchHeight) bool {
 // searchHistory answers waiters from the blocks of their payments, on any node. It leaves
 // those for which it has no time to a later pass.
 func (l creditLookup) searchHistory(waiters []*creditWaiter) {
+	searchPayments(waiters, l.fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+		l.partition.credits.resolveWaiter(waiter, result)
+		if height := protocol.BatchHeight(result.BatchHeight); height > 0 && height <= l.partition.replica.Status().AppliedHeight {
+			l.indexBatch(height)
+		}
+	})
+}
+
+// searchPayments is one pass of searchHistory. The waiters that earlier passes have left go first, so new ones cannot starve them.
+func searchPayments(waiters []*creditWaiter, fetchPayment func(*cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error),
+	resolve func(*creditWaiter, *cairnv1.CreditResult),
+) {
+	start := time.Now()
+	for _, waiter := range waiters {
+		waiter.searchDueTime = cmp.Or(waiter.searchDueTime, start)
+	}
 	// An ID starts with its timestamp. Once a payment's blocks are pruned, so are those of the earlier ones.
-	slices.SortFunc(waiters, func(a, b *creditWaiter) int { return bytes.Compare(b.query.OperationId, a.query.OperationId) })
+	slices.SortFunc(waiters, func(a, b *creditWaiter) int {
+		return cmp.Or(a.searchDueTime.Compare(b.searchDueTime), bytes.Compare(b.query.OperationId, a.query.OperationId))
+	})
 	var (
 		previous *cairnv1.CreditQuery
 		payment  *cairnv1.Payment
 		failure  *cairnv1.Error
 	)
-	deadline := time.Now().Add(historyPassDuration)
 	for _, waiter := range waiters {
 		query := waiter.query
 		switch {
 		case waiter.isResolved():
 			continue
-		case failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
+		case failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED && bytes.Compare(query.OperationId, previous.GetOperationId()) <= 0:
 		case previous != nil && previous.Payer == query.Payer && bytes.Equal(previous.OperationId, query.OperationId):
-		case time.Now().After(deadline):
+		case time.Since(start) > historyPassDuration:
 			return
 		default:
-			payment, failure = l.fetchPayment(query)
+			payment, failure = fetchPayment(query)
 			previous = query
 		}
 		result := describeCredit(query, payment, failure)
 		result.Indirect = waiter.progress.isIndirect
-		l.partition.credits.resolveWaiter(waiter, result)
-		if height := protocol.BatchHeight(result.BatchHeight); height > 0 && height <= l.partition.replica.Status().AppliedHeight {
-			l.indexBatch(height)
-		}
+		resolve(waiter, result)
 	}
 }
 

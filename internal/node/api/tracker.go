@@ -47,6 +47,8 @@ type creditWaiter struct {
 	traceAt    time.Time
 	traceDelay time.Duration
 	progress   traceProgress
+	// searchDueTime is the start of the first pass that had to search history for the waiter, or zero.
+	searchDueTime time.Time
 }
 
 func (w *creditWaiter) isResolved() bool { return w.resolved.Load() }
