@@ -233,6 +233,7 @@ linters:
           files: ["**/internal/ops/audit/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/client$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/genesis$

@@ -24,7 +24,7 @@ type catchUp struct {
 
 func (r *Replica) newCatchUp() catchUp {
 	config := &catchup.Config{
-		Partition: r.config.Partition, Archive: r.config.Archive, Verifier: r.config.Verifier, Log: r.config.Log,
+		Partition: r.config.Partition, Archive: r.config.Archive, Verifier: r.config.Verifier, Log: r.config.Log, ReadBatches: r.readLoggedBatches,
 		Flow: r.config.RestoreBudget.GetFlowController(), Rand: r.config.Rand, MinTimeout: r.options.FetchTimeout, MaxBytes: r.options.FetchBytes,
 		ListPeers: r.listPeerKeys, Offload: r.offloadTask, ResponseKind: byte(kindBatchResponse),
 		IsRestoreQueued: func() bool { return r.stateSync.IsAwaitingSlot() },

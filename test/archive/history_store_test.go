@@ -150,6 +150,19 @@ func TestWipedArchivesServeAllHistoryFromS3(t *testing.T) {
 	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
 }
 
+func TestPeerFetchesBatchesThatAnArchiveHasOnlyInItsStore(t *testing.T) {
+	directory := harness.CreateDirectory(t)
+	n := launchNetwork(t, func(spec *testnet.Spec) { useHistoryStores(spec, "file://"+directory) })
+	n.sendPayments(3, "credited")
+	n.waitUntilStored()
+	fetcher := n.ListArchiveNodes(1)
+	n.updateConfig(fetcher[0], func(node *config.Node) { node.History.StoreURLs, node.History.CacheSize = nil, 0 })
+	require.NoError(t, n.Wipe(n.NewContext(), fetcher))
+	n.WaitUntilReady(fetcher)
+	require.NotContains(t, n.readLog(fetcher[0]), "restoring from peers")
+	require.Equal(t, 3, n.countVerifiedOperations(fetcher[0]))
+}
+
 func listObjects(t *testing.T, directory, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(directory, "*", "partition-0", pattern))
 	require.NoError(t, err)

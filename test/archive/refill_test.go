@@ -156,7 +156,7 @@ func TestArchiveVerificationNeedsScratchSpaceForTheStateOnly(t *testing.T) {
 	archives := n.ListArchiveNodes()
 	require.NoError(t, n.Terminate(n.NewContext(), archives))
 	files, scratchPath := n.loadFiles(archives[0]), t.TempDir()
-	_, err := files.VerifyArchive(n.NewContext(), scratchPath, func(offline.ReplayedPartition) {})
+	_, err := files.VerifyArchive(n.NewContext(), offline.VerifyOptions{ScratchPath: scratchPath})
 	require.NoError(t, err)
 
 	countKeys := func(path string) int {
@@ -169,7 +169,7 @@ func TestArchiveVerificationNeedsScratchSpaceForTheStateOnly(t *testing.T) {
 		require.NoError(t, err)
 		return len(keys)
 	}
-	scratchCount, storeCount := countKeys(scratchPath), countKeys(filepath.Join(files.Config.DataDirectory, "store"))
+	scratchCount, storeCount := countKeys(filepath.Join(scratchPath, "0")), countKeys(filepath.Join(files.Config.DataDirectory, "store"))
 	t.Logf("the scratch store has %d keys, and the archive's store %d", scratchCount, storeCount)
 	require.LessOrEqual(t, scratchCount, 3*storeCount)
 }

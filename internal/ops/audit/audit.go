@@ -1,16 +1,18 @@
 // Package audit checks a network against docs/guarantees.md from the outside: through
 // the client API, the histories of load generators and the traces of nodes.
 //
-// If the nodes hold every batch, the audit replays them from genesis. Otherwise it
-// starts from the listed state. Both work while the network is under load.
+// If the nodes hold every batch, the audit replays them from genesis, or from a closing that an
+// earlier audit saved. Otherwise it starts from the listed state. All three work while the network is under load.
 //
 // The package has its own model of the ledger, and must not use the node's execution
 // code. It may import client and the packages that define file formats.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -58,12 +60,19 @@ type Options struct {
 	// NodeTimeout is the wait for a node's status, after which the node stays unchecked.
 	NodeTimeout time.Duration
 	// At, if not zero, is the time of Report.Ledger, and like the end of a statement it
-	// excludes batches with that timestamp. It needs history from genesis.
+	// excludes batches with that timestamp. It needs history from genesis or from SincePath.
 	At time.Time
 	// StateOnly starts from the listed state even if the nodes hold every batch.
 	StateOnly bool
-	// OnProgress, if not nil, receives the name of each stage.
-	OnProgress func(stage string)
+	// SincePath, if not empty, is the closing from which the replay starts. With At, the audit ends at that time.
+	SincePath string
+	// SavePath, if not empty, receives the closing at the time of Report.Ledger if the audit passes.
+	SavePath string
+	// OnProgress, if not nil, receives the name of each stage, and the position of a long replay.
+	OnProgress func(text string)
+
+	// saveInterval replaces defaultSaveInterval.
+	saveInterval time.Duration
 }
 
 // Run audits the network of directory. An error means that the audit could not
@@ -101,11 +110,16 @@ type auditor struct {
 	partitions []*partition
 	// callSlots limits the listings in progress to maxConcurrentCalls.
 	callSlots chan struct{}
-	// fromGenesis reports whether the replay starts at genesis or at the listed state.
-	fromGenesis bool
+	// hasFullModel reports that the replay starts at genesis or at closing, and not at the listed state.
+	hasFullModel bool
+	// closing is nil unless the replay starts there. The model then keeps only the channels with unacknowledged messages.
+	closing        *closingFile
+	encodedClosing []byte
+	progress       replayProgress
 }
 
-func auditSource(ctx context.Context, network source, accounts genesis.Accounts, options Options) (*Report, error) {
+func auditSource(ctx context.Context, network source, accounts genesis.Accounts, options Options) (report *Report, err error) {
+	options.saveInterval = cmp.Or(options.saveInterval, defaultSaveInterval)
 	a := &auditor{
 		findings: newFindings(), source: network, options: options, genesis: network.Genesis(), accounts: accounts,
 		callSlots: make(chan struct{}, maxConcurrentCalls),
@@ -113,16 +127,37 @@ func auditSource(ctx context.Context, network source, accounts genesis.Accounts,
 	for id := range a.genesis.PartitionCount {
 		a.partitions = append(a.partitions, newPartition(a, protocol.PartitionID(id)))
 	}
-	err := a.runStages(ctx)
-	if errors.Is(err, client.ErrPruned) && a.fromGenesis {
+	if a.closing, err = selectClosing(&options, a.genesis); err != nil {
+		return nil, err
+	}
+	if a.closing != nil {
+		a.report.Since, err = a.closing.getTime(), a.loadClosing()
+	} else if options.SavePath != "" && accounts == nil {
+		err = fmt.Errorf("the first closing needs the opening balances: put %s in the network directory", netdir.AccountsFile)
+	}
+	if err == nil {
+		err = a.runStages(ctx)
+	}
+	if errors.Is(err, client.ErrPruned) && a.hasFullModel && !a.needsHistory() {
 		options.StateOnly = true
 		return auditSource(ctx, network, accounts, options)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return a.buildReport(), nil
+	if report = a.buildReport(); report.OK && options.SavePath != "" {
+		err = a.saveClosing()
+	}
+	return report, err
 }
+
+// needsHistory reports that the listed state cannot replace a replay.
+func (a *auditor) needsHistory() bool {
+	return !a.options.At.IsZero() || a.options.SincePath != "" || a.options.SavePath != ""
+}
+
+// endsInThePast reports that the replay ends at Options.At, where no node's state can be compared with it.
+func (a *auditor) endsInThePast() bool { return a.options.SincePath != "" && !a.options.At.IsZero() }
 
 func (a *auditor) runStages(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)

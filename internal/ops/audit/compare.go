@@ -75,7 +75,7 @@ func (p *partition) compareWithReplay(batchHeight protocol.BatchHeight) {
 			p.addViolation(CheckConservation, "chain %d at height %d has balance %d on %s, but its payments give %d",
 				observed.chain, chain.height, observed.balance, name, expected)
 		}
-		if p.fromGenesis && observed.outboxSize != unknownOutboxSize && observed.outboxSize != chain.outboxSize {
+		if p.hasFullModel && observed.outboxSize != unknownOutboxSize && observed.outboxSize != chain.outboxSize {
 			p.addViolation(CheckOutboxes, "chain %d at batch %d has %d outbox messages on %s, but %d are unacknowledged",
 				observed.chain, batchHeight, observed.outboxSize, name, chain.outboxSize)
 		}

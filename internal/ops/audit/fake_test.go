@@ -23,6 +23,8 @@ type fakeNetwork struct {
 	nodes    []*fakeNode
 	// firstBatch is the oldest batch that can be streamed, and reportedFirstBatch the one in a status.
 	firstBatch, reportedFirstBatch uint64
+	// lastStreamedBatch, if positive, is followed by an error.
+	lastStreamedBatch protocol.BatchHeight
 }
 
 // fakeNode answers from the blocks up to its heights.
@@ -94,6 +96,9 @@ func (n *fakeNetwork) StreamBatches(_ context.Context, _ protocol.PartitionID, o
 	for _, batch := range n.batches[options.After:] {
 		if err := visit(batch); err != nil {
 			return err
+		}
+		if batch.Certificate.Header.Height == n.lastStreamedBatch {
+			return errors.New("connection reset")
 		}
 	}
 	return nil

@@ -57,6 +57,10 @@ func (p *partition) addObservation(chain protocol.ChainID, state chainState, fro
 
 // readState sets the state from which the replay starts, and records every node's chains.
 func (a *auditor) readState(ctx context.Context) error {
+	if a.endsInThePast() {
+		a.addLimitation(CheckEqualHashes, StatusPartial, "the audit ended in the past, so the nodes' states were not compared; omit --at for that")
+		return nil
+	}
 	if a.accounts != nil {
 		for account, err := range a.accounts {
 			if err != nil {
@@ -67,7 +71,9 @@ func (a *auditor) readState(ctx context.Context) error {
 		}
 	}
 	prepare := a.startFromState
-	if a.fromGenesis {
+	if a.closing != nil {
+		prepare = a.startFromClosing
+	} else if a.hasFullModel {
 		prepare = a.startFromGenesis
 	}
 	if err := prepare(ctx); err != nil {

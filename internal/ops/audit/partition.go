@@ -32,16 +32,20 @@ type partition struct {
 
 	// The replay applies the batches that end contains and start does not.
 	start, end cut
-	feed       feed
-	header     *protocol.Header
-	chains     map[protocol.ChainID]*chainModel
-	outgoing   map[channel]outgoingCounters
-	received   map[channel]protocol.Sequence
-	executed   operationWindow
+	// listedHeight is the lowest batch at which a node may answer.
+	listedHeight protocol.BatchHeight
+	feed         feed
+	header       *protocol.Header
+	chains       map[protocol.ChainID]*chainModel
+	outgoing     map[channel]outgoingCounters
+	received     map[channel]protocol.Sequence
+	executed     operationWindow
 	// sentMessages holds the messages of the current replayWindow by destination partition.
 	sentMessages [][]timedMessage
 	// consumedMessages holds the messages consumed in the current replayWindow.
 	consumedMessages []timedMessage
+	// emittedAcks holds, after a closing, the acks emitted in the current replayWindow.
+	emittedAcks []protocol.Ack
 	// inFlight holds the unconsumed messages to this partition's chains.
 	inFlight map[messageKey]timedMessage
 }
@@ -105,7 +109,7 @@ func (a *auditor) getPartition(chain protocol.ChainID) *partition {
 func (p *partition) getChain(id protocol.ChainID) *chainModel {
 	chain := p.chains[id]
 	if chain == nil {
-		chain = &chainModel{hasStartBalance: p.accounts != nil || !p.fromGenesis}
+		chain = &chainModel{hasStartBalance: p.accounts != nil || p.closing != nil || !p.hasFullModel}
 		p.chains[id] = chain
 	}
 	return chain

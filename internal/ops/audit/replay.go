@@ -21,28 +21,38 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 		if ledgerTimestamp > end.Add(cutTimeout/2) {
 			return fmt.Errorf("time %s is after the latest batch, at %s", a.options.At.UTC(), end.Time())
 		}
-		end = max(end, ledgerTimestamp)
+		if end = max(end, ledgerTimestamp); a.endsInThePast() {
+			end = ledgerTimestamp
+		}
 	}
+	if a.closing != nil {
+		// The nodes can be idle since the closing.
+		end, ledgerTimestamp = max(end, a.closing.timestamp), max(ledgerTimestamp, a.closing.timestamp)
+	}
+	a.progress.last = end
 	err := a.forEachPartition(func(p *partition) error {
 		var latest protocol.Timestamp
 		p.end, latest = p.waitForCut(ctx, end)
-		if !a.options.At.IsZero() && max(latest, p.latestTimestamp) <= ledgerTimestamp {
-			return fmt.Errorf("no batch is certified at or after %s, so the balances at that time can still change", a.options.At.UTC())
+		if (!a.options.At.IsZero() || a.options.SavePath != "") && max(latest, p.latestTimestamp) <= ledgerTimestamp {
+			return fmt.Errorf("no batch is certified at or after %s, so the balances at that time can still change", (ledgerTimestamp + 1).Time())
 		}
-		if a.fromGenesis {
-			p.startFeed(ctx, client.StreamOptions{Last: p.end.height, PreferArchives: true}, prefetchBatchCount)
-			p.compareWithReplay(0)
+		if a.hasFullModel {
+			p.startFeed(ctx, client.StreamOptions{After: p.start.height, Last: p.end.height, PreferArchives: true}, prefetchBatchCount)
+			p.compareWithReplay(p.start.height)
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	if err := a.replayUntil(ledgerTimestamp); err != nil {
+	if err := a.replayUntil(ledgerTimestamp, true); err != nil {
 		return err
 	}
+	if a.options.SavePath != "" {
+		a.encodedClosing = a.encodeClosing(ledgerTimestamp)
+	}
 	ledger := a.captureLedger(ledgerTimestamp)
-	if err := a.replayUntil(end); err != nil {
+	if err := a.replayUntil(end, false); err != nil {
 		return err
 	}
 	final := ledger
@@ -54,14 +64,19 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 	a.report.Ledger = *ledger
 	_ = a.forEachPartition(func(p *partition) error {
 		p.checkUncertifiedObservations()
-		p.checkClientResults()
+		if !a.endsInThePast() {
+			p.checkClientResults()
+		}
 		p.checkPrematureAcks()
-		if len(p.outageVotes) > 0 && !a.fromGenesis {
-			a.addLimitation(CheckFailStop, StatusPartial, "votes for pruned batches were not checked")
+		if len(p.outageVotes) > 0 && (!a.hasFullModel || a.closing != nil) {
+			a.addLimitation(CheckFailStop, StatusPartial, "votes for batches outside the replay were not checked")
 		}
 		return nil
 	})
-	if !a.fromGenesis || a.options.CompleteHistory {
+	if a.closing != nil && len(a.options.HistoryFiles) > 0 {
+		a.addLimitation(CheckClientResults, StatusPartial, "payments outside the replayed period were not compared with their blocks")
+	}
+	if !a.hasFullModel || a.options.CompleteHistory && !a.endsInThePast() {
 		a.checkExpectedBalances(final)
 	}
 	return nil
@@ -69,7 +84,7 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 
 // replayUntil applies the batches up to limit. Partitions advance together, one
 // replayWindow at a time, so that only the messages in flight are in memory.
-func (a *auditor) replayUntil(limit protocol.Timestamp) error {
+func (a *auditor) replayUntil(limit protocol.Timestamp, isClosing bool) error {
 	for {
 		windowStart := protocol.Timestamp(math.MaxInt64)
 		for _, p := range a.partitions {
@@ -84,13 +99,17 @@ func (a *auditor) replayUntil(limit protocol.Timestamp) error {
 		if windowStart > limit {
 			return nil
 		}
-		if err := a.forEachPartition(func(p *partition) error { return p.applyBatches(min(limit, windowStart.Add(replayWindow))) }); err != nil {
+		windowEnd := min(limit, windowStart.Add(replayWindow))
+		if err := a.forEachPartition(func(p *partition) error { return p.applyBatches(windowEnd) }); err != nil {
 			return err
 		}
 		_ = a.forEachPartition(func(p *partition) error {
 			p.matchMessages()
 			return nil
 		})
+		if err := a.recordProgress(windowEnd, isClosing); err != nil {
+			return err
+		}
 	}
 }
 
@@ -115,15 +134,23 @@ func (p *partition) matchMessages() {
 	for _, consumed := range p.consumedMessages {
 		key := getMessageKey(consumed.Message)
 		switch sent, found := p.inFlight[key]; {
-		case !found && !p.fromGenesis: // It was acknowledged before its outbox was listed.
+		case !found && !p.hasFullModel: // It was acknowledged before its outbox was listed.
 		case !found || sent.timestamp > consumed.timestamp:
 			p.addViolation(CheckExactlyOnce, "chain %d consumed message %d from chain %d, which was not in flight", key.recipient, key.sequence, key.sender)
 		case !sent.Equal(consumed.Message):
 			p.addViolation(CheckExactlyOnce, "chain %d consumed %+v, but chain %d sent %+v", key.recipient, *consumed.Message, key.sender, *sent.Message)
 		}
 		delete(p.inFlight, key)
+		if p.closing != nil && p.inFlight[messageKey{key.channel, key.sequence - 1}].Message != nil {
+			p.addViolation(CheckOrder, "chain %d consumed message %d from chain %d before message %d", key.recipient, key.sequence, key.sender, key.sequence-1)
+		}
 	}
-	p.consumedMessages = nil
+	for _, ack := range p.emittedAcks {
+		if p.inFlight[messageKey{channel{ack.Sender, ack.Recipient}, ack.Sequence}].Message != nil {
+			p.addViolation(CheckOutboxes, "chain %d acknowledged message %d from chain %d, which it has not consumed", ack.Recipient, ack.Sequence, ack.Sender)
+		}
+	}
+	p.consumedMessages, p.emittedAcks = nil, p.emittedAcks[:0]
 	// A message that stays in flight must not retain its batch.
 	for _, origin := range p.partitions {
 		for _, sent := range origin.sentMessages[p.id] {

@@ -50,9 +50,11 @@ type Report struct {
 	// UncheckedNodes lists the nodes whose state is missing from the audit, in whole or in part.
 	UncheckedNodes []UncheckedNode `json:"unchecked_nodes"`
 	// FromGenesis reports whether every batch was replayed.
-	FromGenesis bool   `json:"from_genesis"`
-	Counts      Counts `json:"counts"`
-	Ledger      Ledger `json:"ledger"`
+	FromGenesis bool `json:"from_genesis"`
+	// Since is the time of the closing from which the audit started, if any.
+	Since  time.Time `json:"since,omitzero"`
+	Counts Counts    `json:"counts"`
+	Ledger Ledger    `json:"ledger"`
 }
 
 // Violation is evidence against a promise.
@@ -181,7 +183,7 @@ func (f *findings) addUncheckedNode(node *node, reason string) {
 
 func (a *auditor) buildReport() *Report {
 	report := a.report
-	report.OK, report.FromGenesis = len(report.Violations) == 0, a.fromGenesis
+	report.OK, report.FromGenesis = len(report.Violations) == 0, a.hasFullModel && a.closing == nil
 	for _, check := range allChecks {
 		report.Checks = append(report.Checks, *a.results[check])
 	}

@@ -106,12 +106,15 @@ func (p *partition) checkInFlightResults() {
 // checkClientResults reports the confirmed payments that a replay from genesis did not
 // find or, in an audit from state, that have not arrived.
 func (p *partition) checkClientResults() {
-	if !p.fromGenesis {
+	if !p.hasFullModel {
 		p.checkInFlightResults()
 		return
 	}
 	for key, result := range p.clientResults {
 		for ; result != nil; result = result.previous {
+			if p.closing != nil && result.batchHeight <= p.start.height {
+				continue
+			}
 			if result.status >= statusDeclined && !result.executed {
 				p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s in batch %d, but no block executed it", key.id, key.chain, result.status, result.batchHeight)
 			} else if result.status >= statusCredited && !result.settled {
@@ -135,7 +138,7 @@ func (a *auditor) checkExpectedBalances(ledger *Ledger) {
 	if len(a.options.HistoryFiles) == 0 {
 		return
 	}
-	if !a.fromGenesis {
+	if !a.hasFullModel {
 		a.addLimitation(CheckClientResults, StatusPartial, "payments were compared with channel counters and balances, not with their blocks")
 	}
 	if a.accounts == nil {

@@ -15,7 +15,7 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 	}
 	p.counts.Batches++
 	p.checkVersionRules(batch)
-	if p.fromGenesis {
+	if p.hasFullModel {
 		for _, ack := range batch.Body.IncomingAcks {
 			p.applyIncomingAck(ack)
 		}
@@ -24,7 +24,9 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 		p.applyBlock(header, batch.Body.GetBlock(index), batch.Summary.BlockHashes[index])
 	}
 	for _, ack := range batch.Body.EmittedAcks {
-		if received := p.received[channel{ack.Sender, ack.Recipient}]; p.fromGenesis && ack.Sequence > received {
+		if p.closing != nil {
+			p.emittedAcks = append(p.emittedAcks, ack)
+		} else if received := p.received[channel{ack.Sender, ack.Recipient}]; p.hasFullModel && ack.Sequence > received {
 			p.addViolation(CheckOutboxes, "chain %d acknowledged message %d from chain %d, but consumed only %d", ack.Recipient, ack.Sequence, ack.Sender, received)
 		}
 	}
@@ -33,19 +35,24 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 
 func (p *partition) applyIncomingAck(ack protocol.Ack) {
 	key := channel{ack.Sender, ack.Recipient}
-	counters := p.outgoing[key]
+	counters, known := p.outgoing[key]
+	if !known && p.closing != nil {
+		return // The channel has no unacknowledged message.
+	}
 	if ack.Sequence > counters.sent {
 		p.addViolation(CheckOutboxes, "chain %d accepted an ack of message %d to chain %d, but sent only %d", ack.Sender, ack.Sequence, ack.Recipient, counters.sent)
 	} else if ack.Sequence > counters.acknowledged {
 		p.getChain(ack.Sender).outboxSize -= uint64(ack.Sequence - counters.acknowledged)
-		p.outgoing[key] = outgoingCounters{counters.sent, ack.Sequence}
+		if p.outgoing[key] = (outgoingCounters{counters.sent, ack.Sequence}); p.closing != nil && ack.Sequence == counters.sent {
+			delete(p.outgoing, key)
+		}
 	}
 }
 
 // checkPrematureAcks reports messages that no outbox will deliver.
 func (p *partition) checkPrematureAcks() {
 	for key := range p.inFlight {
-		if key.sequence <= p.getPartition(key.sender).outgoing[key.channel].acknowledged {
+		if counters, known := p.getPartition(key.sender).outgoing[key.channel]; key.sequence <= counters.acknowledged || !known && p.closing != nil {
 			p.addViolation(CheckOutboxes, "message %d from chain %d left the outbox before chain %d consumed it", key.sequence, key.sender, key.recipient)
 		}
 	}
@@ -59,7 +66,7 @@ func (p *partition) applyBlock(header *protocol.Header, block *protocol.Block, h
 	p.checkCauses(block)
 
 	chain := p.getChain(block.Chain)
-	if !p.fromGenesis && block.Height <= chain.startHeight {
+	if !p.hasFullModel && block.Height <= chain.startHeight {
 		return // The listed balance includes this block.
 	}
 	if block.Height != chain.height+1 || chain.blockHash != (protocol.Hash{}) && block.Previous != chain.blockHash {
@@ -83,12 +90,15 @@ func (p *partition) applyConsumed(header *protocol.Header, block *protocol.Block
 		switch last, known := p.received[key]; {
 		case message.Recipient != block.Chain:
 			p.addViolation(CheckExactlyOnce, "block %d of chain %d consumed a message to chain %d", block.Height, block.Chain, message.Recipient)
+		case p.closing != nil: // matchMessages checks the order against the messages in flight.
 		case message.Sequence <= last:
 			p.addViolation(CheckExactlyOnce, "block %d of chain %d consumed message %d from chain %d after message %d", block.Height, block.Chain, message.Sequence, key.sender, last)
-		case message.Sequence != last+1 && (known || p.fromGenesis):
+		case message.Sequence != last+1 && (known || p.hasFullModel):
 			p.addViolation(CheckOrder, "block %d of chain %d consumed message %d from chain %d, expected %d", block.Height, block.Chain, message.Sequence, key.sender, last+1)
 		}
-		p.received[key] = message.Sequence
+		if p.closing == nil {
+			p.received[key] = message.Sequence
+		}
 		p.consumedMessages = append(p.consumedMessages, timedMessage{message, header.Timestamp})
 		p.counts.ConsumedMessages++
 		if carriesMoney(message) {
@@ -103,7 +113,10 @@ func (p *partition) applyOutgoing(header *protocol.Header, block *protocol.Block
 		message := &block.Outgoing[index]
 		key := channel{block.Chain, message.Recipient}
 		counters, known := p.outgoing[key]
-		if message.Sender != block.Chain || message.Sequence != counters.sent+1 && (known || p.fromGenesis) {
+		if !known && p.closing != nil {
+			counters = outgoingCounters{message.Sequence - 1, message.Sequence - 1}
+		}
+		if message.Sender != block.Chain || message.Sequence != counters.sent+1 && (known || p.hasFullModel) {
 			p.addViolation(CheckOrder, "block %d of chain %d sent message %d from chain %d to chain %d, expected message %d",
 				block.Height, block.Chain, message.Sequence, message.Sender, message.Recipient, counters.sent+1)
 		}

@@ -24,6 +24,11 @@ func (a *auditor) startFromGenesis(ctx context.Context) error {
 	})
 }
 
+// startFromClosing lists the chains that the replay from the loaded closing must arrive at.
+func (a *auditor) startFromClosing(ctx context.Context) error {
+	return a.forEachPartition(func(p *partition) error { return p.listAllChains(ctx, func(protocol.ChainID, chainState) {}) })
+}
+
 // startFromState builds the model from listings that follow the start cut.
 //
 // A message that was sent within the start cut, and is not consumed within the end
@@ -38,6 +43,7 @@ func (a *auditor) startFromState(ctx context.Context) error {
 		// The nodes may prune these batches before the listing ends.
 		p.startFeed(ctx, client.StreamOptions{After: protocol.BatchHeight(p.hosts[0].status.BatchHeight), Follow: true}, tailBatchCount)
 		p.start, _ = p.waitForCut(ctx, timestamp)
+		p.listedHeight = p.start.height
 		var senders []protocol.ChainID
 		err := p.listAllChains(ctx, func(id protocol.ChainID, state chainState) {
 			*p.getChain(id) = chainModel{startHeight: state.height, height: state.height, startBalance: state.balance, hasStartBalance: true}

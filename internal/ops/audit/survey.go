@@ -50,16 +50,22 @@ func (a *auditor) surveyNodes(ctx context.Context) error {
 		calls.Go(func() { a.surveyNode(ctx, &node{Node: described, Service: a.source.ConnectNode(described)}) })
 	}
 	calls.Wait()
-	a.fromGenesis = !a.options.StateOnly
+	a.hasFullModel = !a.options.StateOnly
 	for _, p := range a.partitions {
 		if len(p.hosts) == 0 {
 			return fmt.Errorf("no node serves partition %d: %+v", p.id, a.report.UncheckedNodes[:min(4, len(a.report.UncheckedNodes))])
 		}
 		slices.SortFunc(p.hosts, func(x, y host) int { return cmp.Compare(y.status.BatchHeight, x.status.BatchHeight) })
-		a.fromGenesis = a.fromGenesis && slices.ContainsFunc(p.hosts, func(h host) bool { return h.status.Log.GetFirstBatchHeight() <= 1 })
+		if height := protocol.BatchHeight(p.hosts[0].status.BatchHeight); height < p.start.height {
+			return fmt.Errorf("closing %s has batch %d of partition %d, but the network ends at batch %d", a.closing.path, p.start.height, p.id, height)
+		}
+		a.hasFullModel = a.hasFullModel && slices.ContainsFunc(p.hosts, func(h host) bool { return h.status.Log.GetFirstBatchHeight() <= uint64(p.start.height)+1 })
 	}
-	if !a.fromGenesis && !a.options.At.IsZero() {
-		return errors.New("an audit at a past time needs every batch since genesis, and no reachable node has them: start an archive")
+	if !a.hasFullModel && a.closing != nil {
+		return fmt.Errorf("the audit needs every batch since closing %s, and no reachable node has them: start an archive", a.closing.path)
+	}
+	if !a.hasFullModel && a.needsHistory() {
+		return errors.New("a closing or an audit at a past time needs every batch since genesis, and no reachable node has them: start an archive")
 	}
 	return nil
 }
@@ -99,7 +105,7 @@ func (a *auditor) surveyNode(ctx context.Context, target *node) {
 }
 
 func (p *partition) buildReadOptions() *cairnv1.ReadOptions {
-	return &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, MinBatchHeight: uint64(p.start.height), AllowStale: true}
+	return &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, MinBatchHeight: uint64(p.listedHeight), AllowStale: true}
 }
 
 func (p *partition) readPosition(ctx context.Context, target *node) (*cairnv1.Position, error) {

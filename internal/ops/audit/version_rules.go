@@ -39,7 +39,7 @@ func (p *partition) checkVersion2Operation(header *protocol.Header, block *proto
 	}
 	isDeclinedTransfer := len(operation.Legs) > 0 && executed.Result != protocol.ResultApplied
 	isMetered := (isDeclinedTransfer || operation.Kind == protocol.OperationSetRecord) && operation.EncodedSize() > protocol.MaxUnmeteredBytes
-	if !p.fromGenesis || !isMetered && operation.Quota == nil {
+	if !p.hasFullModel || !isMetered && operation.Quota == nil {
 		return
 	}
 	chain := p.getChain(block.Chain)

@@ -37,6 +37,8 @@ func newAuditCommand() *cobra.Command {
 	flags.DurationVar(&options.NodeTimeout, "node-timeout", audit.DefaultNodeTimeout, "how long to wait for each node's status")
 	flags.DurationVar(&options.ClockSkew, "clock-skew", defaultAuditClockSkew, "largest difference between the clocks that wrote histories and traces")
 	flags.BoolVar(&options.StateOnly, "state-only", false, "start from the current state even if a node has every batch")
+	flags.StringVar(&options.SincePath, "since", "", "start from this closing `file` instead of genesis")
+	flags.StringVar(&options.SavePath, "save", "", "write a closing to this `file`, if the audit passes; an interrupted audit resumes")
 	balancesPath := flags.String("balances", "", "write each chain's balance to this CSV `file`, if the audit passes")
 	at := flags.String("at", "", "report balances and payments in flight just before this `time`; a date means its end, in UTC")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -105,6 +107,9 @@ func printAudit(output io.Writer, genesis *protocol.Genesis, report *audit.Repor
 		counts.ClientPayments, counts.ClientReads, counts.Votes)
 	for _, node := range report.UncheckedNodes {
 		fmt.Fprintf(output, "Not checked: %s at %s: %s\n", node.Name, node.Address, node.Reason)
+	}
+	if !report.Since.IsZero() {
+		fmt.Fprintf(output, "Continued from the closing at %s.\n", formatTimestamp(report.Since.UnixMilli()))
 	}
 	fmt.Fprintf(output, "\nAt %s:\n", formatTimestamp(ledger.Time.UnixMilli()))
 	fmt.Fprintf(output, "balances of %d chains\t%s\n", len(ledger.Balances), formatAmount(genesis, uint64(ledger.BalanceTotal)))

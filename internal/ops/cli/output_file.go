@@ -32,17 +32,19 @@ var (
 
 // outputFlags holds the kind of file that each flag of each command writes.
 var outputFlags = map[string]fileKind{
-	"audit --balances":           {"a list of balances", `chain,balance\r?\n`},
-	"bench capacity --history":   historyKind,
-	"bench rejoin --history":     historyKind,
-	"bench voter --cpu-profile":  {"a compressed profile", `\x1f.\x08`},
-	"committee propose --output": proposalKind,
-	"committee show --output":    {"an epoch record", `\{\s*"epoch":`},
-	"load --history":             historyKind,
-	"lost-disk propose --output": proposalKind,
-	"receipt --output":           {"a receipt", `\{\s*"version":\s*\d+,\s*"network_id":`},
-	"resume propose --output":    proposalKind,
-	"statement --output":         {"a statement", strings.Join(statementHeader, ",")},
+	"audit --balances":               {"a list of balances", `chain,balance\r?\n`},
+	"audit --save":                   {"a closing", `cairn closing \d`},
+	"archive verify --progress-file": {"a list of verified periods", `\{"network":`},
+	"bench capacity --history":       historyKind,
+	"bench rejoin --history":         historyKind,
+	"bench voter --cpu-profile":      {"a compressed profile", `\x1f.\x08`},
+	"committee propose --output":     proposalKind,
+	"committee show --output":        {"an epoch record", `\{\s*"epoch":`},
+	"load --history":                 historyKind,
+	"lost-disk propose --output":     proposalKind,
+	"receipt --output":               {"a receipt", `\{\s*"version":\s*\d+,\s*"network_id":`},
+	"resume propose --output":        proposalKind,
+	"statement --output":             {"a statement", strings.Join(statementHeader, ",")},
 }
 
 // checkOutputFlags applies checkOutputPath to the outputFlags of command, before it does any work.

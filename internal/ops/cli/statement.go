@@ -31,24 +31,35 @@ type statementReport struct {
 
 func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "statement ID",
+		Use:     "statement (ID | --all DIRECTORY)",
 		Short:   "Write a chain's payments as CSV with running balances",
 		Long:    "Write a chain's payments as CSV with running balances. Amounts are in the currency's main unit, and times in UTC.",
-		Example: "  cairn statement 7 --network net --from 2027-01-01 --to 2027-01-31 --output january.csv",
-		Args:    cobra.ExactArgs(1),
+		Example: "  cairn statement 7 --network net --from 2027-01-01 --to 2027-01-31 --output january.csv\n  cairn statement --all statements/2027-01-31 --network net --from 2027-01-31 --to 2027-01-31",
+		Args:    cobra.MaximumNArgs(1),
 	}
 	fromText := command.Flags().String("from", "", "first day or `time` of the period (default: genesis)")
 	toText := command.Flags().String("to", "", "last day of the period, or the `time` just after it (default: now)")
 	outputPath := command.Flags().String("output", "", "write the CSV to this `file`, and a summary to standard output")
+	exportPath := command.Flags().String("all", "", "write every chain's statement and a summary to this `directory`; an interrupted run resumes")
+	command.MarkFlagsMutuallyExclusive("all", "output")
 	return withConnection(command, 0, func(ctx context.Context, network *connection, arguments []string) error {
-		id, idErr := parseChainID(arguments[0])
+		if (len(arguments) == 0) == (*exportPath == "") {
+			return errors.New("give either a chain ID or --all")
+		}
 		from, fromErr := parseTime("--from", *fromText, 0)
 		to, toErr := parseTime("--to", *toText, 24*time.Hour)
-		if err := errors.Join(idErr, fromErr, toErr); err != nil {
+		if err := errors.Join(fromErr, toErr); err != nil {
 			return err
 		}
 		if from.After(time.Now()) {
 			return fmt.Errorf("--from %s is in the future", *fromText)
+		}
+		if *exportPath != "" {
+			return runExport(ctx, network, from, to, *exportPath)
+		}
+		id, err := parseChainID(arguments[0])
+		if err != nil {
+			return err
 		}
 		if *outputPath == "" {
 			if command.Flags().Changed(jsonFlag) {

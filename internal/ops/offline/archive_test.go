@@ -17,10 +17,8 @@ import (
 
 // buildFirstBatch executes the first batch of the partition of chain 1, optionally with a transfer that nobody signed.
 func buildFirstBatch(t *testing.T, node *Node, hasUnsignedTransfer bool) (protocol.Header, *protocol.Body) {
-	directory, err := node.openDirectory()
-	require.NoError(t, err)
 	network := node.Verifier.Network()
-	replay, err := node.startReplay(directory, storage.NewStore(storage.NewMemoryEngine(nil), nil), network.PartitionOf(1))
+	replay, err := node.startReplay(t.Context(), &period{partition: &archivedPartition{id: network.PartitionOf(1)}}, storage.NewStore(storage.NewMemoryEngine(nil), nil))
 	require.NoError(t, err)
 	input := ledger.Input{Timestamp: node.Genesis.Timestamp + 1, Epoch: node.Verifier.LatestEpoch()}
 	if hasUnsignedTransfer {
@@ -69,7 +67,7 @@ func TestVerifyArchiveRefusesBatchWithValidChecksums(t *testing.T) {
 			require.NoError(t, target.flushEntries())
 			require.NoError(t, directory.Close())
 
-			_, err = node.VerifyArchive(t.Context(), t.TempDir(), func(ReplayedPartition) {})
+			_, err = node.VerifyArchive(t.Context(), VerifyOptions{ScratchPath: t.TempDir()})
 			if test.expectedMessage == "" {
 				require.NoError(t, err)
 			} else {

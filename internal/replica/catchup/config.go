@@ -15,8 +15,10 @@ type Config struct {
 	Archive   bool
 	Verifier  *protocol.Verifier
 	Log       *storage.Log
-	Flow      *peer.FlowController
-	Rand      *rand.Rand
+	// ReadBatches is Log.ReadBatches that, on an archive, also reads the history store.
+	ReadBatches func(height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error)
+	Flow        *peer.FlowController
+	Rand        *rand.Rand
 	// MinTimeout is the shortest wait for a peer, and MaxBytes the size of a response from a near one.
 	MinTimeout time.Duration
 	MaxBytes   int

@@ -62,9 +62,9 @@ func (s *Server) encodeResponse(from protocol.BatchHeight, maxBytes int) []byte 
 	response, size := &Response{From: from}, framingBytes
 	_, last := s.config.Log.Bounds()
 	for height := from; height <= last && size < maxBytes && len(response.Batches) < MaxBatches; {
-		batches, err := s.config.Log.ReadBatches(height, MaxBatches-len(response.Batches), maxBytes-size)
+		batches, err := s.config.ReadBatches(height, MaxBatches-len(response.Batches), maxBytes-size)
 		if err != nil {
-			batches, err = s.config.Log.ReadBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
+			batches, err = s.config.ReadBatches(height, 1, 0) // A bad sector in a later batch fails the whole read.
 		}
 		if err != nil {
 			response.Pruned = height == from

@@ -21,7 +21,7 @@ const cachedFooterCount = 96
 
 // Options holds the sizes of an Index.
 type Options struct {
-	// A window ends at either limit. They bound the memory of the open window, and the batches that a Reader takes from the log.
+	// A window ends at either limit. They bound the memory of the open window, and what a restart indexes again.
 	WindowBytes, WindowBatches int
 	// PartWindows is the number of windows that are merged into one part.
 	PartWindows int

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,12 +28,16 @@ type Source struct {
 type builderState struct {
 	// tail collects the batches after the last file. It is nil until the stores have been listed.
 	tail *window
+	// sharedTail is tail for Readers.
+	sharedTail atomic.Pointer[window]
 	// isListed tells UploadParts that each file's stores are known.
 	isListed atomic.Bool
 }
 
 // window collects the entries of consecutive batches by chain.
 type window struct {
+	// mutex lets Readers use the window while it grows. Its writer reads without it.
+	mutex sync.RWMutex
 	span
 	entries   map[protocol.ChainID][]byte
 	byteCount int
@@ -42,37 +47,59 @@ func newWindow(first protocol.BatchHeight) *window {
 	return &window{span: span{BatchRange: protocol.BatchRange{First: first, Last: first - 1}}, entries: map[protocol.ChainID][]byte{}}
 }
 
+func (x *Index) setTail(tail *window) {
+	x.tail = tail
+	x.sharedTail.Store(tail)
+}
+
+// readTail returns the span of the open window and its encoded entries of chain, if it has the batch at height.
+func (x *Index) readTail(chain protocol.ChainID, height protocol.BatchHeight) (covered span, entries []byte, found bool) {
+	if x == nil || x.sharedTail.Load() == nil {
+		return span{}, nil, false
+	}
+	tail := x.sharedTail.Load()
+	tail.mutex.RLock()
+	defer tail.mutex.RUnlock()
+	return tail.span, tail.entries[chain], tail.First <= height && height <= tail.Last
+}
+
 func (w *window) isFull(options *Options) bool {
 	return w.byteCount >= options.WindowBytes || int(w.Last+1-w.First) >= options.WindowBatches
 }
 
 // addBatches adds the batches up to last until the window is full.
 func (w *window) addBatches(ctx context.Context, source *Source, last protocol.BatchHeight, options *Options) error {
-	var entry Entry
 	for w.Last < last && !w.isFull(options) && ctx.Err() == nil {
 		batch, err := source.ReadBatch(w.Last + 1)
 		if err != nil {
 			return err
 		}
-		header := &batch.Certificate.Header
-		if w.Last, w.lastTimestamp = w.Last+1, header.Timestamp; w.Last == w.First {
-			w.firstTimestamp = header.Timestamp
-		}
-		for index := range batch.Body.Blocks {
-			block := &batch.Body.Blocks[index]
-			encoded := w.entries[block.Chain]
-			previousBytes := len(encoded)
-			visitBlockEntries(header, block, &entry, func(entry *Entry) bool {
-				const typicalEntryBytes = 64
-				encoded = entry.AppendTo(slices.Grow(encoded, typicalEntryBytes))
-				return true
-			})
-			if len(encoded) > previousBytes {
-				w.entries[block.Chain], w.byteCount = encoded, w.byteCount+len(encoded)-previousBytes
-			}
-		}
+		w.addBatch(batch)
 	}
 	return ctx.Err()
+}
+
+func (w *window) addBatch(batch *protocol.CertifiedBatch) {
+	const typicalEntryBytes = 64
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	header := &batch.Certificate.Header
+	if w.Last, w.lastTimestamp = w.Last+1, header.Timestamp; w.Last == w.First {
+		w.firstTimestamp = header.Timestamp
+	}
+	var entry Entry
+	for index := range batch.Body.Blocks {
+		block := &batch.Body.Blocks[index]
+		encoded := w.entries[block.Chain]
+		previousBytes := len(encoded)
+		visitBlockEntries(header, block, &entry, func(entry *Entry) bool {
+			encoded = entry.AppendTo(slices.Grow(encoded, typicalEntryBytes))
+			return true
+		})
+		if len(encoded) > previousBytes {
+			w.entries[block.Chain], w.byteCount = encoded, w.byteCount+len(encoded)-previousBytes
+		}
+	}
 }
 
 // Advance does one step of work, and reports whether more may be due before source grows. In order of
@@ -99,13 +126,13 @@ func (x *Index) startTail(ctx context.Context) error {
 	for files := x.listFiles(); len(files) > 0; files = x.listFiles() {
 		last := files[len(files)-1]
 		if _, err := x.loadFooter(ctx, last); err == nil {
-			x.tail = newWindow(last.Last + 1)
+			x.setTail(newWindow(last.Last + 1))
 			return nil
 		} else if !errors.Is(err, errFileRemoved) {
 			return err
 		}
 	}
-	x.tail = newWindow(1)
+	x.setTail(newWindow(1))
 	return nil
 }
 
@@ -118,12 +145,12 @@ func (x *Index) extendTail(ctx context.Context, source *Source) (bool, error) {
 	case ahead[0].First == x.tail.Last+1:
 		return true, x.tail.addBatches(ctx, source, ahead[0].Last, &x.config.Options)
 	case x.tail.Last < x.tail.First:
-		x.tail = newWindow(ahead[0].First)
+		x.setTail(newWindow(ahead[0].First))
 		return true, nil
 	}
 	err := x.saveWindow(x.tail)
 	if err == nil {
-		x.tail = newWindow(x.tail.Last + 1)
+		x.setTail(newWindow(x.tail.Last + 1))
 	}
 	return true, err
 }

@@ -8,6 +8,7 @@ import (
 	"sort"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -86,7 +87,9 @@ func (r *Reader) scanEntries(
 		files := r.Index.listFiles()
 		switch index := findFile(files, s.remaining.First); {
 		case index == len(files):
-			err = s.scanBatches(s.remaining.Last)
+			if !s.scanTail() {
+				err = s.scanBatches(s.remaining.Last)
+			}
 		case files[index].First > s.remaining.First:
 			err = s.scanBatches(min(s.remaining.Last, files[index].First-1))
 		default:
@@ -124,9 +127,27 @@ func (s *entryScan) scanFile(file *indexFile) error {
 		_, _, err = cursor.visitChain(s.Context, s.chain, s.newVisitor())
 	}
 	if err == nil {
-		s.remaining.First, s.visitedCount, s.isDone = file.Last+1, 0, s.isDone || file.lastTimestamp >= s.to
+		s.finishSpan(file.span)
 	}
 	return err
+}
+
+// scanTail reports whether the open window has the next batch.
+func (s *entryScan) scanTail() bool {
+	covered, encoded, found := s.Index.readTail(s.chain, s.remaining.First)
+	if !found {
+		return false
+	}
+	var entry Entry
+	for reader, visit := codec.NewReader(encoded), s.newVisitor(); covered.lastTimestamp >= s.from && !s.isDone && reader.Remaining() > 0; visit(&entry) {
+		entry.Decode(reader)
+	}
+	s.finishSpan(covered)
+	return true
+}
+
+func (s *entryScan) finishSpan(covered span) {
+	s.remaining.First, s.visitedCount, s.isDone = covered.Last+1, 0, s.isDone || covered.lastTimestamp >= s.to
 }
 
 func (s *entryScan) scanBatches(last protocol.BatchHeight) error {

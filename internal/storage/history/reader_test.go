@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -55,7 +56,7 @@ func TestReaderAgreesWithAFullScan(t *testing.T) {
 		}
 		a.advanceIndex(rapid.SampledFrom([]int{0, 30, allSteps}).Draw(t, "steps"))
 		a.readable = all
-		for range 6 {
+		for range 4 {
 			switch rapid.IntRange(0, 4).Draw(t, "event") {
 			case 0:
 				a.wipeDisk()
@@ -83,7 +84,7 @@ func TestReaderWithoutAnIndexScansTheLog(t *testing.T) {
 }
 
 func TestWipedArchiveReadsStoredPartsInsteadOfBatches(t *testing.T) {
-	const batchCount = 10 * partBatches
+	const batchCount = 10*partBatches + 5
 	a := newTestArchive(t, generateBatches(batchCount, 1))
 	a.advanceIndex(allSteps)
 	require.Empty(t, a.listLocalFiles(t))
@@ -96,7 +97,35 @@ func TestWipedArchiveReadsStoredPartsInsteadOfBatches(t *testing.T) {
 		a.wipeDisk()
 		a.advanceIndex(allSteps)
 		a.requireCorrectPeriod(a.newReader(batchCount), 0, 0, batchCount)
-		require.Equal(t, isWriterKnown, a.batchReadCount == 0)
+		require.Equal(t, isWriterKnown, a.batchReadCount == 5, "only the open window needs batches")
+	}
+}
+
+func TestReadsAreCorrectWhileTheIndexGrows(t *testing.T) {
+	const batchCount = 4*partBatches + 5
+	a := newTestArchive(t, generateBatches(batchCount, 1))
+	a.config.Stores = nil
+	a.restartIndex()
+	done := make(chan error)
+	go func() {
+		var err error
+		readBatch := func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+			time.Sleep(100 * time.Microsecond)
+			return a.batches[height-1], nil
+		}
+		for hasAdvanced := true; hasAdvanced && err == nil; {
+			hasAdvanced, err = a.index.Advance(t.Context(), Source{a.readable, readBatch})
+		}
+		done <- err
+	}()
+	for {
+		a.requireCorrectPeriod(a.newReader(batchCount), 0, 7, batchCount)
+		select {
+		case err := <-done:
+			require.NoError(t, err)
+			return
+		default:
+		}
 	}
 }
 

@@ -104,11 +104,16 @@ func (s *Statement) addTotals(files []*indexFile) error {
 // addTailEntries follows each block's link to the previous one, so it reads no batch without a block of the chain.
 func (s *Statement) addTailEntries(latest protocol.BatchHeight) error {
 	r := s.reader
+	// The index can cover more than the files that were summed. Reading it is faster than following the links through it.
+	indexed := protocol.BatchRange{First: s.tailStart, Last: s.tailStart - 1}
 	if files := r.Index.listFiles(); findFile(files, s.tailStart) < len(files) {
-		// A file reaches beyond the reader's range. Reading it is faster than following the links through it.
-		heights := protocol.BatchRange{First: s.tailStart, Last: r.LastHeight}
-		s.tailStart = r.LastHeight + 1
-		return r.scanEntries(s.chain, heights, s.from, math.MaxInt64, nil, s.addEntry)
+		indexed.Last = r.LastHeight
+	} else if covered, _, found := r.Index.readTail(s.chain, s.tailStart); found {
+		indexed.Last = min(covered.Last, r.LastHeight)
+	}
+	s.tailStart = max(s.tailStart, indexed.Last+1)
+	if err := r.scanEntries(s.chain, indexed, s.from, math.MaxInt64, nil, s.addEntry); err != nil {
+		return err
 	}
 	first, err := r.findLogStart(s.chain, protocol.BatchRange{First: s.tailStart, Last: r.LastHeight}, s.from)
 	for height := latest; err == nil && height >= first; err = r.ReportProgress() {

@@ -86,7 +86,7 @@ func (m *mirror) markLost(heights protocol.BatchRange) {
 		m.confirmed, m.lost = m.confirmed.Subtract(added), m.lost.Union(added)
 	})
 	if isNew {
-		m.config.Logger.Warn("the history store lacks batches", "error", m.newMissingError(heights))
+		m.config.Logger.Warn("the history store lacks batches", "error", m.store.newMissingError(m.config.Partition, heights))
 	}
 }
 
@@ -124,12 +124,6 @@ func (m *mirror) recordResult(task mirrorTask, err error) {
 	}
 }
 
-// newMissingError names the object that would hold heights. It is the name of the lost object if that is a single one.
-func (m *mirror) newMissingError(heights protocol.BatchRange) error {
-	return fmt.Errorf("object %s is missing: no segment holds batches %s",
-		m.store.FormatURL(FormatSegmentName(m.config.Partition, heights)), protocol.BatchRanges{heights})
-}
-
 func (m *mirror) describeProblems() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -138,7 +132,7 @@ func (m *mirror) describeProblems() error {
 		problems = append(problems, m.damaged[heights])
 	}
 	for _, heights := range m.lost.Subtract(m.listDamagedRanges()) {
-		problems = append(problems, m.newMissingError(heights))
+		problems = append(problems, m.store.newMissingError(m.config.Partition, heights))
 	}
 	if omittedCount := len(problems) - maxDescribedObjects; omittedCount > 0 {
 		problems = append(problems[:maxDescribedObjects], fmt.Errorf("%d more objects are damaged or missing", omittedCount))

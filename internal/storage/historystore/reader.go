@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -24,7 +25,7 @@ const (
 )
 
 // ErrNotStored reports a height that is in no listed segment.
-var ErrNotStored = errors.New("no history store has the batch")
+var ErrNotStored = errors.New("is missing")
 
 // unavailableError is a failed read of a store. Like a damaged log, it may succeed later or on another node.
 type unavailableError struct{ error }
@@ -70,7 +71,7 @@ func (r *Reader) ReadSegment(ctx context.Context, height protocol.BatchHeight) (
 			}
 		}
 	}
-	var failures error
+	var failures, absences error
 	preferredIndex := int(r.preferredIndex.Load())
 	for offset := range r.stores {
 		index := (preferredIndex + offset) % len(r.stores)
@@ -79,15 +80,18 @@ func (r *Reader) ReadSegment(ctx context.Context, height protocol.BatchHeight) (
 			r.preferredIndex.Store(int64(index))
 			return segment, nil
 		}
-		failures = errors.Join(failures, err)
+		if errors.Is(err, ErrNotStored) {
+			absences = errors.Join(absences, err)
+		} else {
+			failures = errors.Join(failures, err)
+		}
 	}
 	if failures != nil {
 		return nil, unavailableError{fmt.Errorf("read batch %d of partition %d: %w", height, r.partition, failures)}
 	}
-	return nil, fmt.Errorf("read batch %d of partition %d: %w", height, r.partition, ErrNotStored)
+	return nil, fmt.Errorf("read batch %d of partition %d: %w", height, r.partition, absences)
 }
 
-// readFromStore returns neither a segment nor an error if store lists none for height.
 func (r *Reader) readFromStore(ctx context.Context, store *Store, height protocol.BatchHeight) (_ *Segment, failures error) {
 	key := listingKey{store, findGroup(height).First}
 	listed, _ := r.listings.Get(key)
@@ -111,6 +115,9 @@ func (r *Reader) readFromStore(ctx context.Context, store *Store, height protoco
 		if r.OnDamage != nil && (errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist)) {
 			r.OnDamage(store, heights, err)
 		}
+	}
+	if failures == nil {
+		return nil, store.newMissingError(r.partition, findGap(listed, height, math.MaxInt64))
 	}
 	return nil, failures
 }

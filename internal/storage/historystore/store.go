@@ -57,6 +57,11 @@ func (s *Store) newDamageError(name string, cause error) error {
 	return fmt.Errorf("object %s %w: %v", s.FormatURL(name), ErrDamaged, cause) //nolint:errorlint // cause must not select a caller's reaction.
 }
 
+// newMissingError names the object that would hold heights. It is the name of the lost object if that is a single one.
+func (s *Store) newMissingError(partition protocol.PartitionID, heights protocol.BatchRange) error {
+	return fmt.Errorf("object %s %w: no segment holds batches %s", s.FormatURL(FormatSegmentName(partition, heights)), ErrNotStored, protocol.BatchRanges{heights})
+}
+
 func (s *Store) wrapError(action, name string, err error) error {
 	if err == nil {
 		return nil

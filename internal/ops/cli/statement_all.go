@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// The directory of "statement --all" holds ID.csv for each chain, and these files. A chain's line is added
+// to the progress file once its statement is durable. The summary replaces that file when all are.
+const (
+	exportPeriodFile   = "period.txt"
+	exportProgressFile = "summary.partial"
+	exportSummaryFile  = "summary.csv"
+	exportSummaryHead  = "chain,rows,opening_balance,closing_balance\n"
+	// exportConcurrency is the number of statements in progress.
+	exportConcurrency = 16
+)
+
+type exportReport struct {
+	ChainCount int `json:"chains"`
+	// ResumedCount is the number of statements that an earlier run had written.
+	ResumedCount int    `json:"resumed"`
+	Summary      string `json:"summary"`
+}
+
+// prepareExport creates directory, or checks that it holds an export of the same period. It returns the summary lines so far.
+func prepareExport(directory, period string) (map[client.ChainID]string, error) {
+	if err := os.MkdirAll(directory, config.DirectoryMode); err != nil {
+		return nil, err
+	}
+	switch stored, err := os.ReadFile(filepath.Join(directory, exportPeriodFile)); {
+	case errors.Is(err, fs.ErrNotExist):
+		if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {
+			return nil, errors.Join(err, fmt.Errorf("%s is not empty and holds no export; choose another directory", directory))
+		}
+		return map[client.ChainID]string{}, config.WriteFile(filepath.Join(directory, exportPeriodFile), []byte(period), config.PublicFileMode)
+	case err != nil:
+		return nil, err
+	case string(stored) != period:
+		return nil, fmt.Errorf("%s holds the statements of %s, expected %s", directory, bytes.TrimSpace(stored), strings.TrimSpace(period))
+	}
+	lines := map[client.ChainID]string{}
+	for _, name := range []string{exportSummaryFile, exportProgressFile} {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		for line := range strings.Lines(string(content)) {
+			text, _, _ := strings.Cut(line, ",")
+			if id, err := parseChainID(text); err == nil && strings.HasSuffix(line, "\n") {
+				if _, err := os.Stat(filepath.Join(directory, text+".csv")); err == nil {
+					lines[id] = line
+				}
+			}
+		}
+	}
+	return lines, nil
+}
+
+func formatSummary(lines map[client.ChainID]string) []byte {
+	content := []byte(exportSummaryHead)
+	for _, id := range slices.Sorted(maps.Keys(lines)) {
+		content = append(content, lines[id]...)
+	}
+	return content
+}
+
+func listAllChains(ctx context.Context, network *connection) (ids []client.ChainID, err error) {
+	for partition := 0; err == nil && partition < network.Genesis().PartitionCount; partition++ {
+		err = network.ListChains(ctx, client.PartitionID(partition), client.ReadOptions{}, func(page *cairnv1.ListChainsResponse) error {
+			for _, chain := range page.Chains {
+				if id := client.ChainID(chain.Id); id != protocol.AdminChain {
+					ids = append(ids, id)
+				}
+			}
+			return nil
+		})
+	}
+	slices.Sort(ids)
+	return ids, err
+}
+
+func runExport(ctx context.Context, network *connection, from, to time.Time, directory string) error {
+	if to.IsZero() {
+		return errors.New("--all needs --to, so that every statement has the same end")
+	}
+	report, err := exportStatements(ctx, network, from, to, directory)
+	if err != nil {
+		return err
+	}
+	return printResult(network.command, report, func(output io.Writer) {
+		fmt.Fprintf(output, "statements\t%d\nfrom an earlier run\t%d\nsummary\t%s\n", report.ChainCount, report.ResumedCount, report.Summary)
+	})
+}
+
+// exportStatements writes the statement of every chain that directory lacks.
+func exportStatements(ctx context.Context, network *connection, from, to time.Time, directory string) (*exportReport, error) {
+	// Otherwise a chain could be opened within the period and after the listing.
+	if to.After(time.Now()) {
+		return nil, fmt.Errorf("the period has not ended: it extends to %s", formatTimestamp(to.UnixMilli()))
+	}
+	period := fmt.Sprintf("network %s from %s to %s\n", network.Genesis().Network().ID, formatTimestamp(max(0, from.UnixMilli())), formatTimestamp(to.UnixMilli()))
+	lines, err := prepareExport(directory, period)
+	if err != nil {
+		return nil, err
+	}
+	ids, err := listAllChains(ctx, network)
+	if err != nil {
+		return nil, err
+	}
+	report := &exportReport{ChainCount: len(ids), ResumedCount: len(lines), Summary: filepath.Join(directory, exportSummaryFile)}
+	ids = slices.DeleteFunc(ids, func(id client.ChainID) bool { return lines[id] != "" })
+	progressPath := filepath.Join(directory, exportProgressFile)
+	if err := config.WriteFile(progressPath, formatSummary(lines), config.PublicFileMode); err != nil {
+		return nil, err
+	}
+	progress, err := os.OpenFile(progressPath, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	showProgress, scale := newProgressPrinter(network.command, "statements"), network.Genesis().Scale
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(exportConcurrency)
+	for index := 0; index < len(ids) && groupContext.Err() == nil; index++ {
+		id := ids[index]
+		group.Go(func() error {
+			written, err := writeAtomically(filepath.Join(directory, fmt.Sprintf("%d.csv", id)), config.PublicFileMode, func(output io.Writer) (*statementReport, error) {
+				return writeStatement(groupContext, network, id, from, to, output)
+			})
+			if err != nil {
+				return fmt.Errorf("chain %d: %w; repeat the command to resume", id, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			lines[id] = fmt.Sprintf("%d,%d,%s,%s\n", id, written.RowCount, formatDecimal(uint64(written.OpeningBalance), scale), formatDecimal(uint64(written.ClosingBalance), scale))
+			showProgress(uint64(len(lines)-report.ResumedCount), uint64(len(ids)))
+			_, err = progress.WriteString(lines[id])
+			return err
+		})
+	}
+	if err := errors.Join(group.Wait(), ctx.Err(), progress.Close()); err != nil {
+		return nil, err
+	}
+	if err := config.WriteFile(report.Summary, formatSummary(lines), config.PublicFileMode); err != nil {
+		return nil, err
+	}
+	return report, os.Remove(progressPath)
+}

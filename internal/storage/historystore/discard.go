@@ -1,0 +1,114 @@
+package historystore
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// DiscardBatchesAfter moves to directory every object of partition that depends on a batch after last. The earlier
+// batches of a segment stay. It works from the end, so that an interruption leaves a shorter history without a gap.
+func (s *Store) DiscardBatchesAfter(ctx context.Context, partition protocol.PartitionID, last protocol.BatchHeight, directory string) error {
+	var names []string
+	snapshots, snapshotErr := s.ListSnapshots(ctx, partition)
+	for _, snapshot := range snapshots {
+		if snapshot.Height > last {
+			names = append(names, snapshot.getName())
+		}
+	}
+	parts, indexErr := s.ListIndexParts(ctx, partition)
+	for _, part := range parts {
+		var heights protocol.BatchRange
+		if _, err := fmt.Sscanf(part, "%d-%d", &heights.First, &heights.Last); err == nil && heights.Last > last {
+			names = append(names, formatIndexName(partition, part))
+		}
+	}
+	var segments []protocol.BatchRange
+	segmentErr := s.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
+		if heights.Last > last {
+			segments = append(segments, heights)
+		}
+		return heights.Last >= findGroup(last).First
+	})
+	err := errors.Join(snapshotErr, indexErr, segmentErr)
+	for index := 0; err == nil && index < len(names); index++ {
+		err = s.moveObject(ctx, names[index], directory)
+	}
+	for index := 0; err == nil && index < len(segments); index++ {
+		if segments[index].First <= last {
+			err = s.writeSegmentPrefix(ctx, partition, segments[index], last)
+		}
+		if err == nil {
+			err = s.moveObject(ctx, FormatSegmentName(partition, segments[index]), directory)
+		}
+	}
+	return err
+}
+
+// writeSegmentPrefix stores the batches up to last of the segment of heights as a segment of their own.
+func (s *Store) writeSegmentPrefix(ctx context.Context, partition protocol.PartitionID, heights protocol.BatchRange, last protocol.BatchHeight) error {
+	segment, err := s.readSegment(ctx, partition, heights, true)
+	if err != nil {
+		return err
+	}
+	prefix := protocol.BatchRange{First: heights.First, Last: last}
+	object, err := encodeSegment(prefix.First, segment.Batches[:last+1-prefix.First])
+	if err == nil {
+		err = s.writeObject(ctx, FormatSegmentName(partition, prefix), object)
+	}
+	if err == nil {
+		_, err = s.readSegment(ctx, partition, prefix, true)
+	}
+	return err
+}
+
+// DiscardEpochsAfter moves to directory the committee changes to the epochs after last.
+func (s *Store) DiscardEpochsAfter(ctx context.Context, last protocol.Epoch, directory string) error {
+	for _, change := range slices.Backward(s.verifier.ListEpochChanges(last)) {
+		if err := s.moveObject(ctx, formatEpochName(change.Certificate.Header.Epoch+1), directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveObject deletes the object name once it has read back an equal copy below directory.
+func (s *Store) moveObject(ctx context.Context, name, directory string) error {
+	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
+	defer cancel()
+	// hashObject passes the content of an object to consume, and returns the hash of what that has read.
+	hashObject := func(key string, consume func(io.Reader) error) ([]byte, error) {
+		content, err := s.bucket.openObject(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		defer content.Close()
+		hasher := sha256.New()
+		if err := consume(io.TeeReader(content, hasher)); err != nil {
+			return nil, err
+		}
+		_, err = io.Copy(hasher, content)
+		return hasher.Sum(nil), err
+	}
+	source, target := s.getKey(name), s.getKey(path.Join(directory, name))
+	original, err := hashObject(source, func(content io.Reader) error { return s.bucket.putObject(ctx, target, content, -1) })
+	if err != nil {
+		return s.wrapError("copy", name, err)
+	}
+	copied, err := hashObject(target, func(io.Reader) error { return nil })
+	if err == nil && !bytes.Equal(original, copied) {
+		err = errors.New("its copy differs")
+	}
+	if err == nil {
+		err = s.bucket.deleteObject(ctx, source)
+	}
+	return s.wrapError("move", name, err)
+}
