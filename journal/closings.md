@@ -30,3 +30,7 @@ Partitions upload independently, so their last segments end at different times. 
 A batch uses messages and acks only from batches that are not later than itself, so any single timestamp is a consistent cut. The later batches are
 certified, and the resumed network certifies others at their heights. So they must leave the store, with the snapshots and index parts that depend on
 them. That is a separate, explicit command, because an archive that cut history by itself after an ordinary wipe would destroy good data.
+With that command left out, the recovery test fails: 13 messages stay in their outboxes for ever (measured).
+
+That test also found that a refactoring had dropped the store from the path that serves batches to peers. Restored validators then halted below
+the archives' logs. It failed only when the pivot's tail was older than the last segment, so a separate test now covers that path.

@@ -15,11 +15,16 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
+// storeProbeTimeout is what a store that does not answer adds to a start.
+const storeProbeTimeout = 5 * time.Second
+
 // historyService connects the partitions of an archive to its history stores.
 type historyService struct {
 	ctx    context.Context
 	stores []*historystore.Store
-	files  *offline.Node
+	// startStores holds the stores that answered when the node started.
+	startStores []*historystore.Store
+	files       *offline.Node
 	// partitions is complete once the replicas have started.
 	partitions map[protocol.PartitionID]*historyPartition
 }
@@ -32,7 +37,7 @@ type historyPartition struct {
 	snapshotState
 }
 
-// openHistoryStores does no I/O. Only archives use the stores.
+// openHistoryStores does nothing on a validator.
 func (n *node) openHistoryStores(ctx context.Context) error {
 	if !n.config.Archive || len(n.config.History.StoreURLs) == 0 {
 		return nil
@@ -40,6 +45,13 @@ func (n *node) openHistoryStores(ctx context.Context) error {
 	stores, err := historystore.OpenStores(n.config.History.StoreURLs, n.verifier)
 	n.history = &historyService{
 		ctx: ctx, stores: stores, files: &offline.Node{Genesis: n.genesis, Verifier: n.verifier}, partitions: map[protocol.PartitionID]*historyPartition{},
+	}
+	for _, store := range stores {
+		if err := store.CheckAccess(ctx, storeProbeTimeout); err != nil {
+			n.logger.Warn("starting without a history store", "error", err)
+		} else {
+			n.history.startStores = append(n.history.startStores, store)
+		}
 	}
 	return err
 }
@@ -51,7 +63,7 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 		return nil, nil
 	}
 	savedEpoch := n.verifier.LatestEpoch().Epoch
-	if err := historystore.LoadEpochChanges(h.ctx, h.stores); err != nil {
+	if err := historystore.LoadEpochChanges(h.ctx, h.startStores); err != nil {
 		logger.Warn("cannot read the committee changes of the history store", "error", err)
 	}
 	for _, change := range n.verifier.ListEpochChanges(savedEpoch) {
@@ -59,7 +71,7 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 			return nil, err
 		}
 	}
-	if err := h.files.LoadHistory(h.ctx, h.stores, id, store, log, logger); err != nil {
+	if err := h.files.LoadHistory(h.ctx, h.startStores, id, store, log, logger); err != nil {
 		return nil, err
 	}
 	options := &n.tuning.Replica

@@ -123,7 +123,7 @@ func TestWipedArchivesServeAllHistoryFromS3(t *testing.T) {
 	require.NoError(t, n.Replace(n.NewContext(), n.ListValidatorNodes(3)))
 	n.WaitUntilReady(n.ListNodes())
 
-	// During an outage, payments continue and validators keep what the store lacks.
+	// During an outage, payments continue, an archive can restart, and validators keep what the store lacks.
 	server.SetFault(s3server.FaultOutage)
 	n.waitUntil(func() bool { return strings.Contains(n.getWarnings(archives[0]), "history store") })
 	storedBefore := n.getLogs(archives[0])
@@ -132,6 +132,9 @@ func TestWipedArchivesServeAllHistoryFromS3(t *testing.T) {
 	for partition, log := range n.getLogs(n.ListValidatorNodes()[0]) {
 		require.LessOrEqual(t, log.FirstBatchHeight, storedBefore[partition].LastBatchHeight)
 	}
+	require.NoError(t, n.Kill(n.NewContext(), archives[1:]))
+	require.NoError(t, n.Start(n.NewContext(), archives[1:]))
+	n.WaitUntilReady(archives)
 	expected := n.readPastPeriod(period)
 
 	server.SetFault(s3server.FaultNone)

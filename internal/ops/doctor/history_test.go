@@ -2,6 +2,8 @@ package doctor
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
 func TestHistoryCheckRequiresTwoArchivesForEachPartition(t *testing.T) {
@@ -28,6 +31,25 @@ func TestHistoryCheckRequiresTwoArchivesForEachPartition(t *testing.T) {
 	} {
 		report := &Report{}
 		report.checkHistory(test.history, &netdir.Directory{Genesis: genesis, Nodes: test.nodes}, []protocol.PartitionID{0, 1})
+		require.Contains(t, fmt.Sprint(report.Findings), expected)
+		require.Equal(t, test.level, report.Findings[0].Level)
+	}
+}
+
+func TestHistoryStoreCheckNamesAnUnusableOrSingleStore(t *testing.T) {
+	first, second, file := "file://"+t.TempDir(), "file://"+t.TempDir(), filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
+	for expected, test := range map[string]struct {
+		addresses []string
+		level     Level
+	}{
+		"2 history stores answer": {[]string{first, second}, LevelOK},
+		"only one other copy":     {[]string{first}, LevelWarning},
+		"not a directory":         {[]string{first, "file://" + file}, LevelError},
+		"expected file:///":       {[]string{"history"}, LevelError},
+	} {
+		report := &Report{}
+		report.checkHistoryStores(t.Context(), config.History{StoreURLs: test.addresses, CacheSize: 1}, protocoltest.NewCommittee(1, 1).NewVerifier(t))
 		require.Contains(t, fmt.Sprint(report.Findings), expected)
 		require.Equal(t, test.level, report.Findings[0].Level)
 	}

@@ -73,6 +73,8 @@ func CheckNode(ctx context.Context, path string) *Report {
 	r.checkAccounts(&configuration, directory.Genesis)
 	if !configuration.Archive {
 		r.checkHistory(configuration.History, directory, partitions)
+	} else {
+		r.checkHistoryStores(ctx, configuration.History, verifier)
 	}
 	r.checkDisk(configuration.DataDirectory, tuning.Runtime.MinFreeDiskBytes)
 	r.checkListeners(ctx, &configuration, admin.Client{Address: configuration.Admin.Listen, Key: key, Credentials: directory.Credentials})

@@ -17,6 +17,8 @@ import (
 const (
 	maxUncoveredAge      = 2 * time.Minute
 	maxUnarchivedBatches = 600
+	// maxUnsealedBatches is the longest segment of a history store, for which current archives report nothing.
+	maxUnsealedBatches = 10_000
 	// uncoveredIntervalFactor times the checkpoint interval replaces maxUncoveredAge if it is longer.
 	uncoveredIntervalFactor = 4
 )
@@ -115,7 +117,8 @@ func (s *Survey) addPartitionProblems(problems *health.Problems, summary *Partit
 	}
 	if configured, current := s.countArchives(partition, nil); current < min(configured, minCurrentArchives) {
 		problems.AddCause(health.ArchiveLag, "", "partition %d has %d current archives of %d", partition, current, configured)
-	} else if count := s.CountUnarchivedBatches(partition); configured > 0 && count > maxUnarchivedBatches {
+	} else if count := s.CountUnarchivedBatches(partition); configured > 0 && count > maxUnarchivedBatches &&
+		(current < configured || count > maxUnarchivedBatches+maxUnsealedBatches) {
 		problems.AddCause(health.ArchiveLag, "", "partition %d has %d batches that too few archives have stored", partition, count)
 	}
 }

@@ -76,6 +76,14 @@ func (s *Store) listNames(ctx context.Context, directory string) ([]string, erro
 	return names, s.wrapError("list", directory, err)
 }
 
+// CheckAccess returns an error unless the store answers a listing within timeout.
+func (s *Store) CheckAccess(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := s.listNames(ctx, "epochs")
+	return err
+}
+
 func (s *Store) readObject(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
