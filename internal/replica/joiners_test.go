@@ -50,3 +50,20 @@ func TestLatePivotHasAShortTailAndIsRecent(t *testing.T) {
 	c.RunFor(40 * time.Second)
 	require.Greater(t, measureTail(&source.Status().Applied.Header), interval/3, "checkpoints are still expedited")
 }
+
+func TestExpeditedCheckpointsYieldToSlowerBatches(t *testing.T) {
+	const usual, target = 40 * time.Millisecond, 200 * time.Millisecond
+	var e expediter
+	recordBatches := func(duration time.Duration, isRequested bool) {
+		for range 100 {
+			e.recordBatch(duration, target, isRequested)
+		}
+	}
+	recordBatches(usual, false)
+	recordBatches(usual*5/4, true)
+	require.EqualValues(t, 1, e.share)
+	recordBatches(2*usual, true)
+	require.Less(t, e.share, 0.01, "the requested work must not become the usual")
+	recordBatches(usual, true)
+	require.EqualValues(t, 1, e.share)
+}

@@ -37,11 +37,12 @@ type preliminaryState struct {
 func (s *Service) mayDeferPivot(pivot *protocol.Header, holderCount int) bool {
 	config, network := &s.config, s.config.Verifier.Network()
 	tailBatches := int64(pivot.Height) - int64(pivot.ReplayFrom)
-	// The node's own requests shorten the tails of its other partitions.
-	isBusy := float64(tailBatches) > minBatchesPerSecond*network.CheckpointInterval.Seconds() || config.Budget.preliminary.hasStarted()
+	isBusy := float64(tailBatches) > minBatchesPerSecond*network.CheckpointInterval.Seconds()
 	hasQuorum := config.Loop.Now().Sub(pivot.Timestamp.Time()) < 3*network.SavepointInterval
 	isShortOfResources := config.Budget.pacer.coreCount <= config.Options.MaxLatePivotCores || config.Budget.flow.IsDistant()
-	return isBusy && hasQuorum && isShortOfResources && 4*holderCount >= 3*len(config.Sender.ListPeers())
+	// The other partitions follow the first, whose requests shorten their tails.
+	return hasQuorum && config.Budget.preliminary.hasStarted() ||
+		hasQuorum && isBusy && isShortOfResources && 4*holderCount >= 3*len(config.Sender.ListPeers())
 }
 
 // shouldDeferPivot reports whether the manifest of d confirms that: the download is long, and mostly not heads.
@@ -153,6 +154,12 @@ func (p *preliminaryProgress) hasStarted() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.partitionBytes > 0
+}
+
+func (p *preliminaryProgress) hasEnded() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.remainingBytes) == 0
 }
 
 func (p *preliminaryProgress) recordProgress(partition protocol.PartitionID, doneBytes uint64, now time.Time) {

@@ -59,7 +59,10 @@ func (r *restoreSlot) checkProgress() {
 	if s.progress.DownloadedBytes != r.downloadedBytes || unreplayedCount != r.unreplayedCount {
 		r.downloadedBytes, r.unreplayedCount, r.progressTime = s.progress.DownloadedBytes, unreplayedCount, now
 	}
-	if r.isReleased || s.restore == nil && unreplayedCount == 0 || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*minChunkTimeout {
+	isDone := s.restore == nil && unreplayedCount == 0
+	// Once the link is free, late pivots are too small to fill it in turns.
+	isLastPass := s.restore != nil && s.restore.preliminary != nil && config.Budget.preliminary.hasEnded()
+	if r.isReleased || isDone || isLastPass || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*minChunkTimeout {
 		r.releaseSlot()
 		return
 	}
