@@ -61,7 +61,8 @@ func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, erro
 		own.submission.Wait = cairnv1.Wait_WAIT_CREDITED
 	}
 	var err error
-	if partition := s.client.network.PartitionOf(s.operation.Chain); joinsGroup {
+	partition := s.client.network.PartitionOf(s.operation.Chain)
+	if joinsGroup {
 		err = s.client.confirmInGroup(s.ctx, partition, own)
 	} else {
 		err = s.client.confirmSubmissions(s.ctx, partition, own)

@@ -79,7 +79,8 @@ func (p *pipeline) appendToQueue(request *request) {
 func (p *pipeline) removeInFlight(request *request) {
 	delete(p.inFlight, request.tag)
 	if request.leg == wholeOperation {
-		if p.submissionCount--; len(p.resubmissions)+len(p.submissions) > 0 {
+		p.submissionCount--
+		if len(p.resubmissions)+len(p.submissions) > 0 {
 			async.SendSignal(p.notify)
 		}
 	}
@@ -193,7 +194,8 @@ func (p *pipeline) leaveSlowNode(now time.Time) {
 	if latency < slowLatency && !p.session.isRefusing || elapsed < interval {
 		return
 	}
-	if p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings); elapsed > 2*interval {
+	p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings)
+	if elapsed > 2*interval {
 		p.slowNodeCount = 0
 	}
 	p.lastSlowNodeAt = now

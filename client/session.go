@@ -124,7 +124,8 @@ func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore 
 		hasMore = hasMore || count < limit
 		return queue[count:]
 	}
-	if p.resubmissions = takeRequests(p.resubmissions, min(sendableCount, len(p.resubmissions))); !hasMore {
+	p.resubmissions = takeRequests(p.resubmissions, min(sendableCount, len(p.resubmissions)))
+	if !hasMore {
 		p.submissions = takeRequests(p.submissions, sendableCount-len(message.Submissions))
 	}
 	p.queries = takeRequests(p.queries, len(p.queries))
@@ -186,7 +187,8 @@ func (p *pipeline) handleResponse(endpoint *nodepool.Endpoint, response *cairnv1
 func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *request {
 	request := p.inFlight[tag]
 	if request != nil {
-		if p.removeInFlight(request); request.leg == wholeOperation {
+		p.removeInFlight(request)
+		if request.leg == wholeOperation {
 			p.session.latency, p.session.isRefusing = now.Sub(request.sentAt), failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_OVERLOADED
 		}
 	}

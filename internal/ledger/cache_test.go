@@ -71,7 +71,8 @@ func TestChainsWithManyChannelsLoseAndLeakNoPage(t *testing.T) {
 			n.submitCredits(protocol.ChainID(index), random.IntN(channelCounts[index]-senderCount+1), senderCount)
 			n.next.Checkpoints, n.next.Acks = []protocol.ChainID{protocol.ChainID(random.IntN(len(channelCounts)))}, nil
 			n.certifyBatch([]*testNode{n.reference, n.subject}[random.IntN(2)], 2*time.Second, random.IntN(8))
-			if n.subject.pruneHistory(); random.IntN(10) == 0 {
+			n.subject.pruneHistory()
+			if random.IntN(10) == 0 {
 				n.subject.restartNode(random.Float64())
 			}
 		}

@@ -135,7 +135,8 @@ func TestChannelsSurviveFailedSavesCrashesAndRepairs(t *testing.T) {
 		hasPageCache := rapid.Bool().Draw(t, "has page cache")
 		s.subject.afterOpen = func() {
 			s.isStopped, s.subject.loop.drawDelay, s.subject.loop.afterTask = map[protocol.ChainID]bool{}, s.drawDelay, s.requireStoredInvariants
-			if require.NoError(t, pageCache.Close()); hasPageCache {
+			require.NoError(t, pageCache.Close())
+			if hasPageCache {
 				s.subject.store.PageCache = pageCache
 			}
 		}

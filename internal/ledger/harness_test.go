@@ -75,7 +75,8 @@ func (m *manualLoop) runTasks(limit int) {
 	for ; limit > 0 && len(m.tasks) > 0; limit-- {
 		task := m.tasks[0]
 		m.tasks = m.tasks[1:]
-		if task(); m.afterTask != nil {
+		task()
+		if m.afterTask != nil {
 			m.afterTask()
 		}
 	}

@@ -135,7 +135,8 @@ func TestInvariantsHoldAfterEveryTask(t *testing.T) {
 		s.subject.afterOpen = func() {
 			s.isStopped, s.subject.loop.drawDelay = map[protocol.ChainID]bool{}, s.drawDelay
 			s.subject.loop.afterTask = func() {
-				if s.requireInvariants(); s.random.IntN(4) == 0 {
+				s.requireInvariants()
+				if s.random.IntN(4) == 0 {
 					s.readRandomChain()
 				}
 			}
@@ -145,7 +146,8 @@ func TestInvariantsHoldAfterEveryTask(t *testing.T) {
 		batchesPerFault := rapid.SampledFrom([]int{2, 4, 10}).Draw(t, "batches per fault")
 		for range rapid.IntRange(50, 150).Draw(t, "batch count") {
 			s.isFetchFailing = !s.allowsCorruption || s.random.IntN(4) == 0
-			if s.certifyRandomBatch(); s.random.IntN(batchesPerFault) == 0 {
+			s.certifyRandomBatch()
+			if s.random.IntN(batchesPerFault) == 0 {
 				s.injectFault()
 			}
 			if s.random.IntN(3) == 0 {

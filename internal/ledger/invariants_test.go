@@ -97,7 +97,8 @@ func checkTotals(l *Ledger) error {
 			expected.newChains++
 		}
 	}
-	if expected.linked, expected.bucketed = expected.uncovered, expected.uncovered; actual != expected {
+	expected.linked, expected.bucketed = expected.uncovered, expected.uncovered
+	if actual != expected {
 		return fmt.Errorf("totals are %+v, expected %+v", actual, expected)
 	}
 	return nil

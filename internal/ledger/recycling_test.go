@@ -39,7 +39,8 @@ func TestLaterBatchesAndDiscardedProposalsChangeNoVersionOfAReader(t *testing.T)
 			view, ok := n.reference.PeekChain(id)
 			require.True(t, ok)
 			expected := hashContent(t, view.Chain)
-			if view, ok = n.subject.PeekChain(id); random.IntN(2) == 0 {
+			view, ok = n.subject.PeekChain(id)
+			if random.IntN(2) == 0 {
 				require.True(t, ok)
 				hashes[view.Chain] = expected
 			}
@@ -53,7 +54,8 @@ func TestLaterBatchesAndDiscardedProposalsChangeNoVersionOfAReader(t *testing.T)
 			_, err := n.subject.Build(competing)
 			require.NoError(t, err)
 			readVersion()
-			if id := protocol.ChainID(random.IntN(mixedChainCount)); random.IntN(2) == 0 {
+			id := protocol.ChainID(random.IntN(mixedChainCount))
+			if random.IntN(2) == 0 {
 				version, err := n.subject.ReadChain(id)
 				require.NoError(t, err)
 				hashes[version] = hashContent(t, version)

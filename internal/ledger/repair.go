@@ -175,9 +175,11 @@ func (p *repairer) advanceRepair(r *repair) {
 	for _, passed := range r.unqueued {
 		p.saver.queueSave(slot, passed)
 	}
-	if r.unqueued = nil; isCurrent {
+	r.unqueued = nil
+	if isCurrent {
 		p.committed.peekLock.beginWrite()
-		if slot.latest = r.last; slot.queuedSaves == 0 {
+		slot.latest = r.last
+		if slot.queuedSaves == 0 {
 			slot.unsavedSince = slot.uncoveredSince
 		}
 		p.cache.setCurrent(slot, r.version)
@@ -225,7 +227,8 @@ func (p *repairer) startFetches() {
 				slot.cause = fmt.Errorf("fetch checkpoint %d: %w", entry.Height, err)
 				p.scheduleRepair(slot)
 			default:
-				if slot.stored = newUnloadedCheckpoint(entry); slot.unsavedSince != 0 {
+				slot.stored = newUnloadedCheckpoint(entry)
+				if slot.unsavedSince != 0 {
 					slot.unsavedSince = max(slot.unsavedSince, replayStart)
 				}
 				p.queueRepair(slot, true)

@@ -67,7 +67,8 @@ func TestSavepointListsRepairedChainWhoseSaveIsStillQueued(t *testing.T) {
 func TestRepairOfIdleChainNeedsNoBatchThatWasPrunedMeanwhile(t *testing.T) {
 	for _, isFetchSlow := range []bool{false, true} { // Otherwise the verification of pages is slow.
 		n := newTestNetwork(t, 1, DefaultOptions())
-		if n.isFetchFailing = !isFetchSlow; isFetchSlow {
+		n.isFetchFailing = !isFetchSlow
+		if isFetchSlow {
 			n.subject.corruptKey(n.subject.store.LocateHead(0, 0))
 		}
 		n.subject.repairer.postRefusal(0, storage.ErrInjected)

@@ -98,7 +98,8 @@ func (t *Tail) addEffect(effect protocol.Effect) {
 	*t.getEffect(index) = tailEffect{
 		batchIndex: uint32(len(t.batches)), start: uint32(effect.Start), end: uint32(effect.End), previous: c.lastEffect, isAck: effect.IsAck,
 	}
-	if c.lastEffect = index; c.firstEffect == 0 {
+	c.lastEffect = index
+	if c.firstEffect == 0 {
 		c.firstEffect, t.changed = index, append(t.changed, c)
 	}
 }

@@ -62,7 +62,8 @@ func (n *node) uploadDueSnapshots() {
 		}
 		p.PinSavepoint(0)
 		p.mutex.Lock()
-		if p.uploadErr, p.nextUploadTime = failures, periodStart+interval; failures != nil {
+		p.uploadErr, p.nextUploadTime = failures, periodStart+interval
+		if failures != nil {
 			p.nextUploadTime = header.Timestamp.Add(snapshotRetryDelay)
 		}
 		p.mutex.Unlock()
@@ -132,7 +133,8 @@ func (n *node) scrubSnapshotCopies(pivot protocol.KnownBatch, listed []historyst
 		if err == nil {
 			_, err = h.files.VerifyStoredSnapshot(h.ctx, target)
 		}
-		if failures = errors.Join(failures, err); err == nil {
+		failures = errors.Join(failures, err)
+		if err == nil {
 			n.logger.Info("wrote an object of the history store from another copy", "object", target.FormatURL())
 		}
 		return err == nil

@@ -57,7 +57,8 @@ func TestTuningRanges(t *testing.T) {
 		"replica.consensus.round_timeout=1h":       "replica.consensus.round_timeout is 1h0m0s, expected less than",
 	} {
 		key, value, _ := strings.Cut(assignment, "=")
-		if _, err := resolveAssignment(key, value); expectedError == "" {
+		_, err := resolveAssignment(key, value)
+		if expectedError == "" {
 			require.NoError(t, err)
 		} else {
 			require.ErrorContains(t, err, expectedError)

@@ -80,7 +80,8 @@ func (b *Block) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, b.Chain), b.Height)
 	buffer = codec.AppendUvarint(append(buffer, b.Previous[:]...), b.PreviousBatch)
 	buffer = append(buffer, b.StateHash[:]...)
-	if buffer = codec.AppendBool(buffer, b.Checkpoint != nil); b.Checkpoint != nil {
+	buffer = codec.AppendBool(buffer, b.Checkpoint != nil)
+	if b.Checkpoint != nil {
 		return b.Checkpoint.AppendTo(buffer)
 	}
 	buffer = codec.AppendCount(appendMessages(buffer, b.Consumed), len(b.Operations))

@@ -54,7 +54,8 @@ func (m *Message) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, m.Payer)
 	buffer = codec.AppendUvarint(buffer, m.Leg)
 	buffer = codec.AppendUvarint(buffer, m.Amount)
-	if buffer = codec.AppendBool(buffer, m.HasFinalRecipient); m.HasFinalRecipient {
+	buffer = codec.AppendBool(buffer, m.HasFinalRecipient)
+	if m.HasFinalRecipient {
 		buffer = codec.AppendUvarint(buffer, m.FinalRecipient)
 	}
 	return codec.AppendBytes(buffer, m.Data)

@@ -72,7 +72,8 @@ func (l *Leg) FirstHop() ChainID {
 func (l *Leg) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(buffer, l.Recipient)
 	buffer = codec.AppendUvarint(buffer, l.Amount)
-	if buffer = codec.AppendBool(buffer, l.HasVia); l.HasVia {
+	buffer = codec.AppendBool(buffer, l.HasVia)
+	if l.HasVia {
 		buffer = codec.AppendUvarint(buffer, l.Via)
 	}
 	return codec.AppendBytes(buffer, l.Reference)

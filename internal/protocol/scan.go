@@ -30,7 +30,8 @@ func ScanEffects(header *Header, encoded []byte, visit func(Effect)) (concernsCo
 	for range reader.ReadCount(MaxListItems) {
 		new(Ack).Decode(reader)
 	}
-	if hasEpochChange := reader.ReadBool(); reader.Err() == nil {
+	hasEpochChange := reader.ReadBool()
+	if reader.Err() == nil {
 		return concernsCommittee || hasEpochChange, nil
 	}
 	return false, fmt.Errorf("%w: batch %d of partition %d: %w", ErrInvalidBody, header.Height, header.Partition, reader.Err())
@@ -49,7 +50,8 @@ func readEffects(reader *codec.Reader, visit func(Effect)) {
 			} else {
 				decoder.DecodeTemporary(reader)
 			}
-			if effect.End = reader.Offset(); reader.Err() == nil {
+			effect.End = reader.Offset()
+			if reader.Err() == nil {
 				visit(effect)
 			}
 		}

@@ -66,7 +66,8 @@ func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause erro
 	gapEnd := r.config.Log.GetIntegrity().Missing.FindFirstAbsent(height)
 	isLongArchivedGap := gapEnd-height > catchup.MaxBatches && gapEnd-1 <= r.findArchivedHeight()
 	isUnavailable := r.refiller.unavailable.Contains(height)
-	if r.refiller.blockedReadCount++; !isUnavailable {
+	r.refiller.blockedReadCount++
+	if !isUnavailable {
 		r.refiller.blockedReadCount = 0
 	}
 	if r.isGapAbandoned() || !r.config.Archive && (isLongArchivedGap || isUnavailable) {

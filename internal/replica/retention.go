@@ -117,7 +117,8 @@ func (r *Replica) pruneStorage() {
 	r.startup.storeLoop.Offload(func() {
 		err = errors.Join(r.config.Store.CollectGarbage(garbageHeight), r.config.Log.Prune(logHeight))
 	}, func() {
-		if retention.isPruning = false; err != nil {
+		retention.isPruning = false
+		if err != nil {
 			r.stopPartition(err)
 		}
 	})

@@ -111,7 +111,8 @@ func (r *Replica) importGenesis() {
 	r.startup.isImporting, r.startup.hasTriedGenesis = true, true
 	var err error
 	r.offloadTask(func() { err = r.config.ImportGenesis() }, func() {
-		if r.startup.isImporting = false; err == nil {
+		r.startup.isImporting = false
+		if err == nil {
 			err = r.openLedger()
 		}
 		if err != nil && r.config.Archive {
@@ -145,7 +146,8 @@ func (r *Replica) startRestore() {
 					"late", r.stateSync.Progress().UsedLatePivot)
 				r.closeLedger(ErrNotReady)
 				r.startup.heads.Clear()
-				if r.startup.pivot = pivot; !r.canLogReplay(pivot) {
+				r.startup.pivot = pivot
+				if !r.canLogReplay(pivot) {
 					r.resetLog()
 				}
 				r.fetcher.Reset()
@@ -155,7 +157,8 @@ func (r *Replica) startRestore() {
 		OnDone: func(err error) {
 			r.runTask(func() {
 				r.publishStatus()
-				if r.startup.isRestoring = false; err == nil {
+				r.startup.isRestoring = false
+				if err == nil {
 					err = r.openLedger()
 				}
 				if errors.Is(err, merkle.ErrInvalidPage) {

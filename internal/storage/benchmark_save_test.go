@@ -100,7 +100,8 @@ func (w *saveWorkload) runSeconds(seconds int) {
 }
 
 func (w *saveWorkload) saveBatch() {
-	if w.height++; len(w.dueOrder) < savesPerBatch {
+	w.height++
+	if len(w.dueOrder) < savesPerBatch {
 		w.dueOrder = append(w.dueOrder, w.random.Perm(benchmarkChains/benchmarkPartitions)...)
 	}
 	for partition, store := range w.partitions {

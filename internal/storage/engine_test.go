@@ -196,7 +196,8 @@ func TestDamagedPebbleFileNeverYieldsWrongDataOrPreventsOpening(t *testing.T) {
 		}
 		for index, damaged := range variants {
 			files := cloneAfterCrash(original, 0, 0)
-			if writeTestFile(t, files, path, damaged); damaged == nil {
+			writeTestFile(t, files, path, damaged)
+			if damaged == nil {
 				require.NoError(t, files.Remove(path))
 			}
 			engine := openTestEngine(t, files)

@@ -119,7 +119,8 @@ func (p *PartitionStore) writeChange(change *storeChange) error {
 // it is empty. The caller holds writeMutex.
 func (p *PartitionStore) appendGarbageList(mutations []Mutation, list *garbageList) []Mutation {
 	number := p.garbage.nextNumber
-	if p.garbage.addPages(number, list); len(list.entries) > 0 {
+	p.garbage.addPages(number, list)
+	if len(list.entries) > 0 {
 		p.garbage.addList(number, list.height)
 		mutations = append(mutations, Mutation{p.encodeNumberedKey(spaceGarbage, number), codec.Encode(list)})
 	}

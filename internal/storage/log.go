@@ -224,7 +224,8 @@ func (l *Log) removeSegments(ids []segmentID) error {
 func (l *Log) Close() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	if l.err = fs.ErrClosed; l.file == nil {
+	l.err = fs.ErrClosed
+	if l.file == nil {
 		return nil
 	}
 	return l.file.Close()

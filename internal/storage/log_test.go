@@ -137,7 +137,8 @@ func TestLogKeepsAcknowledgedWritesAcrossCrashes(t *testing.T) {
 				log, recovered = openTestLog(t, files)
 				require.False(t, recovered.Empty || recovered.Damaged)
 				require.Equal(t, votingState, recovered.VotingState)
-				if body := newBatchEntries(next)[0]; hasVoted {
+				body := newBatchEntries(next)[0]
+				if hasVoted {
 					require.Equal(t, body.Data, recovered.Bodies[body.HeaderHash])
 				}
 			},

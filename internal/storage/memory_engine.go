@@ -85,7 +85,8 @@ func (e *MemoryEngine) Scan(prefix []byte, visit func(key, value []byte) error) 
 func (e *MemoryEngine) Write(mutations []Mutation) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.drawFailure(e.faults.Settings().FileSystem.WriteError); e.err != nil {
+	e.drawFailure(e.faults.Settings().FileSystem.WriteError)
+	if e.err != nil {
 		return e.err
 	}
 	undo := make([]Mutation, len(mutations))
@@ -114,7 +115,8 @@ func (e *MemoryEngine) Ingest(mutations []Mutation) error { return e.Write(mutat
 func (e *MemoryEngine) Sync() error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.drawFailure(e.faults.Settings().FileSystem.SyncError); e.err == nil {
+	e.drawFailure(e.faults.Settings().FileSystem.SyncError)
+	if e.err == nil {
 		e.undo = nil
 	}
 	return e.err

@@ -38,7 +38,8 @@ type testCheckpoint struct {
 
 func listPages(pageSet int) (pages []merkle.Page, refs []merkle.Ref) {
 	for index := range byte(testPageCount) {
-		if ref := (merkle.Ref{Hash: merkle.Hash{index}}); pageSet&(1<<index) != 0 {
+		ref := merkle.Ref{Hash: merkle.Hash{index}}
+		if pageSet&(1<<index) != 0 {
 			pages, refs = append(pages, merkle.Page{Ref: ref, Data: []byte{index}}), append(refs, ref)
 		}
 	}

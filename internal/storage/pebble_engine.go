@@ -205,7 +205,8 @@ func (e *pebbleEngine) runIfUsable(call func() error) error {
 	if err := e.Err(); err != nil {
 		return err
 	}
-	if err := call(); e.Err() == nil {
+	err := call()
+	if e.Err() == nil {
 		return err
 	}
 	return e.Err()
@@ -295,7 +296,8 @@ func (e *pebbleEngine) Close() error {
 		}
 		e.fail(fs.ErrClosed)
 	}()
-	if <-e.failure.Done(); errors.Is(e.Err(), fs.ErrClosed) {
+	<-e.failure.Done()
+	if errors.Is(e.Err(), fs.ErrClosed) {
 		return nil
 	}
 	return e.Err()

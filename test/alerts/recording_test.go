@@ -77,7 +77,8 @@ func recordSeries(nodes []localnet.Node, queries string) map[string][]float64 {
 		}
 		for _, node := range nodes {
 			for _, sample := range scrapeNode(node) {
-				if series := sample.Metric.String(); strings.Contains(queries, string(sample.Metric[model.MetricNameLabel])) {
+				series := sample.Metric.String()
+				if strings.Contains(queries, string(sample.Metric[model.MetricNameLabel])) {
 					recording[series] = append(recording[series], float64(sample.Value))
 				}
 			}

@@ -109,7 +109,8 @@ func TestCreditIsIndirectIfItDependsOnAnotherValidator(t *testing.T) {
 		response, err := n.connectNode(entry).WaitCredits(n.ctx, request)
 		require.NoError(t, err)
 		for _, result := range response.Results {
-			if require.Nil(t, result.Error); result.Indirect {
+			require.Nil(t, result.Error)
+			if result.Indirect {
 				count++
 			}
 		}

@@ -66,7 +66,8 @@ func startNode(t *testing.T, configPath string) (waitForExit func() string) {
 	}
 	t.Cleanup(func() {
 		cancel()
-		if output := waitForExit(); t.Failed() {
+		output := waitForExit()
+		if t.Failed() {
 			t.Log(output)
 		}
 	})

@@ -88,7 +88,8 @@ func (w *workload) scheduleMerchantPayments() {
 		m := merchants[random.IntN(len(merchants))]
 		transfer := w.drawTransfer(random, m.id, (count+random.IntN(activeCustomerCount))%m.customerCount)
 		w.submitters.Go(func() {
-			if payment := w.submitPayment(w.clients[1], transfer); count%paymentsPerLookup == 0 {
+			payment := w.submitPayment(w.clients[1], transfer)
+			if count%paymentsPerLookup == 0 {
 				w.checkLookups(w.clients[1], payment, nodes[count/paymentsPerLookup%len(nodes)])
 			}
 		})

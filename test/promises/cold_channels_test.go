@@ -37,7 +37,8 @@ func (w *workload) watchColdMap() {
 	for async.Sleep(w.schedule, chainReadInterval) == nil {
 		ctx, cancel := context.WithTimeout(w.schedule, chainReadTimeout)
 		response, err := w.clients[0].GetChain(ctx, largestMerchant.id, client.ReadOptions{})
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			continue
 		}
 		if root := decodeColdRoot(response.Proof.State); root != latest {

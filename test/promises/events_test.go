@@ -57,7 +57,8 @@ func (w *workload) watchEvents(subscriber client.ChainID) {
 		defer w.events.mutex.Unlock()
 		for _, block := range update.Blocks {
 			for _, message := range block.Consumed {
-				if key := (subscription{client.ChainID(message.Sender), subscriber}); message.Kind == cairnv1.MessageKind_MESSAGE_KIND_EVENT {
+				key := subscription{client.ChainID(message.Sender), subscriber}
+				if message.Kind == cairnv1.MessageKind_MESSAGE_KIND_EVENT {
 					w.events.watched[key] = append(w.events.watched[key], message.OperationId)
 				}
 			}

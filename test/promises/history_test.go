@@ -84,7 +84,8 @@ func (w *workload) readStatements(id client.ChainID, end time.Time) (received []
 		openingBalance := balance
 		summary, err := w.clients[0].StreamStatement(w.NewContext(), id, from, from.Add(period), func(rows []*cairnv1.StatementRow) error {
 			for _, row := range rows {
-				if balance = client.Amount(row.Balance); row.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
+				balance = client.Amount(row.Balance)
+				if row.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
 					received = append(received, row.OperationId)
 				}
 			}

@@ -68,7 +68,8 @@ func (s *scenario) requireBlocksOfArchive(archive localnet.Node, samples []*cair
 		})
 	}
 	for _, sample := range samples {
-		if block := blocks[position{sample.Id, sample.Height}]; sample.Height > 0 {
+		block := blocks[position{sample.Id, sample.Height}]
+		if sample.Height > 0 {
 			require.Equal(s.t, block.GetStateHash(), sample.StateHash, "chain %d at height %d", sample.Id, sample.Height)
 			require.Equal(s.t, block.GetHash(), sample.BlockHash, "chain %d at height %d", sample.Id, sample.Height)
 		}

@@ -83,7 +83,8 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 			if !allowsFailover(cause) || ctx.Err() != nil {
 				return zero, failure
 			}
-			if endpoint.MarkFailed(); endpoint.Archive {
+			endpoint.MarkFailed()
+			if endpoint.Archive {
 				archiveFailure = endpoint.WrapError(cause)
 			}
 		}

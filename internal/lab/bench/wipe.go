@@ -82,7 +82,8 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 		}
 		wipe.startedAt = selectLatest(wipe.startedAt, node.startedAt)
 		seconds := node.readyAt.Sub(node.startedAt).Seconds()
-		if wipe.NodeSeconds = append(wipe.NodeSeconds, seconds); seconds > wipe.Seconds {
+		wipe.NodeSeconds = append(wipe.NodeSeconds, seconds)
+		if seconds > wipe.Seconds {
 			wipe.Seconds, wipe.Stages = seconds, node.stages
 		}
 		wipe.bytesByAddress[joiners[index].APIAddress] = node.downloadedBytes

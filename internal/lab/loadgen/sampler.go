@@ -27,7 +27,8 @@ func (r *Run) startSamplers(samplers *sync.WaitGroup, workload Workload) {
 	isListed := map[client.PublicKey]bool{}
 	for _, node := range r.target.selectClient(0).ListNodes() {
 		isSampled := !isListed[node.Key] && len(isListed)%shardCount == shardIndex
-		if isListed[node.Key] = true; !isSampled {
+		isListed[node.Key] = true
+		if !isSampled {
 			continue
 		}
 		samplers.Go(func() {

@@ -78,7 +78,8 @@ func (s *simulation) makeByzantine(n *node) {
 		withholdsVotes:   isEnabled("withheld votes"), withholdsProposals: isEnabled("withheld proposals"),
 		colludes: isEnabled("collusion"), restartsCycles: s.drawBool(0.5), sendsMalformed: isEnabled("malformed messages"),
 	}
-	if n.adversary = a; isEnabled("snapshots") {
+	n.adversary = a
+	if isEnabled("snapshots") {
 		n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: drawElement(s.random, 0.3, 1)}})
 	}
 	if a.withholdsCheckpoints {

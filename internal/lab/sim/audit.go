@@ -156,7 +156,8 @@ func (h *history) checkBalances(final *finalState) error {
 		for _, block := range h.blocks[id] {
 			expected += sumPayments(block.Consumed) - sumPayments(block.Outgoing)
 		}
-		if total += read.balance; read.balance != expected {
+		total += read.balance
+		if read.balance != expected {
 			return fmt.Errorf("chain %d has balance %d, expected %d", id, read.balance, expected)
 		}
 	}

@@ -118,7 +118,8 @@ func (c *checker) observeCertified(header *protocol.Header) {
 }
 
 func (c *checker) observeSignature(p *process, digest protocol.Hash) {
-	if signature := signer(p.node.Key).Sign(digest); len(p.unavailableChains) > 0 {
+	signature := signer(p.node.Key).Sign(digest)
+	if len(p.unavailableChains) > 0 {
 		c.unavailableAtSigning[signature] = slices.Sorted(maps.Keys(p.unavailableChains))
 	} else {
 		delete(c.unavailableAtSigning, signature)
@@ -134,7 +135,8 @@ func (c *checker) observeVote(message envelope) error {
 	}
 	key := voteKey{message.from, message.partition, cast.height, cast.round, cast.phase}
 	earlier := c.votes[key]
-	if c.votes[key] = cast; earlier == nil {
+	c.votes[key] = cast
+	if earlier == nil {
 		err = errors.Join(c.checkLockingRule(key, cast), c.checkExclusions(cast), c.checkDurability(key, cast))
 	} else if earlier.headerHash != cast.headerHash {
 		err = fmt.Errorf("it conflicts with its vote for %s", earlier.headerHash)

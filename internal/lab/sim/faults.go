@@ -168,7 +168,8 @@ func (s *simulation) injectUnreliableNetwork(*node) bool {
 }
 
 func (n *node) setClockSkew(skew time.Duration) {
-	if n.clockSkew = skew; n.isRunning() {
+	n.clockSkew = skew
+	if n.isRunning() {
 		n.process.loop.ClockSkew = skew
 	}
 }

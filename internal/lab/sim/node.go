@@ -181,7 +181,8 @@ func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.
 		p.simulation.checker.reportViolation("%s refused chain %d although its store is intact: %w", p.node.Name, id, cause)
 	}
 	p.simulation.counters["chain "+state.String()]++
-	if p.unavailableChains[id] = state; state == ledger.StateRunning {
+	p.unavailableChains[id] = state
+	if state == ledger.StateRunning {
 		delete(p.unavailableChains, id)
 	}
 }
@@ -196,7 +197,8 @@ func (p *process) mayRefuseChain(partition protocol.PartitionID, id protocol.Cha
 }
 
 func (p *process) ObserveFailure(partition protocol.PartitionID, cause error) {
-	if p.simulation.counters["partition stopped"]++; !p.hadStorageFault && p.node.adversary == nil {
+	p.simulation.counters["partition stopped"]++
+	if !p.hadStorageFault && p.node.adversary == nil {
 		p.simulation.checker.reportViolation("%s stopped partition %d without a storage fault: %w", p.node.Name, partition, cause)
 	}
 }

@@ -21,7 +21,8 @@ func (s *simulation) healNetwork() {
 			n.faults.Set(fault.Settings{})
 		}
 		n.resourceShortage = nil
-		if n.setClockSkew(0); n.isRunning() {
+		n.setClockSkew(0)
+		if n.isRunning() {
 			n.process.loop.Resume()
 		}
 		s.startNode(n)
@@ -73,7 +74,8 @@ func (s *simulation) requireRecovery() {
 
 func (s *simulation) waitForEmptyOutboxes() (final *finalState) {
 	s.waitUntil("agreement on empty outboxes", func() bool {
-		if s.restartStoppedNodes(); final.isSettled() {
+		s.restartStoppedNodes()
+		if final.isSettled() {
 			return true
 		}
 		final = s.readFinalState()

@@ -76,7 +76,8 @@ func newSimulation(seed uint64, chosen scenario, trace io.Writer) *simulation {
 		logger: slog.New(slog.DiscardHandler), counters: map[string]int{},
 		nodesByKey: map[protocol.PublicKey]*node{}, cutLinks: map[link]int{},
 	}
-	if s.checker = newChecker(s); trace != nil {
+	s.checker = newChecker(s)
+	if trace != nil {
 		s.logger = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: s.replaceLogAttribute}))
 	}
 	return s

@@ -46,7 +46,8 @@ type proposal struct {
 }
 
 func (p *proposal) AppendTo(buffer []byte) []byte {
-	if buffer = codec.AppendOptional(buffer, p.lock); p.lock == nil {
+	buffer = codec.AppendOptional(buffer, p.lock)
+	if p.lock == nil {
 		buffer = p.header.AppendTo(buffer)
 	}
 	buffer = codec.AppendUvarints(append(buffer, p.timeoutCertificate...), p.forwarders)

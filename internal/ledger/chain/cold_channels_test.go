@@ -51,7 +51,8 @@ func TestChannelsMatchOneMapAcrossMoves(t *testing.T) {
 			for index := range peers {
 				peers[index] = protocol.ChainID(100+random.IntN(peerCount)) * stride
 			}
-			if l.exchangeMessages(random, peers, expected); random.IntN(2) == 0 {
+			l.exchangeMessages(random, peers, expected)
+			if random.IntN(2) == 0 {
 				l.checkpointAndRestore(merchantChain)
 			}
 		}

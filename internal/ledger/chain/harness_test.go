@@ -86,7 +86,8 @@ func (l *testLedger) getState(id protocol.ChainID) State { return l.getChain(id)
 
 // newRequest gives operation a new ID unless it has one, and the key that it needs now.
 func (l *testLedger) newRequest(operation protocol.Operation) Request {
-	if l.operationCount++; operation.ID == (protocol.OperationID{}) {
+	l.operationCount++
+	if operation.ID == (protocol.OperationID{}) {
 		var entropy [16]byte
 		binary.BigEndian.PutUint32(entropy[12:], uint32(l.operationCount)*0x9e3779b1)
 		operation.ID = protocol.ComposeOperationID(l.context.Timestamp, entropy)
@@ -105,7 +106,8 @@ func (l *testLedger) executeBlock(id protocol.ChainID, messages []protocol.Messa
 	draft := NewDraft(c.leader)
 	execution, err := draft.BuildBlock(&l.context, messages, requests)
 	require.NoError(l.t, err)
-	if c.leader = draft.Chain(); execution.Block == nil {
+	c.leader = draft.Chain()
+	if execution.Block == nil {
 		return execution
 	}
 	require.LessOrEqual(l.t, len(codec.Encode(execution.Block)), execution.BlockBytes)

@@ -159,7 +159,8 @@ func (e *executor) chargeOperation(operation *protocol.Operation) {
 
 // chargeFirstMessage counts a placeholder if message is the first of its channel.
 func (e *executor) chargeFirstMessage(message *protocol.Message) {
-	if controls := &e.state.Controls; message.Sequence == 1 {
+	controls := &e.state.Controls
+	if message.Sequence == 1 {
 		controls.placeholders = controls.placeholders.addAmount(1, controls.Quota.FillDefaults().PlaceholdersPerHour, e.context.Timestamp)
 	}
 }

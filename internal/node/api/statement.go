@@ -120,7 +120,8 @@ func describeRow(entry *history.Entry, balance protocol.Amount) *cairnv1.Stateme
 	case isRefund:
 		kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
 	case entry.Direction == history.Paid:
-		if kind = cairnv1.EntryKind_ENTRY_KIND_SENT; message.HasFinalRecipient {
+		kind = cairnv1.EntryKind_ENTRY_KIND_SENT
+		if message.HasFinalRecipient {
 			counterparty = message.FinalRecipient
 		}
 	}

@@ -57,7 +57,8 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 				resolve(waiter, result)
 				continue
 			}
-			if progress.hop++; waiter.query.Via == nil {
+			progress.hop++
+			if waiter.query.Via == nil {
 				progress.hop = hopRecipient
 			}
 			progress.sequence = lookup.state.CreditSequence

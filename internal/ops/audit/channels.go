@@ -112,7 +112,8 @@ func (p *partition) queryChannels(ctx context.Context, channels []*channelAudit,
 		}
 		p.observePosition(response.Position)
 		for index, state := range response.States {
-			if audited := chunks[chunkIndex][index]; atSender {
+			audited := chunks[chunkIndex][index]
+			if atSender {
 				audited.sent, audited.acknowledged = protocol.Sequence(state.Sent), protocol.Sequence(state.Sent-state.Backlog)
 			} else {
 				audited.received = protocol.Sequence(state.Received)

@@ -44,7 +44,8 @@ func (p *partition) appendModel(buffer []byte, timestamp protocol.Timestamp) []b
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, id), chain.startBalance+chain.balanceChange)
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, chain.height), chain.outboxSize)
 		buffer = append(append(buffer, chain.blockHash[:]...), chain.stateHash[:]...)
-		if buffer = codec.AppendBool(buffer, chain.unpaid != nil); chain.unpaid != nil {
+		buffer = codec.AppendBool(buffer, chain.unpaid != nil)
+		if chain.unpaid != nil {
 			buffer = codec.AppendInt64(codec.AppendUvarint(codec.AppendUvarint(buffer, chain.unpaid.limit), chain.unpaid.used), chain.unpaid.hour.Unix())
 		}
 	}

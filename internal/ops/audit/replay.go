@@ -21,7 +21,8 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 		if ledgerTimestamp > end.Add(cutTimeout/2) {
 			return fmt.Errorf("time %s is after the latest batch, at %s", a.options.At.UTC(), end.Time())
 		}
-		if end = max(end, ledgerTimestamp); a.endsInThePast() {
+		end = max(end, ledgerTimestamp)
+		if a.endsInThePast() {
 			end = ledgerTimestamp
 		}
 	}

@@ -151,7 +151,8 @@ func (a *auditor) checkExpectedBalances(ledger *Ledger) {
 		if expectation.surplus+expectation.unknownDebit <= expectation.unknownDebit+expectation.unknownCredit {
 			continue
 		}
-		if mismatchCount++; a.options.CompleteHistory {
+		mismatchCount++
+		if a.options.CompleteHistory {
 			a.addViolation(CheckClientResults, "the balance of chain %d differs by %d from what the client histories give", chain, int64(expectation.surplus))
 		}
 	}

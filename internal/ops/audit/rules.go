@@ -43,7 +43,8 @@ func (p *partition) applyIncomingAck(ack protocol.Ack) {
 		p.addViolation(CheckOutboxes, "chain %d accepted an ack of message %d to chain %d, but sent only %d", ack.Sender, ack.Sequence, ack.Recipient, counters.sent)
 	} else if ack.Sequence > counters.acknowledged {
 		p.getChain(ack.Sender).outboxSize -= uint64(ack.Sequence - counters.acknowledged)
-		if p.outgoing[key] = (outgoingCounters{counters.sent, ack.Sequence}); p.closing != nil && ack.Sequence == counters.sent {
+		p.outgoing[key] = outgoingCounters{counters.sent, ack.Sequence}
+		if p.closing != nil && ack.Sequence == counters.sent {
 			delete(p.outgoing, key)
 		}
 	}
@@ -153,7 +154,8 @@ func (p *partition) checkCauses(block *protocol.Block) {
 		}
 	}
 	takeMessage := func(cause *protocol.Message, kind protocol.MessageKind, recipient protocol.ChainID) *protocol.Message {
-		if skipOtherKinds(); len(remaining) == 0 {
+		skipOtherKinds()
+		if len(remaining) == 0 {
 			return nil
 		}
 		next := &remaining[0]
@@ -188,7 +190,8 @@ func (p *partition) checkCauses(block *protocol.Block) {
 			}
 		}
 	}
-	if skipOtherKinds(); len(remaining) > 0 {
+	skipOtherKinds()
+	if len(remaining) > 0 {
 		p.addViolation(CheckConservation, "block %d of chain %d sent %d to chain %d without a transfer or a credit that causes it",
 			block.Height, block.Chain, remaining[0].Amount, remaining[0].Recipient)
 	}

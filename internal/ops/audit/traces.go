@@ -189,7 +189,8 @@ func (p *partition) checkLockingRule() {
 	}
 	commitCounts, voters := map[decision]int{}, map[protocol.PublicKey]bool{}
 	for key, hash := range p.votes {
-		if voters[key.voter] = true; key.commit {
+		voters[key.voter] = true
+		if key.commit {
 			commitCounts[decision{key.round, hash}]++
 		}
 	}

@@ -42,7 +42,8 @@ func newBenchRejoinCommand() *cobra.Command {
 		if err := benchmark.parseFlags(); err != nil {
 			return err
 		}
-		if spec := benchmark.localnet.Spec; benchmark.config.Path == "" {
+		spec := benchmark.localnet.Spec
+		if benchmark.config.Path == "" {
 			if err := options.Validate(spec.Validators, spec.Archives); err != nil {
 				return err
 			}

@@ -95,7 +95,8 @@ func (o *chainOpener) findUnopenedRows(ctx context.Context, rows []chainRow) ([]
 	for index, chunk := range chunks {
 		reads.Go(func() error {
 			open, unopened, err := o.splitOpenRows(ctx, chunk)
-			if chunks[index] = unopened; err != nil || len(open) == 0 {
+			chunks[index] = unopened
+			if err != nil || len(open) == 0 {
 				return err
 			}
 			return o.checkOpenRows(ctx, open)

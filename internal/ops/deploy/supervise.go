@@ -118,7 +118,8 @@ func (p *nodeProcess) superviseNode(ctx context.Context) error {
 				return fmt.Errorf("start the node in %s: %w", p.directory, err)
 			}
 		case <-exited:
-			if p.waitForExit(run); time.Since(run.startTime) > maxRestartDelay {
+			p.waitForExit(run)
+			if time.Since(run.startTime) > maxRestartDelay {
 				delay = minRestartDelay
 			}
 			restartTimer.Reset(delay)

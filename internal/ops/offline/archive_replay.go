@@ -106,7 +106,8 @@ func (r *partitionReplay) replayTail() error {
 		}
 		err := errors.New("the replay did not finish")
 		r.ledger.ReplayTail(tail, func(result error) { err = result })
-		if r.scheduler.RunFor(saveDuration); err != nil {
+		r.scheduler.RunFor(saveDuration)
+		if err != nil {
 			return fmt.Errorf("replay to batch %d: %w", r.parent.Height, err)
 		}
 	}

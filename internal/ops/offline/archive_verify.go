@@ -132,7 +132,8 @@ func (v *verification) planPeriods(ctx context.Context, stores []*historystore.S
 		if snapshot.Height == 0 || snapshot.Height > partition.lastHeight {
 			continue
 		}
-		if previous.last = snapshot.Height; !v.options.To.IsZero() && !snapshotTime.Before(v.options.To) {
+		previous.last = snapshot.Height
+		if !v.options.To.IsZero() && !snapshotTime.Before(v.options.To) {
 			break
 		}
 		if snapshotTime.Before(v.options.From) {

@@ -50,7 +50,8 @@ func (n *Node) readStoredSnapshot(ctx context.Context, snapshot historystore.Sna
 	err = snapshot.ReadContent(ctx, func(content io.Reader) error {
 		counted := &io.LimitedReader{R: content, N: maxSnapshotBytes}
 		results, err := reader.readSnapshot(ctx, counted, targets)
-		if byteCount = maxSnapshotBytes - counted.N; err != nil {
+		byteCount = maxSnapshotBytes - counted.N
+		if err != nil {
 			return err
 		}
 		if len(results) != 1 || results[0].Partition != snapshot.Partition || results[0].BatchHeight != snapshot.Height || !results[0].Time.Equal(snapshot.Timestamp.Time()) {

@@ -121,7 +121,8 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 // readSnapshotHeader also gives the file's committee changes to the verifier.
 func (n *Node) readSnapshotHeader(reader *bufio.Reader) (*snapshotHeader, error) {
 	magic := make([]byte, len(snapshotMagic))
-	if count, _ := io.ReadFull(reader, magic); string(magic) != snapshotMagic {
+	count, _ := io.ReadFull(reader, magic)
+	if string(magic) != snapshotMagic {
 		return nil, fmt.Errorf("not a snapshot file of this version: it starts with %q, expected %q", magic[:count], snapshotMagic)
 	}
 	encoded, err := readFrame(reader)
@@ -220,7 +221,8 @@ func (t *importTarget) appendBatch(encodedCertificate, body []byte) error {
 
 func (t *importTarget) flushEntries() error {
 	entries := t.entries
-	if t.entries, t.entryBytes = nil, 0; len(entries) == 0 {
+	t.entries, t.entryBytes = nil, 0
+	if len(entries) == 0 {
 		return nil
 	}
 	return t.log.Append(entries)

@@ -77,7 +77,8 @@ func (o *observer) refreshObservation(previous *observation, collectSurvey func(
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.failure = err; err == nil {
+	o.failure = err
+	if err == nil {
 		o.latest = next
 	}
 	close(o.refreshDone)
@@ -97,7 +98,8 @@ func (o *observer) waitUntilIdle() {
 func (o *observation) addSample(previous *observation) {
 	next := sample{TimeMs: o.startTime.UnixMilli()}
 	if previous != nil {
-		if o.samples = previous.samples; o.startTime.Sub(previous.startTime) <= maxSampleInterval {
+		o.samples = previous.samples
+		if o.startTime.Sub(previous.startTime) <= maxSampleInterval {
 			next.measureTraffic(previous.survey, o.survey)
 		}
 	}

@@ -79,7 +79,8 @@ func (s *Server) Close() {
 	defer s.observer.waitUntilIdle()
 	s.clientMutex.Lock()
 	defer s.clientMutex.Unlock()
-	if s.isClosed = true; s.network != nil {
+	s.isClosed = true
+	if s.network != nil {
 		s.network.Close()
 	}
 }

@@ -21,7 +21,8 @@ func (a *Arena[T]) ReadList(reader *Reader, limit int, decode func(element *T)) 
 	start := len(a.values)
 	for index := range count {
 		a.values = append(a.values, *new(T))
-		if decode(&a.values[start+index]); reader.err != nil {
+		decode(&a.values[start+index])
+		if reader.err != nil {
 			return nil
 		}
 	}

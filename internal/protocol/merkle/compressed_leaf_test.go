@@ -24,7 +24,8 @@ func TestCompressedMapMatchesModel(t *testing.T) {
 		for range 4 {
 			var batch Batch
 			for key, valueSize := range rapid.MapOfN(keys, rapid.SampledFrom([]int{2, 2, -1, 0, 200}), 0, 60).Draw(t, "edits") {
-				if batch.Delete(encodeKey(key)); valueSize < 0 {
+				batch.Delete(encodeKey(key))
+				if valueSize < 0 {
 					delete(expected, key)
 				} else {
 					expected[key] = bytes.Repeat([]byte{byte(key)}, valueSize)

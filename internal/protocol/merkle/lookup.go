@@ -88,7 +88,8 @@ func (l Layout) searchEntries(entries, key []byte) (value []byte, found bool) {
 func (l Layout) findChildRef(page, key []byte) (child Ref, err error) {
 	var b branch
 	reader := codec.NewReader(page[1:])
-	if b.decodeSpans(reader, l.KeySize); reader.Err() != nil {
+	b.decodeSpans(reader, l.KeySize)
+	if reader.Err() != nil {
 		return Ref{}, reader.Err()
 	}
 	index, found := b.findChild(key)

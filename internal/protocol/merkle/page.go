@@ -119,7 +119,8 @@ func (l Layout) decodePage(ref Ref, data []byte, needsEntries bool) (*node, erro
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w %s: %w", ErrInvalidPage, ref.Hash, err)
 	}
-	if n.ref.Hash = ref.Hash; n.ref != ref {
+	n.ref.Hash = ref.Hash
+	if n.ref != ref {
 		return nil, fmt.Errorf("%w: content has reference %v, expected %v", ErrInvalidPage, n.ref, ref)
 	}
 	return n, nil
@@ -148,7 +149,8 @@ func (l Layout) decodeLeafTotals(reader *codec.Reader) Ref {
 func (l Layout) decodeBranch(reader *codec.Reader) *node {
 	n := newBranchNode(&branch{})
 	b := n.branch
-	if b.decodeSpans(reader, l.KeySize); reader.Err() != nil {
+	b.decodeSpans(reader, l.KeySize)
+	if reader.Err() != nil {
 		return nil
 	}
 	stubs := make([]node, bits.OnesCount16(b.spanStarts|1))
@@ -158,7 +160,8 @@ func (l Layout) decodeBranch(reader *codec.Reader) *node {
 			reader.Failf("span starts %#04x do not result from halving", b.spanStarts)
 			return nil
 		}
-		if stubs[i].ref.Decode(reader); stubs[i].ref.Count > 0 {
+		stubs[i].ref.Decode(reader)
+		if stubs[i].ref.Count > 0 {
 			b.children[start] = &stubs[i]
 		}
 		slot = end

@@ -73,7 +73,8 @@ func (r Ref) IsZero() bool { return r == Ref{} }
 
 // AppendTo appends the canonical encoding of r, one byte for the zero Ref.
 func (r *Ref) AppendTo(buffer []byte) []byte {
-	if buffer = codec.AppendUvarint(buffer, r.Count); r.Count == 0 {
+	buffer = codec.AppendUvarint(buffer, r.Count)
+	if r.Count == 0 {
 		return buffer
 	}
 	buffer = binary.BigEndian.AppendUint16(codec.AppendUvarint(buffer, r.Bytes), r.Locator)

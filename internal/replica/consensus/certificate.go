@@ -58,7 +58,8 @@ func (m *Machine) haltOnConflict(received *hashedCertificate, from protocol.Publ
 func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCertificate) {
 	certified := Certified{Certificate: certificate.Certificate, HeaderHash: certificate.hash, Source: from}
 	recovered, logged := m.candidates.logged[certificate.hash]
-	if found := m.candidates.findCandidate(certificate.hash); recovered != nil {
+	found := m.candidates.findCandidate(certificate.hash)
+	if recovered != nil {
 		certified.Body = recovered
 		certified.Logged = true
 	} else if found != nil {

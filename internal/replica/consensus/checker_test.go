@@ -90,7 +90,8 @@ func (c *checker) recordBroadcastVote(payload []byte, quorum int) {
 	key := lockKey{vote.headerHash, vote.position.Round}
 	voters := c.broadcastVoters[key]
 	voters.Add(vote.vote.Member)
-	if c.broadcastVoters[key] = voters; voters.Count() >= quorum {
+	c.broadcastVoters[key] = voters
+	if voters.Count() >= quorum {
 		c.preparedRounds[key.headerHash] = max(c.preparedRounds[key.headerHash], key.round+1)
 	}
 }

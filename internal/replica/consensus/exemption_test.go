@@ -40,7 +40,8 @@ func TestExactQuorumChecksHalfOfTheSignatures(t *testing.T) {
 		validation, checkCount := Validation{Header: header, exemption: computeExemption(committee, header, member)}, 0
 		for prefix := range digestCount {
 			var digest protocol.Hash
-			if binary.BigEndian.PutUint16(digest[:], uint16(prefix)); validation.MustCheckSignature(digest) {
+			binary.BigEndian.PutUint16(digest[:], uint16(prefix))
+			if validation.MustCheckSignature(digest) {
 				checkCount++
 			}
 		}

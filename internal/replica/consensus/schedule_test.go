@@ -109,7 +109,8 @@ func (s *schedule) corruptMember(member *node) {
 	twin := &node{cluster: s.cluster, index: len(s.nodes), signer: member.signer, byzantine: true}
 	s.nodes, s.recovering = append(s.nodes, twin), []*node{member}
 	s.afterInput = func(n *node) {
-		if m := n.machine; n.byzantine {
+		m := n.machine
+		if n.byzantine {
 			m.fence.passFence()
 			if m.locks.lock != nil && m.locks.lock.Round < m.position.Round {
 				m.locks.lock = nil
@@ -164,7 +165,8 @@ func (s *schedule) loseDisks() {
 			s.recovering = append(s.recovering, n)
 		}
 		replacement := disk{}
-		if backup := s.backups[n]; s.profile != profileMassWipe && s.random.IntN(2) == 0 {
+		backup := s.backups[n]
+		if s.profile != profileMassWipe && s.random.IntN(2) == 0 {
 			replacement = backup.createBackup()
 		}
 		n.restartWithDisk(replacement)

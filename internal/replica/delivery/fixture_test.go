@@ -253,7 +253,8 @@ func (p *partition) certifyBatch(change *protocol.EpochChange) {
 			clear(p.log)
 		}
 	}
-	if body.EpochChange = change; change != nil {
+	body.EpochChange = change
+	if change != nil {
 		header.EpochStart = header.Timestamp
 	}
 	header.ManifestRoot, header.Leadership.Leader = p.manifest.Root(), protocol.MemberIndex(p.leader)

@@ -39,7 +39,8 @@ func requireOneRetryPerBatch(t *testing.T, payerCount int, reusesPayers bool) {
 	firstHeight := c.source.tip.Header.Height + 1
 	merchant, payers := c.destination.addChains(1)[0], c.source.addChains(payerCount)
 	for range batchCount {
-		if c.certifyPayments(1, payers, merchant); !reusesPayers {
+		c.certifyPayments(1, payers, merchant)
+		if !reusesPayers {
 			payers = c.source.addChains(payerCount)
 		}
 	}

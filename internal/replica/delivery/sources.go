@@ -131,7 +131,8 @@ func (s *Selection) EncodeEvidence(round protocol.Round) []byte {
 	evidence := codec.AppendCount(nil, len(s.proofs))
 	for _, entry := range s.proofs {
 		delivery := entry.delivery
-		if header := &delivery.Certificate.Header; round == 0 && delivery.Checkpoint == nil {
+		header := &delivery.Certificate.Header
+		if round == 0 && delivery.Checkpoint == nil {
 			s.omitted[header.ComputeHash()], delivery.Certificate.Votes = &entry.delivery.Certificate, nil
 		}
 		evidence = delivery.AppendTo(evidence)

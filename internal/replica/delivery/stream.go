@@ -184,7 +184,8 @@ func (t *stream) sendBundles(batch *sourceBatch, cursor *bundleCursor, isHead bo
 			start, ackCount, mask = stop+1, 0, messageMask{bits: mask.bits[:0]}
 		}
 	}
-	if cursor.bundle = stop - first; stop == end {
+	cursor.bundle = stop - first
+	if stop == end {
 		*cursor = bundleCursor{height: cursor.height + 1}
 	}
 	if latestOffset > 0 {

@@ -138,7 +138,8 @@ func (l *delayLimiter) recordCompletions(now time.Time, count int, delay, target
 		elapsed *= 2 // The delay falls after a pause, and grows in an overload.
 	}
 	l.completionTime, l.delay, l.targetDelay = now, delay, targetDelay
-	if l.lateDuration += min(elapsed, overloadOnset/4); delay <= targetDelay {
+	l.lateDuration += min(elapsed, overloadOnset/4)
+	if delay <= targetDelay {
 		l.lateDuration = 0
 	} else if l.lateDuration >= overloadOnset {
 		l.overloadTime = now

@@ -199,7 +199,8 @@ func (n *testNode) Send(to protocol.PublicKey, partition protocol.PartitionID, _
 		loop.Schedule(receiver.reserveLink(&receiver.receiveTime, len(payload)), func() {
 			receiver.readBytes += len(payload)
 			receiver.interceptor.RecordRequest(n.key, partition, payload)
-			if err := service.HandleMessage(n.key, payload); n.filterPayload == nil {
+			err := service.HandleMessage(n.key, payload)
+			if n.filterPayload == nil {
 				require.NoError(n.network.t, err)
 			}
 		})

@@ -32,7 +32,8 @@ func (d *download) requestChunks() {
 	config.Budget.downloads.acquireSlot(d.service.downloadRank, func() {
 		config.Loop.Post(func() {
 			d.queue = slices.DeleteFunc(d.queue, func(queued *chunk) bool { return queued.isAnswered })
-			if d.isAwaitingSlot = false; d.isActive() && d.sendRequest() {
+			d.isAwaitingSlot = false
+			if d.isActive() && d.sendRequest() {
 				d.requestChunks()
 			} else {
 				config.Budget.downloads.releaseSlot()

@@ -128,10 +128,12 @@ func (d *download) recordResult(result *chunkResult, kind itemKind) {
 	if kind != itemSummary {
 		d.fetchedBytes += result.doneBytes
 	}
-	if config := &d.service.config; d.isPreliminary {
+	config := &d.service.config
+	if d.isPreliminary {
 		config.Budget.preliminary.recordProgress(config.Partition, result.doneBytes, config.Loop.Now())
 	}
-	if d.service.progress.DownloadedBytes += uint64(result.storedBytes); result.storedBytes > 0 {
+	d.service.progress.DownloadedBytes += uint64(result.storedBytes)
+	if result.storedBytes > 0 {
 		d.stallStart = time.Time{}
 	}
 	for _, index := range result.localIndexes {

@@ -145,7 +145,8 @@ func TestRestoreFinishesAfterACrashOrFailureAtEachWrite(t *testing.T) {
 				joiner.startRestore()
 				network.scheduler.RunUntil(time.Minute, func() bool { remaining--; return remaining < 0 || joiner.isDone() })
 				isLast = joiner.isDone()
-				if joiner.faults.Set(settings); settings.FailWrites == failEveryWrite {
+				joiner.faults.Set(settings)
+				if settings.FailWrites == failEveryWrite {
 					require.True(t, network.scheduler.RunUntil(time.Minute, joiner.isDone))
 				}
 				joiner.killProcess(float64(eventCount%3) / 2)

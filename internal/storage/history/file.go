@@ -56,7 +56,8 @@ func (f *indexFile) formatName() string {
 func parseFileName(name string) *indexFile {
 	f, extension := &indexFile{}, ""
 	_, err := fmt.Sscanf(name, fileNameFormat, &f.First, &f.Last, &f.firstTimestamp, &f.lastTimestamp, &extension)
-	if f.isPart = extension == partExtension; err != nil || f.formatName() != name || f.First == 0 || f.First > f.Last {
+	f.isPart = extension == partExtension
+	if err != nil || f.formatName() != name || f.First == 0 || f.First > f.Last {
 		return nil
 	}
 	return f
@@ -156,7 +157,8 @@ func (w *fileWriter) finishChain(chain protocol.ChainID, earlierTotal protocol.A
 	}
 	w.addWeight(chain, 0)
 	w.encoder.finishRun(chain, totals, w.file.getBaseEntry())
-	if w.change = 0; w.pageWeight >= pageRowCount {
+	w.change = 0
+	if w.pageWeight >= pageRowCount {
 		w.finishPage()
 	}
 }

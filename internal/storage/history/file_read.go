@@ -164,7 +164,8 @@ func (x *Index) openCursor(ctx context.Context, file *indexFile, chain, lastChai
 
 func (c *fileCursor) nextRun(ctx context.Context) (err error) {
 	for c.decoder == nil || !c.decoder.nextRun() {
-		if c.decoder = nil; len(c.pages) == 0 {
+		c.decoder = nil
+		if len(c.pages) == 0 {
 			return nil
 		}
 		if c.decoder, err = c.index.loadPage(ctx, c.file, &c.pages[0]); err != nil {

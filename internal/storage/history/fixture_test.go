@@ -87,7 +87,8 @@ func (s *memoryStore) ListIndexParts(context.Context, protocol.PartitionID) ([]s
 
 func (s *memoryStore) ReadIndexPart(_ context.Context, _ protocol.PartitionID, name string, offset, length int64) ([]byte, error) {
 	content, found := s.parts[name]
-	if s.readCount++; s.isFailing {
+	s.readCount++
+	if s.isFailing {
 		return nil, errOutage
 	} else if !found {
 		return nil, fs.ErrNotExist
@@ -152,7 +153,8 @@ func (a *testArchive) restartIndex() {
 }
 
 func (a *testArchive) readBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
-	if a.batchReadCount++; !a.readable.Contains(height) {
+	a.batchReadCount++
+	if !a.readable.Contains(height) {
 		return nil, errOutage
 	}
 	return a.batches[height-1], nil
@@ -190,7 +192,8 @@ func (a *testArchive) requireCorrectPeriod(reader *Reader, id protocol.ChainID, 
 	for _, batch := range a.batches[:reader.LastHeight] {
 		if block := findBlock(batch.Body.Blocks, id); block != nil && batch.Certificate.Header.Timestamp >= from {
 			visitBlockEntries(&batch.Certificate.Header, block, &Entry{}, func(entry *Entry) bool {
-				if expectedSum += entry.ComputeBalanceChange(); entry.Timestamp < to {
+				expectedSum += entry.ComputeBalanceChange()
+				if entry.Timestamp < to {
 					expected = append(expected, *entry)
 				}
 				return true

@@ -92,7 +92,8 @@ func (s *Statement) addTotals(files []*indexFile) error {
 		return s.addTotals(files[middle:])
 	}
 	totals, _, err := r.Index.readTotals(r.Context, last, s.chain)
-	if s.BalanceChange += totals.change; err != nil {
+	s.BalanceChange += totals.change
+	if err != nil {
 		return err
 	}
 	if err := r.ReportProgress(); err != nil {

@@ -45,7 +45,8 @@ func LoadEpochChanges(ctx context.Context, stores []*Store) error {
 		isLoaded := false
 		for index := 0; index < len(stores) && !isLoaded; index++ {
 			err := stores[index].readEpochChange(ctx, stores[index].verifier.LatestEpoch().Epoch+1)
-			if isLoaded = err == nil; !errors.Is(err, fs.ErrNotExist) {
+			isLoaded = err == nil
+			if !errors.Is(err, fs.ErrNotExist) {
 				failures = errors.Join(failures, err)
 			}
 		}

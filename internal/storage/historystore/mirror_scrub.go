@@ -29,7 +29,8 @@ func (m *mirror) runScrubs() {
 			if err == nil {
 				remaining.Last, err = m.scrubRange(remaining, rate)
 			}
-			if m.recordResult(taskScrub, err); err == nil {
+			m.recordResult(taskScrub, err)
+			if err == nil {
 				break
 			}
 			async.Sleep(m.ctx, retryDelay)
@@ -217,7 +218,8 @@ func (m *mirror) repairGap(gap protocol.BatchRange) error {
 					return err
 				}
 			}
-			if run.First = heights.Last + 1; readErr != nil {
+			run.First = heights.Last + 1
+			if readErr != nil {
 				break // The failed read has changed listSourceRanges, so runRepairs continues behind it.
 			}
 		}

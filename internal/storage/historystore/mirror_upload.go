@@ -67,7 +67,8 @@ func (m *mirror) readSourceBatch(height protocol.BatchHeight) (storage.LoggedBat
 func (m *mirror) runUploads() {
 	next, err := m.findFirstUpload()
 	for ; err != nil; next, err = m.findFirstUpload() {
-		if m.recordResult(taskUpload, err); async.Sleep(m.ctx, retryDelay) != nil {
+		m.recordResult(taskUpload, err)
+		if async.Sleep(m.ctx, retryDelay) != nil {
 			return
 		}
 	}
@@ -85,7 +86,8 @@ func (m *mirror) runUploads() {
 				err = m.uploadNextSegment(builder)
 			}
 		}
-		if m.recordResult(taskUpload, err); err != nil {
+		m.recordResult(taskUpload, err)
+		if err != nil {
 			async.Sleep(m.ctx, retryDelay)
 		} else if builder.first == first {
 			async.Sleep(m.ctx, pollInterval)
