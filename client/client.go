@@ -59,8 +59,8 @@ type Client struct {
 	pool      *nodepool.Pool
 	pipelines []*pipeline
 	// heights holds the highest batch height seen in each partition.
-	heights []atomic.Uint64
-	facts   []factCache
+	heights      []atomic.Uint64
+	resultCaches []resultCache
 	// pending has one element for each operation without a result.
 	pending chan struct{}
 	// Each of these has one element for each verification of its kind that is in progress.
@@ -91,7 +91,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.heights = make([]atomic.Uint64, c.network.PartitionCount)
-	c.facts = make([]factCache, c.network.PartitionCount)
+	c.resultCaches = make([]resultCache, c.network.PartitionCount)
 	c.pending = make(chan struct{}, cmp.Or(config.MaxPending, defaultMaxPending))
 	c.proofSlots, c.lookupSlots = make(chan struct{}, maxProvedResults), make(chan struct{}, maxLookedUpResults)
 	c.confirmationSlots = make(chan struct{}, maxConfirmationGroups)

@@ -55,7 +55,7 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 			return confirmed, err
 		}
 	}
-	deniedAt := &s.client.facts[s.client.network.PartitionOf(s.operation.Chain)].deniedAt
+	deniedAt := &s.client.resultCaches[s.client.network.PartitionOf(s.operation.Chain)].deniedAt
 	if !isUnknown && time.Since(time.Unix(0, deniedAt.Load())) < deniedProofInterval {
 		return s.confirmAnswer(mayJoinGroup)
 	}
@@ -156,13 +156,13 @@ func (s *submission) checkProofs(ctx context.Context) error {
 
 func (s *submission) checkOperationProof(ctx context.Context) error {
 	answer, operation, networkID := s.answer, s.operation, s.client.network.ID
-	facts, err := s.client.fetchFacts(ctx, operation.Chain, BlockHeight(answer.BlockHeight), BatchHeight(answer.BatchHeight))
+	results, err := s.client.fetchResults(ctx, operation.Chain, BlockHeight(answer.BlockHeight), BatchHeight(answer.BatchHeight))
 	if err != nil {
 		return err
 	}
-	fact, ok := facts.operations[operationKey{operation.Chain, operation.ID}]
-	if ok && uint64(fact.height) == answer.BlockHeight && fact.executed.Operation.ComputeDigest(networkID) == operation.ComputeDigest(networkID) {
-		reason := apiconv.FormatDeclineReason(fact.executed.Result)
+	certified, ok := results.operations[operationKey{operation.Chain, operation.ID}]
+	if ok && uint64(certified.height) == answer.BlockHeight && certified.executed.Operation.ComputeDigest(networkID) == operation.ComputeDigest(networkID) {
+		reason := apiconv.FormatDeclineReason(certified.executed.Result)
 		if reason == answer.DeclineReason && (reason != "") == (answer.Status == cairnv1.Status_STATUS_DECLINED) {
 			return nil
 		}
@@ -176,8 +176,8 @@ func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
 		return newProofError("the credit of leg %d names no block", leg)
 	}
 	key := apiconv.GetCreditKey(apiconv.BuildCreditQuery(s.operation, leg, 0))
-	facts, err := s.client.fetchFacts(ctx, key.Recipient, BlockHeight(credit.BlockHeight), BatchHeight(credit.BatchHeight))
-	if err == nil && facts.credits[key] != (creditFact{BlockHeight(credit.BlockHeight), credit.Status}) {
+	results, err := s.client.fetchResults(ctx, key.Recipient, BlockHeight(credit.BlockHeight), BatchHeight(credit.BatchHeight))
+	if err == nil && results.credits[key] != (certifiedCredit{BlockHeight(credit.BlockHeight), credit.Status}) {
 		err = newProofError("block %d of chain %d lacks the credit of leg %d", credit.BlockHeight, key.Recipient, leg)
 	}
 	return err

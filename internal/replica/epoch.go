@@ -48,10 +48,10 @@ func (r *Replica) requestEpochs(from protocol.PublicKey, partition protocol.Part
 // pollEpochs stores new committee changes and looks for missed ones. It asks a
 // peer's admin partition only now and then, since that can open a connection.
 func (r *Replica) pollEpochs() {
-	const adminPollOdds = 16
+	const pollsPerAdminPoll = 16
 	if keys := r.listPeerKeys(); len(keys) > 0 {
 		partition := r.config.Partition
-		if r.leader.current == r.self || r.config.Rand.IntN(adminPollOdds*len(keys)) == 0 {
+		if r.leader.current == r.self || r.config.Rand.IntN(pollsPerAdminPoll*len(keys)) == 0 {
 			partition = r.network.PartitionOf(protocol.AdminChain)
 		}
 		r.requestEpochs(keys[r.config.Rand.IntN(len(keys))], partition)

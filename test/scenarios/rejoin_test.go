@@ -84,7 +84,7 @@ func (s *scenario) requireEqualFields(expectedNode, actualNode localnet.Node) {
 		require.Len(c, actual, len(expected))
 		for index, chain := range expected {
 			require.Equal(c, chain.Height, chain.CheckpointHeight)
-			require.True(c, proto.Equal(chain, actual[index]), "got %v, expected %v", actual[index], chain)
+			require.True(c, proto.Equal(chain, actual[index]), "chain is %v, expected %v", actual[index], chain)
 		}
 	})
 	for chain := range client.ChainID(s.Spec.Chains) {

@@ -31,8 +31,8 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 	if _, _, err := p.readChain(ctx, request.Chain, newHistoryOptions(request.BatchHeight)); err != nil {
 		return nil, err
 	}
-	if p.needsWorker(request.BatchHeight, request.Encoding) {
-		release, err := acquireWorker(ctx)
+	if p.needsReadSlot(request.BatchHeight, request.Encoding) {
+		release, err := acquireReadSlot(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -11,8 +11,8 @@ import (
 // The fractions of the node's limits that clients may occupy.
 const (
 	openFileDivisor = 4
-	// workerDivisor applies to the threads of a validator that read history for one client.
-	workerDivisor = 4
+	// readSlotDivisor applies to the threads of a validator that read history for one client.
+	readSlotDivisor = 4
 	// requestMemoryDivisor applies to the requests from their arrival until their answer.
 	requestMemoryDivisor = 8
 	// memoryDivisor applies to each of: connections, calls, the two kinds of stream, and responses.
@@ -37,7 +37,7 @@ type budgets struct {
 	// refusals counts the calls that are being told that they were not admitted.
 	calls, submitStreams, historyStreams, refusals *budget.Budget
 	requestBytes, responseBytes                    *budget.Budget
-	historyWorkers                                 *budget.Workers
+	readSlots                                      *budget.TaskLimiter
 }
 
 func newBudgets(limits Limits, isArchive bool) *budgets {
@@ -47,12 +47,12 @@ func newBudgets(limits Limits, isArchive bool) *budgets {
 	// Streams cannot occupy all connections, even if each has its own.
 	maxStreams := min(maxConnections/2, countSlots(streamBytes))
 	requestBytes := limits.MemoryBytes / requestMemoryDivisor
-	workerCount := runtime.GOMAXPROCS(0)
+	readSlotCount := runtime.GOMAXPROCS(0)
 	if !isArchive {
-		workerCount = max(workerCount/workerDivisor, 1)
+		readSlotCount = max(readSlotCount/readSlotDivisor, 1)
 	}
 	return &budgets{
-		historyWorkers:  budget.NewWorkers(workerCount),
+		readSlots:       budget.NewTaskLimiter(readSlotCount),
 		maxConnections:  maxConnections,
 		maxMessageBytes: min(maxRequestBytes, max(requestBytes/decodedBytesPerByte, minRequestBytes)),
 		// A stream to a partition without a quorum leaves most of its client's share to other streams.

@@ -37,7 +37,7 @@ func newCall(ctx context.Context, cancel context.CancelCauseFunc, shared *budget
 		ctx: ctx, cancel: cancel, budgets: shared, client: host.String(),
 		isHTTP1: request.ProtoMajor == 1, controller: http.NewResponseController(writer),
 	}
-	c.writer = &responseWriter{ResponseWriter: writer, releaseWorker: func() {}, watchdog: newWatchdog(func() { c.setWriteDeadline(time.Now()) })}
+	c.writer = &responseWriter{ResponseWriter: writer, releaseReadSlot: func() {}, watchdog: newWatchdog(func() { c.setWriteDeadline(time.Now()) })}
 	return c
 }
 
@@ -98,12 +98,12 @@ type responseWriter struct {
 	http.ResponseWriter
 	watchdog        *time.Timer
 	hasBufferedData bool
-	// releaseWorker precedes each write, so that no worker waits for a client.
-	releaseWorker func()
+	// releaseReadSlot precedes each write, so that no read slot is held while the client is slow.
+	releaseReadSlot func()
 }
 
 func (w *responseWriter) Write(data []byte) (total int, err error) {
-	w.releaseWorker()
+	w.releaseReadSlot()
 	defer w.watchdog.Stop()
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		w.hasBufferedData = true

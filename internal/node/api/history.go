@@ -105,7 +105,7 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 	if err != nil {
 		return err
 	}
-	defer releaseStreamWorker(ctx)
+	defer releaseStreamSlot(ctx)
 	applied := position.BatchHeight
 	last := cmp.Or(request.LastBatchHeight, applied)
 	if request.Follow && request.LastBatchHeight == 0 {
@@ -117,8 +117,8 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 				return err
 			}
 		}
-		if p.needsWorker(request.AfterBatchHeight+1, request.Encoding) {
-			if err := renewStreamWorker(ctx); err != nil {
+		if p.needsReadSlot(request.AfterBatchHeight+1, request.Encoding) {
+			if err := renewStreamSlot(ctx); err != nil {
 				return err
 			}
 		}
@@ -196,10 +196,10 @@ func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainR
 // finds them by following each block's link to the previous one, so it reads no
 // batch without a block of the chain, and the pruning of such batches is harmless.
 func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchChainRequest, latest protocol.BatchHeight, send func(*cairnv1.WatchChainResponse) error) error {
-	defer releaseStreamWorker(ctx)
+	defer releaseStreamSlot(ctx)
 	var heights []protocol.BatchHeight
 	for height := latest; uint64(height) > request.AfterBatchHeight; {
-		if err := renewStreamWorker(ctx); err != nil {
+		if err := renewStreamSlot(ctx); err != nil {
 			return err
 		}
 		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))
@@ -216,7 +216,7 @@ func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchC
 		}
 	}
 	for _, height := range slices.Backward(heights) {
-		if err := renewStreamWorker(ctx); err != nil {
+		if err := renewStreamSlot(ctx); err != nil {
 			return err
 		}
 		blocks, err := p.readChainBlocks(height, protocol.ChainID(request.Chain))

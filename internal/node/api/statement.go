@@ -55,14 +55,14 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 		return err
 	}
 	w.request.ToMs = to // Another node then need not wait for a further batch.
-	defer releaseStreamWorker(ctx)
+	defer releaseStreamSlot(ctx)
 	reader := p.newHistoryReader(ctx, position, func() error {
 		if time.Since(w.sentAt) > cursorInterval {
 			if err := w.flushRows(); err != nil {
 				return err
 			}
 		}
-		return renewStreamWorker(ctx)
+		return renewStreamSlot(ctx)
 	})
 	// Counting back from the current balance needs no history before the period.
 	statement, err := reader.OpenStatement(current.ID(), current.BatchHeight(), protocol.Timestamp(w.request.FromMs))

@@ -74,20 +74,20 @@ func TestFullListenerEvictsFromTheHostWithMostConnections(t *testing.T) {
 	require.EqualValues(t, 3, l.GetUsage().Used)
 }
 
-func TestBusyClientWaitsOnlyForItsOwnWorkers(t *testing.T) {
+func TestBusyClientWaitsOnlyForItsOwnTasks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		workers := NewWorkers(1)
-		release, err := workers.Acquire(t.Context(), "busy")
+		limiter := NewTaskLimiter(1)
+		release, err := limiter.Acquire(t.Context(), "busy")
 		require.NoError(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		releaseOther, err := workers.Acquire(ctx, "other")
+		releaseOther, err := limiter.Acquire(ctx, "other")
 		require.NoError(t, err)
-		_, err = workers.Acquire(ctx, "busy")
+		_, err = limiter.Acquire(ctx, "busy")
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		releaseOther()
 		release()
 		release()
-		require.Empty(t, workers.clients)
+		require.Empty(t, limiter.clients)
 	})
 }

@@ -47,7 +47,7 @@ type Vote struct {
 	Excluded   []protocol.ChainID   `json:"excluded,omitempty"`
 }
 
-// ChainState records that a chain's worker changed state on the node.
+// ChainState records that a chain changed state on the node.
 type ChainState struct {
 	Partition protocol.PartitionID `json:"partition"`
 	Chain     protocol.ChainID     `json:"chain"`

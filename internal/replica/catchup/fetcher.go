@@ -14,8 +14,8 @@ const (
 	initialFetchBytes, minFetchBytes = 128 << 10, 16 << 10
 	// distantFetchFactor multiplies Config.MaxBytes on a link with a long round trip.
 	distantFetchFactor = 4
-	// explorationOdds is how rarely such a link tries a random source instead of the fastest.
-	explorationOdds = 16
+	// On such a link, one in requestsPerExploration goes to a random source instead of the fastest.
+	requestsPerExploration = 16
 	// fetchDemotionTimeouts is how long other sources are preferred to one that has timed out.
 	fetchDemotionTimeouts = 10
 )
@@ -131,7 +131,7 @@ func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicK
 	switch {
 	case isLastBatch && slices.Contains(candidates, f.hint):
 		source = f.hint
-	case f.config.Flow.IsDistant() && f.config.Rand.IntN(explorationOdds) != 0:
+	case f.config.Flow.IsDistant() && f.config.Rand.IntN(requestsPerExploration) != 0:
 		source = slices.MaxFunc(append([]protocol.PublicKey{source}, candidates...), func(a, b protocol.PublicKey) int {
 			return cmp.Compare(f.config.Flow.GetRate(a), f.config.Flow.GetRate(b))
 		})

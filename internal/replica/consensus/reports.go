@@ -40,7 +40,7 @@ func (r *reportSet) getReportLifetime() time.Duration {
 }
 
 // SetUnavailableChains announces to the committee, until the next call, the
-// chains whose workers are not running on this node.
+// chains that are not running on this node.
 func (m *Machine) SetUnavailableChains(now time.Time, chains []protocol.ChainID) {
 	m.now = now
 	m.reports.setUnavailable(chains)

@@ -43,7 +43,7 @@ type branch struct {
 	leaves   []protocol.PublicKey
 	// voterCount is the number of members, this node included, that are expected to vote.
 	voterCount int
-	// voters and sentPhase say, by phase, who has voted and the last certificate that the leaves got.
+	// voters and sentPhase say, by phase, who has voted and the last certificate that was sent to the leaves.
 	voters    map[protocol.Phase][]protocol.PublicKey
 	sentPhase protocol.Phase
 	// pending holds the votes that wait for the bundle that is due at dueTime.

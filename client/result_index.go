@@ -15,17 +15,16 @@ import (
 
 const (
 	// maxSingleProofs is the number of results in one batch that are checked with
-	// separate block proofs. For more, one download of the whole batch costs less
-	// (journal/client-api.md).
+	// separate block proofs. For more, one download of the whole batch costs less.
 	maxSingleProofs = 4
-	// cachedBatchCount is the number of consecutive batches per partition that factCache can hold.
+	// cachedBatchCount is the number of consecutive batches per partition that resultCache can hold.
 	cachedBatchCount = 16
 )
 
-// blockFacts indexes what some verified blocks say about operations and credits.
-type blockFacts struct {
-	operations map[operationKey]operationFact
-	credits    map[apiconv.CreditKey]creditFact
+// resultIndex holds the results of the operations and credits in some verified blocks.
+type resultIndex struct {
+	operations map[operationKey]certifiedOperation
+	credits    map[apiconv.CreditKey]certifiedCredit
 }
 
 type operationKey struct {
@@ -33,62 +32,62 @@ type operationKey struct {
 	id    OperationID
 }
 
-type operationFact struct {
+type certifiedOperation struct {
 	height   BlockHeight
 	executed *protocol.ExecutedOperation
 }
 
-type creditFact struct {
+type certifiedCredit struct {
 	height BlockHeight
 	status cairnv1.Status
 }
 
-func indexBlocks(blocks ...protocol.Block) *blockFacts {
-	facts := &blockFacts{make(map[operationKey]operationFact, len(blocks)), make(map[apiconv.CreditKey]creditFact, len(blocks))}
+func indexBlocks(blocks ...protocol.Block) *resultIndex {
+	results := &resultIndex{make(map[operationKey]certifiedOperation, len(blocks)), make(map[apiconv.CreditKey]certifiedCredit, len(blocks))}
 	for blockIndex := range blocks {
 		block := &blocks[blockIndex]
 		for index := range block.Operations {
 			executed := &block.Operations[index]
-			facts.operations[operationKey{block.Chain, executed.Operation.ID}] = operationFact{block.Height, executed}
+			results.operations[operationKey{block.Chain, executed.Operation.ID}] = certifiedOperation{block.Height, executed}
 		}
 		for key, status := range apiconv.IterateCredits(block) {
-			facts.credits[key] = creditFact{block.Height, status}
+			results.credits[key] = certifiedCredit{block.Height, status}
 		}
 	}
-	return facts
+	return results
 }
 
-// factCache holds the facts of one partition's recent batches.
-type factCache struct {
+// resultCache holds the resultIndex of each of one partition's recent batches.
+type resultCache struct {
 	mutex   sync.Mutex
-	entries [cachedBatchCount]factCacheEntry
+	entries [cachedBatchCount]resultCacheEntry
 	// deniedAt is when a node last refused a block to the client's credential, in Unix nanoseconds.
 	deniedAt atomic.Int64
 }
 
-type factCacheEntry struct {
+type resultCacheEntry struct {
 	height       BatchHeight
 	requestCount int
 	// fetchBatch downloads the batch on its first call.
-	fetchBatch func() (*blockFacts, error)
+	fetchBatch func() (*resultIndex, error)
 }
 
-// fetchFacts returns verified facts that include those of one block.
-func (c *Client) fetchFacts(ctx context.Context, id ChainID, height BlockHeight, batchHeight BatchHeight) (*blockFacts, error) {
+// fetchResults returns an index that includes the results of one block.
+func (c *Client) fetchResults(ctx context.Context, id ChainID, height BlockHeight, batchHeight BatchHeight) (*resultIndex, error) {
 	partition := c.network.PartitionOf(id)
-	cache := &c.facts[partition]
+	cache := &c.resultCaches[partition]
 	cache.mutex.Lock()
 	entry := &cache.entries[batchHeight%cachedBatchCount]
 	if entry.height != batchHeight {
-		*entry = factCacheEntry{height: batchHeight, fetchBatch: sync.OnceValues(func() (*blockFacts, error) { return c.fetchBatchFacts(partition, batchHeight) })}
+		*entry = resultCacheEntry{height: batchHeight, fetchBatch: sync.OnceValues(func() (*resultIndex, error) { return c.fetchBatchResults(partition, batchHeight) })}
 	}
 	entry.requestCount++
 	current := *entry
 	cache.mutex.Unlock()
 
 	if current.requestCount > maxSingleProofs && batchHeight > 0 {
-		if facts, err := current.fetchBatch(); err == nil {
-			return facts, nil
+		if results, err := current.fetchBatch(); err == nil {
+			return results, nil
 		}
 	}
 	if c.pool.IsPruned(partition, batchHeight) {
@@ -101,14 +100,14 @@ func (c *Client) fetchFacts(ctx context.Context, id ChainID, height BlockHeight,
 	return indexBlocks(*proof.Block), nil
 }
 
-// fetchBatchFacts uses a hedged call, which leaves a paused node sooner than a stream does.
-func (c *Client) fetchBatchFacts(partition PartitionID, height BatchHeight) (*blockFacts, error) {
+// fetchBatchResults uses a hedged call, which leaves a paused node sooner than a stream does.
+func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (*resultIndex, error) {
 	if c.pool.IsPruned(partition, height) {
 		return nil, ErrPruned
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout/2)
 	defer cancel()
-	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*blockFacts, error) {
+	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*resultIndex, error) {
 		stream, err := openBatchStream(ctx, endpoint, partition, StreamOptions{After: height - 1, Last: height})
 		if err != nil {
 			return nil, err

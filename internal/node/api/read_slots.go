@@ -1,0 +1,38 @@
+package api
+
+import (
+	"context"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// acquireReadSlot waits until the client of ctx may occupy a core with reading or describing blocks.
+// Without this limit, its calls would all build their responses at once, before any is charged.
+func acquireReadSlot(ctx context.Context) (release func(), err error) {
+	c, isRemote := ctx.Value(callKey{}).(*call)
+	if !isRemote {
+		return func() {}, ctx.Err()
+	}
+	return c.budgets.readSlots.Acquire(ctx, c.client)
+}
+
+// renewStreamSlot is acquireReadSlot for the next step of a stream, which first lets the client's other calls run.
+// The stream keeps the slot until it has encoded a response, or until releaseStreamSlot.
+func renewStreamSlot(ctx context.Context) error {
+	writer := getCall(ctx).writer
+	writer.releaseReadSlot()
+	release, err := acquireReadSlot(ctx)
+	if err == nil {
+		writer.releaseReadSlot = release
+	}
+	return err
+}
+
+// releaseStreamSlot must precede any wait of a stream that may have a slot.
+func releaseStreamSlot(ctx context.Context) { getCall(ctx).writer.releaseReadSlot() }
+
+// needsReadSlot reports false for what a verifying client reads after each payment, which is cheap and must not queue.
+func (p *partition) needsReadSlot(batchHeight uint64, encoding cairnv1.Encoding) bool {
+	return includesDecoded(encoding) || p.findRecentBatch(protocol.BatchHeight(batchHeight)) == nil
+}
