@@ -8,6 +8,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
 )
 
+// rejoiningLoadPercent is the load that a node declares while it has partitions to restore.
+const rejoiningLoadPercent = 100
+
 // leaderState says where the node sends the work that waits for a batch.
 type leaderState struct {
 	current protocol.PublicKey
@@ -69,4 +72,20 @@ func (r *Replica) suspectLeaderOfDelay(waitStart time.Time) {
 	if r.policy.IsLeaderCensoring(waitStart) {
 		r.machine.SuspectLeader(r.config.Loop.Now())
 	}
+}
+
+// SetReadyToLead tells the committee whether this member should get terms, until the next
+// call or a restart. Status.Consensus.HasWithdrawn shows when stopping it costs no round timeout.
+func (r *Replica) SetReadyToLead(isReady bool) {
+	r.postTask(func() { r.machine.SetReadyToLead(r.config.Loop.Now(), isReady) })
+}
+
+// SetHostLoad gives the CPU utilization of the host, in percent, which leaders weigh when they choose a successor.
+func (r *Replica) SetHostLoad(percent int) {
+	r.postTask(func() {
+		if r.isNodeRejoining() {
+			percent = rejoiningLoadPercent
+		}
+		r.machine.SetLoad(percent)
+	})
 }

@@ -16,7 +16,7 @@ import (
 func authenticateRange(config *Config, highest *protocol.Certificate, last protocol.BatchHeight, batches []catchup.Batch) ([]storage.Entry, error) {
 	expectedHash := highest.Header.ComputeHash()
 	if highest.Header.Height != last {
-		child, err := readLoggedHeader(config.Log, last+1)
+		child, err := config.Log.ReadHeader(last + 1)
 		if err != nil {
 			return nil, err
 		}
@@ -41,20 +41,8 @@ func authenticateRange(config *Config, highest *protocol.Certificate, last proto
 		entries[2*index+1] = storage.Entry{Kind: storage.EntryCertificate, Height: height, HeaderHash: expectedHash, Data: batch.Certificate}
 		expectedHash = header.Parent
 	}
-	if parent, err := readLoggedHeader(config.Log, first-1); err == nil && parent.ComputeHash() != expectedHash {
+	if parent, err := config.Log.ReadHeader(first - 1); err == nil && parent.ComputeHash() != expectedHash {
 		return nil, fmt.Errorf("%w: fetched batch %d does not extend the stored batch %d", protocol.ErrInvalidCertificate, first, first-1)
 	}
 	return entries, nil
-}
-
-func readLoggedHeader(log *storage.Log, height protocol.BatchHeight) (*protocol.Header, error) {
-	encoded, _, err := log.ReadBatch(height)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := codec.Decode[protocol.Certificate](encoded)
-	if err != nil {
-		return nil, err
-	}
-	return &certificate.Header, nil
 }

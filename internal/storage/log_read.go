@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // MeasureSize returns the total size of the log's files in bytes.
@@ -44,6 +45,19 @@ func (l *Log) ReadBatch(height protocol.BatchHeight) (certificate, body []byte, 
 		return err
 	})
 	return certificate, body, err
+}
+
+// ReadHeader is ReadBatch for only the decoded header. It checks no vote.
+func (l *Log) ReadHeader(height protocol.BatchHeight) (*protocol.Header, error) {
+	encoded, _, err := l.ReadBatch(height)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &certificate.Header, nil
 }
 
 // ReadBatches returns the batch at height, or an error like that of ReadBatch. It

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -62,42 +61,6 @@ type messageQueue struct {
 	// ackedOffset is the highest sentOffset of an acknowledged message.
 	ackedOffset int64
 	progress    Progress
-}
-
-type ackPeriod struct {
-	start        protocol.Timestamp
-	oldestHeight protocol.BatchHeight
-	maxDelay     time.Duration
-}
-
-// Progress describes how well a destination keeps up with this partition's messages.
-type Progress struct {
-	// AckedCount messages were acknowledged. Delay is the wait of the slowest recent one.
-	AckedCount int
-	Delay      time.Duration
-	// QueuedCount messages are newer than the oldest that was recently acknowledged. That leaves out those
-	// that wait for a stopped chain while others are served. ExcessCount of them exceed their sender's share.
-	QueuedCount, ExcessCount int
-}
-
-// TakeProgress returns the progress of destination since the previous call.
-func (s *Service) TakeProgress(destination protocol.PartitionID) Progress {
-	queue := &s.backlog.queues[destination]
-	progress := &queue.progress
-	if progress.AckedCount > 0 {
-		progress.Delay, progress.QueuedCount, progress.ExcessCount = max(queue.ackPeriods[0].maxDelay, queue.ackPeriods[1].maxDelay), 0, 0
-		for _, batch := range queue.listBatchesFrom(queue.getServedHeight() + 1) {
-			progress.QueuedCount, progress.ExcessCount = progress.QueuedCount+batch.pendingCount, progress.ExcessCount+batch.excessCount
-		}
-	}
-	taken := *progress
-	progress.AckedCount = 0
-	return taken
-}
-
-// getServedHeight returns the oldest batch that the destination was lately working on. It has passed over any older one.
-func (q *messageQueue) getServedHeight() protocol.BatchHeight {
-	return min(q.ackPeriods[0].oldestHeight, q.ackPeriods[1].oldestHeight)
 }
 
 // findBatch returns the index that the batch at height has, or would have.
@@ -178,20 +141,6 @@ func (s *Service) removeAckedMessages(ack protocol.Ack) {
 			queue.batches = slices.Delete(queue.batches, index, index+1)
 		}
 	}
-}
-
-// recordAck notes that the batch with timestamp now has acknowledged a message of batch.
-func (q *messageQueue) recordAck(batch *pendingBatch, now protocol.Timestamp, interval time.Duration) {
-	period := &q.ackPeriods[0]
-	if age := now.Sub(period.start); age >= interval/2 {
-		q.ackPeriods = [2]ackPeriod{{start: now, oldestHeight: batch.height}, *period}
-		if age >= interval {
-			q.ackPeriods[1] = *period
-		}
-	}
-	period.oldestHeight, period.maxDelay = min(period.oldestHeight, batch.height), max(period.maxDelay, now.Sub(batch.timestamp))
-	q.ackTime = now
-	q.progress.AckedCount++
 }
 
 func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 const (
@@ -162,9 +161,9 @@ func (m *mirror) checkHashChain(segment *Segment, child *protocol.Header) error 
 	_, last := m.config.Log.Bounds()
 	height := min(segment.Heights.Last, last)
 	var expected protocol.Hash
-	if logged, err := m.readLoggedHeader(height); err == nil {
+	if logged, err := m.config.Log.ReadHeader(height); err == nil {
 		expected = logged.ComputeHash()
-	} else if logged, err := m.readLoggedHeader(height + 1); err == nil {
+	} else if logged, err := m.config.Log.ReadHeader(height + 1); err == nil {
 		expected = logged.Parent
 	} else if child != nil {
 		height, expected = child.Height-1, child.Parent
@@ -175,18 +174,6 @@ func (m *mirror) checkHashChain(segment *Segment, child *protocol.Header) error 
 		return fmt.Errorf("object %s %w at batch %d", m.store.FormatURL(FormatSegmentName(m.config.Partition, segment.Heights)), errConflict, height)
 	}
 	return nil
-}
-
-func (m *mirror) readLoggedHeader(height protocol.BatchHeight) (*protocol.Header, error) {
-	encoded, _, err := m.config.Log.ReadBatch(height)
-	if err != nil {
-		return nil, err
-	}
-	certificate, err := codec.Decode[protocol.Certificate](encoded)
-	if err != nil {
-		return nil, err
-	}
-	return &certificate.Header, nil
 }
 
 // replaceSegment overwrites a damaged object if other copies have all of its batches, and reports whether it did.
