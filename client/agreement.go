@@ -9,7 +9,7 @@ import (
 )
 
 // A proof shows that something happened, but not that nothing happened since. For that the client
-// needs the attestations of f+1 members, and so of an honest one. See journal/attested-answers.md.
+// needs the attestations of f+1 members, and so of an honest one. See docs/reference/api.md#go-client.
 
 func (c *Client) isMember(key PublicKey) bool {
 	_, found := c.LatestEpoch().FindMember(key)

@@ -123,7 +123,7 @@ func (s *submission) fetchPayment(ctx context.Context) (*cairnv1.GetPaymentRespo
 }
 
 // runInSlot calls run with a timeout that starts once one of slots is free. Without that limit,
-// the results of a backlog would time out together, in every attempt. See journal/client-api.md.
+// the results of a backlog would time out together, in every attempt.
 func (c *Client) runInSlot(callerContext context.Context, slots chan struct{}, run func(context.Context) error) error {
 	select {
 	case slots <- struct{}{}:

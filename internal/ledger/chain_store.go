@@ -35,7 +35,7 @@ func (s *chainStore) ReadPage(id protocol.ChainID, kind chain.MapKind, ref merkl
 
 // viewSource is the page source of a version that a reader may keep indefinitely. Such a
 // reader does not delay garbage collection, so a page may be missing once the oldest
-// savepoint is above height. See journal/reads-outside-the-loop.md.
+// savepoint is above height. See docs/internals/architecture.md#concurrency.
 type viewSource struct {
 	pages *chainStore
 	// height is a batch at which the version was current, or listed in the manifest.

@@ -75,7 +75,7 @@ func decodeManifestEntry(value []byte) (entry protocol.ManifestEntry, err error)
 // peekLock lets PeekChain run outside the loop. It guards the ledger's slots,
 // manifest and certificate, and current, latest and uncoveredSince of each registered slot.
 // The loop is the only writer, so it reads them without the lock. It does not hold the
-// lock while it executes a batch. See journal/reads-outside-the-loop.md.
+// lock while it executes a batch. See docs/internals/architecture.md#concurrency.
 type peekLock struct {
 	mutex sync.RWMutex
 	// depth counts the loop's nested calls to beginWrite.

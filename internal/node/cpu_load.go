@@ -18,7 +18,7 @@ const (
 )
 
 // cpuMeter estimates the CPU time that the process could still get. Only getSpareCores
-// is safe for concurrent use. See journal/batch-pacing.md.
+// is safe for concurrent use. See docs/internals/backlogs.md#batch-interval.
 type cpuMeter struct {
 	previous cpuSample
 	// processCores and hostUtilization are moving averages.

@@ -72,10 +72,10 @@ type RuntimeOptions struct {
 	MaxLiveHeapBytes uint64
 	MinFreeDiskBytes uint64
 	// Threads replaces GOMAXPROCS. With more threads than cores, the kernel runs a short
-	// task at once, where Go would queue it behind long ones. See journal/compute-slots.md.
+	// task at once, where Go would queue it behind long ones. See docs/internals/architecture.md#concurrency.
 	Threads int
 	// TimeSlice is how long the kernel runs one thread while another waits for its core.
-	// Zero selects the kernel's default, about 3 ms. See journal/reads-outside-the-loop.md.
+	// Zero selects the kernel's default, about 3 ms. See docs/internals/architecture.md#concurrency.
 	TimeSlice time.Duration
 	// ComputeSlots bounds the cores that execute and check the batches of other leaders at once.
 	ComputeSlots int

@@ -17,8 +17,8 @@ import (
 
 // Options holds the intervals and limits of a Replica and of its parts.
 type Options struct {
-	// BatchInterval, unless it is 0, replaces the measured mean time between the proposals
-	// of a busy partition. IdleInterval applies while there is no work.
+	// BatchInterval is the mean time between the proposals of a busy partition. With 0 it
+	// follows from the spare CPU time. IdleInterval applies while there is no work.
 	BatchInterval time.Duration
 	IdleInterval  time.Duration
 	// MaxBatchOperations and MaxBatchMessages bound the input of one proposal.

@@ -1,7 +1,7 @@
 // Package replica drives one partition on one node. It connects the consensus machine,
 // the batch log, the ledger, the mempool, delivery and state sync. It owns the execution
-// and the signature checks of proposals, catching up from peers, the single start-up path
-// and log retention.
+// and the signature checks of proposals, the single start-up path, when to catch up from
+// peers, and the retention, scrub and refill of the log.
 //
 // A certified batch passes three heights in order: it is queued for the log
 // (tip), it becomes durable, and it is applied to the ledger. Reads and results

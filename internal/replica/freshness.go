@@ -11,7 +11,7 @@ import (
 )
 
 // staleMargin is the age beyond Options.IdleInterval at which a replica's state is stale.
-// It covers two consecutive leader changes. See journal/stale-nodes.md.
+// It covers two consecutive leader changes. See docs/reference/api.md#stale-nodes.
 const staleMargin = 3 * time.Second
 
 // recordProgress sets the fields of status from which its age follows. previous may be nil.

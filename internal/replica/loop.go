@@ -9,7 +9,7 @@ import "time"
 // A batch executes outside the loop with the gate closed. The execution may then use the
 // gate's state, and the loop runs only voting tasks: consensus messages, the machine's
 // timers and completed log writes. With the gate open, a task may use both parts.
-// See journal/execution-off-the-loop.md.
+// See docs/internals/architecture.md#concurrency.
 
 // wakeTimer is the one timer for all deadlines of a replica.
 type wakeTimer struct {

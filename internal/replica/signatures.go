@@ -12,7 +12,7 @@ import (
 
 // Signatures are verified in groups, on several cores. A large group costs a third less per
 // signature. Where nothing else runs meanwhile, up to maxSmallGroupSignatures are split into
-// small groups, which finish sooner. See journal/signature-stage.md.
+// small groups, which finish sooner.
 const (
 	smallSignatureGroup, largeSignatureGroup = 64, 512
 	maxSmallGroupSignatures                  = 3 * smallSignatureGroup

@@ -13,7 +13,7 @@ import (
 // certify the height, a node that has fallen behind saves the checks and the votes.
 // While the node's other partitions are still restoring, it waits longer, and so
 // spends its CPU time on a vote only if the quorum needs it. It does not wait
-// once leaders rely on its votes. See journal/mass-recovery.md.
+// once leaders rely on its votes. See docs/internals/bootstrap.md#scheduling.
 func (r *Replica) queueValidation(proposal consensus.Validation) {
 	ledger := r.ledger
 	start := func() {

@@ -15,7 +15,7 @@ const (
 
 // bufferedEngine holds the writes of one partition until its Sync. All partitions share
 // Pebble's memtable, so each one's Sync would otherwise add a table to the key range of
-// every other, and a read probes all of those. See journal/many-channels.md.
+// every other, and a read probes all of those. See docs/internals/storage.md#checkpoint-store.
 //
 // The writes of different partitions are not ordered with each other.
 type bufferedEngine struct {

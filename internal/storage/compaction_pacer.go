@@ -20,7 +20,7 @@ const (
 
 // compactionPacer spreads the writes of compactions over time, so that they take neither a core
 // nor the disk from the votes. Its rate doubles with each sublevel that level 0 has beyond
-// the depth that starts a compaction. See journal/store-stalls.md.
+// the depth that starts a compaction. See docs/internals/storage.md#checkpoint-store.
 type compactionPacer struct {
 	limiter *rate.Limiter
 	depth   int

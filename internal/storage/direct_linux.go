@@ -18,7 +18,7 @@ func alignUp(size int) int { return (size + blockBytes - 1) &^ (blockBytes - 1) 
 // its start, and only synced data is in the file.
 //
 // Logs and restored record pages are written once and seldom read, so they
-// bypass the page cache. See journal/store-layout.md.
+// bypass the page cache. See docs/internals/storage.md#batch-log.
 func bypassCache(file vfs.File) vfs.File {
 	if intercepted, isIntercepted := file.(*interceptedFile); isIntercepted {
 		intercepted.File = bypassCache(intercepted.File)

@@ -6,7 +6,7 @@
 // outcome and is never retried: the log or store in which it failed returns the
 // same error until it is opened again.
 //
-// The package may import codec, merkle, protocol, chain and fault.
+// The package may import codec, cpucache, hugepage, merkle, protocol, chain and fault.
 package storage
 
 import "errors"

@@ -9,14 +9,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 )
 
-// journal/store-write-volume.md, many-channels.md and cold-channels.md have the measurements behind these sizes.
+// See docs/internals/storage.md#checkpoint-store.
 const (
 	// A larger write than half of this becomes a memtable of its own.
 	memTableBytes = 8 << 20
 	// Pebble subtracts its memtables from the cache.
 	blockCacheBytes = 144 << 20
 	tableBlockBytes = 4 << 10
-	// Record pages are mostly read in order, for a joiner. See journal/store-layout.md.
+	// Record pages are mostly read in order, for a joiner.
 	recordBlockBytes = 60 << 10
 	tableFileBytes   = 8 << 20
 	maxOpenTables    = 2048
@@ -56,7 +56,7 @@ func newPebbleOptions() *pebble.Options {
 	}
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A columnar table has its size in a string property, and Pebble 2.1.7 interns those
-	// strings in a map without a limit. See journal/soak-memory.md.
+	// strings in a map without a limit.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.Experimental.ReadSamplingMultiplier = -1

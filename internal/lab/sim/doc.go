@@ -7,5 +7,5 @@
 // execution code with the ledger tests P1 to P5 against the messages on the
 // network and the answers that clients received.
 //
-// It may import replica and the packages below it. No other package imports it.
+// It may import node/host and the packages below it. No other package imports it.
 package sim

@@ -5,5 +5,5 @@
 // sends that stream over the peer transport to a real node with the same key. Votes are
 // deterministic, so Replay waits for each recorded one: the node can skip no work.
 //
-// The package may import loadgen, localnet, deploy, consensus and the packages below them.
+// The package may import loadgen, localnet, deploy, node and the packages below them.
 package voterbench

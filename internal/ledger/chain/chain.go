@@ -25,7 +25,7 @@ type Chain struct {
 	roots [MapKindCount]merkle.EmbeddedRoot
 	// recentOutcomes buffers insertions into the outcomes map, so that a block
 	// hashes a few outcomes and not the whole retention period. It is empty at a
-	// checkpoint. See journal/chain-execution.md.
+	// checkpoint.
 	recentOutcomes merkle.EmbeddedRoot
 	source         PageSource
 	state          State

@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// This file holds the quota rules of protocol.Version2. See journal/chain-quotas.md.
+// This file holds the quota rules of protocol.Version2. See docs/using/payments.md#quotas.
 
 var (
 	// ErrQuotaExceeded reports an operation that cannot execute, even as declined, before a later hour.

@@ -1,6 +1,6 @@
 // Package admin implements both ends of a node's administrative HTTP interface:
 // health checks, metrics, the web page, profiles, fault injection and governance
-// statements. It may import fault, health and protocol.
+// statements. It may import access, apitls, fault, health and protocol.
 package admin
 
 import (

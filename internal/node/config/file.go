@@ -1,5 +1,5 @@
 // Package config defines a node's configuration file, and reads and writes the
-// text files that operators edit. It may import protocol and the packages below it.
+// text files that operators edit. It may import apitls, protocol and the packages below them.
 package config
 
 import (

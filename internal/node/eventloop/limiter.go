@@ -2,7 +2,7 @@ package eventloop
 
 // Limiter bounds the RunParallel work that several runners do at once. Go has no
 // goroutine priorities, and polls the network only while a processor is idle. Work that
-// waits here leaves processors to votes and to urgent runners. See journal/compute-slots.md.
+// waits here leaves processors to votes and to urgent runners. See docs/internals/architecture.md#concurrency.
 type Limiter chan struct{}
 
 // NewLimiter returns a Limiter for slotCount concurrent calls.

@@ -1,6 +1,7 @@
 // Package host assembles the replicas of one process on its data directory and its
 // transport, and injects faults into their messages. A node and the simulator both use
 // it, and differ only in the loops, the network and the disk that they supply.
+// It may import replica and the packages below it.
 package host
 
 import (

@@ -1,4 +1,4 @@
 // Package hugepage backs the Go heap and the page cache with transparent huge pages.
-// A validator reads both at random, so with 4 KiB pages most reads also miss the TLB. See
-// journal/chain-execution.md. The package imports no other Cairn package.
+// A validator reads both at random, so with 4 KiB pages most reads also miss the TLB.
+// The package imports no other Cairn package.
 package hugepage

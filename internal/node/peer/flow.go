@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// See journal/slow-links.md for the choice of these values.
+// See docs/internals/bootstrap.md#slow-links.
 const (
 	// A response should take roundTripsPerResponse times the fastest one so far, within these bounds.
 	minTargetResponseTime, maxTargetResponseTime = 500 * time.Millisecond, 2 * time.Second

@@ -9,7 +9,7 @@ import (
 // A new TCP connection sends 14 KB in its first round trip and doubles that in each
 // further one, so a leader's first proposal of 400 KB would take five. A connection
 // to a distant voter therefore opens its congestion and receive windows
-// beforehand, with padding. See journal/three-regions.md.
+// beforehand, with padding. See docs/internals/transport.md#distance.
 
 const (
 	// warmUpRoundTrip is the round trip time from which a connection sends padding.

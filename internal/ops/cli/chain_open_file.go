@@ -20,7 +20,7 @@ import (
 
 const (
 	// defaultOpenConcurrency keeps batches small. 4,096 opens chains 1.5 times as fast, but doubles
-	// the p99 of payments, so it suits only a network without them. See journal/command-timings.md.
+	// the p99 of payments, so it suits only a network without them.
 	defaultOpenConcurrency = 1024
 	// maxConcurrentReads bounds the pending calls that check existing chains.
 	maxConcurrentReads = 8

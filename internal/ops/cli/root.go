@@ -1,6 +1,6 @@
 // Package cli implements the commands of the cairn binary. It parses flags and
 // formats results, and leaves the work to the packages below it. It may import
-// any package of the module, and only cmd/cairn imports it.
+// any package of the module, and only cmd/cairn, docgen and tests import it.
 package cli
 
 import (

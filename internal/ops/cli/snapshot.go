@@ -14,7 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/offline"
 )
 
-// snapshotGCPercent suits a small live heap and much garbage. See journal/command-timings.md.
+// snapshotGCPercent suits a small live heap and much garbage.
 const snapshotGCPercent = 400
 
 func newSnapshotCommand() *cobra.Command {

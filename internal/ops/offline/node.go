@@ -1,6 +1,6 @@
 // Package offline implements the commands that work on a node's files without the
-// node: inspection, pruning, snapshot files and the verification of an archive. A running
-// archive uses it for the snapshot files of its history store.
+// node: inspection, pruning, snapshot files, and the verification and recovery of history.
+// A running archive uses it for the snapshot files of its history store.
 // It may import every package below node.
 package offline
 

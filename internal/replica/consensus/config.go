@@ -86,14 +86,14 @@ func DefaultTiming() Timing {
 type ProposalOptions struct {
 	// SplitMinOperations is the number of operations from which the voters of a
 	// batch each check half of its owner signatures. With 0 the node proposes no such
-	// batch, and uses no exemption. See journal/split-signature-checks.md.
+	// batch, and uses no exemption. See docs/internals/consensus.md#split-signature-checks.
 	SplitMinOperations int
 	// SplitSpareVoters is the number of voting members, beyond the f+1 that a lock
 	// needs, that each half must have for a split.
 	SplitSpareVoters int
 	// TreeMinTotalBytes is the size of a proposal, times the number of other
 	// members, from which voters forward it. With 0 the leader always sends every
-	// copy. See journal/proposal-tree.md.
+	// copy. See docs/internals/consensus.md#the-tree.
 	TreeMinTotalBytes int
 	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
 	// It grows with the size of the proposal and the round trip time to the forwarder.
@@ -105,7 +105,7 @@ type ProposalOptions struct {
 	VotesThroughTree bool
 	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
 	// from which a voter sends its votes to every member. With 0 it always sends them
-	// to the leader only. See journal/three-regions.md.
+	// to the leader only. See docs/internals/consensus.md#distant-committees.
 	BroadcastRoundTripPerMember time.Duration
 }
 

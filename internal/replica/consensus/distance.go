@@ -11,7 +11,7 @@ import (
 // member has its certificate. Votes that go to every member cost three, and n times
 // the messages. Each member chooses by its own round trip times. The choice affects
 // only latency: every member counts the votes that it receives, and the leader always
-// sends its lock and its certificate. See journal/three-regions.md.
+// sends its lock and its certificate. See docs/internals/consensus.md#distant-committees.
 
 // getRoundTrip returns the round trip time to member, or 0 if it is unknown.
 func (v *view) getRoundTrip(member protocol.MemberIndex) time.Duration {

@@ -8,7 +8,7 @@ import (
 )
 
 // leadership decides when this node's term ends and who gets the next one. Its choices affect
-// only latency. See journal/leader-choice.md.
+// only latency. See docs/internals/consensus.md#whom-a-leader-chooses.
 type leadership struct {
 	*view
 	activity *activity

@@ -14,7 +14,7 @@ import (
 // latest. From protocol version 2, terms form cycles of 2f+1, and no member gets two terms of one
 // cycle. Whoever chooses the leaders, f+1 of each cycle's are therefore correct. In version 1 a
 // proposer chooses among the first few active members of a schedule, and since nobody can verify
-// the active set, Byzantine members can keep choosing each other. See journal/leader-cycles.md.
+// the active set, Byzantine members can keep choosing each other. See docs/internals/consensus.md#what-voters-enforce.
 
 // rotation is a cyclic order of the members. Consecutive entries are more than a
 // third of the committee apart, because members with adjacent indexes tend to

@@ -12,7 +12,7 @@ import (
 // lacks votes asks their voters, which then deal with it directly for the rest of the round.
 //
 // The transport authenticates only the forwarder of a bundle. A bundled vote therefore never
-// displaces a member's own, and is no evidence of a double vote. See journal/votes-through-the-tree.md.
+// displaces a member's own, and is no evidence of a double vote. See docs/internals/consensus.md#the-tree.
 
 // voteTree routes the votes and certificates of a proposal with sharesTree.
 type voteTree struct {

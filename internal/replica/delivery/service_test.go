@@ -239,7 +239,7 @@ func TestPaymentOutlivesTheCommitteeThatCertifiedIt(t *testing.T) {
 }
 
 func TestEveryPaymentArrivesOnceUnderRandomFaults(t *testing.T) {
-	// The seeds above 11 once exceeded the timeout. See journal/delivery-backlog.md.
+	// The seeds above 11 once exceeded the timeout.
 	for _, seed := range []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 258, 1050, 3236, 4482, 7884, 9559} {
 		t.Run(strconv.Itoa(seed), func(t *testing.T) {
 			c := newCluster(t)

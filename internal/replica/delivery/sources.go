@@ -11,7 +11,7 @@ import (
 // would cost more to send and verify than its own payments. So evidence omits the
 // votes of source batches. A voter learns that they are certified from its own
 // validator, whose nodes hold the same key and have verified them already. If
-// those are down or slow, the voter fetches the votes from the leader. See journal/source-certificates.md.
+// those are down or slow, the voter fetches the votes from the leader. See docs/internals/backlogs.md#delivery.
 
 // certificateFetch is a voter's wait for the votes that evidence omitted.
 type certificateFetch struct {

@@ -27,7 +27,7 @@ const (
 )
 
 // overloadController refuses the operations that would wait too long: in the pool, or as a message for
-// one destination partition. It measures everything that it needs. See journal/overload.md.
+// one destination partition. It measures everything that it needs. See docs/internals/backlogs.md#admission.
 type overloadController struct {
 	// batchPeriod averages the time between two batches while operations wait. busyTime is that of the latest such batch.
 	batchPeriod time.Duration
@@ -118,7 +118,7 @@ func (p *Pool) checkDestination(recipient protocol.ChainID, now time.Time, backl
 }
 
 // delayLimiter bounds the waiting time in a queue that is persistently too long. It
-// then limits the queue to what completes within the target delay. See journal/overload.md.
+// then limits the queue to what completes within the target delay. See docs/internals/backlogs.md#admission.
 type delayLimiter struct {
 	delay, targetDelay time.Duration
 	// completionRate is a moving average over a second, per second, as of completionTime.

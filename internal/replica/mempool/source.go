@@ -8,7 +8,7 @@ import (
 )
 
 // The node's clients and each peer share the pool's space and its signature checks, and so do the chains
-// of one source. Each may use what the others leave idle, but cannot displace them. See journal/mempool-sharing.md.
+// of one source. Each may use what the others leave idle, but cannot displace them. See docs/internals/backlogs.md#mempool-shares.
 
 // source is a peer, or all clients of the node.
 type source struct {

@@ -20,7 +20,7 @@ const (
 
 // batchSizer limits a proposal to what the committee can certify well within a round
 // timeout, so that a backlog drains in many short batches. Every node learns from
-// every batch, so a new leader starts with a current limit. See journal/overload.md.
+// every batch, so a new leader starts with a current limit. See docs/internals/backlogs.md#batch-size.
 type batchSizer struct {
 	// extraCost is the limit above MinBatchCost.
 	extraCost int

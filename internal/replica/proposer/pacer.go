@@ -3,7 +3,7 @@ package proposer
 import "time"
 
 // Every batch costs each member CPU time whatever its size: two fsyncs with their votes, the
-// messages, and the signatures of a lock and of a certificate. See journal/batch-pacing.md.
+// messages, and the signatures of a lock and of a certificate. See docs/internals/backlogs.md#batch-interval.
 const (
 	batchBaseCost      = time.Millisecond
 	batchCostPerMember = 100 * time.Microsecond

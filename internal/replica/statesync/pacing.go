@@ -6,7 +6,7 @@ import (
 )
 
 // While many validators restore, every certificate needs the vote of nearly every
-// source. Serving therefore yields to batches. See journal/mass-recovery.md.
+// source. Serving therefore yields to batches. See docs/internals/bootstrap.md#serving.
 // The rates apply to each serving slot.
 const (
 	// votingServeBytesPerSecond applies for votingDuration after any batch. Without a quorum, nothing needs the CPU time.

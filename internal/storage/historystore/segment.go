@@ -15,7 +15,7 @@ import (
 // A segment object is segmentMagic and, for each column of columnCoder, a length-prefixed zstd frame.
 const (
 	segmentMagic = "cairn segment 1\n"
-	// targetSegmentBytes is the uncompressed size at which a segment is sealed. See journal/history-store.md.
+	// targetSegmentBytes is the uncompressed size at which a segment is sealed. See docs/internals/history.md#objects.
 	targetSegmentBytes = 8 << 20
 	// maxSegmentBytes bounds an object and its decompressed content.
 	maxSegmentBytes = 128 << 20
