@@ -45,7 +45,7 @@ Settlement p50 / p99 in ms at 30,000 payments/s. The runs span several sets of V
 | Checkpoints every 15 s instead of 30 s, and no huge pages | 630 / 5,018 | 2,202 / 9,421 | no |
 | Clients leave a lagging node, and the collector's target is 400% | 630 / 5,018 | 370 / 2,227 | yes |
 
-Two rows mix two changes, because each cluster start cost minutes. Their separate gains are unknown.
+Two rows mix two changes, because starting the machines cost minutes. Their separate gains are unknown.
 
 ### Partition count
 

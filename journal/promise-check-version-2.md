@@ -7,7 +7,7 @@ measured. Several networks ran at a time on the same 12 cores of a shared machin
 
 | Promise | Source | Check |
 |---|---|---|
-| P1 to P5, F1 to F3, the fault model, one outcome per ID, conservation, retention, receipts, statements, events | The brief, guarantees.md | As in the earlier check |
+| P1 to P5, F1 to F3, the fault model, one outcome per ID, conservation, retention, receipts, statements, events | guarantees.md | As in the earlier check |
 | A node without a batch for 4 s is not ready and serves no state of its own | guarantees.md | New: 6 s after a cut, and after a disk hangs |
 | P5 holds per address, also for forwarded reads | guarantees.md | New: a read from each address every 20 ms through all faults |
 | A clock step does not become certified time | CHANGELOG.md | New: a quorum steps by a year, and batches must continue |

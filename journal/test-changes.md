@@ -70,7 +70,7 @@ the nodes of other tests measured the same heap. These nodes no longer request h
 
 ## Changes from 2553d8b to c8e1e76, and 9e78314
 
-A model that wrote none of these changes, except one helper in `worker/harness_test.go`, read the diff of every existing test file and of the simulator, apart from the
+A model that wrote none of these changes, except one function in `worker/harness_test.go`, read the diff of every existing test file and of the simulator, apart from the
 timing programs in `test/measurements`. No seed, timeout or limit of an assertion changed. Two workloads became weaker, and both were restored.
 
 | Change | Verdict |

@@ -114,8 +114,11 @@ func (n *node) scrubSnapshotCopies(pivot protocol.KnownBatch, listed []historyst
 		byteCount, err := h.files.VerifyStoredSnapshot(h.ctx, snapshot)
 		if err == nil {
 			valid = &snapshot
-		} else if failed, failures = append(failed, snapshot), errors.Join(failures, err); slices.Contains(listed, snapshot) && h.ctx.Err() == nil {
-			n.logger.Error("the history store has an unreadable snapshot", "error", err)
+		} else {
+			failed, failures = append(failed, snapshot), errors.Join(failures, err)
+			if slices.Contains(listed, snapshot) && h.ctx.Err() == nil {
+				n.logger.Error("the history store has an unreadable snapshot", "error", err)
+			}
 		}
 		async.Sleep(h.ctx, time.Duration(float64(byteCount)/float64(n.tuning.Replica.LogScrubBytesPerSecond)*float64(time.Second)))
 	}

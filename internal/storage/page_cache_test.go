@@ -66,9 +66,13 @@ func TestPageCacheReturnsOnlyThePageOfAKeyWhileItEvicts(t *testing.T) {
 				index := random.Uint64N(pageCount)
 				binary.BigEndian.PutUint64(key[:], index)
 				expected := bytes.Repeat(key[6:8], int(index*7919%maxPageBytes/2))
-				if actual, found := cache.AppendPage(nil, key); !found {
+				actual, found := cache.AppendPage(nil, key)
+				if !found {
 					cache.AddPage(key, expected)
-				} else if hitCount++; !bytes.Equal(expected, actual) {
+					continue
+				}
+				hitCount++
+				if !bytes.Equal(expected, actual) {
 					t.Errorf("page %d has other content", index)
 					return
 				}

@@ -59,13 +59,14 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 	certified := Certified{Certificate: certificate.Certificate, HeaderHash: certificate.hash, Source: from}
 	recovered, logged := m.candidates.logged[certificate.hash]
 	found := m.candidates.findCandidate(certificate.hash)
-	if recovered != nil {
+	switch {
+	case recovered != nil:
 		certified.Body = recovered
 		certified.Logged = true
-	} else if found != nil {
+	case found != nil:
 		certified.Body = found.body
 		certified.Logged = logged && found.state == candidateValid
-	} else {
+	default:
 		certified.Body = m.buffer.findDeferredBody(certificate)
 	}
 	m.output.Certified = append(m.output.Certified, certified)
