@@ -7,7 +7,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// The work for a joiner's late pivot, as parts of the network's intervals. See journal/late-pivot.md.
+// The work for a joiner's late pivot, as parts of the network's intervals. See docs/internals/bootstrap.md#late-pivot.
 const (
 	// Expedited checkpoints cover every chain within CheckpointInterval / passDivisor,
 	// except the changes of the last CheckpointInterval / minAgeDivisor.

@@ -127,7 +127,8 @@ func (s *Survey) addPartitionProblems(problems *health.Problems, summary *Partit
 func (s *Survey) CountUnarchivedBatches(partition int) uint64 {
 	var counts []uint64
 	for report, status := range s.iterateReplicas(partition) {
-		if last := status.Log.GetLastBatchHeight(); s.IsVoter(report, status) {
+		last := status.Log.GetLastBatchHeight()
+		if s.IsVoter(report, status) {
 			counts = append(counts, last-min(last, status.Log.GetArchivedBatchHeight()))
 		}
 	}

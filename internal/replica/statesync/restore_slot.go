@@ -7,7 +7,7 @@ import "time"
 //
 // A partition must execute every batch that is certified after its pivot. On a
 // node that is short of CPU time, one that waits for a slot finishes no later,
-// and gets a newer pivot. See journal/rejoin-cpu.md.
+// and gets a newer pivot. See docs/internals/bootstrap.md#scheduling.
 type restoreSlot struct {
 	service         *Service
 	countUnreplayed func() uint64
