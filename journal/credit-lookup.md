@@ -20,3 +20,9 @@ The promise check with history stores (seed 20206, race-built nodes, a loaded ma
 searched the newest IDs first and stopped after 0.5 s, so while slow searches kept arriving, the oldest never had a turn: queries from 39:00, 39:02 and 39:06
 ended at 41:00, 40:36 and 40:10 (measured). Waiters now go in the order of the pass that first needed history for them. Within one such pass the newest still
 go first, because one pruned payment answers for all earlier ones. Oldest first throughout would cost a backlog of pruned payments one search each.
+
+## The recipient on another node
+
+With two nodes per validator and no archive (seed 20211), 48 retries within `outcome_retention` returned `sent` with `OUTCOME_UNKNOWN`, each with its payer and
+recipient on different nodes (measured). `Submit` forwarded the wait as a plain query, so the other node did not know that the leg was sent, and needed the pruned blocks.
+The node that has seen the outcome now traces such a credit itself. A flag in the forwarded query would have let any caller claim that a leg was sent.

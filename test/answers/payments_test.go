@@ -35,6 +35,34 @@ func TestWaitCreditsDoesNotReportACreditThatWasNeverSent(t *testing.T) {
 	}
 }
 
+func TestRetryReportsAPrunedCreditOnAnotherNodeOfTheValidator(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, func(spec *testnet.Spec) {
+		spec.NodesPerValidator, spec.Partitions, spec.Config.History.PruneWithoutArchive = 2, 2, true
+	})
+	const payer = 1
+	for expected, recipient := range map[client.Status]client.ChainID{client.StatusCredited: 2, client.StatusRefunded: 1 << 40} {
+		for n.client.Network().PartitionOf(recipient) == n.client.Network().PartitionOf(payer) {
+			recipient++
+		}
+		transfer, options := n.signTransfer(payer, recipient, 1), client.SubmitOptions{Wait: client.WaitCredited, SkipRecipientCheck: true}
+		first, err := n.client.Submit(n.ctx, transfer, options)
+		require.NoError(t, err)
+		require.Equal(t, expected, first.Status)
+		for _, node := range n.ListNodes() {
+			n.waitUntil(func() bool {
+				query := apiconv.BuildCreditQuery(transfer, 0, first.BatchHeight)
+				return errors.Is(waitForCredit(n.ctx, n.connectNode(node), query, routingAny), client.ErrOutcomeUnknown)
+			})
+		}
+
+		repeated, err := n.NewClient().Submit(n.ctx, transfer, options)
+
+		require.NoError(t, err)
+		require.Equal(t, expected, repeated.Status)
+	}
+}
+
 // waitUntilPruned returns when no validator has the batch at height or the outcome of operation.
 func (n *testNetwork) waitUntilPruned(operation *client.Operation, height client.BatchHeight) {
 	ignoreBatch := func(*client.CertifiedBatch) error { return nil }

@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -60,10 +63,10 @@ func (s *Server) startWaiters(ctx context.Context, queries []*cairnv1.CreditQuer
 	}
 }
 
-// waitLocally hands waiters, which share one callback, to the tracker of p. Each of its results passes
+// waitLocally hands waiters, which share one callback and isSent, to the tracker of p. Each of its results passes
 // the check of the recipient here (P2, P3), and a query that this node cannot answer is forwarded.
 func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, queries []*cairnv1.CreditQuery, waiters []*creditWaiter) {
-	done := waiters[0].done
+	done, isSent := waiters[0].done, waiters[0].isSent
 	refused := &forwardQueue[*creditWaiter]{forward: func(group []*creditWaiter, failure *cairnv1.Error) {
 		s.startTask(func() { s.forwardCreditQueries(ctx, to, group, failure) })
 	}}
@@ -72,7 +75,7 @@ func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, 
 			result = &cairnv1.CreditResult{Tag: result.Tag, Error: convertError(err)}
 		}
 		if to.routing == cairnv1.Routing_ROUTING_UNSPECIFIED && isNodeFailure(result.Error) && ctx.Err() == nil {
-			refused.addItem(&creditWaiter{ctx: ctx, query: queries[index], index: index, done: done}, result.Error)
+			refused.addItem(&creditWaiter{ctx: ctx, query: queries[index], index: index, done: done, isSent: isSent}, result.Error)
 			return
 		}
 		p.floor.raiseTo(result.BatchHeight)
@@ -97,11 +100,37 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 			}
 			return response.GetResults(), err
 		})
+	var pruned []*creditWaiter
 	for index, waiter := range waiters {
-		if failure != nil {
+		switch {
+		case failure != nil:
 			waiter.resolve(&cairnv1.CreditResult{Error: failure})
-		} else {
+		case waiter.isSent && results[index].Error.GetReason() == cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN:
+			pruned = append(pruned, waiter)
+		default:
 			waiter.resolve(results[index])
+		}
+	}
+	s.traceSentCredits(ctx, pruned)
+}
+
+// traceSentCredits answers waiters from channel sequence numbers. The node that hosts their
+// recipient cannot do that, because only this node has seen that their operations were executed.
+func (s *Server) traceSentCredits(ctx context.Context, waiters []*creditWaiter) {
+	tracer := creditTracer{s.network.OperationTTL, s.lookUpChannels}
+	for {
+		tracer.traceCredits(waiters, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+			result.BatchHeight = 0 // It would be a height that this node has not acknowledged (P5).
+			waiter.resolve(result)
+		})
+		if waiters = slices.DeleteFunc(waiters, (*creditWaiter).isResolved); len(waiters) == 0 {
+			return
+		}
+		if err := cmp.Or(s.ctx.Err(), async.Sleep(ctx, traceInterval)); err != nil {
+			for _, waiter := range waiters {
+				waiter.resolve(&cairnv1.CreditResult{Error: convertError(err)})
+			}
+			return
 		}
 	}
 }
