@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"os"
 	"regexp"
+	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -29,7 +32,7 @@ var (
 )
 
 // limitCaches makes every second validator, from its next start, evict chains, release
-// pages and repair in many steps. The audit compares them with the others.
+// pages, repair in many steps and restore from late pivots. The audit compares them with the others.
 func (s *faultScheduler) limitCaches() (limited []localnet.Node) {
 	limited = slices.DeleteFunc(s.ListValidatorNodes(), func(node localnet.Node) bool { return node.Index%2 == 0 })
 	for _, node := range limited {
@@ -38,6 +41,9 @@ func (s *faultScheduler) limitCaches() (limited []localnet.Node) {
 		settings.Tuning.Set("replica.ledger.cache_bytes", "65536")
 		if !s.isPreviousBuild { // An older build refuses this section.
 			settings.Testing.InternalOptions.Set("replica.ledger.repair_step_batches", "8")
+			settings.Testing.InternalOptions.Set("replica.state_sync.chunk_bytes", "262144")
+			settings.Testing.InternalOptions.Set("replica.state_sync.min_late_pivot_bytes", "1")
+			settings.Testing.InternalOptions.Set("replica.state_sync.max_late_pivot_cores", strconv.Itoa(runtime.NumCPU()))
 		}
 		require.NoError(s.t, settings.Save(path))
 	}
@@ -112,6 +118,7 @@ func (s *faultScheduler) checkIndirectRefund(id client.ChainID, stopped, running
 // checkLocalRecovery checks that no node has lost its own data, which a fetch from peers would hide.
 // Only one chain's snapshots are ever corrupted.
 func (s *faultScheduler) checkLocalRecovery() {
+	preliminaryPassCount := 0
 	for _, node := range s.ListNodes() {
 		if node.Key == s.damagedStoreKey {
 			continue
@@ -127,6 +134,9 @@ func (s *faultScheduler) checkLocalRecovery() {
 				require.Regexp(s.t, injectedErrorPattern, change.Cause, "%s refused a chain although its store is intact: %s", node, line)
 			}
 		}
-		require.Empty(s.t, failurePattern.FindString(s.readLog(node)), "log of %s", node)
+		log := s.readLog(node)
+		require.Empty(s.t, failurePattern.FindString(log), "log of %s", node)
+		preliminaryPassCount += strings.Count(log, "downloading records and cold channels")
 	}
+	s.t.Logf("%d restores began under a preliminary pivot", preliminaryPassCount)
 }
