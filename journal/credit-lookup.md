@@ -26,3 +26,9 @@ go first, because one pruned payment answers for all earlier ones. Oldest first 
 With two nodes per validator and no archive (seed 20211), 48 retries within `outcome_retention` returned `sent` with `OUTCOME_UNKNOWN`, each with its payer and
 recipient on different nodes (measured). `Submit` forwarded the wait as a plain query, so the other node did not know that the leg was sent, and needed the pruned blocks.
 The node that has seen the outcome now traces such a credit itself. A flag in the forwarded query would have let any caller claim that a leg was sent.
+
+## A restarted sibling
+
+A node ranks a failed node last for 10 s, also one of its own validator. After that node had restarted, traces went to other validators, so their answers were
+`indirect` and confirmed nothing. In seed 20218 the blocks were pruned before the 10 s had ended (measured in a reproduction: indirect for 5.2 s, then unknown).
+A trace now always asks the own validator first. A killed node refuses at once, and a hung one costs the hedge delay of 0.1 s.

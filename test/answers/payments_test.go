@@ -63,6 +63,40 @@ func TestRetryReportsAPrunedCreditOnAnotherNodeOfTheValidator(t *testing.T) {
 	}
 }
 
+func TestCreditIsDirectAsSoonAsTheValidatorsOtherNodeIsBack(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.NodesPerValidator, spec.Partitions = 2, 2 })
+	entry, sibling := n.ListValidatorNodes(0)[0], n.ListValidatorNodes(0)[1:]
+	findChain := func(partition client.PartitionID, first client.ChainID) client.ChainID {
+		for n.client.Network().PartitionOf(first) != partition {
+			first++
+		}
+		return first
+	}
+	// The chain in between is no relay. Only a trace finds its refund, and that reads it on the sibling.
+	payer, via := findChain(entry.Partitions[0], 1), findChain(sibling[0].Partitions[0], 1)
+	transfer := n.SignAsOwner(client.NewTransfer(payer, client.Leg{Recipient: findChain(entry.Partitions[0], payer+1), Amount: 1, HasVia: true, Via: via}))
+	sent, err := n.client.Submit(n.ctx, transfer, client.SubmitOptions{Wait: client.WaitCredited, SkipRecipientCheck: true})
+	require.NoError(t, err)
+	isRefundIndirect := func() bool {
+		query := apiconv.BuildCreditQuery(transfer, 0, sent.BatchHeight)
+		query.Retry = true
+		response, err := n.connectNode(entry).WaitCredits(n.ctx, &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}})
+		require.NoError(t, err)
+		return response.Results[0].Status != cairnv1.Status_STATUS_REFUNDED || response.Results[0].Indirect
+	}
+	require.NoError(t, n.Kill(n.ctx, sibling))
+	require.True(t, isRefundIndirect())
+
+	require.NoError(t, n.Start(n.ctx, sibling))
+	n.WaitUntilReady(sibling)
+
+	// A slow answer of the sibling makes one attempt indirect.
+	for attempt := 1; isRefundIndirect(); attempt++ {
+		require.Less(t, attempt, 3, "every answer was indirect")
+	}
+}
+
 // waitUntilPruned returns when no validator has the batch at height or the outcome of operation.
 func (n *testNetwork) waitUntilPruned(operation *client.Operation, height client.BatchHeight) {
 	ignoreBatch := func(*client.CertifiedBatch) error { return nil }

@@ -76,6 +76,10 @@ func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, loo
 			return checkItemResults(response.States, len(lookups))
 		},
 		func(candidates []*nodepool.Endpoint) (err error) {
+			// Only this validator's own answer is direct, so its node goes first even after a recent failure.
+			if own := slices.IndexFunc(candidates, func(endpoint *nodepool.Endpoint) bool { return endpoint.Key == s.config.Self.Key }); own > 0 {
+				candidates = slices.Concat(candidates[own:own+1], candidates[:own], candidates[own+1:])
+			}
 			response, err = nodepool.Call(ctx, candidates[:min(len(candidates), maxLookupNodes)], lookupHedgeDelay, invoke)
 			return err
 		})
