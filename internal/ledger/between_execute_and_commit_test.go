@@ -8,11 +8,10 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-func TestEvictionBeforeCommitRecyclesNoVersionOfAReader(t *testing.T) {
+func TestEvictionBeforeCommitChangesNoVersionOfAReader(t *testing.T) {
 	n := newTestNetwork(t, 2, DefaultOptions())
 	n.certifyRecordCheckpoint(1, time.Second)
 	n.subject.loop.runUntilIdle()
@@ -30,14 +29,10 @@ func TestEvictionBeforeCommitRecyclesNoVersionOfAReader(t *testing.T) {
 	execution := n.subject.executeBatch(batch)
 	n.subject.cache.evictSlot(n.subject.cache.slots.findSlot(0))
 	n.subject.cache.evictionQueue = nil
-	memory := execution.memories[0]
 	n.commitBatch(execution, batch)
 
-	allocator := merkle.Allocator{Pool: &memory.pool}
-	for size := 1; size < 4<<10; size += 8 {
-		buffer := allocator.AllocateBytes(size)
-		clear(buffer[:cap(buffer)])
-	}
+	n.submitPayment(0, 1)
+	n.certifyBatches(3)
 	require.Equal(t, expected, readOutcome())
 }
 

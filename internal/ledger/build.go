@@ -54,12 +54,12 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	}
 	execution.Authorizations = make([]chain.Request, 0, len(input.Operations))
 	for index := range changes {
-		if c := &changes[index]; c.result != nil {
+		if c := &changes[index]; !c.next.IsZero() {
 			execution.Authorizations = append(execution.Authorizations, c.input.result.Authorizations...)
 		}
 	}
 	execution.changes = slices.DeleteFunc(changes, func(c change) bool {
-		return c.result == nil || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
+		return c.next.IsZero() || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
 	})
 	execution.assembleBody()
 	return execution, l.executor.computeRoots(execution)
@@ -124,9 +124,9 @@ func removeExcessInputs(changes []change, height protocol.BatchHeight, limitByte
 		input := c.input
 		size := input.result.BlockBytes + len(input.result.Acks)*ackBytes
 		switch {
-		case c.result == nil || size == 0:
+		case c.next.IsZero() || size == 0:
 		case usedBytes > 0 && usedBytes+size > limitBytes:
-			c.result, *input, hasRemoved = nil, chainInput{isCheckpointDue: input.isCheckpointDue}, true
+			c.next, *input, hasRemoved = chain.Packed{}, chainInput{isCheckpointDue: input.isCheckpointDue}, true
 		default:
 			usedBytes += size
 		}

@@ -60,7 +60,7 @@ func (c *chainCache) registerSlot(found *chainSlot) *chainSlot {
 
 // insertSlot registers slot where it is, which should be in a slab. The caller holds peekLock.
 func (c *chainCache) insertSlot(slot *chainSlot) {
-	current := slot.shareVersion(c.committed.height) // An execution can have replaced memory of an evicted slot.
+	current := slot.current
 	slot.isRegistered, slot.isReferenced, slot.current = true, true, chain.Packed{}
 	c.setCurrent(slot, current)
 	c.slots.insertSlot(slot)

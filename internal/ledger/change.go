@@ -21,9 +21,9 @@ type change struct {
 	// input is set only by Build, which derives the blocks and emitted acks from it.
 	input *chainInput
 
-	slot   *chainSlot
-	result *changeResult // nil if the change was not executed
-	err    error
+	slot *chainSlot
+	next chain.Packed // zero if the change was not executed
+	err  error
 }
 
 // hasEffects reports whether the change makes the chain due for a checkpoint.
@@ -114,7 +114,7 @@ func splitBody(body *protocol.Body, summary *protocol.Summary) []change {
 	return changes
 }
 
-// verifyChange returns the version that c makes of version, without a pool.
+// verifyChange returns the version that c makes of version.
 func (s *chainStore) verifyChange(context *chain.Context, c *change, version *chain.Packed) (chain.Packed, error) {
 	var draft chain.Draft
 	draft.Load(version, s)

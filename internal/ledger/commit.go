@@ -7,7 +7,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // Commit applies execution and queues the saves of its checkpoints. The batch
@@ -35,19 +34,14 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	return nil
 }
 
-// commitChanges spreads the replaced memory over the tasks' pools, and then releases those.
 func (l *Ledger) commitChanges(execution *Execution) {
-	changes, memories := execution.changes, execution.memories
+	changes := execution.changes
 	for i := range changes {
 		if ahead := i + commitPrefetchDistance; ahead < len(changes) {
 			changes[ahead].prefetchCommit()
 		}
-		l.commitChange(execution.context, &changes[i], &memories[i*len(memories)/len(changes)].pool)
+		l.commitChange(execution.context, &changes[i])
 	}
-	for _, memory := range memories {
-		memory.release()
-	}
-	execution.memories = nil
 }
 
 func (c *change) prefetchCommit() {
@@ -56,26 +50,21 @@ func (c *change) prefetchCommit() {
 	} else {
 		c.slot.prefetchFields()
 	}
-	if c.result != nil {
-		cpucache.PrefetchValue(c.result)
-	}
 }
 
-func (l *Ledger) commitChange(context *chain.Context, c *change, pool *merkle.Pool) {
+func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	slot := c.slot
 	if !slot.isRegistered || slot.id != c.id {
 		slot = l.cache.findSlot(c.id) // The chain is new, or was evicted after execution.
 	}
-	if slot = l.repairer.ensureLoaded(slot); slot.state == StateRunning && c.result == nil {
+	if slot = l.repairer.ensureLoaded(slot); slot.state == StateRunning && c.next.IsZero() {
 		// The chain was repaired after the batch had been executed without it.
-		c.result = new(changeResult)
-		if c.result.version, c.err = l.pages.verifyChange(context, c, &slot.current); c.err != nil {
+		if c.next, c.err = l.pages.verifyChange(context, c, &slot.current); c.err != nil {
 			l.repairer.refuseChain(slot, c.err)
 		}
 	}
 	if slot.state == StateRunning {
-		l.cache.setCurrent(slot, c.result.version)
-		pool.FreeAllocations(c.result.replaced, merkle.Generation(slot.sharedHeight+1))
+		l.cache.setCurrent(slot, c.next)
 	}
 	switch {
 	case c.checkpoint != nil:
@@ -84,13 +73,13 @@ func (l *Ledger) commitChange(context *chain.Context, c *change, pool *merkle.Po
 			slot.latest.nextEffect = cmp.Or(slot.uncoveredSince, context.BatchHeight)
 		}
 		l.schedule.markCovered(slot)
-		if slot.latest = c.newCheckpoint(context.BatchHeight, slot.shareVersion(context.BatchHeight)); slot.state == StateRunning {
+		if slot.latest = c.newCheckpoint(context.BatchHeight, slot.current); slot.state == StateRunning {
 			l.saver.queueSave(slot, slot.latest)
 		}
 	case c.hasEffects():
 		l.schedule.recordEffect(slot, context)
 	}
-	l.cache.releaseColdPages(slot) // c.result has the pages of a save that ended after its execution.
+	l.cache.releaseColdPages(slot) // c.next has the pages of a save that ended after its execution.
 }
 
 // newCheckpoint retains version, but not the body.

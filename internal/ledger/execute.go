@@ -22,7 +22,6 @@ type Execution struct {
 	context  *chain.Context
 	changes  []change // in chain order
 	manifest merkle.Map
-	memories []*taskMemory // until Commit
 }
 
 // IterateOutcomes yields each element of Authorizations with the outcome that its chain stores.
@@ -112,7 +111,7 @@ func countTasks(changeCount int) int { return (changeCount + changesPerTask - 1)
 func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func([]chain.Request) bool) {
 	for i := range execution.changes {
 		c := &execution.changes[i]
-		if c.result != nil || !l.IsRunning(c.id) {
+		if !c.next.IsZero() || !l.IsRunning(c.id) {
 			continue
 		}
 		version, err := l.ReadChainOrPlaceholder(c.id)
@@ -121,7 +120,7 @@ func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func(
 		}
 		draft, effects := chain.NewDraft(version), &chain.Effects{}
 		if c.verifyEffects(execution.context, draft, effects) == nil && areAuthorized(effects.Authorizations) {
-			c.result, execution.Authorizations = &changeResult{version: draft.Pack()}, append(execution.Authorizations, effects.Authorizations...)
+			c.next, execution.Authorizations = draft.Pack(), append(execution.Authorizations, effects.Authorizations...)
 		}
 	}
 }
@@ -134,7 +133,7 @@ func (l *Ledger) ListExcluded(execution *Execution) []protocol.ChainID {
 	for i := range execution.changes {
 		c := &execution.changes[i]
 		isSigned := c.block != nil || c.checkpoint != nil || len(c.emittedAcks) > 0
-		if isSigned && (c.result == nil || !l.IsRunning(c.id)) {
+		if isSigned && (c.next.IsZero() || !l.IsRunning(c.id)) {
 			excluded = append(excluded, c.id)
 		}
 	}

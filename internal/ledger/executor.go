@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -25,38 +24,6 @@ type batchExecutor struct {
 	manifestPaths merkle.PathPrefetcher // scratch
 }
 
-// changeResult is the version that a change makes.
-type changeResult struct {
-	version chain.Packed
-	// replaced is the memory of the previous version that version does not share.
-	replaced []merkle.Allocation
-}
-
-// taskMemory holds the results of one parallel task until Commit, and then the memory
-// that they have replaced, for the versions of a later batch.
-type taskMemory struct {
-	pool     merkle.Pool
-	results  [changesPerTask]changeResult
-	replaced []merkle.Allocation
-}
-
-var taskMemoryPool = sync.Pool{New: func() any { return new(taskMemory) }}
-
-// storeResult packs draft, which is that of the change at index of the task.
-func (m *taskMemory) storeResult(index int, draft *chain.Draft) *changeResult {
-	result, start := &m.results[index], len(m.replaced)
-	result.version = draft.Pack()
-	m.replaced = append(m.replaced, draft.ListReplaced()...)
-	result.replaced = m.replaced[start:]
-	return result
-}
-
-func (m *taskMemory) release() {
-	clear(m.results[:])
-	m.replaced = slices.Delete(m.replaced, 0, len(m.replaced))
-	taskMemoryPool.Put(m)
-}
-
 // changeGroup is the scratch memory for consecutive changes whose channels are prefetched together.
 type changeGroup struct {
 	drafts     [changesPerGroup]chain.Draft
@@ -74,9 +41,6 @@ type changeFunc func(index int, draft *chain.Draft) error
 // only errors that invalidate the batch remain in the changes.
 func (x *batchExecutor) runChanges(execution *Execution, apply changeFunc) {
 	changes := execution.changes
-	for len(execution.memories) < countTasks(len(changes)) {
-		execution.memories = append(execution.memories, taskMemoryPool.Get().(*taskMemory))
-	}
 	x.config.Loop.RunParallel(countTasks(len(changes)), func(task int) { x.runTask(execution, task, apply) })
 	for i := range changes {
 		c := &changes[i]
@@ -92,7 +56,7 @@ func (x *batchExecutor) runChanges(execution *Execution, apply changeFunc) {
 
 // runTask prefetches the chains of each group while it applies the previous one. See journal/execution-prefetch.md.
 func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc) {
-	offset, memory := task*changesPerTask, execution.memories[task]
+	offset := task * changesPerTask
 	changes := execution.changes[offset:min(offset+changesPerTask, len(execution.changes))]
 	x.assignSlots(changes)
 	prefetchChain := func(index int) {
@@ -108,26 +72,25 @@ func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc
 	for index := range changes {
 		c, groupIndex := &changes[index], index%changesPerGroup
 		if groupIndex == 0 {
-			x.loadGroup(group, changes[index:min(index+changesPerGroup, len(changes))], execution.context, &memory.pool)
+			x.loadGroup(group, changes[index:min(index+changesPerGroup, len(changes))], execution.context)
 		}
 		prefetchChain(index + changesPerGroup)
 		if !group.isLoaded[groupIndex] {
 			continue
 		}
 		if c.err = apply(offset+index, &group.drafts[groupIndex]); c.err == nil {
-			c.result = memory.storeResult(index, &group.drafts[groupIndex])
+			c.next = group.drafts[groupIndex].Pack()
 		}
 	}
 }
 
 // loadGroup loads a draft, with the channels that its block reads, for each of changes that is to be applied.
-func (x *batchExecutor) loadGroup(group *changeGroup, changes []change, context *chain.Context, pool *merkle.Pool) {
+func (x *batchExecutor) loadGroup(group *changeGroup, changes []change, context *chain.Context) {
 	for index := range changes {
 		c, draft := &changes[index], &group.drafts[index]
-		if group.isLoaded[index] = c.result == nil && x.prepareChange(c); !group.isLoaded[index] {
+		if group.isLoaded[index] = c.next.IsZero() && x.prepareChange(c); !group.isLoaded[index] {
 			continue
 		}
-		draft.UsePool(pool, merkle.Generation(context.BatchHeight))
 		if c.hasOnlyIncomingAcks() {
 			draft.LoadOutbox(&c.slot.current, c.id, x.pages)
 			continue

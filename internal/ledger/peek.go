@@ -58,7 +58,7 @@ func (l *Ledger) newChainHandle(id protocol.ChainID, slot *chainSlot) ChainHandl
 	if slot == nil || slot.current.IsZero() || !slot.exists() {
 		return handle
 	}
-	if handle.version = slot.shareVersion(l.committed.height); slot.latest.exists() {
+	if handle.version = slot.current; slot.latest.exists() {
 		handle.view.Checkpoint = slot.latest.buildBlock(id)
 	}
 	return handle

@@ -18,8 +18,7 @@ func (l *Ledger) ReadChain(id protocol.ChainID) (*chain.Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	version := slot.shareVersion(l.committed.height)
-	return version.Unpack(l.pages.newViewSource()), nil
+	return slot.current.Unpack(l.pages.newViewSource()), nil
 }
 
 // ReadChainOrPlaceholder is ReadChain, except that it returns the implicit

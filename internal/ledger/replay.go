@@ -51,7 +51,7 @@ func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
 	}
 	return slices.DeleteFunc(chains, func(c *tailChain) bool {
 		if slot := l.cache.slots.findSlot(c.slot.id); slot != nil {
-			c.slot.current = slot.shareVersion(l.committed.height)
+			c.slot.current = slot.current
 			return slot.state != StateRunning
 		}
 		return false

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/corvane-pay/cairn/internal/cpucache"
@@ -33,9 +32,6 @@ func (s ChainState) String() string {
 type chainSlot struct {
 	id      protocol.ChainID
 	current chain.Packed // zero unless the chain is running and loaded
-	// sharedHeight is the last batch whose version a reader or a save may still use. Only
-	// the memory of later versions can be reused. Readers set it atomically.
-	sharedHeight uint64
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
 	uncoveredAt    protocol.Timestamp // of that batch
@@ -62,13 +58,6 @@ type chainSlot struct {
 
 func (slot *chainSlot) prefetchFields() {
 	cpucache.PrefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(slot)), unsafe.Offsetof(slot.latest)+8)) //nolint:gosec // The memory is not accessed.
-}
-
-// shareVersion returns the version of slot after batch height, the last committed one, for use
-// beyond the next Commit. The caller is on the loop, or holds the read lock of peekLock.
-func (slot *chainSlot) shareVersion(height protocol.BatchHeight) chain.Packed {
-	atomic.StoreUint64(&slot.sharedHeight, uint64(height))
-	return slot.current
 }
 
 // exists reports whether the chain has a committed block.

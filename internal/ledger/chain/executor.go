@@ -41,10 +41,10 @@ type executor struct {
 	// trusted is nil, or the block whose sequences replace those of the cold map.
 	trusted *protocol.Block
 
-	// allocator is that of the Draft, or nil.
-	allocator *merkle.Allocator
-	batch     merkle.Batch // scratch
-	buffer    []byte       // scratch
+	// arena is that of the Draft, or nil.
+	arena  *merkle.Arena
+	batch  merkle.Batch // scratch
+	buffer []byte       // scratch
 }
 
 var executorPool = sync.Pool{New: func() any { return new(executor) }}
@@ -66,7 +66,7 @@ func (e *executor) resetBlock() {
 
 func (e *executor) reset() {
 	e.resetBlock()
-	e.previous, e.allocator, e.channelMap, e.channels = nil, nil, merkle.Map{}, nil
+	e.previous, e.arena, e.channelMap, e.channels = nil, nil, merkle.Map{}, nil
 }
 
 // release returns e to the pool.

@@ -21,7 +21,7 @@ type ExportBase struct {
 // FindExportBase returns the substitute of p, a version at a checkpoint. A large chain
 // has none, because its later versions share their pages with p.
 func (p *Packed) FindExportBase() (base ExportBase, found bool) {
-	if p.state.data == nil {
+	if p.state == nil {
 		return ExportBase{}, false
 	}
 	var c Chain
@@ -31,7 +31,7 @@ func (p *Packed) FindExportBase() (base ExportBase, found bool) {
 		for _, root := range roots {
 			*root = root.DropLeaves()
 		}
-		base.branches = packRoots(make([]byte, shapeSizeBytes, typicalShapeBytes), roots, nil).data
+		base.branches = packRoots(make([]byte, shapeSizeBytes, typicalShapeBytes), roots)
 	}
 	return base, true
 }

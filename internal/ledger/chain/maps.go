@@ -129,12 +129,12 @@ func (e *executor) applyBatch(c *Chain, kind MapKind) error {
 	if e.batch.Len() == 0 {
 		return nil
 	}
-	return c.wrapMapError(kind, c.roots[kind].Apply(mapLayouts[kind], c.getSource(kind), &e.batch, e.allocator))
+	return c.wrapMapError(kind, c.roots[kind].Apply(mapLayouts[kind], c.getSource(kind), &e.batch, e.arena))
 }
 
 // deleteRange removes the keys from first to last inclusive from one map of c, a new copy of a chain.
 func (e *executor) deleteRange(c *Chain, kind MapKind, first, last []byte) error {
-	return c.wrapMapError(kind, c.roots[kind].DeleteRange(mapLayouts[kind], c.getSource(kind), first, last, e.allocator))
+	return c.wrapMapError(kind, c.roots[kind].DeleteRange(mapLayouts[kind], c.getSource(kind), first, last, e.arena))
 }
 
 // VerifyPages reads and verifies every page of c that is not in memory.

@@ -83,7 +83,7 @@ func (e *executor) insertOutcomes(c *Chain) error {
 	case c.recentOutcomes.Count()+uint64(e.batch.Len()) > maxRecentOutcomes:
 		return e.flushOutcomes(c)
 	}
-	return c.wrapMapError(MapOutcomes, c.recentOutcomes.Apply(mapLayouts[MapOutcomes], nil, &e.batch, e.allocator))
+	return c.wrapMapError(MapOutcomes, c.recentOutcomes.Apply(mapLayouts[MapOutcomes], nil, &e.batch, e.arena))
 }
 
 // flushOutcomes moves the recent outcomes of c, a new copy of a chain, and those in

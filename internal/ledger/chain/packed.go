@@ -16,19 +16,13 @@ import (
 // is no version. See journal/garbage-collection.md.
 type Packed struct {
 	// The outbox is separate, so that an ack does not copy the state.
-	state, outbox packedPart
+	state, outbox []byte
 	// large replaces both if the chain has more than maxPackedBytes in memory.
 	large *Chain
 
 	outboxCount   uint64
 	residentBytes int
 	hasColdPages  bool
-}
-
-// packedPart is a result of packRoots, or zero.
-type packedPart struct {
-	data       []byte
-	generation merkle.Generation
 }
 
 // IsZero reports whether p is no version.
@@ -48,8 +42,8 @@ func (c *Chain) Pack() (p Packed) {
 	if !c.isPackable() {
 		return c.packLarge()
 	}
-	p.packState(c, nil)
-	p.packOutbox(c, nil)
+	p.packState(c)
+	p.packOutbox(c)
 	return p
 }
 
@@ -60,19 +54,19 @@ func (c *Chain) packLarge() Packed {
 func (c *Chain) hasColdPages() bool { return c.roots[MapColdChannels].ResidentBytes() > 0 }
 
 // packState makes p a packed version with the state of c. packOutbox completes it.
-func (p *Packed) packState(c *Chain, allocator *merkle.Allocator) {
+func (p *Packed) packState(c *Chain) {
 	var buffer [typicalShapeBytes]byte
 	scalars := codec.AppendUvarint(codec.AppendUvarint(append(buffer[:shapeSizeBytes], c.blockHash[:]...), c.id), c.height)
 	scalars = c.state.appendTo(codec.AppendUvarint(scalars, c.batchHeight))
-	p.state, p.large, p.hasColdPages = packRoots(scalars, c.listStateRoots(), allocator), nil, c.hasColdPages()
+	p.state, p.large, p.hasColdPages = packRoots(scalars, c.listStateRoots()), nil, c.hasColdPages()
 }
 
-func (p *Packed) packOutbox(c *Chain, allocator *merkle.Allocator) {
-	if p.outbox, p.outboxCount = (packedPart{}), c.OutboxCount(); p.outboxCount > 0 {
+func (p *Packed) packOutbox(c *Chain) {
+	if p.outbox, p.outboxCount = nil, c.OutboxCount(); p.outboxCount > 0 {
 		var buffer [shapeSizeBytes + 2*merkle.MaxRefSize]byte
-		p.outbox = packRoots(buffer[:shapeSizeBytes], []*merkle.EmbeddedRoot{&c.roots[MapOutbox]}, allocator)
+		p.outbox = packRoots(buffer[:shapeSizeBytes], []*merkle.EmbeddedRoot{&c.roots[MapOutbox]})
 	}
-	p.residentBytes = len(p.state.data) + len(p.outbox.data)
+	p.residentBytes = len(p.state) + len(p.outbox)
 }
 
 func (c *Chain) isPackable() bool { return c.ResidentBytes() <= maxPackedBytes }
@@ -86,7 +80,7 @@ func (c *Chain) listStateRoots() []*merkle.EmbeddedRoot {
 
 // packRoots appends roots to shape, whose first shapeSizeBytes it overwrites with the
 // resulting size. It returns a new slice with that shape and then the leaf pages.
-func packRoots(shape []byte, roots []*merkle.EmbeddedRoot, allocator *merkle.Allocator) packedPart {
+func packRoots(shape []byte, roots []*merkle.EmbeddedRoot) []byte {
 	leaves := make([][]byte, 0, typicalPackedPages)
 	for _, root := range roots {
 		shape, leaves = root.Flatten(shape, leaves)
@@ -97,14 +91,11 @@ func packRoots(shape []byte, roots []*merkle.EmbeddedRoot, allocator *merkle.All
 	for _, leaf := range leaves {
 		size += len(leaf)
 	}
-	part := packedPart{data: append(allocator.AllocateBytes(size), shape...)}
+	packed := append(make([]byte, 0, size), shape...)
 	for _, leaf := range leaves {
-		part.data = append(part.data, leaf...)
+		packed = append(packed, leaf...)
 	}
-	if allocator != nil {
-		part.generation = allocator.Generation
-	}
-	return part
+	return packed
 }
 
 // splitPacked returns the parts of a result of packRoots.
@@ -114,10 +105,10 @@ func splitPacked(packed []byte) (shape, leaves []byte) {
 }
 
 // unpackRoots reads what packRoots appended to the shape. The roots alias leaves.
-func unpackRoots(shape *codec.Reader, leaves []byte, roots []*merkle.EmbeddedRoot, allocator *merkle.Allocator) {
+func unpackRoots(shape *codec.Reader, leaves []byte, roots []*merkle.EmbeddedRoot, arena *merkle.Arena) {
 	leafReader := codec.NewReader(leaves)
 	for _, root := range roots {
-		root.Unflatten(shape, leafReader, allocator)
+		root.Unflatten(shape, leafReader, arena)
 	}
 	if err := cmp.Or(shape.Finish(), leafReader.Finish()); err != nil {
 		panic(err) // Only packRoots creates the input.
@@ -131,13 +122,13 @@ func (p *Packed) Unpack(source PageSource) *Chain {
 	return c
 }
 
-func (p *Packed) unpackInto(c *Chain, source PageSource, allocator *merkle.Allocator) {
+func (p *Packed) unpackInto(c *Chain, source PageSource, arena *merkle.Arena) {
 	if p.large != nil {
 		*c = *p.large
 		c.source = source
 		return
 	}
-	shape, leaves := splitPacked(p.state.data)
+	shape, leaves := splitPacked(p.state)
 	reader := codec.NewReader(shape)
 	reader.ReadFixed(c.blockHash[:])
 	c.id = protocol.ChainID(reader.ReadUvarint())
@@ -145,26 +136,26 @@ func (p *Packed) unpackInto(c *Chain, source PageSource, allocator *merkle.Alloc
 	c.batchHeight = protocol.BatchHeight(reader.ReadUvarint())
 	c.state.decode(reader)
 	c.source = source
-	unpackRoots(reader, leaves, c.listStateRoots(), allocator)
-	p.unpackOutbox(c, allocator)
+	unpackRoots(reader, leaves, c.listStateRoots(), arena)
+	p.unpackOutbox(c, arena)
 }
 
-func (p *Packed) unpackOutbox(c *Chain, allocator *merkle.Allocator) {
-	if p.outbox.data == nil {
+func (p *Packed) unpackOutbox(c *Chain, arena *merkle.Arena) {
+	if p.outbox == nil {
 		c.roots[MapOutbox] = merkle.EmbeddedRoot{}
 		return
 	}
-	shape, leaves := splitPacked(p.outbox.data)
-	unpackRoots(codec.NewReader(shape), leaves, []*merkle.EmbeddedRoot{&c.roots[MapOutbox]}, allocator)
+	shape, leaves := splitPacked(p.outbox)
+	unpackRoots(codec.NewReader(shape), leaves, []*merkle.EmbeddedRoot{&c.roots[MapOutbox]}, arena)
 }
 
 // Prefetch starts to load what Draft.Load reads from p, or only what Draft.LoadOutbox does.
 func (p *Packed) Prefetch(isOutboxOnly bool) {
-	cpucache.PrefetchBytes(p.outbox.data)
+	cpucache.PrefetchBytes(p.outbox)
 	switch {
 	case p.large != nil:
 		cpucache.PrefetchValue(p.large)
 	case !isOutboxOnly:
-		cpucache.PrefetchBytes(p.state.data)
+		cpucache.PrefetchBytes(p.state)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // Replayer re-executes a run of certified blocks of one chain. Unlike a Draft, it
@@ -14,7 +13,6 @@ import (
 // The zero Replayer is ready for Start, and can be reused. After an error, only Start is valid.
 type Replayer struct {
 	draft    Draft
-	pool     merkle.Pool
 	executor executor
 	// stateHash is that of the last applied block.
 	stateHash protocol.Hash
@@ -24,7 +22,6 @@ type Replayer struct {
 // acks of the run. An ack follows the messages that it covers, so applying it first
 // and never queueing those messages gives the same outbox.
 func (r *Replayer) Start(version *Packed, source PageSource, acks []protocol.Ack) error {
-	r.draft.UsePool(&r.pool, 0)
 	r.draft.Load(version, source)
 	r.executor.reset()
 	if r.draft.chain.OutboxCount() > 0 {

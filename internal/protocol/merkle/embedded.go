@@ -27,22 +27,22 @@ func (r *EmbeddedRoot) Open(layout Layout, source PageSource) Map {
 	return m
 }
 
-// Apply is Map.Apply in place, with memory from allocator, which may be nil.
-func (r *EmbeddedRoot) Apply(layout Layout, source PageSource, batch *Batch, allocator *Allocator) error {
-	updated, err := (&updater{Map: r.Open(layout, source), allocator: allocator}).applyBatch(batch)
+// Apply is Map.Apply in place, with memory from arena, which may be nil.
+func (r *EmbeddedRoot) Apply(layout Layout, source PageSource, batch *Batch, arena *Arena) error {
+	updated, err := (&updater{Map: r.Open(layout, source), arena: arena}).applyBatch(batch)
 	*r = updated.Embed()
 	return err
 }
 
-// DeleteRange is Map.DeleteRange in place, with memory from allocator, which may be nil.
-func (r *EmbeddedRoot) DeleteRange(layout Layout, source PageSource, first, last []byte, allocator *Allocator) error {
-	updated, err := (&updater{Map: r.Open(layout, source), allocator: allocator}).deleteRange(first, last)
+// DeleteRange is Map.DeleteRange in place, with memory from arena, which may be nil.
+func (r *EmbeddedRoot) DeleteRange(layout Layout, source PageSource, first, last []byte, arena *Arena) error {
+	updated, err := (&updater{Map: r.Open(layout, source), arena: arena}).deleteRange(first, last)
 	*r = updated.Embed()
 	return err
 }
 
 // ClonePage gives r its own copy of a root leaf.
-func (r *EmbeddedRoot) ClonePage() { r.node.page, r.node.generation = bytes.Clone(r.node.page), 0 }
+func (r *EmbeddedRoot) ClonePage() { r.node.page = bytes.Clone(r.node.page) }
 
 // Count returns the number of entries.
 func (r *EmbeddedRoot) Count() uint64 { return r.node.ref.Count }

@@ -13,9 +13,9 @@ func (r *EmbeddedRoot) Flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte)
 }
 
 // Unflatten is the inverse of Flatten, with the leaf pages concatenated. It verifies
-// nothing, and r then aliases those pages. allocator may be nil.
-func (r *EmbeddedRoot) Unflatten(shape, leaves *codec.Reader, allocator *Allocator) {
-	r.node.unflatten(shape, leaves, allocator)
+// nothing, and r then aliases those pages. arena may be nil.
+func (r *EmbeddedRoot) Unflatten(shape, leaves *codec.Reader, arena *Arena) {
+	r.node.unflatten(shape, leaves, arena)
 }
 
 func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
@@ -36,19 +36,18 @@ func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
 	return shape, leaves
 }
 
-// unflatten gives every node generation zero, because its page is part of another allocation.
-func (n *node) unflatten(shape, leaves *codec.Reader, allocator *Allocator) {
+func (n *node) unflatten(shape, leaves *codec.Reader, arena *Arena) {
 	*n = node{}
 	if n.ref.Decode(shape); !shape.ReadBool() {
 		n.page = leaves.ReadRaw(int(codec.ReadUnsigned[uint32](shape)))
 		return
 	}
-	b := allocator.allocateBranch(&branch{residentBytes: branchNodeBytes}).branch
+	b := arena.allocateBranch(&branch{residentBytes: branchNodeBytes}).branch
 	b.decodeSpans(shape, MaxKeySize)
 	for starts := b.spanStarts; starts != 0; starts &= starts - 1 {
 		if shape.ReadBool() {
-			child := allocator.allocateLeaf(0)
-			child.unflatten(shape, leaves, allocator)
+			child := arena.allocateNode()
+			child.unflatten(shape, leaves, arena)
 			b.children[bits.TrailingZeros16(starts)] = child
 			b.residentBytes += child.getResidentBytes()
 		}

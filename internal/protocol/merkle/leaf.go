@@ -15,9 +15,11 @@ func (u *updater) newLeaf(entries []byte, entryCount uint64) *node {
 	if entryCount == 0 {
 		return nil
 	}
-	n := u.allocator.allocateLeaf(1 + len(entries))
-	n.page = append(append(n.page, tagLeafPage), entries...)
-	n.ref = Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)}
+	n := u.arena.allocateNode()
+	*n = node{
+		ref:  Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)},
+		page: append(append(u.arena.allocatePage(1+len(entries)), tagLeafPage), entries...),
+	}
 	if u.layout.CompressesLeaves {
 		n.ref.Hash = ComputeHash(u.layout.compressLeaf(entries))
 	}

@@ -79,7 +79,6 @@ var boundGenerator = rapid.OneOf(keyGenerator, keyGenerator, keyGenerator, rapid
 // mapModel compares a Map with a Go map, and the pages that Diff maintains in
 // store with those of a map built from scratch.
 type mapModel struct {
-	generation     Generation
 	current, saved Map
 	expected       map[string][]byte
 	store          memoryStore
@@ -121,15 +120,15 @@ func (m *mapModel) ApplyBatch(t *rapid.T) {
 	require.NoError(t, err)
 }
 
-// ApplyWithPool reuses the memory that its own earlier updates have replaced.
-func (m *mapModel) ApplyWithPool(t *rapid.T) {
-	root, pool := m.current.Embed(), new(Pool)
-	m.generation++
-	for range 4 {
-		allocator := Allocator{Pool: pool, Generation: m.generation}
-		require.NoError(t, root.Apply(smallLayout, m.store, m.drawBatch(t, 2), &allocator))
-		pool.FreeAllocations(allocator.Replaced, m.generation)
+// ApplyWithArena overwrites the arena once it has copied the result.
+func (m *mapModel) ApplyWithArena(t *rapid.T) {
+	root, arena := m.current.Embed(), new(Arena)
+	for range rapid.IntRange(1, 20).Draw(t, "update count") {
+		require.NoError(t, root.Apply(smallLayout, m.store, m.drawBatch(t, 2), arena))
 	}
+	shape, leaves := root.Flatten(nil, nil)
+	root.Unflatten(codec.NewReader(shape), codec.NewReader(slices.Concat(leaves...)), nil)
+	*arena = Arena{}
 	m.current = root.Open(smallLayout, m.store)
 }
 

@@ -17,8 +17,6 @@ type node struct {
 	ref    Ref // ref.Hash is zero until it is computed
 	page   []byte
 	branch *branch
-	// generation is that of the Allocator that made the node and its content, or zero.
-	generation Generation
 }
 
 // branch divides keys by the first nibble in which they differ.
@@ -37,7 +35,7 @@ type branch struct {
 }
 
 // newBranchNode returns the node of a copy of template, on the heap.
-func newBranchNode(template *branch) *node { return (*Allocator)(nil).allocateBranch(template) }
+func newBranchNode(template *branch) *node { return (*Arena)(nil).allocateBranch(template) }
 
 // newEmptyBranch returns a branch with one empty span, for the keys that share
 // depth nibbles with key.

@@ -50,9 +50,9 @@ func (m Map) replaceRoot(root *node) (Map, error) {
 // updater is the state of one update of its Map.
 type updater struct {
 	Map
-	allocator *Allocator
-	batch     *Batch
-	merge     func(buffer, value, previous []byte) []byte // may be nil
+	arena *Arena
+	batch *Batch
+	merge func(buffer, value, previous []byte) []byte // may be nil
 	// hasShrunk is set once an entry is removed or shortened, after which
 	// neighboring spans may have to be merged.
 	hasShrunk bool
@@ -140,8 +140,7 @@ func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
 	depth := countSharedNibbles(prefix, u.batch.getKey(edits[0]), int(loaded.branch.depth))
 	depth = countSharedNibbles(prefix, u.batch.getKey(edits[len(edits)-1]), depth)
 	if depth == int(loaded.branch.depth) {
-		u.allocator.recordReplaced(loaded, n == u.root)
-		return u.allocator.allocateBranch(loaded.branch), nil
+		return u.arena.allocateBranch(loaded.branch), nil
 	}
 	parent, slot := newEmptyBranch(prefix, depth), getNibble(prefix, depth)
 	for width := slotCount; width > 1; width /= 2 {
@@ -157,7 +156,6 @@ func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
 // editLeaf merges edits into the entries of a leaf or an empty subtree. The
 // result may exceed a page, and is valid until the next call.
 func (u *updater) editLeaf(n *node, edits []edit) (entries []byte, entryCount uint64, err error) {
-	u.allocator.recordReplaced(n, n == u.root)
 	if n, err = u.loadNode(n); err != nil {
 		return nil, 0, err
 	}
