@@ -42,5 +42,36 @@ pinned to two cores. The variants alternated on one network. The machine had a l
 The tails fell from about 450 batches to 47. The worst second's p99 was 244 and 486 ms during the first two late rejoins, and up to 739 ms during the others.
 The load had ended during the third.
 
-**What failed.** Once the joiner's requests had shortened the tails, its remaining partitions took the network for idle and made one pass. They now
-follow the first. And with two restore slots the link was idle while partitions planned, committed and replayed, so a two-pass download frees its slot earlier.
+Later series on the same network compare one pass with the late pivot, both with heads in memory. Each had a newer ledger.
+
+| Load average | Variant | CPU-seconds | Seconds |
+|---|---|---|---|
+| 47 to 90 | One pass | 19.9, 13.7, 16.1 | 14.8, 8.5, 10.7 |
+| | Late pivot (the load had ended in the third) | 14.2, 11.9, 11.4 | 14.0, 11.6, 9.0 |
+| 55 to 88 | One pass | 20.0, 20.3, 19.3 | 14.5, 18.2, 15.7 |
+| | Late pivot without requests to peers | 16.2, 28.2, 21.2 | 18.3, 29.5, 18.8 |
+| | Late pivot | 15.3, 16.1, 23.3 | 17.7, 17.8, 21.3 |
+| 25 to 73 | One pass | 20.8, 18.2, 19.5 | 12.0, 12.2, 15.0 |
+| | **Late pivot, as built** | **14.2, 13.9, 13.3** | 11.1, 14.7, 12.3 |
+| | Restart with a current disk | 9.7, 19.5, 13.8 | 5.2, 12.3, 10.7 |
+
+So the late pivot saves about 30% of the joiner's CPU time. **A gain in time is not shown.** The pace alone allows 6.8 s, and the three sources were
+short of CPU time, so they served more slowly whenever the extra checkpoints made their batches late. Separate machines must decide that, and the cost in p99.
+
+`BenchmarkMassRestore` takes 16.8 virtual seconds, against 16.5 [before](rejoin-cpu.md), because many joiners make one pass.
+
+## What failed
+
+- Once the joiner's requests had shortened the tails, its remaining partitions took the network for idle and made one pass. They now follow the first.
+- With two restore slots the link was idle while partitions planned, committed and replayed. A two-pass download frees its slot earlier. This was not timed by itself.
+- At first only a batch above the target duration (200 ms) suspended the checkpoints. In one run the worst second's p99 rose from about 120 to 643 ms, against 233
+  during one pass. Their rate now halves after any batch that takes 1.5 times the usual. The machine was too noisy to show the effect: the worst seconds of the last series were
+  649, 595 and 401 ms with the late pivot, and 175, 902 and 783 ms with one pass.
+- With 640 MB the download ended after 2 s, and five of six tails still had 1,800 to 2,800 batches. The smallest state for two passes rose from 512 MiB to 1 GiB.
+- The plan allocated 770 MB for 125,000 chains, in slices that grew by doubling. It now reuses them. This was not timed by itself.
+
+## What remains
+
+A restart cannot use a late pivot. In one profile of its first 6 s, loading heads took 26%, replaying the tail 23% and indexing it 14%, and a third of its
+whole CPU time was in the kernel. A restart that fetched the heads of a late pivot instead, and trusted its own records, would skip most of that, but must
+not reuse a page that it has not read.

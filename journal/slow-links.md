@@ -30,7 +30,8 @@ TCP does, but has no slow start and no loss. Each transfer takes the link 20 s. 
 | Batches of 64 KiB | 1.02 | 1.16 | 1.03 | 1.24 |
 | Batches of 4 MiB | 1.01 | 1.07 | 1.01 | 1.10 |
 
-The link carried at most 1.05 times the data.
+The link carried at most 1.05 times the data. Without the repeated timeouts, batches of 4 MiB took up to 1.48 times as long and 1.43 times the bytes.
+With a window of 96 MiB too, no snapshot finished within 1.5. Real TCP was not measured. A refill of the log uses the same timeouts, with requests of a fixed size.
 
 **What failed.** The first rule against a false halt skipped a pass in which a request had timed out with some data received. At 60 kbit/s the
 repeated responses shared the link so thinly that most requests saw none. A pass now counts only if no bulk data arrived from any peer.
@@ -40,3 +41,8 @@ A faulty peer can thus suppress that report, but not the node's staleness.
 
 A late batch used to drop the pace to 8 MiB/s per core even on an idle node, where the delay had another cause. The pace now falls with the
 spare CPU time, and a node that applies no batches does not pace at all. Neither change was timed.
+
+## A small memory limit
+
+A restore of 600 MB with `memory_limit` at 128 MiB (134 MB) peaked at 146 and 163 MB. We blamed the 24 chunks in flight, but with two it still peaked at 151 and 152 MB.
+The executable takes 33 MB, for which the runtime's 85% left no room. With that subtracted, and the store's buffers scaled, it peaks at 130 and 131 MB (all **measured**).

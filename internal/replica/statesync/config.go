@@ -53,7 +53,8 @@ type Options struct {
 	MinLatePivotBytes uint64
 	// MaxLatePivotCores is the size above which a node on a fast link instead follows the batches with spare cores.
 	MaxLatePivotCores int
-	// SendsNotices makes such a node request checkpoints and savepoints. Turn it off only to measure that.
+	// SendsNotices makes such a node request checkpoints and savepoints. Turn it off only to
+	// measure their gain; see journal/late-pivot.md.
 	SendsNotices bool
 
 	// leaseDuration is how long a pivot outlives a joiner's last message.
@@ -62,7 +63,7 @@ type Options struct {
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{ChunkBytes: 4 << 20, MinLatePivotBytes: 512 << 20, MaxLatePivotCores: 8, SendsNotices: true, leaseDuration: 10 * time.Second}
+	return Options{ChunkBytes: 4 << 20, MinLatePivotBytes: 1 << 30, MaxLatePivotCores: 8, SendsNotices: true, leaseDuration: 10 * time.Second}
 }
 
 // SetLeaseDuration sets how long a pivot outlives a joiner's last message, for a simulation with short intervals.
