@@ -31,7 +31,6 @@ type historyService struct {
 
 type historyPartition struct {
 	*historystore.Partition
-	id    protocol.PartitionID
 	store *storage.PartitionStore
 	log   *storage.Log
 	snapshotState
@@ -80,7 +79,7 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 		ScrubInterval: options.LogScrubInterval, ScrubBytesPerSecond: options.LogScrubBytesPerSecond, Logger: logger,
 	})
 	n.addStopper(partition.Stop)
-	h.partitions[id] = &historyPartition{Partition: partition, id: id, store: store, log: log}
+	h.partitions[id] = &historyPartition{Partition: partition, store: store, log: log}
 	return partition, nil
 }
 

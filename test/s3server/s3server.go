@@ -132,18 +132,6 @@ func (s *Server) ListObjects(substring string) (names []string) {
 	return names
 }
 
-// ReadObject returns the content of an object, or "" if it is absent.
-func (s *Server) ReadObject(name string) string {
-	object, err := s.client.GetObject(s.t.Context(), bucketName, name, minio.GetObjectOptions{})
-	require.NoError(s.t, err)
-	defer object.Close()
-	content, err := io.ReadAll(object)
-	if minio.ToErrorResponse(err).Code != minio.NoSuchKey {
-		require.NoError(s.t, err)
-	}
-	return string(content)
-}
-
 // WriteObject creates or replaces an object.
 func (s *Server) WriteObject(name, content string) {
 	_, err := s.client.PutObject(s.t.Context(), bucketName, name, strings.NewReader(content), int64(len(content)), minio.PutObjectOptions{})

@@ -70,16 +70,16 @@ func (e *Entry) Decode(reader *codec.Reader) {
 	}
 }
 
-// visitBlockEntries calls visit for the entries of block in execution order, and
-// returns false as soon as visit does. It overwrites entry for each call.
-func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *Entry, visit func(*Entry) bool) bool {
+// visitBlockEntries calls visit for the entries of block in execution order, until
+// visit returns false. It overwrites entry for each call.
+func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *Entry, visit func(*Entry) bool) {
 	entry.Timestamp, entry.BatchHeight, entry.BlockHeight = header.Timestamp, header.Height, block.Height
 	split := findFirstPaid(block)
 	for direction, messages := range [...][]protocol.Message{Incoming: block.Consumed, Outgoing: block.Outgoing[:split], Paid: block.Outgoing[split:]} {
 		entry.Direction = Direction(direction)
 		for _, entry.Message = range messages {
 			if entry.Message.IsPayment() && !visit(entry) {
-				return false
+				return
 			}
 		}
 	}
@@ -87,10 +87,9 @@ func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *En
 		executed := &block.Operations[index]
 		entry.Direction, entry.Message = Executed, protocol.Message{Payer: block.Chain, OperationID: executed.Operation.ID}
 		if countSentLegs(executed) == 0 && !visit(entry) {
-			return false
+			return
 		}
 	}
-	return true
 }
 
 // findFirstPaid returns the index in block.Outgoing of the first credit of the block's

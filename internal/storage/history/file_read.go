@@ -177,15 +177,15 @@ func (c *fileCursor) nextRun(ctx context.Context) (err error) {
 }
 
 // visitChain calls visit for the remaining rows of chain until it returns false. If it never does, the totals are those of chain.
-func (c *fileCursor) visitChain(ctx context.Context, chain protocol.ChainID, visit func(*Entry) bool) (totals chainTotals, isStopped bool, err error) {
+func (c *fileCursor) visitChain(ctx context.Context, chain protocol.ChainID, visit func(*Entry) bool) (totals chainTotals, err error) {
 	for ; err == nil && c.decoder != nil && c.decoder.run.chain == chain; err = c.nextRun(ctx) {
 		for totals = c.decoder.run.chainTotals; visit != nil && c.decoder.nextRow(); {
 			if !visit(&c.decoder.entry) {
-				return totals, true, nil
+				return totals, nil
 			}
 		}
 	}
-	return totals, false, err
+	return totals, err
 }
 
 // readTotals returns the totals of chain in file, and the file's origin.
@@ -194,6 +194,6 @@ func (x *Index) readTotals(ctx context.Context, file *indexFile, chain protocol.
 	if err != nil {
 		return chainTotals{}, 0, err
 	}
-	totals, _, err := cursor.visitChain(ctx, chain, nil)
+	totals, err := cursor.visitChain(ctx, chain, nil)
 	return totals, cursor.origin, err
 }

@@ -256,9 +256,9 @@ func (x *Index) mergeWindows(ctx context.Context, previous *indexFile, windows [
 			if !hasChain {
 				break
 			}
-			earlier, _, err := cursors[0].visitChain(ctx, chain, nil)
+			earlier, err := cursors[0].visitChain(ctx, chain, nil)
 			for index := 1; err == nil && index < len(cursors); index++ {
-				_, _, err = cursors[index].visitChain(ctx, chain, func(entry *Entry) bool {
+				_, err = cursors[index].visitChain(ctx, chain, func(entry *Entry) bool {
 					writer.addRow(chain, entry)
 					return true
 				})

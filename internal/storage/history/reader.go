@@ -124,7 +124,7 @@ func (s *entryScan) newVisitor() func(*Entry) bool {
 func (s *entryScan) scanFile(file *indexFile) error {
 	cursor, err := s.Index.openCursor(s.Context, file, s.chain, s.chain, s.from)
 	if err == nil {
-		_, _, err = cursor.visitChain(s.Context, s.chain, s.newVisitor())
+		_, err = cursor.visitChain(s.Context, s.chain, s.newVisitor())
 	}
 	if err == nil {
 		s.finishSpan(file.span)
