@@ -35,7 +35,8 @@ func (c *chainCache) initializeSlot(slot *chainSlot, id protocol.ChainID) *chain
 	if err != nil {
 		panic(err) // The manifest is in memory, and Open has decoded every entry.
 	}
-	if slot.id = id; found {
+	slot.id = id
+	if found {
 		slot.storedRecord.entry = entry
 		slot.stored.checkpointRecord, slot.latest.checkpointRecord = &slot.storedRecord, &slot.storedRecord
 	}
@@ -45,7 +46,8 @@ func (c *chainCache) initializeSlot(slot *chainSlot, id protocol.ChainID) *chain
 // registerSlot makes found, a result of findSlot, the slot of its chain. The
 // caller must use the returned slot instead.
 func (c *chainCache) registerSlot(found *chainSlot) *chainSlot {
-	if found.isReferenced = true; found.isRegistered {
+	found.isReferenced = true
+	if found.isRegistered {
 		return found
 	}
 	c.committed.peekLock.beginWrite()
@@ -111,7 +113,7 @@ func (c *chainCache) evictSlot(slot *chainSlot) {
 }
 
 // releaseColdPages leaves the cold channels of a saved chain to the store's cache, where
-// neither blocks nor the garbage collector pay for them. See journal/cold-channels.md.
+// neither blocks nor the garbage collector pay for them. See docs/internals/storage.md#channels.
 func (c *chainCache) releaseColdPages(slot *chainSlot) {
 	if slot.current.HasColdPages() && slot.queuedSaves == 0 {
 		c.releasePages(slot, chain.MapColdChannels)

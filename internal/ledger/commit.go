@@ -73,7 +73,8 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 			slot.latest.nextEffect = cmp.Or(slot.uncoveredSince, context.BatchHeight)
 		}
 		l.schedule.markCovered(slot)
-		if slot.latest = c.newCheckpoint(context.BatchHeight, slot.current); slot.state == StateRunning {
+		slot.latest = c.newCheckpoint(context.BatchHeight, slot.current)
+		if slot.state == StateRunning {
 			l.saver.queueSave(slot, slot.latest)
 		}
 	case c.hasEffects():

@@ -54,7 +54,7 @@ func (x *batchExecutor) runChanges(execution *Execution, apply changeFunc) {
 	}
 }
 
-// runTask prefetches the chains of each group while it applies the previous one. See journal/execution-prefetch.md.
+// runTask prefetches the chains of each group while it applies the previous one. See docs/internals/architecture.md#memory.
 func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc) {
 	offset := task * changesPerTask
 	changes := execution.changes[offset:min(offset+changesPerTask, len(execution.changes))]

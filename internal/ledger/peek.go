@@ -58,7 +58,8 @@ func (l *Ledger) newChainHandle(id protocol.ChainID, slot *chainSlot) ChainHandl
 	if slot == nil || slot.current.IsZero() || !slot.exists() {
 		return handle
 	}
-	if handle.version = slot.current; slot.latest.exists() {
+	handle.version = slot.current
+	if slot.latest.exists() {
 		handle.view.Checkpoint = slot.latest.buildBlock(id)
 	}
 	return handle

@@ -14,7 +14,7 @@ import (
 
 // ReplayTail executes a complete tail outside the loop, one chain at a time, and then
 // commits it and calls done. The Verifier must know the tail's epochs. The error wraps
-// ErrInvalidBatch if a batch is wrong. See journal/replay-by-chain.md.
+// ErrInvalidBatch if a batch is wrong. See docs/internals/bootstrap.md#replay.
 func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
 	for index := range tail.batches {
 		var err error
@@ -93,7 +93,8 @@ func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, err
 	}
 	err := r.Start(&c.slot.current, tail.ledger.pages, r.acks)
 	for _, effect := range r.effects {
-		if encoded := tail.getEncoding(effect); err == nil && !effect.isAck {
+		encoded := tail.getEncoding(effect)
+		if err == nil && !effect.isAck {
 			r.reader = *codec.NewReader(encoded)
 			err = r.ApplyBlock(tail.batches[effect.batchIndex].context, r.decoder.DecodeTemporary(&r.reader), protocol.ComputeBlockHash(encoded))
 		}

@@ -46,7 +46,8 @@ func (b *ExportBase) Unpack(id protocol.ChainID, source PageSource) *Chain {
 func (b *ExportBase) unpackInto(c *Chain, id protocol.ChainID, source PageSource) {
 	*c = Chain{id: id, source: source}
 	c.roots[MapColdChannels] = merkle.EmbedStoredRoot(b.coldChannelsRoot)
-	if c.roots[MapRecords] = merkle.EmbedStoredRoot(b.RecordsRoot); b.branches != nil {
+	c.roots[MapRecords] = merkle.EmbedStoredRoot(b.RecordsRoot)
+	if b.branches != nil {
 		shape, leaves := splitPacked(b.branches)
 		unpackRoots(codec.NewReader(shape), leaves, c.listMapRoots(), nil)
 	}

@@ -31,8 +31,7 @@ const (
 	MapKindCount = iota
 )
 
-// The page sizes trade hashing per block against store keys per checkpoint. See
-// journal/authenticated-map.md.
+// The page sizes trade hashing per block against store keys per checkpoint.
 var mapLayouts = [MapKindCount]merkle.Layout{
 	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10},
 	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes, CompressesLeaves: true},

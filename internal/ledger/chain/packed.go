@@ -13,7 +13,7 @@ import (
 // Packed is an immutable version of a chain in the form that a ledger keeps in
 // memory. The garbage collector pays for each pointer, and a small chain with an
 // empty outbox has only one. The encoding is never stored or sent. The zero Packed
-// is no version. See journal/garbage-collection.md.
+// is no version. See docs/internals/architecture.md#memory.
 type Packed struct {
 	// The outbox is separate, so that an ack does not copy the state.
 	state, outbox []byte

@@ -23,7 +23,7 @@ const (
 //
 // A creditTracer tells cheaply when a credit must have been consumed, provided that it was sent.
 // A caller can claim that of any leg. So the answer comes from the blocks, or is "unknown".
-// See journal/credit-lookup.md.
+// See docs/reference/api.md#submitting.
 type creditLookup struct {
 	server    *Server
 	partition *partition

@@ -20,7 +20,8 @@ func (r *EmbeddedRoot) Unflatten(shape, leaves *codec.Reader, arena *Arena) {
 
 func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
 	b := n.branch
-	if shape = codec.AppendBool(n.ref.AppendTo(shape), b != nil); b == nil {
+	shape = codec.AppendBool(n.ref.AppendTo(shape), b != nil)
+	if b == nil {
 		if n.page != nil {
 			leaves = append(leaves, n.page)
 		}
@@ -29,7 +30,8 @@ func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
 	shape = b.appendSpans(shape)
 	for starts := b.spanStarts; starts != 0; starts &= starts - 1 {
 		child := b.children[bits.TrailingZeros16(starts)]
-		if shape = codec.AppendBool(shape, child != nil); child != nil {
+		shape = codec.AppendBool(shape, child != nil)
+		if child != nil {
 			shape, leaves = child.flatten(shape, leaves)
 		}
 	}
@@ -38,7 +40,8 @@ func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
 
 func (n *node) unflatten(shape, leaves *codec.Reader, arena *Arena) {
 	*n = node{}
-	if n.ref.Decode(shape); !shape.ReadBool() {
+	n.ref.Decode(shape)
+	if !shape.ReadBool() {
 		n.page = leaves.ReadRaw(int(codec.ReadUnsigned[uint32](shape)))
 		return
 	}

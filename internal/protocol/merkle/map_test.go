@@ -244,7 +244,8 @@ func TestUnreadablePageFailsEveryOperation(t *testing.T) {
 	for ref, data := range store {
 		for expectedErr, replacement := range map[error][]byte{errMissingPage: nil, ErrInvalidPage: data[:len(data)-1]} {
 			damaged := maps.Clone(store)
-			if damaged[ref] = replacement; replacement == nil {
+			damaged[ref] = replacement
+			if replacement == nil {
 				delete(damaged, ref)
 			}
 			m := OpenMap(smallLayout, root, damaged)

@@ -24,7 +24,7 @@ type node struct {
 // Its 16 slots are partitioned into spans by repeated halving: a span is halved
 // exactly if it is wider than one slot and its entries do not fit one leaf. An
 // overflowing leaf therefore splits in two, not in 16, and the shape still
-// depends only on the entries. See journal/authenticated-map.md.
+// depends only on the entries.
 type branch struct {
 	node          node             // the node of this branch, in the same allocation
 	children      [slotCount]*node // indexed by the first slot of the span
