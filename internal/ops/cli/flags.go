@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -72,5 +73,12 @@ func parseWait(name string) (client.Wait, error) {
 		return client.WaitCredited, nil
 	default:
 		return 0, fmt.Errorf("--wait is %q, expected sent or credited", name)
+	}
+}
+
+// hideDefaults keeps the help from printing the zero values of the named flags, whose absence means something else.
+func hideDefaults(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		flags.Lookup(name).DefValue = ""
 	}
 }

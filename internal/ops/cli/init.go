@@ -37,6 +37,7 @@ func newInitCommand() *cobra.Command {
 	host := flags.String("host", "127.0.0.1", "host name or IP address at which others reach the node")
 	port := flags.Int("port", config.DefaultPeerPort, "peer port; the client API and the admin listener use the next two")
 	partitions := flags.UintSlice("partitions", nil, "`list` of the partitions that the node hosts (default all)")
+	hideDefaults(flags, "partitions")
 	flags.BoolVar(&configuration.Archive, "archive", false, "configure an archive instead of a validator")
 	flags.StringVar(&configuration.DataDirectory, "data-directory", configuration.DataDirectory, "where the node stores its data, relative to DIRECTORY")
 	flags.Var(&configuration.MemoryLimit, "memory-limit", "memory limit of the node")

@@ -35,6 +35,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	flags.Var(&history.CacheSize, "history-cache-size", "size of an archive's logs above which it relies on the history store; 0 keeps all (default 1GiB with --history-url)")
 	flags.DurationVar((*time.Duration)(&history.SnapshotInterval), "history-snapshot-interval", time.Duration(history.SnapshotInterval), "time between the snapshots in the history store")
 	relayChains := flags.UintSlice("relay-chains", nil, "`IDs` of the chains that are relays")
+	hideDefaults(flags, "history-cache-size", "relay-chains")
 	flags.Var(&spec.StateBytes, "state-bytes", "total size of the chains' records, such as 2GB")
 	flags.Var(&spec.HugeChainBytes, "huge-chain-bytes", "size of the additional records of --huge-chain")
 	flags.Var((*decimalValue)(&spec.HugeChain), "huge-chain", "`ID` of the chain that gets --huge-chain-bytes")
