@@ -34,3 +34,9 @@ With that command left out, the recovery test fails: 13 messages stay in their o
 
 That test also found that a refactoring had dropped the store from the path that serves batches to peers. Restored validators then halted below
 the archives' logs. It failed only when the pivot's tail was older than the last segment, so a separate test now covers that path.
+
+## Measuring 1x and 10x
+
+The first benchmark timed one network early and late, and the close took 733 and 1,562 ms. Two networks timed alternately gave the opposite, 1,309 and 839 ms.
+The proposer's batch rate follows the machine's idle CPU time, so equal loads can have different numbers of batches. With a fixed batch interval the figures
+are 493 and 524 ms (all measured; the batch counts were not recorded).

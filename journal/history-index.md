@@ -40,4 +40,4 @@ The rows cannot be checked against certificates without reading the segments, so
 already takes a statement's rows from one archive. The signature covers the file's name, because a store that renames a part to an earlier time
 could otherwise make a reader skip it. The property test renames parts for that reason.
 
-[The history store](history-store.md) has the measured sizes and times.
+The parts take 34 B per payment instead of 97 (measured). [The manual](../docs/performance-history.md) has the times.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/node"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -41,6 +42,7 @@ func launchAgedNetwork(b *testing.B, periodCount int) *agedNetwork {
 	spec.OperationTTL, spec.OutcomeRetention = 5*time.Second, 6*time.Second
 	spec.Config.History = config.History{StoreURLs: []string{"file://" + b.TempDir()}, CacheSize: 1, SnapshotInterval: config.Duration(benchmarkSnapshotInterval)}
 	spec.Config.Testing.InternalOptions = map[string]any{"history_index": map[string]any{"window_bytes": 256 << 10, "part_windows": 4}}
+	spec.Config.Tuning.Set(node.BatchIntervalKey, "40ms") // Otherwise the number of batches depends on the machine's other work.
 	n := &agedNetwork{Network: harness.Launch(b, spec), b: b, closingPath: filepath.Join(b.TempDir(), "closing"), paymentID: protocol.NewOperationID(time.Now()).String()}
 	n.runCommand("pay", "--from", "1", "--to", "2", "--amount", "1", "--id", n.paymentID, "--wait", "credited")
 	for index := range periodCount {
