@@ -1,11 +1,14 @@
 package netstatus
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // minCurrentArchives is the number of archives, if the network has that many, that must be
@@ -88,19 +91,22 @@ func (s *Survey) checkOtherCopies(partition int, key protocol.PublicKey, wiped [
 	wipesArchive := slices.ContainsFunc(s.Nodes, func(report NodeReport) bool { return report.Node.Archive && slices.Contains(wiped, report.Node.Key) })
 	var held, kept protocol.BatchRanges
 	var highestKept protocol.BatchHeight
-	hasStatus := false
+	hasStatus, followedHeight := false, s.findFollowedHeight(partition, wiped)
 	for report, status := range s.iterateReplicas(partition) {
 		log := status.Log
 		first, last := protocol.BatchHeight(log.GetFirstBatchHeight()), protocol.BatchHeight(log.GetLastBatchHeight())
 		intact := apiconv.ParseBatchRanges(log.GetIntactRanges())
 		switch {
+		case first == 0 && last == 0:
+			// The node has not reported its log yet.
 		case report.Node.Key == key:
 			stored := protocol.NewBatchRanges(max(first, 1), last).Subtract(apiconv.ParseBatchRanges(log.GetMissingRanges()))
 			held, hasStatus = held.Union(stored).Union(intact), true
 		case !slices.Contains(wiped, report.Node.Key):
 			if wipesArchive && !report.Node.Archive {
-				// The validator may prune these batches at any time, because of the wiped archive's copy.
-				intact = intact.Subtract(protocol.NewBatchRanges(1, protocol.BatchHeight(log.GetArchivedBatchHeight())))
+				// One report from the wiped archive lets a validator prune, whatever archived height it shows
+				// now. Its copy counts only for the latest batches, which a remaining archive is about to store.
+				intact = intact.Subtract(protocol.NewBatchRanges(1, max(followedHeight, protocol.BatchHeight(log.GetArchivedBatchHeight()))))
 			}
 			kept, highestKept = kept.Union(intact), max(highestKept, last)
 		}
@@ -116,6 +122,21 @@ func (s *Survey) checkOtherCopies(partition int, key protocol.PublicKey, wiped [
 		return fmt.Errorf("%s %s batches %s of partition %d, of which no other node keeps a verified copy", s.findName(key.String()), claim, lost, partition)
 	}
 	return nil
+}
+
+// findFollowedHeight returns the last batch of the current archives outside wiped, or math.MaxInt64 if there is none.
+func (s *Survey) findFollowedHeight(partition int, wiped []protocol.PublicKey) protocol.BatchHeight {
+	var height uint64
+	for report, status := range s.iterateReplicas(partition) {
+		if isCurrentArchive(report, status) && !slices.Contains(wiped, report.Node.Key) {
+			height = max(height, status.Log.GetLastBatchHeight())
+		}
+	}
+	return protocol.BatchHeight(cmp.Or(height, math.MaxInt64))
+}
+
+func isCurrentArchive(report *NodeReport, status *cairnv1.PartitionStatus) bool {
+	return report.Node.Archive && status.Ready && measureBatchAge(report, status) <= maxBatchAge
 }
 
 func (s *Survey) checkArchivesAreCurrent(partition int, wiped []protocol.PublicKey) error {
@@ -135,7 +156,7 @@ func (s *Survey) countArchives(partition int, wiped []protocol.PublicKey) (confi
 		}
 	}
 	for report, status := range s.iterateReplicas(partition) {
-		if report.Node.Archive && !slices.Contains(wiped, report.Node.Key) && status.Ready && measureBatchAge(report, status) <= maxBatchAge {
+		if isCurrentArchive(report, status) && !slices.Contains(wiped, report.Node.Key) {
 			current[report.Node.Key] = true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,11 +100,49 @@ func TestAssessWipe(t *testing.T) {
 }
 
 func TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune(t *testing.T) {
-	survey := newHealthySurvey(4)
-	getPartition(survey, 0).Log = newIntactLog(1, 100)
-	require.True(t, survey.AssessWipe(survey.Nodes[4].Node.Key).Safe)
-	getPartition(survey, 0).Log.ArchivedBatchHeight = 20
-	require.Contains(t, survey.AssessWipe(survey.Nodes[4].Node.Key).Reasons[0], "node-4 holds batches 1-20")
+	const first, second = 4, 5
+	for name, test := range map[string]struct {
+		change         func(*Survey)
+		wiped          []int
+		expectedReason string
+	}{
+		"the other archive has every batch":   {func(*Survey) {}, []int{first}, ""},
+		"the other archive was asked earlier": {func(s *Survey) { getPartition(s, second).Log = newIntactLog(1, 98) }, []int{first}, ""},
+		"both archives":                       {func(*Survey) {}, []int{first, second}, "node-4 holds batches 1-100"},
+		"the only archive":                    {func(s *Survey) { s.Nodes = s.Nodes[:second] }, []int{first}, "node-4 holds batches 1-100"},
+		"the other archive is stopped":        {func(s *Survey) { s.Nodes[second].Status = nil }, []int{first}, "node-4 holds batches 1-100"},
+		"the other archive is cut off": {func(s *Survey) {
+			getPartition(s, second).Log = newIntactLog(1, 60)
+			s.Nodes[second].Status.TimeMs *= 2
+		}, []int{first}, "node-4 holds batches 61-100"},
+		"the other archive has unverified batches": {func(s *Survey) {
+			getPartition(s, second).Log.IntactRanges[0].FirstBatchHeight = 21
+		}, []int{first}, "node-4 holds batches 1-20"},
+		"validators may prune batches that the other archive lacks": {func(s *Survey) {
+			getPartition(s, second).Log = newIntactLog(1, 90)
+			for index := range first {
+				getPartition(s, index).Log.ArchivedBatchHeight = 95
+			}
+		}, []int{first}, "node-4 holds batches 91-95"},
+		"neither archive has reported its log": {func(s *Survey) {
+			*getPartition(s, first), *getPartition(s, second) = cairnv1.PartitionStatus{}, cairnv1.PartitionStatus{}
+		}, []int{first, second}, "node-4 gave no status and may hold batches 1-100"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			// As after a restart, validator 0 holds every batch and reports none as archived.
+			survey, archive := newHealthySurvey(first), newHealthySurvey(second).Nodes[second]
+			survey.Nodes = append(survey.Nodes, archive)
+			getPartition(survey, 0).Log = newIntactLog(1, 100)
+			test.change(survey)
+			var keys []protocol.PublicKey
+			for _, index := range test.wiped {
+				keys = append(keys, survey.Nodes[index].Node.Key)
+			}
+			assessment := survey.AssessWipe(keys...)
+			require.Equal(t, test.expectedReason == "", assessment.Safe)
+			require.Contains(t, strings.Join(assessment.Reasons, "; "), test.expectedReason)
+		})
+	}
 }
 
 func TestArchivedHeightEndsAtTheFirstUnverifiedBatch(t *testing.T) {
