@@ -52,7 +52,7 @@ func TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt(t *testing.T) {
 			require.Contains(c, stdout, expected)
 		})
 	}
-	waitForStatusText("partition 0: the log grows until the node restarts")
+	waitForStatusText("is not pruned past a stopped chain until a quorum has run that chain for 2 minutes")
 	usage, err := vfs.Default.GetDiskUsage(filler.Name())
 	require.NoError(t, err)
 

@@ -136,7 +136,7 @@ func addLedgerCauses(partition *cairnv1.PartitionStatus, addCause func(Kind, str
 		addCause(kind, "%d more chains are unavailable", count-uint64(len(unavailable)))
 	}
 	if hasStoppedChain {
-		addCause(ChainsStopped, "the log grows until the node restarts: it keeps batches %d to %d for its stopped chains",
+		addCause(ChainsStopped, "the log holds batches %d to %d, and is not pruned past a stopped chain until a quorum has run that chain for 2 minutes or the node restarts",
 			partition.Log.GetFirstBatchHeight(), partition.Log.GetLastBatchHeight())
 	}
 	if missing := partition.Log.GetMissingRanges(); len(missing) > 0 {

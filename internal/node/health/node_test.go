@@ -44,3 +44,13 @@ func TestRestoreHasNoEstimateAtItsStartOrDuringAStall(t *testing.T) {
 		require.Equal(t, test.expectedEtaMs, progress.EtaMs, name)
 	}
 }
+
+func TestStoppedChainCauseNamesBothEndsOfTheLogRetention(t *testing.T) {
+	var problems Problems
+	problems.AddNode("", &cairnv1.NodeStatus{Partitions: []*cairnv1.PartitionStatus{{
+		Ready: true, Log: &cairnv1.LogStatus{FirstBatchHeight: 5, LastBatchHeight: 9},
+		Ledger: &cairnv1.LedgerStatus{UnavailableChains: []*cairnv1.UnavailableChain{{Chain: 1, State: "stopped", Cause: "EIO"}}},
+	}}}, nil)
+	require.Contains(t, problems[0].Causes,
+		"partition 0: the log holds batches 5 to 9, and is not pruned past a stopped chain until a quorum has run that chain for 2 minutes or the node restarts")
+}
