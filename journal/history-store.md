@@ -48,3 +48,19 @@ Two archives that share one store and trim their logs report twice on one physic
 Fetching forward from the store would have needed a second source in the fetcher. Instead the node appends the store's last segment to the
 log before the replica starts, and the ledger reads the gap through the store. The backward refill then fills the log if it is not a cache.
 Without a store, an archive restores from its peers as a validator does, but only after 20 failed passes, and refills the gap when a holder returns.
+
+## Enforcing the common end after a disaster
+
+An operator who skipped `archive recover --apply` could resume partitions that ended at different times. The disaster test showed
+that `resume propose` accepted those ends. The options were compared by reasoning, without measurements:
+
+| Option | Result |
+|---|---|
+| Compare the timestamps of the last batches | They differ after `--apply` too. Only the first lost batch shows whether an end is safe. |
+| Compare channel counters across partitions | Exact, but a node that waits for a resume statement serves no reads. |
+| A marker object in each store | The nodes or `resume propose` would have to read and report it. |
+| `--apply` prints a hash of the last batches, and `resume propose` requires it (chosen) | No stored state. It also catches a disk that still holds discarded batches. |
+
+The ID is required if the last batch is in a store, or if no intact archive has it. The intact flag alone misses an archive whose
+old disk was continued from the store, and the stored height alone is unknown until the first listing.
+A surviving archive whose last batch happens to seal a segment is refused too; the procedure then costs the batches after the earliest end.

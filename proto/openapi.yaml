@@ -2123,6 +2123,14 @@ components:
           description: |-
             The batches that the node must hold and cannot read. It refills them from its
              peers. A stored batch in neither list has not been verified yet.
+        storedBatchHeight:
+          type:
+            - integer
+            - string
+            - "null"
+          title: stored_batch_height
+          format: int64
+          description: The last batch that an archive knows to be in a history store. Absent without a store.
       title: LogStatus
       additionalProperties: false
       description: LogStatus describes the batches that a node stores.

@@ -31,6 +31,18 @@ type gapError struct{ error }
 
 func (gapError) Is(target error) bool { return target == storage.ErrCorrupt }
 
+// findStoredHeight returns Status.StoredHeight.
+func (r *Replica) findStoredHeight() *protocol.BatchHeight {
+	if r.config.History == nil {
+		return nil
+	}
+	var height protocol.BatchHeight
+	if stored := r.config.History.ListStoredRanges(); len(stored) > 0 {
+		height = stored[len(stored)-1].Last
+	}
+	return &height
+}
+
 // readLoggedBatches is storage.Log.ReadBatches that takes a pruned or missing batch from the history store.
 func (r *Replica) readLoggedBatches(height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error) {
 	batches, err := r.config.Log.ReadBatches(height, maxCount, maxBytes)

@@ -20,6 +20,27 @@ import (
 	"github.com/corvane-pay/cairn/test/s3server"
 )
 
+// proposeResume repeats "resume propose" while the nodes are starting.
+func (n *testNetwork) proposeResume(outputPath string, flags ...string) (stdout, stderr string, exitCode int) {
+	n.waitUntil(func() bool {
+		stdout, stderr, exitCode = harness.RunCommand(n.t.Context(), append([]string{"resume", "propose", "--network", n.Path, "--output", outputPath}, flags...)...)
+		return exitCode == 0 || strings.Contains(stderr, "--recovery-id")
+	})
+	return stdout, stderr, exitCode
+}
+
+func TestResumeNeedsNoRecoveryIfTheArchivesKeepTheirDisks(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) { useHistoryStores(spec, "file://"+t.TempDir()) })
+	n.sendPayments(1, "credited")
+	n.waitUntilStored()
+	require.NoError(t, n.Kill(n.NewContext(), n.ListValidatorNodes()))
+	require.NoError(t, n.Wipe(n.NewContext(), n.ListValidatorNodes()))
+
+	_, stderr, exitCode := n.proposeResume(filepath.Join(t.TempDir(), "resume.json"))
+
+	require.Zero(t, exitCode, stderr)
+}
+
 // This test follows "Every machine is lost" in docs/operating/backup.md.
 func TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost(t *testing.T) {
 	var server *s3server.Server
@@ -55,15 +76,38 @@ func TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost(t *testing.T) {
 		server.DeleteObject(name)
 	}
 
-	var plan, applied offline.Recovery
+	// Without "archive recover --apply", the archives start from those different ends.
+	statementPath := filepath.Join(t.TempDir(), "resume.json")
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+	_, refusal, exitCode := n.proposeResume(statementPath)
+	require.Equal(t, 1, exitCode)
+	require.Contains(t, refusal, "cairn archive recover --apply")
+	require.NoFileExists(t, statementPath)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+
+	var plan offline.Recovery
+	var applied struct {
+		offline.Recovery
+		RecoveryID string `json:"recovery_id"`
+	}
 	objects := server.ListObjects("")
 	n.runCommand(0, &plan, "archive", "recover", "--config", archive.GetPath(testnet.ConfigFile))
 	require.Equal(t, objects, server.ListObjects(""))
 	n.runCommand(0, &applied, "archive", "recover", "--apply", "--config", archive.GetPath(testnet.ConfigFile))
-	require.Equal(t, plan, applied)
+	require.Equal(t, plan, applied.Recovery)
 	require.Greater(t, plan.Partitions[0].DiscardedBatchCount, uint64(2))
 	require.NotEmpty(t, server.ListObjects("/discarded/"))
 	require.EqualValues(t, 1, plan.Epoch)
+
+	// The disks of the first attempt still hold the discarded batches.
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+	_, refusal, _ = n.proposeResume(statementPath, "--recovery-id", applied.RecoveryID)
+	require.Contains(t, refusal, "does not match")
+	require.NoFileExists(t, statementPath)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	require.NoError(t, n.EraseData(n.NewContext(), n.ListNodes()))
+	n.runCommand(0, &applied, "archive", "recover", "--apply", "--config", archive.GetPath(testnet.ConfigFile))
+	plan = applied.Recovery
 
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
 	validator := n.ListValidatorNodes()[0]
@@ -71,13 +115,8 @@ func TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost(t *testing.T) {
 		status, err := validator.Admin().GetStatus(t.Context())
 		return err == nil && strings.Count(strings.Join(status.Reasons, "\n"), "no member's log is intact") == len(plan.Partitions)
 	})
-	statementPath := filepath.Join(t.TempDir(), "resume.json")
-	var proposal string
-	n.waitUntil(func() bool {
-		var exitCode int
-		proposal, _, exitCode = harness.RunCommand(t.Context(), "resume", "propose", "--network", n.Path, "--output", statementPath)
-		return exitCode == 0
-	})
+	proposal, stderr, exitCode := n.proposeResume(statementPath, "--recovery-id", applied.RecoveryID)
+	require.Zero(t, exitCode, stderr)
 	for _, partition := range plan.Partitions {
 		require.Regexp(t, fmt.Sprintf(`partition %d +resumes after batch %d of`, partition.Partition, partition.BatchHeight), proposal)
 	}

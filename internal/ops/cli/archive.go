@@ -128,18 +128,22 @@ func newArchiveRecoverCommand() *cobra.Command {
 		var result struct {
 			*offline.Recovery
 			DiscardedDirectory string `json:"discarded_directory,omitempty"`
+			RecoveryID         string `json:"recovery_id,omitempty"`
 		}
 		if result.Recovery, err = node.PlanRecovery(command.Context(), before); err == nil && *shouldApply {
 			result.DiscardedDirectory, err = result.Apply(command.Context())
+			result.RecoveryID = computeRecoveryID(result.ListLastBatches())
 		}
 		if err != nil {
 			return err
 		}
-		return printResult(command, result, func(output io.Writer) { printRecovery(output, result.Recovery, result.DiscardedDirectory) })
+		return printResult(command, result, func(output io.Writer) {
+			printRecovery(output, result.Recovery, result.DiscardedDirectory, result.RecoveryID)
+		})
 	})
 }
 
-func printRecovery(output io.Writer, recovery *offline.Recovery, discardedDirectory string) {
+func printRecovery(output io.Writer, recovery *offline.Recovery, discardedDirectory, recoveryID string) {
 	fmt.Fprintln(output, "PARTITION\tSNAPSHOT\tLAST BATCH\tTIME\tDISCARDED BATCHES\tNEWEST RECOVERABLE OPERATION")
 	for _, partition := range recovery.Partitions {
 		newest := "none since the snapshot"
@@ -153,6 +157,7 @@ func printRecovery(output io.Writer, recovery *offline.Recovery, discardedDirect
 	if discardedDirectory == "" {
 		fmt.Fprintln(output, "Nothing was changed. To continue from this state, repeat the command with --apply.")
 	} else {
-		fmt.Fprintf(output, "The later objects are now in %s of each store. Start the nodes on empty disks, and run \"cairn resume\".\n", discardedDirectory)
+		fmt.Fprintf(output, "The later objects are now in %s of each store. Start the nodes on empty disks, and run \"cairn resume propose --recovery-id %s\".\n",
+			discardedDirectory, recoveryID)
 	}
 }

@@ -2,8 +2,13 @@ package cli
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +19,7 @@ import (
 )
 
 func newResumeCommand() *cobra.Command {
+	var recoveryID string
 	propose := withStatementProposal(&cobra.Command{
 		Use:   "propose",
 		Short: "Write an unsigned statement that names the last known batch of each partition",
@@ -21,8 +27,12 @@ func newResumeCommand() *cobra.Command {
 			"member's log is intact. Payments that were confirmed after those batches are lost when the network resumes.",
 	}, func(survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
 		batches, err := survey.ListResumeBatches()
+		if err == nil {
+			err = checkRecoveryID(survey, batches, recoveryID)
+		}
 		return &governance.Proposal{Resume: &governance.Resume{Batches: batches, NotBefore: notBefore, NotAfter: notAfter}}, err
 	})
+	propose.Flags().StringVar(&recoveryID, "recovery-id", "", "the `ID` that \"cairn archive recover --apply\" printed; required after a rebuild from a history store")
 	submit := withStatementSubmission(&cobra.Command{
 		Use:   "submit PROPOSAL...",
 		Short: "Give a signed statement to the nodes of one member",
@@ -31,6 +41,27 @@ func newResumeCommand() *cobra.Command {
 		return node.AddResumeStatement(ctx, proposal.BuildResumeStatement())
 	})
 	return newCommandGroup("resume", "Let a network continue after every member has lost its log", propose, newProposalSignCommand(), submit)
+}
+
+// computeRecoveryID identifies the last batches of all partitions, in partition order. It guards against mistakes, not forgery.
+func computeRecoveryID(batches []protocol.KnownBatch) string {
+	hasher := sha256.New()
+	for _, batch := range batches {
+		fmt.Fprintf(hasher, "%d %d %d\n", batch.Partition, batch.Height, batch.Timestamp)
+	}
+	return hex.EncodeToString(hasher.Sum(nil)[:8])
+}
+
+// checkRecoveryID refuses batches from a history store unless "archive recover --apply" has selected exactly those.
+func checkRecoveryID(survey *netstatus.Survey, batches []protocol.KnownBatch, recoveryID string) error {
+	const remedy = `stop every node, run "cairn archive recover --apply", start the nodes on empty data directories, and pass the printed --recovery-id`
+	switch {
+	case recoveryID == "" && slices.ContainsFunc(batches, survey.IsFromHistoryStore):
+		return errors.New("the last batches come from a history store, in which one partition can hold a credit whose debit another has lost: " + remedy)
+	case recoveryID != "" && !strings.EqualFold(recoveryID, computeRecoveryID(batches)):
+		return fmt.Errorf("recovery ID %s does not match the nodes' last batches %v: if the ID is correct and every node has started, %s", recoveryID, batches, remedy)
+	}
+	return nil
 }
 
 func printResumeStatement(output io.Writer, resume *governance.Resume) {

@@ -27,6 +27,20 @@ func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 	return batches, nil
 }
 
+// IsFromHistoryStore reports whether batch, the last of its partition, may be known only from a history store.
+// An archive that followed the committee to the end is intact, and has a batch that no sealed segment holds.
+func (s *Survey) IsFromHistoryStore(batch protocol.KnownBatch) bool {
+	hasStore, hasIntactHolder := false, false
+	for _, status := range s.iterateReplicas(int(batch.Partition)) {
+		if status.Log.GetStoredBatchHeight() >= uint64(batch.Height) {
+			return true
+		}
+		hasStore = hasStore || status.Log != nil && status.Log.StoredBatchHeight != nil
+		hasIntactHolder = hasIntactHolder || status.Consensus.GetIntact() && status.Log.GetLastBatchHeight() >= uint64(batch.Height)
+	}
+	return hasStore && !hasIntactHolder
+}
+
 func (s *Survey) hasIntactMember(partition int) bool {
 	for report, status := range s.iterateReplicas(partition) {
 		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetIntact() {

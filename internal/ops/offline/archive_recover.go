@@ -179,6 +179,14 @@ func (n *Node) CheckNetworkStopped(ctx context.Context) error {
 	return group.Wait()
 }
 
+// ListLastBatches returns the batch after which each partition resumes.
+func (r *Recovery) ListLastBatches() (batches []protocol.KnownBatch) {
+	for _, partition := range r.Partitions {
+		batches = append(batches, protocol.KnownBatch{Partition: partition.Partition, Height: partition.BatchHeight, Timestamp: protocol.NewTimestamp(partition.Time)})
+	}
+	return batches
+}
+
 // Apply makes the stores end as planned. It moves all later objects to a directory of discarded objects in
 // each store, whose name it returns. No archive may be running. After an interruption, plan again.
 func (r *Recovery) Apply(ctx context.Context) (directory string, err error) {

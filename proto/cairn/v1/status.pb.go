@@ -509,8 +509,10 @@ type LogStatus struct {
 	// The batches that the node must hold and cannot read. It refills them from its
 	// peers. A stored batch in neither list has not been verified yet.
 	MissingRanges []*BatchRange `protobuf:"bytes,5,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last batch that an archive knows to be in a history store. Absent without a store.
+	StoredBatchHeight *uint64 `protobuf:"varint,6,opt,name=stored_batch_height,json=storedBatchHeight,proto3,oneof" json:"stored_batch_height,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogStatus) Reset() {
@@ -576,6 +578,13 @@ func (x *LogStatus) GetMissingRanges() []*BatchRange {
 		return x.MissingRanges
 	}
 	return nil
+}
+
+func (x *LogStatus) GetStoredBatchHeight() uint64 {
+	if x != nil && x.StoredBatchHeight != nil {
+		return *x.StoredBatchHeight
+	}
+	return 0
 }
 
 // BatchRange is an inclusive range of batch heights.
@@ -1126,13 +1135,15 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
-	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\x91\x02\n" +
+	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\xde\x02\n" +
 	"\tLogStatus\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
 	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\x122\n" +
 	"\x15archived_batch_height\x18\x03 \x01(\x04R\x13archivedBatchHeight\x129\n" +
 	"\rintact_ranges\x18\x04 \x03(\v2\x14.cairn.v1.BatchRangeR\fintactRanges\x12;\n" +
-	"\x0emissing_ranges\x18\x05 \x03(\v2\x14.cairn.v1.BatchRangeR\rmissingRanges\"f\n" +
+	"\x0emissing_ranges\x18\x05 \x03(\v2\x14.cairn.v1.BatchRangeR\rmissingRanges\x123\n" +
+	"\x13stored_batch_height\x18\x06 \x01(\x04H\x00R\x11storedBatchHeight\x88\x01\x01B\x16\n" +
+	"\x14_stored_batch_height\"f\n" +
 	"\n" +
 	"BatchRange\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
@@ -1244,6 +1255,7 @@ func file_cairn_v1_status_proto_init() {
 	}
 	file_cairn_v1_maintenance_proto_init()
 	file_cairn_v1_network_proto_init()
+	file_cairn_v1_status_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
