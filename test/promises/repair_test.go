@@ -39,12 +39,10 @@ func (s *faultScheduler) limitCaches() (limited []localnet.Node) {
 		path, settings := node.GetPath(testnet.ConfigFile), config.DefaultNode()
 		require.NoError(s.t, config.ReadTOML(path, &settings))
 		settings.Tuning.Set("replica.ledger.cache_bytes", "65536")
-		if !s.isPreviousBuild { // An older build refuses this section.
-			settings.Testing.InternalOptions.Set("replica.ledger.repair_step_batches", "8")
-			settings.Testing.InternalOptions.Set("replica.state_sync.chunk_bytes", "262144")
-			settings.Testing.InternalOptions.Set("replica.state_sync.min_late_pivot_bytes", "1")
-			settings.Testing.InternalOptions.Set("replica.state_sync.max_late_pivot_cores", strconv.Itoa(runtime.NumCPU()))
-		}
+		settings.Testing.InternalOptions.Set("replica.ledger.repair_step_batches", "8")
+		settings.Testing.InternalOptions.Set("replica.state_sync.chunk_bytes", "262144")
+		settings.Testing.InternalOptions.Set("replica.state_sync.min_late_pivot_bytes", "1")
+		settings.Testing.InternalOptions.Set("replica.state_sync.max_late_pivot_cores", strconv.Itoa(runtime.NumCPU()))
 		require.NoError(s.t, settings.Save(path))
 	}
 	return limited

@@ -181,6 +181,16 @@ func TestShortPeriodOfABusyChainReadsOnlyItsPages(t *testing.T) {
 	}
 }
 
+func TestPrunedRangeIsReported(t *testing.T) {
+	a := newTestArchive(t, generateBatches(100, 1))
+	a.index, a.readable = nil, protocol.NewBatchRanges(31, 100) // Batches 30 to 32 have timestamp 11.
+	reader := a.newReader(100)
+	_, err := reader.OpenStatement(0, findLatestBatch(0, 100), 11)
+	require.ErrorIs(t, err, storage.ErrPruned)
+	require.ErrorIs(t, reader.VisitEntries(0, 11, 20, func(*Entry) bool { return true }), storage.ErrPruned)
+	a.requireCorrectPeriod(reader, 0, 12, math.MaxInt64)
+}
+
 func TestGapIsNamedAndLaterIndexed(t *testing.T) {
 	const batchCount = 5 * partBatches
 	for _, hasIndex := range []bool{false, true} {
