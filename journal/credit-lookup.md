@@ -32,3 +32,18 @@ The node that has seen the outcome now traces such a credit itself. A flag in th
 A node ranks a failed node last for 10 s, also one of its own validator. After that node had restarted, traces went to other validators, so their answers were
 `indirect` and confirmed nothing. In seed 20218 the blocks were pruned before the 10 s had ended (measured in a reproduction: indirect for 5.2 s, then unknown).
 A trace now always asks the own validator first. A killed node refuses at once, and a hung one costs the hedge delay of 0.1 s.
+
+## A backlog in pruned batches
+
+In [seed 20228](promise-check-rewrite.md#seed-20228-overload-then-a-stall-in-the-credit-lookup), each credit of a pruned batch cost one search on the archive. After such a search, a pass with more than
+four waiters now downloads the batch, verifies its certificate and indexes it. A failed download ends the downloads of that pass. Concurrent searches were rejected by reasoning: they would
+divide the time by a constant, and keep the archive's work per payment.
+
+Measured with one validator, one archive and 5,000 queries for 350 to 540 pruned batches, on a machine with a load of 10 to 100. Each answer's status and batch were checked.
+
+| Build | One search per payment | One per batch |
+|---|---|---|
+| Plain | 20.7 s; 21.4 s; 3,991 answers in 40 s | 1.9 s; 2.3 s; 2.0 s |
+| Race, one run | 1,778 answers in 40 s | 6.9 s |
+
+Three more runs of the old builds were stopped without a result, because the measuring program did not close its stream at the timeout.

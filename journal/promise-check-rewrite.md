@@ -33,3 +33,23 @@ The last covers the ledger only; a replica that ignored those signatures would s
 
 The planted signature defect of `test/benchmarks` had lost its anchor. Three delivery tests had come to allow 0.6 s more for a killed provider, and now have their limits again.
 A build that overwrote all recycled memory showed no use of it.
+
+A second model compared the tests that had changed with their earlier versions. The history reader had lost its test of a pruned start of the log: a reader that reported
+only later gaps passed. That test is back. The serving pacer's test fails without pacing and with pacing that never ends, and the eviction test fails if an eviction clears the version's memory.
+
+## Seed 20228: overload, then a stall in the credit lookup
+
+The run had race-built nodes and clients with 3 threads each, and `-promises.faults 13 -promises.rate 100 -promises.customers 3000`, at 4440912. It failed: 10,102 submissions were
+still `sent` after 120 s, and 6,640 were `unknown`. The audit was clean, and a plain build passed. The figures join the clients' history with the archive's log.
+
+| Stage | Record | Conclusion |
+|---|---|---|
+| Delivery | Each of the 10,102 was credited within 3.7 s of its block, and at least 112 s before its timeout | No stall |
+| Clients | With 1,100 payments/s offered, about 500 results/s arrived, and up to 57,000 were pending. Validators prune within seconds in this test. | Overload, which made the credit queries older than the logs |
+| Credit lookup | For the last 80 s the network was idle, yet a partition mostly answered 5 to 10 queries/s: six in 0.5 s, then a pause. Twelve answers in a row were for one batch. | **A stall in the product** |
+
+A search in history answered the other queries for its batch only if the local log had that batch, which is rarely so when history is needed. Each pruned payment therefore cost its own search
+on the archive, one at a time, although the 10,102 were in 336 batches. [The lookup now downloads the batch](credit-lookup.md#a-backlog-in-pruned-batches).
+
+**Open.** The 6,640 had an answer from a node, and the client could not verify it in time; 6,032 of them had been credited within 5 s of their block. They ended 10 s or more after their deadline, which suggests
+the queues for the client's proof, lookup and confirmation slots. The record does not show which, and the client was not changed. The seed was not run again, so it is not known to pass.

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
+	"io"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -17,6 +21,8 @@ const (
 	historyPassDuration = 500 * time.Millisecond
 	// historySearchTimeout bounds the search for the blocks of one payment.
 	historySearchTimeout = 5 * time.Second
+	// maxSingleSearches is the number of waiters in a pass above which it downloads the batches that the log lacks.
+	maxSingleSearches = 4
 )
 
 // creditLookup answers the credit queries that a creditTracker's index has missed.
@@ -104,14 +110,67 @@ func (l creditLookup) indexBatch(height protocol.BatchHeight) bool {
 }
 
 // searchHistory answers waiters from the blocks of their payments, on any node. It leaves
-// those for which it has no time to a later pass.
+// those for which it has no time to a later pass. The batch of each credit that it finds
+// answers the other queries for its credits, so a backlog costs one search per batch.
 func (l creditLookup) searchHistory(waiters []*creditWaiter) {
+	shouldDownload := len(waiters) > maxSingleSearches
 	searchPayments(waiters, l.fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
 		l.partition.credits.resolveWaiter(waiter, result)
-		if height := protocol.BatchHeight(result.BatchHeight); height > 0 && height <= l.partition.replica.Status().AppliedHeight {
-			l.indexBatch(height)
+		height := protocol.BatchHeight(result.BatchHeight)
+		if height > 0 && height <= l.partition.replica.Status().AppliedHeight && !l.indexBatch(height) && shouldDownload {
+			shouldDownload = l.indexRemoteBatch(height)
 		}
 	})
+}
+
+// indexRemoteBatch reports whether another node has sent the certified batch at height.
+func (l creditLookup) indexRemoteBatch(height protocol.BatchHeight) bool {
+	s, p := l.server, l.partition
+	ctx, cancel := context.WithTimeout(s.ctx, historySearchTimeout)
+	defer cancel()
+	candidates := s.listCandidates(destination{partition: p.id})
+	nodepool.PreferArchives(candidates)
+	batch, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*protocol.CertifiedBatch, error) {
+		stream, err := endpoint.Service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{
+			Partition: uint32(p.id), AfterBatchHeight: uint64(height - 1), LastBatchHeight: uint64(height),
+			Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: cairnv1.Routing_ROUTING_LOCAL,
+		})
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = stream.Close() }()
+		if !stream.Receive() {
+			return nil, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+		}
+		return verifyRemoteBatch(p.verifier, p.id, height, stream.Msg())
+	})
+	if err != nil {
+		s.config.Logger.Debug("batch download for credit queries failed", "partition", p.id, "height", height, "error", err)
+		return false
+	}
+	p.credits.indexBatch(batch, time.Now())
+	return true
+}
+
+// verifyRemoteBatch decodes response, which must be the certified batch of partition at height.
+func verifyRemoteBatch(verifier *protocol.Verifier, partition protocol.PartitionID, height protocol.BatchHeight, response *cairnv1.StreamBatchesResponse,
+) (*protocol.CertifiedBatch, error) {
+	certificate, err := codec.Decode[protocol.Certificate](response.Certificate)
+	if err != nil {
+		return nil, err
+	}
+	header := &certificate.Header
+	if header.Partition != partition || header.Height != height {
+		return nil, fmt.Errorf("certificate is for batch %d of partition %d, expected batch %d of partition %d", header.Height, header.Partition, height, partition)
+	}
+	if err := verifier.VerifyOldCertificate(certificate); err != nil {
+		return nil, err
+	}
+	body, summary, err := protocol.DecodeBody(verifier.Network(), partition, response.Body)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, summary.Check(header)
 }
 
 // searchPayments is one pass of searchHistory. The waiters that earlier passes have left go first, so new ones cannot starve them.

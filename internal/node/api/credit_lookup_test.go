@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -63,4 +65,28 @@ func TestPrunedPaymentAnswersOnlyForEarlierOnes(t *testing.T) {
 		require.Equal(t, map[byte]cairnv1.ErrorReason{1: unknown, 2: unknown, 3: unknown, 4: credited, 5: credited}, history.reasons)
 		require.Equal(t, 3, history.searchCount)
 	})
+}
+
+func TestRemoteBatchMustBeTheCertifiedOne(t *testing.T) {
+	const height = 5
+	committee := protocoltest.NewCommittee(4, 1)
+	certifyBatch := func(id protocol.ChainID) *protocol.CertifiedBatch {
+		block := protocol.Block{Chain: id, Height: 1, Consumed: []protocol.Message{{Kind: protocol.MessageCredit, Sender: 9, Recipient: id, Sequence: 1, Amount: 1}}}
+		return committee.CertifyBatch(protocol.Header{Height: height}, &protocol.Body{Blocks: []protocol.Block{block}})
+	}
+	verifyBatch := func(partition protocol.PartitionID, height protocol.BatchHeight, certificate *protocol.Certificate, body *protocol.CertifiedBatch) error {
+		response := &cairnv1.StreamBatchesResponse{Certificate: codec.Encode(certificate), Body: body.Summary.Encoded}
+		_, err := verifyRemoteBatch(committee.NewVerifier(t), partition, height, response)
+		return err
+	}
+	batch, other := certifyBatch(1), certifyBatch(2)
+	forged := *batch.Certificate
+	forged.Header = other.Certificate.Header
+
+	require.NoError(t, verifyBatch(0, height, batch.Certificate, batch))
+	require.NoError(t, verifyBatch(0, height, other.Certificate, other))
+	require.ErrorContains(t, verifyBatch(0, height+1, batch.Certificate, batch), "expected batch 6 of partition 0")
+	require.ErrorContains(t, verifyBatch(1, height, batch.Certificate, batch), "expected batch 5 of partition 1")
+	require.Error(t, verifyBatch(0, height, batch.Certificate, other), "the body of another batch")
+	require.Error(t, verifyBatch(0, height, &forged, other), "the votes for another header")
 }
