@@ -143,7 +143,8 @@ func BenchmarkVoter(b *testing.B) {
 	options.CacheBytes = 2 << 30
 	if *usesHugePages {
 		*usesHugePages = false // The first call covers the process.
-		require.NoError(b, hugepage.AdviseHeap(16<<30))
+		_, err := hugepage.AdviseHeap(16 << 30)
+		require.NoError(b, err)
 	}
 	n := newTestNetwork(b, chainCount, options)
 	n.reference.config.CacheBytes = options.CacheBytes
