@@ -259,11 +259,22 @@ func TestArchiveWithoutAStoreContinuesAfterAGapAndBackfills(t *testing.T) {
 	expected := n.readPastPeriod(period)
 	n.waitUntilPruned()
 	n.waitUntilPruned()
-	require.NoError(t, n.Kill(n.NewContext(), other))
 	for _, replace := range []func() error{
 		func() error { return n.RollBack(n.NewContext(), replaced) },
 		func() error { return n.Wipe(n.NewContext(), replaced) },
 	} {
+		// One archive's report lets validators prune here, so the other must first hold all that the replaced one has reported.
+		require.NoError(t, n.Kill(n.NewContext(), replaced))
+		highest := n.getLogs(other[0])
+		for _, validator := range n.ListValidatorNodes(0, 1, 2, 3) {
+			for partition, log := range n.getLogs(validator) {
+				highest[partition].LastBatchHeight = max(highest[partition].LastBatchHeight, log.LastBatchHeight)
+			}
+		}
+		n.waitUntilLogs(other, func(partition int, log *cairnv1.LogStatus) bool {
+			return log.LastBatchHeight > highest[partition].LastBatchHeight && len(log.MissingRanges) == 0
+		})
+		require.NoError(t, n.Kill(n.NewContext(), other))
 		require.NoError(t, replace())
 		n.WaitUntilReady(replaced)
 		require.Len(t, n.getLogs(replaced[0])[0].MissingRanges, 1)
@@ -281,12 +292,13 @@ func TestArchiveWithoutAStoreContinuesAfterAGapAndBackfills(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, 2, rowCount)
-		// The other archive must not fall behind what the replaced one is about to lose.
 		require.NoError(t, n.Start(n.NewContext(), other))
 		n.WaitUntilReady(other)
 		n.waitUntilLogs(replaced, func(_ int, log *cairnv1.LogStatus) bool { return len(log.MissingRanges) == 0 })
 		require.NoError(t, n.Kill(n.NewContext(), other))
 		require.Equal(t, expected, n.readPastPeriod(period))
+		require.NoError(t, n.Start(n.NewContext(), other))
+		n.WaitUntilReady(other)
 	}
 	require.NotEmpty(t, runOffline[offline.ReplayedPartition](n, replaced[0], "archive", "verify"))
 }

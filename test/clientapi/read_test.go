@@ -19,7 +19,8 @@ func TestReadIsNeverBelowMinimumHeight(t *testing.T) {
 	n.setFaults(isolated, fault.Settings{CutPeers: listKeys(n.client.ListNodes()[1:])})
 	result := n.requireStatus(client.StatusSent, client.NewSetRecord(1, []byte("key"), []byte("value")))
 	minimum := uint64(result.BatchHeight)
-	local := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}
+	// The node may be stale by now. Only the minimum height must make it refuse.
+	local := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, AllowStale: true}
 
 	stale, err := service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: local})
 	require.NoError(t, err)
@@ -67,8 +68,11 @@ func TestLookupOnALaggingNodeShowsWhatTheClientHasSeen(t *testing.T) {
 	require.NoError(t, err)
 
 	lagging := n.connect(client.Config{Genesis: n.directory.Genesis, Addresses: []string{isolated[0].Addresses.API}, DisableDiscovery: true})
-	_, err = lagging.GetPayment(n.ctx, 1, transfer.ID)
-	require.ErrorIs(t, err, client.ErrNotFound)
+	local, err := n.connectNode(isolated[0]).GetChain(n.ctx, &cairnv1.GetChainRequest{
+		Chain: 1, Options: &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, AllowStale: true},
+	})
+	require.NoError(t, err)
+	require.EqualValues(t, initialBalance, local.Chain.Balance, "the isolated node must lack the payment")
 	_, err = lagging.GetBatchHeight(n.ctx, 0, client.ReadOptions{MinBatchHeight: height})
 	require.NoError(t, err)
 	found, err := lagging.GetPayment(n.ctx, 1, transfer.ID)
