@@ -143,8 +143,7 @@ func BenchmarkVoter(b *testing.B) {
 	options.CacheBytes = 2 << 30
 	if *usesHugePages {
 		*usesHugePages = false // The first call covers the process.
-		_, err := hugepage.AdviseHeap(16 << 30)
-		require.NoError(b, err)
+		require.NoError(b, hugepage.AdviseHeap(16<<30))
 	}
 	n := newTestNetwork(b, chainCount, options)
 	n.reference.config.CacheBytes = options.CacheBytes

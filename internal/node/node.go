@@ -24,7 +24,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/api"
 	"github.com/corvane-pay/cairn/internal/node/clock"
 	"github.com/corvane-pay/cairn/internal/node/config"
-	"github.com/corvane-pay/cairn/internal/node/hugepage"
 	"github.com/corvane-pay/cairn/internal/node/trace"
 	"github.com/corvane-pay/cairn/internal/ops/maintenance"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -47,7 +46,6 @@ type node struct {
 	tuning       Tuning
 	logger       *slog.Logger
 	clock        *clock.Clock
-	heap         *hugepage.Heap
 	privateKey   netdir.PrivateKey
 	signer       protocol.Signer
 	genesis      *protocol.Genesis
@@ -97,17 +95,16 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 	var storageFailure error
 	// The clock outlasts a repair, which must not make the node accept a step of the wall clock.
 	var processClock *clock.Clock
-	var heap *hugepage.Heap
 	for repairCount := 0; ; repairCount++ {
 		n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{}), repairCount: repairCount}
 		if err := n.loadFiles(); err != nil {
 			return err
 		}
 		if repairCount == 0 {
-			heap = n.tuning.Runtime.configureGoRuntime()
+			n.tuning.Runtime.configureGoRuntime()
 			processClock = clock.New(n.faults.Settings().WallClockOffset)
 		}
-		n.clock, n.heap = processClock, heap
+		n.clock = processClock
 		n.warnings.setWarning(warningStorage, storageFailure)
 		if err := n.runServices(ctx); !errors.Is(err, errRepairNeeded) {
 			return err
@@ -196,7 +193,6 @@ func (n *node) startServices(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.scrubStore(ctx) })
 	n.tasks.Go(func() error { return n.watchSetAside(ctx) })
 	n.tasks.Go(func() error { return n.watchClock(ctx) })
-	n.tasks.Go(func() error { return n.maintainHeap(ctx) })
 	return nil
 }
 

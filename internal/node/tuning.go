@@ -123,14 +123,13 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	return tuning, nil
 }
 
-func (o *RuntimeOptions) configureGoRuntime() *hugepage.Heap {
-	heap, _ := hugepage.AdviseHeap(o.HugePageBytes) // A kernel without huge pages is only slower.
-	_ = requestTimeSlice(o.TimeSlice)               // So is one that refuses this.
+func (o *RuntimeOptions) configureGoRuntime() {
+	_ = hugepage.AdviseHeap(o.HugePageBytes) // A kernel without huge pages is only slower.
+	_ = requestTimeSlice(o.TimeSlice)        // So is one that refuses this.
 	runtime.GOMAXPROCS(o.Threads)
 	protocol.SetKeyCacheBytes(o.keyCacheBytes)
 	debug.SetGCPercent(o.GCPercent)
 	o.setGoMemoryLimit(0)
-	return heap
 }
 
 // setGoMemoryLimit gives the Go runtime what the page cache leaves of GoMemoryBytes, and at least half.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,19 +19,16 @@ func adviseRange(memory []byte) error { return unix.Madvise(memory, unix.MADV_HU
 // It allocates that range without touching it, marks it, and frees it. The runtime
 // reuses the lowest free addresses first, and the mark stays with the mapping.
 // Call it at the start of the process, before a memory limit is set.
-func AdviseHeap(heapBytes int64) (*Heap, error) {
+func AdviseHeap(heapBytes int64) error {
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	heap := &Heap{}
 	regions := make([][]byte, heapBytes/regionBytes)
 	for i := range regions {
 		regions[i] = make([]byte, regionBytes)
 		if err := adviseRange(regions[i]); err != nil {
-			return &Heap{}, fmt.Errorf("request huge pages for heap region %d: %w", i, err)
+			return fmt.Errorf("request huge pages for heap region %d: %w", i, err)
 		}
-		heap.regionAddresses = append(heap.regionAddresses, getAddress(regions[i]))
 	}
 	runtime.KeepAlive(regions)
-	slices.Sort(heap.regionAddresses)
-	return heap, nil
+	return nil
 }
