@@ -79,6 +79,7 @@ func (n *mockNetwork) describeMember(member *mockMember) *cairnv1.NodeStatus {
 	now := time.Now().UnixMilli()
 	status := &cairnv1.NodeStatus{TimeMs: now, Reservations: member.book.ListReservations(), Draining: true, Partitions: []*cairnv1.PartitionStatus{{
 		Ready: true, BatchTimestampMs: now, Consensus: &cairnv1.ConsensusStatus{Voting: true, Intact: true, HasWithdrawn: true},
+		Log: &cairnv1.LogStatus{FirstBatchHeight: 1, LastBatchHeight: 1, IntactRanges: []*cairnv1.BatchRange{{FirstBatchHeight: 1, LastBatchHeight: 1}}},
 	}}}
 	if member.isFaulty {
 		status.Reservations = member.claims
