@@ -60,6 +60,20 @@ short of CPU time, so they served more slowly whenever the extra checkpoints mad
 
 `BenchmarkMassRestore` takes 16.8 virtual seconds, against 16.5 [before](rejoin-cpu.md), because many joiners make one pass.
 
+## On 40 machines
+
+**Measured** on 40 VMs of 4 cores at 30,000 payments/s with 40 clients, aged 15 minutes, at 8330536. One validator was wiped six times, and the variant
+alternated. All 6,937,843 payments were credited and the audit passed.
+
+| Variant | Seconds | CPU-seconds | Peak memory, GB | Settlement p50 / p99 meanwhile, ms |
+|---|---|---|---|---|
+| Late pivot | 12.2, 10.5, 12.6 | 24.9, 22.7, 26.2 | 3.9, 3.7, 3.8 | 197 / 563, 216 / 672, 205 / 464 |
+| **One pass** | 10.2, 12.5, 12.2 | 23.8, 28.6, 28.8 | 3.6, 3.5, 3.8 | 139 / 328, 162 / 331, 130 / 317 |
+
+**The design's guess was wrong for these machines.** The late pivot gained no time, and its checkpoints alone made the run invalid. The first passes
+took under 5 s, so the first late pivots were chosen before the checkpoints had covered every chain: their tails still had 400 to 600 batches, and only the last
+partition's had 40. To wait for them would idle the link. So the default now applies it only to nodes of at most 2 cores, where it saved 30% of the CPU time, and to distant ones.
+
 ## What failed
 
 - Once the joiner's requests had shortened the tails, its remaining partitions took the network for idle and made one pass. They now follow the first.

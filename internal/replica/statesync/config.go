@@ -52,6 +52,8 @@ type Options struct {
 	// MinLatePivotBytes is the size of a node's state from which it may choose late pivots.
 	MinLatePivotBytes uint64
 	// MaxLatePivotCores is the size above which a node on a fast link instead follows the batches with spare cores.
+	// On 4 cores a late pivot saves a tenth of the CPU time and no elapsed time, and raises the network's
+	// settlement p99 by half or more. Raise it only for a node that cannot catch up; see journal/late-pivot.md.
 	MaxLatePivotCores int
 	// SendsNotices makes such a node request checkpoints and savepoints. Turn it off only to
 	// measure their gain; see journal/late-pivot.md.
@@ -63,7 +65,7 @@ type Options struct {
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options {
-	return Options{ChunkBytes: 4 << 20, MinLatePivotBytes: 1 << 30, MaxLatePivotCores: 8, SendsNotices: true, leaseDuration: 10 * time.Second}
+	return Options{ChunkBytes: 4 << 20, MinLatePivotBytes: 1 << 30, MaxLatePivotCores: 2, SendsNotices: true, leaseDuration: 10 * time.Second}
 }
 
 // SetLeaseDuration sets how long a pivot outlives a joiner's last message, for a simulation with short intervals.
