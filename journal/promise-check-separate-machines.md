@@ -1,0 +1,78 @@
+# The promise check on separate machines, with power loss
+
+A model that wrote none of the product repeated [the promise check](promise-check.md) on ten virtual machines. All figures are measured.
+**The scenario `main` passed at 8330536, in its only run. The upgrade and the two scenarios for the log's fsync have run only on loopback, with SIGKILL**, because
+the lock for the machines was not free again in time. The scripts are not in the repository.
+
+Seven validators and two archives had 4 cores each, and the clients 8. The network had 4 partitions, 20,000 chains, 4 relays and 1.5 GB of records.
+One generator sent 4,500 payments/s and read from each node every 20 ms. Another sent 500/s with `--verify`. A fifth of the payments used a relay.
+The seeds were 517006311 (network), 608074715 and 48597265 (loads).
+
+## Promises and results
+
+| Promise | Source | Check | Result of `main` |
+|---|---|---|---|
+| Exactly once and in order; money is conserved | P1 | The audit from genesis with `--complete-history` | 10 of 10 checks; 1,402,117 messages, none in flight |
+| A power loss loses nothing that was confirmed | recovery.md | The audit. Also, without its code, each payment against the statements of all chains, and the order at both ends of each channel. | 1,169,072 payments, all credited, and 732,647 channels agree |
+| A restored validator has the hashes of a genesis replay | P2 | `equal_hashes`, under load and at the end; `archive verify` on both archives | Passed |
+| A crash during a restore leaves no wrong or missing page | bootstrap.md | `snapshot export` and `verify` of each such disk; no log reports corruption | Passed |
+| A failed write stops the chains until a restart | P3, F2 | A full file system; `fail_stop` | Passed |
+| No conflicting votes | P3 | The traces of all nine nodes, on a volume that loses no writes | 581,264 votes |
+| Undelivered messages survive a mass wipe | P4, F1, F3 | Delivery is held across a wipe of 4 of 7 | 171,160 messages arrived after the release |
+| Reads never go backward | P5 | `monotonic_reads`, and a second implementation that also compares across load runs | 84,654 reads |
+| A node without a batch for 4 s is not ready | guarantees.md | `/readyz` 6 s after a partition | 9 of 9 |
+| A retry returns the first outcome; a receipt verifies offline | guarantees.md | A random sample after the faults | 100 of 100 |
+| A quorum makes progress | guarantees.md | New credits from every partition while f validators are down, cut off or paused | Within 0.8 s of the check's start |
+
+## Faults of `main`, in order
+
+A joiner was suspended when its log reached the stage, and then lost power. Times run from the restart until ready.
+
+| Fault | Recovery |
+|---|---|
+| Power loss of one validator | 0.8 s |
+| Power loss of two, then of all nine, and of all again within 2 s of their start | 1.3 to 2.7 s |
+| A joiner in its first pass, at 501 MiB, and again in the resumed restore, at 1,060 MiB | 6.9 s |
+| A joiner just after its first late pivot | 8.6 s |
+| A joiner after its first committed partition | 3.3 s |
+| A joiner within 0.3 s of becoming ready from four late pivots | 0.6 s |
+| All nine, while a joiner was in the second pass of its last partition | 1.4 to 2.4 s |
+| Two validators and an archive are cut off, then 3 validators from 4; clients reach all | No credit for 7.4 s, without a quorum |
+| Two validators are paused for about 6 s | |
+| A full disk, then a power loss | 2.4 s |
+| Delivery is held, all lose power, and four return with empty disks | 4.3 to 5.1 s. No credit for 35 s, of which the check spent about 20 s verifying the old disks. |
+
+The other power losses of all nodes stopped credits for 3.0 to 3.4 s. Only the full disk caused errors in the logs.
+
+## Controls
+
+- An unsynced file on each data volume lost all of its appends in every power loss.
+- An invented credit, a backward read, a wrong state hash and a second vote failed `client_results`, `monotonic_reads`, `equal_hashes` and `conflicting_votes`.
+  The second implementation rejected the first two, which are the ones it checks.
+
+## Loopback only
+
+These ran at 1,111 payments/s. SIGKILL drops no written data, so they show nothing about power loss.
+
+| Scenario | Commit; network seed | Result |
+|---|---|---|
+| `upgrade`: all nodes of 444d282 are killed under load and restart on this build, with 3,513 undelivered messages. Version 2 is activated while one validator is down in the middle of a restore and another has just been wiped. Then two others are killed, and then all. | 8330536; 674827390 | The product's checks passed, with 79,993 payments. One control failed; see below. |
+| `buffered`: a build without direct I/O; all are killed twice, and a two-pass and a one-pass restore are interrupted | acab45a | Passed |
+| `nosync`: the same build without the log's fsync. It should fail under a real power loss. | 8330536; 342330501 | Passed, as expected with SIGKILL |
+
+## Errors in the check
+
+Each occurred in a rehearsal, and was corrected before the run on separate machines.
+
+| Failure | Cause |
+|---|---|
+| Nodes were still ready 6 s after a partition | The rehearsal used the wrong host names and ignored the errors, so it cut nothing. |
+| `statement --all` refused its period | The end was in the future. |
+| The audit accepted the planted backward read | It was in a file of its own. The audit orders a run's reads only within one file, which audit.md does not say. |
+
+## Not covered
+
+- **The log's fsync.** This power loss keeps `O_DIRECT` writes, which the batch log and restored record pages use. It also tears no 4 KiB block, and any fsync saves all creates
+  and renames. So `main` tests the buffered writes, and would miss an absent fsync of the log or of a directory. `buffered` and `nosync` exist for the log.
+- Since acab45a, nodes with 4 cores make one pass. The scripts now set `max_late_pivot_cores` on the joiners; `main` has not run with that change.
+- A wipe of every validator (F1), 30 of 40 (F3), corrupt snapshots, Byzantine members, rollbacks, clock steps, history stores, several nodes per validator, and every figure for speed.
