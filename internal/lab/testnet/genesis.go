@@ -66,6 +66,7 @@ func (s *Spec) resolveParameters() protocol.Parameters {
 	parameters.OperationTTL = cmp.Or(s.OperationTTL, parameters.OperationTTL)
 	parameters.OutcomeRetention = cmp.Or(s.OutcomeRetention, parameters.OutcomeRetention)
 	parameters.EpochGrace = cmp.Or(s.EpochGrace, parameters.EpochGrace)
+	parameters.MaxClockSkew = cmp.Or(s.MaxClockSkew, parameters.MaxClockSkew)
 	return parameters
 }
 

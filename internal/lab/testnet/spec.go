@@ -48,6 +48,7 @@ type Spec struct {
 	OperationTTL       time.Duration
 	OutcomeRetention   time.Duration
 	EpochGrace         time.Duration
+	MaxClockSkew       time.Duration
 	// LaunchWindow is how long after Generate the first launch is accepted.
 	LaunchWindow time.Duration
 

@@ -36,7 +36,10 @@ const (
 	// roundTimeout keeps a real node voting on a busy machine.
 	roundTimeout = 10 * time.Second
 	// launchTimeout bounds the import of genesis and the first batches.
-	launchTimeout  = 5 * time.Minute
+	launchTimeout = 5 * time.Minute
+	// maxReplayDelay is the network's clock skew bound. The clock of a voter that starts late or falls
+	// behind the stream is ahead of the recorded timestamps, and beyond this bound it rejects them.
+	maxReplayDelay = 2 * launchTimeout
 	statusInterval = 100 * time.Millisecond
 	// launchDirectory, beside the key of a node, keeps it from starting at genesis again.
 	launchDirectory = "launched"
@@ -77,7 +80,7 @@ func Record(ctx context.Context, directory string, options RecordOptions) (Summa
 	if err := options.Validate(); err != nil {
 		return summary, err
 	}
-	spec.LeaderTerm = leaderTerm
+	spec.LeaderTerm, spec.MaxClockSkew = leaderTerm, maxReplayDelay
 	spec.Config.Testing.InternalOptions.Set("replica.delivery.retry_interval", retryInterval.String())
 	spec.Config.Tuning.Set("replica.consensus.round_timeout", roundTimeout.String())
 	tuning, err := node.ResolveTuning(spec.Config, 1)

@@ -68,7 +68,6 @@ func createStream(directory string, partition int) (*streamWriter, error) {
 }
 
 func (w *streamWriter) appendEvent(recorded event) {
-	recorded.Time = time.Now()
 	_ = w.encoder.Encode(&recorded) // The buffer keeps its first error for Close.
 }
 

@@ -24,12 +24,15 @@ type stubVoters struct {
 	partition protocol.PartitionID
 	machines  map[protocol.PublicKey]*consensus.Machine
 	// The events of the member recordedKey go to stream.
-	recordedKey protocol.PublicKey
-	stream      *streamWriter
+	recordedKey     protocol.PublicKey
+	stream          *streamWriter
+	hasRecordedVote bool
 
 	// now stands still while the real node leads, so that a slow batch causes no round change.
-	now   time.Time
-	queue []envelope
+	now time.Time
+	// arrivalTime is that of the message or tick that the members are handling.
+	arrivalTime time.Time
+	queue       []envelope
 	// heldVotes waits until every member has voted, so that the recorded one misses no phase.
 	heldVotes map[protocol.PublicKey][]byte
 	// sentVotes has the votes of each member at its current height, to recognize retransmissions.
@@ -63,7 +66,7 @@ func (s *stubVoters) advanceTime() {
 	if s.isSteady(s.machines[s.recordedKey]) {
 		return
 	}
-	s.now = s.now.Add(tickInterval)
+	s.now, s.arrivalTime = s.now.Add(tickInterval), time.Now()
 	for key, machine := range s.machines {
 		if leader := machine.Leader(); leader != s.committee.realNode.Key {
 			machine.HandleUnreachable(s.now, leader)
@@ -73,9 +76,20 @@ func (s *stubVoters) advanceTime() {
 	}
 }
 
+// shouldRecordMessage omits what the stub members send outside the batches whose votes a replay awaits. Each sender has
+// its own connection, so a relayed certificate could overtake its proposal, and no stub serves the missing batch.
+// The leader's own messages suffice there: a proposal carries the timeout certificate of its round.
+func (s *stubVoters) shouldRecordMessage(message envelope) bool {
+	if message.to != s.recordedKey || message.from == s.recordedKey {
+		return false
+	}
+	return message.from == s.committee.realNode.Key || s.hasRecordedVote && s.isSteady(s.machines[s.recordedKey])
+}
+
 func (s *stubVoters) deliverMessage(message envelope) {
-	if message.to == s.recordedKey && message.from != s.recordedKey {
-		s.stream.appendEvent(event{From: message.from, Lane: message.lane, Payload: message.payload})
+	s.arrivalTime = message.arrivalTime
+	if s.shouldRecordMessage(message) {
+		s.stream.appendEvent(event{Time: s.arrivalTime, From: message.from, Lane: message.lane, Payload: message.payload})
 	}
 	if message.lane == peer.LaneConsensus {
 		_ = s.machines[message.to].HandleMessage(s.now, message.from, message.payload) // An invalid proposal stalls the load, which reports that.
@@ -118,7 +132,8 @@ func (s *stubVoters) holdVote(key protocol.PublicKey, payload []byte) {
 	s.sentVotes[key] = append(s.sentVotes[key], string(payload))
 	s.heldVotes[key] = payload
 	if key == s.recordedKey {
-		s.stream.appendEvent(event{IsVote: true, Payload: payload})
+		s.stream.appendEvent(event{Time: s.arrivalTime, IsVote: true, Payload: payload})
+		s.hasRecordedVote = true
 	}
 	if len(s.heldVotes) < len(s.machines) {
 		return
@@ -139,7 +154,7 @@ func (s *stubVoters) sendMessage(from protocol.PublicKey, message consensus.Mess
 		if to == realKey {
 			s.committee.transports[from].Send(to, s.partition, peer.LaneConsensus, message.Payload)
 		} else {
-			s.queue = append(s.queue, envelope{from, to, peer.LaneConsensus, message.Payload})
+			s.queue = append(s.queue, envelope{from, to, peer.LaneConsensus, message.Payload, s.arrivalTime})
 		}
 	}
 }

@@ -24,6 +24,9 @@ type envelope struct {
 	from, to protocol.PublicKey
 	lane     peer.Lane
 	payload  []byte
+	// arrivalTime is when the transport received the message, or the one that caused it. The
+	// partitions handle their messages with different delays, so only these times are in causal order.
+	arrivalTime time.Time
 }
 
 // stubCommittee connects every member but one, each through its own transport, to the real node of that one.
@@ -121,7 +124,7 @@ type stubReceiver struct {
 
 func (r stubReceiver) HandleMessage(from protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
 	select {
-	case r.inboxes[partition] <- envelope{from, r.key, lane, payload}:
+	case r.inboxes[partition] <- envelope{from, r.key, lane, payload, time.Now()}:
 	case <-r.done:
 	}
 }
