@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -11,9 +12,11 @@ import (
 // checkpointRequests holds the requests of this node's clients and, on the
 // leader, those of every node.
 type checkpointRequests struct {
-	waiters   []checkpointWaiter
-	requested checkpointRequest
-	expediter expediter
+	waiters     []checkpointWaiter
+	namedChains checkpointQueue
+	// coverHeight is the highest batch whose changes must all get a checkpoint.
+	coverHeight protocol.BatchHeight
+	expediter   expediter
 }
 
 // checkpointWaiter waits for a checkpoint above height: of one chain, or of
@@ -70,32 +73,41 @@ func (r *Replica) sendCheckpointRequest(waiters []checkpointWaiter) {
 	r.sendMessage(r.leader.current, peer.LaneReplica, encodeMessage(kindCheckpointRequest, &request))
 }
 
-func (r *Replica) handleCheckpointRequest(request *checkpointRequest) {
-	requested := &r.checkpoints.requested
-	if !r.isParticipating() || len(requested.chains) >= maxCheckpointRequests {
+func (r *Replica) handleCheckpointRequest(from protocol.PublicKey, request *checkpointRequest) {
+	if !r.isParticipating() {
 		return
 	}
+	requests := &r.checkpoints
 	for _, id := range request.chains {
 		if r.network.PartitionOf(id) == r.config.Partition {
-			requested.chains = append(requested.chains, id)
+			requests.namedChains.addChain(from, id)
 		}
 	}
-	requested.coverHeight = max(requested.coverHeight, min(request.coverHeight, r.log.NextHeight()))
+	requests.coverHeight = max(requests.coverHeight, min(request.coverHeight, r.log.NextHeight()))
+}
+
+func (r *Replica) isFullCheckpointRequested() bool {
+	return r.checkpoints.coverHeight >= r.follower.applied.Header.ReplayFrom
 }
 
 func (r *Replica) hasRequestedCheckpoints() bool {
-	requested := &r.checkpoints.requested
-	return len(requested.chains) > 0 || requested.coverHeight >= r.follower.applied.Header.ReplayFrom
+	return !r.checkpoints.namedChains.isEmpty() || r.isFullCheckpointRequested()
 }
 
+// takeRequestedCheckpoints returns the chains that the next proposal checkpoints ahead of their schedule.
 func (r *Replica) takeRequestedCheckpoints() []protocol.ChainID {
-	requested := &r.checkpoints.requested
-	chains := requested.chains
-	requested.chains = nil
-	if requested.coverHeight >= r.follower.applied.Header.ReplayFrom && !r.checkpoints.expediter.wasLate {
-		return append(chains, r.ledger.ListUncovered()...)
+	parent, now, interval := &r.follower.applied.Header, protocol.NewTimestamp(r.config.Loop.Now()), r.network.CheckpointInterval
+	expediter := &r.checkpoints.expediter
+	quota := expediter.computeQuota(parent, now, interval)
+	ids := r.checkpoints.namedChains.takeChains(min(max(quota, 1), smallQuota))
+	switch {
+	case expediter.wasLate:
+	case r.isFullCheckpointRequested():
+		return r.ledger.AppendOldestUncovered(ids, quota, math.MaxInt64)
+	case r.stateSync.AreCheckpointsRequested():
+		return r.ledger.AppendOldestUncovered(ids, quota, now.Add(-interval/minAgeDivisor))
 	}
-	return r.appendExpeditedCheckpoints(chains)
+	return ids
 }
 
 func (r *Replica) resolveCheckpointRequests() {
@@ -125,7 +137,7 @@ func (r *Replica) refuseBlockedCheckpointRequests() {
 	}
 	hasBlockedUncovered := slices.ContainsFunc(r.ledger.ListUncovered(), r.machine.IsChainBlocked)
 	if hasBlockedUncovered {
-		requests.requested.coverHeight = 0
+		requests.coverHeight = 0
 	}
 	requests.waiters = slices.DeleteFunc(requests.waiters, func(waiter checkpointWaiter) bool {
 		isBlocked := hasBlockedUncovered

@@ -28,7 +28,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case *forwardedOperations:
 		r.handleForwardedOperations(from, content)
 	case *checkpointRequest:
-		r.handleCheckpointRequest(content)
+		r.handleCheckpointRequest(from, content)
 	case *catchup.Request:
 		r.server.HandleRequest(from, content)
 	case *catchup.Response:

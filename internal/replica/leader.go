@@ -29,6 +29,9 @@ func (r *Replica) followLeader() {
 		r.leader.current = leader
 		r.policy.RecordLeaderChange(r.config.Loop.Now())
 		r.delivery.SetLeader(leader)
+		if leader != r.self {
+			r.checkpoints.namedChains = checkpointQueue{} // Their senders repeat them to the new leader.
+		}
 		r.forwardCheckpointRequests()
 		if afterTimeout {
 			r.leader.next = protocol.PublicKey{}
@@ -61,7 +64,7 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnPropo
 		CertifiedBatch: batch, IsOwnProposal: isOwnProposal, RoundTrip: r.machine.MarginRoundTrip(),
 		Lag: r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
 	})
-	r.serveJoiners(duration)
+	r.serveJoiners(batch, duration)
 	if isSlowLeader {
 		r.machine.ResignLeadership()
 	}
