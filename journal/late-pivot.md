@@ -89,3 +89,16 @@ partition's had 40. To wait for them would idle the link. So the default now app
 A restart cannot use a late pivot. In one profile of its first 6 s, loading heads took 26%, replaying the tail 23% and indexing it 14%, and a third of its
 whole CPU time was in the kernel. A restart that fetched the heads of a late pivot instead, and trusted its own records, would skip most of that, but must
 not reuse a page that it has not read.
+
+## Fault tests
+
+Faulty sources were tested only from the summaries and from the heads on, and the joiner's states were compared with an archive's at two moments. The tests below
+replace `TestLatePivotSurvivesFaultySources`, and keep its faults and assertions. They found no bug. Each failed with a deliberate one (**measured**):
+
+| Deliberate bug | Failed test |
+|---|---|
+| A summary's state hash is not checked | `TestSummaryMustBeExactlyThatOfItsManifestEntry` |
+| The first pass does not verify summaries, has no timeout, or drops invalid items | `TestLatePivotSurvivesAFaultySourceOfEachRequest` |
+| It ignores a failed write | `TestFailedWriteInEitherPassIsReportedAndCommitsNothing` |
+| It chooses no other pivot | `TestFirstPassWhosePivotExpiresEndsWithTheNextPivot`, `TestLatePivotOutlastsAnOutageOfAllSourcesAtEachRequest` |
+| The second pass skips records that have changed | `TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot` |

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -33,6 +32,13 @@ func newBusyState(t *testing.T, chainCount int, recordBytes uint64) *busyState {
 	return s
 }
 
+// copyForTest returns a state with the same disks that reports failures to t.
+func (s *busyState) copyForTest(t *testing.T) *busyState {
+	state := *s.testState
+	state.t = t
+	return &busyState{&state, s.firstDisk, s.bothDisk}
+}
+
 // startJoiner returns once joiner has chosen the first savepoint. The sources then have both.
 func (s *busyState) startJoiner(seed uint64, sourceCount int) (network *testNetwork, sources []*testNode, joiner *testNode) {
 	network = newTestNetwork(s.testState, seed)
@@ -46,7 +52,6 @@ func (s *busyState) startJoiner(seed uint64, sourceCount int) (network *testNetw
 		source.loop.Stop()
 		source.engine, source.services = s.bothDisk.CloneAfterCrash(1), nil
 		source.startProcess()
-		joiner.reportUnreachable(source.key)
 	}
 	return network, sources, joiner
 }
@@ -59,32 +64,6 @@ func TestLatePivotFetchesRecordsOnceAndKeepsNoReplacedKey(t *testing.T) {
 		require.Equal(t, chainCount, joiner.headCount)
 		_, totalBytes := network.hashContents(network.stores[0])
 		require.Less(t, joiner.readBytes, totalBytes*11/10)
-	}
-}
-
-func TestLatePivotSurvivesFaultySources(t *testing.T) {
-	state := newBusyState(t, testChainCount, 1<<20)
-	isFetchingSummaries := func(joiner *testNode) bool {
-		d := joiner.services[0].latestDownload
-		return d != nil && d.isPreliminary
-	}
-	isFetchingHeads := func(joiner *testNode) bool { return len(joiner.pivots) > 0 }
-	for phase, hasStarted := range map[string]func(*testNode) bool{"summaries": isFetchingSummaries, "heads": isFetchingHeads} {
-		for name, applyFault := range map[string]func(*testNode){
-			"lying":     func(n *testNode) { n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: 1}}) },
-			"slow":      func(n *testNode) { n.bytesPerSecond = 100 },
-			"silent":    func(n *testNode) { n.filterPayload = dropChunks },
-			"vanishing": func(n *testNode) { n.killProcess(0) },
-		} {
-			t.Run(phase+"/"+name, func(t *testing.T) {
-				network, sources, joiner := state.startJoiner(1, 3)
-				require.True(t, network.scheduler.RunUntil(time.Minute, func() bool { return hasStarted(joiner) }))
-				applyFault(sources[0])
-				require.Less(t, joiner.requireExactCopy(), 10*time.Second)
-				require.Equal(t, []protocol.BatchHeight{secondPivot}, joiner.pivots)
-				require.Equal(t, name == "lying", joiner.services[0].Progress().InvalidItems[sources[0].key] > 0)
-			})
-		}
 	}
 }
 
@@ -164,6 +143,7 @@ func TestPeersCanExpediteCheckpointsOnlyForAShareOfTheTime(t *testing.T) {
 				for index := range peerCount {
 					require.NoError(t, service.HandleMessage(protocol.PublicKey{byte(index)}, payload))
 				}
+				require.Equal(t, service.AreCheckpointsRequested(), service.AreSavepointsRequested())
 				if service.AreCheckpointsRequested() {
 					requestedTime += step
 				}

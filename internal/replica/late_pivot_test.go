@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// busyCluster has a load of payments and record writes, so that an empty validator restores in two passes.
+type busyCluster struct {
+	*testCluster
+	archive *testNode
+	// archiveStates has the states that the archive, which executes from genesis, had after each batch.
+	archiveStates map[protocol.BatchHeight][]chainDigest
+}
+
+// chainDigest includes the size of the outbox, which the state hash omits.
+type chainDigest struct {
+	stateHash, blockHash protocol.Hash
+	outboxCount          uint64
+}
+
+func launchBusyCluster(t *testing.T) *busyCluster {
+	const chainCount = 40
+	archiveSigner := protocoltest.NewSigner("archive")
+	c := launchCluster(t, func(config *Config) {
+		options := &config.Options.StateSync
+		options.MinLatePivotBytes, options.ServeBytesPerSecond, options.ChunkBytes = 1, 128<<10, 32<<10
+		config.Archive = config.Signer.PublicKey() == archiveSigner.PublicKey()
+	}, withChainCount(chainCount), func(c *testCluster) { genesis.DistributeRecordBytes(c.accounts, 1<<20, 1) })
+	archive := &testNode{cluster: c, signer: archiveSigner, files: vfs.NewMem(), engine: storage.NewMemoryEngine(nil)}
+	c.nodes = append(c.nodes, archive)
+	archive.restartProcess()
+	c.waitUntilReady()
+	var submitOperations func()
+	submitOperations = func() {
+		id := protocol.ChainID(c.operationCount / 2 % chainCount)
+		// The records of half the chains change between the passes.
+		c.nodes[0].startOperations(c.newTransfer(id, (id+7)%chainCount, 0), c.signOperation(protocol.Operation{
+			ID: c.newTransfer(0, 1, 0).ID, Chain: id / 2, Kind: protocol.OperationSetRecord,
+			Key: []byte{byte(id)}, Value: bytes.Repeat([]byte{byte(c.operationCount)}, 100),
+		}))
+		c.Schedule(100*time.Millisecond, submitOperations)
+	}
+	submitOperations()
+	c.RunFor(3 * time.Second)
+	return &busyCluster{c, archive, archive.recordStates()}
+}
+
+// recordStates returns a map that receives the state of every chain after each batch that n applies while it serves.
+func (n *testNode) recordStates() map[protocol.BatchHeight][]chainDigest {
+	states := map[protocol.BatchHeight][]chainDigest{}
+	n.Subscribe(func(batch *protocol.CertifiedBatch) {
+		height := batch.Certificate.Header.Height
+		for _, account := range n.cluster.accounts {
+			state, err := n.ledger.ReadChain(account.ID)
+			require.NoError(n.cluster.t, err)
+			states[height] = append(states[height], chainDigest{state.ComputeStateHash(), state.BlockHash(), state.OutboxCount()})
+		}
+	})
+	return states
+}
+
+// requireStatesOfArchive follows joiner, which has just started, for two checkpoint intervals after it is ready.
+func (c *busyCluster) requireStatesOfArchive(joiner *testNode) {
+	states := joiner.recordStates()
+	c.waitUntilReady()
+	readyHeight := joiner.Status().AppliedHeight
+	c.RunFor(2 * joiner.network.CheckpointInterval)
+	c.waitUntil("equal heights", func() bool { return c.archive.Status().AppliedHeight == joiner.Status().AppliedHeight })
+	require.Greater(c.t, joiner.Status().AppliedHeight, readyHeight+20)
+	require.GreaterOrEqual(c.t, len(states), int(joiner.Status().AppliedHeight-readyHeight))
+	for height, actual := range states {
+		require.Equal(c.t, c.archiveStates[height], actual, "height %d", height)
+	}
+	require.Zero(c.t, joiner.traffic.DeclinedOperations)
+	for _, account := range c.accounts {
+		state, err := joiner.ledger.ReadChain(account.ID)
+		require.NoError(c.t, err)
+		require.NoError(c.t, state.VerifyPages())
+	}
+}
+
+func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
+	c := launchBusyCluster(t)
+	joiner := c.nodes[3]
+	restartWithEmptyDisks([]*testNode{joiner})
+	c.requireStatesOfArchive(joiner)
+	require.True(t, joiner.stateSync.Progress().UsedLatePivot)
+}
+
+// statesync crashes a download after each event. This covers the log, the ledger and the fence as well.
+func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) {
+	for stage, isReached := range map[string]func(*testNode) bool{
+		"first manifest stored": func(n *testNode) bool { return n.stateSync.Progress().TotalBytes > 0 },
+		"half of the first pass": func(n *testNode) bool {
+			return n.startup.pivot == nil && n.stateSync.Progress().DownloadedBytes > 512<<10
+		},
+		"between the passes": func(n *testNode) bool { return n.stateSync.Progress().TotalBytes > 0 && n.stateSync.IsAwaitingSlot() },
+		"late pivot chosen":  func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot },
+		"log tail fetched": func(n *testNode) bool {
+			return n.stateSync.Progress().UsedLatePivot && n.log.NextHeight() > n.startup.pivot.Header.Height
+		},
+		"savepoint committed": func(n *testNode) bool {
+			return n.stateSync.Progress().UsedLatePivot && len(n.config.Store.ListSavepoints()) > 0
+		},
+		"ledger opened":  func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot && n.ledger != nil },
+		"pivot replayed": func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot && n.follower.applied != nil },
+		"serving":        func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot && n.isServing() },
+	} {
+		for crash, keptFraction := range map[string]float64{"kill": 1, "power loss": 0} {
+			t.Run(stage+"/"+crash, func(t *testing.T) {
+				c := launchBusyCluster(t)
+				joiner, files := c.nodes[3], vfs.NewCrashableMem()
+				joiner.files, joiner.engine = files, storage.NewMemoryEngine(nil)
+				joiner.restartProcess()
+				c.waitUntil(stage, func() bool { return isReached(joiner) })
+
+				joiner.engine = joiner.engine.CloneAfterCrash(keptFraction)
+				if keptFraction == 0 {
+					joiner.files = files.CrashClone(vfs.CrashCloneCfg{})
+				}
+				joiner.restartProcess()
+
+				c.requireStatesOfArchive(joiner)
+			})
+		}
+	}
+}
