@@ -19,6 +19,8 @@ const (
 	// callsPerPadding spreads the padding of different connections over time. If they
 	// competed for a link, BBR would pace later proposals at the share that each had.
 	callsPerPadding = 3
+	// bulkIdleTime is how long padding yields to bulk traffic. It exceeds the period at which a joiner polls all its peers.
+	bulkIdleTime = 3 * time.Second
 	// paddingPartition is hosted by no node, so the receiver discards the frame.
 	paddingPartition = math.MaxUint16
 )
@@ -31,4 +33,15 @@ func (c *connection) continueWarmUp(roundTrip time.Duration, maxBytes int) {
 		c.paddingBytes = size
 		c.sendFrame(frame{frameKind(LaneReplica), paddingPartition, make([]byte, size)})
 	}
+}
+
+// hasBulkTraffic reports whether connections has one to destination that has recently carried
+// batches or snapshots. The caller holds Transport.mutex.
+func hasBulkTraffic(connections map[*connection]*link, destination *remote, now time.Time) bool {
+	for c, owner := range connections {
+		if owner.bulk && owner.remote == destination && now.Sub(c.lastActiveAt) < bulkIdleTime {
+			return true
+		}
+	}
+	return false
 }

@@ -3,6 +3,7 @@ package peer
 import (
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -49,4 +50,15 @@ func TestPaddingIsDiscardedAndKeepsTheConnection(t *testing.T) {
 	original.sendFrame(frame{payload: []byte("next")})
 	waitUntil(t, func() bool { return len(recipient.messages) > 0 })
 	require.Equal(t, []byte("next"), (<-recipient.messages).payload)
+}
+
+func TestPaddingYieldsToRecentBulkTrafficWithTheSameNode(t *testing.T) {
+	now, joiner, sibling := time.Now(), &remote{}, &remote{}
+	connections := map[*connection]*link{
+		{lastActiveAt: now}: {remote: joiner, bulk: true},
+		{lastActiveAt: now}: {remote: sibling},
+	}
+	require.True(t, hasBulkTraffic(connections, joiner, now.Add(bulkIdleTime-1)))
+	require.False(t, hasBulkTraffic(connections, joiner, now.Add(bulkIdleTime)))
+	require.False(t, hasBulkTraffic(connections, sibling, now))
 }
