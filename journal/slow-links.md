@@ -31,11 +31,50 @@ TCP does, but has no slow start and no loss. Each transfer takes the link 20 s. 
 | Batches of 4 MiB | 1.01 | 1.07 | 1.01 | 1.10 |
 
 The link carried at most 1.05 times the data. Without the repeated timeouts, batches of 4 MiB took up to 1.48 times as long and 1.43 times the bytes.
-With a window of 96 MiB too, no snapshot finished within 1.5. Real TCP was not measured. A refill of the log uses the same timeouts, with requests of a fixed size.
+With a window of 96 MiB too, no snapshot finished within 1.5. A refill of the log uses the same timeouts, with requests of a fixed size.
 
 **What failed.** The first rule against a false halt skipped a pass in which a request had timed out with some data received. At 60 kbit/s the
 repeated responses shared the link so thinly that most requests saw none. A pass now counts only if no bulk data arrived from any peer.
 A faulty peer can thus suppress that report, but not the node's staleness.
+
+## Real TCP
+
+**The promise did not hold at 200 ms.** `test/measurements/slow_link.sh` runs 7 real validators with 4 partitions and 1,000 chains in two network
+namespaces. A relay between TUN devices has the rate, the delay and a queue of 100 ms; a proxy would have hidden slow start and loss from TCP. Figures are the time from the
+wipe until the node is ready, over the 20 s that the link needs for the records alone. All are **measured**, three wipes each, on a shared machine with a load average of 35 to 80 on 32 cores.
+
+| Link | Before | Before, without any padding | After | Six plain TCP connections |
+|---|---|---|---|---|
+| 5 Mbit/s, 200 ms, CUBIC | 3.38, 4.58, 3.20 | 2.10, 2.14, 2.09 | **1.40, 1.47, 1.39** | 1.13, 1.16, 1.16 |
+| 20 Mbit/s, 200 ms, CUBIC | 2.24, 2.30, 2.10 | 2.14, 2.19, 1.78 | **1.36, 1.36, 1.30** | 1.15, 1.21, 1.35 |
+| 5 Mbit/s, 200 ms, BBR | 2.77, 3.34, 2.80 | | **1.39, 1.46, 1.42** | |
+| 20 Mbit/s, 200 ms, BBR | 1.74, 2.08, 1.78 | | **1.39, 1.33, 1.40** | |
+| 5 Mbit/s, 2 ms, CUBIC | 1.32, 1.34, 1.58 | | **1.18, 1.22, 1.23** | |
+| 100 Mbit/s, 80 ms, CUBIC | 3.72, 1.67, 1.43 | | **1.23, 1.18, 1.19** | 1.19, 1.20, 1.30 |
+| 5 Mbit/s, 200 ms, CUBIC, 20 payments/s | 5.20, 3.73, 3.90 | | 2.08, 1.96, 1.84 | |
+| 20 Mbit/s, 200 ms, CUBIC, 100 payments/s | 3.26, 2.36, 2.44 | | 1.67, 1.54, 1.52 | |
+
+`/readyz`, polled five times a second, reported no halt in any run of the "After" column. Less the link's time for the payments' bytes, the last two rows
+are 1.57, 1.40, 1.30 and 1.50, 1.36, 1.33 (estimated from the link's counters).
+
+**One further series of the final code missed 1.5.** It ran eight networks at once on four busy cores. In the order of the rows, its worst runs were 1.84, 1.98,
+1.75, 1.44, 1.42, 2.75, 2.36 and 2.12. The probable cause is the relay: one that waits for a core sends bursts and drops them. That series had no plain TCP beside it, but in an
+earlier one, with the relay at normal priority, plain TCP took up to 1.86. The 100 Mbit/s "Before" cell was disturbed too.
+
+| Cause | Change | Gain by itself, at 5 and at 20 Mbit/s |
+|---|---|---|
+| Every voter sent the joiner 1 MiB of [padding](three-regions.md), and got as much. The link carried 2.4 times the records. | Padding waits while the two nodes exchange bulk data. | The table's first two columns, approximately |
+| One connection needs over a second for a subtree of 600 KB, even on an idle link. The window took that for congestion and fell to 64 KiB, which left one request in flight for 15 s. | A distant node fetches smaller subtrees. | 2.01 and 2.23 to 1.42 and 1.49; 1.54 and 1.68 to 1.53 and 1.58 |
+| With eight chunks for six sources, a connection was idle for a round trip after most chunks (inferred). | A distant node has sixteen. | Medians of 1.47 to 1.39; 1.36 to 1.26 |
+| Later partitions got no slot for their manifests and heads until the earlier ones had finished. | The last chunk of a round has priority on a distant node. | Medians of 1.47 to 1.39; 1.34 to 1.26 |
+
+Two changes were dropped. Counting a large item as an eighth of the window gained nothing once subtrees were small. Ending the padding at the first retransmission
+gained nothing measurable (1.36, 1.52, 1.44 and 1.29, 1.29, 1.30), and a test that waits for padding on loopback seems to have hung on it.
+
+About 3 s pass in handshakes and short rounds before the link is full, and headers and idle consensus add 15 to 20% at 5 Mbit/s.
+
+**Not shown.** A long catch-up by batches and a refill were not measured over real TCP. A catch-up uses few sources, so the others still send their padding, and all do once a
+restore has ended: with 40 validators that fills 5 Mbit/s for a minute (estimated). One run at 1 Mbit/s, below the promise, gave no result within its timeouts.
 
 ## Serving
 

@@ -48,7 +48,9 @@ type chunk struct {
 }
 
 func (s *Service) newDownload(pivot *protocol.Header, sources []protocol.PublicKey) *download {
-	d := &download{service: s, pivot: pivot, planner: planner{store: s.config.Store, chunkBytes: min(s.config.Options.ChunkBytes, maxResponseBytes)}}
+	d := &download{service: s, pivot: pivot, planner: planner{
+		store: s.config.Store, flow: s.config.Budget.flow, chunkBytes: min(s.config.Options.ChunkBytes, maxResponseBytes),
+	}}
 	for _, key := range sources {
 		d.addSource(key)
 	}

@@ -34,6 +34,8 @@ type testNetwork struct {
 	random    *rand.Rand
 	options   Options
 	nodes     []*testNode
+	// extraLatency is added to linkLatency.
+	extraLatency time.Duration
 }
 
 type testNode struct {
@@ -195,7 +197,7 @@ func (n *testNode) Send(to protocol.PublicKey, partition protocol.PartitionID, _
 	}
 	n.sentBytes += len(payload)
 	loop, service := receiver.loop, receiver.services[partition]
-	n.loop.Schedule(n.reserveLink(&n.sendTime, len(payload))+linkLatency, func() {
+	n.loop.Schedule(n.reserveLink(&n.sendTime, len(payload))+linkLatency+n.network.extraLatency, func() {
 		loop.Schedule(receiver.reserveLink(&receiver.receiveTime, len(payload)), func() {
 			receiver.readBytes += len(payload)
 			receiver.interceptor.RecordRequest(n.key, partition, payload)

@@ -8,16 +8,22 @@ import (
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// A subtree is one response on one connection. Over a long distance TCP needs seconds for a large one, however
+// idle the link is, and the window would then shrink to a single request. So it is a small part of the window there.
+const distantSubtreesPerWindow, minDistantSubtreeBytes = 32, 64 << 10
+
 // planner decides what to request next. It reads the store, so it runs outside
 // the loop, between the rounds of a download.
 type planner struct {
 	store      *storage.PartitionStore
+	flow       *peer.FlowController
 	chunkBytes int
 	// localKeys lists, in order, the keys that the store had at the start.
 	// isReferenced marks those that the download needs.
@@ -104,6 +110,10 @@ func (p *planner) listUnreferenced() (keys []storage.Key) {
 // planRound returns the chunks to fetch next, given newly needed items, whose memory it
 // reuses. It returns none once the download is complete.
 func (p *planner) planRound(needed []item) []*chunk {
+	linkLimit := p.chunkBytes
+	if p.flow.IsDistant() {
+		linkLimit = max(p.flow.GetWindowBytes()/distantSubtreesPerWindow, minDistantSubtreeBytes)
+	}
 	missingCount, subtreeCount := 0, 0
 	for index := 0; index < len(needed); index++ {
 		next := needed[index]
@@ -112,7 +122,7 @@ func (p *planner) planRound(needed []item) []*chunk {
 		if isLocal {
 			continue
 		}
-		next.isSubtree = next.entry == nil && next.ref.Bytes <= p.getSubtreeLimit(&next)
+		next.isSubtree = next.entry == nil && next.ref.Bytes <= p.getSubtreeLimit(&next, linkLimit)
 		if next.isSubtree {
 			subtreeCount++
 		}
@@ -143,14 +153,14 @@ func (p *planner) planRound(needed []item) []*chunk {
 
 // getSubtreeLimit returns the size up to which a subtree is fetched whole. A
 // store with data descends further, because it may have most of the pages.
-func (p *planner) getSubtreeLimit(page *item) uint64 {
+func (p *planner) getSubtreeLimit(page *item, linkLimit int) uint64 {
 	limit := p.chunkBytes / 2
 	// A late pivot shares only records and cold channels with the preliminary one.
 	isShared := !p.areLocalKeysVerified || page.mapKind == chain.MapRecords || page.mapKind == chain.MapColdChannels
 	if len(p.localKeys) > 0 && !p.isRepair && isShared {
 		limit = p.chunkBytes / 64
 	}
-	return max(uint64(limit), uint64(page.getLayout().PageBytes))
+	return max(uint64(min(limit, linkLimit)), uint64(page.getLayout().PageBytes))
 }
 
 // reuseItem reports whether the store has a valid copy of needed.
