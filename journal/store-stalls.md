@@ -40,3 +40,15 @@ the old build failed before the measured period, because its genesis import was 
 
 So the ingestion gained 0.9 us and the single allocation nothing measurable. The log is 1.8 us of what remains, mostly the
 kernel's cost for two writes and fsyncs per batch.
+
+## Two faults of the paced compactions
+
+Both needed minutes of load, and our runs had been shorter. All figures are **measured**.
+
+**The store grew without a limit.** Beside 40 validators at 30,000 payments/s, an archive's directory grew from 5.0 to 9.5 GB in 17 minutes, and shrank only when the load paused. We first suspected
+its history index. On one machine at 40,000/s a validator's store grew as fast, to 6.3 GB after 8 minutes: level 6 held 1.9 GB of deleted heads after 6 minutes, and level 5 their 1.2 million
+tombstones. The rate rose only with the depth of level 0, so it settled where level 0 always had work, and Pebble never compacted level 5. The rate now also
+rises with a lower level's size, counting what its tombstones delete. Under the same load, the archive's store then fell from 5.4 to 4.5 GB in a minute, while the unchanged validator's rose from 5.7 to 6.3.
+
+**A restart took up to 12 s to open the store**, and 0.4 s at other times. A goroutine dump showed `pebble.Open` waiting for a paced compaction that it had started itself.
+Pacing now begins after the store has opened.

@@ -12,19 +12,21 @@ import (
 const (
 	// compactionWrites is Pebble's category for the output of a compaction.
 	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
-	// minCompactionBytesPerSecond is about twice what 30,000 payments/s need.
+	// minCompactionBytesPerSecond is about twice what 30,000 payments/s need on a new network.
 	minCompactionBytesPerSecond = 16 << 20
 	// maxPacedSublevels is the excess depth of level 0 from which compactions run at full speed.
 	maxPacedSublevels = 5
+	// fillPerSublevel is the share by which a lower level exceeds its size limit that counts as one excess sublevel.
+	fillPerSublevel = 0.25
 )
 
 // compactionPacer spreads the writes of compactions over time, so that they take neither a core
-// nor the disk from the votes. Its rate doubles with each sublevel that level 0 has beyond
-// the depth that starts a compaction. See docs/internals/storage.md#checkpoint-store.
+// nor the disk from the votes. Its rate doubles with each sublevel by which compactions
+// are behind. See docs/internals/storage.md#checkpoint-store.
 type compactionPacer struct {
 	limiter *rate.Limiter
 	depth   int
-	// database is nil until Pebble has opened.
+	// database is nil until Pebble has opened. Until then the rate has no limit, because pebble.Open can wait for a compaction.
 	database atomic.Pointer[pebble.DB]
 	// After stopPacing, no write waits.
 	pacing     context.Context
@@ -32,7 +34,7 @@ type compactionPacer struct {
 }
 
 func newCompactionPacer(ctx context.Context, options *pebble.Options) *compactionPacer {
-	p := &compactionPacer{limiter: rate.NewLimiter(minCompactionBytesPerSecond, tableWriteBytes), depth: options.L0CompactionThreshold / 2}
+	p := &compactionPacer{limiter: rate.NewLimiter(rate.Inf, tableWriteBytes), depth: options.L0CompactionThreshold / 2}
 	p.pacing, p.stopPacing = context.WithCancel(ctx)
 	return p
 }
@@ -44,10 +46,21 @@ func computeCompactionRate(excessSublevels int) rate.Limit {
 	return rate.Limit(int(minCompactionBytesPerSecond) << max(excessSublevels, 0))
 }
 
+// countExcessSublevels returns the backlog of the level that is furthest behind. Level 0 has precedence in Pebble,
+// so a rate that only just suffices for it would leave deleted values in the lower levels for ever.
+func (p *compactionPacer) countExcessSublevels(metrics *pebble.Metrics) int {
+	excess := int(metrics.Levels[0].Sublevels) - p.depth
+	for level := 1; level < len(metrics.Levels)-1; level++ {
+		// The factor includes the values that the level's tombstones would delete.
+		excess = max(excess, int((metrics.Levels[level].CompensatedFillFactor-1)/fillPerSublevel))
+	}
+	return excess
+}
+
 // paceFile returns file with paced writes, and adapts the rate. The caller must not hold Pebble's lock.
 func (p *compactionPacer) paceFile(file vfs.File) vfs.File {
 	if database := p.database.Load(); database != nil {
-		p.limiter.SetLimit(computeCompactionRate(int(database.Metrics().Levels[0].Sublevels) - p.depth))
+		p.limiter.SetLimit(computeCompactionRate(p.countExcessSublevels(database.Metrics())))
 	}
 	return &compactionFile{file, p}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -14,6 +15,25 @@ func TestCompactionRateRisesWithTheDepthOfLevel0(t *testing.T) {
 	for excessSublevels, expected := range map[int]rate.Limit{-8: 16 << 20, 0: 16 << 20, 1: 32 << 20, 4: 256 << 20, 5: rate.Inf, 900: rate.Inf} {
 		require.Equal(t, expected, computeCompactionRate(excessSublevels), "%d excess sublevels", excessSublevels)
 	}
+}
+
+func TestTombstonesBelowLevel0RaiseTheCompactionRate(t *testing.T) {
+	pacer := newCompactionPacer(t.Context(), &pebble.Options{L0CompactionThreshold: 16})
+	for fillFactor, expected := range map[float64]int{0: 1, 1: 1, 1.5: 2, 2.25: maxPacedSublevels} {
+		var metrics pebble.Metrics
+		metrics.Levels[0].Sublevels, metrics.Levels[5].CompensatedFillFactor = 9, fillFactor
+		require.Equal(t, expected, pacer.countExcessSublevels(&metrics), "fill factor %g", fillFactor)
+	}
+}
+
+func TestCompactionsArePacedOnlyAfterOpening(t *testing.T) {
+	pacer := newCompactionPacer(t.Context(), newPebbleOptions())
+	pacer.paceFile(nil)
+	require.Equal(t, rate.Inf, pacer.limiter.Limit())
+
+	pacer.database.Store(openTestEngine(t, vfs.NewMem()).(*pebbleEngine).database)
+	pacer.paceFile(nil)
+	require.Equal(t, computeCompactionRate(0), pacer.limiter.Limit())
 }
 
 func TestPacedCompactionDelaysNeitherWritesNorClose(t *testing.T) {
