@@ -68,13 +68,16 @@ earlier one, with the relay at normal priority, plain TCP took up to 1.86. The 1
 | With eight chunks for six sources, a connection was idle for a round trip after most chunks (inferred). | A distant node has sixteen. | Medians of 1.47 to 1.39; 1.36 to 1.26 |
 | Later partitions got no slot for their manifests and heads until the earlier ones had finished. | The last chunk of a round has priority on a distant node. | Medians of 1.47 to 1.39; 1.34 to 1.26 |
 
-Two changes were dropped. Counting a large item as an eighth of the window gained nothing once subtrees were small. Ending the padding at the first retransmission
-gained nothing measurable (1.36, 1.52, 1.44 and 1.29, 1.29, 1.30), and a test that waits for padding on loopback seems to have hung on it.
+Counting a large item as an eighth of the window gained nothing once subtrees were small, and was dropped.
+
+Ending the padding at the first retransmission gained nothing for a restore (1.36, 1.52, 1.44 and 1.29, 1.29, 1.30), so it was dropped too. **That was wrong.** A plain restart
+has no bulk traffic. Behind 1 Mbit/s, which gives each of six peers about what 5 Mbit/s gives each of 39, padding filled the link for all of 80 s. The node was ready after 40 s and not
+steadily in one run, and never in the other. Padding now ends after three lost segments: the node was ready within 10 s in both runs, and stayed so. The table predates this change.
+With it, the first two rows were 1.39, 1.44, 1.37 and 1.26, 1.29, 1.30. At 1 Mbit/s, below the promise, two restores took 3.11 and 2.18 and reported no halt.
 
 About 3 s pass in handshakes and short rounds before the link is full, and headers and idle consensus add 15 to 20% at 5 Mbit/s.
 
-**Not shown.** A long catch-up by batches and a refill were not measured over real TCP. A catch-up uses few sources, so the others still send their padding, and all do once a
-restore has ended: with 40 validators that fills 5 Mbit/s for a minute (estimated). One run at 1 Mbit/s, below the promise, gave no result within its timeouts.
+**Not shown.** A long catch-up by batches and a refill were not measured over real TCP. Nor was a link whose queue is too long to drop padding.
 
 ## Serving
 

@@ -17,15 +17,26 @@ func setAckTimeout(socket net.Conn, timeout time.Duration) error {
 
 // readRoundTrip returns the lowest round trip time of socket in the last minutes. The
 // kernel measures it, so it does not grow when either process is short of CPU time.
-func readRoundTrip(socket net.Conn) (roundTrip time.Duration, err error) {
+func readRoundTrip(socket net.Conn) (time.Duration, error) {
+	info, err := readTCPInfo(socket)
+	return time.Duration(info.Min_rtt) * time.Microsecond, err
+}
+
+// countLostSegments returns the retransmissions on socket that the peer has not reported as duplicates, or 0 if that is unknown.
+func countLostSegments(socket net.Conn) int {
+	info, _ := readTCPInfo(socket) // It is zero after an error.
+	return int(info.Total_retrans) - int(info.Dsack_dups)
+}
+
+func readTCPInfo(socket net.Conn) (result unix.TCPInfo, err error) {
 	err = controlSocket(socket, func(descriptor int) error {
 		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err == nil {
-			roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+			result = *info
 		}
 		return err
 	})
-	return roundTrip, err
+	return result, err
 }
 
 // controlSocket calls control with the descriptor of socket, if that is a TCP socket.

@@ -249,7 +249,7 @@ func (t *Transport) maintainConnections(now time.Time) {
 			if isActive {
 				owner.updateRoundTrip(c)
 			}
-			if owner.carriesVotes && !hasBulkTraffic(connections, owner.remote, now) {
+			if owner.carriesVotes && !hasBulkTraffic(connections, owner.remote, now) && countLostSegments(c.socket.Conn) < congestedLossCount {
 				c.continueWarmUp(time.Duration(owner.roundTrip.Load()), t.options.WarmUpBytes)
 			}
 			if isActive || owner.isPersistent(c) {

@@ -21,6 +21,8 @@ const (
 	callsPerPadding = 3
 	// bulkIdleTime is how long padding yields to bulk traffic. It exceeds the period at which a joiner polls all its peers.
 	bulkIdleTime = 3 * time.Second
+	// congestedLossCount lost segments end the padding: the link is probably full, and more would displace votes.
+	congestedLossCount = 3
 	// paddingPartition is hosted by no node, so the receiver discards the frame.
 	paddingPartition = math.MaxUint16
 )
