@@ -1,12 +1,12 @@
 # The promise check on separate machines, with power loss
 
 A model that wrote none of the product repeated [the promise check](promise-check.md) on ten virtual machines. All figures are measured.
-**The scenario `main` passed at 8330536, in its only run. The upgrade and the two scenarios for the log's fsync have run only on loopback, with SIGKILL**, because
-the lock for the machines was not free again in time. The scripts are not in the repository.
+**It found no fault in the product. One step of the upgrade failed through an error in the check, and was not repeated on separate machines.**
+Each scenario ran once: `main` at 8330536, and the others at 50bb3d2. The scripts are not in the repository.
 
 Seven validators and two archives had 4 cores each, and the clients 8. The network had 4 partitions, 20,000 chains, 4 relays and 1.5 GB of records.
 One generator sent 4,500 payments/s and read from each node every 20 ms. Another sent 500/s with `--verify`. A fifth of the payments used a relay.
-The seeds were 517006311 (network), 608074715 and 48597265 (loads).
+The seeds of `main` were 517006311 (network), 608074715 and 48597265 (loads).
 
 ## Promises and results
 
@@ -44,13 +44,27 @@ A joiner was suspended when its log reached the stage, and then lost power. Time
 
 The other power losses of all nodes stopped credits for 3.0 to 3.4 s. Only the full disk caused errors in the logs.
 
+## The upgrade and the log's fsync
+
+| Scenario | Seeds: network; loads | Faults | Result |
+|---|---|---|---|
+| `upgrade` | 798400289; 474712793, 557517245, 502826442 | All nodes of 444d282 lose power under load, with 10,872 undelivered messages, and restart on this build. Version 2 is activated while one validator is down and a wiped one restores, with delivery held. Two others then lose power, and then all. | Each node was ready from its own data within 1 s. The audit passed 10 of 10 checks, and 789,886 payments agreed with the statements. **One step failed.** |
+| `buffered` | 284104224; 876171426, 163150750 | A build without direct I/O. All lose power twice, once during a two-pass restore. A joiner loses it during a one-pass restore. | Passed, with 249,238 payments |
+| `nosync`, a control | 466031763; 321511074, 149037910 | The same build without the log's fsync. All lose power. | Failed, as expected: `no member's log is intact`, and `archive verify` failed. It passes with SIGKILL. |
+
+The failed step should have wiped validator 0 and cut its power in the first pass, before the switch. It first waited for `cairn status` on that validator's machine, which had no
+`api.token` after the upgrade. The command printed no report for 90 s, while payments settled. A local network with `authentication = "required"` gives the same without a token; the rehearsal needed none.
+So validator 0 missed the switch with an intact disk, and **a half-restored disk crossed the switch only on loopback**. The script now copies the token.
+
+The released load was interrupted after the power loss. Its 10,673 `sent` payments all arrived, and none of its 4,180 `rejected` ones executed. Another 2,477 were `unknown`.
+
 ## Controls
 
 - An unsynced file on each data volume lost all of its appends in every power loss.
 - An invented credit, a backward read, a wrong state hash and a second vote failed `client_results`, `monotonic_reads`, `equal_hashes` and `conflicting_votes`.
   The second implementation rejected the first two, which are the ones it checks.
 
-## Loopback only
+## Rehearsals on loopback
 
 These ran at 1,111 payments/s. SIGKILL drops no written data, so they show nothing about power loss.
 
@@ -72,7 +86,7 @@ Each occurred in a rehearsal, and was corrected before the run on separate machi
 
 ## Not covered
 
-- **The log's fsync.** This power loss keeps `O_DIRECT` writes, which the batch log and restored record pages use. It also tears no 4 KiB block, and any fsync saves all creates
-  and renames. So `main` tests the buffered writes, and would miss an absent fsync of the log or of a directory. `buffered` and `nosync` exist for the log.
+- **The fsync after direct I/O.** This power loss keeps `O_DIRECT` writes, which the batch log and restored record pages use. It also tears no 4 KiB block, and any fsync saves all creates
+  and renames. So `main` tests the buffered writes, and would miss an absent fsync of the log or of a directory. `buffered` and `nosync` cover the call in `Log.Append`, but not that in `directFile.SyncData`.
 - Since acab45a, nodes with 4 cores make one pass. The scripts now set `max_late_pivot_cores` on the joiners; `main` has not run with that change.
 - A wipe of every validator (F1), 30 of 40 (F3), corrupt snapshots, Byzantine members, rollbacks, clock steps, history stores, several nodes per validator, and every figure for speed.
