@@ -53,3 +53,14 @@ layouts, which would have given them a quorum of 1. It is now 1 only with exactl
 
 It never collected garbage. After 30 s at 200 payments/s its store had 1,811 keys, against 163 in the archive (measured).
 It now collects after each savepoint.
+
+## A gap that grows during its refill
+
+`TestRefillCrossesASlowLinkWithoutRepeats` failed in 1 of 60 schedules that differ only by extra random draws. All figures are **measured** in virtual time.
+
+| Bug | Effect | Fix |
+|---|---|---|
+| The scrub had found batches 7 and 8, but not yet 9, whose parent hash authenticates them. The failed local read counted as the source's refusal, so the next source was asked. | Each response was discarded until the scrub reached 9: 1.52 times the bytes. | The batch after the gap is read before the first request. |
+| A gap grew downwards during a transfer. The refiller then asked every peer for the empty rest of the old gap, 9 to 8. | A delay of 2.2 s, in most schedules | An empty rest selects a new gap. |
+
+All 60 schedules now transfer at most 1.02 times the bytes.

@@ -41,7 +41,8 @@ type logRefiller struct {
 	transfer *peer.Transfer
 	// requested holds the sources whose next response may be verified, even if it is late.
 	requested map[rangeSource]bool
-	isStoring bool
+	// isAccessingLog is set while the batch after gap is read, or a response is stored.
+	isAccessingLog bool
 	// isReadingStore reports that a storeSource has yet to answer.
 	isReadingStore bool
 	// sawRefusal reports that a source has answered that it lacks the end of gap.
@@ -55,7 +56,7 @@ type logRefiller struct {
 // continueRefill sends the next request if one is due.
 func (f *logRefiller) continueRefill() {
 	now := f.config.Loop.Now()
-	if f.isStoring || now.Before(f.deadline) {
+	if f.isAccessingLog || now.Before(f.deadline) {
 		return
 	}
 	flow := f.config.RestoreBudget.GetFlowController()
@@ -72,17 +73,40 @@ func (f *logRefiller) continueRefill() {
 	if len(missing) == 0 {
 		return
 	}
-	if len(f.untried) == 0 || !missing.Contains(f.gap.Last) || missing.Contains(f.gap.Last+1) {
+	if len(f.untried) == 0 || f.gap.First > f.gap.Last || !missing.Contains(f.gap.Last) || missing.Contains(f.gap.Last+1) {
 		f.selectNextGap(missing)
+		f.checkChildBatch()
+	} else {
+		f.requestFromNextSource()
 	}
-	if len(f.untried) > 0 {
-		f.source, f.untried = f.untried[0], f.untried[1:]
-		f.deadline, f.requested[f.source] = now.Add(flow.ComputeTimeout(f.config.Options.FetchTimeout)), true
-		if source, isPeer := f.source.(peerSource); isPeer {
-			f.transfer = new(flow.StartTransfer(source.key, now))
+}
+
+// checkChildBatch reads the batch after gap before the first request. If that batch is damaged too, no
+// response can be authenticated, so the pass is skipped until the scrub has added the batch to the gap.
+func (f *logRefiller) checkChildBatch() {
+	child := f.gap.Last + 1
+	var err error
+	f.isAccessingLog = true
+	f.config.Loop.Offload(func() { _, err = f.config.Log.ReadHeader(child) }, func() {
+		f.isAccessingLog = false
+		if errors.Is(err, storage.ErrCorrupt) && f.config.Log.GetIntegrity().Unverified.Contains(child) || f.listMissing().Contains(child) {
+			f.untried = nil
 		}
-		f.source.requestRange(f.gap)
+		f.requestFromNextSource()
+	})
+}
+
+func (f *logRefiller) requestFromNextSource() {
+	if len(f.untried) == 0 {
+		return
 	}
+	now, flow := f.config.Loop.Now(), f.config.RestoreBudget.GetFlowController()
+	f.source, f.untried = f.untried[0], f.untried[1:]
+	f.deadline, f.requested[f.source] = now.Add(flow.ComputeTimeout(f.config.Options.FetchTimeout)), true
+	if source, isPeer := f.source.(peerSource); isPeer {
+		f.transfer = new(flow.StartTransfer(source.key, now))
+	}
+	f.source.requestRange(f.gap)
 }
 
 // selectNextGap takes the gaps in turn, so that one which no source has does not block the others.
@@ -97,7 +121,7 @@ func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeig
 	if source == f.source {
 		f.transfer = nil
 	}
-	if !f.requested[source] || f.isStoring || last != f.gap.Last || f.gap.First+protocol.BatchHeight(len(batches)) > last+1 {
+	if !f.requested[source] || f.isAccessingLog || last != f.gap.Last || f.gap.First+protocol.BatchHeight(len(batches)) > last+1 {
 		return
 	}
 	delete(f.requested, source)
@@ -105,7 +129,7 @@ func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeig
 		f.abandonSource(source)
 		return
 	}
-	f.isStoring = true
+	f.isAccessingLog = true
 	highest := f.getHighestCertificate()
 	var verifyErr, storeErr error
 	f.config.Loop.Offload(func() {
@@ -114,7 +138,7 @@ func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeig
 			storeErr = f.config.Log.Refill(entries)
 		}
 	}, func() {
-		f.isStoring = false
+		f.isAccessingLog = false
 		switch {
 		case verifyErr != nil || isLogReadError(storeErr):
 			f.config.Logger.Warn("cannot refill the batch log with a response", "last_height", last, "error", errors.Join(verifyErr, storeErr))

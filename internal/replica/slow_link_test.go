@@ -185,10 +185,17 @@ func TestBatchesCrossASlowLinkAtItsRate(t *testing.T) {
 	}
 }
 
-func TestRefillCrossesASlowLinkWithoutRepeats(t *testing.T) {
+func TestRefillCrossesASlowLinkWithoutRepeats(t *testing.T) { requireRefillWithoutRepeats(t, 0) }
+
+// In this schedule, the scrub found the earlier damaged batches before the last one.
+func TestRefillHasNoRepeatsInAScheduleThatFailed(t *testing.T) { requireRefillWithoutRepeats(t, 28) }
+
+// requireRefillWithoutRepeats shifts the scheduler's random draws by those of emptyTaskCount parallel tasks.
+func requireRefillWithoutRepeats(t *testing.T, emptyTaskCount int) {
 	const batchBytes = 4 << 20
 	link := launchWithSlowLink(t, 5e6, 200*time.Millisecond, writtenChainCount, 0)
 	c, n := link.cluster, link.node
+	c.NewLoop().RunParallel(emptyTaskCount, func(int) {})
 	first := c.nodes[0].Status().AppliedHeight + 1
 	c.writeRecords(batchBytes)
 	last := c.nodes[0].Status().AppliedHeight
@@ -204,6 +211,40 @@ func TestRefillCrossesASlowLinkWithoutRepeats(t *testing.T) {
 	n.waitUntilLogComplete()
 	c.RunFor(virtualTimeout)
 
+	require.InEpsilon(t, batchBytes, link.totalBytes, 0.1)
+}
+
+func TestRefillOfAGrowingGapSendsNoUselessRequest(t *testing.T) {
+	const batchBytes = 2 << 20
+	link := launchWithSlowLink(t, 5e6, 200*time.Millisecond, writtenChainCount, 0)
+	c, n := link.cluster, link.node
+	first := c.nodes[0].Status().AppliedHeight + 1
+	c.writeRecords(batchBytes)
+	last := c.nodes[0].Status().AppliedHeight
+	c.RunFor(3 * time.Second)
+	n.restartProcess()
+	n.options.LogScrubInterval = time.Hour
+	c.waitUntilReady()
+	link.totalBytes = 0
+	damageAndScrub := func(height protocol.BatchHeight) {
+		n.damageBatch(height)
+		_, _, err := n.config.Log.ScrubSegment(height)
+		require.NoError(t, err)
+	}
+
+	for height := first; height <= last; height++ {
+		damageAndScrub(height)
+	}
+	n.damageBatch(last + 1)
+	c.waitUntil("request", func() bool { return n.refiller.transfer != nil })
+	damageAndScrub(first - 1)
+
+	c.waitUntil("intact log", func() bool {
+		if gap := n.refiller.gap; n.refiller.transfer != nil {
+			require.LessOrEqual(t, gap.First, gap.Last, "request for an empty range")
+		}
+		return n.config.Log.GetIntegrity().Intact.FindFirstAbsent(1) > last+1
+	})
 	require.InEpsilon(t, batchBytes, link.totalBytes, 0.1)
 }
 
