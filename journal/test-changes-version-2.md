@@ -55,3 +55,12 @@ Each failed with its product check disabled.
 
 `fault.Rule` writes its chain as a number again, which 444d282 reads, so `-promises.previous` runs every fault on the older build.
 Seed 10104 with 13 faults per build then passed (one run). Still no client spans the upgrade: this build's client needs attestations.
+
+## Two later changes
+
+A model that wrote neither reviewed them.
+
+| Commit | Verdict |
+|---|---|
+| 517b95d, a log for the maintenance mock | As strict. No assertion changed, and four tests fail without the margin check. `TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune` covers a node without a log. No unit test covered a survey in which no node has one, so `TestWipeIsRefusedIfNoNodeReportsALog` was added. |
+| 7227178, the voter benchmark's replay | As strict, by reading. The test is unchanged: every recorded vote must arrive within 10 s and be identical, and another partition's stream must fail. The larger skew bound removes an incidental limit of 15 s on the voter's total lag. |

@@ -145,6 +145,17 @@ func TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune(t *testing.T) {
 	}
 }
 
+func TestWipeIsRefusedIfNoNodeReportsALog(t *testing.T) {
+	survey := newHealthySurvey(4)
+	survey.Nodes = survey.Nodes[:4]
+	for index := range survey.Nodes {
+		getPartition(survey, index).Log = nil
+	}
+	assessment := survey.AssessWipe(survey.Nodes[0].Node.Key)
+	require.False(t, assessment.Safe)
+	require.Contains(t, strings.Join(assessment.Reasons, "; "), "node-0 gave no status and may hold batches 1 ")
+}
+
 func TestArchivedHeightEndsAtTheFirstUnverifiedBatch(t *testing.T) {
 	survey := newHealthySurvey(4)
 	getPartition(survey, 4).Log.IntactRanges = slices.Concat(newIntactLog(1, 30).IntactRanges, newIntactLog(40, 100).IntactRanges)
