@@ -57,3 +57,27 @@ throughout 45 s. The slowest took 4.2 s in 70 runs of five attacks on 7 and 10 m
 Without the bound on a voter index in `VerifyCertificate`, "malformed messages" panics.
 
 The Spin model has no leaders: any batch can be proposed in any round. It covers this rule unchanged.
+
+## One validator that leads two partitions
+
+`TestBacklogShrinksOnceAFaultEnds` failed in 5 of 60 runs: 3 faults in 20 schedules that differ only by extra random draws. After a failover or a resignation,
+both partitions often had one leader. They then had the same eligible members, and moved on together. That host settled about 520 payments/s, of 620 offered.
+The declared load acts only at a handover, and the simulator declares none. All figures are **measured** in virtual time.
+
+| Change | Failed runs of the test | Capacity, payments/s | Failed of 120 runs at a fixed 607/s | Mean sum of their sampled backlogs |
+|---|---|---|---|---|
+| None | 5 of 60 | 759 | 10 | 10,023 |
+| **A: within a slot, a node hands over the higher of two partitions** | 3 of 300 | 742 | 0 | 10,111 |
+| B: `Policy.typicalDuration` averages `totalDuration` | 12 of 120 | 792 | 9 | 9,792 |
+| A and B | 11 of 120 | 775 | 1 | 8,846 |
+
+A failed run ends early, which lowers its sum. A landed, and was not timed on real machines. It stalled the voter benchmark's recorder, whose one real node
+must lead every partition, so that sets `replica.proposals.keeps_shared_terms`.
+
+B was the first guess. A leader's own duration includes sending the proposal, and its average of other leaders does not, so healthy leaders
+resign where the transfer dominates. B did not land: with it, a slow leader resigns later and clock skew enters the average, and neither cost was measured.
+It also fails the test more often, because the load is 79% of a capacity that B raises.
+
+**Still open.** In one of A's three failures, leaders resigned every two or three batches, which is what B addresses. The other two spent seconds at 640/s with separate leaders,
+and then lost a second after a handover. We infer from the traces that each leader's vote, which the margin of 4 needs, queued behind
+its own proposal, and that the new leader's link was cold. The test's capacity samples range from 691 to 863/s, so 79% of one can exceed 640/s.

@@ -117,6 +117,8 @@ type Config struct {
 	CheckResources func() error
 	// IsRejoining, if set, reports that a partition of the node has not caught up since it started.
 	IsRejoining func() bool
+	// ListHostedTips, if set, returns the latest applied header of each partition of the node, in a new slice.
+	ListHostedTips func() []*protocol.Header
 	// GetRoundTrip, if set, returns the network's round trip time to a peer, or 0 if it is unknown.
 	GetRoundTrip func(protocol.PublicKey) time.Duration
 	// GetSpareCores, if set, returns the positive number of cores that the node, with its

@@ -77,7 +77,7 @@ func (r *Replica) recoverLog() error {
 		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, ListArchives: config.ListArchives,
 		LaunchDeadline: launchDeadline,
 		Nonce:          nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
-		GetRoundTrip: config.GetRoundTrip, ObserveVotes: config.Observer != nil,
+		GetRoundTrip: config.GetRoundTrip, ListHostedTips: config.ListHostedTips, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{
 		Tip: follower.machineTip, VotingState: r.log.VotingState(), Bodies: config.Recovered.Bodies,
 		Empty: config.Recovered.Empty, Damaged: config.Recovered.Damaged,

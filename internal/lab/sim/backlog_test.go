@@ -140,7 +140,13 @@ func (m *loadModel) measureCapacity() float64 {
 	return capacity
 }
 
-func TestBacklogShrinksOnceAFaultEnds(t *testing.T) {
+func TestBacklogShrinksOnceAFaultEnds(t *testing.T) { requireShrinkingBacklog(t, 0) }
+
+// In this schedule, one validator used to lead both partitions after the fault.
+func TestBacklogShrinksInAScheduleThatFailed(t *testing.T) { requireShrinkingBacklog(t, 16) }
+
+// requireShrinkingBacklog shifts the scheduler's random draws by those of emptyTaskCount parallel tasks.
+func requireShrinkingBacklog(t *testing.T, emptyTaskCount int) {
 	t.Parallel()
 	const outage, window = 4 * time.Second, 5 * time.Second
 	for name, startFault := range map[string]func(m *loadModel) (end func()){
@@ -175,6 +181,7 @@ func TestBacklogShrinksOnceAFaultEnds(t *testing.T) {
 			t.Parallel()
 			for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
 				m := newLoadModel(t, seed)
+				m.scheduler.NewLoop().RunParallel(emptyTaskCount, func(int) {})
 				capacity := m.measureCapacity()
 				m.rate = capacity * float64(*loadPercent) / 100
 				m.runFor(window)

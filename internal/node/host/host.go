@@ -77,7 +77,7 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID) (*rep
 		Genesis: shared.Genesis, Verifier: shared.Verifier, Partition: partition, HostedPartitionCount: len(shared.Partitions),
 		Sender: shared.Sender, Store: store, Log: log, Recovered: recovered, RestoreBudget: shared.RestoreBudget,
 		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, store) },
-		IsRejoining:   h.isRejoining,
+		IsRejoining:   h.isRejoining, ListHostedTips: h.listTips,
 	}
 	if err := shared.ConfigureReplica(&config); err != nil {
 		return nil, err
@@ -109,6 +109,17 @@ func (h *Host) isRejoining() bool {
 	}
 	h.hasRejoined.Store(true)
 	return false
+}
+
+// listTips returns the latest applied header of each partition that has one.
+func (h *Host) listTips() []*protocol.Header {
+	tips := make([]*protocol.Header, 0, len(h.replicas))
+	for _, hosted := range h.replicas {
+		if applied := hosted.Status().Applied; applied != nil {
+			tips = append(tips, &applied.Header)
+		}
+	}
+	return tips
 }
 
 // HandleMessage implements peer.Receiver.

@@ -27,6 +27,8 @@ type Config struct {
 	// GetRoundTrip, if set, returns the network's round trip time to a member, or 0
 	// if it is unknown. It selects the routes of votes and proposals.
 	GetRoundTrip func(member protocol.PublicKey) time.Duration
+	// ListHostedTips, if set, returns the latest applied header of each partition that the node hosts, in a new slice.
+	ListHostedTips func() []*protocol.Header
 	// ObserveVotes makes the Machine fill Output.ObservedVotes.
 	ObserveVotes bool
 }
@@ -103,6 +105,10 @@ type ProposalOptions struct {
 	// at light load. It is off because voters use 10% more, and a batch takes five more hops. Turn it on
 	// where one core per host limits the leader. See journal/votes-through-the-tree.md.
 	VotesThroughTree bool
+	// KeepsSharedTerms stops a node that leads several partitions from handing one over within a slot. It is off
+	// because one host then limits them all. The voter benchmark's recorder, which must lead every partition, turns
+	// it on. See journal/leader-cycles.md.
+	KeepsSharedTerms bool
 	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
 	// from which a voter sends its votes to every member. With 0 it always sends them
 	// to the leader only. See docs/internals/consensus.md#distant-committees.

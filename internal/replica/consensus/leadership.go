@@ -7,6 +7,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// minSharedTermBatches is the number of batches that a node certifies before it ends a term because it leads
+// another partition. A Byzantine leader can cause that state, and must not make a correct member's term useless.
+const minSharedTermBatches = 2
+
 // leadership decides when this node's term ends and who gets the next one. Its choices affect
 // only latency. See docs/internals/consensus.md#whom-a-leader-chooses.
 type leadership struct {
@@ -65,12 +69,48 @@ func (l *leadership) startRound() { l.resigning = l.resigning && l.isLeader() }
 func (l *leadership) fillLeadership(header *protocol.Header, next *protocol.EpochRecord) {
 	header.Leadership.Active = l.activity.listActive(next)
 	rules := l.newTermRules(header, next, l.position.Round)
-	if rules.mustEnd || l.resigning || l.isHandoverDue() {
-		header.Leadership = rules.startTerm(l.chooseLeader(rules.listSuccessors()))
-	} else {
-		header.Leadership = rules.current
+	header.Leadership = rules.current
+	if choices := l.listLeaderChoices(rules); len(choices) > 0 {
+		header.Leadership = rules.startTerm(l.chooseLeader(choices))
 	}
 }
+
+// listLeaderChoices returns the candidates for the next term, or none if this node continues its own. At the end of a slot
+// the schedule separates the partitions' leaders. Within a slot, a node that leads several keeps the lowest partition.
+func (l *leadership) listLeaderChoices(rules *termRules) []protocol.MemberIndex {
+	if rules.mustEnd {
+		return rules.listSuccessors()
+	}
+	otherTips, mustResign := l.listConcurrentTips(rules), l.resigning || l.isHandoverDue()
+	leadsLowerPartition := slices.ContainsFunc(otherTips, func(tip *protocol.Header) bool {
+		return tip.Partition < l.config.Partition && tip.Leadership.Leader == l.committee.self
+	})
+	if !mustResign && (!leadsLowerPartition || l.ownBatchCount < minSharedTermBatches || l.config.Proposals.KeepsSharedTerms) {
+		return nil
+	}
+	busyLoad := l.computeBusyLoad()
+	available := slices.DeleteFunc(rules.listSuccessors(), func(member protocol.MemberIndex) bool {
+		return l.rankMember(member, busyLoad) != rankFit ||
+			slices.ContainsFunc(otherTips, func(tip *protocol.Header) bool { return tip.Leadership.Leader == member })
+	})
+	if mustResign && len(available) == 0 {
+		return rules.listSuccessors()
+	}
+	return available
+}
+
+// listConcurrentTips returns the tips of the node's other partitions that name a leader for the slot and epoch of rules.header.
+func (l *leadership) listConcurrentTips(rules *termRules) []*protocol.Header {
+	if l.config.ListHostedTips == nil {
+		return nil
+	}
+	return slices.DeleteFunc(l.config.ListHostedTips(), func(tip *protocol.Header) bool {
+		return tip.Partition == l.config.Partition || tip.NextEpoch() != rules.next.Epoch ||
+			computeSlot(tip, rules.next) != computeSlot(rules.header, rules.next)
+	})
+}
+
+func (l *leadership) computeBusyLoad() int { return l.reports.computeMedianLoad() + busyLoadExcess }
 
 // isHandoverDue reports whether this node leads although it has withdrawn, and another member has not.
 func (l *leadership) isHandoverDue() bool {
@@ -84,7 +124,7 @@ func (l *leadership) chooseLeader(choices []protocol.MemberIndex) protocol.Membe
 	if len(choices) == 1 {
 		return choices[0] // At an epoch switch, this index is one of the next committee.
 	}
-	busyLoad := l.reports.computeMedianLoad() + busyLoadExcess
+	busyLoad := l.computeBusyLoad()
 	return slices.MinFunc(choices, func(first, second protocol.MemberIndex) int {
 		rank := l.rankMember(first, busyLoad)
 		order := cmp.Compare(rank, l.rankMember(second, busyLoad))

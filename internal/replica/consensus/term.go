@@ -97,16 +97,19 @@ type termRules struct {
 	scheduled protocol.MemberIndex
 }
 
+func computeSlot(header *protocol.Header, epoch *protocol.EpochRecord) protocol.Timestamp {
+	return header.Timestamp / protocol.Timestamp(epoch.GetLeaderTerm().Milliseconds())
+}
+
 // newTermRules returns the rules for header, whose Active set is filled, if it is first proposed in round.
 func (v *view) newTermRules(header *protocol.Header, next *protocol.EpochRecord, round protocol.Round) *termRules {
 	parent := &v.tip.Header
-	slotLength := protocol.Timestamp(next.GetLeaderTerm().Milliseconds())
-	slot := header.Timestamp / slotLength
+	slot := computeSlot(header, next)
 	order := newRotation(len(next.Members))
 	spacing := max(1, order.size/uint64(v.network.PartitionCount))
 	rules := &termRules{
 		committee: v.committee, header: header, next: next, current: parent.Leadership,
-		mustEnd:   header.SwitchesEpoch || parent.Height == 0 || slot != parent.Timestamp/slotLength,
+		mustEnd:   header.SwitchesEpoch || parent.Height == 0 || slot != computeSlot(parent, next),
 		scheduled: order.getSuccessor(0, uint64(slot)+uint64(header.Partition)*spacing),
 	}
 	proposer := v.committee.findLeader(parent, round)
