@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -26,10 +27,7 @@ func newResumeCommand() *cobra.Command {
 		Long: "Write an unsigned statement that names the last known batch, and its time, of each partition in which no\n" +
 			"member's log is intact. Payments that were confirmed after those batches are lost when the network resumes.",
 	}, func(survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
-		batches, err := survey.ListResumeBatches()
-		if err == nil {
-			err = checkRecoveryID(survey, batches, recoveryID)
-		}
+		batches, err := selectResumeBatches(survey, recoveryID)
 		return &governance.Proposal{Resume: &governance.Resume{Batches: batches, NotBefore: notBefore, NotAfter: notAfter}}, err
 	})
 	propose.Flags().StringVar(&recoveryID, "recovery-id", "", "the `ID` that \"cairn archive recover --apply\" printed; required after a rebuild from a history store")
@@ -43,11 +41,20 @@ func newResumeCommand() *cobra.Command {
 	return newCommandGroup("resume", "Let a network continue after every member has lost its log", propose, newProposalSignCommand(), submit)
 }
 
-// computeRecoveryID identifies the last batches of all partitions, in partition order. It guards against mistakes, not forgery.
+func selectResumeBatches(survey *netstatus.Survey, recoveryID string) ([]protocol.KnownBatch, error) {
+	batches, err := survey.ListResumeBatches()
+	// A disk from before the recovery can hold the certificate of a discarded batch, which no node will ever apply.
+	if err == nil || recoveryID != "" && errors.Is(err, netstatus.ErrUnappliedBatch) {
+		err = cmp.Or(checkRecoveryID(survey, batches, recoveryID), err)
+	}
+	return batches, err
+}
+
+// computeRecoveryID identifies the heights of the last batches of all partitions, in partition order. It guards against mistakes, not forgery.
 func computeRecoveryID(batches []protocol.KnownBatch) string {
 	hasher := sha256.New()
 	for _, batch := range batches {
-		fmt.Fprintf(hasher, "%d %d %d\n", batch.Partition, batch.Height, batch.Timestamp)
+		fmt.Fprintf(hasher, "%d %d\n", batch.Partition, batch.Height)
 	}
 	return hex.EncodeToString(hasher.Sum(nil)[:8])
 }
@@ -59,7 +66,11 @@ func checkRecoveryID(survey *netstatus.Survey, batches []protocol.KnownBatch, re
 	case recoveryID == "" && slices.ContainsFunc(batches, survey.IsFromHistoryStore):
 		return errors.New("the last batches come from a history store, in which one partition can hold a credit whose debit another has lost: " + remedy)
 	case recoveryID != "" && !strings.EqualFold(recoveryID, computeRecoveryID(batches)):
-		return fmt.Errorf("recovery ID %s does not match the nodes' last batches %v: if the ID is correct and every node has started, %s", recoveryID, batches, remedy)
+		heights := make([]protocol.BatchHeight, len(batches))
+		for index, batch := range batches {
+			heights[index] = batch.Height
+		}
+		return fmt.Errorf("recovery ID %s does not match the nodes' last batches %v: if the ID is correct and every node has started, %s", recoveryID, heights, remedy)
 	}
 	return nil
 }

@@ -7,24 +7,33 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// ErrUnappliedBatch reports that the height of a partition's last batch is known, but not yet its timestamp.
+var ErrUnappliedBatch = errors.New("no node has applied it yet")
+
 // ListResumeBatches returns the last known batch of each partition in which no member
 // is intact. It fails if there is no such partition, or if one of those batches is in doubt.
+// With ErrUnappliedBatch it still returns every height.
 func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 	var batches []protocol.KnownBatch
+	var unappliedErr error
 	for partition := range s.PartitionCount {
 		if s.hasIntactMember(partition) {
 			continue
 		}
 		batch, err := s.findLastBatch(partition)
 		if err != nil {
-			return nil, fmt.Errorf(`the last batch of partition %d is not known: %w; see "cairn status"`, partition, err)
+			err = fmt.Errorf(`the last batch of partition %d is not known: %w; see "cairn status"`, partition, err)
+			if !errors.Is(err, ErrUnappliedBatch) {
+				return nil, err
+			}
+			unappliedErr = err
 		}
 		batches = append(batches, batch)
 	}
 	if len(batches) == 0 {
 		return nil, errors.New("every partition has an intact member, so no node waits for a resume statement")
 	}
-	return batches, nil
+	return batches, unappliedErr
 }
 
 // IsFromHistoryStore reports whether batch, the last of its partition, may be known only from a history store.
@@ -68,7 +77,8 @@ func (s *Survey) findLastBatch(partition int) (protocol.KnownBatch, error) {
 	case certifiedHeight == 0:
 		return applied, errors.New("no node has any batch")
 	case uint64(applied.Height) < certifiedHeight:
-		return applied, fmt.Errorf("batch %d is certified, but no node has applied it yet", certifiedHeight)
+		certified := protocol.KnownBatch{Partition: applied.Partition, Height: protocol.BatchHeight(certifiedHeight)}
+		return certified, fmt.Errorf("batch %d is certified, but %w", certifiedHeight, ErrUnappliedBatch)
 	}
 	return applied, nil
 }
