@@ -1,8 +1,8 @@
 # The promise check on separate machines, with power loss
 
 A model that wrote none of the product repeated [the promise check](promise-check.md) on ten virtual machines. All figures are measured.
-**It found no fault in the product. One step of the upgrade failed through an error in the check, and was not repeated on separate machines.**
-Each scenario ran once: `main` at 8330536, and the others at 50bb3d2. The scripts are not in the repository.
+**It found no fault in the product. One step of the upgrade failed through an error in the check, and passed in [the repeat at 6d37c6d](#the-repeat-at-6d37c6d).**
+At first, each scenario ran once: `main` at 8330536, and the others at 50bb3d2. The scripts are not in the repository.
 
 Seven validators and two archives had 4 cores each, and the clients 8. The network had 4 partitions, 20,000 chains, 4 relays and 1.5 GB of records.
 One generator sent 4,500 payments/s and read from each node every 20 ms. Another sent 500/s with `--verify`. A fifth of the payments used a relay.
@@ -54,7 +54,7 @@ The other power losses of all nodes stopped credits for 3.0 to 3.4 s. Only the f
 
 The failed step should have wiped validator 0 and cut its power in the first pass, before the switch. It first waited for `cairn status` on that validator's machine, which had no
 `api.token` after the upgrade. The command printed no report for 90 s, while payments settled. A local network with `authentication = "required"` gives the same without a token; the rehearsal needed none.
-So validator 0 missed the switch with an intact disk, and **a half-restored disk crossed the switch only on loopback**. The script now copies the token.
+So validator 0 missed the switch with an intact disk, and no half-restored disk crossed the switch in that run. The script now copies the token.
 
 The released load was interrupted after the power loss. Its 10,673 `sent` payments all arrived, and none of its 4,180 `rejected` ones executed. Another 2,477 were `unknown`.
 
@@ -84,9 +84,51 @@ Each occurred in a rehearsal, and was corrected before the run on separate machi
 | `statement --all` refused its period | The end was in the future. |
 | The audit accepted the planted backward read | It was in a file of its own. The audit orders a run's reads only within one file, which audit.md does not say. |
 
-## Not covered
+## The repeat at 6d37c6d
+
+Another model that wrote none of the product repeated the check with new seeds, each once. All figures are measured.
+**It found no fault in the product. One seed of `test/promises` failed through an error in the test, which is not corrected.**
+`buffered` and `nosync` were not repeated.
+
+| On the ten machines | `main` | `upgrade` |
+|---|---|---|
+| Seeds: network; loads | 189112010; 862557321, 432003645 | 5421733; 473920362, 159264008, 848451375 |
+| Failed steps; missed restore stages | 0; 0 | 0; 0 |
+| Audit checks passed | 10 of 10 | 10 of 10 |
+| Payments, all in agreement with the statements | 1,140,551, all credited | 387,901 |
+| Reads, none backward | 73,929 | 30,977 |
+| Votes, none conflicting | 370,630 | 198,614 |
+| Held messages, all delivered | 195,926 after the wipe of 4 of 7 | 11,232 after the upgrade; 44,773 after the switch |
+| Receipts and retries with the first outcome | 100 of 100 | 120 of 120 |
+
+The step that had failed now ran: validator 0 lost power at 713 MiB of its restore, missed the switch, and was ready 4.0 s after its restart.
+The interrupted released load left 11,023 payments `sent`, 3,714 `rejected` and 2,463 `unknown`. Every control failed as it should.
+The four wiped validators of `main` were ready in 5.8 to 8.0 s, against 4.3 to 5.1 s before, and the one with the full disk in 4.1 s, against 2.4 s.
+These are single runs on machines whose speed varies.
+
+| On loopback | Seed | Nodes | Result |
+|---|---|---|---|
+| `test/promises`, 24 faults, extended | 829592 | 5 | Passed; 33,684 payments |
+| 24 faults, stores | 840413 | 6 | Passed; 36,801 payments |
+| 13 faults per build, previous (444d282) | 603273 | 5 | Passed; 26,285 payments. It drew no archive and so had no audit from genesis. The next two seeds were therefore added, together. |
+| The same | 629529 | 9 | Passed; 25,328 payments |
+| The same | 285963 | 9 | **Failed** at the upgrade, before the switch and this build's faults |
+| The simulator | 3,000 from 387667537 | | Passed |
+| `TestBenchmarksRejectDefectiveBuilds` | | | Rejected all four defects |
+
+The [deliberate bugs](deliberate-bugs.md) have no command, and were not repeated.
+
+### Seed 285963
+
+`upgradeNodes` rejects `chain is unavailable` and `restoring` in any log after the upgrade. The last fault of the old build failed the saves of relay 3 on validator 0.
+The old build restarted, opened savepoint 436, logged that chain as `restoring` and recovered it. The upgrade killed it within 0.6 s, before its next savepoint.
+This build opened savepoint 436, logged the same line and ran the chain 49 ms later. `restoring` is the documented replay from the node's own log; a chain
+that cannot be replayed opens as `refused`. The nine nodes were later restarted from their files, and the audit passed 10 of 10 checks with the complete history of 9,680 payments.
+
+So the assertion is wrong when a failed save is the old build's last fault. A replacement as strict would wait for a savepoint after that fault on every node before the kill, and keep the pattern.
+
 
 - **The fsync after direct I/O.** This power loss keeps `O_DIRECT` writes, which the batch log and restored record pages use. It also tears no 4 KiB block, and any fsync saves all creates
   and renames. So `main` tests the buffered writes, and would miss an absent fsync of the log or of a directory. `buffered` and `nosync` cover the call in `Log.Append`, but not that in `directFile.SyncData`.
-- Since acab45a, nodes with 4 cores make one pass. The scripts now set `max_late_pivot_cores` on the joiners; `main` has not run with that change.
+- Since acab45a, nodes with 4 cores make one pass, so the repeat set `max_late_pivot_cores` on the joiners. Only `buffered` cut the power in a restore with the default setting.
 - A wipe of every validator (F1), 30 of 40 (F3), corrupt snapshots, Byzantine members, rollbacks, clock steps, history stores, several nodes per validator, and every figure for speed.

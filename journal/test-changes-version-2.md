@@ -64,3 +64,17 @@ A model that wrote neither reviewed them.
 |---|---|
 | 517b95d, a log for the maintenance mock | As strict. No assertion changed, and four tests fail without the margin check. `TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune` covers a node without a log. No unit test covered a survey in which no node has one, so `TestWipeIsRefusedIfNoNodeReportsALog` was added. |
 | 7227178, the voter benchmark's replay | As strict, by reading. The test is unchanged: every recorded vote must arrive within 10 s and be identical, and another partition's stream must fail. The larger skew bound removes an incidental limit of 15 s on the voter's total lag. |
+
+## The replacement of `TestLatePivotSurvivesFaultySources`
+
+A model that did not write 50bb3d2 found `TestLatePivotSurvivesAFaultySourceOfEachRequest` at least as strict. It keeps the seed, the state, the four faults, the 10 s limit
+and every assertion. It has 28 cases instead of 8, selects a source that has a pending request, and also requires `UsedLatePivot`. `startJoiner` no longer reports all
+sources as unreachable; `TestLatePivotOutlastsAnOutageOfAllSourcesAtEachRequest` does. The old test, with its old helper, passes at 6d37c6d. Measured with one mutation at a time:
+
+| Mutation | Old test | New test |
+|---|---|---|
+| No timeout in the first pass; none in the second | Both fail | Both fail |
+| Invalid items are counted only in the first pass; only in the second | Both fail | Both fail |
+| A head's verification error is ignored | Fails | Fails |
+| A page's verification error is ignored | Passes | Fails |
+| A summary's verification error is ignored | Passes | Passes, but `TestSummaryMustBeExactlyThatOfItsManifestEntry` fails |
