@@ -73,7 +73,7 @@ func (s *Store) writeSegmentPrefix(ctx context.Context, partition protocol.Parti
 // DiscardEpochsAfter moves to directory the committee changes to the epochs after last.
 func (s *Store) DiscardEpochsAfter(ctx context.Context, last protocol.Epoch, directory string) error {
 	for _, change := range slices.Backward(s.verifier.ListEpochChanges(last)) {
-		if err := s.moveObject(ctx, formatEpochName(change.Certificate.Header.Epoch+1), directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.moveObject(ctx, formatEpochName(change.Certificate.Header.Epoch+1), directory); err != nil {
 			return err
 		}
 	}
@@ -81,6 +81,7 @@ func (s *Store) DiscardEpochsAfter(ctx context.Context, last protocol.Epoch, dir
 }
 
 // moveObject deletes the object name once it has read back an equal copy below directory.
+// An absent object is no error, because a bucket can still list one that an earlier call has moved.
 func (s *Store) moveObject(ctx context.Context, name, directory string) error {
 	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
 	defer cancel()
@@ -99,7 +100,14 @@ func (s *Store) moveObject(ctx context.Context, name, directory string) error {
 		return hasher.Sum(nil), err
 	}
 	source, target := s.getKey(name), s.getKey(path.Join(directory, name))
-	original, err := hashObject(source, func(content io.Reader) error { return s.bucket.putObject(ctx, target, content, -1) })
+	isOpened := false
+	original, err := hashObject(source, func(content io.Reader) error {
+		isOpened = true
+		return s.bucket.putObject(ctx, target, content, -1)
+	})
+	if !isOpened && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	if err != nil {
 		return s.wrapError("copy", name, err)
 	}
