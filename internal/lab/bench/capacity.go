@@ -133,7 +133,8 @@ func (s *Session) runTrial(ctx context.Context, rate float64, duration time.Dura
 	}
 	backlogError := stopAtBacklog(run, int64(rate*s.config.LatencyLimit.Seconds()*maxBacklogFactor)+1)
 	trial := Trial{Rate: rate, Load: run.Wait()}
-	cpuSeconds := s.measureValidatorCPU(ctx) - startCPU
+	// A node that has stopped reports no CPU time.
+	cpuSeconds := max(s.measureValidatorCPU(ctx)-startCPU, 0)
 	// The next trial must not inherit a backlog.
 	err = s.waitUntilIdle(ctx)
 	violation := cmp.Or(backlogError, trial.Load.CheckFailures(), s.checkLatency(trial.Load), s.monitor.takeLapses(), err)
