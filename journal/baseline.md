@@ -43,7 +43,7 @@ and 7.70 s and 14,580 to 21,600. Its CPU time per payment was 45 to 53 us at cap
 ## Against e638020
 
 The full workload at 30,000 payments/s, with each of 4 validators pinned to 4 cores; the command is in
-[the docs](../docs/performance-single-machine.md#rejoin-and-capacity). Figures are measured, alternately, on an otherwise idle VM. All six audits passed. No run of `baseline` is valid, and
+[the docs](released-figures-single-machine.md#rejoin-and-capacity). Figures are measured, alternately, on an otherwise idle VM. All six audits passed. No run of `baseline` is valid, and
 all of e638020 are.
 
 | | `baseline` | e638020 |

@@ -1,7 +1,7 @@
 # Chain state that the garbage collector can ignore
 
 All figures are **measured** on 40 VMs of 4 cores at 30,000 payments/s, with the workload of
-[docs/performance.md](../docs/performance.md). Each row is one unaudited run of 80 or 90 s, and each version had other VMs.
+[released-figures.md](released-figures.md). Each row is one unaudited run of 80 or 90 s, and each version had other VMs.
 
 ## Problem
 

@@ -1,7 +1,7 @@
 # Settlement latency and rejoin on 40 machines
 
 The targets at 30,000 payments/s are p50 150 ms, p99 500 ms and a rejoin in 20 s. We missed all three, widely in a first
-pass and by less in [a second](#second-pass). This entry records what we tried. The setup is that of [docs/performance.md](../docs/performance.md). Figures are **measured**
+pass and by less in [a second](#second-pass). This entry records what we tried. The setup is that of [released-figures.md](released-figures.md). Figures are **measured**
 unless marked. Tuning runs were made once each and were not audited, and VMs of the same size differ by a factor of 2,
 so only large differences mean anything.
 

@@ -63,7 +63,7 @@ The versions alternated on one network, by the steps of `test/measurements/chann
 | Worst window's p99, ms | 34,406; 7,680; 8,038 | 2,624; 1,702; 707 |
 | Joiner's CPU time, s | 249, 144, 194 | 135, 87, 93 |
 
-A new network does not pay for this. With [four pinned validators](../docs/performance-single-machine.md#rejoin-and-capacity) at 30,000 payments/s, alternately on an idle VM, all runs were valid:
+A new network does not pay for this. With [four pinned validators](released-figures-single-machine.md#rejoin-and-capacity) at 30,000 payments/s, alternately on an idle VM, all runs were valid:
 
 | | eda8d3c | c958e26 |
 |---|---|---|

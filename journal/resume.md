@@ -38,3 +38,12 @@ intact member. A member whose undamaged log has a voting state may therefore con
 - Backups on all members, with no archive or one that is also behind, look like a power loss. So does one long-stopped member beside wiped ones.
 - An archive's partitions do not end at one instant. A resumed network can hold a credit whose debit is lost. Nothing checks this before the statement.
 - A node that cannot write beside its key logs a warning and relies on the others' records and the deadline.
+
+## Two faults that only a busy machine showed
+
+`TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost` failed in two consecutive full test runs. Neither fault lost data, and the test is unchanged.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `resume propose` never named the outdated disks | Their certificate was of a discarded batch, so by our reading it waited for a node to apply that batch. | The recovery ID covers only heights, and is compared before the batch is applied. |
+| A second `archive recover --apply` failed | The S3 server still listed a snapshot that the first had moved. | An absent source counts as moved. |

@@ -74,7 +74,7 @@ All 80,000 payments were credited and the audit found no violation. The p99 of a
 
 ## On separate machines
 
-The results are in [docs/performance.md](../docs/performance.md). All figures here are **measured**.
+The results are in [released-figures.md](released-figures.md). All figures here are **measured**.
 
 **The next bottleneck is the busiest merchant's partition.** With 16 nodes per validator, 200,000 payments/s had p99 382 ms.
 At 300,000 the other partitions kept up, and that one fell behind. One chain's credits cannot be split, so more nodes do not help.

@@ -1,6 +1,6 @@
 # What the single-machine measurements found
 
-[docs/performance-single-machine.md](../docs/performance-single-machine.md) has the commands and current figures. Every
+[released-figures-single-machine.md](released-figures-single-machine.md) has the commands and current figures. Every
 number here is measured.
 
 ## The checkpoint store did not level off

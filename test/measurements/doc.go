@@ -1,3 +1,3 @@
-// Package measurements holds the scripts and benchmarks behind
-// docs/performance-single-machine.md. It may import any package of the module.
+// Package measurements holds scripts and benchmarks that time a network
+// on one machine. It may import any package of the module.
 package measurements

@@ -1,6 +1,8 @@
-# Performance on one machine
+# Figures of 444d282 and earlier versions, on one machine
 
-[performance.md](performance.md) has the figures for separate machines. Here all nodes and the load generator share one
+This was a page of the manual at 444d282, which is the "current version" below. [The manual](../docs/performance.md) has today's figures.
+
+[released-figures.md](released-figures.md) has the figures for separate machines. Here all nodes and the load generator share one
 Linux virtual machine with 32 AMD EPYC cores, 125 GiB of memory and one virtual disk, and talk over loopback. Signatures,
 TLS, fsync and checkpoints are on, and each run's audit passed. A single figure is the worst of three runs, unless its
 section says otherwise.
@@ -43,17 +45,17 @@ test/measurements/pinned.sh 4 4 capacity $flags --rate 50000 --max-rate 50000 --
 | Worst window's p99 | 285 ms | 992 ms | 227 ms |
 
 Run 2 is not `valid`. Its slow window was outside the rejoin, and the cause is not established. The rejoin takes 4.8 to 5.9 times as long as that write, so it misses 2x on this disk.
-In [alternating runs](../journal/baseline.md), the `baseline` tag rejoined in 18.4 to 25.1 s.
+In [alternating runs](baseline.md), the `baseline` tag rejoined in 18.4 to 25.1 s.
 
 The time of a restart with a current disk depends on the VM. On one whose host was busy, six took 5.1 to 9.1 s, with a worst window's p99 of 0.7 to 1.0 s.
-The version before [cold channels](internals/storage.md#channels) took 5.9 and 8.0 s there, and 2.8 to 3.3 s on an idle host.
+The version before [cold channels](../docs/internals/storage.md#channels) took 5.9 and 8.0 s there, and 2.8 to 3.3 s on an idle host.
 
 | Payments/s for 120 s | Worst window's p99 in three runs, ms | Within 500 ms | Validator CPU per payment | Load generator CPU |
 |---|---|---|---|---|
 | 50,000, before cold channels | 381; 394; 349 | three | 54 to 55 us | 249 to 259 s |
 | 55,000 | 794; 582; did not finish on a busy host | none | 53 to 54 us | 286 to 296 s |
 
-Capacity is about 50,000 payments/s, or 12,500 per core, against a target of 20,000. [The journal](../journal/payment-cpu.md) has the profile.
+Capacity is about 50,000 payments/s, or 12,500 per core, against a target of 20,000. [The journal](payment-cpu.md) has the profile.
 
 ## Hours of channels
 
@@ -77,7 +79,7 @@ test/measurements/channels.sh rejoin aged --rate 30000 --wipe-after 45s --timeou
 Runs 1 and 2 are `valid`. The other two were part of a series in which the VM's cores waited 1,666 s for their host, against under 30 s.
 
 **Four cores leave little slack at this rate.** On another VM with a busy host, at 4 GiB, a validator used 2.9 cores, and 3.4 after five minutes. A rejoin then took 15.7 s, and the network fell behind.
-A payment also costs more once the channels exceed the [page cache](internals/storage.md#channels).
+A payment also costs more once the channels exceed the [page cache](../docs/internals/storage.md#channels).
 
 ## Rejoin as history grows
 
@@ -143,7 +145,7 @@ The script offers 36,000 payments/s for 30 s, and 9,000 before and after.
 | Time until no new payment is refused and each second's p99 is within 500 ms | 1 s | 1 s | 1 s |
 | Worst second's p99 during the overload | 2.9 s | 4.2 s | 3.1 s |
 
-Every failure was the retryable `OVERLOADED`, from [admission](internals/backlogs.md#admission).
+Every failure was the retryable `OVERLOADED`, from [admission](../docs/internals/backlogs.md#admission).
 
 ## Sustained load
 
@@ -221,7 +223,7 @@ or 200 commands per run.
 | | `version` | 12.8 / 18.4 | 12.5 / 18.1 | 11.5 / 18.0 |
 
 The last three rows show the wait for a core and the start of a process, most of which is
-[the initialization of libraries](../journal/command-timings.md#start-of-the-process). A lookup also reads one batch from disk for each of
+[the initialization of libraries](command-timings.md#start-of-the-process). A lookup also reads one batch from disk for each of
 the payment's blocks.
 
 ## Commands and API calls
