@@ -56,11 +56,11 @@ func (b *messageBuffer) pruneDeferredMessages() {
 	})
 }
 
-// findDeferredBody returns the body of a deferred proposal that certificate certifies.
-func (b *messageBuffer) findDeferredBody(certificate *hashedCertificate) []byte {
+// findDeferredProposal returns a deferred proposal that certificate certifies, or nil.
+func (b *messageBuffer) findDeferredProposal(certificate *hashedCertificate) *proposalMessage {
 	for _, d := range b.messages {
 		if proposal, ok := d.message.(*proposalMessage); ok && proposal.header.ComputeHash() == certificate.hash {
-			return proposal.body
+			return proposal
 		}
 	}
 	return nil

@@ -56,6 +56,9 @@ type roundState struct {
 	vote *voteMessage
 	// isResendDue makes the next CastVote repeat vote.
 	isResendDue bool
+	// incomplete is the proposal while the node lacks its body after a failed rebuild.
+	incomplete      *candidate
+	bodyRequestTime time.Time
 }
 
 // hashedCertificate is a verified certificate and its header hash.
@@ -191,6 +194,7 @@ func (m *Machine) applyRules() {
 			m.timer.progressTime = m.now
 		}
 		m.proposeLockedBatch()
+		m.requestProposalBody()
 		m.requestValidations()
 		m.checkRoundTimeout()
 	}
