@@ -1,6 +1,6 @@
 # Proposals that carry only inputs: built and removed
 
-The code is commit da429d8, "Experiment: send only the inputs of a proposal", which the next commit reverts. This entry describes that code.
+The code is commit 2dc615a, "Experiment: send only the inputs of a proposal", which the next commit reverts. This entry describes that code.
 
 ## Problem
 

@@ -116,7 +116,6 @@ func collectReplica(sink metricSink, status *replica.Status) {
 	sink.add("log_intact_batches", "Batches of the log that count as a copy of history.", float64(status.IntactRanges.CountBatches()))
 	sink.add("log_first_height", "Height of the first batch on disk.", float64(status.FirstLogHeight))
 	sink.add("pending_operations", "Admitted operations that are not yet certified.", float64(status.PendingOperations))
-	sink.add("late_rebuilds_total", "Batches whose body the node began to rebuild from inputs after their certificate.", float64(status.Traffic.LateRebuilds))
 	sink.add("equivocations_total", "Conflicting proposals and votes received.", float64(status.Equivocations))
 	if status.Applied != nil {
 		sink.addAge("batch_age_seconds", "Age of the latest applied batch.", status.Applied.Header.Timestamp)
@@ -158,8 +157,6 @@ func collectConsensus(sink metricSink, status *consensus.Status) {
 	sink.add("split_proposals_total", "Proposals of the node whose voters each checked half of the owner signatures.", float64(status.Counters.SplitProposals))
 	sink.add("relayed_proposals_total", "Proposals that the node sent through forwarding voters.", float64(status.Counters.TreeProposals))
 	sink.add("relay_fallbacks_total", "Proposals that the node requested from the leader because a forwarding voter failed.", float64(status.Counters.TreeFallbacks))
-	sink.add("rebuilt_proposals_total", "Proposals whose body the node rebuilt from inputs before their certificate.", float64(status.Counters.RebuiltProposals))
-	sink.add("rebuild_failures_total", "Proposals whose body the node requested because it could not rebuild it.", float64(status.Counters.RebuildFailures))
 	sink.add("margin_misses_total", "Certificates that the node collected without the durability margin.", float64(status.Counters.MarginMisses))
 	sink.add("round_timeouts_total", "Rounds in which the node timed out.", float64(status.Counters.Timeouts))
 	sink.add("round_changes_total", "Rounds entered through a timeout certificate.", float64(status.Counters.RoundChanges))

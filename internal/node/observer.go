@@ -37,9 +37,6 @@ func (o traceObserver) ObserveVote(partition protocol.PartitionID, vote consensu
 	}})
 }
 
-// ObserveProposedBody records nothing: the audit reads bodies from the logs.
-func (traceObserver) ObserveProposedBody(*protocol.Summary) {}
-
 func (o traceObserver) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error) {
 	change := trace.ChainState{Partition: partition, Chain: id, State: state.String()}
 	if cause != nil {

@@ -95,11 +95,12 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 				return nil
 			case (block.Checkpoint != nil) != areCheckpoints:
 				reader.Failf("block %d of chain %d is in the wrong list", block.Height, block.Chain)
+			case len(blocks) > 1 && blocks[len(blocks)-2].Chain >= block.Chain:
+				reader.Failf("chain %d follows chain %d", block.Chain, blocks[len(blocks)-2].Chain)
+			case network.PartitionOf(block.Chain) != partition:
+				reader.Failf("chain %d is not in partition %d", block.Chain, partition)
 			}
 			blockHashes = append(blockHashes, ComputeBlockHash(reader.SliceFrom(start)))
-		}
-		if err := checkBlockChains(network, partition, blocks); err != nil {
-			reader.Failf("%w", err)
 		}
 		return blocks
 	}
@@ -114,20 +115,6 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
 	return body, body.computeRoots(network, encoded, blockHashes), nil
-}
-
-// checkBlockChains requires that the chains of blocks ascend and are in partition.
-func checkBlockChains(network *Network, partition PartitionID, blocks []Block) error {
-	for index := range blocks {
-		id := blocks[index].Chain
-		if index > 0 && blocks[index-1].Chain >= id {
-			return fmt.Errorf("chain %d follows chain %d", id, blocks[index-1].Chain)
-		}
-		if network.PartitionOf(id) != partition {
-			return fmt.Errorf("chain %d is not in partition %d", id, partition)
-		}
-	}
-	return nil
 }
 
 func (b *Body) checkAcks(network *Network, partition PartitionID) error {

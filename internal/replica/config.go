@@ -79,8 +79,6 @@ func DefaultOptions() Options {
 // Observer receives, on the loop, the events that an independent checker needs.
 type Observer interface {
 	ObserveVote(partition protocol.PartitionID, vote consensus.ObservedVote)
-	// ObserveProposedBody precedes each fresh proposal of the node, which may carry only the inputs of that body.
-	ObserveProposedBody(summary *protocol.Summary)
 	ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error)
 	ObserveFailure(partition protocol.PartitionID, cause error)
 }

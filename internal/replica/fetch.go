@@ -51,7 +51,7 @@ func (r *Replica) fetchMissingBatches() {
 		}
 		return
 	}
-	if !fetcher.IsRequestDue(now) || r.isLogQueueFull() || r.canRebuildNextBatch() {
+	if !fetcher.IsRequestDue(now) || r.isLogQueueFull() {
 		return
 	}
 	if r.isRestoreBetter() {

@@ -27,27 +27,17 @@ type follower struct {
 	isReading        bool
 	isExecuting      bool
 	isApplyScheduled bool
-
-	// inputs holds the certified batches above the log whose bodies are yet to be rebuilt.
-	inputs          map[protocol.BatchHeight]consensus.Certified
-	isRebuildQueued bool
 }
 
 func (r *Replica) handleCertified(certified consensus.Certified) {
 	if certified.Certificate.Header.Height < r.log.NextHeight() {
 		return
 	}
-	executed := r.candidates.byHash[certified.HeaderHash]
-	if certified.Inputs != nil && executed != nil {
-		certified.Body = executed.execution.Summary.Encoded
-	} else if certified.Inputs != nil {
-		r.bufferInputs(certified)
-	}
 	if certified.Body == nil {
 		r.fetcher.SetHint(certified.Source)
 		return
 	}
-	if executed != nil && r.delivery != nil {
+	if executed := r.candidates.byHash[certified.HeaderHash]; executed != nil && r.delivery != nil {
 		r.delivery.AnnounceCertificate(certified.Certificate, executed.execution.Summary.Bundles)
 	}
 	r.log.BufferBatch(certified)

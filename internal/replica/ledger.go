@@ -70,7 +70,6 @@ func (r *Replica) closeLedger(cause error) {
 	clear(r.follower.decoded)
 	r.candidates.clear()
 	r.requests.validations, r.follower.isExecuting, r.proposal.isBuilding = nil, false, false
-	r.follower.isRebuildQueued = false
 	r.mempool.Close(cause)
 	r.failCheckpointRequests(cause)
 	r.publishStatus()

@@ -52,7 +52,6 @@ func (r *Replica) runTask(task func()) {
 		}
 		r.continueStartup()
 		r.reportFence()
-		r.rebuildCertifiedBatch()
 		r.fetchMissingBatches()
 		r.log.Flush()
 		r.scheduleWake(r.proposal.deadline, r.fetcher.Deadline())

@@ -117,18 +117,14 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	}
 	built := &candidate{}
 	var header *protocol.Header
-	var inputs, evidence []byte
+	var evidence []byte
 	var err error
 	var input ledger.Input
 	input, built.selection = r.selectInput(epoch, round, skipChain)
-	proposesInputs := r.machine.ShouldProposeInputs()
 	work = func() {
 		built.execution, err = r.ledger.Build(input)
 		if err == nil {
 			header, evidence = r.newHeader(&input, built.execution), built.selection.EncodeEvidence(round)
-		}
-		if err == nil && proposesInputs {
-			inputs = built.selection.EncodeInputs(r.network, r.config.Partition, built.execution.Body)
 		}
 	}
 	return work, func() {
@@ -137,10 +133,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 			r.machine.ResignLeadership()
 		}
 		if err == nil && r.canProposeAt(height, round) {
-			if r.config.Observer != nil {
-				r.config.Observer.ObserveProposedBody(built.execution.Summary)
-			}
-			built.headerHash, err = r.machine.Propose(r.config.Loop.Now(), header, built.execution.Summary.Encoded, inputs, evidence)
+			built.headerHash, err = r.machine.Propose(r.config.Loop.Now(), header, built.execution.Summary.Encoded, evidence)
 			r.candidates.addCandidate(built)
 		}
 		if err != nil {

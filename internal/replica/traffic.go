@@ -17,8 +17,6 @@ type Traffic struct {
 	// Credits counts the payments that their final recipient's chain consumed.
 	Credits, Refunds uint64
 	Checkpoints      uint64
-	// LateRebuilds counts the batches whose body was rebuilt from inputs after their certificate had arrived.
-	LateRebuilds uint64
 	// LatencyCounts is the histogram of the times from the timestamp in a credit's
 	// operation ID until its batch was applied. The last bucket has no upper bound.
 	LatencyCounts [len(LatencyBoundsMs) + 1]uint64

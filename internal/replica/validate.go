@@ -46,13 +46,6 @@ func (r *Replica) prepareValidation(proposal consensus.Validation) (work, done f
 	var missingSources []protocol.Hash
 	var err error
 	return func() { missingSources, err = r.executeProposal(proposal, executed) }, func() {
-		if proposal.Inputs != nil {
-			if err != nil {
-				r.abandonRebuild(executed, err)
-				return
-			}
-			r.machine.HandleRebuild(r.gate.Now(), proposal.HeaderHash, executed.execution.Summary.Encoded)
-		}
 		if err == nil && len(missingSources) > 0 && r.delivery == nil {
 			err = ErrNotReady
 		}
@@ -71,10 +64,6 @@ func (r *Replica) prepareValidation(proposal consensus.Validation) (work, done f
 // validateAgain answers for a header that an earlier round has proposed, possibly with another body.
 func (r *Replica) validateAgain(proposal consensus.Validation) {
 	known := r.candidates.byHash[proposal.HeaderHash]
-	if proposal.Inputs != nil {
-		proposal.Body = known.execution.Summary.Encoded
-		r.machine.HandleRebuild(r.gate.Now(), proposal.HeaderHash, proposal.Body)
-	}
 	switch {
 	case protocol.ComputeBodyHash(proposal.Body) != proposal.Header.BodyHash:
 		r.sendVerdict(proposal.HeaderHash, protocol.ErrInvalidBody)
@@ -86,9 +75,6 @@ func (r *Replica) validateAgain(proposal consensus.Validation) {
 // executeProposal runs outside the loop, and sets the execution and the signatures of result. The node may vote
 // for the batch if those signatures are valid, and the source headers in missingSources turn out to be certified.
 func (r *Replica) executeProposal(proposal consensus.Validation, result *candidate) (missingSources []protocol.Hash, err error) {
-	if proposal.Inputs != nil {
-		return r.rebuildProposal(proposal, result)
-	}
 	header := proposal.Header
 	batch, err := r.decodeBatch(&protocol.Certificate{Header: *header}, proposal.Body)
 	if err != nil {
@@ -106,33 +92,23 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 		result.execution, err = r.ledger.Execute(header, batch.Body, batch.Summary)
 		return nil, err
 	}
-	r.startSignatureChecks(proposal, result, batch.Body)
+	result.signatures = &proposalSignatures{
+		isAssigned: proposal.MustCheckSignature, isVerified: r.mempool.IsVerified, onJobDone: func() { r.runTask(func() {}) },
+	}
+	r.signatures.startEarlyJob(result.signatures, batch.Body)
 	if missingSources, err = delivery.VerifyEvidence(r.config.Verifier, header, batch.Body, proposal.Evidence); err != nil {
 		return nil, err
 	}
 	if result.execution, err = r.ledger.Execute(header, batch.Body, batch.Summary); err != nil {
 		return nil, err
 	}
-	return missingSources, r.checkAuthorizations(header, result)
-}
-
-// startSignatureChecks starts the checks that can run beside the execution of body.
-func (r *Replica) startSignatureChecks(proposal consensus.Validation, result *candidate, body *protocol.Body) {
-	result.signatures = &proposalSignatures{
-		isAssigned: proposal.MustCheckSignature, isVerified: r.mempool.IsVerified, onJobDone: func() { r.runTask(func() {}) },
-	}
-	r.signatures.startEarlyJob(result.signatures, body)
-}
-
-// checkAuthorizations checks the committee changes of the executed result, and starts its remaining signature checks.
-func (r *Replica) checkAuthorizations(header *protocol.Header, result *candidate) error {
 	for _, request := range result.execution.Authorizations {
 		if changesOtherEpoch(request.Operation, header.Epoch) {
-			return fmt.Errorf("committee change starts epoch %d, expected %d", request.Operation.Change.Record.Epoch, header.Epoch+1)
+			return nil, fmt.Errorf("committee change starts epoch %d, expected %d", request.Operation.Change.Record.Epoch, header.Epoch+1)
 		}
 	}
 	r.signatures.startLateJob(result.signatures, result.execution.Authorizations)
-	return nil
+	return missingSources, nil
 }
 
 // changesOtherEpoch reports a committee change that does not end epoch. A batch of epoch must not

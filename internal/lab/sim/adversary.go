@@ -146,8 +146,6 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 		answer := slices.Concat([]byte{wireVersion, wireFenceAnswer}, message.payload[wireHeaderBytes:], []byte{isIntact, hasPassed, latestEpoch})
 		a.sendMessage(message.from, message.partition, s.genesis.Certificate(message.partition).AppendTo(answer))
 		return false
-	case kind == wireBodyRequest:
-		a.answerBodyRequest(message)
 	case a.equivocates && kind == wireProposal:
 		if p, err := codec.Decode[proposal](message.payload[wireHeaderBytes:]); err == nil {
 			for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
@@ -221,7 +219,7 @@ func (a *adversary) rewriteProposal(message envelope, alterBatch func(*proposal,
 	if err != nil {
 		return message.payload
 	}
-	body, _, err := protocol.DecodeBody(a.simulation.network, message.partition, a.simulation.checker.findBody(p))
+	body, _, err := protocol.DecodeBody(a.simulation.network, message.partition, p.body)
 	if err != nil {
 		return message.payload
 	}
@@ -230,30 +228,7 @@ func (a *adversary) rewriteProposal(message envelope, alterBatch func(*proposal,
 	p.lock, p.body = nil, summary.Encoded
 	p.header.BodyHash, p.header.BlocksRoot, p.header.MessagesRoot = summary.BodyHash, summary.BlocksRoot, summary.MessagesRoot
 	p.header.SetVersionFields(a.simulation.findEpoch(p.header.Epoch), body, p.header.Nonce)
-	if p.flags&wireInputsOnly != 0 {
-		a.simulation.checker.bodies[summary.BodyHash] = summary.Encoded
-		a.replaceBodyWithInputs(p, body)
-	}
 	return encodeConsensusMessage(wireProposal, p)
-}
-
-// replaceBodyWithInputs leaves the full body in p if its evidence does not prove the inputs of body.
-func (a *adversary) replaceBodyWithInputs(p *proposal, body *protocol.Body) {
-	p.flags &^= wireInputsOnly
-	if evidence, err := delivery.OpenEvidence(a.simulation.network, p.header.Partition, p.evidence); err == nil {
-		if inputs := body.EncodeInputs(evidence.Contents); inputs != nil {
-			p.flags, p.body = p.flags|wireInputsOnly, inputs
-		}
-	}
-}
-
-// answerBodyRequest serves half of the requests for a proposal with only inputs. The member's own process lacks a rewritten one.
-func (a *adversary) answerBodyRequest(request envelope) {
-	var headerHash protocol.Hash
-	copy(headerHash[:], request.payload[wireHeaderBytes:])
-	if p := a.simulation.checker.proposals[headerHash]; p != nil && p.flags&wireInputsOnly != 0 && a.simulation.drawBool(0.5) {
-		a.sendMessage(request.from, request.partition, codec.AppendBytes(append([]byte{wireVersion, wireBodyResponse}, headerHash[:]...), p.body))
-	}
 }
 
 // forgeEvidence proves ack through a source header that nobody has certified.

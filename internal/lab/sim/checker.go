@@ -25,9 +25,6 @@ type checker struct {
 	violation     error
 	traceChecksum uint32
 
-	// bodies holds, by body hash, what leaders have built. A proposal with only inputs does not reveal its body.
-	bodies map[protocol.Hash][]byte
-	// proposals holds full bodies, whatever their flags are.
 	proposals map[protocol.Hash]*proposal
 	certified map[batchKey]protocol.Hash
 	// tips holds the highest certified height of each partition.
@@ -69,7 +66,7 @@ type answer struct {
 
 func newChecker(s *simulation) *checker {
 	return &checker{
-		simulation: s, bodies: map[protocol.Hash][]byte{}, proposals: map[protocol.Hash]*proposal{}, certified: map[batchKey]protocol.Hash{},
+		simulation: s, proposals: map[protocol.Hash]*proposal{}, certified: map[batchKey]protocol.Hash{},
 		tips: map[protocol.PartitionID]protocol.BatchHeight{}, votes: map[voteKey]*vote{}, locks: map[*node]map[batchKey]*vote{},
 		unavailableAtSigning: map[protocol.Signature][]protocol.ChainID{}, readHeights: map[readKey]protocol.BlockHeight{},
 	}
@@ -105,24 +102,11 @@ func (c *checker) observeProposal(message envelope) error {
 	if err != nil {
 		return err
 	}
-	p.body = c.findBody(p)
 	if hash := p.header.ComputeHash(); c.proposals[hash] == nil && protocol.ComputeBodyHash(p.body) == p.header.BodyHash {
 		c.proposals[hash] = p
 		c.simulation.logger.Debug("proposal", "node", message.from.Name, "partition", p.header.Partition, "height", p.header.Height, "round", p.round)
 	}
 	return nil
-}
-
-func (c *checker) findBody(p *proposal) []byte {
-	if p.flags&wireInputsOnly != 0 {
-		return c.bodies[p.header.BodyHash]
-	}
-	return p.body
-}
-
-// ObserveProposedBody implements replica.Observer.
-func (p *process) ObserveProposedBody(summary *protocol.Summary) {
-	p.simulation.checker.bodies[summary.BodyHash] = summary.Encoded
 }
 
 func (c *checker) observeCertified(header *protocol.Header) {

@@ -14,18 +14,13 @@ const (
 	wireVersion     = 1
 	wireHeaderBytes = 2
 
-	wireProposal     = 1
-	wireVote         = 2
-	wireLock         = 3
-	wireCommit       = 4
-	wireTimeout      = 5
-	wireFenceQuery   = 8
-	wireFenceAnswer  = 9
-	wireBodyRequest  = 10
-	wireBodyResponse = 11
-
-	// wireInputsOnly is the flag of a proposal whose body field holds only inputs.
-	wireInputsOnly = 2
+	wireProposal    = 1
+	wireVote        = 2
+	wireLock        = 3
+	wireCommit      = 4
+	wireTimeout     = 5
+	wireFenceQuery  = 8
+	wireFenceAnswer = 9
 )
 
 // getConsensusKind returns the kind of a consensus message, or 0 for any other message.
@@ -45,7 +40,7 @@ type proposal struct {
 	header     protocol.Header
 	round      protocol.Round
 	forwarders []protocol.MemberIndex
-	flags      byte
+	sharesTree bool
 	// timeoutCertificate stays encoded, with its presence flag.
 	timeoutCertificate, body, evidence []byte
 }
@@ -56,7 +51,7 @@ func (p *proposal) AppendTo(buffer []byte) []byte {
 		buffer = p.header.AppendTo(buffer)
 	}
 	buffer = codec.AppendUvarints(append(buffer, p.timeoutCertificate...), p.forwarders)
-	buffer = append(buffer, p.flags)
+	buffer = codec.AppendBool(buffer, p.sharesTree)
 	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
 
@@ -76,7 +71,7 @@ func (p *proposal) Decode(reader *codec.Reader) {
 		}
 	}
 	p.timeoutCertificate, p.forwarders = reader.SliceFrom(start), codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
-	p.flags = reader.ReadUint8()
+	p.sharesTree = reader.ReadBool()
 	p.body, p.evidence = reader.ReadBytes(math.MaxInt), reader.ReadBytes(math.MaxInt)
 }
 

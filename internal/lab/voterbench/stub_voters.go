@@ -114,9 +114,6 @@ func (s *stubVoters) processOutput(key protocol.PublicKey) {
 		}
 	}
 	for _, validation := range output.Validate {
-		if validation.Inputs != nil {
-			machine.HandleRebuild(s.now, validation.HeaderHash, validation.Inputs) // A stub stores and serves no body.
-		}
 		machine.HandleValidation(s.now, validation.HeaderHash, true)
 	}
 	for _, certified := range output.Certified {

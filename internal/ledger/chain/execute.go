@@ -125,25 +125,23 @@ func (c *Chain) checkParent(block *protocol.Block) error {
 
 // reexecuteBlock applies the inputs of block and compares its outputs, except the state hash.
 func (e *executor) reexecuteBlock(block *protocol.Block) error {
-	if e.context.TrustsSequences && e.previous.hasColdChannels() {
-		e.trusted = block
-	}
-	if err := e.applyBlockInputs(block); err != nil {
-		return err
-	}
-	return e.compareOutputs(block)
-}
-
-// applyBlockInputs requires that every message and operation of block applies.
-func (e *executor) applyBlockInputs(block *protocol.Block) error {
 	for i := range block.Operations {
 		operation := &block.Operations[i].Operation
 		e.requests = append(e.requests, Request{Operation: operation, Digest: operation.ComputeDigest(e.context.Network.ID)})
 	}
 	e.derivesKeys = true
+	if e.context.TrustsSequences && e.previous.hasColdChannels() {
+		e.trusted = block
+	}
 	if err := e.applyInputs(block.Consumed, e.requests); err != nil {
 		return err
 	}
+	return e.compareBlock(block)
+}
+
+// compareBlock checks that e has applied every input of block, with the same
+// results and outgoing messages.
+func (e *executor) compareBlock(block *protocol.Block) error {
 	switch {
 	case len(block.Consumed)+len(block.Operations) == 0:
 		return newMismatchError(block, "it has no messages and no operations")
@@ -151,13 +149,7 @@ func (e *executor) applyBlockInputs(block *protocol.Block) error {
 		return newMismatchError(block, "only %d of its %d messages can be consumed", len(e.consumed), len(block.Consumed))
 	case len(e.executed) != len(block.Operations):
 		return newMismatchError(block, "only %d of its %d operations can execute", len(e.executed), len(block.Operations))
-	}
-	return nil
-}
-
-// compareOutputs checks that e has the results and outgoing messages of block.
-func (e *executor) compareOutputs(block *protocol.Block) error {
-	if len(e.outgoing) != len(block.Outgoing) {
+	case len(e.outgoing) != len(block.Outgoing):
 		return newMismatchError(block, "it has %d outgoing messages, expected %d", len(block.Outgoing), len(e.outgoing))
 	}
 	for i, expected := range e.results {

@@ -44,15 +44,8 @@ type coldLookup struct {
 	index    int
 }
 
-// AddBlock adds the channels that VerifyBlock or RebuildBlock will read from draft.
+// AddBlock adds the channels that VerifyBlock will read from draft.
 func (p *Prefetcher) AddBlock(draft *Draft, block *protocol.Block) {
-	if block.Height == 0 { // The block has only its inputs.
-		p.AddInputs(draft, block.Consumed, nil)
-		for i := range block.Operations {
-			p.addLegs(draft, block.Operations[i].Operation.Legs)
-		}
-		return
-	}
 	for i := range block.Consumed {
 		p.addLookup(channelLookup{draft, block.Consumed[i].Sender, false})
 	}
@@ -70,13 +63,9 @@ func (p *Prefetcher) AddInputs(draft *Draft, messages []protocol.Message, reques
 		}
 	}
 	for _, request := range requests {
-		p.addLegs(draft, request.Operation.Legs)
-	}
-}
-
-func (p *Prefetcher) addLegs(draft *Draft, legs []protocol.Leg) {
-	for i := range legs {
-		p.addLookup(channelLookup{draft, legs[i].FirstHop(), true})
+		for i := range request.Operation.Legs {
+			p.addLookup(channelLookup{draft, request.Operation.Legs[i].FirstHop(), true})
+		}
 	}
 }
 

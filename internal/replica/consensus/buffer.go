@@ -56,11 +56,11 @@ func (b *messageBuffer) pruneDeferredMessages() {
 	})
 }
 
-// findDeferredProposal returns a deferred proposal that certificate certifies, or nil.
-func (b *messageBuffer) findDeferredProposal(certificate *hashedCertificate) *proposalMessage {
+// findDeferredBody returns the body of a deferred proposal that certificate certifies.
+func (b *messageBuffer) findDeferredBody(certificate *hashedCertificate) []byte {
 	for _, d := range b.messages {
 		if proposal, ok := d.message.(*proposalMessage); ok && proposal.header.ComputeHash() == certificate.hash {
-			return proposal
+			return proposal.body
 		}
 	}
 	return nil

@@ -22,8 +22,6 @@ type candidate struct {
 	header         *protocol.Header
 	hash           protocol.Hash
 	body, evidence []byte
-	// inputs replaces body until the driver has rebuilt that.
-	inputs []byte
 	// round is the round in which the batch was received.
 	round protocol.Round
 	state candidateState

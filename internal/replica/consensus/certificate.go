@@ -63,17 +63,11 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 	case recovered != nil:
 		certified.Body = recovered
 		certified.Logged = true
-	case found != nil && found.inputs != nil:
-		certified.Inputs, certified.Evidence = found.inputs, found.evidence
 	case found != nil:
 		certified.Body = found.body
 		certified.Logged = logged && found.state == candidateValid
 	default:
-		if deferred := m.buffer.findDeferredProposal(certificate); deferred != nil && deferred.inputs != nil {
-			certified.Inputs, certified.Evidence = deferred.inputs, deferred.evidence
-		} else if deferred != nil {
-			certified.Body = deferred.body
-		}
+		certified.Body = m.buffer.findDeferredBody(certificate)
 	}
 	m.output.Certified = append(m.output.Certified, certified)
 	m.highest = certificate

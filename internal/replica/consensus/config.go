@@ -109,10 +109,6 @@ type ProposalOptions struct {
 	// because one host then limits them all. The voter benchmark's recorder, which must lead every partition, turns
 	// it on. See journal/leader-cycles.md.
 	KeepsSharedTerms bool
-	// InputsOnly makes this node's proposals of round 0 carry only the inputs, from which voters rebuild the
-	// body. That halves their size. It is off until it has been timed on separate machines. Turn it on where
-	// a leader's bandwidth is the limit. See journal/input-only-proposals.md.
-	InputsOnly bool
 	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
 	// from which a voter sends its votes to every member. With 0 it always sends them
 	// to the leader only. See docs/internals/consensus.md#distant-committees.

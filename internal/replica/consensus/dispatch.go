@@ -28,7 +28,6 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 	case *bodyRequest:
 		m.candidates.handleBodyRequest(from, message)
 	case *bodyResponse:
-		m.acceptProposalBody(from, message)
 		m.locks.handleBodyResponse(from, message)
 	case *proposalMessage:
 		if leaves := m.tree.forwardProposal(from, message); len(leaves) > 0 && message.sharesTree {

@@ -138,7 +138,7 @@ func TestLeaderBroadcastsACertificateThatAVoterCollected(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
 	leader, proposal := c.findLeader(), buildProposal(t, c)
-	_, err := leader.machine.Propose(c.now, &proposal.header, proposal.body, nil, nil)
+	_, err := leader.machine.Propose(c.now, &proposal.header, proposal.body, nil)
 	require.NoError(t, err)
 	require.NoError(t, deliverMessage(c.listFollowers()[0], leader, &commitMessage{*c.signCertificate(proposal.header, protocol.PhaseCommit)}))
 	require.True(t, slices.ContainsFunc(leader.machine.TakeOutput().ImmediateMessages, func(sent Message) bool { return sent.Broadcast }))

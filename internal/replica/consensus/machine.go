@@ -56,9 +56,6 @@ type roundState struct {
 	vote *voteMessage
 	// isResendDue makes the next CastVote repeat vote.
 	isResendDue bool
-	// incomplete is the proposal while the node lacks its body after a failed rebuild.
-	incomplete      *candidate
-	bodyRequestTime time.Time
 }
 
 // hashedCertificate is a verified certificate and its header hash.
@@ -194,7 +191,6 @@ func (m *Machine) applyRules() {
 			m.timer.progressTime = m.now
 		}
 		m.proposeLockedBatch()
-		m.requestProposalBody()
 		m.requestValidations()
 		m.checkRoundTimeout()
 	}

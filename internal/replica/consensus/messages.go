@@ -114,18 +114,11 @@ type proposalMessage struct {
 	// forwarders lists the members that forward the proposal, if any do.
 	forwarders []protocol.MemberIndex
 	// sharesTree makes the votes, the lock and the certificate pass through forwarders too.
-	sharesTree bool
-	// inputs, unless it is nil, replaces body.
-	body, inputs, evidence []byte
+	sharesTree     bool
+	body, evidence []byte
 	// payload is the whole message as it was received.
 	payload []byte
 }
-
-// The bits of a proposal's flags byte.
-const (
-	flagSharesTree = 1 << iota
-	flagInputsOnly
-)
 
 func (*proposalMessage) getKind() messageKind { return kindProposal }
 
@@ -142,15 +135,9 @@ func (p *proposalMessage) AppendTo(buffer []byte) []byte {
 		buffer = p.header.AppendTo(buffer)
 	}
 	buffer = codec.AppendUvarints(codec.AppendOptional(buffer, p.timeoutCertificate), p.forwarders)
-	flags, content := byte(0), p.body
-	if p.inputs != nil {
-		flags, content = flagInputsOnly, p.inputs
-	}
-	if p.sharesTree {
-		flags |= flagSharesTree
-	}
-	buffer = slices.Grow(append(buffer, flags), len(content)+len(p.evidence)+smallMessageBytes)
-	return codec.AppendBytes(codec.AppendBytes(buffer, content), p.evidence)
+	buffer = codec.AppendBool(buffer, p.sharesTree)
+	buffer = slices.Grow(buffer, len(p.body)+len(p.evidence)+smallMessageBytes)
+	return codec.AppendBytes(codec.AppendBytes(buffer, p.body), p.evidence)
 }
 
 func (p *proposalMessage) Decode(reader *codec.Reader) {
@@ -162,18 +149,8 @@ func (p *proposalMessage) Decode(reader *codec.Reader) {
 	}
 	p.timeoutCertificate = readTimeoutCertificate(reader, p.header.Height)
 	p.forwarders = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
-	flags := reader.ReadUint8()
-	if flags&^(flagSharesTree|flagInputsOnly) != 0 {
-		reader.Failf("proposal has unknown flags %#x", flags)
-	}
-	p.sharesTree = flags&flagSharesTree != 0
+	p.sharesTree = reader.ReadBool()
 	p.body = reader.ReadBytes(protocol.MaxBodyBytes)
-	if flags&flagInputsOnly != 0 {
-		p.body, p.inputs = nil, p.body
-		if p.inputs == nil || p.lock != nil || p.timeoutCertificate != nil {
-			reader.Failf("inputs are empty, or not in a fresh proposal of round 0")
-		}
-	}
 	p.evidence = reader.ReadBytes(protocol.MaxEvidenceBytes)
 }
 

@@ -242,7 +242,7 @@ func (n *node) scheduleProposal() {
 		}
 		c.setVersion(header)
 		n.learnEpoch(c.targetEpoch)
-		if _, err := n.machine.Propose(n.getTime(), header, body, nil, nil); err != nil {
+		if _, err := n.machine.Propose(n.getTime(), header, body, nil); err != nil {
 			c.recordViolation(err, "proposal of node %d", n.index)
 		}
 	})

@@ -56,11 +56,9 @@ type Validation struct {
 	Header     *protocol.Header
 	HeaderHash protocol.Hash
 	Body       []byte
-	// Inputs, unless it is nil, replaces Body and refers to Evidence. See HandleRebuild.
-	Inputs   []byte
-	Evidence []byte
-	// Prepared reports that a quorum has already validated the batch. It needs
-	// no check of proofs or owner signatures, and has Evidence only with Inputs.
+	Evidence   []byte
+	// Prepared reports that a quorum has already validated the batch. It has no
+	// Evidence and needs no check of proofs or owner signatures.
 	Prepared bool
 	// IsVoteExpected reports that the leader may wait for this node's vote even if it has a quorum.
 	IsVoteExpected bool
@@ -76,8 +74,6 @@ type Certified struct {
 	// Body is nil if no proposal with this header was received. Unless Logged is
 	// set, it has not been checked against the header.
 	Body []byte
-	// Inputs and Evidence, both unchecked, replace Body if the proposal had only inputs and was not rebuilt.
-	Inputs, Evidence []byte
 	// Logged reports that Body was in Recovered.Bodies or in Output.Bodies.
 	Logged bool
 	// Source is the peer that sent the certificate, or the leader if this node collected it.

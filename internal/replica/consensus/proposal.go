@@ -31,18 +31,14 @@ func (m *Machine) mustPropose() bool {
 // Timestamp, which must not be below the tip's, BodyHash, the roots, ReplayFrom
 // and SwitchesEpoch. It sets SplitsChecks if ProposalOptions.ShouldSplitChecks, and
 // Propose may clear it. Propose fills the other fields of *header and returns its
-// hash. It retains body. Voters get inputs instead of body, unless inputs is nil
-// or ShouldProposeInputs reports false.
-func (m *Machine) Propose(now time.Time, header *protocol.Header, body, inputs, evidence []byte) (protocol.Hash, error) {
+// hash. It retains body.
+func (m *Machine) Propose(now time.Time, header *protocol.Header, body, evidence []byte) (protocol.Hash, error) {
 	m.now = now
 	if err := m.fillHeader(header); err != nil {
 		return protocol.Hash{}, fmt.Errorf("partition %d: propose at height %d round %d: %w",
 			m.config.Partition, m.position.Height, m.position.Round, err)
 	}
 	message := &proposalMessage{header: *header, body: body, evidence: evidence}
-	if inputs != nil && m.ShouldProposeInputs() {
-		message.body, message.inputs = nil, inputs
-	}
 	proposal := m.candidates.addCandidate(&message.header, header.ComputeHash(), body, nil)
 	m.candidates.acceptCandidate(proposal)
 	m.leadership.resigning = false
@@ -142,9 +138,8 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 	m.votes.countEarlyVotes()
 	m.timer.recordProgress(m.now)
 	// A lock that is not above this node's own was not verified, and justifies nothing.
-	if (message.lock == nil || m.IsPrepared(headerHash)) && m.candidates.findCandidate(headerHash) == nil {
-		added := m.candidates.addCandidate(&message.header, headerHash, message.body, message.evidence)
-		added.inputs = message.inputs
+	if message.lock == nil || m.IsPrepared(headerHash) {
+		m.candidates.addCandidate(&message.header, headerHash, message.body, message.evidence)
 	}
 	return nil
 }

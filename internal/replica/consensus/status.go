@@ -94,9 +94,6 @@ type Counters struct {
 	TreeFallbacks uint64
 	// BodyRequests counts requests for the body of a locked batch.
 	BodyRequests uint64
-	// RebuiltProposals counts the proposals whose body this node rebuilt from inputs before their
-	// certificate, and RebuildFailures those whose body it had to request instead.
-	RebuiltProposals, RebuildFailures uint64
 	// InvalidMessages counts the messages that HandleMessage rejected.
 	InvalidMessages uint64
 }

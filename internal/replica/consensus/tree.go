@@ -34,7 +34,7 @@ func (t *proposalTree) startRound() { t.payload, t.leaf = nil, leafState{} }
 
 // disseminateProposal sends message to every other member, directly or through forwarders.
 func (t *proposalTree) disseminateProposal(message *proposalMessage) {
-	message.forwarders = t.selectForwarders(len(message.body) + len(message.inputs) + len(message.evidence))
+	message.forwarders = t.selectForwarders(len(message.body) + len(message.evidence))
 	message.sharesTree = len(message.forwarders) > 0 && t.shouldShareTree()
 	t.payload = encodeMessage(message)
 	if len(message.forwarders) > 0 {

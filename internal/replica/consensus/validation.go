@@ -17,14 +17,13 @@ func (m *Machine) requestValidations() {
 		candidate.state = candidateValidating
 		validation := Validation{
 			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.IsPrepared(candidate.hash),
-			Inputs:         candidate.inputs,
 			IsVoteExpected: m.activity.isOwnVoteExpected(),
 			half:           protocol.GetMemberHalf(m.committee.self),
 		}
 		if m.config.Proposals.SplitMinOperations > 0 {
 			validation.exemption = computeExemption(m.committee.record, candidate.header, m.committee.self)
 		}
-		if !validation.Prepared || candidate.inputs != nil {
+		if !validation.Prepared {
 			validation.Evidence = candidate.evidence
 		}
 		m.output.Validate = append(m.output.Validate, validation)
@@ -40,7 +39,7 @@ func (m *Machine) HandleValidation(now time.Time, headerHash protocol.Hash, vali
 	m.now = now
 	defer m.applyRules()
 	var err error
-	if !valid || validated.inputs != nil {
+	if !valid {
 		err = errValidationFailed
 	} else if !m.IsPrepared(headerHash) {
 		// This check needs the next epoch's record, which may come with the body.

@@ -15,44 +15,16 @@ import (
 func VerifyEvidence(
 	verifier *protocol.Verifier, header *protocol.Header, body *protocol.Body, evidence []byte,
 ) (missing []protocol.Hash, err error) {
-	opened, err := OpenEvidence(verifier.Network(), header.Partition, evidence)
-	if err != nil {
-		return nil, err
-	}
-	if err := checkInputsProven(body, opened.Contents); err != nil {
-		return nil, err
-	}
-	return opened.VerifySources(verifier, header)
-}
-
-// Evidence is the deliveries that accompany a proposal.
-type Evidence struct {
-	// Contents holds what each delivery proves if its source header is certified.
-	Contents   []protocol.Bundle
-	deliveries []Delivery
-}
-
-// OpenEvidence decodes evidence for partition, and checks each delivery against its source header.
-func OpenEvidence(network *protocol.Network, partition protocol.PartitionID, evidence []byte) (*Evidence, error) {
 	reader := codec.NewReader(evidence)
 	deliveries := codec.ReadList[Delivery](reader, protocol.MaxEvidenceDeliveries)
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidDelivery, err)
 	}
-	contents := make([]protocol.Bundle, len(deliveries))
-	for index := range deliveries {
-		var err error
-		if contents[index], err = deliveries[index].Open(network, partition); err != nil {
-			return nil, err
-		}
+	if err := checkInputsProven(verifier.Network(), header.Partition, body, deliveries); err != nil {
+		return nil, err
 	}
-	return &Evidence{contents, deliveries}, nil
-}
-
-// VerifySources checks that the batch of header may use the source headers. missing is as for VerifyEvidence.
-func (e *Evidence) VerifySources(verifier *protocol.Verifier, header *protocol.Header) (missing []protocol.Hash, err error) {
-	for index := range e.deliveries {
-		certificate := &e.deliveries[index].Certificate
+	for index := range deliveries {
+		certificate := &deliveries[index].Certificate
 		if err := checkSource(verifier.Network(), &certificate.Header, header); err != nil {
 			return nil, err
 		}
@@ -69,11 +41,15 @@ func (e *Evidence) VerifySources(verifier *protocol.Verifier, header *protocol.H
 	return missing, nil
 }
 
-func checkInputsProven(body *protocol.Body, contents []protocol.Bundle) error {
+func checkInputsProven(network *protocol.Network, partition protocol.PartitionID, body *protocol.Body, deliveries []Delivery) error {
 	// A message is identified by the ack that would cover exactly it.
 	messages := make(map[protocol.Ack]*protocol.Message, len(body.EmittedAcks))
 	acks := make(map[protocol.Ack]bool, len(body.IncomingAcks))
-	for _, content := range contents {
+	for index := range deliveries {
+		content, err := deliveries[index].Open(network, partition)
+		if err != nil {
+			return err
+		}
 		for messageIndex := range content.Messages {
 			messages[identifyMessage(&content.Messages[messageIndex])] = &content.Messages[messageIndex]
 		}

@@ -139,21 +139,3 @@ func (s *Selection) EncodeEvidence(round protocol.Round) []byte {
 	}
 	return evidence
 }
-
-// EncodeInputs returns the inputs of body, which was built from s, for a voter that has
-// the result of EncodeEvidence. It returns nil if the proposal must carry the body.
-func (s *Selection) EncodeInputs(network *protocol.Network, partition protocol.PartitionID, body *protocol.Body) []byte {
-	var proven []protocol.Bundle
-	for _, entry := range s.proofs {
-		if entry.delivery.Checkpoint == nil {
-			proven = append(proven, entry.delivery.Bundles...)
-			continue
-		}
-		content, err := entry.delivery.Open(network, partition)
-		if err != nil {
-			return nil
-		}
-		proven = append(proven, content)
-	}
-	return body.EncodeInputs(proven)
-}
