@@ -1,6 +1,6 @@
 # Credit in the same batch: built and removed
 
-The code is commit cdf19db, "Experiment: credit a payment in the batch that sends it", which the next commit reverts. This entry describes that code. The hashes f267c9b, 390a2c2 and 6984885 name steps that it combines.
+The code is commit 67cedc1, "Experiment: credit a payment in the batch that sends it", which the next commit reverts. This entry describes that code. The hashes f267c9b, 390a2c2 and 6984885 name steps that it combines.
 
 ## Problem
 

@@ -33,9 +33,7 @@ type chainInput struct {
 	messages        []protocol.Message
 	requests        []chain.Request
 	isCheckpointDue bool
-	// hasLocalAcks reports that the change's incoming acks cover messages of its own block.
-	hasLocalAcks bool
-	result       chain.Execution
+	result          chain.Execution
 }
 
 // Build returns the batch at NextHeight with as much of input as can apply and
@@ -47,16 +45,12 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	context := &chain.Context{Network: l.config.Network, Epoch: input.Epoch, BatchHeight: l.NextHeight(), Timestamp: input.Timestamp}
 	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context}
 	due := l.schedule.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
-	var changes []change
-	if l.config.CreditsInBatch && input.Epoch.HasVersion(protocol.Version2) {
-		changes = l.executor.buildWaves(context, &input, due)
-	}
-	if changes == nil {
-		changes = splitInput(&input, due, nil)
-		l.executor.buildChanges(context, changes)
-		if removeExcessInputs(changes, l.committed.height, min(l.config.MaxBatchBytes, maxBlocksBytes)) {
-			l.executor.buildChanges(context, changes)
-		}
+	changes := splitInput(&input, due)
+	execution.changes = changes
+	buildChange := func(index int, draft *chain.Draft) error { return changes[index].buildEffects(context, draft) }
+	l.executor.runChanges(execution, buildChange)
+	if removeExcessInputs(changes, l.committed.height, min(l.config.MaxBatchBytes, maxBlocksBytes)) {
+		l.executor.runChanges(execution, buildChange)
 	}
 	execution.Authorizations = make([]chain.Request, 0, len(input.Operations))
 	for index := range changes {
@@ -67,15 +61,8 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	execution.changes = slices.DeleteFunc(changes, func(c change) bool {
 		return c.next.IsZero() || !c.hasEffects() && c.checkpoint == nil && len(c.emittedAcks) == 0
 	})
-	var err error
-	tasks := []func(){execution.assembleBody, func() { err = l.executor.computeRoots(execution) }}
-	l.config.Loop.RunParallel(len(tasks), func(index int) { tasks[index]() })
-	return execution, err
-}
-
-// buildChanges builds each of changes that has no result yet.
-func (x *batchExecutor) buildChanges(context *chain.Context, changes []change) {
-	x.runChanges(context, splitTasks(changes, taskWeight), func(_ int, c *change, draft *chain.Draft) error { return c.buildEffects(context, draft) })
+	execution.assembleBody()
+	return execution, l.executor.computeRoots(execution)
 }
 
 // buildEffects applies the incoming acks and then the input to draft, and completes c with the results.
@@ -84,7 +71,7 @@ func (c *change) buildEffects(context *chain.Context, draft *chain.Draft) (err e
 	if err := draft.ApplyAcks(c.incomingAcks); err != nil {
 		return err
 	}
-	if draft.Chain().OutboxCount() == c.slot.current.OutboxCount() && !input.hasLocalAcks {
+	if draft.Chain().OutboxCount() == c.slot.current.OutboxCount() {
 		c.incomingAcks = nil // They would only cause another checkpoint.
 	}
 	if len(input.messages)+len(input.requests) > 0 {
@@ -103,20 +90,18 @@ func (c *change) buildEffects(context *chain.Context, draft *chain.Draft) (err e
 }
 
 // splitInput returns, in chain order, a change for each chain
-// that input, due or recipientIDs names.
-func splitInput(input *Input, due, recipientIDs []protocol.ChainID) []change {
+// that input or due names.
+func splitInput(input *Input, due []protocol.ChainID) []change {
 	acks := groupByChain(input.Acks[:min(len(input.Acks), maxIncomingAcks)], getAckSender)
 	messages := groupByChain(input.Messages, func(message *protocol.Message) protocol.ChainID { return message.Recipient })
 	requests := groupByChain(input.Operations, func(request *chain.Request) protocol.ChainID { return request.Operation.Chain })
-	getID := func(id *protocol.ChainID) protocol.ChainID { return *id }
-	checkpoints, recipients := groupByChain(due, getID), groupByChain(recipientIDs, getID)
+	checkpoints := groupByChain(due, func(id *protocol.ChainID) protocol.ChainID { return *id })
 	countRemaining := func() int {
-		return acks.countRemaining() + messages.countRemaining() + requests.countRemaining() + checkpoints.countRemaining() + recipients.countRemaining()
+		return acks.countRemaining() + messages.countRemaining() + requests.countRemaining() + checkpoints.countRemaining()
 	}
 	changes, inputs := make([]change, 0, countRemaining()), make([]chainInput, 0, countRemaining())
 	for countRemaining() > 0 {
-		id := min(acks.peekChain(), messages.peekChain(), requests.peekChain(), checkpoints.peekChain(), recipients.peekChain())
-		recipients.takeItems(id)
+		id := min(acks.peekChain(), messages.peekChain(), requests.peekChain(), checkpoints.peekChain())
 		offered := chainInput{messages: messages.takeItems(id), requests: requests.takeItems(id)}
 		if input.Skip != nil && input.Skip(id) {
 			offered = chainInput{}

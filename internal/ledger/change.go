@@ -37,17 +37,6 @@ func (c *change) hasOnlyIncomingAcks() bool {
 	return c.block == nil && c.checkpoint == nil && len(c.emittedAcks) == 0
 }
 
-// countInputs returns the number of messages and operations that the change executes.
-func (c *change) countInputs() int {
-	switch {
-	case c.input != nil:
-		return len(c.input.messages) + len(c.input.requests)
-	case c.block != nil:
-		return len(c.block.Consumed) + len(c.block.Operations)
-	}
-	return 0
-}
-
 func findChange(changes []change, id protocol.ChainID) (index int, found bool) {
 	return sort.Find(len(changes), func(i int) int { return cmp.Compare(id, changes[i].id) })
 }

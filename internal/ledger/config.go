@@ -31,8 +31,8 @@ const (
 	maxCheckpoints  = 1 << 12
 	// ackBytes bounds the encoded size of an ack.
 	ackBytes = 32
-	// taskWeight is the work of one parallel task, in messages and operations. Each chain adds chainWeight.
-	taskWeight, chainWeight = 128, 1
+	// changesPerTask is the number of chains that one parallel task executes.
+	changesPerTask = 128
 	// changesPerGroup is the number of chains that are prefetched together.
 	changesPerGroup = 32
 	// commitPrefetchDistance and savePrefetchDistance are the numbers of chains by which those prefetches run ahead.
@@ -75,10 +75,6 @@ type Options struct {
 	MaxBatchBytes int
 	// MaxBatchCheckpoints limits the checkpoint blocks of a built batch.
 	MaxBatchCheckpoints int
-	// CreditsInBatch makes a leader credit a payment within the partition in the batch that sends it, which saves
-	// a batch of latency and the outbox entry. Voters accept such batches under version 2 regardless. It is off because
-	// it is an experiment. Turn it on with one or two partitions. See journal/same-batch-credit.md.
-	CreditsInBatch bool
 	// RepairRetryInterval is the delay after a failed attempt to repair a chain.
 	RepairRetryInterval time.Duration
 	// RepairStepBatches bounds the batches that one offloaded repair step reads.

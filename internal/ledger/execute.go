@@ -62,32 +62,28 @@ func (l *Ledger) executeBody(header *protocol.Header, body *protocol.Body, summa
 	}
 	context.TrustsSequences = trustsSequences
 	execution := &Execution{Body: body, Summary: summary, context: context, changes: splitBody(body, summary)}
-	tasks := splitTasks(execution.changes, taskWeight)
-	effects := make([]chain.Effects, len(tasks))
-	execution.Authorizations = reserveAuthorizations(tasks, effects)
-	var rootsErr error
-	l.executor.runChanges(context, tasks, func(task int, c *change, draft *chain.Draft) error {
-		return c.verifyEffects(context, draft, &effects[task])
-	}, func() { rootsErr = l.executor.checkRoots(execution, header) })
+	effects := make([]chain.Effects, countTasks(len(execution.changes)))
+	execution.Authorizations = reserveAuthorizations(execution.changes, effects)
+	l.executor.runChanges(execution, func(index int, draft *chain.Draft) error {
+		return execution.changes[index].verifyEffects(context, draft, &effects[index/changesPerTask])
+	})
 	for i := range effects {
 		execution.Authorizations = append(execution.Authorizations, effects[i].Authorizations...)
 	}
-	if err := cmp.Or(checkChanges(execution), rootsErr); err != nil {
+	if err := l.executor.checkExecution(execution, header); err != nil {
 		return nil, fmt.Errorf("%w %d of partition %d: %w", ErrInvalidBatch, header.Height, l.config.Partition, err)
 	}
 	return execution, nil
 }
 
 // reserveAuthorizations gives each task its own part of one empty slice, which it returns.
-func reserveAuthorizations(tasks [][]change, effects []chain.Effects) []chain.Request {
+func reserveAuthorizations(changes []change, effects []chain.Effects) []chain.Request {
 	ends, operationCount := make([]int, len(effects)), 0
-	for task, changes := range tasks {
-		for i := range changes {
-			if block := changes[i].block; block != nil {
-				operationCount += len(block.Operations)
-			}
+	for i := range changes {
+		if block := changes[i].block; block != nil {
+			operationCount += len(block.Operations)
 		}
-		ends[task] = operationCount
+		ends[i/changesPerTask] = operationCount
 	}
 	all, start := make([]chain.Request, 0, operationCount), 0
 	for task, end := range ends {
@@ -106,6 +102,8 @@ func (c *Config) newContext(header *protocol.Header) (*chain.Context, error) {
 	}
 	return &chain.Context{Network: c.Network, Epoch: epoch, BatchHeight: header.Height, Timestamp: header.Timestamp}, nil
 }
+
+func countTasks(changeCount int) int { return (changeCount + changesPerTask - 1) / changesPerTask }
 
 // ExecuteRepairedChains executes the chains of execution that have started to run
 // since Execute. Each that matches, and whose operations pass areAuthorized, is no

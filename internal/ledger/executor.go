@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -34,52 +33,15 @@ type changeGroup struct {
 
 var groupPool = sync.Pool{New: func() any { return new(changeGroup) }}
 
-// changeFunc applies c, a change of the task with index task, to draft.
-type changeFunc func(task int, c *change, draft *chain.Draft) error
-
-// splitTasks divides changes into runs of about weightLimit each.
-func splitTasks(changes []change, weightLimit int) (tasks [][]change) {
-	start, weight := 0, 0
-	for index := range changes {
-		weight += chainWeight + changes[index].countInputs()
-		if weight >= weightLimit || index == len(changes)-1 {
-			tasks, start, weight = append(tasks, changes[start:index+1]), index+1, 0
-		}
-	}
-	return tasks
-}
-
-// orderTasks returns the indexes of tasks, starting with those of the busiest chains. One chain
-// runs on one core, so it must not start last. splitTasks puts such a chain at the end of its task.
-func orderTasks(tasks [][]change) []int {
-	order := make([]int, len(tasks))
-	for index := range order {
-		order[index] = index
-	}
-	countLastInputs := func(task int) int { return tasks[task][len(tasks[task])-1].countInputs() }
-	slices.SortStableFunc(order, func(a, b int) int { return countLastInputs(b) - countLastInputs(a) })
-	return order
-}
+// changeFunc applies the change at index to draft.
+type changeFunc func(index int, draft *chain.Draft) error
 
 // runChanges calls apply in parallel for each change of a running chain that has no result yet.
 // It then registers the loaded slots and refuses the chains whose local data has failed, so that
-// only errors that invalidate the batch remain in the changes. otherTasks run beside the changes.
-func (x *batchExecutor) runChanges(context *chain.Context, tasks [][]change, apply changeFunc, otherTasks ...func()) {
-	order := orderTasks(tasks)
-	x.config.Loop.RunParallel(len(otherTasks)+len(tasks), func(index int) {
-		if index < len(otherTasks) {
-			otherTasks[index]()
-			return
-		}
-		task := order[index-len(otherTasks)]
-		x.runTask(context, task, tasks[task], apply)
-	})
-	for _, changes := range tasks {
-		x.registerSlots(changes)
-	}
-}
-
-func (x *batchExecutor) registerSlots(changes []change) {
+// only errors that invalidate the batch remain in the changes.
+func (x *batchExecutor) runChanges(execution *Execution, apply changeFunc) {
+	changes := execution.changes
+	x.config.Loop.RunParallel(countTasks(len(changes)), func(task int) { x.runTask(execution, task, apply) })
 	for i := range changes {
 		c := &changes[i]
 		if c.err != nil && !errors.Is(c.err, chain.ErrBlockMismatch) {
@@ -93,7 +55,9 @@ func (x *batchExecutor) registerSlots(changes []change) {
 }
 
 // runTask prefetches the chains of each group while it applies the previous one. See docs/internals/architecture.md#memory.
-func (x *batchExecutor) runTask(context *chain.Context, task int, changes []change, apply changeFunc) {
+func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc) {
+	offset := task * changesPerTask
+	changes := execution.changes[offset:min(offset+changesPerTask, len(execution.changes))]
 	x.assignSlots(changes)
 	prefetchChain := func(index int) {
 		if index < len(changes) {
@@ -108,13 +72,13 @@ func (x *batchExecutor) runTask(context *chain.Context, task int, changes []chan
 	for index := range changes {
 		c, groupIndex := &changes[index], index%changesPerGroup
 		if groupIndex == 0 {
-			x.loadGroup(group, changes[index:min(index+changesPerGroup, len(changes))], context)
+			x.loadGroup(group, changes[index:min(index+changesPerGroup, len(changes))], execution.context)
 		}
 		prefetchChain(index + changesPerGroup)
 		if !group.isLoaded[groupIndex] {
 			continue
 		}
-		if c.err = apply(task, c, &group.drafts[groupIndex]); c.err == nil {
+		if c.err = apply(offset+index, &group.drafts[groupIndex]); c.err == nil {
 			c.next = group.drafts[groupIndex].Pack()
 		}
 	}
@@ -163,8 +127,7 @@ func (x *batchExecutor) prepareChange(c *change) bool {
 	return !c.slot.current.IsZero()
 }
 
-// checkChanges returns the first reason, in chain order, for which an executed change is invalid.
-func checkChanges(execution *Execution) error {
+func (x *batchExecutor) checkExecution(execution *Execution, header *protocol.Header) error {
 	for i := range execution.changes {
 		c := &execution.changes[i]
 		if c.err != nil {
@@ -174,11 +137,6 @@ func checkChanges(execution *Execution) error {
 			return fmt.Errorf("it has an ack or a checkpoint of chain %d, which has no block", c.id)
 		}
 	}
-	return nil
-}
-
-// checkRoots compares header with what follows from the body alone, so it may run beside the changes.
-func (x *batchExecutor) checkRoots(execution *Execution, header *protocol.Header) error {
 	if err := x.computeRoots(execution); err != nil {
 		return err
 	}

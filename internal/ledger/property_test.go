@@ -68,9 +68,7 @@ func TestFaultyNodeConvergesWithReference(t *testing.T) {
 		options, allowsCorruption := DefaultOptions(), rapid.Bool().Draw(t, "allows corruption")
 		options.CacheBytes = rapid.SampledFrom([]int{0, 20_000, 1 << 30}).Draw(t, "cache bytes")
 		options.MaxBatchBytes = rapid.SampledFrom([]int{500, 1 << 20}).Draw(t, "batch bytes")
-		options.CreditsInBatch = rapid.Bool().Draw(t, "credits in batch")
 		n := newTestNetwork(t, propertyChainCount, options)
-		n.reference.config.CreditsInBatch = options.CreditsInBatch
 		for range rapid.IntRange(20, 120).Draw(t, "batch count") {
 			n.isFetchFailing = !allowsCorruption || random.IntN(3) == 0
 			n.submitRandomOperations(random)

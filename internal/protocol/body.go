@@ -51,7 +51,6 @@ type Summary struct {
 	BundleHashes  []Hash
 	MessagesRoot  Hash
 	SwitchesEpoch bool
-	LocalMessages []LocalMessage
 }
 
 // Encoded sizes that only choose buffer capacities.
@@ -136,14 +135,13 @@ func (b *Body) checkAcks(network *Network, partition PartitionID) error {
 }
 
 func (b *Body) computeRoots(network *Network, encoded []byte, blockHashes []Hash) *Summary {
-	localMessages, local := b.findLocalMessages(network)
-	bundles := b.collectBundles(network, localMessages, &local)
+	bundles := b.collectBundles(network)
 	bundleHashes := ComputeBundleHashes(bundles)
 	return &Summary{
 		Encoded: encoded, BodyHash: ComputeBodyHash(encoded),
 		BlockHashes: blockHashes, BlocksRoot: merkle.ComputeListRoot(blockHashes),
 		Bundles: bundles, BundleHashes: bundleHashes, MessagesRoot: merkle.ComputeListRoot(bundleHashes),
-		SwitchesEpoch: b.EpochChange != nil, LocalMessages: localMessages,
+		SwitchesEpoch: b.EpochChange != nil,
 	}
 }
 

@@ -33,12 +33,9 @@ func ComputeBundleHashes(bundles []Bundle) []Hash {
 	return hashes
 }
 
-// collectBundles groups the outgoing messages and emitted acks by destination, except for the local ones.
-func (b *Body) collectBundles(network *Network, localMessages []LocalMessage, local *localChannels) []Bundle {
-	messageCounts, hasLocalMessages := make([]int, network.PartitionCount), len(localMessages) > 0
-	if hasLocalMessages {
-		messageCounts[network.PartitionOf(localMessages[0].Recipient)] = -len(localMessages)
-	}
+// collectBundles groups the outgoing messages and emitted acks by destination.
+func (b *Body) collectBundles(network *Network) []Bundle {
+	messageCounts := make([]int, network.PartitionCount)
 	for index := range b.Blocks {
 		outgoing := b.Blocks[index].Outgoing
 		for messageIndex := range outgoing {
@@ -52,21 +49,12 @@ func (b *Body) collectBundles(network *Network, localMessages []LocalMessage, lo
 		}
 	}
 	for index := range b.Blocks {
-		outgoing := b.Blocks[index].Outgoing
-		for messageIndex := range outgoing {
-			message := &outgoing[messageIndex]
-			if len(localMessages) > 0 && localMessages[0].Message == message {
-				localMessages = localMessages[1:]
-				continue
-			}
+		for _, message := range b.Blocks[index].Outgoing {
 			group := &groups[network.PartitionOf(message.Recipient)]
-			group.Messages = append(group.Messages, *message)
+			group.Messages = append(group.Messages, message)
 		}
 	}
 	for _, ack := range b.EmittedAcks {
-		if hasLocalMessages && local.isLocalAck(ack) {
-			continue
-		}
 		group := &groups[network.PartitionOf(ack.Sender)]
 		group.Acks = append(group.Acks, ack)
 	}

@@ -153,11 +153,9 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 	r.signatures.forgetChangedKeys(executed.execution.Authorizations)
 	r.recordBatchDuration(batch, executed.selection != nil)
 	if executed.selection != nil {
-		executed.selection.LocalMessageCount = len(batch.Summary.LocalMessages)
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
 		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),
-			"messages", len(executed.selection.Messages), "local_messages", len(batch.Summary.LocalMessages),
-			"checkpoints", len(batch.Body.Checkpoints), "bytes", len(batch.Summary.Encoded),
+			"messages", len(executed.selection.Messages), "checkpoints", len(batch.Body.Checkpoints), "bytes", len(batch.Summary.Encoded),
 			"pending_operations", r.mempool.CountOperations(), "duration_ms", r.config.Loop.Now().Sub(r.policy.ProposalTime()).Milliseconds())
 	}
 	if r.mempool.ResolveBatch(header, executed.execution.IterateOutcomes) {

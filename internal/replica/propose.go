@@ -149,10 +149,6 @@ func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round,
 	reservedCost := min(proposer.OperationCost*r.mempool.CountVerified(), costLimit/operationShareDivisor)
 	selection := r.delivery.Select(round, min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
 	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / proposer.OperationCost
-	if r.options.Ledger.CreditsInBatch { // A payment within the partition adds its message and its ack to the same batch.
-		const localCost = 2
-		operationLimit -= operationLimit * localCost / (proposer.OperationCost*r.network.PartitionCount + localCost)
-	}
 	input := ledger.Input{
 		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
 		Epoch:          epoch,

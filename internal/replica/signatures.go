@@ -16,11 +16,8 @@ import (
 const (
 	smallSignatureGroup, largeSignatureGroup = 64, 512
 	maxSmallGroupSignatures                  = 3 * smallSignatureGroup
-	// parallelSignatureGroups is the number of groups that one proposal of every partition should have in all.
-	parallelSignatureGroups = 4
-	// maxPredictedKeys bounds signatureStage.predictedKeys to about 10 MB. Where there are
-	// few partitions, they share maxNetworkPredictedKeys instead.
-	maxPredictedKeys, maxNetworkPredictedKeys = 100_000, 600_000
+	// maxPredictedKeys bounds signatureStage.predictedKeys to about 10 MB.
+	maxPredictedKeys = 100_000
 )
 
 // signatureStage checks owner signatures outside the loop.
@@ -118,7 +115,7 @@ func (s *signatureStage) forgetChangedKeys(authorizations []chain.Request) {
 }
 
 func (s *signatureStage) learnKey(request *chain.Request) {
-	if s.predictedKeys == nil || len(s.predictedKeys) >= max(maxPredictedKeys, maxNetworkPredictedKeys/s.verifier.Network().PartitionCount) {
+	if s.predictedKeys == nil || len(s.predictedKeys) >= maxPredictedKeys {
 		s.predictedKeys = map[protocol.ChainID]protocol.PublicKey{}
 	}
 	if request.Operation.Kind == protocol.OperationTransfer {
@@ -176,11 +173,7 @@ func (s *signatureStage) startJob(signatures *proposalSignatures, job *signature
 		job.isDone = true
 		return
 	}
-	groupSize := largeSignatureGroup
-	if groupCount := parallelSignatureGroups / s.verifier.Network().PartitionCount; groupCount > 1 {
-		groupSize = min(max((len(job.requests)+groupCount-1)/groupCount, smallSignatureGroup), largeSignatureGroup)
-	}
-	s.loop.Offload(func() { job.results = s.verifyInGroups(job.requests, groupSize, &signatures.isCanceled) }, func() {
+	s.loop.Offload(func() { job.results = s.verifyInGroups(job.requests, largeSignatureGroup, &signatures.isCanceled) }, func() {
 		job.isDone = true
 		signatures.onJobDone()
 	})

@@ -51,9 +51,6 @@ func (c *checker) collectPartition(h *history, partition protocol.PartitionID) e
 		hash = batch.header.Parent
 	}
 	for _, body := range bodies {
-		if count := len(body.ListLocalMessages(c.simulation.network)); count > 0 {
-			c.simulation.counters["local message"] += count
-		}
 		h.acks = append(append(h.acks, body.IncomingAcks...), body.EmittedAcks...)
 		for index := range body.BlockCount() {
 			block := body.GetBlock(index)

@@ -11,10 +11,6 @@ type Draft struct {
 	chain Chain
 	// channels is empty except between a Prefetch and the end of the next block.
 	channels channelSet
-	// acks are those of ApplyAcks. The next block does not queue the messages that they cover.
-	acks []protocol.Ack
-	// isAckPredicted is the argument of PredictAcks, or nil.
-	isAckPredicted func(recipient protocol.ChainID) bool
 
 	loaded       Packed
 	loadedHeight protocol.BlockHeight
@@ -50,7 +46,7 @@ func (d *Draft) LoadOutbox(p *Packed, id protocol.ChainID, source PageSource) {
 
 func (d *Draft) startVersion(p *Packed) {
 	d.channels.reset()
-	d.loaded, d.isOutboxOnly, d.acks, d.isAckPredicted = *p, false, nil, nil
+	d.loaded, d.isOutboxOnly = *p, false
 	if d.arena == nil {
 		d.arena = new(merkle.Arena)
 	}

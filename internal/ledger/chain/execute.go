@@ -75,10 +75,6 @@ func (d *Draft) BuildBlock(context *Context, messages []protocol.Message, reques
 		block.Operations = append(block.Operations, protocol.ExecutedOperation{Operation: *e.executed[i].Operation, Result: result})
 	}
 	block.Outgoing = append(block.Outgoing, e.outgoing...)
-	d.markAcknowledged()
-	if err := d.applyPredictedAcks(e.outgoing); err != nil {
-		return Execution{}, err
-	}
 	if err := e.finishBlock(c, block.ComputeHash()); err != nil {
 		return Execution{}, err
 	}
@@ -110,7 +106,6 @@ func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash p
 	if expected := c.ComputeStateHash(); block.StateHash != expected {
 		return newStateHashError(block, expected)
 	}
-	d.markAcknowledged()
 	if err := e.finishBlock(c, blockHash); err != nil {
 		return err
 	}

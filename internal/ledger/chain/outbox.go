@@ -1,8 +1,6 @@
 package chain
 
 import (
-	"math"
-
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -11,52 +9,9 @@ import (
 // OutboxCount returns the number of sent messages that have no ack yet.
 func (c *Chain) OutboxCount() uint64 { return c.roots[MapOutbox].Count() }
 
-// PredictAcks makes BuildBlock assume an ack for each message to a recipient that isPredicted reports.
-// The caller must discard d unless the same batch acknowledges all of those messages.
-func (d *Draft) PredictAcks(isPredicted func(recipient protocol.ChainID) bool) {
-	d.isAckPredicted = isPredicted
-}
-
-// markAcknowledged applies the argument of ApplyAcks to the channels of the executed block.
-func (d *Draft) markAcknowledged() {
-	pending := d.channels.pending
-	for _, ack := range d.acks {
-		if index, found := d.channels.peers.findKey(ack.Recipient); found && ack.Sender == d.chain.id {
-			pending[index].acknowledged = max(pending[index].acknowledged, ack.Sequence)
-		}
-	}
-	d.acks = nil
-}
-
-// applyPredictedAcks applies the argument of PredictAcks to outgoing, the messages of the executed
-// block. Their acks also cover the earlier messages of their channels.
-func (d *Draft) applyPredictedAcks(outgoing []protocol.Message) error {
-	var acks []protocol.Ack
-	for index := 0; d.isAckPredicted != nil && index < len(outgoing); index++ {
-		message := &outgoing[index]
-		channelIndex, _ := d.channels.peers.findKey(message.Recipient)
-		channel := &d.channels.pending[channelIndex]
-		if channel.acknowledged == math.MaxUint64 || !d.isAckPredicted(message.Recipient) {
-			continue
-		}
-		channel.acknowledged = math.MaxUint64
-		if d.chain.OutboxCount() > 0 {
-			acks = append(acks, protocol.Ack{Sender: message.Sender, Recipient: message.Recipient, Sequence: message.Sequence})
-		}
-	}
-	d.isAckPredicted = nil
-	return d.removeAcked(acks)
-}
-
-// ApplyAcks removes the outbox entries that acks cover, including those that the next
-// block would add. It ignores acks for other senders.
+// ApplyAcks removes the outbox entries that acks cover. It ignores acks for other senders.
 func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
-	d.acks = acks
-	return d.removeAcked(acks)
-}
-
-func (d *Draft) removeAcked(acks []protocol.Ack) error {
-	if len(acks) == 0 || d.chain.OutboxCount() == 0 {
+	if len(acks) == 0 {
 		return nil
 	}
 	c := &d.chain

@@ -9,7 +9,7 @@ type pendingChannel struct {
 	recent, original Channel
 	cold             Channel // zero unless isColdRead
 	peer             protocol.ChainID
-	// acknowledged is the last sequence that needs no outbox entry.
+	// acknowledged is the last sequence that needs no outbox entry. Only a Replayer sets it.
 	acknowledged         protocol.Sequence
 	needsAck, isColdRead bool
 }

@@ -15,11 +15,14 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 	}
 	p.counts.Batches++
 	p.checkVersionRules(batch)
-	p.applyIncomingAcks(batch, false)
+	if p.hasFullModel {
+		for _, ack := range batch.Body.IncomingAcks {
+			p.applyIncomingAck(ack)
+		}
+	}
 	for index := range batch.Body.BlockCount() {
 		p.applyBlock(header, batch.Body.GetBlock(index), batch.Summary.BlockHashes[index])
 	}
-	p.applyIncomingAcks(batch, true)
 	for _, ack := range batch.Body.EmittedAcks {
 		if p.closing != nil {
 			p.emittedAcks = append(p.emittedAcks, ack)
@@ -28,16 +31,6 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 		}
 	}
 	p.compareWithReplay(header.Height)
-}
-
-// applyIncomingAcks applies either the acks that may cover a message of batch itself, or the others.
-func (p *partition) applyIncomingAcks(batch *protocol.CertifiedBatch, areLocal bool) {
-	for _, ack := range batch.Body.IncomingAcks {
-		isLocal := batch.Certificate.Header.HasVersion(protocol.Version2) && p.getPartition(ack.Recipient) == p
-		if p.hasFullModel && isLocal == areLocal {
-			p.applyIncomingAck(ack)
-		}
-	}
 }
 
 func (p *partition) applyIncomingAck(ack protocol.Ack) {

@@ -148,12 +148,6 @@ func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {
 	for _, ack := range batch.Body.IncomingAcks {
 		s.removeAckedMessages(ack)
 	}
-	// A local message is never pending, but its ack also covers the earlier messages of its channel.
-	for _, message := range batch.Summary.LocalMessages {
-		if message.IsFirst && len(backlog.messages) > 0 {
-			s.removeAckedMessages(protocol.Ack{Sender: message.Sender, Recipient: message.Recipient, Sequence: message.Sequence - 1})
-		}
-	}
 	for _, bundle := range batch.Summary.Bundles {
 		position := 0
 		for index := range bundle.Messages {

@@ -9,7 +9,7 @@ import (
 )
 
 // VerifyEvidence checks that evidence, an encoded list of deliveries, proves
-// every message that body consumes and every ack that it includes, unless body itself does. missing lists
+// every message that body consumes and every ack that it includes. missing lists
 // the hashes of the source headers that have no votes and are not known to be
 // certified. The proof holds only once those are certified: see FetchCertificates.
 func VerifyEvidence(
@@ -20,7 +20,7 @@ func VerifyEvidence(
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidDelivery, err)
 	}
-	if err := checkInputsProven(verifier.Network(), header, body, deliveries); err != nil {
+	if err := checkInputsProven(verifier.Network(), header.Partition, body, deliveries); err != nil {
 		return nil, err
 	}
 	for index := range deliveries {
@@ -41,12 +41,12 @@ func VerifyEvidence(
 	return missing, nil
 }
 
-func checkInputsProven(network *protocol.Network, header *protocol.Header, body *protocol.Body, deliveries []Delivery) error {
+func checkInputsProven(network *protocol.Network, partition protocol.PartitionID, body *protocol.Body, deliveries []Delivery) error {
 	// A message is identified by the ack that would cover exactly it.
 	messages := make(map[protocol.Ack]*protocol.Message, len(body.EmittedAcks))
 	acks := make(map[protocol.Ack]bool, len(body.IncomingAcks))
 	for index := range deliveries {
-		content, err := deliveries[index].Open(network, header.Partition)
+		content, err := deliveries[index].Open(network, partition)
 		if err != nil {
 			return err
 		}
@@ -57,33 +57,21 @@ func checkInputsProven(network *protocol.Network, header *protocol.Header, body 
 			acks[ack] = true
 		}
 	}
-	var local localSources
 	for _, ack := range body.IncomingAcks {
-		if acks[ack] {
-			continue
-		}
-		index, found := slices.BinarySearchFunc(body.EmittedAcks, ack, protocol.CompareEmittedAcks)
-		if !found || body.EmittedAcks[index] != ack || !header.HasVersion(protocol.Version2) {
+		if !acks[ack] {
 			return fmt.Errorf("%w: no proof of ack %+v", ErrInvalidDelivery, ack)
-		}
-		if local.messages == nil {
-			local = newLocalSources(network, body)
 		}
 	}
 	for blockIndex := range body.Blocks {
 		consumed := body.Blocks[blockIndex].Consumed
 		for index := range consumed {
 			identity := identifyMessage(&consumed[index])
-			proven := messages[identity]
-			if proven == nil {
-				proven = local.addDependency(blockIndex, identity)
-			}
-			if proven == nil || !proven.Equal(&consumed[index]) {
+			if proven := messages[identity]; proven == nil || !proven.Equal(&consumed[index]) {
 				return fmt.Errorf("%w: no proof of message %+v", ErrInvalidDelivery, identity)
 			}
 		}
 	}
-	return local.checkAcyclic(body)
+	return nil
 }
 
 func checkSource(network *protocol.Network, source, target *protocol.Header) error {

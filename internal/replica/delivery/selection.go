@@ -13,8 +13,6 @@ type Selection struct {
 	Acks     []protocol.Ack
 	// MinimumTimestamp is the earliest timestamp that the batch may have.
 	MinimumTimestamp protocol.Timestamp
-	// LocalMessageCount is the number of local messages of the built batch. The caller sets it before ConfirmSelection.
-	LocalMessageCount int
 
 	// proofs lists the entries that the evidence needs. It may omit their votes,
 	// which omitted then holds by header hash.
@@ -204,7 +202,7 @@ func (s *Service) readChannelPosition(id channelID) channelPosition {
 
 // ConfirmSelection reports that body, built from selection, was certified.
 func (s *Service) ConfirmSelection(selection *Selection, body *protocol.Body) {
-	consumedCount := -selection.LocalMessageCount
+	consumedCount := 0
 	for index := range body.Blocks {
 		consumedCount += len(body.Blocks[index].Consumed)
 	}
