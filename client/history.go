@@ -129,14 +129,11 @@ func (c *Client) decodeBatch(ctx context.Context, response *cairnv1.StreamBatche
 	if err != nil {
 		return nil, err
 	}
-	body, summary, err := protocol.DecodeBody(c.network, partition, response.Body)
-	if err == nil {
-		err = summary.Check(&certificate.Header)
-	}
+	batch, err := protocol.DecodeCertifiedBatch(c.network, partition, certificate, response.Body)
 	if err != nil {
 		return nil, newProofError("body of batch %d of partition %d: %v", height, partition, err)
 	}
-	return &CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
+	return batch, nil
 }
 
 // ChainUpdate is what one batch added to a watched chain.

@@ -73,6 +73,19 @@ func (b *Body) Summarize(network *Network) *Summary {
 	return b.computeRoots(network, encoded, blockHashes)
 }
 
+// DecodeCertifiedBatch decodes a body of partition and checks it against the header of
+// certificate, whose votes it does not verify. The result aliases encodedBody.
+func DecodeCertifiedBatch(network *Network, partition PartitionID, certificate *Certificate, encodedBody []byte) (*CertifiedBatch, error) {
+	body, summary, err := DecodeBody(network, partition, encodedBody)
+	if err == nil {
+		err = summary.Check(&certificate.Header)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
+}
+
 // DecodeBody decodes a body of partition, checks its structure and computes its
 // roots. The results alias encoded.
 func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body, *Summary, error) {

@@ -68,12 +68,9 @@ func (r *Replica) decodeLoggedCertificate(height protocol.BatchHeight, encoded [
 }
 
 func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {
-	body, summary, err := protocol.DecodeBody(r.network, r.config.Partition, encodedBody)
-	if err == nil {
-		err = summary.Check(&certificate.Header)
-	}
+	batch, err := protocol.DecodeCertifiedBatch(r.network, r.config.Partition, certificate, encodedBody)
 	if err != nil {
 		return nil, fmt.Errorf("batch %d of partition %d: %w", certificate.Header.Height, r.config.Partition, err)
 	}
-	return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, nil
+	return batch, nil
 }

@@ -166,11 +166,7 @@ func verifyRemoteBatch(verifier *protocol.Verifier, partition protocol.Partition
 	if err := verifier.VerifyOldCertificate(certificate); err != nil {
 		return nil, err
 	}
-	body, summary, err := protocol.DecodeBody(verifier.Network(), partition, response.Body)
-	if err != nil {
-		return nil, err
-	}
-	return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, summary.Check(header)
+	return protocol.DecodeCertifiedBatch(verifier.Network(), partition, certificate, response.Body)
 }
 
 // searchPayments is one pass of searchHistory. The waiters that earlier passes have left go first, so new ones cannot starve them.

@@ -161,11 +161,7 @@ func readVerifiedBatch(
 			return nil, err
 		}
 	}
-	body, summary, err := protocol.DecodeBody(verifier.Network(), header.Partition, encodedBody)
-	if err != nil {
-		return nil, err
-	}
-	return &protocol.CertifiedBatch{Certificate: certificate, Body: body, Summary: summary}, summary.Check(header)
+	return protocol.DecodeCertifiedBatch(verifier.Network(), header.Partition, certificate, encodedBody)
 }
 
 // checkParent checks that header extends parent, unless that is nil.
