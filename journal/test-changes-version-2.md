@@ -78,3 +78,12 @@ sources as unreachable; `TestLatePivotOutlastsAnOutageOfAllSourcesAtEachRequest`
 | A head's verification error is ignored | Fails | Fails |
 | A page's verification error is ignored | Passes | Fails |
 | A summary's verification error is ignored | Passes | Passes, but `TestSummaryMustBeExactlyThatOfItsManifestEntry` fails |
+
+## The serving pace
+
+The pace became a feedback loop ([why](bare-quorum.md)), so `RecordBatch` takes a batch's times instead of a flag.
+
+| Test | Change |
+|---|---|
+| `TestSourceServesSlowlyOnlyWhileItsBatchesAreLate` | It reports a batch every 50 ms, from one second before the joiner starts, and timely ones afterwards. It expects the same 8 MiB/s per slot, and the same end within 1 s. |
+| `TestServingRateFollowsSpareCoresAndQuorum` | Replaced by `TestServingRateFallsOnlyOnNodesThatDelayBatches`, which has its cases except the proportional rate, which is gone, and six more. |

@@ -49,8 +49,12 @@ func (r *Replica) applyNextBatch() {
 		return
 	}
 	follower.isExecuting, executed = true, &candidate{}
+	startTime := r.config.Loop.Now()
 	r.runExecution(func() (work, done func()) {
-		return func() { executed.execution, err = r.executeCertified(batch) }, func() { r.finishApply(batch, executed, err) }
+		return func() { executed.execution, err = r.executeCertified(batch) }, func() {
+			executed.localDuration = r.config.Loop.Now().Sub(startTime)
+			r.finishApply(batch, executed, err)
+		}
 	})
 }
 
@@ -151,7 +155,7 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 		return nil
 	}
 	r.signatures.forgetChangedKeys(executed.execution.Authorizations)
-	r.recordBatchDuration(batch, executed.selection != nil)
+	r.recordBatchDuration(batch, executed)
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
 		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),

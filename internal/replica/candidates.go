@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
@@ -24,6 +26,10 @@ type candidate struct {
 	signatures *proposalSignatures
 	// awaitsSources is set while a source batch is not known to be certified.
 	awaitsSources bool
+	// localDuration is the time that this node took to build, validate or execute the batch.
+	localDuration time.Duration
+	// arrivalTime is when the machine requested the validation.
+	arrivalTime time.Time
 }
 
 func (s *candidateSet) addCandidate(added *candidate) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
 // The work for a joiner's late pivot, as parts of the network's intervals. See docs/internals/bootstrap.md#late-pivot.
@@ -34,15 +35,17 @@ func (r *Replica) addRequestedSavepoint(previous *protocol.Header) {
 
 // serveJoiners follows each applied batch. The work for joiners yields to slow batches, except on
 // a node that is slow because it restores, and that other joiners need as a source.
-func (r *Replica) serveJoiners(batch *protocol.CertifiedBatch, batchDuration time.Duration) {
-	targetDuration := r.policy.GetTargetDuration()
+func (r *Replica) serveJoiners(batch *protocol.CertifiedBatch, batchDuration, localDuration time.Duration) {
 	if !r.isNodeRejoining() {
-		r.stateSync.RecordBatch(batchDuration > targetDuration/2)
+		r.stateSync.RecordBatch(statesync.BatchTiming{
+			Duration: batchDuration, LocalDuration: localDuration, TargetDuration: r.policy.GetUnloadedTargetDuration(),
+			HasSpareVoters: r.hasSpareVoters(&batch.Certificate.Header),
+		})
 	}
 	expediter := &r.checkpoints.expediter
 	r.addRequestedSavepoint(expediter.previous)
 	expediter.chargeBudget(&batch.Certificate.Header, len(batch.Body.Checkpoints), r.network.CheckpointInterval)
-	expediter.recordBatch(batchDuration, targetDuration, r.stateSync.AreCheckpointsRequested() || r.hasRequestedCheckpoints())
+	expediter.recordBatch(batchDuration, r.policy.GetTargetDuration(), r.stateSync.AreCheckpointsRequested() || r.hasRequestedCheckpoints())
 }
 
 func (r *Replica) isNodeRejoining() bool {

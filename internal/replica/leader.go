@@ -59,15 +59,22 @@ func (r *Replica) followNextProposer() {
 }
 
 // recordBatchDuration adapts the batch size, and ends the term of this node if it leads slowly.
-func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, isOwnProposal bool) {
+func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, executed *candidate) {
 	duration, isSlowLeader := r.policy.RecordBatch(r.config.Loop.Now(), proposer.AppliedBatch{
-		CertifiedBatch: batch, IsOwnProposal: isOwnProposal, RoundTrip: r.machine.MarginRoundTrip(),
-		Lag: r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
+		CertifiedBatch: batch, IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(),
+		HasSpareVoters: r.hasSpareVoters(&batch.Certificate.Header),
+		Lag:            r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
 	})
-	r.serveJoiners(batch, duration)
+	r.serveJoiners(batch, duration, executed.localDuration)
 	if isSlowLeader {
 		r.machine.ResignLeadership()
 	}
+}
+
+// hasSpareVoters reports whether the active members of header reach the durability margin.
+func (r *Replica) hasSpareVoters(header *protocol.Header) bool {
+	epoch, isKnown := r.config.Verifier.FindEpoch(header.NextEpoch())
+	return !isKnown || header.Height == 0 || header.Leadership.Active.Count() >= epoch.Margin()
 }
 
 // suspectLeaderOfDelay suspects a leader that has left out, for too long, work that waits since waitStart.

@@ -128,7 +128,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 		}
 	}
 	return work, func() {
-		r.proposal.isBuilding = false
+		r.proposal.isBuilding, built.localDuration = false, r.config.Loop.Now().Sub(r.policy.ProposalTime())
 		if mustResign {
 			r.machine.ResignLeadership()
 		}

@@ -92,3 +92,47 @@ func TestJoinerVotesPromptlyWhileTheQuorumNeedsIt(t *testing.T) {
 
 	require.Less(t, joiner.measureTransfer(), 2*joiner.options.BatchInterval)
 }
+
+func TestJoinerVotesPromptlyWhileABareQuorumIsSlow(t *testing.T) {
+	const slowDelay = 70 * time.Millisecond
+	c, joiner := launchWithJoiner(t)
+	followers := c.findFollowersInHalf(0)
+	followers[0].loop.Stop()
+	joiner.submitTransfersFor(4 * time.Second)
+	followers[1].sendDelay = slowDelay
+
+	joiner.submitTransfersFor(4 * time.Second)
+
+	require.Equal(t, c.committee.Record.Margin(), joiner.follower.applied.Header.Leadership.Active.Count())
+	require.Less(t, joiner.measureTransfer(), 3*slowDelay, "each of two batches may wait for the slow member once, for the margin")
+}
+
+func TestBareQuorumWithASlowMemberKeepsItsThroughput(t *testing.T) {
+	const rate = 3000
+	c := launchCluster(t, nil, withLeaderTerm(time.Hour), func(c *testCluster) {
+		c.committee.Genesis.OperationTTL, c.committee.Genesis.OutcomeRetention = time.Minute, 2*time.Minute
+		for index := range c.accounts {
+			c.accounts[index].Balance = 1 << 20
+		}
+	})
+	followers := slices.Concat(c.findFollowersInHalf(0), c.findFollowersInHalf(1))
+	n := followers[0]
+	n.offerLoad(rate, time.Second)
+	followers[1].loop.Stop()
+	n.offerLoad(rate, 2*time.Second)
+	followers[2].sendDelay = 150 * time.Millisecond
+	var maxLatency time.Duration
+	n.Subscribe(func(batch *protocol.CertifiedBatch) {
+		for _, block := range batch.Body.Blocks {
+			for _, credit := range block.Consumed {
+				maxLatency = max(maxLatency, c.Now().Sub(credit.OperationID.Timestamp().Time()))
+			}
+		}
+	})
+
+	refusedCount := n.offerLoad(rate, 6*time.Second)
+
+	t.Logf("the slowest payment took %s", maxLatency)
+	require.Zero(t, refusedCount)
+	require.Less(t, maxLatency, 1500*time.Millisecond)
+}

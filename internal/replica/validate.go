@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
@@ -13,16 +14,16 @@ import (
 // certify the height, a node that has fallen behind saves the checks and the votes.
 // While the node's other partitions are still restoring, it waits longer, and so
 // spends its CPU time on a vote only if the quorum needs it. It does not wait
-// once leaders rely on its votes. See docs/internals/bootstrap.md#scheduling.
+// once leaders rely on its votes, or while the quorum is slow. See docs/internals/bootstrap.md#scheduling.
 func (r *Replica) queueValidation(proposal consensus.Validation) {
-	ledger := r.ledger
+	ledger, arrivalTime := r.ledger, r.gate.Now()
 	start := func() {
 		if r.ledger == ledger {
-			r.runExecution(func() (work, done func()) { return r.prepareValidation(proposal) })
+			r.runExecution(func() (work, done func()) { return r.prepareValidation(proposal, arrivalTime) })
 		}
 	}
 	switch {
-	case !proposal.IsVoteExpected && r.isNodeRejoining():
+	case !proposal.IsVoteExpected && r.isNodeRejoining() && !r.isQuorumSlow(proposal.Header):
 		r.gate.Schedule(r.options.Consensus.RoundTimeout/2, start)
 	case r.queue.countBytes() > 0:
 		r.gate.Post(start)
@@ -31,8 +32,15 @@ func (r *Replica) queueValidation(proposal consensus.Validation) {
 	}
 }
 
+// isQuorumSlow reports that the parent of header was late and had no spare voters, so one more vote would replace the slowest.
+// It compares timestamps, because a joiner's own times include its restore.
+func (r *Replica) isQuorumSlow(header *protocol.Header) bool {
+	parent := &r.follower.machineTip.Header
+	return !r.hasSpareVoters(parent) && header.Timestamp.Sub(parent.Timestamp) > r.policy.GetTargetDuration()/2
+}
+
 // prepareValidation returns the execution of a proposal, unless the verdict is known or unnecessary.
-func (r *Replica) prepareValidation(proposal consensus.Validation) (work, done func()) {
+func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime time.Time) (work, done func()) {
 	if proposal.Header.Height <= r.machine.HighestCertificate().Header.Height {
 		return nil, nil
 	}
@@ -42,7 +50,7 @@ func (r *Replica) prepareValidation(proposal consensus.Validation) (work, done f
 	}
 	r.policy.RecordProposal(r.gate.Now())
 	proposal.Prepared = proposal.Prepared || r.machine.IsPrepared(proposal.HeaderHash)
-	executed := &candidate{headerHash: proposal.HeaderHash}
+	executed := &candidate{headerHash: proposal.HeaderHash, arrivalTime: arrivalTime}
 	var missingSources []protocol.Hash
 	var err error
 	return func() { missingSources, err = r.executeProposal(proposal, executed) }, func() {
@@ -148,7 +156,7 @@ func (r *Replica) finishValidation() bool {
 			}
 		}
 		pending.signatures.cancel()
-		pending.signatures = nil
+		pending.signatures, pending.localDuration = nil, r.gate.Now().Sub(pending.arrivalTime)
 		r.candidates.pending = slices.Delete(r.candidates.pending, index, index+1)
 		r.sendVerdict(pending.headerHash, nil)
 		return true

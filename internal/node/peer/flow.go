@@ -2,6 +2,7 @@ package peer
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ const (
 	maxTimeout     = time.Minute
 	// sampleLifetime is how long a response counts for that median and for the ranking of its source.
 	sampleLifetime = 30 * time.Second
+	// responseTimeHalfLife is the decay of EstimateResponseTime.
+	responseTimeHalfLife = 2 * time.Second
 	// A source is slow below the best rate divided by slowRateDivisor.
 	slowRateDivisor = 8
 	// A transfer outlasts its timeout only at minProgressBytesPerSecond or more, and up to maxTransferDuration.
@@ -191,6 +194,15 @@ func (f *FlowController) GetRate(source protocol.PublicKey) float64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.samples[source].bytesPerSecond
+}
+
+// EstimateResponseTime returns the duration of the latest response of source, or 0 if there is none.
+// The estimate decays, so that a source that was slow is tried again.
+func (f *FlowController) EstimateResponseTime(source protocol.PublicKey, now time.Time) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	sample := f.samples[source]
+	return time.Duration(float64(sample.duration) * math.Exp2(-float64(now.Sub(sample.arrivalTime).Abs())/float64(responseTimeHalfLife)))
 }
 
 func (f *FlowController) findBestRate(now time.Time) (bytesPerSecond float64) {

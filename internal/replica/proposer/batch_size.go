@@ -28,6 +28,8 @@ type batchSizer struct {
 	baseDuration time.Duration
 	// roundTrip is the round trip time to the committee.
 	roundTrip time.Duration
+	// isDegraded is set from a batch without spare voters until one that has them and is not full.
+	isDegraded bool
 }
 
 func computeBatchCost(body *protocol.Body) int {
@@ -43,9 +45,17 @@ func (s *batchSizer) getLimit(round protocol.Round) int {
 	return (MinBatchCost + max(s.extraCost, MinBatchCost*int(s.roundTrip/roundTripPerMinBatch))) >> min(round, maxRoundHalvings)
 }
 
-// getTargetDuration returns how long a full batch should take. Where round trips are
-// long, it grows so that they remain a minor part of it.
+// getTargetDuration returns how long a full batch should take. Without spare voters, every batch waits
+// for the slowest member. Smaller batches would not shorten that wait, and would only lower the throughput.
 func (s *batchSizer) getTargetDuration(config *Config) time.Duration {
+	if s.isDegraded {
+		return max(s.getNormalTargetDuration(config), config.RoundTimeout)
+	}
+	return s.getNormalTargetDuration(config)
+}
+
+// getNormalTargetDuration grows where round trips are long, so that they remain a minor part of it.
+func (s *batchSizer) getNormalTargetDuration(config *Config) time.Duration {
 	const baseFactor = 3
 	timeout := config.RoundTimeout
 	return max(min(baseFactor*s.baseDuration, timeout*3/2), timeout*2/5, 2*config.getNominalInterval())

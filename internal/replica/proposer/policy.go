@@ -91,8 +91,14 @@ func (p *Policy) ProgressTime() time.Time { return p.progressTime }
 // GetCostLimit returns the largest cost of a proposal in round.
 func (p *Policy) GetCostLimit(round protocol.Round) int { return p.sizer.getLimit(round) }
 
-// GetTargetDuration returns how long a batch at the cost limit should take.
-func (p *Policy) GetTargetDuration() time.Duration { return p.sizer.getTargetDuration(&p.config) }
+// GetTargetDuration returns how long a batch at the cost limit should take while there are spare voters.
+func (p *Policy) GetTargetDuration() time.Duration { return p.sizer.getNormalTargetDuration(&p.config) }
+
+// GetUnloadedTargetDuration is GetTargetDuration without the growth that slow members cause.
+func (p *Policy) GetUnloadedTargetDuration() time.Duration {
+	unloaded := batchSizer{baseDuration: min(p.sizer.baseDuration, expectedRoundTrips*p.sizer.roundTrip)}
+	return unloaded.getNormalTargetDuration(&p.config)
+}
 
 // FindProposalTime returns when the proposal of round 0 is due, or a time after now at which to ask again.
 // Somebody waits for urgent work, and nobody for deferrable work.
@@ -115,6 +121,8 @@ func (p *Policy) FindProposalTime(now time.Time, hasUrgentWork, hasDeferrableWor
 type AppliedBatch struct {
 	*protocol.CertifiedBatch
 	IsOwnProposal bool
+	// HasSpareVoters reports that the active members reach the durability margin.
+	HasSpareVoters bool
 	// Lag is the certified time from the batch to the highest known certificate.
 	Lag time.Duration
 	// RoundTrip is the round trip time to the committee.
@@ -131,6 +139,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	totalDuration = min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(p.applyTime), timeout)
 	p.applyTime, p.sizer.roundTrip = now, batch.RoundTrip
 	p.wasFull = p.sizer.recordBatch(cost, totalDuration, &p.config)
+	p.sizer.isDegraded = !batch.HasSpareVoters || p.sizer.isDegraded && p.wasFull
 	if p.wasFull || batch.Lag > timeout/2 {
 		p.progressTime = now
 	}
@@ -141,7 +150,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	}
 	expectedDuration := max(p.typicalDuration, p.config.getNominalInterval(), expectedRoundTrips*batch.RoundTrip)
 	if cost > max(2*p.typicalCost, MinBatchCost) {
-		expectedDuration = max(expectedDuration, p.GetTargetDuration())
+		expectedDuration = max(expectedDuration, p.sizer.getTargetDuration(&p.config))
 	}
 	p.ownBatchCount++
 	return totalDuration, p.ownBatchCount > handoverBatches && duration > slownessFactor*expectedDuration

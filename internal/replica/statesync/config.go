@@ -35,6 +35,8 @@ const (
 	maxLeaseAge = 10 * time.Minute
 	// minChunkTimeout is the shortest wait after which a chunk is also requested from another source.
 	minChunkTimeout = time.Second
+	// minRankedResponseTime is the response time below which sources rank alike.
+	minRankedResponseTime = 50 * time.Millisecond
 	// A demotion lasts demotionTimeouts, and a download without progress is abandoned after stallTimeouts.
 	demotionTimeouts = 30
 	stallTimeouts    = 10

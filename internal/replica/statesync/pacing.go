@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -12,49 +13,84 @@ const (
 	// votingServeBytesPerSecond applies for votingDuration after any batch. Without a quorum, nothing needs the CPU time.
 	votingServeBytesPerSecond = 128 << 20
 	votingDuration            = 2 * time.Second
-	// For busyDuration after a late batch, the rate falls with the spare CPU time, down to
-	// minServeBytesPerCore. That takes about a tenth of the cores.
-	busyDuration         = time.Second
-	minServeBytesPerCore = 8 << 20
-	// maxUtilization is the share of the cores above which none is spare.
-	maxUtilization = 0.6
+	// Without spare voters, the larger of these two bounds the rate. The first takes about a third of the cores.
+	degradedServeBytesPerCore, serveBytesPerSpareCore = 12 << 20, 48 << 20
+	// Late batches lower the rate to busyServeBytesPerCore. Those that exceed their
+	// target duration without spare voters lower it to minServeBytesPerCore.
+	busyServeBytesPerCore, minServeBytesPerCore = 8 << 20, 2 << 20
+	// The rate halves at most once per decreaseInterval, and otherwise doubles in each doublingInterval.
+	decreaseInterval, doublingInterval = 100 * time.Millisecond, 500 * time.Millisecond
+	// A node has delayed a late batch if it took more than maxLocalShare of its
+	// duration, or if at most minSpareShare of its cores are spare.
+	maxLocalShare, minSpareShare = 0.4, 0.16
 )
 
-// servePacer sets the serving rate of a node. It is safe for concurrent use.
+// BatchTiming describes a batch that a partition has applied while voting.
+type BatchTiming struct {
+	// Duration is the time from the proposal to the application. The batch is late above half of TargetDuration.
+	Duration, TargetDuration time.Duration
+	// LocalDuration is the part of Duration in which this node built, validated or executed the batch.
+	LocalDuration  time.Duration
+	HasSpareVoters bool
+}
+
+// servePacer sets the serving rate of a node. Only the nodes that delay batches lower
+// theirs, so joiners move to the other sources. It is safe for concurrent use.
 type servePacer struct {
 	coreCount     int
 	getSpareCores func() float64
 
-	mutex                  sync.Mutex
-	votingUntil, busyUntil time.Time
+	mutex                   sync.Mutex
+	bytesPerSecond          float64
+	batchTime, decreaseTime time.Time
 }
 
-// RecordBatch reports a batch that the partition has applied while voting. It paces the serving of the whole node.
-func (s *Service) RecordBatch(isLate bool) {
-	s.config.Budget.pacer.recordBatch(isLate, s.config.Loop.Now())
+// RecordBatch paces the serving of the whole node.
+func (s *Service) RecordBatch(batch BatchTiming) {
+	s.config.Budget.pacer.recordBatch(batch, s.config.Loop.Now())
 }
 
-func (p *servePacer) recordBatch(isLate bool, now time.Time) {
+func (p *servePacer) recordBatch(batch BatchTiming, now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.votingUntil = now.Add(votingDuration)
-	if isLate {
-		p.busyUntil = now.Add(busyDuration)
+	minRate, maxRate := p.computeRateBounds(batch)
+	rate, elapsed := min(p.bytesPerSecond, maxRate), now.Sub(p.batchTime).Abs()
+	switch {
+	case elapsed >= votingDuration:
+		rate = maxRate
+	case !p.hasDelayedBatch(batch) || rate < minRate:
+		rate = min(rate*math.Exp2(float64(elapsed)/float64(doublingInterval)), maxRate)
+	case now.Sub(p.decreaseTime).Abs() >= decreaseInterval:
+		rate, p.decreaseTime = max(rate/2, minRate), now
 	}
+	p.bytesPerSecond, p.batchTime = rate, now
+}
+
+func (p *servePacer) computeRateBounds(batch BatchTiming) (minRate, maxRate float64) {
+	coreCount := float64(p.coreCount)
+	minRate, maxRate = coreCount*busyServeBytesPerCore, votingServeBytesPerSecond
+	if !batch.HasSpareVoters {
+		maxRate = min(max(coreCount*degradedServeBytesPerCore, p.getSpareCores()*serveBytesPerSpareCore), maxRate)
+		if batch.Duration > batch.TargetDuration {
+			minRate = coreCount * minServeBytesPerCore
+		}
+	}
+	return min(minRate, maxRate), maxRate
+}
+
+func (p *servePacer) hasDelayedBatch(batch BatchTiming) bool {
+	return batch.Duration > batch.TargetDuration/2 &&
+		(float64(batch.LocalDuration) > maxLocalShare*float64(batch.Duration) || p.getSpareCores() <= minSpareShare*float64(p.coreCount))
 }
 
 // computeRate returns bytes per second, or 0 for no limit.
 func (p *servePacer) computeRate(now time.Time) int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch {
-	case now.Before(p.busyUntil):
-		spareShare := 1 - (1-p.getSpareCores()/float64(p.coreCount))/maxUtilization
-		return min(max(p.coreCount*minServeBytesPerCore, int(spareShare*votingServeBytesPerSecond)), votingServeBytesPerSecond)
-	case now.Before(p.votingUntil):
-		return votingServeBytesPerSecond
+	if now.Sub(p.batchTime).Abs() >= votingDuration {
+		return 0
 	}
-	return 0
+	return int(p.bytesPerSecond)
 }
 
 // computeServeInterval returns how long a response of payloadBytes occupies its serving slot.

@@ -68,6 +68,7 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 		}
 		d.recordResult(&result, answered.items[0].kind)
 		d.assessSource(request, &result)
+		request.source.wasIncomplete = len(result.failed) > 0 || len(answers) < len(answered.items)
 		d.retryItems(result.failed, append(slices.Clip(answered.failedSources), request.source))
 		d.retryItems(answered.items[len(answers):], answered.failedSources)
 		d.finishChunk()

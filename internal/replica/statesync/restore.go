@@ -273,6 +273,7 @@ func (s *Service) finishRestore(attempt *restore, err error) {
 	default:
 		s.progress, s.latestDownload = s.Progress(), nil
 		s.restore = nil
+		s.broadcastPayload(s.encodeOffer(nil)) // Other joiners would learn of this source only with their next poll.
 		attempt.callbacks.OnDone(err)
 	}
 }

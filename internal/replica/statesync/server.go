@@ -30,14 +30,19 @@ func (s *Service) FindLeasedHeight() protocol.BatchHeight {
 }
 
 func (s *Service) handleOfferRequest(from protocol.PublicKey, request *leaseRequest) {
+	s.sendPayload(from, s.encodeOffer(s.renewLease(from, *request)))
+}
+
+// encodeOffer lists the latest savepoints and leased, which may be nil.
+func (s *Service) encodeOffer(leased *storage.Savepoint) []byte {
 	var response offer
-	leased, savepoints := s.renewLease(from, *request), s.config.Store.ListSavepoints()
+	savepoints := s.config.Store.ListSavepoints()
 	for index, savepoint := range savepoints {
 		if savepoint == leased || index > len(savepoints)-maxOfferedPivots {
 			response.pivots = append(response.pivots, *savepoint.Certificate)
 		}
 	}
-	s.sendPayload(from, response.AppendTo([]byte{kindOffer}))
+	return response.AppendTo([]byte{kindOffer})
 }
 
 // renewLease returns the savepoint that request names, or nil if the store does not hold it.

@@ -1,9 +1,11 @@
 package statesync
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -20,6 +22,8 @@ type source struct {
 	isSilent bool
 	// hasDroppedPivot is set if the source serves only the items that have not changed since the pivot.
 	hasDroppedPivot bool
+	// wasIncomplete is set if the latest response lacked a valid answer for an item. Its short duration must not attract requests.
+	wasIncomplete bool
 }
 
 func (d *download) addSource(key protocol.PublicKey) {
@@ -29,12 +33,13 @@ func (d *download) addSource(key protocol.PublicKey) {
 	}
 }
 
-// chooseSource returns the source with the fewest pending requests among those
-// that may have queued, or nil if all are busy. Fast sources thus get most chunks.
+// chooseSource returns the source that is expected to answer first among those that
+// may have queued, or nil if all are busy. A source that paces itself thus gets few chunks.
 func (d *download) chooseSource(queued *chunk) *source {
 	config := &d.service.config
 	now, offset := config.Loop.Now(), config.Rand.IntN(len(d.sources))
 	var best, fallback *source
+	var bestDelay time.Duration
 	for step := range d.sources {
 		switch next := d.sources[(offset+step)%len(d.sources)]; {
 		case next.isBackingOff || slices.Contains(queued.failedSources, next):
@@ -42,8 +47,10 @@ func (d *download) chooseSource(queued *chunk) *source {
 			if next.requestCount == 0 {
 				fallback = next
 			}
-		case best == nil || next.requestCount < best.requestCount:
-			best = next
+		default:
+			if delay := next.estimateDelay(config.Budget.flow, now); best == nil || delay < bestDelay {
+				best, bestDelay = next, delay
+			}
 		}
 	}
 	switch {
@@ -54,6 +61,18 @@ func (d *download) chooseSource(queued *chunk) *source {
 	default:
 		return nil
 	}
+}
+
+// estimateDelay returns the time in which s would answer one more request.
+func (s *source) estimateDelay(flow *peer.FlowController, now time.Time) time.Duration {
+	if s.requestCount >= maxSourceRequests {
+		return math.MaxInt64
+	}
+	responseTime := max(flow.EstimateResponseTime(s.key, now), minRankedResponseTime)
+	if s.wasIncomplete {
+		responseTime += flow.ComputeTimeout(minChunkTimeout)
+	}
+	return time.Duration(s.requestCount+1) * responseTime
 }
 
 // penalizeSource stops the requests to failed for backoff, and prefers other sources for demotion.
