@@ -219,3 +219,11 @@ func TestBenchCommands(t *testing.T) {
 	capacity := s.runCommand("bench capacity --max-rate 100 --duration 2s"+flags, "trials")
 	require.Equal(t, "100", capacity["payments_per_second"])
 }
+
+// The archive makes the audit replay from genesis, where the sequences continue those of the past load.
+func TestBenchOnANetworkWithAPastLoad(t *testing.T) {
+	const command = "bench rejoin --wipe-after 2s --archives 1 --chains 500 --state-bytes 1MB --past-load 15m --past-rate 300 --rate 100 --latency-limit 2m --json"
+	rejoin := newShell(t, 5).runCommand(command, "wipes")
+	require.Equal(t, "true", rejoin["voting_proven"])
+	require.Contains(t, rejoin["audit"], "passed")
+}

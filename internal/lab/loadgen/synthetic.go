@@ -99,6 +99,7 @@ type Synthetic struct {
 }
 
 // NewSynthetic divides accounts, which are in ID order, into senders, merchants and relays.
+// Those that received the most payments before genesis are the first merchants, whatever the seed.
 func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
 	if err := profile.Validate(); err != nil {
 		return nil, err
@@ -119,6 +120,7 @@ func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
 	rand.New(rand.NewPCG(cmp.Or(profile.MerchantSeed, profile.Seed), math.MaxUint64)).Shuffle(len(candidates), func(i, j int) {
 		candidates[i], candidates[j] = candidates[j], candidates[i]
 	})
+	slices.SortStableFunc(candidates, func(a, b Account) int { return cmp.Compare(b.PastReceivedCount, a.PastReceivedCount) })
 	var totalWeight, totalBalance float64
 	var senderIndexes [protocol.MaxPartitions][]int
 	for rank, account := range candidates {

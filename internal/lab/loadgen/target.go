@@ -122,6 +122,8 @@ type Account struct {
 	IsRelay   bool
 	// HasKey reports that the keyring has an owner key for the chain.
 	HasKey bool
+	// PastReceivedCount is the number of payments that the chain received before genesis.
+	PastReceivedCount uint64
 }
 
 // ListAccounts returns the open chains in ID order. It reads the genesis accounts
@@ -135,7 +137,9 @@ func (t *Target) ListAccounts(ctx context.Context) ([]Account, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		accounts = append(accounts, t.buildAccount(account.ID, account.Balance, account.Kind == client.ChainRelay))
+		listed := t.buildAccount(account.ID, account.Balance, account.Kind == client.ChainRelay)
+		listed.PastReceivedCount = account.Past.ReceivedCount
+		accounts = append(accounts, listed)
 	}
 	return accounts, nil
 }

@@ -3,12 +3,14 @@ package testnet
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -46,6 +48,11 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 		}
 	}
 	accounts := s.generateAccounts(*secrets.OwnerSeed)
+	if s.PastLoad > 0 {
+		if err := loadgen.AssignPastTraffic(accounts, s.buildPastProfile(), protocol.NewTimestamp(time.Now().Add(s.PastLoadOffset))); err != nil {
+			return fmt.Errorf("past load: %w", err)
+		}
+	}
 	if err := genesis.CommitAccounts(document, genesis.IterateSlice(accounts)); err != nil {
 		return err
 	}
@@ -56,6 +63,12 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 		netdir.WriteSecrets(directory, secrets),
 		netdir.WriteGenesis(filepath.Join(directory, netdir.GenesisFile), document),
 	)
+}
+
+func (s *Spec) buildPastProfile() loadgen.Profile {
+	profile := loadgen.DefaultProfile()
+	profile.Seed, profile.Rate, profile.Duration = s.Seed, s.PastRate, s.PastLoad
+	return profile
 }
 
 func (s *Spec) resolveParameters() protocol.Parameters {

@@ -1,7 +1,7 @@
 // Package testnet writes the files of a test network whose keys and accounts all
 // derive from one seed: a network directory, and one directory per node. It
 // starts no process, so the nodes can run on any machines. It may import netdir,
-// config, genesis and the packages below them.
+// config, genesis, loadgen and the packages below them.
 package testnet
 
 import (
@@ -10,6 +10,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
@@ -40,6 +41,10 @@ type Spec struct {
 	// HugeChainBytes is the size of the additional records of chain HugeChain.
 	HugeChainBytes config.ByteSize
 	HugeChain      protocol.ChainID
+	// PastLoad, if positive, adds the channels and outcomes that so much of the default
+	// workload leaves at PastRate. That load ends PastLoadOffset after Generate is called.
+	PastLoad, PastLoadOffset time.Duration
+	PastRate                 float64
 
 	// These are the genesis parameters of the same names. Zero selects the default.
 	CheckpointInterval time.Duration
@@ -68,6 +73,7 @@ func DefaultSpec() Spec {
 		NodesPerValidator: 1,
 		Chains:            100,
 		InitialBalance:    1_000_000,
+		PastRate:          3000,
 		LaunchWindow:      10 * time.Minute,
 		Config:            template,
 	}
@@ -116,8 +122,15 @@ func (s *Spec) Validate() error {
 		return fmt.Errorf("chain count is %d, expected at least 1", s.Chains)
 	case uint64(s.InitialBalance) > math.MaxUint64/uint64(s.Chains):
 		return fmt.Errorf("a supply of %d chains with balance %d does not fit in 64 bits", s.Chains, s.InitialBalance)
+	case s.PastLoad != 0 && (s.PastLoad < time.Second || s.PastLoad > genesis.MaxPastDuration):
+		return fmt.Errorf("past load is %s, expected 0 or 1s to %s", s.PastLoad, genesis.MaxPastDuration)
 	case s.LaunchWindow <= 0:
 		return errors.New("launch window must be positive")
+	}
+	if s.PastLoad > 0 {
+		if err := new(s.buildPastProfile()).Validate(); err != nil {
+			return fmt.Errorf("past load: %w", err)
+		}
 	}
 	for _, address := range s.Config.History.StoreURLs {
 		if err := historystore.CheckURL(address); err != nil {

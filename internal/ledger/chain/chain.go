@@ -50,9 +50,14 @@ func NewGenesis(account Account, recordsRoot merkle.Ref, source PageSource) (*Ch
 	c := &Chain{source: source, id: account.ID, state: State{Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}}
 	c.state.Controls.Quota = account.Quota
 	c.roots[MapRecords] = merkle.EmbedStoredRoot(recordsRoot)
+	return c, c.sealGenesis()
+}
+
+// sealGenesis returns the checkpoint block of c, a new chain at height 0, and sets its block hash.
+func (c *Chain) sealGenesis() *protocol.Block {
 	block := &protocol.Block{Chain: c.id, StateHash: c.ComputeStateHash(), Checkpoint: c.describeCheckpoint()}
 	c.blockHash = block.ComputeHash()
-	return c, block
+	return block
 }
 
 // NewPlaceholder returns the implicit version at height 0 of a chain that no

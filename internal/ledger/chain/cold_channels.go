@@ -34,14 +34,14 @@ func (c *Chain) hasColdChannels() bool { return c.roots[MapColdChannels].Count()
 
 // computeRecentChannelLimit returns the most recent channels that a checkpoint leaves
 // unmoved. The limit varies with the ID, so that chains with equal traffic reach it at different times.
-func (c *Chain) computeRecentChannelLimit() uint64 {
-	return c.roots[MapColdChannels].Count()/coldPerRecentChannel + uint64(c.id)%recentChannelSpread
+func computeRecentChannelLimit(id protocol.ChainID, coldCount uint64) uint64 {
+	return coldCount/coldPerRecentChannel + uint64(id)%recentChannelSpread
 }
 
 // moveRecentChannels moves up to maxMovedChannels of c, a new copy of a chain, to its
 // cold map if the recent map exceeds its limit. It continues where the last call stopped.
 func (e *executor) moveRecentChannels(c *Chain) error {
-	if c.roots[MapRecentChannels].Count() <= c.computeRecentChannelLimit() {
+	if c.roots[MapRecentChannels].Count() <= computeRecentChannelLimit(c.id, c.roots[MapColdChannels].Count()) {
 		return nil
 	}
 	first := encodeChannelKey(c.state.NextMovedPeer)

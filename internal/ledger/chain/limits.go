@@ -6,7 +6,7 @@ const (
 	messageShareDivisor = 4
 	// maxRecentOutcomes bounds Chain.recentOutcomes. It affects state hashes.
 	maxRecentOutcomes = 32
-	// coldPerRecentChannel and recentChannelSpread define Chain.computeRecentChannelLimit.
+	// coldPerRecentChannel and recentChannelSpread define computeRecentChannelLimit.
 	// They affect state hashes, as do the next two.
 	coldPerRecentChannel, recentChannelSpread = 8, 64
 	// maxMovedChannels bounds the work of one checkpoint.

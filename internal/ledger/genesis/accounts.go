@@ -11,14 +11,16 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // An accounts file is fileHeader followed by fixed-size accounts in ascending ID order.
+// If any account has a past, the file starts with agedFileHeader and each account ends with its Traffic.
 const (
-	fileHeader   = "cairn accounts 1\n"
-	accountBytes = 57
+	fileHeader, agedFileHeader = "cairn accounts 1\n", "cairn accounts 2\n"
+	accountBytes, trafficBytes = 57, 32
 )
 
 // maxRecordBytes bounds the generated records of one chain.
@@ -33,6 +35,7 @@ type Account struct {
 	// RecordBytes, in test networks, is the size of the chain's pseudorandom
 	// records. They derive from ID and Owner, so a small file defines a large state.
 	RecordBytes uint64
+	Past        Traffic
 }
 
 // Accounts yields accounts in ascending ID order and ends after an error. It can
@@ -71,12 +74,15 @@ func readAccounts(source io.Reader, yield func(Account, error) bool) error {
 	if _, err := io.ReadFull(source, header[:]); err != nil {
 		return fmt.Errorf("file header: %w", err)
 	}
-	if string(header[:]) != fileHeader {
-		return fmt.Errorf("unknown format: expected the header %q", fileHeader)
+	var encoded [accountBytes + trafficBytes]byte
+	encodedBytes := len(encoded)
+	if string(header[:]) == fileHeader {
+		encodedBytes = accountBytes
+	} else if string(header[:]) != agedFileHeader {
+		return fmt.Errorf("unknown format: expected the header %q or %q", fileHeader, agedFileHeader)
 	}
-	var encoded [accountBytes]byte
 	for {
-		if _, err := io.ReadFull(source, encoded[:]); errors.Is(err, io.EOF) {
+		if _, err := io.ReadFull(source, encoded[:encodedBytes]); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
@@ -87,6 +93,12 @@ func readAccounts(source io.Reader, yield func(Account, error) bool) error {
 			RecordBytes: binary.BigEndian.Uint64(encoded[16:]),
 			Kind:        protocol.ChainKind(encoded[24]),
 			Owner:       protocol.PublicKey(encoded[25:]),
+			Past: Traffic{
+				SentCount:     binary.BigEndian.Uint64(encoded[accountBytes:]),
+				ReceivedCount: binary.BigEndian.Uint64(encoded[accountBytes+8:]),
+				Start:         protocol.Timestamp(binary.BigEndian.Uint64(encoded[accountBytes+16:])),
+				End:           protocol.Timestamp(binary.BigEndian.Uint64(encoded[accountBytes+24:])),
+			},
 		}
 		if !yield(account, nil) {
 			return nil
@@ -97,12 +109,21 @@ func readAccounts(source io.Reader, yield func(Account, error) bool) error {
 // EncodeAccounts returns the contents of the accounts file for accounts, which
 // must be in ascending ID order.
 func EncodeAccounts(accounts []Account) []byte {
-	encoded := append(make([]byte, 0, len(fileHeader)+len(accounts)*accountBytes), fileHeader...)
+	header := fileHeader
+	if slices.ContainsFunc(accounts, func(account Account) bool { return account.Past != Traffic{} }) {
+		header = agedFileHeader
+	}
+	encoded := append(make([]byte, 0, len(header)+len(accounts)*accountBytes), header...)
 	for _, account := range accounts {
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(account.ID))
 		encoded = binary.BigEndian.AppendUint64(encoded, uint64(account.Balance))
 		encoded = binary.BigEndian.AppendUint64(encoded, account.RecordBytes)
 		encoded = append(append(encoded, byte(account.Kind)), account.Owner[:]...)
+		if header == agedFileHeader {
+			for _, field := range [...]uint64{account.Past.SentCount, account.Past.ReceivedCount, uint64(account.Past.Start), uint64(account.Past.End)} {
+				encoded = binary.BigEndian.AppendUint64(encoded, field)
+			}
+		}
 	}
 	return encoded
 }
@@ -118,6 +139,9 @@ func (a *Account) Validate() error {
 		return fmt.Errorf("chain %d has no owner key", a.ID)
 	case a.RecordBytes > maxRecordBytes:
 		return fmt.Errorf("chain %d has %d bytes of records, expected at most %d", a.ID, a.RecordBytes, uint64(maxRecordBytes))
+	}
+	if err := a.Past.validate(); err != nil {
+		return fmt.Errorf("chain %d: %w", a.ID, err)
 	}
 	return nil
 }

@@ -17,15 +17,15 @@ import (
 // in ascending ID order. It may retain the data.
 type stateWriter interface {
 	writeHead(id protocol.ChainID, head []byte) error
-	writeRecordPage(id protocol.ChainID, page merkle.Page) error
+	writePage(id protocol.ChainID, kind chain.MapKind, page merkle.Page) error
 	writeManifestPage(page merkle.Page) error
 }
 
 type discardWriter struct{}
 
-func (discardWriter) writeHead(protocol.ChainID, []byte) error            { return nil }
-func (discardWriter) writeRecordPage(protocol.ChainID, merkle.Page) error { return nil }
-func (discardWriter) writeManifestPage(merkle.Page) error                 { return nil }
+func (discardWriter) writeHead(protocol.ChainID, []byte) error                     { return nil }
+func (discardWriter) writePage(protocol.ChainID, chain.MapKind, merkle.Page) error { return nil }
+func (discardWriter) writeManifestPage(merkle.Page) error                          { return nil }
 
 // CommitAccounts validates accounts and sets the fields of document that depend
 // on them: Supply, ChainCount and ManifestRoots. It then validates document.
@@ -71,6 +71,11 @@ func sumAccounts(accounts Accounts) (count uint64, supply protocol.Amount, err e
 func buildPartition(
 	document *protocol.Genesis, partition protocol.PartitionID, accounts Accounts, writer stateWriter,
 ) (merkle.Ref, error) {
+	pastChannels, err := LoadPastChannels(accounts)
+	if err != nil {
+		return merkle.Ref{}, err
+	}
+	builder := chainBuilder{document: document, writer: writer, pastChannels: pastChannels}
 	manifest := merkle.NewBuilder(protocol.ManifestLayout, writer.writeManifestPage)
 	for account, err := range accounts {
 		if err != nil {
@@ -79,7 +84,7 @@ func buildPartition(
 		if document.PartitionOf(account.ID) != partition {
 			continue
 		}
-		entry, err := buildChain(&account, &document.Committee, writer)
+		entry, err := builder.buildChain(&account)
 		if err == nil {
 			err = manifest.Add(protocol.EncodeManifestKey(account.ID), codec.Encode(&entry))
 		}
@@ -90,22 +95,42 @@ func buildPartition(
 	return manifest.Finish()
 }
 
-func buildChain(account *Account, committee *protocol.EpochRecord, writer stateWriter) (protocol.ManifestEntry, error) {
+// chainBuilder builds the chains of one partition.
+type chainBuilder struct {
+	document     *protocol.Genesis
+	writer       stateWriter
+	pastChannels PastChannels
+	past         chain.Past // scratch
+}
+
+func (b *chainBuilder) buildChain(account *Account) (protocol.ManifestEntry, error) {
 	if err := account.Validate(); err != nil {
 		return protocol.ManifestEntry{}, err
 	}
-	recordsRoot, err := buildRecords(account, func(page merkle.Page) error { return writer.writeRecordPage(account.ID, page) })
+	recordsRoot, err := buildRecords(account, func(page merkle.Page) error { return b.writer.writePage(account.ID, chain.MapRecords, page) })
 	if err != nil {
 		return protocol.ManifestEntry{}, err
 	}
 	opened := chain.Account{ID: account.ID, Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}
-	if committee.HasVersion(protocol.Version2) && recordsRoot.Bytes > protocol.DefaultRecordBytes/2 {
+	if b.document.Committee.HasVersion(protocol.Version2) && recordsRoot.Bytes > protocol.DefaultRecordBytes/2 {
 		opened.Quota.RecordBytes = recordsRoot.Bytes + protocol.DefaultRecordBytes
 	}
 	initial, checkpoint := chain.NewGenesis(opened, recordsRoot, nil)
-	head, err := initial.EncodeHead(checkpoint)
+	aged := initial
+	if account.Past != (Traffic{}) {
+		b.pastChannels.generatePast(&b.past, account, &b.document.Parameters)
+		if aged, checkpoint, err = initial.AddPast(&b.past); err != nil {
+			return protocol.ManifestEntry{}, err
+		}
+	}
+	snapshot, err := aged.Export(checkpoint, initial)
 	if err != nil {
 		return protocol.ManifestEntry{}, err
 	}
-	return protocol.NewManifestEntry(checkpoint, initial.BlockHash(), 0), writer.writeHead(account.ID, head)
+	for _, page := range snapshot.Added {
+		if err := b.writer.writePage(account.ID, page.Kind, merkle.Page{Ref: page.Ref, Data: page.Data}); err != nil {
+			return protocol.ManifestEntry{}, err
+		}
+	}
+	return protocol.NewManifestEntry(checkpoint, aged.BlockHash(), 0), b.writer.writeHead(account.ID, snapshot.Head)
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,12 +71,14 @@ func TestImportCommitsOnlyTheAccountsOfItsGenesis(t *testing.T) {
 
 func TestInvalidAccountsAreRefused(t *testing.T) {
 	for expected, change := range map[string]func(*Account){
-		"expected distinct IDs": func(account *Account) { account.ID = 0 },
-		"admin chain":           func(account *Account) { account.ID = protocol.AdminChain },
-		"exceeds 64 bits":       func(account *Account) { account.Balance = math.MaxUint64 },
-		"no owner key":          func(account *Account) { account.Owner = protocol.PublicKey{} },
-		"kind placeholder":      func(account *Account) { account.Kind = protocol.ChainPlaceholder },
-		"bytes of records":      func(account *Account) { account.RecordBytes = math.MaxUint64 },
+		"expected distinct IDs":   func(account *Account) { account.ID = 0 },
+		"admin chain":             func(account *Account) { account.ID = protocol.AdminChain },
+		"exceeds 64 bits":         func(account *Account) { account.Balance = math.MaxUint64 },
+		"no owner key":            func(account *Account) { account.Owner = protocol.PublicKey{} },
+		"kind placeholder":        func(account *Account) { account.Kind = protocol.ChainPlaceholder },
+		"its past is from":        func(account *Account) { account.Past.SentCount = 1 },
+		"payments before genesis": func(account *Account) { account.Past = Traffic{SentCount: math.MaxUint64, End: 1} },
+		"bytes of records":        func(account *Account) { account.RecordBytes = math.MaxUint64 },
 	} {
 		accounts := newAccounts(2)
 		change(&accounts[1])
@@ -99,13 +102,15 @@ func TestDistributedRecordBytesSumToTheTotal(t *testing.T) {
 
 func FuzzReadAccounts(f *testing.F) {
 	f.Add(EncodeAccounts(newAccounts(2)))
+	f.Add(EncodeAccounts(newAgedAccounts(3, 1, 1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var accounts []Account
 		err := readAccounts(bytes.NewReader(data), func(account Account, _ error) bool {
 			accounts = append(accounts, account)
 			return true
 		})
-		if err == nil {
+		hasPast := slices.ContainsFunc(accounts, func(account Account) bool { return account.Past != Traffic{} })
+		if err == nil && (hasPast || bytes.HasPrefix(data, []byte(fileHeader))) {
 			require.Equal(t, data, EncodeAccounts(accounts))
 		}
 	})

@@ -24,19 +24,19 @@ func ImportPartition(document *protocol.Genesis, partition protocol.PartitionID,
 		return fmt.Errorf("the accounts file does not belong to this genesis: partition %d has manifest root %s, expected %s",
 			partition, root.Hash, expected.Hash)
 	}
-	for _, group := range []*itemGroup{&writer.heads, &writer.recordPages, &writer.manifestPages} {
-		if err := writer.flushGroup(group); err != nil {
+	for space := range writer.groups {
+		if err := writer.flushGroup(&writer.groups[space]); err != nil {
 			return err
 		}
 	}
 	return store.CommitRestore(&storage.Savepoint{Certificate: document.Certificate(partition)}, nil)
 }
 
-// storeWriter buffers each kind of item separately, so that the key ranges of
+// storeWriter buffers each key space separately, so that the key ranges of
 // its imports do not overlap.
 type storeWriter struct {
-	store                             *storage.PartitionStore
-	heads, recordPages, manifestPages itemGroup
+	store  *storage.PartitionStore
+	groups [storage.KeySpaceCount]itemGroup
 }
 
 type itemGroup struct {
@@ -45,18 +45,19 @@ type itemGroup struct {
 }
 
 func (w *storeWriter) writeHead(id protocol.ChainID, head []byte) error {
-	return w.addItem(&w.heads, w.store.LocateHead(id, 0), head)
+	return w.addItem(w.store.LocateHead(id, 0), head)
 }
 
-func (w *storeWriter) writeRecordPage(id protocol.ChainID, page merkle.Page) error {
-	return w.addItem(&w.recordPages, w.store.LocatePage(id, chain.MapRecords, page.Ref), page.Data)
+func (w *storeWriter) writePage(id protocol.ChainID, kind chain.MapKind, page merkle.Page) error {
+	return w.addItem(w.store.LocatePage(id, kind, page.Ref), page.Data)
 }
 
 func (w *storeWriter) writeManifestPage(page merkle.Page) error {
-	return w.addItem(&w.manifestPages, w.store.LocateManifestPage(page.Ref), page.Data)
+	return w.addItem(w.store.LocateManifestPage(page.Ref), page.Data)
 }
 
-func (w *storeWriter) addItem(group *itemGroup, key storage.Key, data []byte) error {
+func (w *storeWriter) addItem(key storage.Key, data []byte) error {
+	group := &w.groups[key.Space()]
 	group.items = append(group.items, storage.Item{Key: key, Data: data})
 	if group.bytes += len(key) + len(data); group.bytes < importGroupBytes {
 		return nil

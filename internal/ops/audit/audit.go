@@ -106,8 +106,9 @@ type auditor struct {
 	options Options
 	genesis *protocol.Genesis
 	// accounts is nil if the genesis accounts are not available.
-	accounts   genesis.Accounts
-	partitions []*partition
+	accounts     genesis.Accounts
+	pastChannels genesis.PastChannels
+	partitions   []*partition
 	// callSlots limits the listings in progress to maxConcurrentCalls.
 	callSlots chan struct{}
 	// hasFullModel reports that the replay starts at genesis or at closing, and not at the listed state.

@@ -115,6 +115,23 @@ func (p *partition) getChain(id protocol.ChainID) *chainModel {
 	return chain
 }
 
+// getReceived returns the last consumed sequence of a channel. If the replay has not seen it, that is the one at genesis.
+func (p *partition) getReceived(key channel) (last protocol.Sequence, known bool) {
+	if last, known = p.received[key]; !known {
+		last = p.pastChannels.CountMessages(key.sender, key.recipient)
+	}
+	return last, known
+}
+
+// getOutgoing is getReceived for the sender's counters.
+func (p *partition) getOutgoing(key channel) (counters outgoingCounters, known bool) {
+	if counters, known = p.outgoing[key]; !known {
+		counters.sent = p.pastChannels.CountMessages(key.sender, key.recipient)
+		counters.acknowledged = counters.sent
+	}
+	return counters, known
+}
+
 type operationKey struct {
 	chain protocol.ChainID
 	id    protocol.OperationID

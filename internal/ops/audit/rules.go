@@ -26,7 +26,7 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 	for _, ack := range batch.Body.EmittedAcks {
 		if p.closing != nil {
 			p.emittedAcks = append(p.emittedAcks, ack)
-		} else if received := p.received[channel{ack.Sender, ack.Recipient}]; p.hasFullModel && ack.Sequence > received {
+		} else if received, _ := p.getReceived(channel{ack.Sender, ack.Recipient}); p.hasFullModel && ack.Sequence > received {
 			p.addViolation(CheckOutboxes, "chain %d acknowledged message %d from chain %d, but consumed only %d", ack.Recipient, ack.Sequence, ack.Sender, received)
 		}
 	}
@@ -35,7 +35,7 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 
 func (p *partition) applyIncomingAck(ack protocol.Ack) {
 	key := channel{ack.Sender, ack.Recipient}
-	counters, known := p.outgoing[key]
+	counters, known := p.getOutgoing(key)
 	if !known && p.closing != nil {
 		return // The channel has no unacknowledged message.
 	}
@@ -88,7 +88,7 @@ func (p *partition) applyConsumed(header *protocol.Header, block *protocol.Block
 	for index := range block.Consumed {
 		message := &block.Consumed[index]
 		key := channel{message.Sender, block.Chain}
-		switch last, known := p.received[key]; {
+		switch last, known := p.getReceived(key); {
 		case message.Recipient != block.Chain:
 			p.addViolation(CheckExactlyOnce, "block %d of chain %d consumed a message to chain %d", block.Height, block.Chain, message.Recipient)
 		case p.closing != nil: // matchMessages checks the order against the messages in flight.
@@ -113,7 +113,7 @@ func (p *partition) applyOutgoing(header *protocol.Header, block *protocol.Block
 	for index := range block.Outgoing {
 		message := &block.Outgoing[index]
 		key := channel{block.Chain, message.Recipient}
-		counters, known := p.outgoing[key]
+		counters, known := p.getOutgoing(key)
 		if !known && p.closing != nil {
 			counters = outgoingCounters{message.Sequence - 1, message.Sequence - 1}
 		}

@@ -8,13 +8,16 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-func (a *auditor) startFromGenesis(ctx context.Context) error {
+func (a *auditor) startFromGenesis(ctx context.Context) (err error) {
 	if a.accounts == nil {
 		a.addLimitation(CheckConservation, StatusPartial, "without the genesis accounts file, only the total of the opening balances was checked")
+	} else if a.pastChannels, err = genesis.LoadPastChannels(a.accounts); err != nil {
+		return err
 	}
 	return a.forEachPartition(func(p *partition) error {
 		for _, balance := range p.genesisChains {

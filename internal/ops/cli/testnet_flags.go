@@ -39,6 +39,9 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	flags.Var(&spec.StateBytes, "state-bytes", "total size of the chains' records, such as 2GB")
 	flags.Var(&spec.HugeChainBytes, "huge-chain-bytes", "size of the additional records of --huge-chain")
 	flags.Var((*decimalValue)(&spec.HugeChain), "huge-chain", "`ID` of the chain that gets --huge-chain-bytes")
+	flags.DurationVar(&spec.PastLoad, "past-load", spec.PastLoad, "start with the channels and outcomes that this much synthetic load leaves")
+	flags.Float64Var(&spec.PastRate, "past-rate", spec.PastRate, "payments per second of --past-load")
+	flags.DurationVar(&spec.PastLoadOffset, "past-load-offset", spec.PastLoadOffset, "time from now at which --past-load ends and its outcomes begin to expire")
 	flags.Uint64Var(&spec.Seed, "seed", 0, "seed of all keys and records (default random)")
 	for _, flag := range []struct {
 		name, usage string
