@@ -72,9 +72,9 @@ func newFixture(b *testing.B, overrides ...func(*client.Config)) *fixture {
 	require.NoError(b, err)
 	b.Cleanup(f.client.Close)
 	address := directory.Nodes[0].APIAddress
-	f.services = map[string]cairnv1.CairnServiceClient{
-		"gRPC": f.client.ConnectNode(client.Node{Address: address}),
-		"JSON": cairnv1.NewCairnServiceClient(http.DefaultClient, "http://"+address, connect.WithProtoJSON()),
+	f.services = map[string]cairnv1.CairnServiceClient{"gRPC": f.client.ConnectNode(netclient.ConvertNode(directory.Nodes[0]))}
+	if config.Token == "" { // The JSON client has neither TLS nor a credential.
+		f.services["JSON"] = cairnv1.NewCairnServiceClient(http.DefaultClient, "http://"+address, connect.WithProtoJSON())
 	}
 	return f
 }

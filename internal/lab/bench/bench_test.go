@@ -39,6 +39,18 @@ func TestSearchEndsWhenNoRateIsHeld(t *testing.T) {
 	require.Zero(t, rate)
 }
 
+func TestEqualRateLimitsGiveOneFullLengthTrial(t *testing.T) {
+	options := CapacityOptions{Duration: time.Minute, ProbeDuration: time.Second, MinRate: 1000, MaxRate: 1000}
+	var durations []time.Duration
+	_, err := searchRate(1000, options, func(_ float64, duration time.Duration) (bool, error) {
+		durations = append(durations, duration)
+		return false, nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, []time.Duration{time.Minute}, durations)
+	require.ErrorContains(t, options.Validate(999), "minimum rate is 1000")
+}
+
 func TestStartupIsCompleteOnlyWhenEveryPartitionVotes(t *testing.T) {
 	checkStatus := func(change func(*cairnv1.PartitionStatus)) error {
 		status := &cairnv1.NodeStatus{Ready: true}

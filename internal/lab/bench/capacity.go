@@ -16,7 +16,7 @@ const (
 	searchPrecision = 1.1
 	// rateReduction lowers the rate after a failed full-length trial.
 	rateReduction = 0.9
-	// minRateFraction is the part of the first rate below which the search ends.
+	// minRateFraction is the part of the first rate below which the search ends by default.
 	minRateFraction = 1.0 / 16
 	// maxBacklogFactor ends a trial whose pending payments take this many latency
 	// limits to submit. The trial has failed by then.
@@ -28,8 +28,8 @@ type CapacityOptions struct {
 	// Duration is how long the capacity must be held, and ProbeDuration the length of
 	// the trials that select the rate to try.
 	Duration, ProbeDuration time.Duration
-	// MaxRate, if positive, is the highest rate to try.
-	MaxRate float64
+	// MinRate and MaxRate, if positive, are the lowest and the highest rate to try.
+	MinRate, MaxRate float64
 	// CoresPerNode, if positive, is the number of cores of each node.
 	CoresPerNode int
 }
@@ -41,6 +41,8 @@ func (o *CapacityOptions) Validate(firstRate float64) error {
 		return fmt.Errorf("duration is %s and probe duration is %s, expected both to be positive", o.Duration, o.ProbeDuration)
 	case o.MaxRate != 0 && o.MaxRate < firstRate:
 		return fmt.Errorf("maximum rate is %g, expected at least the first rate %g", o.MaxRate, firstRate)
+	case !(o.MinRate >= 0 && o.MinRate <= firstRate):
+		return fmt.Errorf("minimum rate is %g, expected 0 to the first rate %g", o.MinRate, firstRate)
 	}
 	return nil
 }
@@ -98,7 +100,7 @@ func (s *Session) searchCapacity(ctx context.Context, options CapacityOptions, r
 // searchRate doubles or halves the rate, bisects with short trials, and then lowers the
 // rate until a full-length trial holds. It returns 0 if none does.
 func searchRate(firstRate float64, options CapacityOptions, isHeld func(rate float64, duration time.Duration) (bool, error)) (float64, error) {
-	minRate, maxRate := firstRate*minRateFraction, cmp.Or(options.MaxRate, math.Inf(1))
+	minRate, maxRate := cmp.Or(options.MinRate, firstRate*minRateFraction), cmp.Or(options.MaxRate, math.Inf(1))
 	heldRate, failedRate := 0.0, math.Inf(1)
 	if firstRate == maxRate {
 		heldRate = maxRate

@@ -28,6 +28,8 @@ type RejoinOptions struct {
 	SingleNode bool
 	// KeepData restarts the joiners with their disks instead of wiping them.
 	KeepData bool
+	// SkipPlainCopy omits the copy, which needs free disk space for a second snapshot.
+	SkipPlainCopy bool
 	// WipeAfter has one element per wipe: the duration of the load since the start or
 	// the previous rejoin. A random part of a savepoint interval is added to each.
 	WipeAfter []time.Duration
@@ -118,7 +120,7 @@ func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *
 		return nil
 	}
 	// The plain copies follow the load, whose fsyncs they would delay.
-	for index := 0; index < len(result.Wipes) && !options.KeepData; index++ {
+	for index := 0; index < len(result.Wipes) && !options.KeepData && !options.SkipPlainCopy; index++ {
 		if err := s.measurePlainCopy(ctx, &result.Wipes[index], options); err != nil {
 			return err
 		}

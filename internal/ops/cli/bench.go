@@ -35,6 +35,7 @@ func newBenchRejoinCommand() *cobra.Command {
 	flags.IntVar(&options.JoinerCount, "joiners", 1, "number of validators to wipe at once; they are the last of the nodes file")
 	flags.BoolVar(&options.SingleNode, "single-node", false, "wipe only the first node of each joiner")
 	flags.BoolVar(&options.KeepData, "keep-data", false, "kill and restart the joiners without wiping their disks")
+	flags.BoolVar(&options.SkipPlainCopy, "skip-plain-copy", false, "do not time a plain copy of the downloaded bytes")
 	flags.DurationSliceVar(&options.WipeAfter, "wipe-after", []time.Duration{45 * time.Second}, "`durations` of the load before each wipe")
 	flags.BoolVar(&options.MeasureReplay, "genesis-replay", false, "after each rejoin, time a wiped archive's replay from genesis; needs --archives 2")
 	plotDirectory := flags.String("plots", "", "`directory` for SVG plots")
@@ -116,6 +117,7 @@ func newBenchCapacityCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "how long the final rate must be held")
 	flags.DurationVar(&options.ProbeDuration, "probe-duration", 15*time.Second, "length of each trial of the search")
+	flags.Float64Var(&options.MinRate, "min-rate", 0, "lowest rate to try (default a sixteenth of --rate)")
 	flags.Float64Var(&options.MaxRate, "max-rate", 0, "highest rate to try; the value of --rate skips the search")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := cmp.Or(benchmark.parseFlags(), options.Validate(benchmark.config.Profile.Rate)); err != nil {
