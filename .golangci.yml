@@ -36,7 +36,7 @@ linters:
     depguard:
       rules:
         utilities:
-          files: ["**/internal/{async,cpucache,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
+          files: ["**/internal/{async,cpucache,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
           deny:
             - &other-packages
               pkg: github.com/corvane-pay/cairn
@@ -98,6 +98,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
+            - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
@@ -275,7 +276,7 @@ linters:
           files:
             - "**/internal/**/*.go"
             - "!$test"
-            - "!**/internal/{async,cpucache,lab/cputime,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
+            - "!**/internal/{async,cpucache,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
             - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go"

@@ -121,8 +121,8 @@ func (i *item) countOwnBytes(children []item) uint64 {
 }
 
 // verifyData checks the head, summary or page at the top of i, and appends the items that it
-// refers to. It passes a valid head to onHead, which may be nil.
-func (i *item) verifyData(children []item, data []byte, onHead func(*chain.Head)) ([]item, error) {
+// refers to. It passes a valid head to w.onHead.
+func (w *pageWalker) verifyData(i *item, children []item, data []byte) ([]item, error) {
 	switch i.kind {
 	case itemSummary:
 		roots, err := chain.DecodeSummary(i.chain, *i.entry, data)
@@ -131,12 +131,13 @@ func (i *item) verifyData(children []item, data []byte, onHead func(*chain.Head)
 		}
 		return children, err
 	case itemHead:
-		head, err := chain.DecodeHead(i.chain, *i.entry, data)
-		for _, child := range head.Children {
+		var err error
+		w.head, err = chain.DecodeHead(i.chain, *i.entry, data)
+		for _, child := range w.head.Children {
 			children = append(children, i.newChild(child))
 		}
-		if err == nil && onHead != nil {
-			onHead(&head)
+		if err == nil && w.onHead != nil {
+			w.onHead(&w.head)
 		}
 		return children, err
 	}
@@ -153,11 +154,13 @@ func (i *item) newChild(page chain.PageRef) item {
 
 // pageWalker visits the pages of one item after another, in reused memory.
 type pageWalker struct {
-	// isTrusted is set if the pages are read only to be served. Then only those with children need verification.
+	// isTrusted is set if the pages are only served, or their leaves are verified. Then only those with children need verification.
 	isTrusted bool
-	onHead    func(*chain.Head)
-	readData  func(*item) ([]byte, error)
-	pending   []item
+	// onHead may be nil.
+	onHead   func(*chain.Head)
+	readData func(*item) ([]byte, error)
+	pending  []item
+	head     chain.Head
 }
 
 // walkPages calls readData for top and, if it is a subtree, for its descendants in
@@ -175,7 +178,7 @@ func (w *pageWalker) walkPages(top *item) ([]item, error) {
 		if w.isTrusted && (!page.isSubtree || page.getLayout().IsLeaf(page.ref)) {
 			continue
 		}
-		w.pending, err = page.verifyData(w.pending, data, w.onHead)
+		w.pending, err = w.verifyData(&page, w.pending, data)
 		if err != nil || !page.isSubtree {
 			return w.pending, err
 		}

@@ -27,7 +27,7 @@ func TestSummaryMustBeExactlyThatOfItsManifestEntry(t *testing.T) {
 	state.addSavepoint(5, 1)
 	_, ofOtherChain := readSummary(2)
 	requested, valid := readSummary(1)
-	roots, err := requested.verifyData(nil, valid, nil)
+	roots, err := new(pageWalker).verifyData(requested, nil, valid)
 	require.NoError(t, err)
 	require.NotEmpty(t, roots)
 
@@ -38,7 +38,7 @@ func TestSummaryMustBeExactlyThatOfItsManifestEntry(t *testing.T) {
 		invalid = append(invalid, altered, valid[:index])
 	}
 	for index, summary := range invalid {
-		_, err := requested.verifyData(nil, summary, nil)
+		_, err := new(pageWalker).verifyData(requested, nil, summary)
 		require.ErrorIs(t, err, chain.ErrInvalidSnapshot, "variant %d", index)
 	}
 }

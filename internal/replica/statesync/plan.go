@@ -33,8 +33,8 @@ type planner struct {
 	isRepair bool
 	// areLocalKeysVerified reports that this process has verified their pages, which therefore need not be read.
 	areLocalKeysVerified bool
-	// onHead may be nil.
-	onHead func(*chain.Head)
+	// walker verifies local items. Its onHead also receives the downloaded heads.
+	walker pageWalker
 	// reusedBytes is read by the loop while a round is planned.
 	reusedBytes atomic.Uint64
 	// subtrees wait until no other item is missing. Fetched in one sorted pass,
@@ -82,7 +82,7 @@ func (p *planner) readChildren(local *item) ([]item, error) {
 	if err != nil {
 		return nil, err
 	}
-	return local.verifyData(nil, data, p.onHead)
+	return p.walker.verifyData(local, nil, data)
 }
 
 func (p *planner) findLocalKey(key storage.Key) (index int, found bool) {

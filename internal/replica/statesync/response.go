@@ -1,19 +1,13 @@
 package statesync
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
-
-var storedItemBuffers = sync.Pool{New: func() any { return new([]storage.Item) }}
 
 // chunkResult is the outcome of verifying and storing one response.
 type chunkResult struct {
@@ -78,39 +72,10 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 // storeAnswers verifies each answer and imports the valid ones. It runs outside the loop.
 func (d *download) storeAnswers(items []item, answers [][]byte) (result chunkResult) {
 	store := d.service.config.Store
-	buffer := storedItemBuffers.Get().(*[]storage.Item)
-	stored := (*buffer)[:0]
-	defer func() {
-		clear(stored[:cap(stored)])
-		*buffer = stored
-		storedItemBuffers.Put(buffer)
-	}()
-	var reader codec.Reader
-	var answerBytes int
-	walker := pageWalker{onHead: d.planner.onHead, readData: func(page *item) ([]byte, error) {
-		if answerBytes == 0 {
-			return nil, errItemMissing
-		}
-		data := reader.ReadBytes(answerBytes)
-		if page.kind != itemSummary {
-			stored = append(stored, storage.Item{Key: page.locateKey(store), Data: data})
-		}
-		return data, reader.Err()
-	}}
-	if items[0].entry != nil {
-		result.discovered = make([]item, 0, typicalRootCount*len(answers))
-	}
-	for index, answer := range answers {
-		reader, answerBytes = *codec.NewReader(answer), len(answer)
-		validCount := len(stored)
-		children, err := walker.walkPages(&items[index])
-		if err = cmp.Or(err, reader.Finish()); err != nil {
-			stored, result.failed, result.failures = stored[:validCount], append(result.failed, items[index]), append(result.failures, err)
-			continue
-		}
-		result.discovered, result.storedBytes = append(result.discovered, children...), result.storedBytes+len(answer)
-		result.doneBytes += items[index].countOwnBytes(children)
-	}
+	verifier := chunkVerifiers.Get().(*chunkVerifier)
+	defer verifier.release()
+	result = verifier.verifyAnswers(store, items, answers, d.planner.walker.onHead)
+	stored := verifier.verified
 	if len(d.planner.localKeys) > 0 {
 		for index := range stored {
 			if localIndex, isLocal := d.planner.findLocalKey(stored[index].Key); isLocal {

@@ -191,7 +191,7 @@ func (s *Service) downloadPivot(attempt *restore, pivot *protocol.Certificate, m
 }
 
 func (s *Service) announcePivot(attempt *restore, pivot *protocol.Certificate, proceed func()) {
-	attempt.isAnnounced, attempt.download.planner.onHead = true, attempt.callbacks.OnHead
+	attempt.isAnnounced, attempt.download.planner.walker.onHead = true, attempt.callbacks.OnHead
 	s.progress.UsedLatePivot = attempt.preliminary != nil
 	s.config.Budget.preliminary.removePartition(s.config.Partition)
 	attempt.callbacks.OnPivot(pivot, proceed)

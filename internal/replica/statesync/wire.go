@@ -80,8 +80,12 @@ type chunkResponse struct {
 func (m *chunkResponse) Decode(reader *codec.Reader) {
 	m.id = reader.ReadUvarint()
 	m.holdsPivot = reader.ReadBool()
-	m.answers = make([][]byte, 0, min(reader.Remaining()/typicalSummaryBytes+1, maxChunkItems))
-	for reader.Remaining() > 0 && len(m.answers) < maxChunkItems {
-		m.answers = append(m.answers, reader.ReadBytes(2*maxResponseBytes))
+	answerCount := 0
+	for lookahead := *reader; lookahead.Remaining() > 0 && answerCount < maxChunkItems; answerCount++ {
+		lookahead.ReadBytes(2 * maxResponseBytes)
+	}
+	m.answers = make([][]byte, answerCount)
+	for index := range m.answers {
+		m.answers[index] = reader.ReadBytes(2 * maxResponseBytes)
 	}
 }
