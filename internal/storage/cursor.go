@@ -9,8 +9,22 @@ import (
 // next call. A cursor is fastest for nearby keys in ascending order.
 type Cursor func(key []byte) ([]byte, error)
 
-// UseCursor calls use with a Cursor over heads and pages, which it must not retain.
-func (p *PartitionStore) UseCursor(use func(Cursor)) error { return p.engine.UseCursor(use) }
+// UseCursor calls use with a Cursor over heads and pages, which it must not retain. use must call no method of p that reads.
+func (p *PartitionStore) UseCursor(use func(Cursor)) error {
+	p.extentMutex.RLock()
+	defer p.extentMutex.RUnlock()
+	extents := extentReader{store: p, readsAhead: true}
+	defer extents.close()
+	return p.engine.UseCursor(func(cursor Cursor) {
+		use(func(key []byte) ([]byte, error) {
+			value, err := cursor(key)
+			if err != nil {
+				return nil, err
+			}
+			return extents.resolveValue(key, value)
+		})
+	})
+}
 
 // UseCursor implements Engine.
 func (e *MemoryEngine) UseCursor(use func(Cursor)) error {

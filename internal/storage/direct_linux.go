@@ -11,8 +11,6 @@ import (
 // minPrewriteBytes is the least that SyncData extends a file by.
 const minPrewriteBytes = 64 << 10
 
-func alignUp(size int) int { return (size + blockBytes - 1) &^ (blockBytes - 1) }
-
 // bypassCache returns file with direct I/O, or file itself if its file system
 // has none. The result is either only read with ReadAt, or only appended to from
 // its start, and only synced data is in the file.
@@ -107,7 +105,11 @@ func (f *directFile) ReadAt(data []byte, offset int64) (count int, err error) {
 		position := int(offset) + count
 		skipped := position % blockBytes
 		size := min(alignUp(skipped+len(data)-count), directBufferBytes)
-		readBytes, err := unix.Pread(int(f.Fd()), buffer[:size], int64(position-skipped))
+		target := buffer[:size]
+		if alignedBytes := (len(data) - count) &^ (blockBytes - 1); skipped == 0 && alignedBytes > 0 && countPaddingBytes(data[count:]) == 0 {
+			target = data[count : count+alignedBytes] // The copy below then moves nothing.
+		}
+		readBytes, err := unix.Pread(int(f.Fd()), target, int64(position-skipped))
 		switch {
 		case errors.Is(err, unix.EINTR):
 		case err != nil:
@@ -115,7 +117,7 @@ func (f *directFile) ReadAt(data []byte, offset int64) (count int, err error) {
 		case readBytes <= skipped:
 			return count, io.EOF
 		default:
-			count += copy(data[count:], buffer[skipped:readBytes])
+			count += copy(data[count:], target[skipped:readBytes])
 		}
 	}
 	return count, nil

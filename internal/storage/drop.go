@@ -14,11 +14,15 @@ import (
 // releases their disk space. The log goes last, so that an interrupted call leaves
 // the partition in ListPartitions, and no savepoint without its batches.
 func (d *Directory) DropPartition(partition protocol.PartitionID) error {
+	store := &PartitionStore{Store: d.Store, partition: partition}
 	var prefixes [][]byte
-	for space := spaceSavepoint; space <= spaceRecordPage; space++ {
-		prefixes = append(prefixes, (&PartitionStore{partition: partition}).appendPrefix(nil, space))
+	for space := spaceSavepoint; space <= spaceExtent; space++ {
+		prefixes = append(prefixes, store.appendPrefix(nil, space))
 	}
-	err := d.Store.engine.(*pebbleEngine).deletePrefixes(prefixes)
+	err := store.pebble.deletePrefixes(prefixes)
+	if err == nil {
+		err = store.recoverExtents()
+	}
 	if err == nil {
 		err = d.deleteLog(partition)
 	}

@@ -48,7 +48,11 @@ func TestDropPartitionReleasesItsSpaceAndKeepsTheOthers(t *testing.T) {
 	require.NoError(t, directory.DropPartition(1))
 
 	require.Equal(t, expectedKeys, listAllKeys())
-	require.InEpsilon(t, 2*pageCount*pageBytes, engine.database.Metrics().Total().TablesSize, 0.1)
+	storedBytes := int(engine.database.Metrics().Total().TablesSize)
+	for _, size := range measureExtentFiles(t, engine.files, engine.path) {
+		storedBytes += size
+	}
+	require.InEpsilon(t, 2*pageCount*pageBytes, storedBytes, 0.1)
 	stored, err := directory.ListPartitions()
 	require.NoError(t, err)
 	require.Equal(t, []protocol.PartitionID{0, 2}, stored)

@@ -22,6 +22,7 @@ const (
 	spaceHead
 	spaceColdChannelPage
 	spaceRecordPage
+	spaceExtent
 
 	// KeySpaceCount exceeds every result of Key.Space.
 	KeySpaceCount = iota + 1

@@ -24,6 +24,11 @@ type PartitionStore struct {
 	// writeMutex orders writes, so that garbage agrees with the engine.
 	writeMutex sync.Mutex
 	garbage    garbageIndex
+
+	// extentMutex is held for reading from the lookup of a locator until its page is read, and for writing to remove an extent.
+	extentMutex         sync.RWMutex
+	lastExtentNumber    atomic.Uint64
+	importedExtentBytes atomic.Int64
 }
 
 // OpenPartition loads the savepoints and pending deletions of partition.
@@ -40,15 +45,22 @@ func (s *Store) OpenPartition(partition protocol.PartitionID) (*PartitionStore, 
 	if err == nil {
 		err = p.loadGarbage()
 	}
+	if err == nil {
+		err = p.recoverExtents()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open store of partition %d: %w", partition, err)
 	}
 	p.savepoints.Store(&savepoints)
+	s.partitions.Store(partition, p)
 	return p, nil
 }
 
 // Read returns the head or page at key, or ErrNotFound.
 func (p *PartitionStore) Read(key Key) ([]byte, error) {
+	if keySpace(key[0]) == spaceRecordPage {
+		return p.readRecordPage(key[:])
+	}
 	if value := p.prefetch.Load().takeValue(key); value != nil {
 		return value, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 )
 
 // Item is a head or a page to import.
@@ -19,20 +20,39 @@ func (p *PartitionStore) Import(items []Item) error {
 	defer p.DiscardPrefetch()
 	slices.SortFunc(items, func(a, b Item) int { return bytes.Compare(a.Key[:], b.Key[:]) })
 	items = slices.CompactFunc(items, func(a, b Item) bool { return a.Key == b.Key })
-	mutations, totalBytes := make([]Mutation, len(items)), 0
 	for index := range items {
-		mutations[index] = Mutation{items[index].Key[:], items[index].Data}
-		totalBytes += len(items[index].Data)
 		p.selectCache(items[index].Key).AddPage(items[index].Key, items[index].Data)
 	}
-	write := p.engine.Write
-	if totalBytes >= minIngestBytes {
-		write = p.engine.Ingest
-	}
-	if err := applyWrite(p.faults.DrawWrite(), func() error { return errors.Join(p.revivePages(items), write(mutations)) }); err != nil {
-		return fmt.Errorf("import %d bytes into partition %d: %w", totalBytes, p.partition, err)
+	if err := applyWrite(p.faults.DrawWrite(), func() error { return errors.Join(p.revivePages(items), p.writeItems(items)) }); err != nil {
+		return fmt.Errorf("import %d bytes into partition %d: %w", countDataBytes(items), p.partition, err)
 	}
 	return nil
+}
+
+func countDataBytes(items []Item) (totalBytes int) {
+	for index := range items {
+		totalBytes += len(items[index].Data)
+	}
+	return totalBytes
+}
+
+// writeItems takes items with distinct keys in ascending order.
+func (p *PartitionStore) writeItems(items []Item) error {
+	recordsStart := sort.Search(len(items), func(index int) bool { return keySpace(items[index].Key[0]) == spaceRecordPage })
+	if p.pebble != nil && countDataBytes(items[recordsStart:]) >= minIngestBytes {
+		if err := p.importExtent(items[recordsStart:]); err != nil || recordsStart == 0 {
+			return err
+		}
+		items = items[:recordsStart]
+	}
+	mutations := make([]Mutation, len(items))
+	for index := range items {
+		mutations[index] = Mutation{items[index].Key[:], items[index].Data}
+	}
+	if countDataBytes(items) < minIngestBytes {
+		return p.engine.Write(mutations)
+	}
+	return p.engine.Ingest(mutations)
 }
 
 // ListKeys returns the key of every stored head and page, in order.

@@ -60,11 +60,16 @@ func parseRecord(data []byte) (entry Entry, isValid bool) {
 		return Entry{}, false
 	}
 	entry, end := parseRecordHeader(data)
-	if end > len(data) || crc32.Checksum(data[checksumBytes:end], castagnoli) != binary.BigEndian.Uint32(data) {
+	if !hasValidChecksum(data, end) {
 		return Entry{}, false
 	}
 	entry.Data = data[recordHeaderBytes:end:end]
 	return entry, true
+}
+
+// hasValidChecksum reports whether data has end bytes, and starts with the CRC-32C of the rest of those.
+func hasValidChecksum(data []byte, end int) bool {
+	return end <= len(data) && crc32.Checksum(data[checksumBytes:end], castagnoli) == binary.BigEndian.Uint32(data)
 }
 
 // parseRecordHeader returns the unverified entry without its data, and the length of its record.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -18,14 +19,18 @@ type Store struct {
 	writeBufferBytes int
 
 	engine Engine
-	faults *fault.Injector
+	// pebble is the engine below any buffer, if that is Pebble. Otherwise the store has no extents.
+	pebble *pebbleEngine
+	// partitions maps the ID of each open partition to its *PartitionStore.
+	partitions *sync.Map
+	faults     *fault.Injector
 }
 
 // NewStore returns a Store on engine. faults may be nil.
 func NewStore(engine Engine, faults *fault.Injector) *Store {
-	s := &Store{engine: engine, faults: faults}
-	if _, isPebble := engine.(*pebbleEngine); isPebble {
-		s.writeBufferBytes = maxBufferedBytes
+	s := &Store{engine: engine, faults: faults, partitions: new(sync.Map)}
+	if e, isPebble := engine.(*pebbleEngine); isPebble {
+		s.pebble, s.writeBufferBytes = e, maxBufferedBytes
 	}
 	return s
 }

@@ -15,9 +15,18 @@ import (
 // ScrubReadBytes is the largest read of ScrubEngine.
 const ScrubReadBytes = 256 << 10
 
-// Scrub runs ScrubEngine on the engine of s.
+// Scrub runs ScrubEngine on the engine of s. It then does the same for the extents of the open
+// partitions, and frees the space of their deleted pages.
 func (s *Store) Scrub(ctx context.Context, waitForRead func(byteCount int) error) error {
-	return ScrubEngine(ctx, s.engine, waitForRead)
+	if err := ScrubEngine(ctx, s.engine, waitForRead); err != nil {
+		return err
+	}
+	for _, partition := range s.partitions.Range {
+		if err := partition.(*PartitionStore).scrubExtents(ctx, waitForRead); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ScrubEngine reads each table of engine from the disk, past every cache, and verifies its size and
@@ -45,12 +54,17 @@ func ScrubEngine(ctx context.Context, engine Engine, waitForRead func(byteCount 
 		if _, isLive := currentSizes[path]; cause == nil || !isLive {
 			continue
 		}
-		if errors.Is(classifyReadError(cause), ErrCorrupt) || errors.Is(cause, syscall.EIO) {
-			e.reportCorruption(path, fmt.Errorf("scrub: %w", cause))
-		}
-		return cmp.Or(e.Err(), cause)
+		return e.reportScrubFailure(path, cause)
 	}
 	return nil
+}
+
+// reportScrubFailure fails the engine if cause means that the file at path is damaged. It returns the scrub's error.
+func (e *pebbleEngine) reportScrubFailure(path string, cause error) error {
+	if errors.Is(classifyReadError(cause), ErrCorrupt) || errors.Is(cause, syscall.EIO) {
+		e.reportCorruption(path, fmt.Errorf("scrub: %w", cause))
+	}
+	return cmp.Or(e.Err(), cause)
 }
 
 // listTableSizes returns the size of each live table, by path.
@@ -70,14 +84,11 @@ func (e *pebbleEngine) listTableSizes() (map[string]int64, error) {
 }
 
 func (e *pebbleEngine) verifyTable(ctx context.Context, path string, size int64, waitForRead func(int) error) error {
-	file, err := e.files.Open(path)
+	file, err := e.openPacedFile(path, size, waitForRead)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(&pacedFile{File: bypassCache(file), size: size, waitForRead: waitForRead})
-	if err == nil && readable.Size() != size {
-		err = fmt.Errorf("the table has %d bytes, expected %d", readable.Size(), size)
-	}
+	readable, err := sstable.NewSimpleReadable(file)
 	var reader *sstable.Reader
 	if err == nil {
 		reader, err = sstable.NewReader(ctx, readable, e.options.MakeReaderOptions())
@@ -95,6 +106,22 @@ type pacedFile struct {
 	waitForRead  func(byteCount int) error
 	buffer       []byte
 	bufferOffset int64
+}
+
+// openPacedFile opens the file at path with direct I/O, and checks that it has size bytes.
+func (e *pebbleEngine) openPacedFile(path string, size int64, waitForRead func(int) error) (*pacedFile, error) {
+	file, err := e.files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Size() != size {
+		err = fmt.Errorf("the file has %d bytes, expected %d", info.Size(), size)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &pacedFile{File: bypassCache(file), size: size, waitForRead: waitForRead}, nil
 }
 
 func (f *pacedFile) ReadAt(data []byte, offset int64) (count int, err error) {

@@ -1,0 +1,160 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// An extent file holds the record pages of one large Import, and never changes. The engine holds a
+// pageLocator in place of each page, and the file's size in spaceExtent. The file is durable before
+// those are written, and is removed after their deletion is. See docs/internals/storage.md#extents.
+
+const (
+	// extentNameFormat holds the partition and the extent's number.
+	extentNameFormat = "%d-%d.extent"
+	// An entry of an extent is: CRC-32C of the rest (4 bytes), its own locator, key, page.
+	extentKeyOffset   = checksumBytes + locatorBytes
+	extentHeaderBytes = extentKeyOffset + len(Key{})
+	// A locator is: locatorTag, which starts no page, extent number (8 bytes), entry offset (4), entry length (4).
+	locatorTag, locatorBytes = 0xE0, 17
+	// extentSyncBytes bounds the imported pages that a crash loses, because their locators were not durable.
+	extentSyncBytes = 64 << 20
+)
+
+type pageLocator struct {
+	extentNumber uint64
+	entry        extent
+}
+
+func (l pageLocator) appendTo(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, locatorTag), l.extentNumber)
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, uint32(l.entry.offset)), uint32(l.entry.length))
+}
+
+// parseLocator reports whether value, which the engine holds at key, is a locator.
+func parseLocator(key, value []byte) (locator pageLocator, isLocator bool) {
+	if len(value) != locatorBytes || value[0] != locatorTag || keySpace(key[0]) != spaceRecordPage {
+		return pageLocator{}, false
+	}
+	return pageLocator{binary.BigEndian.Uint64(value[1:]), extent{int(binary.BigEndian.Uint32(value[9:])), int(binary.BigEndian.Uint32(value[13:]))}}, true
+}
+
+// parseExtentEntry decodes the entry at the start of data, which was read at offset of
+// the extent extentNumber. The result aliases data.
+func parseExtentEntry(data []byte, extentNumber uint64, offset int) (Item, error) {
+	if len(data) >= extentHeaderBytes {
+		key := data[extentKeyOffset:extentHeaderBytes]
+		locator, _ := parseLocator(key, data[checksumBytes:extentKeyOffset])
+		end := locator.entry.length
+		if locator.extentNumber == extentNumber && locator.entry.offset == offset && end >= extentHeaderBytes && hasValidChecksum(data, end) {
+			return Item{Key(key), data[extentHeaderBytes:end:end]}, nil
+		}
+	}
+	return Item{}, fmt.Errorf("the entry at offset %d of extent %d is truncated or misplaced, or fails its checksum", offset, extentNumber)
+}
+
+// writeExtentEntries durably writes items, whose keys and locators are in the parallel mutations.
+func writeExtentEntries(file vfs.File, items []Item, mutations []Mutation) error {
+	header := make([]byte, extentHeaderBytes)
+	for index := range items {
+		page := items[index].Data
+		copy(header[checksumBytes:], mutations[index].Value)
+		copy(header[extentKeyOffset:], mutations[index].Key)
+		binary.BigEndian.PutUint32(header, crc32.Update(crc32.Checksum(header[checksumBytes:], castagnoli), castagnoli, page))
+		for _, data := range [...][]byte{header, page} {
+			if _, err := file.Write(data); err != nil {
+				return err
+			}
+		}
+	}
+	return file.Sync()
+}
+
+func (p *PartitionStore) getExtentPath(number uint64) string {
+	return p.pebble.files.PathJoin(p.pebble.path, fmt.Sprintf(extentNameFormat, p.partition, number))
+}
+
+// importExtent stores items, which are record pages, in a new extent.
+func (p *PartitionStore) importExtent(items []Item) error {
+	number, files := p.lastExtentNumber.Add(1), p.pebble.options.FS
+	mutations, locators, fileBytes := make([]Mutation, 0, len(items)+1), make([]byte, 0, len(items)*locatorBytes), 0
+	for index := range items {
+		entry := extent{fileBytes, extentHeaderBytes + len(items[index].Data)}
+		locators, fileBytes = pageLocator{number, entry}.appendTo(locators), fileBytes+entry.length
+		mutations = append(mutations, Mutation{items[index].Key[:], locators[index*locatorBytes:]})
+	}
+	err := p.pebble.runUntilFailure(func() error {
+		file, err := files.Create(p.getExtentPath(number), coldWrites)
+		if err != nil {
+			return err
+		}
+		file = bypassCache(file)
+		return errors.Join(writeExtentEntries(file, items, mutations), file.Close(), syncDirectory(files, p.pebble.path))
+	})
+	if err != nil {
+		return err
+	}
+	err = p.engine.Write(append(mutations, Mutation{p.encodeNumberedKey(spaceExtent, number), binary.BigEndian.AppendUint64(nil, uint64(fileBytes))}))
+	if totalBytes := p.importedExtentBytes.Add(int64(fileBytes)); err == nil && totalBytes%extentSyncBytes < int64(fileBytes) {
+		return p.Sync()
+	}
+	return err
+}
+
+type extentFile struct {
+	number uint64
+	size   int
+}
+
+// listExtents returns the extents that the engine refers to, in ascending order.
+func (p *PartitionStore) listExtents() (extents []extentFile, err error) {
+	err = p.engine.Scan(p.appendPrefix(nil, spaceExtent), func(key, size []byte) error {
+		extents = append(extents, extentFile{binary.BigEndian.Uint64(key[keyPrefixBytes:]), int(binary.BigEndian.Uint64(size))})
+		return nil
+	})
+	return extents, err
+}
+
+// recoverExtents removes the extent files that the engine does not refer to, and fails the engine
+// if another is missing. No Import may be in progress.
+func (p *PartitionStore) recoverExtents() error {
+	e := p.pebble
+	if e == nil || e.options.ReadOnly {
+		return nil
+	}
+	extents, err := p.listExtents()
+	names, listErr := e.files.List(e.path)
+	if err := errors.Join(err, listErr); err != nil {
+		return err
+	}
+	isUnreferenced := map[uint64]bool{}
+	for _, name := range slices.DeleteFunc(names, isTable) {
+		var partition uint16
+		var number uint64
+		if _, err := fmt.Sscanf(name, extentNameFormat+"\n", &partition, &number); err == nil && protocol.PartitionID(partition) == p.partition {
+			isUnreferenced[number] = true
+		}
+	}
+	for _, referenced := range extents {
+		if !isUnreferenced[referenced.number] {
+			e.reportCorruption(p.getExtentPath(referenced.number), fs.ErrNotExist)
+			return e.Err()
+		}
+		delete(isUnreferenced, referenced.number)
+		p.lastExtentNumber.Store(referenced.number)
+	}
+	for number := range isUnreferenced {
+		if err := e.files.Remove(p.getExtentPath(number)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
