@@ -15,7 +15,7 @@ const minPrewriteBytes = 64 << 10
 // has none. The result is either only read with ReadAt, or only appended to from
 // its start, and only synced data is in the file.
 //
-// Logs and restored record pages are written once and seldom read, so they
+// Logs, extents and some tables are written once and seldom read, so they
 // bypass the page cache. See docs/internals/storage.md#batch-log.
 func bypassCache(file vfs.File) vfs.File {
 	if intercepted, isIntercepted := file.(*interceptedFile); isIntercepted {

@@ -52,7 +52,14 @@ func (p *PartitionStore) writeItems(items []Item) error {
 	if countDataBytes(items) < minIngestBytes {
 		return p.engine.Write(mutations)
 	}
-	return p.engine.Ingest(mutations)
+	if space := keySpace(items[0].Key[0]); p.pebble == nil || space != spaceHead && space != spaceColdChannelPage {
+		return p.engine.Ingest(mutations)
+	}
+	// A restore passes heads to the ledger and cold channels to the PageCache, so these tables are not read soon.
+	if err := p.Sync(); err != nil {
+		return err
+	}
+	return p.pebble.ingestTables(mutations, coldWrites)
 }
 
 // ListKeys returns the key of every stored head and page, in order.

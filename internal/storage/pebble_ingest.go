@@ -10,8 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Ingest syncs the earlier writes first, because ingested tables are durable at once.
 func (e *pebbleEngine) Ingest(mutations []Mutation) error {
+	return e.ingestTables(mutations, vfs.WriteCategoryUnspecified)
+}
+
+// ingestTables syncs the earlier writes first, because ingested tables are durable at once.
+func (e *pebbleEngine) ingestTables(mutations []Mutation, category vfs.DiskWriteCategory) error {
 	if err := e.Sync(); err != nil {
 		return err
 	}
@@ -20,7 +24,7 @@ func (e *pebbleEngine) Ingest(mutations []Mutation) error {
 		for remaining := mutations; len(remaining) > 0; {
 			count := countTableMutations(remaining)
 			path := e.options.FS.PathJoin(e.path, stagingName, fmt.Sprintf("%d.sst", e.tableCount.Add(1)))
-			if err := e.writeTable(path, remaining[:count]); err != nil {
+			if err := e.writeTable(path, remaining[:count], category); err != nil {
 				return err
 			}
 			paths, remaining = append(paths, path), remaining[count:]
@@ -41,16 +45,12 @@ func countTableMutations(mutations []Mutation) int {
 	return len(mutations)
 }
 
-func (e *pebbleEngine) writeTable(path string, mutations []Mutation) error {
-	category, options := vfs.WriteCategoryUnspecified, e.options.MakeWriterOptions(0, e.database.TableFormat())
-	if keySpace(mutations[0].Key[0]) == spaceRecordPage {
-		category, options.BlockSize = coldWrites, recordBlockBytes
-	}
+func (e *pebbleEngine) writeTable(path string, mutations []Mutation, category vfs.DiskWriteCategory) error {
 	file, err := e.options.FS.Create(path, category)
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
 	for index := 0; index < len(mutations) && err == nil; index++ {
 		if mutation := &mutations[index]; mutation.Value == nil {
 			err = writer.Delete(mutation.Key)
