@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
-	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // VerifiedHeads passes the heads that a restore has verified to Open, which then need not
@@ -12,14 +11,11 @@ import (
 type VerifiedHeads struct {
 	maxBytes int
 
-	mutex      sync.Mutex
-	heads      []verifiedHead
+	mutex sync.Mutex
+	slab  slotSlab
+	// slots are loaded and not registered.
+	slots      []*chainSlot
 	totalBytes int
-}
-
-type verifiedHead struct {
-	id         protocol.ChainID
-	checkpoint checkpoint
 }
 
 // NewVerifiedHeads returns an empty set that takes up to three quarters of the cache of a ledger with options.
@@ -29,44 +25,52 @@ func NewVerifiedHeads(options *Options) *VerifiedHeads {
 
 // AddHead copies head, unless v is full. The store must have it before Open.
 func (v *VerifiedHeads) AddHead(head *chain.Head) {
-	v.mutex.Lock()
-	isFull := v.totalBytes >= v.maxBytes
-	v.mutex.Unlock()
-	if isFull {
+	slot := v.allocateSlot()
+	if slot == nil {
 		return
 	}
 	version, err := head.Restore()
 	if err != nil {
 		return // Loading the head from the store refuses its chain.
 	}
-	added := verifiedHead{head.Block.Chain, newCheckpoint(head.GetEntry(), &head.Block, version)}
+	slot.id = head.Block.Chain
+	slot.setLoaded(newCheckpoint(head.GetEntry(), &head.Block, version))
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.heads, v.totalBytes = append(v.heads, added), v.totalBytes+version.ResidentBytes()+slotOverheadBytes
+	v.slots, v.totalBytes = append(v.slots, slot), v.totalBytes+version.ResidentBytes()+slotOverheadBytes
+}
+
+// allocateSlot returns nil if v is full.
+func (v *VerifiedHeads) allocateSlot() *chainSlot {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.totalBytes >= v.maxBytes {
+		return nil
+	}
+	return v.slab.allocateSlot()
 }
 
 // Clear empties v.
-func (v *VerifiedHeads) Clear() { v.takeHeads() }
+func (v *VerifiedHeads) Clear() { v.takeSlots() }
 
-func (v *VerifiedHeads) takeHeads() []verifiedHead {
+func (v *VerifiedHeads) takeSlots() []*chainSlot {
 	if v == nil {
 		return nil
 	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	heads := v.heads
-	v.heads, v.totalBytes = nil, 0
-	return heads
+	slots := v.slots
+	v.slab, v.slots, v.totalBytes = slotSlab{}, nil, 0
+	return slots
 }
 
 // loadVerifiedHeads loads each chain of Config.Heads that has no slot, if the manifest names that checkpoint.
 func (l *Ledger) loadVerifiedHeads() {
-	for _, head := range l.config.Heads.takeHeads() {
-		slot := l.cache.findSlot(head.id)
-		if slot.isRegistered || slot.stored.getEntry() != head.checkpoint.entry {
-			continue
+	l.committed.peekLock.beginWrite()
+	defer l.committed.peekLock.endWrite()
+	for _, slot := range l.config.Heads.takeSlots() {
+		if entry, _, _ := l.committed.findEntry(slot.id); entry == slot.stored.entry && l.cache.slots.findSlot(slot.id) == nil {
+			l.cache.insertSlot(slot)
 		}
-		slot.setLoaded(head.checkpoint)
-		l.cache.registerSlot(slot)
 	}
 }

@@ -7,10 +7,14 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
+
+// A replay prefetches the first replayPrefetchBytes of the effect that is replayPrefetchDistance ahead.
+const replayPrefetchDistance, replayPrefetchBytes = 12, 512
 
 // ReplayTail executes a complete tail outside the loop, one chain at a time, and then
 // commits it and calls done. The Verifier must know the tail's epochs. The error wraps
@@ -28,11 +32,19 @@ func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
 		if err := prefetch.LoadPages(min(len(chains)*prefetchBytesPerChain, l.config.CacheBytes/2)); err != nil {
 			l.config.Logger.Warn("replaying without a prefetch", "error", err)
 		}
-		slices.SortFunc(chains, func(a, b *tailChain) int {
-			return compareStoredHeads(storedHead{a.slot.id, a.coveredHeight}, storedHead{b.slot.id, b.coveredHeight})
-		})
+		slices.SortFunc(chains, func(a, b *tailChain) int { return compareStoredHeads(a.head, b.head) })
 		tasks := slices.Collect(slices.Chunk(chains, replayedChainsPerTask))
-		l.config.Loop.RunParallel(len(tasks), func(task int) { l.replayChains(tail, tasks[task]) })
+		idleReplayers := make(chan *chainReplayer, len(tasks))
+		l.config.Loop.RunParallel(len(tasks), func(task int) {
+			var replayer *chainReplayer
+			select {
+			case replayer = <-idleReplayers:
+			default:
+				replayer = &chainReplayer{tail: tail}
+			}
+			replayer.replayChains(tasks[task])
+			idleReplayers <- replayer
+		})
 	}, func() {
 		if l.states.isActive() {
 			done(l.commitTail(tail, chains))
@@ -50,49 +62,67 @@ func (l *Ledger) selectReplayedChains(tail *Tail) []*tailChain {
 		chains = slices.Clone(tail.changed)
 	}
 	return slices.DeleteFunc(chains, func(c *tailChain) bool {
-		if slot := l.cache.slots.findSlot(c.slot.id); slot != nil {
+		if slot := l.cache.slots.findSlot(c.head.id); slot != nil {
 			c.slot.current = slot.current
-			return slot.state != StateRunning
+			return slot.state != StateRunning || c.effectCount == 0 && !slot.current.IsZero()
 		}
 		return false
 	})
 }
 
 // replayChains loads chains and applies their effects. It is safe from any goroutine.
-func (l *Ledger) replayChains(tail *Tail, chains []*tailChain) {
+func (r *chainReplayer) replayChains(chains []*tailChain) {
 	slots := make([]*chainSlot, len(chains))
 	for index, c := range chains {
 		slots[index] = c.slot
 	}
-	l.pages.loadSlots(slots, func(index int, err error) { chains[index].err = cmp.Or(chains[index].err, err) })
-	var replayer chainReplayer
-	for _, c := range chains {
-		if c.err == nil && c.firstEffect != 0 {
-			c.slot.current, c.err = replayer.replayChain(tail, c)
+	r.tail.ledger.pages.loadSlots(slots, func(index int, err error) { chains[index].err = cmp.Or(chains[index].err, err) })
+	r.effects = r.tail.listEffects(r.effects, chains)
+	effects := r.effects
+	for index, c := range chains {
+		if index+2 < len(slots) {
+			slots[index+1].current.Prefetch(false)
+			slots[index+2].prefetchFields()
 		}
+		if c.err == nil && c.effectCount > 0 {
+			c.slot.current, c.err = r.replayChain(c, effects)
+		}
+		effects = effects[c.effectCount:]
 	}
 }
 
-// chainReplayer is the memory that the chains of one task share.
+// chainReplayer is the memory that consecutive tasks share.
 type chainReplayer struct {
 	chain.Replayer
+	tail    *Tail
 	decoder protocol.BlockDecoder
 	reader  codec.Reader
 	effects []tailEffect
 	acks    []protocol.Ack
 }
 
-// replayChain ignores decoding errors, because AddBatch has decoded the same bytes.
-func (r *chainReplayer) replayChain(tail *Tail, c *tailChain) (chain.Packed, error) {
-	r.effects, r.acks = tail.listEffects(r.effects, c), r.acks[:0]
-	for _, effect := range r.effects {
+// prefetchEncoding starts to load the effect that follows effects[index] at a fixed distance.
+func (r *chainReplayer) prefetchEncoding(effects []tailEffect, index int) {
+	if ahead := index + replayPrefetchDistance; ahead < len(effects) {
+		encoded := r.tail.getEncoding(effects[ahead])
+		cpucache.PrefetchBytes(encoded[:min(len(encoded), replayPrefetchBytes)])
+	}
+}
+
+// replayChain applies the first c.effectCount of effects. It ignores decoding errors, because AddBatch has decoded the same bytes.
+func (r *chainReplayer) replayChain(c *tailChain, effects []tailEffect) (chain.Packed, error) {
+	tail := r.tail
+	r.acks = r.acks[:0]
+	for index, effect := range effects[:c.effectCount] {
+		r.prefetchEncoding(effects, index)
 		if effect.isAck {
 			r.acks = append(r.acks, protocol.Ack{})
 			r.acks[len(r.acks)-1].Decode(codec.NewReader(tail.getEncoding(effect)))
 		}
 	}
 	err := r.Start(&c.slot.current, tail.ledger.pages, r.acks)
-	for _, effect := range r.effects {
+	for index, effect := range effects[:c.effectCount] {
+		r.prefetchEncoding(effects[:c.effectCount], index)
 		encoded := tail.getEncoding(effect)
 		if err == nil && !effect.isAck {
 			r.reader = *codec.NewReader(encoded)

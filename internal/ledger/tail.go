@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -23,6 +24,13 @@ type Tail struct {
 	effects     []*[tailEffectsPerArray]tailEffect
 	effectCount uint32
 	slab        slotSlab
+	// scanned is scratch memory for the effects of one batch.
+	scanned []scannedEffect
+}
+
+type scannedEffect struct {
+	protocol.Effect
+	chain *tailChain
 }
 
 type tailBatch struct {
@@ -41,8 +49,9 @@ type tailEffect struct {
 
 // tailChain is a chain that the tail mentions, and the result of its replay.
 type tailChain struct {
-	coveredHeight           protocol.BatchHeight
-	firstEffect, lastEffect uint32
+	// head is that of the checkpoint which covers the chain up to its height.
+	head                                 storedHead
+	firstEffect, lastEffect, effectCount uint32
 
 	// slot is registered only by commitTail, unless the chain has another by then.
 	slot *chainSlot
@@ -75,22 +84,36 @@ func (t *Tail) AddBatch(header *protocol.Header, body []byte) (concernsCommittee
 		return false, fmt.Errorf("batch of partition %d has height %d, expected %d and at most %d",
 			header.Partition, header.Height, t.nextHeight, t.ledger.committed.pivot.Height)
 	}
-	concernsCommittee, err = protocol.ScanEffects(header, body, t.addEffect)
+	// In separate short loops, the cache misses of consecutive effects overlap.
+	t.scanned = t.scanned[:0]
+	concernsCommittee, err = protocol.ScanEffects(header, body, func(effect protocol.Effect) { t.scanned = append(t.scanned, scannedEffect{Effect: effect}) })
+	for index := range t.scanned {
+		t.scanned[index].chain = t.findChain(t.scanned[index].Chain)
+	}
+	for _, scanned := range t.scanned {
+		t.addEffect(scanned.chain, scanned.Effect)
+	}
 	t.batches, t.bodyBytes, t.nextHeight = append(t.batches, tailBatch{header: header, body: body}), t.bodyBytes+len(body), t.nextHeight+1
 	return concernsCommittee, err
 }
 
-func (t *Tail) addEffect(effect protocol.Effect) {
-	c := t.chains[effect.Chain]
+func (t *Tail) findChain(id protocol.ChainID) *tailChain {
+	c := t.chains[id]
 	if c == nil {
-		slot := t.ledger.cache.initializeSlot(t.slab.allocateSlot(), effect.Chain) // The manifest does not change during a replay.
-		c = &tailChain{coveredHeight: slot.latest.getEntry().BatchHeight, slot: slot}
-		t.chains[effect.Chain] = c
+		slot := t.ledger.cache.initializeSlot(t.slab.allocateSlot(), id) // The manifest does not change during a replay.
+		c = &tailChain{head: storedHead{id, slot.latest.getEntry().BatchHeight}, slot: slot}
+		t.chains[id] = c
 	}
-	if t.nextHeight <= c.coveredHeight {
+	cpucache.PrefetchValue(c)
+	return c
+}
+
+func (t *Tail) addEffect(c *tailChain, effect protocol.Effect) {
+	if t.nextHeight <= c.head.height {
 		return
 	}
 	t.effectCount++
+	c.effectCount++
 	index := t.effectCount
 	if int(index/tailEffectsPerArray) == len(t.effects) {
 		t.effects = append(t.effects, new([tailEffectsPerArray]tailEffect))
@@ -108,13 +131,30 @@ func (t *Tail) getEffect(index uint32) *tailEffect {
 	return &t.effects[index/tailEffectsPerArray][index%tailEffectsPerArray]
 }
 
-// listEffects returns the effects of c in order, in the memory of buffer.
-func (t *Tail) listEffects(buffer []tailEffect, c *tailChain) []tailEffect {
-	effects := buffer[:0]
-	for index := c.lastEffect; index != 0; index = t.getEffect(index).previous {
-		effects = append(effects, *t.getEffect(index))
+// listEffects returns the effects of one of chains after another, each in order, in the memory of buffer.
+// It advances through all of their lists together, so that the cache misses overlap.
+func (t *Tail) listEffects(buffer []tailEffect, chains []*tailChain) []tailEffect {
+	type listCursor struct{ effect, outputEnd uint32 }
+	cursors, totalCount := make([]listCursor, 0, replayedChainsPerTask), uint32(0)
+	for _, c := range chains {
+		totalCount += c.effectCount
+		if c.effectCount > 0 {
+			cursors = append(cursors, listCursor{c.lastEffect, totalCount})
+		}
 	}
-	slices.Reverse(effects)
+	effects := slices.Grow(buffer[:0], int(totalCount))[:totalCount]
+	for len(cursors) > 0 {
+		unfinished := cursors[:0]
+		for _, cursor := range cursors {
+			effect := t.getEffect(cursor.effect)
+			effects[cursor.outputEnd-1] = *effect
+			if effect.previous != 0 {
+				cpucache.PrefetchValue(t.getEffect(effect.previous))
+				unfinished = append(unfinished, listCursor{effect.previous, cursor.outputEnd - 1})
+			}
+		}
+		cursors = unfinished
+	}
 	return effects
 }
 
