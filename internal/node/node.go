@@ -242,6 +242,7 @@ func (n *node) addStopper(stopService func()) {
 }
 
 func (n *node) runMaintenance(ctx context.Context) error {
+	var heap heapGrowth
 	for async.Sleep(ctx, maintenanceInterval) == nil {
 		if err := n.reloadNodesIfChanged(); err != nil {
 			return err
@@ -252,6 +253,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		}
 		if set := n.replicas.Load(); set != nil {
 			n.tuning.Runtime.setGoMemoryLimit(set.directory.Store.PageCache.MeasureBytes())
+			heap.updateGCPercent(set.IsRejoining(), n.tuning.Runtime.GCPercent)
 		}
 		n.cpuMeter.recordSample(readCPUSample(), float64(coreCount))
 		n.refreshAccess()

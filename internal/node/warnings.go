@@ -3,7 +3,6 @@ package node
 import (
 	"fmt"
 	"log/slog"
-	"runtime/metrics"
 	"strings"
 	"sync/atomic"
 
@@ -116,9 +115,7 @@ func checkResources(directory *storage.Directory, limits *RuntimeOptions) error 
 				humanize.IBytes(usage.AvailBytes), humanize.IBytes(required))
 		}
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	if liveBytes := samples[0].Value.Uint64() + directory.Store.PageCache.MeasureBytes(); liveBytes > limits.MaxLiveHeapBytes {
+	if liveBytes := measureLiveHeap() + directory.Store.PageCache.MeasureBytes(); liveBytes > limits.MaxLiveHeapBytes {
 		return fmt.Errorf("admitting no operations: the live heap with the page cache is %s, expected at most %s",
 			humanize.IBytes(liveBytes), humanize.IBytes(limits.MaxLiveHeapBytes))
 	}

@@ -77,7 +77,7 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID) (*rep
 		Genesis: shared.Genesis, Verifier: shared.Verifier, Partition: partition, HostedPartitionCount: len(shared.Partitions),
 		Sender: shared.Sender, Store: store, Log: log, Recovered: recovered, RestoreBudget: shared.RestoreBudget,
 		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, store) },
-		IsRejoining:   h.isRejoining, ListHostedTips: h.listTips,
+		IsRejoining:   h.IsRejoining, ListHostedTips: h.listTips,
 	}
 	if err := shared.ConfigureReplica(&config); err != nil {
 		return nil, err
@@ -96,8 +96,8 @@ func (h *Host) Start() {
 	}
 }
 
-// isRejoining reports true until every partition has caught up at once, or has stopped.
-func (h *Host) isRejoining() bool {
+// IsRejoining reports true until every partition has caught up at once, or has stopped.
+func (h *Host) IsRejoining() bool {
 	if h.hasRejoined.Load() {
 		return false
 	}
