@@ -43,10 +43,10 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 		return nil, l.states.failure
 	}
 	context := &chain.Context{Network: l.config.Network, Epoch: input.Epoch, BatchHeight: l.NextHeight(), Timestamp: input.Timestamp}
-	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context}
+	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context, executionMemory: acquireExecutionMemory()}
 	due := l.schedule.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
-	changes := splitInput(&input, due)
-	execution.changes = changes
+	execution.splitInput(&input, due)
+	changes := execution.changes
 	buildChange := func(index int, draft *chain.Draft) error { return changes[index].buildEffects(context, draft) }
 	l.executor.runChanges(execution, buildChange)
 	if removeExcessInputs(changes, l.committed.height, min(l.config.MaxBatchBytes, maxBlocksBytes)) {
@@ -89,9 +89,8 @@ func (c *change) buildEffects(context *chain.Context, draft *chain.Draft) (err e
 	return nil
 }
 
-// splitInput returns, in chain order, a change for each chain
-// that input or due names.
-func splitInput(input *Input, due []protocol.ChainID) []change {
+// splitInput adds, in chain order, a change for each chain that input or due names.
+func (e *Execution) splitInput(input *Input, due []protocol.ChainID) {
 	acks := groupByChain(input.Acks[:min(len(input.Acks), maxIncomingAcks)], getAckSender)
 	messages := groupByChain(input.Messages, func(message *protocol.Message) protocol.ChainID { return message.Recipient })
 	requests := groupByChain(input.Operations, func(request *chain.Request) protocol.ChainID { return request.Operation.Chain })
@@ -99,7 +98,7 @@ func splitInput(input *Input, due []protocol.ChainID) []change {
 	countRemaining := func() int {
 		return acks.countRemaining() + messages.countRemaining() + requests.countRemaining() + checkpoints.countRemaining()
 	}
-	changes, inputs := make([]change, 0, countRemaining()), make([]chainInput, 0, countRemaining())
+	changes, inputs := slices.Grow(e.changes, countRemaining()), slices.Grow(e.inputs, countRemaining())
 	for countRemaining() > 0 {
 		id := min(acks.peekChain(), messages.peekChain(), requests.peekChain(), checkpoints.peekChain())
 		offered := chainInput{messages: messages.takeItems(id), requests: requests.takeItems(id)}
@@ -110,7 +109,7 @@ func splitInput(input *Input, due []protocol.ChainID) []change {
 		inputs = append(inputs, offered)
 		changes = append(changes, change{id: id, incomingAcks: acks.takeItems(id), input: &inputs[len(inputs)-1]})
 	}
-	return changes
+	e.changes, e.inputs = changes, inputs
 }
 
 // removeExcessInputs empties each input whose block and emitted acks do not fit the batch,
@@ -126,7 +125,7 @@ func removeExcessInputs(changes []change, height protocol.BatchHeight, limitByte
 		switch {
 		case c.next.IsZero() || size == 0:
 		case usedBytes > 0 && usedBytes+size > limitBytes:
-			c.next, *input, hasRemoved = chain.Packed{}, chainInput{isCheckpointDue: input.isCheckpointDue}, true
+			c.next, *input, hasRemoved = chain.Update{}, chainInput{isCheckpointDue: input.isCheckpointDue}, true
 		default:
 			usedBytes += size
 		}

@@ -63,7 +63,7 @@ func (c *chainCache) registerSlot(found *chainSlot) *chainSlot {
 // insertSlot registers slot where it is, which should be in a slab. The caller holds peekLock.
 func (c *chainCache) insertSlot(slot *chainSlot) {
 	current := slot.current
-	slot.isRegistered, slot.isReferenced, slot.current = true, true, chain.Packed{}
+	slot.isRegistered, slot.isReferenced, slot.current = true, true, chain.Resident{}
 	c.setCurrent(slot, current)
 	c.slots.insertSlot(slot)
 	c.evictionQueue = append(c.evictionQueue, slot)
@@ -107,7 +107,7 @@ func (c *chainCache) trimCache(scanLimit int) {
 func (c *chainCache) evictSlot(slot *chainSlot) {
 	c.committed.peekLock.beginWrite()
 	defer c.committed.peekLock.endWrite()
-	c.setCurrent(slot, chain.Packed{})
+	c.setCurrent(slot, chain.Resident{})
 	c.slots.removeSlot(slot.id)
 	c.slab.freeSlot(slot)
 }
@@ -125,7 +125,7 @@ func (c *chainCache) releasePages(slot *chainSlot, kinds ...chain.MapKind) {
 	c.committed.peekLock.beginWrite()
 	defer c.committed.peekLock.endWrite()
 	saved := c.pages.getExportBase(slot.id, slot.stored)
-	c.setCurrent(slot, slot.current.Unpack(c.pages).Release(saved, kinds...).Pack())
+	c.setCurrent(slot, chain.NewResident(slot.current.Unpack(c.pages).Release(saved, kinds...).Pack()))
 	if slot.stored.version != nil {
 		slot.stored.version = new(saved.Release(saved, kinds...).Pack())
 		slot.latest = slot.stored
@@ -133,8 +133,15 @@ func (c *chainCache) releasePages(slot *chainSlot, kinds ...chain.MapKind) {
 }
 
 // setCurrent replaces the version of a registered slot and maintains the totals.
-func (c *chainCache) setCurrent(slot *chainSlot, next chain.Packed) {
-	c.outboxMessages += next.OutboxCount() - slot.current.OutboxCount()
-	c.residentBytes += next.ResidentBytes() - slot.current.ResidentBytes()
-	slot.current = next
+func (c *chainCache) setCurrent(slot *chainSlot, next chain.Resident) {
+	update := chain.NewUpdate(next)
+	c.applyUpdate(slot, &update)
+}
+
+// applyUpdate is setCurrent for the result of an execution. The caller holds peekLock.
+func (c *chainCache) applyUpdate(slot *chainSlot, update *chain.Update) {
+	outboxCount, residentBytes := slot.current.OutboxCount(), slot.current.ResidentBytes()
+	slot.current.Apply(update)
+	c.outboxMessages += slot.current.OutboxCount() - outboxCount
+	c.residentBytes += slot.current.ResidentBytes() - residentBytes
 }

@@ -70,7 +70,7 @@ func (s *chainStore) newViewSource() *viewSource {
 // findSlot, it does not modify the ledger.
 func (s *chainStore) loadSlot(slot *chainSlot, readKey keyReader) error {
 	if !slot.stored.exists() {
-		slot.current = chain.NewPlaceholder(slot.id, s).Pack()
+		slot.current = chain.NewResident(chain.NewPlaceholder(slot.id, s).Pack())
 		return nil
 	}
 	loaded, err := s.readCheckpoint(slot.id, slot.stored.entry, readKey)

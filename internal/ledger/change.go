@@ -22,19 +22,26 @@ type change struct {
 	input *chainInput
 
 	slot *chainSlot
-	next chain.Packed // zero if the change was not executed
+	next chain.Update // zero if the change was not executed
 	err  error
 }
 
 // hasEffects reports whether the change makes the chain due for a checkpoint.
 func (c *change) hasEffects() bool { return c.block != nil || len(c.incomingAcks) > 0 }
 
-// hasOnlyIncomingAcks reports whether the change needs nothing of its chain but the outbox.
-func (c *change) hasOnlyIncomingAcks() bool {
+// getScope returns the part of its chain that the change reads.
+func (c *change) getScope() chain.Scope {
+	hasCheckpoint, readsState := c.checkpoint != nil, c.block != nil || len(c.emittedAcks) > 0
 	if c.input != nil {
-		return len(c.input.messages)+len(c.input.requests) == 0 && !c.input.isCheckpointDue
+		hasCheckpoint, readsState = c.input.isCheckpointDue, len(c.input.messages)+len(c.input.requests) > 0
 	}
-	return c.block == nil && c.checkpoint == nil && len(c.emittedAcks) == 0
+	switch {
+	case hasCheckpoint:
+		return chain.ScopeCheckpoint
+	case readsState:
+		return chain.ScopeBlock
+	}
+	return chain.ScopeOutbox
 }
 
 func findChange(changes []change, id protocol.ChainID) (index int, found bool) {
@@ -95,11 +102,11 @@ func (g *chainGroups[T]) takeItems(id protocol.ChainID) []T {
 	return g.items[start:g.offset]
 }
 
-// splitBody returns the changes of body, in chain order.
-func splitBody(body *protocol.Body, summary *protocol.Summary) []change {
+// splitBody appends the changes of body to changes, in chain order.
+func splitBody(changes []change, body *protocol.Body, summary *protocol.Summary) []change {
 	incoming, emitted := groupByChain(body.IncomingAcks, getAckSender), groupByChain(body.EmittedAcks, getAckRecipient)
 	blocks, checkpoints := groupByChain(body.Blocks, getBlockChain), groupByChain(body.Checkpoints, getBlockChain)
-	changes := make([]change, 0, len(body.IncomingAcks)+body.BlockCount())
+	changes = slices.Grow(changes, len(body.IncomingAcks)+body.BlockCount())
 	for incoming.countRemaining()+emitted.countRemaining()+blocks.countRemaining()+checkpoints.countRemaining() > 0 {
 		id := min(incoming.peekChain(), emitted.peekChain(), blocks.peekChain(), checkpoints.peekChain())
 		c := change{id: id, incomingAcks: incoming.takeItems(id), emittedAcks: emitted.takeItems(id)}
@@ -114,14 +121,11 @@ func splitBody(body *protocol.Body, summary *protocol.Summary) []change {
 	return changes
 }
 
-// verifyChange returns the version that c makes of version.
-func (s *chainStore) verifyChange(context *chain.Context, c *change, version *chain.Packed) (chain.Packed, error) {
-	var draft chain.Draft
-	draft.Load(version, s)
-	if err := c.verifyEffects(context, &draft, &chain.Effects{}); err != nil {
-		return chain.Packed{}, err
-	}
-	return draft.Pack(), nil
+// verifyChange returns a draft of the version that c makes of base.
+func (s *chainStore) verifyChange(context *chain.Context, c *change, base *chain.Resident) (*chain.Draft, error) {
+	draft := new(chain.Draft)
+	draft.Load(base, s)
+	return draft, c.verifyEffects(context, draft, &chain.Effects{})
 }
 
 // verifyEffects applies the change to draft: incoming acks, then the block,

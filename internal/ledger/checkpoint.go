@@ -62,7 +62,7 @@ func (r *checkpointRecord) buildBlock(id protocol.ChainID) *protocol.Block {
 
 // setLoaded gives slot, which is not registered, the version of its stored checkpoint.
 func (slot *chainSlot) setLoaded(loaded checkpoint) {
-	slot.current, slot.latest = *loaded.version, loaded
+	slot.current, slot.latest = chain.NewResident(*loaded.version), loaded
 	slot.setStored(loaded)
 }
 

@@ -31,20 +31,24 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	l.saver.startSave()
 	l.repairer.startRepairStep()
 	l.cache.trimCache(evictionScanFactor * (len(execution.changes) + 1))
+	execution.releaseMemory()
 	return nil
 }
 
 func (l *Ledger) commitChanges(execution *Execution) {
 	changes := execution.changes
 	for i := range changes {
+		if ahead := i + 2*commitPrefetchDistance; ahead < len(changes) {
+			changes[ahead].prefetchSlot()
+		}
 		if ahead := i + commitPrefetchDistance; ahead < len(changes) {
-			changes[ahead].prefetchCommit()
+			changes[ahead].next.Prefetch(&changes[ahead].slot.current)
 		}
 		l.commitChange(execution.context, &changes[i])
 	}
 }
 
-func (c *change) prefetchCommit() {
+func (c *change) prefetchSlot() {
 	if c.checkpoint != nil {
 		cpucache.PrefetchValue(c.slot)
 	} else {
@@ -59,12 +63,14 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	}
 	if slot = l.repairer.ensureLoaded(slot); slot.state == StateRunning && c.next.IsZero() {
 		// The chain was repaired after the batch had been executed without it.
-		if c.next, c.err = l.pages.verifyChange(context, c, &slot.current); c.err != nil {
-			l.repairer.refuseChain(slot, c.err)
+		if draft, err := l.pages.verifyChange(context, c, &slot.current); err != nil {
+			l.repairer.refuseChain(slot, err)
+		} else {
+			c.next = draft.BuildUpdate(nil)
 		}
 	}
 	if slot.state == StateRunning {
-		l.cache.setCurrent(slot, c.next)
+		l.cache.applyUpdate(slot, &c.next)
 	}
 	switch {
 	case c.checkpoint != nil:
@@ -73,7 +79,7 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 			slot.latest.nextEffect = cmp.Or(slot.uncoveredSince, context.BatchHeight)
 		}
 		l.schedule.markCovered(slot)
-		slot.latest = c.newCheckpoint(context.BatchHeight, slot.current)
+		slot.latest = c.newCheckpoint(context.BatchHeight, slot.current.Freeze())
 		if slot.state == StateRunning {
 			l.saver.queueSave(slot, slot.latest)
 		}

@@ -35,6 +35,8 @@ const (
 	changesPerTask = 128
 	// changesPerGroup is the number of chains that are prefetched together.
 	changesPerGroup = 32
+	// maxPooledChanges bounds the memory that one execution passes on to the next.
+	maxPooledChanges = 1 << 15
 	// commitPrefetchDistance and savePrefetchDistance are the numbers of chains by which those prefetches run ahead.
 	commitPrefetchDistance, savePrefetchDistance = 8, 2
 	// replayedChainsPerTask is the number of chains that one parallel task replays, with one cursor.

@@ -3,13 +3,15 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"sort"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// Execution is the speculative result of one batch. It is valid until the next Commit.
+// Execution is the speculative result of one batch. After the next Commit, only its
+// exported fields and IterateOutcomes are valid.
 type Execution struct {
 	Body         *protocol.Body
 	Summary      *protocol.Summary
@@ -19,16 +21,17 @@ type Execution struct {
 	// the key that must have signed it. The key of a committee change is zero.
 	Authorizations []chain.Request
 
-	context  *chain.Context
-	changes  []change // in chain order
-	manifest merkle.Map
+	context          *chain.Context
+	manifest         merkle.Map
+	*executionMemory // nil once the execution is committed
 }
 
 // IterateOutcomes yields each element of Authorizations with the outcome that its chain stores.
 func (e *Execution) IterateOutcomes(yield func(*chain.Request, chain.Outcome) bool) {
+	blocks := e.Body.Blocks
 	for requests := e.Authorizations; len(requests) > 0; {
-		changeIndex, _ := findChange(e.changes, requests[0].Operation.Chain)
-		block := e.changes[changeIndex].block
+		id := requests[0].Operation.Chain
+		block := &blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].Chain >= id })]
 		for i := range block.Operations {
 			if !yield(&requests[i], chain.NewOutcome(block.Operations[i].Result, requests[i].Digest, block.Height, e.context.BatchHeight)) {
 				return
@@ -61,7 +64,8 @@ func (l *Ledger) executeBody(header *protocol.Header, body *protocol.Body, summa
 		return nil, err
 	}
 	context.TrustsSequences = trustsSequences
-	execution := &Execution{Body: body, Summary: summary, context: context, changes: splitBody(body, summary)}
+	execution := &Execution{Body: body, Summary: summary, context: context, executionMemory: acquireExecutionMemory()}
+	execution.changes = splitBody(execution.changes, body, summary)
 	effects := make([]chain.Effects, countTasks(len(execution.changes)))
 	execution.Authorizations = reserveAuthorizations(execution.changes, effects)
 	l.executor.runChanges(execution, func(index int, draft *chain.Draft) error {
@@ -120,7 +124,7 @@ func (l *Ledger) ExecuteRepairedChains(execution *Execution, areAuthorized func(
 		}
 		draft, effects := chain.NewDraft(version), &chain.Effects{}
 		if c.verifyEffects(execution.context, draft, effects) == nil && areAuthorized(effects.Authorizations) {
-			c.next, execution.Authorizations = draft.Pack(), append(execution.Authorizations, effects.Authorizations...)
+			c.next, execution.Authorizations = draft.BuildUpdate(nil), append(execution.Authorizations, effects.Authorizations...)
 		}
 	}
 }

@@ -41,6 +41,7 @@ type changeFunc func(index int, draft *chain.Draft) error
 // only errors that invalidate the batch remain in the changes.
 func (x *batchExecutor) runChanges(execution *Execution, apply changeFunc) {
 	changes := execution.changes
+	execution.reserveUpdateBuffers(countTasks(len(changes)))
 	x.config.Loop.RunParallel(countTasks(len(changes)), func(task int) { x.runTask(execution, task, apply) })
 	for i := range changes {
 		c := &changes[i]
@@ -61,7 +62,7 @@ func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc
 	x.assignSlots(changes)
 	prefetchChain := func(index int) {
 		if index < len(changes) {
-			changes[index].slot.current.Prefetch(changes[index].hasOnlyIncomingAcks())
+			changes[index].slot.current.Prefetch(changes[index].getScope())
 		}
 	}
 	for index := range changesPerGroup {
@@ -79,7 +80,7 @@ func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc
 			continue
 		}
 		if c.err = apply(offset+index, &group.drafts[groupIndex]); c.err == nil {
-			c.next = group.drafts[groupIndex].Pack()
+			c.next = group.drafts[groupIndex].BuildUpdate(&execution.updates[task])
 		}
 	}
 }
@@ -91,7 +92,7 @@ func (x *batchExecutor) loadGroup(group *changeGroup, changes []change, context 
 		if group.isLoaded[index] = c.next.IsZero() && x.prepareChange(c); !group.isLoaded[index] {
 			continue
 		}
-		if c.hasOnlyIncomingAcks() {
+		if c.getScope() == chain.ScopeOutbox {
 			draft.LoadOutbox(&c.slot.current, c.id, x.pages)
 			continue
 		}

@@ -48,7 +48,7 @@ func (f *failStop) disableChain(slot *chainSlot, state ChainState, cause error) 
 	}
 	f.committed.peekLock.beginWrite()
 	defer f.committed.peekLock.endWrite()
-	f.cache.setCurrent(slot, chain.Packed{})
+	f.cache.setCurrent(slot, chain.Resident{})
 	slot.latest.version, slot.stored.version = nil, nil
 	slot.generation++
 	slot.queuedSaves = 0

@@ -48,7 +48,7 @@ func (c *invariantChecker) recordReference() {
 	}
 	c.versions = append(c.versions, versions)
 	if height := c.reference.committed.height; height > 0 {
-		for _, change := range splitBody(c.batches[height-1].Body, c.batches[height-1].Summary) {
+		for _, change := range splitBody(nil, c.batches[height-1].Body, c.batches[height-1].Summary) {
 			if change.hasEffects() || change.checkpoint != nil {
 				c.changeHeights[change.id] = append(c.changeHeights[change.id], height)
 			}

@@ -58,7 +58,7 @@ func (l *Ledger) newChainHandle(id protocol.ChainID, slot *chainSlot) ChainHandl
 	if slot == nil || slot.current.IsZero() || !slot.exists() {
 		return handle
 	}
-	handle.version = slot.current
+	handle.version = slot.current.Freeze()
 	if slot.latest.exists() {
 		handle.view.Checkpoint = slot.latest.buildBlock(id)
 	}

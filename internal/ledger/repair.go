@@ -133,11 +133,17 @@ func (p *repairer) readChanges(height protocol.BatchHeight) (*chain.Context, []c
 	if err != nil {
 		return nil, nil, err
 	}
-	return context, splitBody(batch.Body, batch.Summary), nil
+	return context, splitBody(nil, batch.Body, batch.Summary), nil
 }
 
 func (p *repairer) applyRepairChange(r *repair, context *chain.Context, c *change) {
-	if r.version, r.err = p.pages.verifyChange(context, c, &r.version); r.err == nil && c.checkpoint != nil {
+	draft, err := p.pages.verifyChange(context, c, new(chain.NewResident(r.version)))
+	if err != nil {
+		r.err = err
+		return
+	}
+	r.version = draft.Pack()
+	if c.checkpoint != nil {
 		r.last = c.newCheckpoint(context.BatchHeight, r.version)
 		r.unqueued = append(r.unqueued, r.last)
 	}
@@ -182,7 +188,7 @@ func (p *repairer) advanceRepair(r *repair) {
 		if slot.queuedSaves == 0 {
 			slot.unsavedSince = slot.uncoveredSince
 		}
-		p.cache.setCurrent(slot, r.version)
+		p.cache.setCurrent(slot, chain.NewResident(r.version))
 		p.states.setState(slot, StateRunning, nil)
 		p.committed.peekLock.endWrite()
 	} else {

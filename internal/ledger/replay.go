@@ -81,7 +81,7 @@ func (r *chainReplayer) replayChains(chains []*tailChain) {
 	effects := r.effects
 	for index, c := range chains {
 		if index+2 < len(slots) {
-			slots[index+1].current.Prefetch(false)
+			slots[index+1].current.Prefetch(chain.ScopeCheckpoint)
 			slots[index+2].prefetchFields()
 		}
 		if c.err == nil && c.effectCount > 0 {
@@ -110,7 +110,7 @@ func (r *chainReplayer) prefetchEncoding(effects []tailEffect, index int) {
 }
 
 // replayChain applies the first c.effectCount of effects. It ignores decoding errors, because AddBatch has decoded the same bytes.
-func (r *chainReplayer) replayChain(c *tailChain, effects []tailEffect) (chain.Packed, error) {
+func (r *chainReplayer) replayChain(c *tailChain, effects []tailEffect) (chain.Resident, error) {
 	tail := r.tail
 	r.acks = r.acks[:0]
 	for index, effect := range effects[:c.effectCount] {
@@ -130,7 +130,7 @@ func (r *chainReplayer) replayChain(c *tailChain, effects []tailEffect) (chain.P
 		}
 	}
 	if err != nil {
-		return chain.Packed{}, err
+		return chain.Resident{}, err
 	}
 	return r.Finish()
 }

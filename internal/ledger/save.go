@@ -49,7 +49,7 @@ type queuedSave struct {
 func (s *queuedSave) prefetchVersion() {
 	cpucache.PrefetchValue(s.slot)
 	cpucache.PrefetchValue(s.checkpoint.checkpointRecord)
-	s.checkpoint.version.Prefetch(false)
+	s.checkpoint.version.Prefetch(chain.ScopeCheckpoint)
 }
 
 type queuedSavepoint struct {

@@ -49,7 +49,7 @@ func TestVoidSaveStaysVoidAfterItsSlotIsReused(t *testing.T) {
 	const evictedChain, loadedChain = 0, 1
 	n := newTestNetwork(t, 2, DefaultOptions())
 	evicted := n.subject.repairer.ensureLoaded(n.subject.cache.findSlot(evictedChain))
-	n.subject.saver.queueSave(evicted, checkpoint{evicted.latest.checkpointRecord, new(evicted.current)})
+	n.subject.saver.queueSave(evicted, checkpoint{evicted.latest.checkpointRecord, new(evicted.current.Freeze())})
 	n.subject.states.disableChain(evicted, StateRefused, errors.New("corrupt page"))
 	n.subject.cache.evictSlot(evicted)
 	require.Same(t, evicted, n.subject.repairer.ensureLoaded(n.subject.cache.findSlot(loadedChain)))

@@ -31,7 +31,7 @@ func (s ChainState) String() string {
 // The fields that every block reads come first, where prefetchFields expects them.
 type chainSlot struct {
 	id      protocol.ChainID
-	current chain.Packed // zero unless the chain is running and loaded
+	current chain.Resident // zero unless the chain is running and loaded
 	// uncoveredSince is the first batch with an effect after latest, or 0.
 	uncoveredSince protocol.BatchHeight
 	uncoveredAt    protocol.Timestamp // of that batch

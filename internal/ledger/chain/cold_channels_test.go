@@ -105,7 +105,7 @@ func TestVoterChecksTheSequencesOfColdChannelsThatReplayTrusts(t *testing.T) {
 		block := merchant.run.blocks[0]
 		verifyBlock := func(source PageSource) error {
 			var draft Draft
-			draft.Load(&merchant.run.base, source)
+			draft.Load(new(NewResident(merchant.run.base)), source)
 			return draft.VerifyBlock(&l.context, block, block.ComputeHash(), nil)
 		}
 		require.NoError(t, verifyBlock(merchant.store), name)

@@ -6,13 +6,13 @@ import (
 )
 
 // Draft is a modifiable chain. It never modifies the version that it starts from, and
-// makes no intermediate ones. After an error or Pack, only the Load methods are valid.
+// makes no intermediate ones. After an error, Pack or BuildUpdate, only the Load methods are valid.
 type Draft struct {
 	chain Chain
 	// channels is empty except between a Prefetch and the end of the next block.
 	channels channelSet
 
-	loaded       Packed
+	loaded       Resident
 	loadedHeight protocol.BlockHeight
 	// isOutboxOnly reports that chain has only its ID and outbox.
 	isOutboxOnly bool
@@ -23,30 +23,30 @@ type Draft struct {
 // NewDraft returns a Draft that starts at version c.
 func NewDraft(c *Chain) *Draft { return &Draft{chain: *c} }
 
-// Load makes d the version p, which must not be zero.
-func (d *Draft) Load(p *Packed, source PageSource) {
-	d.startVersion(p)
-	p.unpackInto(&d.chain, source, d.getArena())
+// Load makes d the version of base, which must not be zero.
+func (d *Draft) Load(base *Resident, source PageSource) {
+	d.startVersion(base)
+	base.version.unpackInto(&d.chain, source, d.getArena())
 	d.loadedHeight = d.chain.height
 }
 
-// LoadOutbox is Load for a caller that only calls ApplyAcks and Pack. It usually reads less of p.
-func (d *Draft) LoadOutbox(p *Packed, id protocol.ChainID, source PageSource) {
-	if p.large == nil {
-		d.startVersion(p)
-		p.unpackOutbox(&d.chain, d.getArena())
+// LoadOutbox is Load for a caller that only applies acks. It usually reads less of base.
+func (d *Draft) LoadOutbox(base *Resident, id protocol.ChainID, source PageSource) {
+	if base.version.large == nil {
+		d.startVersion(base)
+		base.version.unpackOutbox(&d.chain, d.getArena())
 		// Acks can only shrink a single page, so the chain stays small enough to pack.
 		if d.isOutboxOnly = !d.chain.roots[MapOutbox].HasBranch(); d.isOutboxOnly {
 			d.chain.id, d.loadedHeight = id, d.chain.height
 			return
 		}
 	}
-	d.Load(p, source)
+	d.Load(base, source)
 }
 
-func (d *Draft) startVersion(p *Packed) {
+func (d *Draft) startVersion(base *Resident) {
 	d.channels.reset()
-	d.loaded, d.isOutboxOnly = *p, false
+	d.loaded, d.isOutboxOnly = *base, false
 	if d.arena == nil {
 		d.arena = new(merkle.Arena)
 	}
@@ -55,7 +55,7 @@ func (d *Draft) startVersion(p *Packed) {
 
 // getArena returns nil unless d was loaded from a small chain.
 func (d *Draft) getArena() *merkle.Arena {
-	if d.loaded.state == nil {
+	if d.loaded.version.state == nil {
 		return nil
 	}
 	return d.arena
@@ -63,19 +63,35 @@ func (d *Draft) getArena() *merkle.Arena {
 
 // Pack returns the present version of d.
 func (d *Draft) Pack() Packed {
-	c := &d.chain
+	update := d.BuildUpdate(nil)
+	return update.next.Freeze()
+}
+
+// BuildUpdate returns the present version of d, for the Resident that d was loaded from. A
+// state that can overwrite the previous one waits in buffer. If buffer is nil, none does.
+func (d *Draft) BuildUpdate(buffer *UpdateBuffer) Update {
+	c, wasSmall := &d.chain, d.loaded.version.state != nil
 	if !d.isOutboxOnly && !c.isPackable() {
-		if d.getArena() != nil {
-			d.arena = nil // The chain has become large, and keeps its pages there.
+		if wasSmall {
+			c.clonePages() // They are in the arena and in the state of d.loaded.
 		}
-		return c.packLarge()
+		return NewUpdate(NewResident(c.Pack()))
 	}
-	p := d.loaded
-	if p.state == nil || c.height != d.loadedHeight {
-		p.packState(c)
+	flat := flatChainPool.Get().(*flatChain)
+	defer flatChainPool.Put(flat)
+	update := Update{next: d.loaded}
+	if version := &update.next.version; !wasSmall || c.height != d.loadedHeight {
+		flat.flattenState(c)
+		stateBytes := flat.countBytes()
+		if update.isBuffered = buffer != nil && d.loaded.canOverwrite(stateBytes, flat.stablePages...); update.isBuffered {
+			version.state = buffer.allocateBytes(stateBytes)
+		} else {
+			update.next.reallocateState(stateBytes, flat.stablePages...)
+		}
+		version.state, version.hasColdPages = flat.appendTo(version.state), c.hasColdPages()
 	}
-	p.packOutbox(c)
-	return p
+	update.next.version.packOutbox(c, &flat.flatRoots)
+	return update
 }
 
 // attachExecutor makes e modify d.

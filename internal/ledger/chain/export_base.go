@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
@@ -31,7 +30,7 @@ func (p *Packed) FindExportBase() (base ExportBase, found bool) {
 		for _, root := range roots {
 			*root = root.DropLeaves()
 		}
-		base.branches = packRoots(make([]byte, shapeSizeBytes, typicalShapeBytes), roots)
+		base.branches = new(flatRoots).packRoots(roots...)
 	}
 	return base, true
 }
@@ -49,7 +48,7 @@ func (b *ExportBase) unpackInto(c *Chain, id protocol.ChainID, source PageSource
 	c.roots[MapRecords] = merkle.EmbedStoredRoot(b.RecordsRoot)
 	if b.branches != nil {
 		shape, leaves := splitPacked(b.branches)
-		unpackRoots(codec.NewReader(shape), leaves, c.listMapRoots(), nil)
+		unflattenRoots(shape, leaves, c.listMapRoots(), nil)
 	}
 }
 

@@ -15,10 +15,14 @@ const (
 	coldPageBytes = 8 << 10
 	// maxPackedBytes bounds a chain that Packed holds as bytes, which each block copies.
 	maxPackedBytes = 8 << 10
-	// shapeSizeBytes is the size of the length that starts a result of packRoots.
+	// shapeSizeBytes is the size of the length that starts a result of flatRoots.appendTo.
 	shapeSizeBytes = 4
-	// typicalShapeBytes and typicalPackedPages are buffer sizes that usually suffice for packRoots.
-	typicalShapeBytes, typicalPackedPages = 1024, 16
+	// spareStateBytes lets the state of a Resident grow by the usual payments between two checkpoints.
+	spareStateBytes = 256
+	// maxSpareStateBytes is the unused memory above which a Resident is reallocated.
+	maxSpareStateBytes = 2 << 10
+	// updateChunkBytes is the unit in which an UpdateBuffer grows. It exceeds any packed state.
+	updateChunkBytes = 4 * maxPackedBytes
 	// maxPrefetchedChannels bounds the lookups of one Prefetch. The pages of more would not stay in the CPU cache.
 	maxPrefetchedChannels = 2048
 	// maxLinearKeys is the most keys that a keyIndex searches without a map.

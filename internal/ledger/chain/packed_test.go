@@ -26,22 +26,34 @@ func computeContentHash(t require.TestingT, c *Chain) protocol.Hash {
 	return merkle.ComputeHash(content)
 }
 
-// packedModel repeats the blocks and acks of a ledgerModel on packed versions, through one Draft.
+// packedModel repeats the blocks and acks of a ledgerModel on resident chains, through one Draft.
 type packedModel struct {
 	ledgerModel
-	draft    Draft
-	versions map[protocol.ChainID]Packed
+	draft     Draft
+	buffer    UpdateBuffer
+	residents map[protocol.ChainID]*Resident
 }
 
-// updateVersion also requires that update leaves the previous version unchanged.
-func (m *packedModel) updateVersion(t *rapid.T, id protocol.ChainID, update func() error) {
+// updateVersion also requires that only Apply changes the resident chain, and that nothing changes a frozen version.
+func (m *packedModel) updateVersion(t *rapid.T, id protocol.ChainID, modifyDraft func() error) {
 	// The ledger's store may already lack pages of this version, which therefore keeps all of its own in memory.
-	previous := m.versions[id]
-	expected := computeContentHash(t, previous.Unpack(nil))
-	m.draft.Load(&previous, nil)
-	require.NoError(t, update())
-	m.versions[id] = m.draft.Pack()
-	require.Equal(t, expected, computeContentHash(t, previous.Unpack(nil)))
+	resident := m.residents[id]
+	frozen := resident.Unpack(nil)
+	expected := computeContentHash(t, frozen)
+	m.draft.Load(resident, nil)
+	require.NoError(t, modifyDraft())
+	update := m.draft.BuildUpdate(&m.buffer)
+	require.Equal(t, expected, computeContentHash(t, resident.Unpack(nil)))
+	if rapid.IntRange(0, 7).Draw(t, "reload before Apply") == 7 {
+		*resident = NewResident(frozen.Pack())
+		frozen = resident.Unpack(nil)
+	}
+	resident.Apply(&update)
+	for _, chunk := range m.buffer.chunks {
+		clear(chunk[:])
+	}
+	m.buffer.Release()
+	require.Equal(t, expected, computeContentHash(t, frozen))
 }
 
 func (m *packedModel) SetRecordNearPackingLimit(t *rapid.T) {
@@ -68,9 +80,9 @@ func (m *packedModel) Check(t *rapid.T) {
 		c := m.ledger.getChain(id)
 		expected := computeContentHash(t, c.leader)
 		// The voter was restored, so only the store has some of its pages.
-		for _, packed := range []Packed{m.versions[id], c.voter.Pack()} {
+		for _, packed := range []Packed{m.residents[id].Freeze(), c.voter.Pack()} {
 			require.False(t, packed.IsZero())
-			require.Equal(t, c.leader.OutboxCount(), packed.OutboxCount())
+			require.Equal(t, c.leader.OutboxCount(), packed.outboxCount)
 			require.Equal(t, expected, computeContentHash(t, packed.Unpack(c.store)))
 		}
 	}
@@ -78,9 +90,9 @@ func (m *packedModel) Check(t *rapid.T) {
 
 func TestPackedVersionsAndOneDraftMatchImmutableChains(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		model := &packedModel{ledgerModel: ledgerModel{ledger: newTestLedger(t)}, versions: map[protocol.ChainID]Packed{}}
+		model := &packedModel{ledgerModel: ledgerModel{ledger: newTestLedger(t)}, residents: map[protocol.ChainID]*Resident{}}
 		for id := range unopenedChain + 2 {
-			model.versions[id] = model.ledger.getChain(id).leader.Pack()
+			model.residents[id] = new(NewResident(model.ledger.getChain(id).leader.Pack()))
 		}
 		t.Repeat(rapid.StateMachineActions(model))
 	})

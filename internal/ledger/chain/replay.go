@@ -21,7 +21,7 @@ type Replayer struct {
 // Start begins a run at version, which must not be zero. acks are all the incoming
 // acks of the run. An ack follows the messages that it covers, so applying it first
 // and never queueing those messages gives the same outbox.
-func (r *Replayer) Start(version *Packed, source PageSource, acks []protocol.Ack) error {
+func (r *Replayer) Start(version *Resident, source PageSource, acks []protocol.Ack) error {
 	r.draft.Load(version, source)
 	r.executor.reset()
 	if r.draft.chain.OutboxCount() > 0 {
@@ -57,18 +57,18 @@ func (r *Replayer) ApplyBlock(context *Context, block *protocol.Block, blockHash
 	return cmp.Or(e.writeBlockState(c), e.finishBlock(c, blockHash))
 }
 
-// Finish returns the version after the run. The error wraps ErrBlockMismatch if its
-// state hash is not that of the last block.
-func (r *Replayer) Finish() (Packed, error) {
+// Finish returns the version after the run, which replaces that of Start. The error wraps
+// ErrBlockMismatch if its state hash is not that of the last block.
+func (r *Replayer) Finish() (Resident, error) {
 	c := &r.draft.chain
 	if c.height == r.draft.loadedHeight {
-		return r.draft.Pack(), nil
+		return r.draft.BuildUpdate(nil).next, nil
 	}
 	if err := r.executor.writeChannels(c); err != nil {
-		return Packed{}, err
+		return Resident{}, err
 	}
 	if expected := c.ComputeStateHash(); r.stateHash != expected {
-		return Packed{}, newStateHashError(&protocol.Block{Chain: c.id, Height: c.height, StateHash: r.stateHash}, expected)
+		return Resident{}, newStateHashError(&protocol.Block{Chain: c.id, Height: c.height, StateHash: r.stateHash}, expected)
 	}
-	return r.draft.Pack(), nil
+	return r.draft.BuildUpdate(nil).next, nil
 }

@@ -17,13 +17,13 @@ type testRun struct {
 	contexts []Context
 }
 
-func (r *testRun) replayRun(replayer *Replayer, source PageSource) (Packed, error) {
-	if err := replayer.Start(&r.base, source, r.acks); err != nil {
-		return Packed{}, err
+func (r *testRun) replayRun(replayer *Replayer, source PageSource) (Resident, error) {
+	if err := replayer.Start(new(NewResident(r.base)), source, r.acks); err != nil {
+		return Resident{}, err
 	}
 	for index, block := range r.blocks {
 		if err := replayer.ApplyBlock(&r.contexts[index], block, block.ComputeHash()); err != nil {
-			return Packed{}, err
+			return Resident{}, err
 		}
 	}
 	return replayer.Finish()

@@ -178,9 +178,7 @@ func (h *Head) Restore() (Packed, error) {
 			ErrInvalidSnapshot, c.id, c.height, c.OutboxCount(), h.entry.UnfinishedMessages)
 	}
 	if !c.isPackable() { // Otherwise packing copies the pages.
-		for kind := range c.roots {
-			c.roots[kind].ClonePage()
-		}
+		c.clonePages()
 	}
 	return c.Pack(), nil
 }

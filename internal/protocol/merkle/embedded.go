@@ -41,8 +41,21 @@ func (r *EmbeddedRoot) DeleteRange(layout Layout, source PageSource, first, last
 	return err
 }
 
-// ClonePage gives r its own copy of a root leaf.
-func (r *EmbeddedRoot) ClonePage() { r.node.page = bytes.Clone(r.node.page) }
+// ClonePages gives r its own copy of all nodes and pages that it has in memory.
+func (r *EmbeddedRoot) ClonePages() { r.node.clonePages() }
+
+func (n *node) clonePages() {
+	if n.page = bytes.Clone(n.page); n.branch == nil {
+		return
+	}
+	n.branch = newBranchNode(n.branch).branch
+	for slot, child := range &n.branch.children {
+		if child != nil {
+			n.branch.children[slot] = new(*child)
+			n.branch.children[slot].clonePages()
+		}
+	}
+}
 
 // Count returns the number of entries.
 func (r *EmbeddedRoot) Count() uint64 { return r.node.ref.Count }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // An owner overwrites one EmbeddedRoot with each new version. A key outside the
@@ -36,7 +35,7 @@ func TestOverwritingAnEmbeddedRootChangesNoVersion(t *testing.T) {
 			if rapid.Bool().Draw(t, "is flattened") {
 				shape, leaves := root.Flatten(nil, nil)
 				residentBytes := root.ResidentBytes()
-				root.Unflatten(codec.NewReader(shape), codec.NewReader(slices.Concat(leaves...)), nil)
+				root.Unflatten(shape, slices.Concat(leaves...), nil)
 				require.Equal(t, residentBytes, root.ResidentBytes())
 			}
 			versions = append(versions, version{root, model.listEntries(nil, nil)})

@@ -127,7 +127,7 @@ func (m *mapModel) ApplyWithArena(t *rapid.T) {
 		require.NoError(t, root.Apply(smallLayout, m.store, m.drawBatch(t, 2), arena))
 	}
 	shape, leaves := root.Flatten(nil, nil)
-	root.Unflatten(codec.NewReader(shape), codec.NewReader(slices.Concat(leaves...)), nil)
+	root.Unflatten(shape, slices.Concat(leaves...), nil)
 	*arena = Arena{}
 	m.current = root.Open(smallLayout, m.store)
 }
