@@ -33,7 +33,7 @@ const (
 
 // The page sizes trade hashing per block against store keys per checkpoint.
 var mapLayouts = [MapKindCount]merkle.Layout{
-	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10},
+	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10, PatchesLeaves: true},
 	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes, CompressesLeaves: true},
 	MapOutcomes:       {KeySize: 16, PageBytes: 8 << 10},
 	MapRecords:        {KeySize: merkle.HashSize, PageBytes: 32 << 10},

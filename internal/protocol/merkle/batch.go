@@ -10,10 +10,12 @@ import (
 // Batch collects edits for Map.Apply, in any order. The last edit of a key
 // wins. The zero Batch is empty, and a reused one does not allocate.
 type Batch struct {
-	edits   []edit
-	data    []byte // each edit's key, and for a Set the rest of its encoded entry
-	scratch []byte // the entries of the leaf that Apply is rewriting
-	merged  []byte // the entry that Merge is rewriting
+	edits    []edit
+	data     []byte // each edit's key, and for a Set the rest of its encoded entry
+	scratch  []byte // the entries of the leaf that Apply is rewriting
+	patch    []byte // the patch of that leaf
+	previous []byte // the page of that leaf before the edits, if it was patched
+	merged   []byte // the entry that Merge is rewriting
 }
 
 // edit locates one Set or Delete in Batch.data.

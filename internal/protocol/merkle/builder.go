@@ -75,6 +75,6 @@ func (b *Builder) emitFinalPages(n *node, isFinal bool) error {
 	if n.branch != nil {
 		clear(n.branch.children[:]) // the branch shares the allocation of n
 	}
-	n.page, n.branch = nil, nil
+	*n = node{ref: n.ref}
 	return b.emitPage(page)
 }

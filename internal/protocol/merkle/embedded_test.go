@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
 )
 
 // An owner overwrites one EmbeddedRoot with each new version. A key outside the

@@ -35,7 +35,7 @@ func (n *node) flatten(shape []byte, leaves [][]byte) ([]byte, [][]byte) {
 	case n.isStub():
 		return n.ref.appendFlat(shape, flatStub), leaves
 	case n.branch == nil:
-		return n.ref.appendFlat(shape, flatLeaf), append(leaves, n.page)
+		return n.ref.appendFlat(shape, flatLeaf), append(leaves, n.resolvePatch().page)
 	}
 	b := n.branch
 	shape = binary.LittleEndian.AppendUint16(append(n.ref.appendFlat(shape, flatBranch), b.depth), b.spanStarts)

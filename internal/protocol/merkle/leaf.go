@@ -17,13 +17,18 @@ func (u *updater) newLeaf(entries []byte, entryCount uint64) *node {
 	}
 	n := u.arena.allocateNode()
 	*n = node{
-		ref:  Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)},
+		ref:  describeLeaf(entries, entryCount),
 		page: append(append(u.arena.allocatePage(1+len(entries)), tagLeafPage), entries...),
 	}
 	if u.layout.CompressesLeaves {
 		n.ref.Hash = ComputeHash(u.layout.compressLeaf(entries))
 	}
 	return n
+}
+
+// describeLeaf returns the Ref of a leaf, without its hash.
+func describeLeaf(entries []byte, entryCount uint64) Ref {
+	return Ref{Bytes: uint64(len(entries)), Count: entryCount, Locator: binary.BigEndian.Uint16(entries)}
 }
 
 // cutEntry splits the first entry from entries.

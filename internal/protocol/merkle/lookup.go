@@ -55,7 +55,7 @@ func (m Map) FindInMemory(key []byte) (value []byte, found bool, stored *Ref) {
 	case n.isStub():
 		return nil, false, &n.ref
 	}
-	value, found = m.layout.searchEntries(n.getEntries(), key)
+	value, found = m.layout.searchLeaf(n, key)
 	return value, found, nil
 }
 

@@ -199,10 +199,10 @@ func (m Map) visitNodes(n *node, first, last []byte, visit func(*node) error) er
 	return nil
 }
 
-// loadNode returns n, or the verified content of n if it is a stub.
+// loadNode returns n without a patch, or the verified content of n if it is a stub.
 func (m Map) loadNode(n *node) (*node, error) {
 	if n == nil || !n.isStub() {
-		return n, nil
+		return n.resolvePatch(), nil
 	}
 	data, err := m.readPage(n.ref)
 	if err != nil {

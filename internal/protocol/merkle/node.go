@@ -16,6 +16,7 @@ const leafNodeBytes, branchNodeBytes = int(unsafe.Sizeof(node{})), int(unsafe.Si
 type node struct {
 	ref    Ref // ref.Hash is zero until it is computed
 	page   []byte
+	patch  []byte // nil unless the leaf is patched
 	branch *branch
 }
 
@@ -61,7 +62,7 @@ func (n *node) getEntries() []byte {
 	if n == nil {
 		return nil
 	}
-	return n.page[1:]
+	return n.resolvePatch().page[1:]
 }
 
 func (n *node) getResidentBytes() int {
@@ -71,7 +72,7 @@ func (n *node) getResidentBytes() int {
 	case n.branch != nil:
 		return n.branch.residentBytes
 	default:
-		return leafNodeBytes + len(n.page)
+		return leafNodeBytes + len(n.page) + len(n.patch)
 	}
 }
 

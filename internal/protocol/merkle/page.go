@@ -60,7 +60,7 @@ func (l Layout) encodePage(n *node) Page {
 		return Page{Ref: n.ref, Data: l.compressLeaf(n.getEntries())}
 	}
 	if n.branch == nil {
-		return Page{Ref: n.ref, Data: n.page}
+		return Page{Ref: n.ref, Data: n.resolvePatch().page}
 	}
 	var buffer [maxBranchPageSize]byte
 	return Page{Ref: n.ref, Data: bytes.Clone(n.branch.appendPage(buffer[:0]))}

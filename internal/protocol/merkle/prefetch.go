@@ -41,6 +41,7 @@ func prefetchContent(cursors []pathCursor) []pathCursor {
 			remaining = append(remaining, cursor)
 			cpucache.PrefetchValue(n.branch)
 		} else if n != previous {
+			cpucache.PrefetchBytes(n.patch)
 			cpucache.PrefetchBytes(n.page)
 		}
 		previous = n

@@ -23,6 +23,9 @@ type Layout struct {
 	KeySize uint16
 	// CompressesLeaves selects compressed leaf pages. It needs a KeySize of MinKeySize.
 	CompressesLeaves bool
+	// PatchesLeaves suits a map whose updates set a few entries of each leaf, and are then
+	// hashed. Such an update allocates less, and an iteration more. It affects no page or root.
+	PatchesLeaves bool
 	// PageBytes is the most entry bytes in a leaf page with several entries, before compression.
 	PageBytes uint32
 }

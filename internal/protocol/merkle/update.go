@@ -124,6 +124,10 @@ func (u *updater) updateSpan(b *branch, start, end int, edits []edit) (err error
 		b.children[start], err = u.updateSubtree(child, edits)
 		return err
 	}
+	if patched := u.patchLeaf(child, edits); patched != nil {
+		b.children[start] = patched
+		return nil
+	}
 	entries, entryCount, err := u.editLeaf(child, edits)
 	u.fillSpan(b, start, end, entries, entryCount)
 	return err
@@ -156,11 +160,12 @@ func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
 // editLeaf merges edits into the entries of a leaf or an empty subtree. The
 // result may exceed a page, and is valid until the next call.
 func (u *updater) editLeaf(n *node, edits []edit) (entries []byte, entryCount uint64, err error) {
-	if n, err = u.loadNode(n); err != nil {
+	rest, err := u.loadEntries(n)
+	if err != nil {
 		return nil, 0, err
 	}
 	_, entryCount = n.getSize()
-	entries, rest := u.batch.scratch[:0], n.getEntries()
+	entries = u.batch.scratch[:0]
 	for _, e := range edits {
 		offset, found := seekEntry(rest, u.batch.getKey(e))
 		entries, rest = append(entries, rest[:offset]...), rest[offset:]
@@ -179,6 +184,16 @@ func (u *updater) editLeaf(n *node, edits []edit) (entries []byte, entryCount ui
 	}
 	u.batch.scratch = append(entries, rest...) //nolint:gocritic // entries is the scratch buffer.
 	return u.batch.scratch, entryCount, nil
+}
+
+// loadEntries returns the entries of a leaf or an empty subtree. They are valid until the next call.
+func (u *updater) loadEntries(n *node) ([]byte, error) {
+	if n != nil && n.patch != nil {
+		u.batch.previous = appendPatched(u.batch.previous[:0], n.page, n.patch)
+		return u.batch.previous[1:], nil
+	}
+	n, err := u.loadNode(n)
+	return n.getEntries(), err
 }
 
 // mergeEntry returns entry with its value merged with previous. The result is valid until the next call.
