@@ -19,6 +19,9 @@ type Channel struct {
 	RefundedAt protocol.Timestamp
 }
 
+// minChannelBytes is the size of the shortest result of Channel.appendTo.
+const minChannelBytes = 2
+
 func (c Channel) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, c.Sent), c.Received)
 	if c.RefundedAt != 0 {

@@ -70,5 +70,5 @@ func (e *executor) moveRecentChannels(c *Chain) error {
 		return c.wrapMapError(MapColdChannels, err)
 	}
 	c.roots[MapColdChannels] = cold.Embed()
-	return e.deleteRange(c, MapRecentChannels, first[:], last)
+	return c.deleteRange(MapRecentChannels, first[:], last, e.arena)
 }

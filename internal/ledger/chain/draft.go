@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"sync"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
@@ -16,8 +18,34 @@ type Draft struct {
 	loadedHeight protocol.BlockHeight
 	// isOutboxOnly reports that chain has only its ID and outbox.
 	isOutboxOnly bool
-	// arena holds the new pages of a small chain until Pack copies them.
-	arena *merkle.Arena
+	// workspace is set from the first change of a small chain until BuildUpdate.
+	workspace *workspace
+	// loadedNodes holds the branches of a small chain as it was loaded.
+	loadedNodes *merkle.Arena
+}
+
+// workspace holds the new pages of a small chain until they are packed. Drafts that
+// change one after another get the same workspace, which so stays in the CPU cache.
+type workspace struct {
+	flat  flatChain
+	arena merkle.Arena
+}
+
+var workspacePool = sync.Pool{New: func() any { return new(workspace) }}
+
+func (d *Draft) acquireWorkspace() *workspace {
+	if d.workspace == nil {
+		d.workspace = workspacePool.Get().(*workspace)
+	}
+	return d.workspace
+}
+
+func (d *Draft) releaseWorkspace() {
+	if d.workspace != nil {
+		d.workspace.arena.Reset()
+		workspacePool.Put(d.workspace)
+		d.workspace = nil
+	}
 }
 
 // NewDraft returns a Draft that starts at version c.
@@ -26,7 +54,7 @@ func NewDraft(c *Chain) *Draft { return &Draft{chain: *c} }
 // Load makes d the version of base, which must not be zero.
 func (d *Draft) Load(base *Resident, source PageSource) {
 	d.startVersion(base)
-	base.version.unpackInto(&d.chain, source, d.getArena())
+	base.version.unpackInto(&d.chain, source, d.loadedNodes)
 	d.loadedHeight = d.chain.height
 }
 
@@ -34,7 +62,7 @@ func (d *Draft) Load(base *Resident, source PageSource) {
 func (d *Draft) LoadOutbox(base *Resident, id protocol.ChainID, source PageSource) {
 	if base.version.large == nil {
 		d.startVersion(base)
-		base.version.unpackOutbox(&d.chain, d.getArena())
+		base.version.unpackOutbox(&d.chain, d.loadedNodes)
 		// Acks can only shrink a single page, so the chain stays small enough to pack.
 		if d.isOutboxOnly = !d.chain.roots[MapOutbox].HasBranch(); d.isOutboxOnly {
 			d.chain.id, d.loadedHeight = id, d.chain.height
@@ -47,18 +75,19 @@ func (d *Draft) LoadOutbox(base *Resident, id protocol.ChainID, source PageSourc
 func (d *Draft) startVersion(base *Resident) {
 	d.channels.reset()
 	d.loaded, d.isOutboxOnly = *base, false
-	if d.arena == nil {
-		d.arena = new(merkle.Arena)
+	if d.loadedNodes == nil {
+		d.loadedNodes = new(merkle.Arena)
 	}
-	d.arena.Reset()
+	d.loadedNodes.Reset()
+	d.releaseWorkspace()
 }
 
-// getArena returns nil unless d was loaded from a small chain.
-func (d *Draft) getArena() *merkle.Arena {
+// acquireArena returns nil unless d was loaded from a small chain.
+func (d *Draft) acquireArena() *merkle.Arena {
 	if d.loaded.version.state == nil {
 		return nil
 	}
-	return d.arena
+	return &d.acquireWorkspace().arena
 }
 
 // Pack returns the present version of d.
@@ -70,6 +99,7 @@ func (d *Draft) Pack() Packed {
 // BuildUpdate returns the present version of d, for the Resident that d was loaded from. A
 // state that can overwrite the previous one waits in buffer. If buffer is nil, none does.
 func (d *Draft) BuildUpdate(buffer *UpdateBuffer) Update {
+	defer d.releaseWorkspace()
 	c, wasSmall := &d.chain, d.loaded.version.state != nil
 	if !d.isOutboxOnly && !c.isPackable() {
 		if wasSmall {
@@ -77,9 +107,7 @@ func (d *Draft) BuildUpdate(buffer *UpdateBuffer) Update {
 		}
 		return NewUpdate(NewResident(c.Pack()))
 	}
-	flat := flatChainPool.Get().(*flatChain)
-	defer flatChainPool.Put(flat)
-	update := Update{next: d.loaded}
+	flat, update := &d.acquireWorkspace().flat, Update{next: d.loaded}
 	if version := &update.next.version; !wasSmall || c.height != d.loadedHeight {
 		flat.flattenState(c)
 		stateBytes := flat.countBytes()
@@ -96,7 +124,7 @@ func (d *Draft) BuildUpdate(buffer *UpdateBuffer) Update {
 
 // attachExecutor makes e modify d.
 func (d *Draft) attachExecutor(e *executor) {
-	e.previous, e.channels, e.arena, e.channelMap = &d.chain, &d.channels, d.getArena(), d.chain.openMap(MapRecentChannels)
+	e.previous, e.channels, e.arena, e.channelMap = &d.chain, &d.channels, d.acquireArena(), d.chain.openMap(MapRecentChannels)
 }
 
 func (d *Draft) acquireExecutor(context *Context) *executor {

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"encoding/binary"
-	"sync"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -57,8 +56,6 @@ type flatChain struct {
 	flatRoots
 	stablePages [][]byte
 }
-
-var flatChainPool = sync.Pool{New: func() any { return new(flatChain) }}
 
 func (f *flatChain) flattenState(c *Chain) {
 	scalars := codec.AppendUvarint(codec.AppendUvarint(append(f.shape[:0], c.blockHash[:]...), c.id), c.height)

@@ -33,7 +33,7 @@ const (
 
 // The page sizes trade hashing per block against store keys per checkpoint.
 var mapLayouts = [MapKindCount]merkle.Layout{
-	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10, PatchesLeaves: true},
+	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10, PatchesLeaves: true, MinValueBytes: minChannelBytes},
 	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes, CompressesLeaves: true},
 	MapOutcomes:       {KeySize: 16, PageBytes: 8 << 10},
 	MapRecords:        {KeySize: merkle.HashSize, PageBytes: 32 << 10},
@@ -95,9 +95,18 @@ func (c *Chain) openMap(kind MapKind) merkle.Map {
 }
 
 func (c *Chain) getSource(kind MapKind) merkle.PageSource {
-	return [MapKindCount]merkle.PageSource{
-		(*recentChannelsSource)(c), (*coldChannelsSource)(c), (*outcomesSource)(c), (*recordsSource)(c), (*outboxSource)(c),
-	}[kind]
+	switch kind {
+	case MapRecentChannels:
+		return (*recentChannelsSource)(c)
+	case MapColdChannels:
+		return (*coldChannelsSource)(c)
+	case MapOutcomes:
+		return (*outcomesSource)(c)
+	case MapRecords:
+		return (*recordsSource)(c)
+	default:
+		return (*outboxSource)(c)
+	}
 }
 
 func encodeChannelKey(peer protocol.ChainID) (key [8]byte) {
@@ -132,8 +141,8 @@ func (e *executor) applyBatch(c *Chain, kind MapKind) error {
 }
 
 // deleteRange removes the keys from first to last inclusive from one map of c, a new copy of a chain.
-func (e *executor) deleteRange(c *Chain, kind MapKind, first, last []byte) error {
-	return c.wrapMapError(kind, c.roots[kind].DeleteRange(mapLayouts[kind], c.getSource(kind), first, last, e.arena))
+func (c *Chain) deleteRange(kind MapKind, first, last []byte, arena *merkle.Arena) error {
+	return c.wrapMapError(kind, c.roots[kind].DeleteRange(mapLayouts[kind], c.getSource(kind), first, last, arena))
 }
 
 // VerifyPages reads and verifies every page of c that is not in memory.

@@ -15,13 +15,17 @@ func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
 		return nil
 	}
 	c := &d.chain
+	if len(acks) == 1 && acks[0].Sender == c.id { // A batch pays only if it saves copies of a page.
+		first, last := encodeAckedRange(acks[0])
+		return c.deleteRange(MapOutbox, first[:], last[:], d.acquireArena())
+	}
 	e := d.acquireExecutor(&Context{})
 	defer e.release()
 	for _, ack := range acks {
 		if ack.Sender != c.id {
 			continue
 		}
-		first, last := protocol.EncodeOutboxKey(ack.Recipient, 0), protocol.EncodeOutboxKey(ack.Recipient, ack.Sequence)
+		first, last := encodeAckedRange(ack)
 		err := c.openMap(MapOutbox).IterateRange(first[:], last[:], func(key, _ []byte) bool {
 			e.batch.Delete(key)
 			return true
@@ -31,6 +35,10 @@ func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
 		}
 	}
 	return e.applyBatch(c, MapOutbox)
+}
+
+func encodeAckedRange(ack protocol.Ack) (first, last [16]byte) {
+	return protocol.EncodeOutboxKey(ack.Recipient, 0), protocol.EncodeOutboxKey(ack.Recipient, ack.Sequence)
 }
 
 // IterateOutbox calls visit, until it returns false, for each outbox entry in

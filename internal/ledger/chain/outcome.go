@@ -117,5 +117,5 @@ func (e *executor) dropOutcomes(c *Chain, cutoff protocol.Timestamp) error {
 	if err != nil {
 		return c.wrapMapError(MapOutcomes, err)
 	}
-	return e.deleteRange(c, MapOutcomes, nil, last[:])
+	return c.deleteRange(MapOutcomes, nil, last[:], e.arena)
 }

@@ -38,8 +38,9 @@ func (c *Chain) Pack() Packed {
 	if !c.isPackable() {
 		return Packed{large: new(*c), outboxCount: c.OutboxCount(), residentBytes: c.ResidentBytes(), hasColdPages: c.hasColdPages()}
 	}
-	flat := flatChainPool.Get().(*flatChain)
-	defer flatChainPool.Put(flat)
+	scratch := workspacePool.Get().(*workspace)
+	defer workspacePool.Put(scratch)
+	flat := &scratch.flat
 	flat.flattenState(c)
 	stableBytes := countBytes(flat.stablePages)
 	buffer := flat.appendTo(appendPages(make([]byte, 0, stableBytes+flat.countBytes()), flat.stablePages))

@@ -3,16 +3,16 @@ package merkle
 import "slices"
 
 // The capacities of an Arena suffice for the usual updates of a chain that has a few pages.
-const arenaPageBytes, arenaLeafCount, arenaBranchCount = 6 << 10, 16, 3
+const arenaPageBytes, arenaLeafCount, arenaBranchCount = 24 << 10, 16, 3
 
 // Arena supplies the memory of versions that their owner soon copies or discards. Once it is
 // full, and if it is nil, they use the heap. The zero Arena is empty.
 type Arena struct {
 	pageBytes, leafCount, branchCount int
 
+	pages    *[arenaPageBytes]byte // nil until the first page
 	leaves   [arenaLeafCount]node
 	branches [arenaBranchCount]branch
-	pages    [arenaPageBytes]byte
 }
 
 // Reset lets later updates overwrite all versions that were made with a.
@@ -22,6 +22,9 @@ func (a *Arena) Reset() { a.pageBytes, a.leafCount, a.branchCount = 0, 0, 0 }
 func (a *Arena) allocatePage(size int) []byte {
 	if a == nil || size > arenaPageBytes-a.pageBytes {
 		return slices.Grow([]byte(nil), size)
+	}
+	if a.pages == nil {
+		a.pages = new([arenaPageBytes]byte)
 	}
 	start := a.pageBytes
 	a.pageBytes += size

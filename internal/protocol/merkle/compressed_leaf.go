@@ -2,7 +2,10 @@ package merkle
 
 import (
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -26,10 +29,10 @@ func (l Layout) EstimateStoredBytes(ref Ref) uint64 {
 	return ref.Bytes
 }
 
-// compressLeaf returns the compressed page of entries.
-func (l Layout) compressLeaf(entries []byte) []byte {
-	page := append(make([]byte, 0, len(entries)/2), tagCompressedLeafPage)
-	var run []byte
+// appendCompressedLeaf appends the compressed page of entries to buffer.
+func (l Layout) appendCompressedLeaf(buffer, entries []byte) []byte {
+	page := append(slices.Grow(buffer, len(entries)/2), tagCompressedLeafPage)
+	run := make([]byte, 0, 16*maxRunLength)
 	for lastKey := uint64(0); len(entries) > 0; run = run[:0] {
 		keyBeforeRun := lastKey
 		_, firstValue, _ := l.cutEntry(entries)
@@ -46,16 +49,11 @@ func (l Layout) compressLeaf(entries []byte) []byte {
 	return page
 }
 
-// scanCompressedLeaf reads a page after its tag, and calls visit for each entry until it
-// returns false. It skips the runs that end below from.
-func scanCompressedLeaf(reader *codec.Reader, from uint64, visit func(key uint64, value []byte) bool) {
+// scanCompressedLeaf reads a page after its tag, and calls visit for each entry.
+func scanCompressedLeaf(reader *codec.Reader, visit func(key uint64, value []byte)) {
 	for key, isFirst := uint64(0), true; reader.Err() == nil && (isFirst || reader.Remaining() > 0); isFirst = false {
 		lastKey, valueSize := key+reader.ReadUvarint(), reader.ReadCount(math.MaxInt)
 		run := codec.NewReader(reader.ReadBytes(math.MaxInt))
-		if lastKey < from {
-			key = lastKey
-			continue
-		}
 		for hasEntry := true; hasEntry; hasEntry, isFirst = run.Remaining() > 0, false {
 			previousKey := key
 			key += run.ReadUvarint()
@@ -64,9 +62,7 @@ func scanCompressedLeaf(reader *codec.Reader, from uint64, visit func(key uint64
 				reader.Failf("the entry after key %d is truncated, out of order or does not end its run at key %d", previousKey, lastKey)
 				return
 			}
-			if !visit(key, value) {
-				return
-			}
+			visit(key, value)
 		}
 	}
 }
@@ -77,7 +73,7 @@ func decodeCompressedLeaf(reader *codec.Reader, needsEntries bool) *node {
 	if needsEntries {
 		n.page = append(make([]byte, 0, (typicalCompressionRatio+1)*reader.Remaining()), tagLeafPage)
 	}
-	scanCompressedLeaf(reader, 0, func(key uint64, value []byte) bool {
+	scanCompressedLeaf(reader, func(key uint64, value []byte) {
 		if n.ref.Count++; n.ref.Count == 1 {
 			n.ref.Locator = uint16(key >> 48)
 		}
@@ -86,19 +82,42 @@ func decodeCompressedLeaf(reader *codec.Reader, needsEntries bool) *node {
 		if needsEntries {
 			n.page = codec.AppendBytes(binary.BigEndian.AppendUint64(n.page, key), value)
 		}
-		return true
 	})
 	return n
 }
 
-// searchCompressedLeaf returns the value of key, which aliases page.
+// searchCompressedLeaf returns the value of key, which aliases page. Unlike
+// decodeCompressedLeaf, it checks only that it stays within the page.
 func searchCompressedLeaf(page, key []byte) (value []byte, found bool, err error) {
-	reader, target := codec.NewReader(page[1:]), binary.BigEndian.Uint64(key)
-	scanCompressedLeaf(reader, target, func(entryKey uint64, entryValue []byte) bool {
-		if entryKey == target {
-			value, found = entryValue, true
+	target := binary.BigEndian.Uint64(key)
+	for lastKey, offset := uint64(0), 1; offset < len(page); {
+		keyRange, valueSizeOffset := decodeUvarint(page, offset)
+		valueSize, runSizeOffset := decodeUvarint(page, valueSizeOffset)
+		runSize, runOffset := decodeUvarint(page, runSizeOffset)
+		if runOffset > len(page) || runSize > uint64(len(page)-runOffset) || valueSize >= runSize {
+			return nil, false, fmt.Errorf("the run at byte %d is truncated", offset)
 		}
-		return entryKey < target
-	})
-	return value, found, reader.Err()
+		offset = runOffset + int(runSize)
+		if lastKey+keyRange >= target {
+			return searchRun(page[runOffset:offset], int(valueSize), target-lastKey)
+		}
+		lastKey += keyRange
+	}
+	return nil, false, nil
+}
+
+// searchRun returns the value of the key that exceeds the one before run by distance.
+func searchRun(run []byte, valueSize int, distance uint64) (value []byte, found bool, err error) {
+	for offset := 0; ; {
+		difference, valueOffset := decodeUvarint(run, offset)
+		switch offset = valueOffset + valueSize; {
+		case offset > len(run):
+			return nil, false, errors.New("a run ends before its last key")
+		case difference == distance:
+			return run[valueOffset:offset:offset], true, nil
+		case difference > distance:
+			return nil, false, nil
+		}
+		distance -= difference
+	}
 }

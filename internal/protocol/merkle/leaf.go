@@ -3,6 +3,7 @@ package merkle
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 )
 
 // A leaf page is tagLeafPage and then entries in increasing key order. An entry
@@ -21,7 +22,7 @@ func (u *updater) newLeaf(entries []byte, entryCount uint64) *node {
 		page: append(append(u.arena.allocatePage(1+len(entries)), tagLeafPage), entries...),
 	}
 	if u.layout.CompressesLeaves {
-		n.ref.Hash = ComputeHash(u.layout.compressLeaf(entries))
+		n.ref.Hash = ComputeHash(u.layout.appendCompressedLeaf(make([]byte, 0, 4<<10), entries))
 	}
 	return n
 }
@@ -33,49 +34,80 @@ func describeLeaf(entries []byte, entryCount uint64) Ref {
 
 // cutEntry splits the first entry from entries.
 func (l Layout) cutEntry(entries []byte) (key, value, rest []byte) {
-	valueSize, prefixSize := binary.Uvarint(entries[l.KeySize:])
-	start := int(l.KeySize) + prefixSize
+	valueSize, start := decodeUvarint(entries, int(l.KeySize))
 	end := start + int(valueSize)
 	return entries[:l.KeySize:l.KeySize], entries[start:end:end], entries[end:]
 }
 
-// seekEntry returns the offset of the first entry whose key is at least key,
-// and whether the keys are equal.
-func seekEntry(entries, key []byte) (offset int, found bool) {
+// decodeUvarint returns the integer at offset and the offset after it, which exceeds
+// len(data) if the integer is truncated. Unlike codec.Reader, it is inlined.
+func decodeUvarint(data []byte, offset int) (value uint64, end int) {
+	for shift := 0; uint(offset) < uint(len(data)); shift, offset = shift+7, offset+1 {
+		value |= uint64(data[offset]&0x7F) << (shift & 63)
+		if data[offset] < 0x80 {
+			break
+		}
+	}
+	return value, offset + 1
+}
+
+// skipEntries returns an offset in the entryCount entries of a leaf, before which every key is
+// less than key. It bisects a leaf whose entries all have the smallest size, and gives 0 for any other.
+func (l Layout) skipEntries(entries []byte, entryCount uint64, key []byte) (offset int) {
+	entrySize, count, target := int(l.KeySize)+1+int(l.MinValueBytes), int(entryCount), binary.BigEndian.Uint64(key)
+	if len(entries) != count*entrySize {
+		return 0
+	}
+	for ; count > 1; count -= count / 2 {
+		step := count / 2 * entrySize
+		_, isLess := bits.Sub64(binary.BigEndian.Uint64(entries[offset+step-entrySize:]), target, 0)
+		offset += step & -int(isLess)
+	}
+	return offset
+}
+
+// seekEntry returns the offset of the first entry from offset on whose key is at least
+// key, and the size of that entry if the keys are equal.
+func seekEntry(entries []byte, offset int, key []byte) (_, matchSize int) {
 	keySize, target := len(key), binary.BigEndian.Uint64(key)
 	// Neighboring entries usually have the same size. Keeping entrySize until a
 	// length byte differs takes the load off the loop's dependency chain.
-	lengthByte, entrySize := byte(0), keySize+1
-	for ; offset < len(entries); offset += entrySize {
-		entry := entries[offset:]
-		if binary.BigEndian.Uint64(entry) >= target {
-			if order := bytes.Compare(entry[:keySize], key); order >= 0 {
-				return offset, order == 0
+	for lengthByte, entrySize := -1, 0; offset < len(entries); offset += entrySize {
+		if int(entries[offset+keySize]) != lengthByte {
+			valueSize, valueOffset := decodeUvarint(entries, offset+keySize)
+			if lengthByte, entrySize = int(valueSize), valueOffset-offset+int(valueSize); valueSize >= 0x80 {
+				lengthByte = -1
 			}
 		}
-		if entry[keySize] != lengthByte || lengthByte >= 0x80 {
-			valueSize, prefixSize := binary.Uvarint(entry[keySize:])
-			lengthByte, entrySize = entry[keySize], keySize+prefixSize+int(valueSize)
+		switch prefix := binary.BigEndian.Uint64(entries[offset : offset+MinKeySize]); {
+		case prefix < target:
+		case prefix > target:
+			return offset, 0
+		case keySize == MinKeySize:
+			return offset, entrySize
+		default:
+			switch bytes.Compare(entries[offset:offset+keySize], key) {
+			case 0:
+				return offset, entrySize
+			case 1:
+				return offset, 0
+			}
 		}
 	}
-	return offset, false
+	return offset, 0
 }
 
 // findEntryRange returns the offsets that enclose the entries with keys from
 // first to last inclusive; nil means unbounded.
 func (l Layout) findEntryRange(entries, first, last []byte) (start, end int) {
 	if first != nil {
-		start, _ = seekEntry(entries, first)
+		start, _ = seekEntry(entries, 0, first)
 	}
 	if last == nil {
 		return start, len(entries)
 	}
-	length, found := seekEntry(entries[start:], last)
-	rest := entries[start+length:]
-	if found {
-		_, _, rest = l.cutEntry(rest)
-	}
-	return start, len(entries) - len(rest)
+	end, matchSize := seekEntry(entries, start, last)
+	return start, end + matchSize
 }
 
 // buildSubtree returns the canonical subtree that holds a copy of entries.

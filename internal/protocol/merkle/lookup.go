@@ -68,7 +68,7 @@ func (l Layout) SearchPage(ref *Ref, page, key []byte) (value []byte, found bool
 	case l.CompressesLeaves:
 		value, found, err = searchCompressedLeaf(page, key)
 	default:
-		value, found = l.searchEntries(page[1:], key)
+		value, found = l.searchEntries(page[1:], ref.Count, key)
 	}
 	if err != nil {
 		return nil, false, Ref{}, fmt.Errorf("%w %s: %w", ErrInvalidPage, ref.Hash, err)
@@ -76,12 +76,13 @@ func (l Layout) SearchPage(ref *Ref, page, key []byte) (value []byte, found bool
 	return value, found, child, nil
 }
 
-func (l Layout) searchEntries(entries, key []byte) (value []byte, found bool) {
-	offset, found := seekEntry(entries, key)
-	if found {
+// searchEntries returns the value of key. entryCount is that of entries, or 0 if it is unknown.
+func (l Layout) searchEntries(entries []byte, entryCount uint64, key []byte) (value []byte, found bool) {
+	offset, matchSize := seekEntry(entries, l.skipEntries(entries, entryCount, key), key)
+	if matchSize > 0 {
 		_, value, _ = l.cutEntry(entries[offset:])
 	}
-	return value, found
+	return value, matchSize > 0
 }
 
 // findChildRef returns the child of a branch page that can hold key, or the zero Ref.
@@ -96,9 +97,8 @@ func (l Layout) findChildRef(page, key []byte) (child Ref, err error) {
 	if !found {
 		return Ref{}, nil
 	}
-	for range bits.OnesCount16(b.spanStarts & (1<<index - 1)) {
-		skipRef(reader)
-	}
+	refs := page[1+reader.Offset():]
+	reader.ReadRaw(measureRefs(refs, bits.OnesCount16(b.spanStarts&(1<<index-1))))
 	child.Decode(reader)
 	return child, reader.Err()
 }

@@ -57,7 +57,7 @@ func (n *node) ensureHashed() {
 func (l Layout) encodePage(n *node) Page {
 	n.ensureHashed()
 	if n.branch == nil && l.CompressesLeaves {
-		return Page{Ref: n.ref, Data: l.compressLeaf(n.getEntries())}
+		return Page{Ref: n.ref, Data: l.appendCompressedLeaf(nil, n.getEntries())}
 	}
 	if n.branch == nil {
 		return Page{Ref: n.ref, Data: n.resolvePatch().page}
@@ -77,8 +77,8 @@ func (b *branch) appendSpans(buffer []byte) []byte {
 	return codec.AppendUvarint(append(append(buffer, b.depth), b.prefix[:(b.depth+1)/2]...), b.spanStarts)
 }
 
-func (b *branch) decodeSpans(reader *codec.Reader, keySize uint16) {
-	if b.depth = reader.ReadUint8(); uint16(b.depth) >= 2*keySize {
+func (b *branch) decodeSpans(reader *codec.Reader, keySize uint8) {
+	if b.depth = reader.ReadUint8(); b.depth >= 2*keySize {
 		reader.Failf("branch depth %d exceeds keys of %d bytes", b.depth, keySize)
 		return
 	}

@@ -1,14 +1,14 @@
 package merkle
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
 )
 
 // A patched leaf shares the page of an earlier version, and has a patch with the entries
-// that were set since. A patch is splices in key order. A root is never patched.
+// that were set since. A patch is the entry count of that page, and then splices in key
+// order. A root is never patched.
 
 // pageBytesPerPatchByte bounds a patch. Each update copies the patch, and one that exceeds the bound copies the page.
 const pageBytesPerPatchByte = 6
@@ -24,19 +24,27 @@ func (s splice) appendTo(patch []byte) []byte {
 	return append(binary.LittleEndian.AppendUint16(patch, uint16(len(s.entry))), s.entry...)
 }
 
-// cutSplice splits the first splice from patch.
-func cutSplice(patch []byte) (first splice, rest []byte) {
-	end := 6 + int(binary.LittleEndian.Uint16(patch[4:]))
-	return splice{int(binary.LittleEndian.Uint16(patch)), int(binary.LittleEndian.Uint16(patch[2:])), patch[6:end]}, patch[end:]
+// splitPatch returns the parts of the patch of a loaded leaf, which need not have one.
+func (n *node) splitPatch() (pageEntryCount uint64, splices []byte) {
+	if n.patch == nil {
+		return n.ref.Count, nil
+	}
+	return uint64(binary.LittleEndian.Uint16(n.patch)), n.patch[2:]
+}
+
+func cutSplice(splices []byte) (first splice, rest []byte) {
+	end := 6 + int(binary.LittleEndian.Uint16(splices[4:]))
+	return splice{int(binary.LittleEndian.Uint16(splices)), int(binary.LittleEndian.Uint16(splices[2:])), splices[6:end]}, splices[end:]
 }
 
 // seekSplice returns the offset of the first splice whose key is at least key, and whether the keys are equal.
-func seekSplice(patch, key []byte) (offset int, found bool) {
-	for rest := patch; len(rest) > 0; offset = len(patch) - len(rest) {
+func seekSplice(splices, key []byte) (offset int, found bool) {
+	target := binary.BigEndian.Uint64(key)
+	for rest := splices; len(rest) > 0; offset = len(splices) - len(rest) {
 		var next splice
 		next, rest = cutSplice(rest)
-		if order := bytes.Compare(next.entry[:len(key)], key); order >= 0 {
-			return offset, order == 0
+		if nextKey := binary.BigEndian.Uint64(next.entry); nextKey >= target {
+			return offset, nextKey == target
 		}
 	}
 	return offset, false
@@ -44,9 +52,9 @@ func seekSplice(patch, key []byte) (offset int, found bool) {
 
 func appendPatched(buffer, page, patch []byte) []byte {
 	start := 0
-	for len(patch) > 0 {
+	for rest := patch[2:]; len(rest) > 0; {
 		var next splice
-		next, patch = cutSplice(patch)
+		next, rest = cutSplice(rest)
 		buffer, start = append(append(buffer, page[start:next.offset]...), next.entry...), next.offset+next.removedBytes
 	}
 	return append(buffer, page[start:]...)
@@ -62,11 +70,12 @@ func (n *node) resolvePatch() *node {
 
 // searchLeaf returns the value of key in a loaded leaf.
 func (l Layout) searchLeaf(n *node, key []byte) (value []byte, found bool) {
-	if offset, found := seekSplice(n.patch, key); found {
-		first, _ := cutSplice(n.patch[offset:])
-		return l.searchEntries(first.entry, key)
+	pageEntryCount, splices := n.splitPatch()
+	if offset, found := seekSplice(splices, key); found {
+		first, _ := cutSplice(splices[offset:])
+		return l.searchEntries(first.entry, 1, key)
 	}
-	return l.searchEntries(n.page[1:], key)
+	return l.searchEntries(n.page[1:], pageEntryCount, key)
 }
 
 // patchLeaf returns leaf n with edits, or nil if they need a new page. The result is hashed.
@@ -74,7 +83,8 @@ func (u *updater) patchLeaf(n *node, edits []edit) *node {
 	if !u.layout.PatchesLeaves || u.arena != nil || u.merge != nil || n == nil || n.isStub() || len(n.page) > math.MaxUint16 {
 		return nil
 	}
-	patch, rest, entryCount := u.batch.patch[:0], n.patch, n.ref.Count
+	pageEntryCount, rest := n.splitPatch()
+	patch, entryCount := binary.LittleEndian.AppendUint16(u.batch.patch[:0], uint16(pageEntryCount)), n.ref.Count
 	for _, e := range edits {
 		key, entry := u.batch.getKey(e), u.batch.data[e.start:e.end]
 		if e.isDeletion() || len(patch)+len(rest)+len(entry) > len(n.page)/pageBytesPerPatchByte {
@@ -86,8 +96,8 @@ func (u *updater) patchLeaf(n *node, edits []edit) *node {
 		if found {
 			next, rest = cutSplice(rest)
 		} else {
-			start, end := u.layout.findEntryRange(n.page[1:], key, key)
-			if next = (splice{offset: 1 + start, removedBytes: end - start}); next.removedBytes == 0 {
+			next.offset, next.removedBytes = seekEntry(n.page, 1+u.layout.skipEntries(n.page[1:], pageEntryCount, key), key)
+			if next.removedBytes == 0 {
 				entryCount++
 			}
 		}

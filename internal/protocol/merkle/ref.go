@@ -20,12 +20,15 @@ const MaxRefSize = 2*binary.MaxVarintLen64 + 2 + HashSize
 // under different layouts have different roots.
 type Layout struct {
 	// KeySize is the length of every key, from MinKeySize to MaxKeySize bytes.
-	KeySize uint16
+	KeySize uint8
 	// CompressesLeaves selects compressed leaf pages. It needs a KeySize of MinKeySize.
 	CompressesLeaves bool
 	// PatchesLeaves suits a map whose updates set a few entries of each leaf, and are then
-	// hashed. Such an update allocates less, and an iteration more. It affects no page or root.
+	// hashed. Such an update allocates less, and an iteration more. It affects no page or
+	// root. It needs a KeySize of MinKeySize, and no compression.
 	PatchesLeaves bool
+	// MinValueBytes is a size below 128 that no value is shorter than. It only speeds up searches.
+	MinValueBytes uint8
 	// PageBytes is the most entry bytes in a leaf page with several entries, before compression.
 	PageBytes uint32
 }
@@ -95,11 +98,16 @@ func (r *Ref) Decode(reader *codec.Reader) {
 	}
 }
 
-func skipRef(reader *codec.Reader) {
-	if reader.ReadUvarint() > 0 {
-		reader.ReadUvarint()
-		reader.ReadRaw(2 + HashSize)
+// measureRefs returns the size of the first count Refs of encoded, or more than its length.
+func measureRefs(encoded []byte, count int) (size int) {
+	for range count {
+		var entryCount uint64
+		if entryCount, size = decodeUvarint(encoded, size); entryCount > 0 {
+			_, size = decodeUvarint(encoded, size)
+			size += 2 + HashSize
+		}
 	}
+	return size
 }
 
 // Page is the encoding of one trie node. Data must not be modified.

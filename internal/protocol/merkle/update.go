@@ -160,29 +160,29 @@ func (u *updater) copyBranch(n *node, edits []edit) (*node, error) {
 // editLeaf merges edits into the entries of a leaf or an empty subtree. The
 // result may exceed a page, and is valid until the next call.
 func (u *updater) editLeaf(n *node, edits []edit) (entries []byte, entryCount uint64, err error) {
-	rest, err := u.loadEntries(n)
+	previous, err := u.loadEntries(n)
 	if err != nil {
 		return nil, 0, err
 	}
-	_, entryCount = n.getSize()
-	entries = u.batch.scratch[:0]
+	_, previousCount := n.getSize()
+	entries, entryCount = u.batch.scratch[:0], previousCount
+	start := 0
 	for _, e := range edits {
-		offset, found := seekEntry(rest, u.batch.getKey(e))
-		entries, rest = append(entries, rest[:offset]...), rest[offset:]
-		entry := u.batch.data[e.start:e.end]
-		if found {
-			_, previous, following := u.layout.cutEntry(rest)
+		key, entry := u.batch.getKey(e), u.batch.data[e.start:e.end]
+		offset, matchSize := seekEntry(previous, max(start, u.layout.skipEntries(previous, previousCount, key)), key)
+		entries, start = append(entries, previous[start:offset]...), offset+matchSize
+		if matchSize > 0 {
 			if u.merge != nil {
-				entry = u.mergeEntry(entry, previous)
+				entry = u.mergeEntry(entry, previous[offset:])
 			}
-			u.hasShrunk = u.hasShrunk || len(entry) < len(rest)-len(following)
-			rest, entryCount = following, entryCount-1
+			u.hasShrunk = u.hasShrunk || len(entry) < matchSize
+			entryCount--
 		}
 		if !e.isDeletion() {
 			entries, entryCount = append(entries, entry...), entryCount+1
 		}
 	}
-	u.batch.scratch = append(entries, rest...) //nolint:gocritic // entries is the scratch buffer.
+	u.batch.scratch = append(entries, previous[start:]...) //nolint:gocritic // entries is the scratch buffer.
 	return u.batch.scratch, entryCount, nil
 }
 
@@ -196,10 +196,11 @@ func (u *updater) loadEntries(n *node) ([]byte, error) {
 	return n.getEntries(), err
 }
 
-// mergeEntry returns entry with its value merged with previous. The result is valid until the next call.
+// mergeEntry returns entry with its value merged with that of previous. The result is valid until the next call.
 func (u *updater) mergeEntry(entry, previous []byte) []byte {
 	key, value, _ := u.layout.cutEntry(entry)
-	merged := u.merge(u.batch.merged[:0], value, previous)
+	_, previousValue, _ := u.layout.cutEntry(previous)
+	merged := u.merge(u.batch.merged[:0], value, previousValue)
 	u.batch.merged = codec.AppendBytes(append(merged, key...), merged)
 	return u.batch.merged[len(merged):]
 }
