@@ -55,19 +55,11 @@ func (x *batchExecutor) runChanges(execution *Execution, apply changeFunc) {
 	}
 }
 
-// runTask prefetches the chains of each group while it applies the previous one. See docs/internals/architecture.md#memory.
+// runTask applies its changes one group at a time. See docs/internals/architecture.md#memory.
 func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc) {
 	offset := task * changesPerTask
 	changes := execution.changes[offset:min(offset+changesPerTask, len(execution.changes))]
 	x.assignSlots(changes)
-	prefetchChain := func(index int) {
-		if index < len(changes) {
-			changes[index].slot.current.Prefetch(changes[index].getScope())
-		}
-	}
-	for index := range changesPerGroup {
-		prefetchChain(index)
-	}
 	group := groupPool.Get().(*changeGroup)
 	defer groupPool.Put(group)
 	for index := range changes {
@@ -75,7 +67,6 @@ func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc
 		if groupIndex == 0 {
 			x.loadGroup(group, changes[index:min(index+changesPerGroup, len(changes))], execution.context)
 		}
-		prefetchChain(index + changesPerGroup)
 		if !group.isLoaded[groupIndex] {
 			continue
 		}
@@ -87,6 +78,9 @@ func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc
 
 // loadGroup loads a draft, with the channels that its block reads, for each of changes that is to be applied.
 func (x *batchExecutor) loadGroup(group *changeGroup, changes []change, context *chain.Context) {
+	for index := range changes {
+		changes[index].slot.current.Prefetch(changes[index].getScope())
+	}
 	for index := range changes {
 		c, draft := &changes[index], &group.drafts[index]
 		if group.isLoaded[index] = c.next.IsZero() && x.prepareChange(c); !group.isLoaded[index] {

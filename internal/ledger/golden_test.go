@@ -61,6 +61,32 @@ func (n *channelNetwork) submitMixedInputs(random *rand.Rand) {
 	}
 }
 
+// certifyAmongCompetitors is certifyBatch with abandoned executions before and after that of the certified batch.
+func (n *testNetwork) certifyAmongCompetitors(leader *testNode, elapsed time.Duration) {
+	n.executeCompetitor()
+	execution, batch := n.buildBatch(leader, elapsed)
+	if leader != n.subject {
+		execution = n.subject.executeBatch(batch)
+	}
+	n.executeCompetitor()
+	n.subject.loop.runTasks(100)
+	n.commitBatch(execution, batch)
+}
+
+// executeCompetitor makes the subject build, execute and then reject a batch with other blocks for the same chains.
+func (n *testNetwork) executeCompetitor() {
+	input := n.next
+	n.next.Operations, n.next.Messages = input.Operations[len(input.Operations)/2:], input.Messages[:len(input.Messages)/2]
+	_, batch := n.buildBatch(n.subject, time.Millisecond)
+	n.next = input
+	n.subject.executeBatch(batch)
+	if blocks := batch.Body.Blocks; len(blocks) > 0 {
+		blocks[len(blocks)-1].StateHash[0]++
+		_, err := n.subject.Execute(&batch.Certificate.Header, batch.Body, batch.Summary)
+		require.ErrorIs(n.t, err, ErrInvalidBatch)
+	}
+}
+
 // The executor of commit 444d282 produced the digests.
 func TestVersion1BatchesEqualThoseOfTheReleasedExecutor(t *testing.T) {
 	for seed, expected := range []string{
@@ -77,12 +103,15 @@ func TestVersion1BatchesEqualThoseOfTheReleasedExecutor(t *testing.T) {
 		n.verifier.Network().ID = protocol.Hash{1}
 		n.reference.restartNode(1)
 		n.subject.restartNode(1)
+		readers := startViewChecker(t, n.testNetwork, mixedChainCount)
 		for range 400 {
 			n.submitMixedInputs(random)
-			n.certifyBatch([]*testNode{n.reference, n.subject}[random.IntN(2)], time.Duration(random.IntN(3000))*time.Millisecond, 100)
+			n.certifyAmongCompetitors([]*testNode{n.reference, n.subject}[random.IntN(2)], time.Duration(random.IntN(3000))*time.Millisecond)
+			readers.recordCommit()
 			header := &n.batches[len(n.batches)-1].Certificate.Header
 			digest.Write(codec.AppendUvarint(header.ManifestRoot.AppendTo(bytes.Clone(header.BodyHash[:])), header.ReplayFrom))
 		}
+		readers.stopAndVerify()
 		require.Equal(t, expected, fmt.Sprintf("%x", digest.Sum(nil)[:16]), "seed %d", seed)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // ManifestLayout is the layout of the map from chain ID to ManifestEntry.
-var ManifestLayout = merkle.Layout{KeySize: 8, PageBytes: 2048, PatchesLeaves: true}
+var ManifestLayout = merkle.Layout{KeySize: 8, PageBytes: 2048, LeafForm: merkle.PatchedLeaves}
 
 // ManifestEntry names the latest checkpoint block of a chain.
 type ManifestEntry struct {

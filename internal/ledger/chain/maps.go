@@ -33,8 +33,8 @@ const (
 
 // The page sizes trade hashing per block against store keys per checkpoint.
 var mapLayouts = [MapKindCount]merkle.Layout{
-	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10, PatchesLeaves: true, MinValueBytes: minChannelBytes},
-	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes, CompressesLeaves: true},
+	MapRecentChannels: {KeySize: 8, PageBytes: 2 << 10, LeafForm: merkle.PatchedLeaves, MinValueBytes: minChannelBytes},
+	MapColdChannels:   {KeySize: 8, PageBytes: coldPageBytes, LeafForm: merkle.CompressedLeaves},
 	MapOutcomes:       {KeySize: 16, PageBytes: 8 << 10},
 	MapRecords:        {KeySize: merkle.HashSize, PageBytes: 32 << 10},
 	MapOutbox:         protocol.OutboxLayout,

@@ -23,7 +23,7 @@ const typicalCompressionRatio = 3
 
 // EstimateStoredBytes returns the probable size of the leaf pages of a subtree.
 func (l Layout) EstimateStoredBytes(ref Ref) uint64 {
-	if l.CompressesLeaves {
+	if l.LeafForm == CompressedLeaves {
 		return ref.Bytes / typicalCompressionRatio
 	}
 	return ref.Bytes

@@ -11,7 +11,7 @@ import (
 	"pgregory.net/rapid"
 )
 
-var compressedLayout = Layout{KeySize: 8, PageBytes: 8 << 10, CompressesLeaves: true}
+var compressedLayout = Layout{KeySize: 8, PageBytes: 8 << 10, LeafForm: CompressedLeaves}
 
 func encodeKey(key uint64) []byte { return binary.BigEndian.AppendUint64(nil, key) }
 

@@ -21,7 +21,7 @@ func (u *updater) newLeaf(entries []byte, entryCount uint64) *node {
 		ref:  describeLeaf(entries, entryCount),
 		page: append(append(u.arena.allocatePage(1+len(entries)), tagLeafPage), entries...),
 	}
-	if u.layout.CompressesLeaves {
+	if u.layout.LeafForm == CompressedLeaves {
 		n.ref.Hash = ComputeHash(u.layout.appendCompressedLeaf(make([]byte, 0, 4<<10), entries))
 	}
 	return n

@@ -65,7 +65,7 @@ func (l Layout) SearchPage(ref *Ref, page, key []byte) (value []byte, found bool
 	switch {
 	case !l.fitsLeaf(ref.Bytes, ref.Count):
 		child, err = l.findChildRef(page, key)
-	case l.CompressesLeaves:
+	case l.LeafForm == CompressedLeaves:
 		value, found, err = searchCompressedLeaf(page, key)
 	default:
 		value, found = l.searchEntries(page[1:], ref.Count, key)

@@ -34,7 +34,7 @@ func OpenMap(layout Layout, root Ref, source PageSource) Map {
 	if layout.KeySize < MinKeySize || layout.KeySize > MaxKeySize {
 		panic(fmt.Sprintf("merkle: KeySize %d is outside [%d, %d]", layout.KeySize, MinKeySize, MaxKeySize))
 	}
-	if (layout.CompressesLeaves || layout.PatchesLeaves) && layout.KeySize != MinKeySize {
+	if layout.LeafForm != PlainLeaves && layout.KeySize != MinKeySize {
 		panic(fmt.Sprintf("merkle: KeySize of a compressed or patched map is %d, expected %d", layout.KeySize, MinKeySize))
 	}
 	m := Map{layout: layout, source: source}

@@ -56,7 +56,7 @@ func (n *node) ensureHashed() {
 // encodePage returns the page of a loaded node.
 func (l Layout) encodePage(n *node) Page {
 	n.ensureHashed()
-	if n.branch == nil && l.CompressesLeaves {
+	if n.branch == nil && l.LeafForm == CompressedLeaves {
 		return Page{Ref: n.ref, Data: l.appendCompressedLeaf(nil, n.getEntries())}
 	}
 	if n.branch == nil {
@@ -107,9 +107,9 @@ func (l Layout) decodePage(ref Ref, data []byte, needsEntries bool) (*node, erro
 	var n *node
 	reader := codec.NewReader(data)
 	switch tag := reader.ReadUint8(); {
-	case tag == tagCompressedLeafPage && l.IsLeaf(ref) && l.CompressesLeaves:
+	case tag == tagCompressedLeafPage && l.IsLeaf(ref) && l.LeafForm == CompressedLeaves:
 		n = decodeCompressedLeaf(reader, needsEntries)
-	case tag == tagLeafPage && l.IsLeaf(ref) && !l.CompressesLeaves:
+	case tag == tagLeafPage && l.IsLeaf(ref) && l.LeafForm != CompressedLeaves:
 		n = &node{ref: l.decodeLeafTotals(reader), page: data}
 	case tag == tagBranchPage && !l.IsLeaf(ref):
 		n = l.decodeBranch(reader)

@@ -80,7 +80,7 @@ func (l Layout) searchLeaf(n *node, key []byte) (value []byte, found bool) {
 
 // patchLeaf returns leaf n with edits, or nil if they need a new page. The result is hashed.
 func (u *updater) patchLeaf(n *node, edits []edit) *node {
-	if !u.layout.PatchesLeaves || u.arena != nil || u.merge != nil || n == nil || n.isStub() || len(n.page) > math.MaxUint16 {
+	if u.layout.LeafForm != PatchedLeaves || u.arena != nil || u.merge != nil || n == nil || n.isStub() || len(n.page) > math.MaxUint16 {
 		return nil
 	}
 	pageEntryCount, rest := n.splitPatch()

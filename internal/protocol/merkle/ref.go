@@ -21,17 +21,26 @@ const MaxRefSize = 2*binary.MaxVarintLen64 + 2 + HashSize
 type Layout struct {
 	// KeySize is the length of every key, from MinKeySize to MaxKeySize bytes.
 	KeySize uint8
-	// CompressesLeaves selects compressed leaf pages. It needs a KeySize of MinKeySize.
-	CompressesLeaves bool
-	// PatchesLeaves suits a map whose updates set a few entries of each leaf, and are then
-	// hashed. Such an update allocates less, and an iteration more. It affects no page or
-	// root. It needs a KeySize of MinKeySize, and no compression.
-	PatchesLeaves bool
+	// LeafForm needs a KeySize of MinKeySize, unless it is PlainLeaves.
+	LeafForm LeafForm
 	// MinValueBytes is a size below 128 that no value is shorter than. It only speeds up searches.
 	MinValueBytes uint8
 	// PageBytes is the most entry bytes in a leaf page with several entries, before compression.
 	PageBytes uint32
 }
+
+// LeafForm selects how a Map holds its leaves.
+type LeafForm uint8
+
+const (
+	// PlainLeaves are lists of entries.
+	PlainLeaves LeafForm = iota
+	// CompressedLeaves have smaller pages, and so other hashes.
+	CompressedLeaves
+	// PatchedLeaves have the pages of PlainLeaves. They suit updates that set a few entries
+	// of each leaf and are then hashed. Those allocate less, and an iteration more.
+	PatchedLeaves
+)
 
 // IsLeaf reports whether the subtree that ref identifies is a single page.
 func (l Layout) IsLeaf(ref Ref) bool { return l.fitsLeaf(ref.Bytes, ref.Count) }
