@@ -24,6 +24,8 @@ type memberActivity struct {
 	unreachableUntil time.Time
 	// activeSince is when the member last resumed voting.
 	activeSince time.Time
+	// isAbsent ends the member's activity window early, until it votes or times out, or a header lists it as active.
+	isAbsent bool
 }
 
 func (a *activity) startEpoch() { a.members = make([]memberActivity, len(a.committee.keys)) }
@@ -35,6 +37,34 @@ func (a *activity) recordRoundChange(roundTimeout time.Duration) {
 	if a.silenceDeadline.IsZero() {
 		a.silenceDeadline = a.now.Add(roundTimeout / silentMemberDivisor)
 	}
+}
+
+// recordMissingVotes follows a margin wait for commit votes that has expired. Members without a vote
+// at the last activityHeights+1 heights would otherwise delay every batch of their activity window.
+func (a *activity) recordMissingVotes() {
+	for member := range a.members {
+		state := &a.members[member]
+		state.isAbsent = state.isAbsent || state.lastVoteHeight+activityHeights < a.position.Height
+	}
+}
+
+// recordMissingTimeouts follows a margin wait for timeouts that has expired, which replaces the wait for silent members.
+func (a *activity) recordMissingTimeouts() {
+	a.silenceDeadline = a.now
+	for member := range protocol.MemberIndex(len(a.members)) {
+		a.members[member].isAbsent = a.isSilent(member)
+	}
+}
+
+// isSilent reports whether member has sent neither a vote nor a timeout at the current height.
+func (a *activity) isSilent(member protocol.MemberIndex) bool {
+	return !a.timedOut.Contains(member) && a.members[member].lastVoteHeight < a.position.Height
+}
+
+// recordTimeout notes a timeout of member at the current height.
+func (a *activity) recordTimeout(member protocol.MemberIndex) {
+	a.timedOut.Add(member)
+	a.members[member].isAbsent = false
 }
 
 func (a *activity) markUnreachable(member protocol.MemberIndex) {
@@ -56,6 +86,7 @@ func (a *activity) recordActivity(member protocol.MemberIndex, height protocol.B
 	}
 	state.lastVoteHeight = max(state.lastVoteHeight, height)
 	state.lastVoteTime = a.now
+	state.isAbsent = false
 }
 
 // inheritActivity copies the view of the tip's proposer, since only a leader
@@ -76,10 +107,8 @@ func isActive(header *protocol.Header, member protocol.MemberIndex) bool {
 
 // isVoting reports whether member can be expected to vote on the next batch.
 func (a *activity) isVoting(member protocol.MemberIndex) bool {
-	state := &a.members[member]
-	isSilent := a.position.Round > 0 && !a.now.Before(a.silenceDeadline) &&
-		!a.timedOut.Contains(member) && state.lastVoteHeight < a.position.Height
-	return a.hasVotedRecently(member) && !isSilent && !a.isUnreachable(member)
+	hasMissedRoundChange := a.position.Round > 0 && !a.now.Before(a.silenceDeadline) && a.isSilent(member)
+	return a.hasVotedRecently(member) && !a.members[member].isAbsent && !hasMissedRoundChange && !a.isUnreachable(member)
 }
 
 func (a *activity) hasVotedRecently(member protocol.MemberIndex) bool {

@@ -21,6 +21,8 @@ type collector struct {
 	bundled    protocol.MemberSet
 	quorumTime time.Time
 	complete   bool
+	// hasMarginWaitExpired reports that the certificate waited for the durability margin, and lacks it.
+	hasMarginWaitExpired bool
 }
 
 // addVote adds a vote that its member has sent. It replaces a bundled one that is not verified yet.

@@ -57,6 +57,8 @@ const (
 const (
 	// timeoutToStepRatio sets the timeout from the slowest observed protocol step.
 	timeoutToStepRatio = 3
+	// maxGrowthPerLeader bounds the factor by which the rounds of one leader raise the timeout.
+	maxGrowthPerLeader = 3
 	// decayPeriodTimeouts is the period, in timeouts, at which the timeout halves.
 	// The period is at most maxDecayPeriod.
 	decayPeriodTimeouts = 4

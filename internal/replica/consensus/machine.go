@@ -261,6 +261,7 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.tree.startRound()
 	m.voteTree.startRound()
 	m.leadership.startRound()
+	m.timer.leader = m.leader
 	m.timer.startRound(m.now)
 	for member, timeout := range m.timeouts.received {
 		if timeout != nil {

@@ -38,3 +38,46 @@ func TestEveryMemberReportsTheMarginThatLateVotersCost(t *testing.T) {
 	c.runFor(5 * time.Second)
 	require.Zero(t, countReports())
 }
+
+// countMarginWaits returns how many of the next batchCount batches took a margin wait longer than the batch interval.
+func (c *cluster) countMarginWaits(batchCount int) (count int) {
+	for range batchCount {
+		if c.measureLongestGap(1) > c.batchInterval+c.timing.MarginWait {
+			count++
+		}
+	}
+	return count
+}
+
+func TestDisconnectedVotersDelayOnlyThreeBatches(t *testing.T) {
+	t.Parallel()
+	for _, memberCount := range []int{4, 40} {
+		c := launchCluster(t, 1, memberCount, 0)
+		leader, disconnected := c.findLeader().machine, c.listFollowers()[:memberCount/4]
+		for _, n := range disconnected {
+			n.side = 1
+		}
+		require.True(t, c.runBatches(3, time.Second))
+		require.Zero(t, c.countMarginWaits(20))
+		require.Len(t, leader.Status().ActiveMembers, memberCount-len(disconnected))
+		require.True(t, leader.Status().MarginMissed)
+
+		disconnected[0].side = 0
+		c.runFor(time.Second)
+		missCount := c.sumCounters(getMarginMisses)
+		require.True(t, c.runBatches(20, time.Minute))
+		require.Equal(t, missCount, c.sumCounters(getMarginMisses), "a member that votes again counts towards the margin")
+	}
+}
+
+func TestRoundChangeWaitsOnceForDisconnectedVoters(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 40, 0)
+	c.runFor(c.batchInterval / 2)
+	for _, n := range append(c.listFollowers()[:9:9], c.findLeader()) {
+		n.side = 1
+	}
+	require.True(t, c.runBatches(1, time.Second))
+	require.Equal(t, 30, c.certified[c.certifiedHeight].Header.Leadership.Active.Count())
+	require.Zero(t, c.countMarginWaits(20))
+}

@@ -123,8 +123,9 @@ func (t *voteTally) finishCollection(
 			break
 		}
 		marginMissed := withMargin && len(c.votes) < record.Margin()
-		marginDeadline := c.quorumTime.Add(t.timer.getMarginWait())
-		if marginMissed && t.activity.isMarginExpected() && !t.isDue(marginDeadline) {
+		marginWait := t.timer.getMarginWait()
+		awaitsMargin := marginMissed && marginWait > 0 && t.activity.isMarginExpected()
+		if awaitsMargin && !t.isDue(c.quorumTime.Add(marginWait)) {
 			break
 		}
 		if c.verifyVotes(t.config.Verifier.Scheme(), t.committee.keys, computeDigest) {
@@ -132,6 +133,7 @@ func (t *voteTally) finishCollection(
 				t.counters.MarginMisses++
 			}
 			c.complete = true
+			c.hasMarginWaitExpired = awaitsMargin
 			return selectVotes(c.votes, record.Quorum(), areEnough)
 		}
 	}

@@ -98,7 +98,7 @@ func (m *Machine) handleTimeout(member protocol.MemberIndex, message *timeoutMes
 		return err
 	}
 	m.timeouts.recordTimeout(member, message)
-	m.activity.timedOut.Add(member)
+	m.activity.recordTimeout(member)
 	m.votes.countTimeout(member, message)
 	return nil
 }
@@ -109,9 +109,13 @@ func (m *Machine) collectTimeouts() {
 	votes := m.votes.finishCollection(&m.votes.timeouts, true, isQuorum, func(*protocol.Vote) protocol.Hash {
 		return m.computeTimeoutDigest(m.committee.epoch, m.position)
 	})
-	if votes != nil {
-		m.changeRound(&timeoutCertificate{position: m.position, votes: votes})
+	if votes == nil {
+		return
 	}
+	if m.votes.timeouts.hasMarginWaitExpired {
+		m.activity.recordMissingTimeouts()
+	}
+	m.changeRound(&timeoutCertificate{position: m.position, votes: votes})
 }
 
 func (m *Machine) handleTimeoutCertificate(certificate *timeoutCertificate) error {

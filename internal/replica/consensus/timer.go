@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
 
 const (
 	maxDecayPeriod = 10 * time.Second
@@ -25,6 +29,10 @@ type roundTimer struct {
 	heightStep, typicalStep time.Duration
 	// marginDistance is the round trip time to the durability margin, less that to a quorum.
 	marginDistance time.Duration
+	// leader leads the current round, and slowLeader led the latest one that called for a longer timeout.
+	leader, slowLeader protocol.MemberIndex
+	// baseTimeout is the lowest timeout since slowLeader changed. It is 0 until the timeout is first raised.
+	baseTimeout time.Duration
 }
 
 func (t *roundTimer) startRound(now time.Time) { t.roundStart, t.progressTime = now, now }
@@ -44,12 +52,21 @@ func (t *roundTimer) recordHeartbeat(now time.Time) {
 	t.progressTime = now
 	t.slowestStep = max(t.slowestStep, step)
 	if timeout := timeoutToStepRatio * step; timeout > t.timeout {
-		t.setTimeout(now, timeout)
+		t.raiseTimeout(now, timeout)
 	}
 }
 
 // recordExpiry raises the timeout by half.
-func (t *roundTimer) recordExpiry(now time.Time) { t.setTimeout(now, t.timeout+t.timeout/2) }
+func (t *roundTimer) recordExpiry(now time.Time) { t.raiseTimeout(now, t.timeout+t.timeout/2) }
+
+// raiseTimeout lets the rounds of one leader multiply the timeout by at most maxGrowthPerLeader.
+// A slow network also delays the next leader, which renews that limit.
+func (t *roundTimer) raiseTimeout(now time.Time, timeout time.Duration) {
+	if t.baseTimeout == 0 || t.leader != t.slowLeader {
+		t.slowLeader, t.baseTimeout = t.leader, t.timeout
+	}
+	t.setTimeout(now, min(timeout, maxGrowthPerLeader*t.baseTimeout))
+}
 
 // decayTimeout lowers the timeout to what recent steps need, or at most by half if it
 // has seen few batches. It is called only when a batch is certified, so the timeout
@@ -68,6 +85,7 @@ func (t *roundTimer) decayTimeout(now time.Time) {
 
 func (t *roundTimer) setTimeout(now time.Time, timeout time.Duration) {
 	t.timeout = min(max(timeout, t.timing.RoundTimeout), t.timing.MaxRoundTimeout)
+	t.baseTimeout = min(t.baseTimeout, t.timeout)
 	t.changeTime = now
 	t.slowestStep = 0
 	t.batchCount = 0

@@ -14,6 +14,7 @@ func TestRoundTimeoutReturnsToNormalSoonAfterOutages(t *testing.T) {
 	timing, now := DefaultTiming(), time.Unix(0, 0)
 	timer := roundTimer{timing: timing, timeout: timing.RoundTimeout}
 	for timer.timeout < timing.MaxRoundTimeout {
+		timer.leader++
 		timer.recordExpiry(now)
 	}
 	const step = 50 * time.Millisecond
@@ -60,4 +61,33 @@ func TestMarginWaitCoversADistantRegion(t *testing.T) {
 	missCount := c.sumCounters(getMarginMisses)
 	require.True(t, c.runBatches(20, time.Minute))
 	require.Equal(t, missCount, c.sumCounters(getMarginMisses))
+}
+
+func TestOneSlowLeaderAtMostTriplesTheRoundTimeout(t *testing.T) {
+	t.Parallel()
+	for _, withholdsCertificates := range []bool{false, true} {
+		c := newCluster(1, 7, 0)
+		c.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = time.Hour })
+		slow, observer := startCluster(t, c).findLeader(), c.listFollowers()[0].machine
+		// Each lock arrives just before the round timeout. A locked batch names its leader again, even if its round expires.
+		var isDelayed bool
+		c.filter = func(from, to *node, sent message) bool {
+			isDelayed = from == slow && sent.getKind() == kindLock
+			vote, isVote := sent.(*voteMessage)
+			return !withholdsCertificates || to != slow || !isVote || vote.phase != protocol.PhaseCommit
+		}
+		c.getDelay = func(_, _ *node) time.Duration {
+			if isDelayed {
+				return observer.timer.timeout * 9 / 10
+			}
+			return 0
+		}
+		var longest time.Duration
+		c.afterInput = func(*node) {
+			slow.machine.timer.timeout = c.timing.MaxRoundTimeout
+			longest = max(longest, observer.timer.timeout)
+		}
+		require.True(t, c.runBatches(10, 10*time.Minute))
+		require.Equal(t, 3*c.timing.RoundTimeout, longest, "withholdsCertificates is %t", withholdsCertificates)
+	}
 }

@@ -139,6 +139,9 @@ func (m *Machine) collectVotes() {
 	}
 	if certificate := m.votes.buildCertificate(&m.votes.commits, protocol.PhaseCommit, proposal); certificate != nil {
 		m.reports.margin.recordCertificate(len(m.votes.commits.votes) >= m.committee.record.Margin(), m.now, m.reports.getReportLifetime())
+		if m.votes.commits.hasMarginWaitExpired {
+			m.activity.recordMissingVotes()
+		}
 		m.config.Verifier.MarkVerified(certificate.Certificate)
 		if m.isLeader() {
 			m.voteTree.sendCertificate(certificate.Certificate)
