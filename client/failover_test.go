@@ -54,3 +54,23 @@ func TestNodeThatSendsOnlyHeartbeatsIsLeft(t *testing.T) {
 	p.checkTimers(now)
 	require.Error(t, *cause)
 }
+
+func TestNodeIsKeptWhileItDrainsTheBacklogOfAFailover(t *testing.T) {
+	const latency = 700 * time.Millisecond
+	p, cause := newBusyPipeline(restartWindow)
+	start, tag := p.inFlight[1].sentAt, uint64(1)
+	p.takeAnswered(start, tag, nil)
+	elapsed := latency
+	for ; *cause == nil; elapsed += timerInterval {
+		now := start.Add(elapsed)
+		for _, request := range p.inFlight {
+			request.sentAt = now.Add(-latency)
+		}
+		tag++
+		p.session.responseAt = now
+		p.takeAnswered(now, tag, nil)
+		p.checkTimers(now)
+	}
+	require.ErrorContains(t, *cause, "a result took")
+	require.InDelta(t, 2, elapsed.Seconds(), 0.1)
+}

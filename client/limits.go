@@ -59,6 +59,8 @@ const (
 	// slowResultLatency detects a node that lags behind the other validators.
 	slowResultLatency   = 500 * time.Millisecond
 	minSlowNodeInterval = time.Second
+	// backlogDrainTimeout is how long results may be slow, while they keep arriving, before the client leaves their node.
+	backlogDrainTimeout = 2 * time.Second
 	// A slow result also takes slowLatencyFactor times the average of the last
 	// latencySmoothingFactor responses, each counted as slowResultLatency at most.
 	slowLatencyFactor      = 3

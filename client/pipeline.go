@@ -191,7 +191,8 @@ func (p *pipeline) leaveSlowNode(now time.Time) {
 	if wait := p.measureOldestWait(now); wait > progressTimeout {
 		latency = max(latency, wait)
 	}
-	if latency < slowLatency && !p.session.isRefusing || elapsed < interval {
+	isSlow := latency >= slowLatency && !p.session.isDrainingBacklog(now)
+	if !isSlow && !p.session.isRefusing || elapsed < interval {
 		return
 	}
 	p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings)

@@ -28,7 +28,9 @@ type session struct {
 	nodeIdle time.Duration
 	// latency is the time that the latest answered submission took.
 	latency time.Duration
-	// isRefusing reports that the node refused that submission for overload.
+	// promptAt is when the session opened, or last answered a submission within slowResultLatency.
+	promptAt time.Time
+	// isRefusing reports that the node refused the latest answered submission for overload.
 	isRefusing bool
 }
 
@@ -46,6 +48,12 @@ func (s *session) detectStall(now time.Time, failedSessions int) error {
 	return nil
 }
 
+// isDrainingBacklog reports whether results arrive, and have been slow only for a short time, as after a
+// change of leaders or nodes. That backlog is the partition's, and repeating it on another node would add to it.
+func (s *session) isDrainingBacklog(now time.Time) bool {
+	return now.Sub(s.promptAt) < backlogDrainTimeout && now.Sub(s.resultAt) < slowResultLatency
+}
+
 // runSession exchanges requests and results with one of candidates and returns why it ended.
 func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoint) error {
 	var tasks sync.WaitGroup
@@ -53,7 +61,7 @@ func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoi
 	ctx, cancel := context.WithCancelCause(ctx)
 	now := time.Now()
 	p.mutex.Lock()
-	p.session = &session{cancel: cancel, responseAt: now, resultAt: now}
+	p.session = &session{cancel: cancel, responseAt: now, resultAt: now, promptAt: now}
 	p.mutex.Unlock()
 
 	stream, err := p.openNearestStream(ctx, &tasks, candidates)
@@ -190,6 +198,9 @@ func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *requ
 		p.removeInFlight(request)
 		if request.leg == wholeOperation {
 			p.session.latency, p.session.isRefusing = now.Sub(request.sentAt), failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_OVERLOADED
+			if p.session.latency < slowResultLatency {
+				p.session.promptAt = now
+			}
 		}
 	}
 	if request == nil || !request.scheduleRetry(now, failure) {
