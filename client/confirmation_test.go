@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -186,4 +187,33 @@ func TestEachSubmissionOfAGroupNeedsItsOwnAgreement(t *testing.T) {
 	require.Error(t, newConfirmingClient(t, &disagreeingNode{}).confirmSubmissions(t.Context(), 0, disputed, agreed))
 	require.Nil(t, disputed.answer)
 	require.NotNil(t, agreed.answer)
+}
+
+// expiringNode reports each operation as expired, after it has refused refusalCount confirmations as a stale node does.
+type expiringNode struct {
+	pruningNode
+	refusalCount int64
+}
+
+func (n *expiringNode) Submit(_ context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	reason := cairnv1.ErrorReason_ERROR_REASON_EXPIRED
+	if n.confirmationCount.Add(1) <= n.refusalCount {
+		reason = cairnv1.ErrorReason_ERROR_REASON_NOT_READY
+	}
+	return &cairnv1.SubmitResponse{Results: slices.Repeat([]*cairnv1.SubmitResult{answerWithError(reason)(1)}, len(request.Submissions))}, nil
+}
+
+func TestExpiredBacklogIsConfirmedWithFewCalls(t *testing.T) {
+	const resultCount = 1000
+	node := &expiringNode{refusalCount: 4}
+	node.answer = answerWithError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)
+	c, statuses := newConfirmingClient(t, node), make(chan Status, resultCount)
+	for range resultCount {
+		c.SubmitAsync(t.Context(), newTestTransfer(), SubmitOptions{}, func(result Result, _ error) { statuses <- result.Status })
+	}
+	for range resultCount {
+		require.Equal(t, StatusExpired, <-statuses)
+	}
+	require.Zero(t, node.lookupCount.Load())
+	require.Less(t, node.confirmationCount.Load(), int64(resultCount/4))
 }

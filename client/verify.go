@@ -55,6 +55,11 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 			return confirmed, err
 		}
 	}
+	if s.answer.Error.Is(ErrExpired) {
+		if confirmed, err := s.confirmExpiry(); confirmed != nil || err != nil {
+			return confirmed, err
+		}
+	}
 	deniedAt := &s.client.resultCaches[s.client.network.PartitionOf(s.operation.Chain)].deniedAt
 	if !isUnknown && time.Since(time.Unix(0, deniedAt.Load())) < deniedProofInterval {
 		return s.confirmAnswer(mayJoinGroup)
@@ -79,6 +84,16 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 		return s.answer, nil
 	}
 	return s.confirmAnswer(mayJoinGroup && s.isBlockPruned())
+}
+
+// confirmExpiry asks f+1 validators before any lookup in history, which has no receipt of an expired operation. An outage
+// expires a whole backlog, whose lookups would occupy every slot. It returns nil and no error if history may have the answer.
+func (s *submission) confirmExpiry() (*cairnv1.SubmitResult, error) {
+	confirmed, err := s.confirmAnswer(true)
+	if errors.Is(err, ErrNotReady) || errors.Is(err, ErrOverloaded) || err == nil && !confirmed.Error.Is(ErrOutcomeUnknown) {
+		return confirmed, err
+	}
+	return nil, nil
 }
 
 func (s *submission) verifyBlocks() error {

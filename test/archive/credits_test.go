@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+	"github.com/corvane-pay/cairn/test/harness"
 )
 
 func TestPrunedBatchAnswersAllQueriesForItsCredits(t *testing.T) {
@@ -46,4 +47,30 @@ func TestPrunedBatchAnswersAllQueriesForItsCredits(t *testing.T) {
 		require.Equal(t, expected.Credits[leg].BlockHeight, result.BlockHeight)
 		require.Equal(t, expected.Credits[leg].BatchHeight, result.BatchHeight)
 	}
+}
+
+func TestPrunedCreditIsNotUnknownWhileTheArchiveIsDown(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) {
+		spec.Validators, spec.NodesPerValidator, spec.Partitions, spec.Archives = 1, 2, 2, 1
+	})
+	payer, recipient := client.ChainID(1), client.ChainID(2)
+	for n.client.Network().PartitionOf(recipient) == n.client.Network().PartitionOf(payer) {
+		recipient++
+	}
+	transfer, options := n.SignAsOwner(client.NewTransfer(payer, client.Leg{Recipient: recipient, Amount: 1})), client.SubmitOptions{Wait: client.WaitCredited}
+	first, err := n.client.Submit(n.NewContext(), transfer, options)
+	require.NoError(t, err)
+	request := &cairnv1.GetBlockRequest{
+		Chain: uint64(recipient), Height: first.Credits[0].BlockHeight, BatchHeight: first.Credits[0].BatchHeight, Routing: cairnv1.Routing_ROUTING_VALIDATOR,
+	}
+	require.Eventually(t, func() bool {
+		_, err := n.client.ConnectNode(netclient.ConvertNode(n.ListValidatorNodes()[0].BuildEntry())).GetBlock(t.Context(), request)
+		return cairnv1.ConvertError(err).Is(client.ErrPruned)
+	}, harness.Timeout, pollInterval)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes()))
+
+	repeated, err := n.NewClient().Submit(n.NewContext(), transfer, options)
+
+	require.Equal(t, client.StatusCredited, repeated.Status, "error: %v", err)
+	require.Equal(t, first.BlockHeight, repeated.BlockHeight)
 }
