@@ -40,6 +40,8 @@ const (
 	prunedLookupInterval = 10 * time.Second
 	// deniedProofInterval is how long a refusal of the credential suspends the requests for a partition's blocks.
 	deniedProofInterval = 10 * time.Second
+	// maxCreditQueryRetries bounds the retries of a credit query whose blocks are unavailable, before f+1 validators are asked.
+	maxCreditQueryRetries = 4
 	// maxCreditConfirmations bounds the retries of the confirmation of a credit whose block no node has.
 	maxCreditConfirmations = 4
 )

@@ -54,6 +54,9 @@ func (r *request) scheduleRetry(now time.Time, failure *Error) bool {
 	if overloaded && r.submission.options.FailOnOverload && r.leg == wholeOperation && !r.ambiguous {
 		return false
 	}
+	if r.leg != wholeOperation && failure.Is(ErrUnavailable) && r.retryCount >= maxCreditQueryRetries {
+		return false // submission.confirmCredits takes over.
+	}
 	r.retryAt, r.lastFailure = now.Add(drawRetryDelay(r.retryCount)), failure
 	r.retryCount++
 	return true

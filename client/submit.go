@@ -159,8 +159,13 @@ func (s *submission) handleResult(validator string, validatorKey PublicKey, answ
 	if s.options.OnSent != nil {
 		s.options.OnSent(s.buildResult())
 	}
+	s.queryCredits()
+}
+
+func (s *submission) queryCredits() {
 	legs := s.operation.Legs
-	answer.Credits = make([]*cairnv1.CreditResult, len(legs))
+	s.creditCount.Store(0)
+	s.answer.Credits = make([]*cairnv1.CreditResult, len(legs))
 	for index := range legs {
 		s.client.findPipeline(legs[index].Recipient).enqueue(&request{submission: s, leg: index})
 	}
@@ -173,10 +178,28 @@ func (s *submission) handleCredit(leg int, credit *cairnv1.CreditResult) {
 	}
 	credits := s.answer.Credits
 	credits[leg] = credit
-	if s.creditCount.Add(1) == int64(len(credits)) {
-		s.answer.Status, s.answer.Error = apiconv.CombineCredits(credits)
-		s.finish()
+	if s.creditCount.Add(1) != int64(len(credits)) {
+		return
 	}
+	status, failure := apiconv.CombineCredits(credits)
+	if failure.Is(ErrUnavailable) && s.ctx.Err() == nil && s.client.ctx.Err() == nil {
+		s.client.tasks.Go(s.confirmCredits)
+		return
+	}
+	s.answer.Status, s.answer.Error = status, failure
+	s.finish()
+}
+
+// confirmCredits asks f+1 validators for credits whose blocks are unavailable, as on an archive
+// that is down. If their state does not show the credits, it repeats the queries.
+func (s *submission) confirmCredits() {
+	confirmed, err := s.confirmAnswer(true)
+	if err != nil || confirmed.Error != nil {
+		s.queryCredits()
+		return
+	}
+	s.answer = confirmed
+	s.reportResult()
 }
 
 // isRejection reports whether a node has answered that the operation had no effect.

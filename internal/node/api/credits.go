@@ -100,18 +100,37 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 			}
 			return response.GetResults(), err
 		})
-	var pruned []*creditWaiter
+	var pruned, unavailable []*creditWaiter
+	var refusals []*cairnv1.CreditResult
 	for index, waiter := range waiters {
-		switch {
-		case failure != nil:
-			waiter.resolve(&cairnv1.CreditResult{Error: failure})
-		case waiter.isSent && results[index].Error.GetReason() == cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN:
+		result := &cairnv1.CreditResult{Error: failure}
+		if failure == nil {
+			result = results[index]
+		}
+		switch reason := result.Error.GetReason(); {
+		case waiter.isSent && reason == cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN:
 			pruned = append(pruned, waiter)
+		case waiter.isSent && reason == cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE && ctx.Err() == nil:
+			unavailable, refusals = append(unavailable, waiter), append(refusals, result)
 		default:
-			waiter.resolve(results[index])
+			waiter.resolve(result)
 		}
 	}
+	// An archive that is down may have the blocks. So unless one trace finds the credit, the caller must retry.
+	creditTracer{s.network.OperationTTL, s.lookUpChannels}.traceCredits(unavailable, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+		if result.Error == nil {
+			resolveTracedCredit(waiter, result)
+		}
+	})
+	for index, waiter := range unavailable {
+		waiter.resolve(refusals[index])
+	}
 	s.traceSentCredits(ctx, pruned)
+}
+
+func resolveTracedCredit(waiter *creditWaiter, result *cairnv1.CreditResult) {
+	result.BatchHeight = 0 // It would be a height that this node has not acknowledged (P5).
+	waiter.resolve(result)
 }
 
 // traceSentCredits answers waiters from channel sequence numbers. The node that hosts their
@@ -119,10 +138,7 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 func (s *Server) traceSentCredits(ctx context.Context, waiters []*creditWaiter) {
 	tracer := creditTracer{s.network.OperationTTL, s.lookUpChannels}
 	for {
-		tracer.traceCredits(waiters, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
-			result.BatchHeight = 0 // It would be a height that this node has not acknowledged (P5).
-			waiter.resolve(result)
-		})
+		tracer.traceCredits(waiters, resolveTracedCredit)
 		if waiters = slices.DeleteFunc(waiters, (*creditWaiter).isResolved); len(waiters) == 0 {
 			return
 		}
