@@ -65,6 +65,9 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, executed *
 		HasSpareVoters: r.hasSpareVoters(&batch.Certificate.Header),
 		Lag:            r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
 	})
+	if batch.Certificate.Round > 0 {
+		r.policy.RecordFailover()
+	}
 	r.serveJoiners(batch, duration, executed.localDuration)
 	if isSlowLeader {
 		r.machine.ResignLeadership()

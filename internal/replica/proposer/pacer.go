@@ -33,6 +33,8 @@ func (p *batchPacer) recordProposal(now time.Time, interval time.Duration) {
 	p.fullTime = now.Add(time.Duration(min(missingTokens, burstBatches) * float64(interval)))
 }
 
+func (p *batchPacer) fillBucket() { p.fullTime = time.Time{} }
+
 // getNextTokenTime returns the earliest time at which the bucket is not empty.
 func (p *batchPacer) getNextTokenTime() time.Time {
 	return p.fullTime.Add(-(burstBatches - 1) * p.interval)

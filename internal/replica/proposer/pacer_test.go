@@ -38,3 +38,17 @@ func TestProposalsWithoutTokensDelayTheNextByOneInterval(t *testing.T) {
 	}
 	require.Equal(t, now.Add(time.Second), pacer.getNextTokenTime())
 }
+
+func TestFailoverAllowsOneBurst(t *testing.T) {
+	policy, now, hasWork := NewPolicy(Config{BatchInterval: time.Second}), time.Unix(1, 0), func() bool { return true }
+	countProposals := func() (count int) {
+		for ; !now.Before(policy.FindProposalTime(now, hasWork, hasWork)); count++ {
+			policy.RecordProposal(now)
+		}
+		return count
+	}
+	require.Equal(t, burstBatches, countProposals())
+	require.Zero(t, countProposals())
+	policy.RecordFailover()
+	require.Equal(t, burstBatches, countProposals())
+}

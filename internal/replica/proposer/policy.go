@@ -78,6 +78,9 @@ func (p *Policy) RecordLeaderChange(now time.Time) {
 	p.ownBatchCount = 0
 }
 
+// RecordFailover notes a batch of a round above 0. The payments that the round change has delayed then wait for no token.
+func (p *Policy) RecordFailover() { p.pacer.fillBucket() }
+
 // RecordProgress notes that a batch has served the oldest waiting work.
 func (p *Policy) RecordProgress(now time.Time) { p.progressTime = now }
 
