@@ -56,7 +56,7 @@ func BenchmarkCalls(b *testing.B) {
 	}
 }
 
-func newFixture(b *testing.B, overrides ...func(*client.Config)) *fixture {
+func newFixture(b *testing.B) *fixture {
 	directory, err := netdir.Open(os.Getenv("CAIRN_NETWORK"))
 	if err != nil {
 		b.Skipf("CAIRN_NETWORK names no network: %v", err)
@@ -65,9 +65,6 @@ func newFixture(b *testing.B, overrides ...func(*client.Config)) *fixture {
 	f.keyring, err = netdir.OpenKeyring(directory.Path)
 	require.NoError(b, err)
 	config := netclient.BuildConfig(directory)
-	for _, override := range overrides {
-		override(&config)
-	}
 	f.client, err = client.New(f.ctx, config)
 	require.NoError(b, err)
 	b.Cleanup(f.client.Close)
