@@ -13,17 +13,17 @@ import (
 const (
 	// maxCountedUtilization bounds the batch interval of a saturated node.
 	maxCountedUtilization = 0.85
-	// cpuSampleWeight averages about one second of samples.
-	cpuSampleWeight = 0.25
+	// cpuSampleWeight averages about one second of samples, and sustainedSampleWeight four.
+	cpuSampleWeight, sustainedSampleWeight = 0.25, 0.0625
 )
 
 // cpuMeter estimates the CPU time that the process could still get. Only getSpareCores
 // is safe for concurrent use. See docs/internals/backlogs.md#batch-interval.
 type cpuMeter struct {
 	previous cpuSample
-	// processCores and hostUtilization are moving averages.
-	processCores, hostUtilization float64
-	spareCoresBits                atomic.Uint64
+	// These are moving averages. sustainedUtilization is the host's over a longer time.
+	processCores, hostUtilization, sustainedUtilization float64
+	spareCoresBits                                      atomic.Uint64
 }
 
 // cpuSample holds cumulative times. Those of the host cover the CPUs that the
@@ -68,6 +68,7 @@ func (m *cpuMeter) recordSample(sample cpuSample, maxCores float64) {
 	if totalSeconds := sample.hostTotalSeconds - previous.hostTotalSeconds; totalSeconds > 0 {
 		utilization := min(max((sample.hostBusySeconds-previous.hostBusySeconds)/totalSeconds, 0), 1)
 		m.hostUtilization += cpuSampleWeight * (utilization - m.hostUtilization)
+		m.sustainedUtilization += sustainedSampleWeight * (utilization - m.sustainedUtilization)
 	}
 	utilization := max(m.hostUtilization, m.processCores/maxCores, math.SmallestNonzeroFloat64)
 	// On a shared host, the process counts on its present share of the busy time, and at least on one core.

@@ -75,9 +75,10 @@ type node struct {
 	// history is nil unless the node is an archive with a history store.
 	history *historyService
 	// repairCount is the number of times that this process has restarted its services.
-	repairCount int
-	storeScrub  storeScrubCounters
-	cpuMeter    cpuMeter
+	repairCount  int
+	storeScrub   storeScrubCounters
+	cpuMeter     cpuMeter
+	gcForecaster gcForecaster
 
 	// started is closed when the attempt to start the services has ended.
 	started chan struct{}
@@ -256,6 +257,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 			heap.updateGCPercent(set.IsRejoining(), n.tuning.Runtime.GCPercent)
 		}
 		n.cpuMeter.recordSample(readCPUSample(), float64(coreCount))
+		n.gcForecaster.recordSample(readGCSample())
 		n.refreshAccess()
 		n.updateWarnings()
 		n.updateLeadership()

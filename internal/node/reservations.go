@@ -26,7 +26,7 @@ func (n *node) storeReservations(reservations []*cairnv1.Reservation) ([]*cairnv
 func (n *node) updateLeadership() {
 	isDraining := n.reservations.IsDraining()
 	for _, hosted := range n.listPartitions() {
-		hosted.replica.SetHostLoad(int(100 * n.cpuMeter.hostUtilization))
+		hosted.replica.SetHostLoad(int(100*n.cpuMeter.sustainedUtilization), n.gcForecaster.getForecast())
 		if isDraining != n.hasWithdrawn {
 			hosted.replica.SetReadyToLead(!isDraining)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
 )
 
@@ -93,12 +94,14 @@ func (r *Replica) SetReadyToLead(isReady bool) {
 	r.postTask(func() { r.machine.SetReadyToLead(r.config.Loop.Now(), isReady) })
 }
 
-// SetHostLoad gives the CPU utilization of the host, in percent, which leaders weigh when they choose a successor.
-func (r *Replica) SetHostLoad(percent int) {
+// SetHostLoad gives what leaders weigh when they choose a successor: the CPU
+// utilization of the host, in percent, and the process's next garbage collection.
+func (r *Replica) SetHostLoad(percent int, forecast consensus.GCForecast) {
 	r.postTask(func() {
 		if r.isNodeRejoining() {
 			percent = rejoiningLoadPercent
 		}
 		r.machine.SetLoad(percent)
+		r.machine.SetGCForecast(forecast)
 	})
 }

@@ -7,9 +7,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// minSharedTermBatches is the number of batches that a node certifies before it ends a term because it leads
-// another partition. A Byzantine leader can cause that state, and must not make a correct member's term useless.
-const minSharedTermBatches = 2
+// minTermBatches is the number of batches that a node certifies before it ends a term because another member would
+// lead faster. A Byzantine leader can choose such a successor, and must not make a correct member's term useless.
+const minTermBatches = 2
 
 // leadership decides when this node's term ends and who gets the next one. Its choices affect
 // only latency. See docs/internals/consensus.md#whom-a-leader-chooses.
@@ -24,6 +24,7 @@ type leadership struct {
 	// ownBatchCount is the number of consecutive batches, up to the tip, that this node proposed.
 	ownBatchCount int
 	resigning     bool
+	isGCImminent  bool
 }
 
 // leaderRank orders the members by their fitness to lead. The lowest is the best.
@@ -32,6 +33,7 @@ type leaderRank uint8
 const (
 	rankFit leaderRank = iota
 	rankSlow
+	rankCollectsSoon
 	rankBusy
 	rankRecentlyReturned
 	rankWithdrawn
@@ -85,12 +87,13 @@ func (l *leadership) listLeaderChoices(rules *termRules) []protocol.MemberIndex 
 	leadsLowerPartition := slices.ContainsFunc(otherTips, func(tip *protocol.Header) bool {
 		return tip.Partition < l.config.Partition && tip.Leadership.Leader == l.committee.self
 	})
-	if !mustResign && (!leadsLowerPartition || l.ownBatchCount < minSharedTermBatches || l.config.Proposals.KeepsSharedTerms) {
+	prefersHandover := l.isGCImminent || leadsLowerPartition && !l.config.Proposals.KeepsSharedTerms
+	if !mustResign && (!prefersHandover || l.ownBatchCount < minTermBatches) {
 		return nil
 	}
-	busyLoad := l.computeBusyLoad()
+	medianLoad := l.reports.computeMedianLoad()
 	available := slices.DeleteFunc(rules.listSuccessors(), func(member protocol.MemberIndex) bool {
-		return l.rankMember(member, busyLoad) != rankFit ||
+		return l.rankMember(member, medianLoad) != rankFit ||
 			slices.ContainsFunc(otherTips, func(tip *protocol.Header) bool { return tip.Leadership.Leader == member })
 	})
 	if mustResign && len(available) == 0 {
@@ -110,8 +113,6 @@ func (l *leadership) listConcurrentTips(rules *termRules) []*protocol.Header {
 	})
 }
 
-func (l *leadership) computeBusyLoad() int { return l.reports.computeMedianLoad() + busyLoadExcess }
-
 // isHandoverDue reports whether this node leads although it has withdrawn, and another member has not.
 func (l *leadership) isHandoverDue() bool {
 	return l.reports.own.withdrawn && l.isLeader() && l.countMembers(func(member protocol.MemberIndex) bool {
@@ -124,10 +125,10 @@ func (l *leadership) chooseLeader(choices []protocol.MemberIndex) protocol.Membe
 	if len(choices) == 1 {
 		return choices[0] // At an epoch switch, this index is one of the next committee.
 	}
-	busyLoad := l.computeBusyLoad()
+	medianLoad := l.reports.computeMedianLoad()
 	return slices.MinFunc(choices, func(first, second protocol.MemberIndex) int {
-		rank := l.rankMember(first, busyLoad)
-		order := cmp.Compare(rank, l.rankMember(second, busyLoad))
+		rank := l.rankMember(first, medianLoad)
+		order := cmp.Compare(rank, l.rankMember(second, medianLoad))
 		if order == 0 && rank == rankSlow {
 			return cmp.Compare(l.missRates[first], l.missRates[second])
 		}
@@ -135,7 +136,7 @@ func (l *leadership) chooseLeader(choices []protocol.MemberIndex) protocol.Membe
 	})
 }
 
-func (l *leadership) rankMember(member protocol.MemberIndex, busyLoad int) leaderRank {
+func (l *leadership) rankMember(member protocol.MemberIndex, medianLoad int) leaderRank {
 	isSelf := member == l.committee.self
 	switch {
 	case !isSelf && !l.activity.isVoting(member):
@@ -144,12 +145,19 @@ func (l *leadership) rankMember(member protocol.MemberIndex, busyLoad int) leade
 		return rankWithdrawn
 	case !l.activity.hasBeenVoting(member, expectedVoterWindows):
 		return rankRecentlyReturned
-	case !isSelf && l.reports.getLoad(member) >= busyLoad: // This node's load includes its term.
+	case !isSelf && l.reports.getLoad(member) >= medianLoad+busyLoadExcess: // This node's load includes its term.
 		return rankBusy
-	case l.missRates[member] > slowMissRate && len(l.committee.keys) >= minMembersToSkipSlow:
+	case l.reports.members[member].report.collectsSoon:
+		return rankCollectsSoon
+	case len(l.committee.keys) < minMembersToSkipSlow:
+	case l.missesCertificates(member) || l.reports.getLoad(member) >= medianLoad+slowLoadExcess:
 		return rankSlow
 	}
 	return rankFit
+}
+
+func (l *leadership) missesCertificates(member protocol.MemberIndex) bool {
+	return l.missRates[member] > slowMissRate
 }
 
 // Leader returns the leader at the highest known position, or the zero key if its epoch is unknown.

@@ -126,8 +126,10 @@ func TestUnfitMembersDoNotLead(t *testing.T) {
 	const memberCount = 16
 	isUnfit := func(n *node) bool { return n.index%4 == 0 }
 	for name, makeUnfit := range map[string]func(*node){
-		"withdrawn": func(n *node) { n.machine.SetReadyToLead(n.getTime(), false) },
-		"busy":      func(n *node) { n.machine.SetLoad(90) },
+		"withdrawn":     func(n *node) { n.machine.SetReadyToLead(n.getTime(), false) },
+		"busy":          func(n *node) { n.machine.SetLoad(90) },
+		"slow host":     func(n *node) { n.machine.SetLoad(55) },
+		"collects soon": func(n *node) { n.machine.SetGCForecast(GCSoon) },
 		"slow": func(n *node) {
 			n.cluster.getDelay = func(from, _ *node) time.Duration {
 				if isUnfit(from) {
@@ -154,6 +156,27 @@ func TestUnfitMembersDoNotLead(t *testing.T) {
 			require.Equal(t, timeoutCount, c.countTimeouts())
 		})
 	}
+}
+
+func TestLeaderHandsOverBeforeAGarbageCollection(t *testing.T) {
+	t.Parallel()
+	c := newCluster(1, 16, 0)
+	c.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = 10 * time.Minute })
+	startCluster(t, c)
+	for _, n := range c.nodes {
+		n.machine.SetLoad(30)
+		n.machine.SetGCForecast(GCSoon)
+	}
+	c.runFor(3 * time.Second)
+	leader, fit, timeoutCount := c.findLeader(), c.listFollowers()[7], c.countTimeouts()
+	leader.machine.SetGCForecast(GCImminent)
+	c.runFor(2 * time.Second)
+	require.Equal(t, leader.index, c.findLeader().index, "no member is fit")
+
+	fit.machine.SetGCForecast(GCDistant)
+	c.runFor(2 * time.Second)
+	require.Equal(t, fit.index, c.findLeader().index)
+	require.Equal(t, timeoutCount, c.countTimeouts())
 }
 
 func TestWithdrawnLeaderIsWipedWithoutATimeout(t *testing.T) {

@@ -45,6 +45,8 @@ const (
 	minMembersToSkipSlow = 10
 	// busyLoadExcess is the number of percentage points above the median at which a member's host counts as busy.
 	busyLoadExcess = 25
+	// slowLoadExcess is the same for a slow host, which needs more of its CPU time for the work that all members do.
+	slowLoadExcess = 8
 	maxLoadPercent = 100
 	// unsplitBatchCount is the number of batches that a leader certifies before it splits signature
 	// checks. Byzantine members can fail a split batch, and so end the term.

@@ -95,7 +95,7 @@ func (m *Machine) connectParts() {
 	m.fence = newFence(shared, &m.locks, &m.timeouts)
 	m.recovery = recovery{view: shared, fence: &m.fence, timeouts: &m.timeouts}
 	m.reports = reportSet{view: shared, activity: &m.activity}
-	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, recovery: &m.recovery}
+	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, recovery: &m.recovery, leadership: &m.leadership}
 	m.voteTree = voteTree{view: shared, activity: &m.activity, votes: &m.votes}
 	m.leadership = leadership{view: shared, activity: &m.activity, reports: &m.reports}
 	m.buffer = messageBuffer{view: shared}

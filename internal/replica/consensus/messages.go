@@ -416,6 +416,8 @@ type reportMessage struct {
 	withdrawn bool
 	// loadPercent is the CPU utilization of the sender's host, or 0 if it is unknown.
 	loadPercent uint8
+	// collectsSoon reports that a garbage collection would end the sender's term early.
+	collectsSoon bool
 }
 
 func (*reportMessage) getKind() messageKind { return kindReport }
@@ -423,7 +425,7 @@ func (*reportMessage) getKind() messageKind { return kindReport }
 func (r *reportMessage) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendUvarints(buffer, r.unavailable), r.suspects)
 	buffer = codec.AppendBool(buffer, r.marginMissed)
-	buffer = append(codec.AppendBool(buffer, r.withdrawn), r.loadPercent)
+	buffer = codec.AppendBool(append(codec.AppendBool(buffer, r.withdrawn), r.loadPercent), r.collectsSoon)
 	return codec.AppendInt64(codec.AppendUvarint(buffer, r.leader), r.termStart)
 }
 
@@ -439,6 +441,7 @@ func (r *reportMessage) Decode(reader *codec.Reader) {
 	if r.loadPercent > maxLoadPercent {
 		reader.Failf("load is %d%%, expected at most %d%%", r.loadPercent, maxLoadPercent)
 	}
+	r.collectsSoon = reader.ReadBool()
 	r.leader = codec.ReadUnsigned[protocol.MemberIndex](reader)
 	r.termStart = protocol.Timestamp(reader.ReadInt64())
 }

@@ -94,6 +94,23 @@ func (m *Machine) SetLoad(percent int) {
 	m.reports.own.loadPercent = uint8(min(max(percent, 0), maxLoadPercent))
 }
 
+// GCForecast says when the node's next long garbage collection starts. One doubles the duration of a leader's batches.
+type GCForecast uint8
+
+const (
+	// GCDistant has no effect.
+	GCDistant GCForecast = iota
+	// GCSoon makes leaders prefer another successor.
+	GCSoon
+	// GCImminent also ends the node's term, if a fit member is eligible.
+	GCImminent
+)
+
+// SetGCForecast declares forecast until the next call.
+func (m *Machine) SetGCForecast(forecast GCForecast) {
+	m.reports.own.collectsSoon, m.leadership.isGCImminent = forecast != GCDistant, forecast == GCImminent
+}
+
 func (r *reportSet) getLoad(member protocol.MemberIndex) int {
 	return int(r.members[member].report.loadPercent)
 }
@@ -172,7 +189,7 @@ func (r *reportSet) updateReports() {
 			// A suspicion lasts for its term, and a silent member's withdrawal until it votes again.
 			state.report.unavailable = nil
 			state.report.marginMissed = false
-			state.report.loadPercent = 0
+			state.report.loadPercent, state.report.collectsSoon = 0, false
 			state.reportTime = time.Time{}
 		}
 		r.anyUnavailable = r.anyUnavailable || len(state.report.unavailable) > 0

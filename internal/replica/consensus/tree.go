@@ -18,10 +18,11 @@ import (
 // proposalTree sends the round's proposal from its leader to the voters.
 type proposalTree struct {
 	*view
-	activity *activity
-	reports  *reportSet
-	timeouts *timeoutSet
-	recovery *recovery
+	activity   *activity
+	reports    *reportSet
+	timeouts   *timeoutSet
+	recovery   *recovery
+	leadership *leadership
 
 	// payload is the encoded proposal, on the leader only.
 	payload []byte
@@ -78,14 +79,14 @@ func (c *committee) listLeaves(leader protocol.PublicKey, forwarders []protocol.
 }
 
 // selectForwarders returns the forwarders for a proposal of proposalBytes, or nil to send
-// it directly. Forwarders change with the height, and have voted on the previous batch.
+// it directly. Forwarders change with the height, and have voted on the previous batch. Slow members come last.
 func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberIndex {
 	c, minTotalBytes := t.committee, t.config.Proposals.TreeMinTotalBytes
 	isLarge := minTotalBytes > 0 && proposalBytes*len(c.otherKeys) >= minTotalBytes
 	if !isLarge && !t.shouldShareTree() || t.position.Round > 0 {
 		return nil
 	}
-	var forwarders []protocol.MemberIndex
+	var forwarders, slowForwarders []protocol.MemberIndex
 	order, forwarderCount := newRotation(len(c.keys)), c.countForwarders()
 	for step := range order.size {
 		member := order.getSuccessor(c.self, uint64(t.position.Height)*uint64(forwarderCount)+step)
@@ -99,12 +100,16 @@ func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberInde
 		if t.getRoundTrip(member) > t.config.Proposals.ForwarderWait/forwarderRoundTripDivisor {
 			continue
 		}
-		forwarders = append(forwarders, member)
-		if len(forwarders) == forwarderCount {
-			return forwarders
+		if t.leadership.missesCertificates(member) {
+			slowForwarders = append(slowForwarders, member)
+		} else if forwarders = append(forwarders, member); len(forwarders) == forwarderCount {
+			break
 		}
 	}
-	return nil
+	if forwarders = append(forwarders, slowForwarders...); len(forwarders) < forwarderCount {
+		return nil
+	}
+	return forwarders[:forwarderCount]
 }
 
 // sendThroughForwarders sends the round's proposal to forwarders and a notice to their leaves.

@@ -38,6 +38,31 @@ func TestForwardersDeliverOneCopyToEachVoter(t *testing.T) {
 	}
 }
 
+func TestSlowMembersDoNotForward(t *testing.T) {
+	t.Parallel()
+	c := launchTreeCluster(t, 16)
+	slow := c.listFollowers()[:3]
+	c.getDelay = func(from, _ *node) time.Duration {
+		if slices.Contains(slow, from) {
+			return 20 * time.Millisecond
+		}
+		return 0
+	}
+	require.True(t, c.runBatches(40, 5*time.Second))
+	forwarders := map[int]bool{}
+	c.filter = func(from, _ *node, sent message) bool {
+		if sent.getKind() == kindProposal {
+			forwarders[from.index] = true
+		}
+		return true
+	}
+	require.True(t, c.runBatches(16, 5*time.Second))
+	require.Greater(t, len(forwarders), 8)
+	for _, n := range slow {
+		require.NotContains(t, forwarders, n.index)
+	}
+}
+
 func TestFaultyForwardersCauseNoTimeout(t *testing.T) {
 	t.Parallel()
 	for name, filterCopy := range map[string]func(*proposalMessage) bool{
