@@ -93,6 +93,7 @@ func (c *connection) runWriter(source *link) {
 		if len(frames) > 0 && c.writeBatch(frames) != nil {
 			return
 		}
+		releaseWrittenPayloads(frames)
 		clear(frames)
 	}
 }

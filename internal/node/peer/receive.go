@@ -40,7 +40,7 @@ func (t *Transport) getReceiveBudget(key protocol.PublicKey) receiveBudget {
 }
 
 func (b receiveBudget) selectShare(kind frameKind) *semaphore.Weighted {
-	if kind < LaneCount && Lane(kind).IsBulk() {
+	if kind.isBulk() {
 		return b.bulk
 	}
 	return b.control

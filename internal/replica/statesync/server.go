@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -88,7 +89,7 @@ func (s *Service) readChunk(request *chunkRequest, holdsPivot bool) []byte {
 	for index := range request.items {
 		capacity += min(max(request.items[index].estimateBytes(), 0), maxResponseBytes) + itemOverheadBytes
 	}
-	payload := codec.AppendUvarint(append(make([]byte, 0, min(capacity+capacity/16, 2*s.config.Options.ChunkBytes, maxResponseBytes)), kindChunkResponse), request.id)
+	payload := codec.AppendUvarint(append(peer.NewSnapshotPayload(min(capacity+capacity/16, 2*s.config.Options.ChunkBytes, maxResponseBytes)), kindChunkResponse), request.id)
 	payload = codec.AppendBool(payload, holdsPivot)
 	err := s.config.Store.UseCursor(func(cursor storage.Cursor) {
 		payload = s.appendAnswers(payload, cursor, request.items)
