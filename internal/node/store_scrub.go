@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -24,7 +25,7 @@ const (
 type storeScrubCounters struct{ byteCount, passCount atomic.Uint64 }
 
 // scrubStore verifies the checkpoint store in paced passes, until ctx ends.
-// Corruption fails its engine, which findRepairableCorruption then reports.
+// A damaged file fails its engine, which findRepairableCorruption then reports.
 func (n *node) scrubStore(ctx context.Context) error {
 	set, options := n.replicas.Load(), &n.tuning.Runtime
 	limiter := rate.NewLimiter(rate.Limit(options.StoreScrubBytesPerSecond), storage.ScrubReadBytes)
@@ -34,6 +35,9 @@ func (n *node) scrubStore(ctx context.Context) error {
 	}
 	for delay := min(options.StoreScrubInterval, maxFirstScrubDelay); set != nil && async.Sleep(ctx, delay) == nil; delay = options.StoreScrubInterval {
 		err := set.directory.Store.Scrub(ctx, waitForRead)
+		for _, hosted := range set.ListReplicas() {
+			err = errors.Join(err, hosted.ScrubChains(waitForRead))
+		}
 		if err == nil {
 			n.storeScrub.passCount.Add(1)
 			n.logger.Info("scrubbed the store")

@@ -51,6 +51,14 @@ func (r *Replica) PeekChain(id protocol.ChainID) (view ledger.ChainView, ok bool
 	return view, false
 }
 
+// ScrubChains is ledger.Ledger.ScrubChains. It does nothing unless the replica serves reads.
+func (r *Replica) ScrubChains(waitForRead func(byteCount int) error) error {
+	if ledger := r.servingLedger.Load(); ledger != nil {
+		return ledger.ScrubChains(waitForRead)
+	}
+	return nil
+}
+
 // publishLedger makes PeekChain agree with checkServing (P3, P5).
 func (r *Replica) publishLedger() {
 	if r.failure == nil && r.findVotingFailure() == nil && r.isServing() {
