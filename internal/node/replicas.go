@@ -19,6 +19,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// memoryPerRecoveryBytes of memory_limit allow one more log to be recovered at once, which holds its last segment twice.
+const memoryPerRecoveryBytes = 256 << 20
+
 // replicaSet is the hosted partitions with the disk and the transport that they
 // share. It does not change once it has started.
 type replicaSet struct {
@@ -56,7 +59,8 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	set.Host, err = host.Open(host.Config{
 		Genesis: n.genesis, Accounts: genesis.IterateFile(n.config.AccountsFile), Verifier: n.verifier, Partitions: n.partitionIDs,
 		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget,
-		ConfigureReplica: func(config *replica.Config) error { return n.configureReplica(set, config) },
+		RecoveryConcurrency: int(n.config.MemoryLimit / memoryPerRecoveryBytes),
+		ConfigureReplica:    func(config *replica.Config) error { return n.configureReplica(set, config) },
 	})
 	if err != nil {
 		return nil, err

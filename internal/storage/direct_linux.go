@@ -22,7 +22,7 @@ func bypassCache(file vfs.File) vfs.File {
 		intercepted.File = bypassCache(intercepted.File)
 		return intercepted
 	}
-	if file.Fd() == vfs.InvalidFd {
+	if _, isDirect := file.(*directFile); isDirect || file.Fd() == vfs.InvalidFd {
 		return file
 	}
 	if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT); err != nil {

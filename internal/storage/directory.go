@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -62,7 +63,9 @@ type Directory struct {
 	path     string
 	identity Identity
 	options  Options
-	closers  []io.Closer
+	// closersMutex orders concurrent calls of OpenLog.
+	closersMutex sync.Mutex
+	closers      []io.Closer
 
 	hasWriteError atomic.Bool
 }
@@ -143,13 +146,15 @@ func (d *Directory) checkIdentity() (hasIdentityFile bool, err error) {
 	return true, d.checkLabels()
 }
 
-// OpenLog opens the batch log of partition. Close closes it. It is not safe for concurrent use.
+// OpenLog opens the batch log of partition. Close closes it. Different partitions can be opened concurrently.
 func (d *Directory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, error) {
 	if _, err := d.preparePart(fmt.Sprintf(logNameFormat, partition)); err != nil {
 		return nil, Recovered{}, err
 	}
 	log, recovered, err := OpenLog(d.files, d.getLogPath(partition), d.options.SegmentBytes, d.Store.faults)
 	if err == nil {
+		d.closersMutex.Lock()
+		defer d.closersMutex.Unlock()
 		d.closers = append(d.closers, log)
 	}
 	return log, recovered, err

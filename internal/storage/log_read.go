@@ -119,6 +119,7 @@ func (l *Log) readSegment(view *logView, heights protocol.BatchRange, height pro
 	if err != nil {
 		return err
 	}
+	file = bypassCache(file)
 	defer func() { err = errors.Join(err, file.Close()) }()
 	index, batchCount := int(height-id.first), int(heights.Last-id.first+1)
 	if id != view.getLastSegment() {
@@ -129,8 +130,7 @@ func (l *Log) readSegment(view *logView, heights protocol.BatchRange, height pro
 	if index >= len(batches) || batches[index].isMissing() {
 		return ErrCorrupt
 	}
-	// The many small reads that build an index use the page cache; the batches do not.
-	return read(bypassCache(file), batches[index:min(len(batches), batchCount)])
+	return read(file, batches[index:min(len(batches), batchCount)])
 }
 
 // loadIndex scans the whole segment only if its record headers locate fewer than batchCount batches.

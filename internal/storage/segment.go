@@ -40,9 +40,6 @@ const (
 	recordHeaderBytes = 49
 )
 
-// headerReadBytes is the size of each read with which locateBatches finds record headers.
-const headerReadBytes = 8 << 10
-
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendRecord(buffer []byte, entry Entry) []byte {
@@ -239,15 +236,17 @@ func (s *segmentIndex) listCarriedEntries() []Entry {
 // locateBatches indexes a closed segment from its record headers. It verifies no
 // checksum, so corrupt data makes only its own batch unreadable.
 func locateBatches(first protocol.BatchHeight, file io.ReaderAt, fileBytes int) ([]batchExtents, error) {
-	index, buffer := segmentIndex{first: first}, make([]byte, headerReadBytes)
+	index, buffer := segmentIndex{first: first}, acquireBuffer()
+	defer releaseBuffer(buffer)
 	var unread []byte
 	for {
 		if len(unread) < recordHeaderBytes {
-			count, err := file.ReadAt(buffer, int64(index.size))
+			skippedBytes := index.size % blockBytes
+			count, err := file.ReadAt(buffer, int64(index.size-skippedBytes))
 			if err != nil && !errors.Is(err, io.EOF) {
 				return nil, err
 			}
-			unread = buffer[:count]
+			unread = buffer[min(skippedBytes, count):count]
 		}
 		start, validBatches := index.size, index.batches
 		if isValid := len(unread) >= recordHeaderBytes && index.addRecord(parseRecordHeader(unread)) == nil; !isValid || index.size > fileBytes {

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -28,6 +30,8 @@ type Config struct {
 	Directory     *storage.Directory
 	Sender        peer.Sender
 	RestoreBudget *statesync.Budget
+	// RecoveryConcurrency is the number of partitions whose files are recovered at once. Up to 1, their order is deterministic.
+	RecoveryConcurrency int
 	// Faults may be nil.
 	Faults *fault.Injector
 	// ConfigureReplica sets the fields that the others do not determine: the loop, the signer,
@@ -54,8 +58,9 @@ func Open(config Config) (*Host, error) {
 		h.faults = newFaultySender(config.Sender, config.Faults)
 		config.Sender = h.faults
 	}
-	for _, partition := range config.Partitions {
-		opened, err := h.openReplica(&config, partition)
+	for index, files := range recoverPartitions(&config) {
+		partition := config.Partitions[index]
+		opened, err := h.openReplica(&config, partition, files)
 		if err != nil {
 			return nil, fmt.Errorf("partition %d: %w", partition, err)
 		}
@@ -64,19 +69,39 @@ func Open(config Config) (*Host, error) {
 	return h, nil
 }
 
-func (h *Host) openReplica(shared *Config, partition protocol.PartitionID) (*replica.Replica, error) {
-	log, recovered, err := shared.Directory.OpenLog(partition)
-	if err != nil {
-		return nil, err
+// partitionFiles is the result of recovering the log and the store of one partition.
+type partitionFiles struct {
+	log       *storage.Log
+	recovered storage.Recovered
+	store     *storage.PartitionStore
+	err       error
+}
+
+func recoverPartitions(config *Config) []partitionFiles {
+	results := make([]partitionFiles, len(config.Partitions))
+	var recoveries errgroup.Group
+	recoveries.SetLimit(max(config.RecoveryConcurrency, 1))
+	for index, partition := range config.Partitions {
+		recoveries.Go(func() error {
+			files := &results[index]
+			if files.log, files.recovered, files.err = config.Directory.OpenLog(partition); files.err == nil {
+				files.store, files.err = config.Directory.Store.OpenPartition(partition)
+			}
+			return nil
+		})
 	}
-	store, err := shared.Directory.Store.OpenPartition(partition)
-	if err != nil {
-		return nil, err
+	_ = recoveries.Wait() // Each result has its own error.
+	return results
+}
+
+func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files partitionFiles) (*replica.Replica, error) {
+	if files.err != nil {
+		return nil, files.err
 	}
 	config := replica.Config{
 		Genesis: shared.Genesis, Verifier: shared.Verifier, Partition: partition, HostedPartitionCount: len(shared.Partitions),
-		Sender: shared.Sender, Store: store, Log: log, Recovered: recovered, RestoreBudget: shared.RestoreBudget,
-		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, store) },
+		Sender: shared.Sender, Store: files.store, Log: files.log, Recovered: files.recovered, RestoreBudget: shared.RestoreBudget,
+		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, files.store) },
 		IsRejoining:   h.IsRejoining, ListHostedTips: h.listTips,
 	}
 	if err := shared.ConfigureReplica(&config); err != nil {
