@@ -10,7 +10,7 @@ import (
 const (
 	// The headroom is the larger of these two during a rejoin.
 	rejoinGCPercent     = 30
-	rejoinHeadroomBytes = 192 << 20
+	rejoinHeadroomBytes = 320 << 20
 	// headroomStepBytes is added in each maintenanceInterval after that.
 	headroomStepBytes = 8 << 20
 	gcPercentStep     = 10

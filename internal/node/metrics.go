@@ -49,7 +49,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	}
 	sink.addFlag("storage_failed", "Whether a disk error has stopped the store or a batch log.", n.hasStorageFailure())
 	sink.add("store_repairs_total", "Corrupt stores that the running node has set aside to rebuild them.", float64(n.repairCount))
-	sink.add("store_scrubs_total", "Complete scrubs of the store that found no corruption.", float64(n.storeScrub.passCount.Load()))
+	sink.add("store_scrubs_total", "Complete scrubs of the store that found no damaged file.", float64(n.storeScrub.passCount.Load()))
 	sink.add("store_scrubbed_bytes_total", "Data that scrubs of the store have read.", float64(n.storeScrub.byteCount.Load()))
 	committee := n.verifier.LatestEpoch()
 	sink.add("committee_members", "Size of the latest committee.", float64(len(committee.Members)))
