@@ -4,18 +4,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// An extent file holds the record pages of one large Import, and never changes. The engine holds a
-// pageLocator in place of each page, and the file's size in spaceExtent. The file is durable before
-// those are written, and is removed after their deletion is. See docs/internals/storage.md#extents.
+// An extent file holds the record pages of a few large imports, and is only appended to. The engine holds a
+// pageLocator in place of each page, and the size of all entries in spaceExtent. Entries are durable before those
+// are written, and the file is removed after their deletion is. See docs/internals/storage.md#extents.
 
 const (
 	// extentNameFormat holds the partition and the extent's number.
@@ -25,8 +22,6 @@ const (
 	extentHeaderBytes = extentKeyOffset + len(Key{})
 	// A locator is: locatorTag, which starts no page, extent number (8 bytes), entry offset (4), entry length (4).
 	locatorTag, locatorBytes = 0xE0, 17
-	// extentSyncBytes bounds the imported pages that a crash loses, because their locators were not durable.
-	extentSyncBytes = 64 << 20
 )
 
 type pageLocator struct {
@@ -61,52 +56,8 @@ func parseExtentEntry(data []byte, extentNumber uint64, offset int) (Item, error
 	return Item{}, fmt.Errorf("the entry at offset %d of extent %d is truncated or misplaced, or fails its checksum", offset, extentNumber)
 }
 
-// writeExtentEntries durably writes items, whose keys and locators are in the parallel mutations.
-func writeExtentEntries(file vfs.File, items []Item, mutations []Mutation) error {
-	header := make([]byte, extentHeaderBytes)
-	for index := range items {
-		page := items[index].Data
-		copy(header[checksumBytes:], mutations[index].Value)
-		copy(header[extentKeyOffset:], mutations[index].Key)
-		binary.BigEndian.PutUint32(header, crc32.Update(crc32.Checksum(header[checksumBytes:], castagnoli), castagnoli, page))
-		for _, data := range [...][]byte{header, page} {
-			if _, err := file.Write(data); err != nil {
-				return err
-			}
-		}
-	}
-	return file.Sync()
-}
-
 func (p *PartitionStore) getExtentPath(number uint64) string {
 	return p.pebble.files.PathJoin(p.pebble.path, fmt.Sprintf(extentNameFormat, p.partition, number))
-}
-
-// importExtent stores items, which are record pages, in a new extent.
-func (p *PartitionStore) importExtent(items []Item) error {
-	number, files := p.lastExtentNumber.Add(1), p.pebble.options.FS
-	mutations, locators, fileBytes := make([]Mutation, 0, len(items)+1), make([]byte, 0, len(items)*locatorBytes), 0
-	for index := range items {
-		entry := extent{fileBytes, extentHeaderBytes + len(items[index].Data)}
-		locators, fileBytes = pageLocator{number, entry}.appendTo(locators), fileBytes+entry.length
-		mutations = append(mutations, Mutation{items[index].Key[:], locators[index*locatorBytes:]})
-	}
-	err := p.pebble.runUntilFailure(func() error {
-		file, err := files.Create(p.getExtentPath(number), coldWrites)
-		if err != nil {
-			return err
-		}
-		file = bypassCache(file)
-		return errors.Join(writeExtentEntries(file, items, mutations), file.Close(), syncDirectory(files, p.pebble.path))
-	})
-	if err != nil {
-		return err
-	}
-	err = p.engine.Write(append(mutations, Mutation{p.encodeNumberedKey(spaceExtent, number), binary.BigEndian.AppendUint64(nil, uint64(fileBytes))}))
-	if totalBytes := p.importedExtentBytes.Add(int64(fileBytes)); err == nil && totalBytes%extentSyncBytes < int64(fileBytes) {
-		return p.Sync()
-	}
-	return err
 }
 
 type extentFile struct {
@@ -149,7 +100,7 @@ func (p *PartitionStore) recoverExtents() error {
 			return e.Err()
 		}
 		delete(isUnreferenced, referenced.number)
-		p.lastExtentNumber.Store(referenced.number)
+		p.extents.lastNumber.Store(referenced.number)
 	}
 	for number := range isUnreferenced {
 		if err := e.files.Remove(p.getExtentPath(number)); err != nil {

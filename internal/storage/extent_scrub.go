@@ -9,7 +9,7 @@ import (
 
 // scrubExtents verifies each extent on the disk, and dissolves those that are mostly deleted.
 func (p *PartitionStore) scrubExtents(ctx context.Context, waitForRead func(byteCount int) error) error {
-	extents, err := p.listExtents()
+	extents, err := p.closeExtents()
 	if err != nil {
 		return err
 	}

@@ -80,24 +80,24 @@ func openDiskPartition(t *testing.T, directory string) (*PartitionStore, error) 
 	return NewStore(engine, nil).OpenPartition(0)
 }
 
-func restoreToDisk(t *testing.T, extents ...[]Item) *PartitionStore {
+func restoreToDisk(t *testing.T, imports ...[]Item) *PartitionStore {
 	store, err := openDiskPartition(t, t.TempDir())
 	require.NoError(t, err)
-	for _, items := range extents {
+	for _, items := range imports {
 		require.NoError(t, store.Import(items))
 	}
 	require.NoError(t, store.CommitRestore(newSavepoint(1), nil))
-	require.Len(t, measureExtentFiles(t, vfs.Default, store.pebble.path), len(extents))
+	require.Len(t, measureExtentFiles(t, vfs.Default, store.pebble.path), min(len(imports), extentWriterCount))
 	return store
 }
 
 func TestPagesOfExtentsAreReadableInAnyOrder(t *testing.T) {
 	sizes := []int{1, locatorBytes, directBufferBytes/2 - extentHeaderBytes, directBufferBytes + 1}
-	for range 396 {
+	for range 996 {
 		sizes = append(sizes, 1+rand.IntN(40<<10))
 	}
 	items := newRecordPages(sizes)
-	store := restoreToDisk(t, items[:200], items[200:])
+	store := restoreToDisk(t, slices.Collect(slices.Chunk(items, 100))...)
 	require.NoError(t, comparePages(store, items))
 	slices.Reverse(items)
 	require.NoError(t, comparePages(store, items))
@@ -160,6 +160,20 @@ func TestDamagedExtentIsSetAsideWithItsStore(t *testing.T) {
 	}
 }
 
+func TestEntriesWithoutDurableLocatorsAreIgnored(t *testing.T) {
+	items := newSmallestExtent()
+	store := restoreToDisk(t)
+	for range extentWriterCount {
+		require.NoError(t, store.Import(items))
+	}
+	require.NoError(t, errors.Join(store.Sync(), store.Import(items), store.pebble.Close()))
+
+	store, err := openDiskPartition(t, store.pebble.path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(store.Scrub(t.Context(), skipPacing), comparePages(store, items)))
+	require.Len(t, measureExtentFiles(t, vfs.Default, store.pebble.path), 1)
+}
+
 func TestMissingExtentIsFoundAtTheStart(t *testing.T) {
 	store := restoreToDisk(t, newSmallestExtent())
 	require.NoError(t, errors.Join(store.pebble.Close(), os.Remove(store.getExtentPath(1))))
@@ -178,7 +192,10 @@ func TestExtentsRecoverFromFailureOfEachCall(t *testing.T) {
 			return
 		}
 		store, err := NewStore(engine, nil).OpenPartition(0)
-		isRestored = err == nil && store.Import(items) == nil && store.CommitRestore(newSavepoint(1), listItemKeys(items[:deletedCount])) == nil
+		for count := 0; err == nil && count <= extentWriterCount; count++ { // The last import appends to an extent.
+			err = store.Import(items)
+		}
+		isRestored = err == nil && store.CommitRestore(newSavepoint(1), listItemKeys(items[:deletedCount])) == nil
 		if isRestored {
 			_ = store.Scrub(t.Context(), skipPacing) // Its failure must lose no page.
 		}

@@ -26,9 +26,8 @@ type PartitionStore struct {
 	garbage    garbageIndex
 
 	// extentMutex is held for reading from the lookup of a locator until its page is read, and for writing to remove an extent.
-	extentMutex         sync.RWMutex
-	lastExtentNumber    atomic.Uint64
-	importedExtentBytes atomic.Int64
+	extentMutex sync.RWMutex
+	extents     extentWriters
 }
 
 // OpenPartition loads the savepoints and pending deletions of partition.

@@ -90,6 +90,7 @@ func (p *PartitionStore) DeleteAll() error {
 // imported, the only one, and deletes the keys that it does not refer to. A nil
 // savepoint leaves none.
 func (p *PartitionStore) CommitRestore(savepoint *Savepoint, unreferenced []Key) error {
+	_, err := p.closeExtents()
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
 	var mutations []Mutation
@@ -106,7 +107,9 @@ func (p *PartitionStore) CommitRestore(savepoint *Savepoint, unreferenced []Key)
 	if savepoint != nil {
 		savepoints, mutations = append(savepoints, savepoint), append(mutations, p.encodeSavepoint(savepoint))
 	}
-	err := applyWrite(p.faults.DrawWrite(), func() error { return p.engine.Write(mutations) })
+	if err == nil {
+		err = applyWrite(p.faults.DrawWrite(), func() error { return p.engine.Write(mutations) })
+	}
 	if err == nil {
 		err = p.Sync()
 	}

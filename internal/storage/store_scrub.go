@@ -89,6 +89,9 @@ func (e *pebbleEngine) verifyTable(ctx context.Context, path string, size int64,
 		return err
 	}
 	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil && readable.Size() != size {
+		err = fmt.Errorf("the table has %d bytes, expected %d", readable.Size(), size)
+	}
 	var reader *sstable.Reader
 	if err == nil {
 		reader, err = sstable.NewReader(ctx, readable, e.options.MakeReaderOptions())
@@ -108,18 +111,11 @@ type pacedFile struct {
 	bufferOffset int64
 }
 
-// openPacedFile opens the file at path with direct I/O, and checks that it has size bytes.
+// openPacedFile opens the first size bytes of the file at path with direct I/O.
 func (e *pebbleEngine) openPacedFile(path string, size int64, waitForRead func(int) error) (*pacedFile, error) {
 	file, err := e.files.Open(path)
 	if err != nil {
 		return nil, err
-	}
-	info, err := file.Stat()
-	if err == nil && info.Size() != size {
-		err = fmt.Errorf("the file has %d bytes, expected %d", info.Size(), size)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
 	}
 	return &pacedFile{File: bypassCache(file), size: size, waitForRead: waitForRead}, nil
 }
