@@ -46,15 +46,11 @@ func countTableMutations(mutations []Mutation) int {
 }
 
 func (e *pebbleEngine) writeTable(path string, mutations []Mutation, category vfs.DiskWriteCategory) error {
-	options := e.options.MakeWriterOptions(0, e.database.TableFormat())
-	if keySpace(mutations[0].Key[0]) == spaceHead {
-		options.BlockSize = ingestedHeadBlockBytes
-	}
 	file, err := e.options.FS.Create(path, category)
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.database.TableFormat()))
 	for index := 0; index < len(mutations) && err == nil; index++ {
 		if mutation := &mutations[index]; mutation.Value == nil {
 			err = writer.Delete(mutation.Key)

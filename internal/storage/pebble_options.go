@@ -16,11 +16,9 @@ const (
 	// Pebble subtracts its memtables from the cache.
 	blockCacheBytes = 144 << 20
 	tableBlockBytes = 4 << 10
-	// Recent heads are mostly read in order, by a replay or for a joiner. A compaction rewrites them in small blocks.
-	ingestedHeadBlockBytes = 28 << 10
-	tableFileBytes         = 8 << 20
-	maxOpenTables          = 2048
-	bloomBitsPerKey        = 10
+	tableFileBytes  = 8 << 20
+	maxOpenTables   = 2048
+	bloomBitsPerKey = 10
 
 	// Level 0 is compacted at a depth in this range, in savepoints, or at this file count. Most heads and
 	// pages are deleted within a minute, so many are dropped before they are ever copied. Each process
