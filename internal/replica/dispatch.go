@@ -29,6 +29,8 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.handleForwardedOperations(from, content)
 	case *checkpointRequest:
 		r.handleCheckpointRequest(from, content)
+	case *pauseRequest:
+		r.pauses.handleRequest(from, content, r.config.Loop.Now())
 	case *catchup.Request:
 		r.server.HandleRequest(from, content)
 	case *catchup.Response:

@@ -53,6 +53,7 @@ func (r *Replica) runTask(task func()) {
 		r.continueStartup()
 		r.reportFence()
 		r.fetchMissingBatches()
+		r.updateProposalPause()
 		r.log.Flush()
 		r.scheduleWake(r.proposal.deadline, r.fetcher.Deadline())
 	}

@@ -94,7 +94,9 @@ func (r *Replica) sendConsensusMessages(messages []consensus.Message) {
 			continue
 		}
 		for _, key := range message.To {
-			r.sendMessage(key, peer.LaneConsensus, message.Payload)
+			if !consensus.IsProposal(message.Payload) || !r.pauses.isPeerPaused(key, r.gate.Now()) {
+				r.sendMessage(key, peer.LaneConsensus, message.Payload)
+			}
 		}
 	}
 }

@@ -26,6 +26,7 @@ type Replica struct {
 	machine           *consensus.Machine
 	log               *batchlog.Log
 	requests          machineRequests
+	pauses            proposalPauses
 	wake              wakeTimer
 	equivocationCount uint64
 

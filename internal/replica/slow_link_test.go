@@ -185,6 +185,34 @@ func TestBatchesCrossASlowLinkAtItsRate(t *testing.T) {
 	}
 }
 
+// The load takes half of the link, so the snapshots may take 1.5 times as long as the other half needs for them.
+func TestSnapshotsCrossASlowLinkAtItsSpareRateUnderLoad(t *testing.T) {
+	runOnSlowLinks(t, func(t *testing.T, bitsPerSecond int, roundTrip time.Duration, byteCount int) {
+		// overheadBytes is the framing of one operation, and its share of the headers and votes.
+		const writeInterval, overheadBytes = 10 * time.Millisecond, 600
+		link := launchWithSlowLink(t, bitsPerSecond, roundTrip, writtenChainCount, byteCount/2)
+		c := link.cluster
+		value := make([]byte, bitsPerSecond/8/2/int(time.Second/writeInterval)-overheadBytes)
+		var submitWrite func()
+		submitWrite = func() {
+			c.nodes[0].startOperations(c.newRecordWrite(value))
+			c.Schedule(writeInterval, submitWrite)
+		}
+		submitWrite()
+		start, spareRateDuration := c.Now(), link.computeDuration(byteCount)
+
+		restartWithEmptyDisks([]*testNode{link.node})
+
+		isReady := c.RunUntil(spareRateDuration*3/2, func() bool { return link.node.Status().Phase == PhaseReady })
+		t.Logf("%.2f times the time at the spare rate", c.Now().Sub(start).Seconds()/spareRateDuration.Seconds())
+		require.True(t, isReady, "the node is %s", link.node.Status().Phase)
+		c.RunFor(2 * time.Second)
+		link.totalBytes = 0
+		c.RunFor(2 * time.Second)
+		require.InEpsilon(t, time.Second, link.computeDuration(link.totalBytes), 0.1, "following the load must take half of the link")
+	})
+}
+
 func TestRefillCrossesASlowLinkWithoutRepeats(t *testing.T) { requireRefillWithoutRepeats(t, 0) }
 
 // In this schedule, the scrub found the earlier damaged batches before the last one.
@@ -248,15 +276,18 @@ func TestRefillOfAGrowingGapSendsNoUselessRequest(t *testing.T) {
 	require.InEpsilon(t, batchBytes, link.totalBytes, 0.1)
 }
 
+func (c *testCluster) newRecordWrite(value []byte) *protocol.Operation {
+	id := c.newTransfer(0, 1, 0).ID
+	return c.signOperation(protocol.Operation{
+		ID: id, Chain: protocol.ChainID(c.operationCount % writtenChainCount), Kind: protocol.OperationSetRecord, Key: []byte{1}, Value: value,
+	})
+}
+
 // writeRecords submits operations of byteCount bytes at once, and waits for their results.
 func (c *testCluster) writeRecords(byteCount int) {
 	var operations []*protocol.Operation
 	for index := range byteCount / protocol.MaxRecordValueBytes {
-		id := c.newTransfer(0, 1, 0).ID
-		operations = append(operations, c.signOperation(protocol.Operation{
-			ID: id, Chain: protocol.ChainID(c.operationCount % writtenChainCount), Kind: protocol.OperationSetRecord,
-			Key: []byte{1}, Value: slices.Repeat([]byte{byte(index)}, protocol.MaxRecordValueBytes),
-		}))
+		operations = append(operations, c.newRecordWrite(slices.Repeat([]byte{byte(index)}, protocol.MaxRecordValueBytes)))
 	}
 	results := c.nodes[0].startOperations(operations...)
 	c.waitUntil("results", func() bool { return len(results) == len(operations) })

@@ -30,6 +30,7 @@ const (
 	kindArchived
 	kindRangeRequest
 	kindRangeResponse
+	kindPauseRequest
 )
 
 type message interface {
@@ -47,6 +48,8 @@ func decodeMessage(payload []byte) (message, error) {
 	switch kind := messageKind(reader.ReadUint8()); kind {
 	case kindOperations:
 		content = &forwardedOperations{}
+	case kindPauseRequest:
+		content = &pauseRequest{}
 	case kindCheckpointRequest:
 		content = &checkpointRequest{}
 	case kindBatchRequest:

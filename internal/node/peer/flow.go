@@ -15,12 +15,16 @@ const (
 	// A response should take roundTripsPerResponse times the fastest one so far, within these bounds.
 	minTargetResponseTime, maxTargetResponseTime = 500 * time.Millisecond, 2 * time.Second
 	roundTripsPerResponse                        = 5
+	// A caller with one request at a time idles the link for a round trip after each response, so its responses are longer.
+	roundTripsPerSerialResponse, maxSerialResponseTime = 15, 3 * time.Second
 	// distantResponseTime is the fastest response from which a change of source is expensive.
 	distantResponseTime = 20 * time.Millisecond
 	// maxGrowthFactor bounds the growth of the window, and of a request, in one round trip.
 	maxGrowthFactor = 4
 
 	initialWindowBytes, minWindowBytes = 256 << 10, 64 << 10
+	// These many responses or items fill the window.
+	requestsPerWindow, distantRequestsPerWindow, distantItemsPerWindow = 8, 16, 32
 
 	// The timeout is medianMultiple times the median of each source's latest response time.
 	medianMultiple = 4
@@ -146,9 +150,9 @@ func (f *FlowController) getTargetResponseTime() time.Duration {
 	return min(max(roundTripsPerResponse*f.minResponseTime, minTargetResponseTime), maxTargetResponseTime)
 }
 
-// scaleToTarget returns the bytes that would have taken the target time, if byteCount took duration.
-func (f *FlowController) scaleToTarget(byteCount int, duration time.Duration) int {
-	return int(min(computeRate(byteCount, duration)*f.getTargetResponseTime().Seconds(), float64(maxGrowthFactor*byteCount)))
+// scaleToTarget returns the bytes that would have taken targetTime, if byteCount took duration.
+func scaleToTarget(byteCount int, duration, targetTime time.Duration) int {
+	return int(min(computeRate(byteCount, duration)*targetTime.Seconds(), float64(maxGrowthFactor*byteCount)))
 }
 
 // ResizeRequest returns the next size for a caller with one request at a time, whose
@@ -156,7 +160,8 @@ func (f *FlowController) scaleToTarget(byteCount int, duration time.Duration) in
 func (f *FlowController) ResizeRequest(requestedBytes, responseBytes int, duration time.Duration) int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	scaledBytes := f.scaleToTarget(responseBytes, duration)
+	targetTime := max(f.getTargetResponseTime(), min(roundTripsPerSerialResponse*f.minResponseTime, maxSerialResponseTime))
+	scaledBytes := scaleToTarget(responseBytes, duration, targetTime)
 	if scaledBytes < responseBytes {
 		return scaledBytes
 	}
@@ -175,7 +180,7 @@ func (f *FlowController) GetWindowBytes() int {
 func (f *FlowController) ResizeWindow(pendingBytes, responseBytes int, duration time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	change := f.scaleToTarget(responseBytes, duration) - responseBytes
+	change := scaleToTarget(responseBytes, duration, f.getTargetResponseTime()) - responseBytes
 	// A fast response in a nearly empty window does not show that a larger one would fit the link.
 	if change < 0 || maxGrowthFactor*pendingBytes >= f.windowBytes {
 		f.windowBytes = max(f.windowBytes+change, f.windowBytes/2, minWindowBytes)
@@ -187,6 +192,27 @@ func (f *FlowController) IsDistant() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.minResponseTime >= distantResponseTime
+}
+
+// RequestLimits says how callers with concurrent requests divide the window.
+type RequestLimits struct {
+	// RequestBytes is the size of one response, and MaxItemBytes that of a part which cannot be split later.
+	RequestBytes, MaxItemBytes int
+	// PrioritizesLastRequest gives the next slot to a request that alone delays further ones.
+	PrioritizesLastRequest bool
+}
+
+// ComputeRequestLimits gives a distant node smaller requests, so that a source has a second one when it finishes the first.
+// Its items are small too: one connection needs seconds for a large one, and the window would shrink to a single request.
+func (f *FlowController) ComputeRequestLimits() RequestLimits {
+	windowBytes := f.GetWindowBytes()
+	if !f.IsDistant() {
+		return RequestLimits{RequestBytes: windowBytes / requestsPerWindow, MaxItemBytes: math.MaxInt}
+	}
+	return RequestLimits{
+		RequestBytes: windowBytes / distantRequestsPerWindow, MaxItemBytes: max(windowBytes/distantItemsPerWindow, minWindowBytes),
+		PrioritizesLastRequest: true,
+	}
 }
 
 // GetRate returns the verified bytes per second of the latest response of source, or 0 if there is none.

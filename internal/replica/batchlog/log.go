@@ -19,6 +19,9 @@ import (
 // MaxBufferedBatches bounds the certified batches that wait in memory for an earlier one.
 const MaxBufferedBatches = 16
 
+// Up to MaxAheadBatches wait ahead of the log if their bodies take at most maxAheadBytes.
+const MaxAheadBatches, maxAheadBytes = 128, 16 << 20
+
 // ErrRetiredEpoch reports a batch whose committee, which can sign anything, no longer certifies that height.
 var ErrRetiredEpoch = errors.New("batch is of another epoch than its parent names")
 
@@ -108,8 +111,15 @@ func (l *Log) RecordPruning(height protocol.BatchHeight) { l.firstHeight = max(l
 func (l *Log) BufferBatch(certified consensus.Certified) {
 	height := certified.Certificate.Header.Height
 	l.ahead[height] = certified
+	batchCount, bodyBytes := protocol.BatchHeight(MaxAheadBatches), 0
+	for _, buffered := range l.ahead {
+		bodyBytes += len(buffered.Body)
+	}
+	if bodyBytes > maxAheadBytes {
+		batchCount = MaxBufferedBatches
+	}
 	maps.DeleteFunc(l.ahead, func(other protocol.BatchHeight, _ consensus.Certified) bool {
-		return other < l.nextHeight || other+MaxBufferedBatches <= height
+		return other < l.nextHeight || other+batchCount <= height
 	})
 }
 

@@ -20,6 +20,8 @@ type deferredMessage struct {
 type messageBuffer struct {
 	*view
 	messages []deferredMessage
+	// latestProposal outlasts a higher certificate. On a congested link, its own follows it on the leader's connection.
+	latestProposal *proposalMessage
 }
 
 // takeMessages empties the buffer, and returns the messages whose height has no certificate.
@@ -54,6 +56,16 @@ func (b *messageBuffer) pruneDeferredMessages() {
 	b.messages = slices.DeleteFunc(b.messages, func(d deferredMessage) bool {
 		return d.message.getPosition().Height <= b.highest.Header.Height
 	})
+}
+
+// takeOvertakenBody returns, once, the body of the latest proposal if certificate certifies it above the tip.
+func (b *messageBuffer) takeOvertakenBody(certificate *hashedCertificate) []byte {
+	proposal, height := b.latestProposal, certificate.Header.Height
+	if proposal == nil || proposal.header.Height != height || height <= b.tip.Header.Height || proposal.header.ComputeHash() != certificate.hash {
+		return nil
+	}
+	b.latestProposal = nil
+	return proposal.body
 }
 
 // findDeferredBody returns the body of a deferred proposal that certificate certifies.

@@ -18,6 +18,9 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 	received := hashCertificate(certificate)
 	conflicts := m.hasConflict(received)
 	if !conflicts && !m.supersedesHighest(header) {
+		if body := m.buffer.takeOvertakenBody(received); body != nil && header.Epoch == m.highest.Header.Epoch && m.config.Verifier.VerifyCertificate(certificate) == nil {
+			m.output.Certified = append(m.output.Certified, Certified{Certificate: certificate, HeaderHash: received.hash, Body: body, Source: from})
+		}
 		return nil
 	}
 	switch err := m.config.Verifier.VerifyCertificate(certificate); {
@@ -68,6 +71,9 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 		certified.Logged = logged && found.state == candidateValid
 	default:
 		certified.Body = m.buffer.findDeferredBody(certificate)
+	}
+	if certified.Body != nil {
+		m.buffer.takeOvertakenBody(certificate) // A repeated certificate must not output the body again.
 	}
 	m.output.Certified = append(m.output.Certified, certified)
 	m.highest = certificate

@@ -30,6 +30,9 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 	case *bodyResponse:
 		m.locks.handleBodyResponse(from, message)
 	case *proposalMessage:
+		if m.mayRetainMessage(from, payloadBytes) {
+			m.buffer.latestProposal = message
+		}
 		if leaves := m.tree.forwardProposal(from, message); len(leaves) > 0 && message.sharesTree {
 			m.voteTree.startBranch(from, message, leaves)
 		}

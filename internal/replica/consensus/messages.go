@@ -41,6 +41,9 @@ type roundMessage interface {
 	getPosition() Position
 }
 
+// IsProposal reports whether payload, which a Machine has output, is a proposal.
+func IsProposal(payload []byte) bool { return messageKind(payload[1]) == kindProposal }
+
 func newMessage(kind messageKind) message {
 	switch kind {
 	case kindProposal:

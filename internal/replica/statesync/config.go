@@ -25,9 +25,6 @@ const (
 	// A pivot is abandoned if more than maxRefusedChains, and most of its chains, are refused.
 	maxRefusedChains = 64
 
-	// requestsPerWindow is the number of chunks that fill the window of the peer.FlowController.
-	requestsPerWindow = 8
-
 	// offerInterval is the wait for offers before a pivot is chosen.
 	offerInterval = 100 * time.Millisecond
 	// maxLeaseAge bounds the certified time between a leased savepoint and the

@@ -15,10 +15,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// A subtree is one response on one connection. Over a long distance TCP needs seconds for a large one, however
-// idle the link is, and the window would then shrink to a single request. So it is a small part of the window there.
-const distantSubtreesPerWindow, minDistantSubtreeBytes = 32, 64 << 10
-
 // planner decides what to request next. It reads the store, so it runs outside
 // the loop, between the rounds of a download.
 type planner struct {
@@ -110,10 +106,7 @@ func (p *planner) listUnreferenced() (keys []storage.Key) {
 // planRound returns the chunks to fetch next, given newly needed items, whose memory it
 // reuses. It returns none once the download is complete.
 func (p *planner) planRound(needed []item) []*chunk {
-	linkLimit := p.chunkBytes
-	if p.flow.IsDistant() {
-		linkLimit = max(p.flow.GetWindowBytes()/distantSubtreesPerWindow, minDistantSubtreeBytes)
-	}
+	linkLimit := p.flow.ComputeRequestLimits().MaxItemBytes
 	missingCount, subtreeCount := 0, 0
 	for index := 0; index < len(needed); index++ {
 		next := needed[index]

@@ -45,7 +45,7 @@ func (d *download) requestChunks() {
 // chooseSlotRank gives the last chunk of a round priority on a distant node. The short rounds
 // at the start of a partition then overlap the download of an earlier one, instead of idling the link after it.
 func (d *download) chooseSlotRank() int {
-	if len(d.queue) == 1 && d.service.config.Budget.flow.IsDistant() {
+	if len(d.queue) == 1 && d.service.config.Budget.flow.ComputeRequestLimits().PrioritizesLastRequest {
 		return 0
 	}
 	return d.service.downloadRank
@@ -60,7 +60,7 @@ func (d *download) sendRequest() bool {
 			continue
 		}
 		budget := s.config.Budget
-		remainder, estimatedBytes := queued.splitAt(computeRequestBytes(budget.flow))
+		remainder, estimatedBytes := queued.splitAt(budget.flow.ComputeRequestLimits().RequestBytes)
 		if remainder == nil {
 			d.queue = slices.Delete(d.queue, index, index+1)
 		} else {
@@ -79,14 +79,6 @@ func (d *download) sendRequest() bool {
 		return true
 	}
 	return false
-}
-
-// computeRequestBytes halves the size of a distant node's chunks, so that a source has a second request when it finishes the first.
-func computeRequestBytes(flow *peer.FlowController) int {
-	if flow.IsDistant() {
-		return flow.GetWindowBytes() / (2 * requestsPerWindow)
-	}
-	return flow.GetWindowBytes() / requestsPerWindow
 }
 
 // splitAt keeps the first items of c, about maxBytes and at least one, and returns a chunk with the others, or nil.
