@@ -98,7 +98,11 @@ func (r *Replica) hasRequestedCheckpoints() bool {
 func (r *Replica) takeRequestedCheckpoints() []protocol.ChainID {
 	parent, now, interval := &r.follower.applied.Header, protocol.NewTimestamp(r.config.Loop.Now()), r.network.CheckpointInterval
 	expediter := &r.checkpoints.expediter
-	quota := expediter.computeQuota(parent, now, interval)
+	spareCores := math.Inf(1)
+	if r.config.GetSpareCores != nil {
+		spareCores = r.config.GetSpareCores() / float64(r.config.HostedPartitionCount)
+	}
+	quota := expediter.computeQuota(parent, now, interval, spareCores)
 	ids := r.checkpoints.namedChains.takeChains(min(max(quota, 1), smallQuota))
 	switch {
 	case expediter.wasLate:

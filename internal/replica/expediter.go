@@ -12,6 +12,8 @@ import (
 const (
 	// maxPassesPerInterval is the full rate, in passes per CheckpointInterval.
 	maxPassesPerInterval = 7
+	// A checkpoint takes about checkpointCPUTime on every node. Requested ones get at most spareCPUShare of its spare cores.
+	checkpointCPUTime, spareCPUShare = 12 * time.Microsecond, 0.15
 	// maxExpeditedInterval is the time between two batches from which the second gets no more of them.
 	maxExpeditedInterval = 100 * time.Millisecond
 	// smallQuota checkpoints add little to the fixed cost of a batch. It is the
@@ -19,7 +21,7 @@ const (
 	smallQuota = 16
 	// A batch that takes slowdownFactor times the usual time, plus slowdownMargin, halves their
 	// rate. Any other adds shareStep of the full rate.
-	slowdownFactor, slowdownMargin = 1.5, 10 * time.Millisecond
+	slowdownFactor, slowdownMargin = 1.25, 5 * time.Millisecond
 	shareStep                      = 1.0 / 8
 	// usualDurationBatches is the number of batches over which the usual time is averaged.
 	usualDurationBatches = 32
@@ -58,12 +60,15 @@ func (e *expediter) recordBatch(duration, targetDuration time.Duration, isReques
 }
 
 // chargeBudget counts the checkpoints of every leader's batches, so a leader change does not renew the budget.
-func (e *expediter) chargeBudget(header *protocol.Header, checkpointCount int, interval time.Duration) {
+// It reports whether the batch has spent more than the budget has gained, which the schedule alone rarely does.
+func (e *expediter) chargeBudget(header *protocol.Header, checkpointCount int, interval time.Duration) (isExpedited bool) {
+	previousPasses := e.usedPasses
 	if e.previous != nil {
 		e.usedPasses = e.computeUsedPasses(header.Timestamp.Sub(e.previous.Timestamp), interval)
 	}
 	e.usedPasses = min(e.usedPasses+float64(checkpointCount)/countPassCheckpoints(header), budgetBurstPasses)
 	e.previous = header
+	return checkpointCount > smallQuota && e.usedPasses > previousPasses
 }
 
 func (e *expediter) computeUsedPasses(elapsed, interval time.Duration) float64 {
@@ -71,9 +76,11 @@ func (e *expediter) computeUsedPasses(elapsed, interval time.Duration) float64 {
 }
 
 // computeQuota returns the number of requested checkpoints that a child of parent may have at now.
-func (e *expediter) computeQuota(parent *protocol.Header, now protocol.Timestamp, interval time.Duration) int {
+// spareCores is the partition's part of those of the node.
+func (e *expediter) computeQuota(parent *protocol.Header, now protocol.Timestamp, interval time.Duration, spareCores float64) int {
 	elapsed, passCheckpoints := max(now.Sub(parent.Timestamp), 0), countPassCheckpoints(parent)
-	fullQuota := maxPassesPerInterval * passCheckpoints * min(elapsed, maxExpeditedInterval).Seconds() / interval.Seconds()
+	checkpointsPerSecond := min(maxPassesPerInterval*passCheckpoints/interval.Seconds(), spareCPUShare*spareCores/checkpointCPUTime.Seconds())
+	fullQuota := checkpointsPerSecond * min(elapsed, maxExpeditedInterval).Seconds()
 	remainingBudget := (budgetBurstPasses - e.computeUsedPasses(elapsed, interval)) * passCheckpoints
 	return int(math.Ceil(min(e.share*max(fullQuota, smallQuota), remainingBudget)))
 }

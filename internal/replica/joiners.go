@@ -44,8 +44,9 @@ func (r *Replica) serveJoiners(batch *protocol.CertifiedBatch, batchDuration, lo
 	}
 	expediter := &r.checkpoints.expediter
 	r.addRequestedSavepoint(expediter.previous)
-	expediter.chargeBudget(&batch.Certificate.Header, len(batch.Body.Checkpoints), r.network.CheckpointInterval)
-	expediter.recordBatch(batchDuration, r.policy.GetTargetDuration(), r.stateSync.AreCheckpointsRequested() || r.hasRequestedCheckpoints())
+	// Only the leader sees most requests. Its successor must not take their cost for the usual.
+	isExpedited := expediter.chargeBudget(&batch.Certificate.Header, len(batch.Body.Checkpoints), r.network.CheckpointInterval)
+	expediter.recordBatch(batchDuration, r.policy.GetTargetDuration(), isExpedited || r.stateSync.AreCheckpointsRequested() || r.hasRequestedCheckpoints())
 }
 
 func (r *Replica) isNodeRejoining() bool {
