@@ -13,7 +13,7 @@ const (
 	// maxPassesPerInterval is the full rate, in passes per CheckpointInterval.
 	maxPassesPerInterval = 7
 	// A checkpoint takes about checkpointCPUTime on every node. Requested ones get at most spareCPUShare of its spare cores.
-	checkpointCPUTime, spareCPUShare = 12 * time.Microsecond, 0.15
+	checkpointCPUTime, spareCPUShare = 12 * time.Microsecond, 0.25
 	// maxExpeditedInterval is the time between two batches from which the second gets no more of them.
 	maxExpeditedInterval = 100 * time.Millisecond
 	// smallQuota checkpoints add little to the fixed cost of a batch. It is the
