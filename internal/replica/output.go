@@ -23,6 +23,7 @@ func (r *Replica) processOutput() {
 	}
 	output := r.machine.TakeOutput()
 	if r.findVotingFailure() != nil {
+		clear(r.pauses.peers)
 		r.sendConsensusMessages(output.ImmediateMessages) // The evidence of a conflict halts the peers too.
 		return
 	}
@@ -89,12 +90,12 @@ func (r *Replica) castVote() {
 
 func (r *Replica) sendConsensusMessages(messages []consensus.Message) {
 	for _, message := range messages {
+		recipients := message.To
 		if message.Broadcast {
-			r.broadcastMessage(peer.LaneConsensus, message.Payload)
-			continue
+			recipients = r.listPeerKeys()
 		}
-		for _, key := range message.To {
-			if !consensus.IsProposal(message.Payload) || !r.pauses.isPeerPaused(key, r.gate.Now()) {
+		for _, key := range recipients {
+			if r.pauses.admitMessage(key, message.Payload, r.gate.Now) {
 				r.sendMessage(key, peer.LaneConsensus, message.Payload)
 			}
 		}

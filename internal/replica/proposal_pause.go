@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // A member that is far behind discards proposals and fetches their batches later, so its link would carry
@@ -14,6 +15,8 @@ import (
 const (
 	// The member repeats its request every pauseRenewalInterval. A request expires after pauseDuration.
 	pauseRenewalInterval, pauseDuration = 500 * time.Millisecond, 1200 * time.Millisecond
+	// Meanwhile it gets one certificate per pausedCertificateInterval, which shows how far it is behind.
+	pausedCertificateInterval = 200 * time.Millisecond
 	// A pause starts with a restore, or when the log lacks more than pauseLagBatches. It ends at
 	// resumeLagBatches, so that the log can buffer the proposals that arrive during the last fetch.
 	pauseLagBatches, resumeLagBatches = batchlog.MaxAheadBatches, batchlog.MaxAheadBatches / 4
@@ -29,24 +32,40 @@ func (m *pauseRequest) Decode(reader *codec.Reader) { m.isPaused = reader.ReadBo
 // proposalPauses is part of the voting state.
 type proposalPauses struct {
 	// ownRequestTime is when this node last requested a pause. It is zero unless that is in force.
-	ownRequestTime   time.Time
-	peerRequestTimes map[protocol.PublicKey]time.Time
+	ownRequestTime time.Time
+	peers          map[protocol.PublicKey]pausedPeer
 }
+
+type pausedPeer struct{ requestTime, certificateTime time.Time }
 
 func (p *proposalPauses) handleRequest(from protocol.PublicKey, request *pauseRequest, now time.Time) {
 	if !request.isPaused {
-		delete(p.peerRequestTimes, from)
+		delete(p.peers, from)
 		return
 	}
-	if p.peerRequestTimes == nil {
-		p.peerRequestTimes = map[protocol.PublicKey]time.Time{}
+	if p.peers == nil {
+		p.peers = map[protocol.PublicKey]pausedPeer{}
 	}
-	p.peerRequestTimes[from] = now
+	p.peers[from] = pausedPeer{now, p.peers[from].certificateTime}
 }
 
-func (p *proposalPauses) isPeerPaused(key protocol.PublicKey, now time.Time) bool {
-	requestTime, found := p.peerRequestTimes[key]
-	return found && now.Sub(requestTime).Abs() < pauseDuration
+// admitMessage reports whether to send a consensus payload to key.
+func (p *proposalPauses) admitMessage(key protocol.PublicKey, payload []byte, getTime func() time.Time) bool {
+	paused, found := p.peers[key]
+	if !found {
+		return true
+	}
+	switch now := getTime(); {
+	case now.Sub(paused.requestTime).Abs() >= pauseDuration:
+		delete(p.peers, key)
+	case !consensus.IsCertificateMessage(payload):
+		return !consensus.IsVotingMessage(payload)
+	case now.Sub(paused.certificateTime).Abs() < pausedCertificateInterval:
+		return false
+	default:
+		p.peers[key] = pausedPeer{paused.requestTime, now}
+	}
+	return true
 }
 
 // updateProposalPause starts, renews or ends this node's pause.

@@ -19,7 +19,7 @@ import (
 // MaxBufferedBatches bounds the certified batches that wait in memory for an earlier one.
 const MaxBufferedBatches = 16
 
-// Up to MaxAheadBatches wait ahead of the log if their bodies take at most maxAheadBytes.
+// MaxAheadBatches may wait ahead of the log instead if their bodies take at most maxAheadBytes.
 const MaxAheadBatches, maxAheadBytes = 128, 16 << 20
 
 // ErrRetiredEpoch reports a batch whose committee, which can sign anything, no longer certifies that height.

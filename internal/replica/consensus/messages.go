@@ -41,8 +41,13 @@ type roundMessage interface {
 	getPosition() Position
 }
 
-// IsProposal reports whether payload, which a Machine has output, is a proposal.
-func IsProposal(payload []byte) bool { return messageKind(payload[1]) == kindProposal }
+// IsVotingMessage reports whether payload, which a Machine has output, is of use only to a member that can vote on its batch.
+func IsVotingMessage(payload []byte) bool {
+	return slices.Contains([]messageKind{kindProposal, kindTreeNotice, kindVote, kindLock}, messageKind(payload[1]))
+}
+
+// IsCertificateMessage reports whether such a payload is a commit certificate.
+func IsCertificateMessage(payload []byte) bool { return messageKind(payload[1]) == kindCommit }
 
 func newMessage(kind messageKind) message {
 	switch kind {

@@ -11,9 +11,9 @@ import (
 
 const testBatchInterval = 50 * time.Millisecond
 
-func newBatchTiming(milliseconds, localMilliseconds time.Duration, hasSpareVoters bool) BatchTiming {
+func newBatchTiming(milliseconds, localMilliseconds int, hasSpareVoters bool) BatchTiming {
 	return BatchTiming{
-		Duration: milliseconds * time.Millisecond, LocalDuration: localMilliseconds * time.Millisecond,
+		Duration: time.Duration(milliseconds) * time.Millisecond, LocalDuration: time.Duration(localMilliseconds) * time.Millisecond,
 		TargetDuration: 200 * time.Millisecond, HasSpareVoters: hasSpareVoters,
 	}
 }
