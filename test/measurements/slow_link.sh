@@ -53,6 +53,12 @@ if ((payment_rate > 0)); then
 	ip netns exec "${namespaces[0]}" cairn load --rate "$payment_rate" --duration 10m >&2 &
 fi
 
+# The joiner's traffic while it only follows the load gives the spare rate of the link.
+sleep 10
+start_bytes=$(count_link_bytes)
+sleep 5
+load_share=$(jq -n "($(count_link_bytes) - $start_bytes) / 5 / ($megabits * 125000)")
+
 joiner_log=network/nodes/validator-6-node-0/node.log
 readiness_url=http://$(jq -r '.nodes[6].addresses.admin' network/localnet.json)/readyz
 for _ in 1 2 3; do
@@ -68,6 +74,8 @@ for _ in 1 2 3; do
 	jq -nc "{
 		mbit: $megabits, round_trip: \"$round_trip\",
 		time_ratio: (($EPOCHREALTIME - $start_time) / $link_seconds * 100 | round / 100),
+		load_share: ($load_share * 100 | round / 100),
+		spare_time_ratio: (($EPOCHREALTIME - $start_time) / $link_seconds * (1 - $load_share) * 100 | round / 100),
 		bytes_ratio: (($(count_link_bytes) - $start_bytes) / $state_bytes * 100 | round / 100),
 		halt_reports: $(grep -c halted readiness.txt)
 	}"
