@@ -4,13 +4,35 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
+
+// OpenStreams waits until the client has a stream to a node of each partition, or ctx ends.
+// It is optional: without it, the first operation of a partition waits for the connection.
+func (c *Client) OpenStreams(ctx context.Context) error {
+	for _, p := range c.pipelines {
+		err := async.PollUntil(ctx, openHedgeDelay, func() (bool, error) {
+			async.SendSignal(p.notify)
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			if p.closed {
+				return false, errClosed
+			}
+			return p.session != nil && p.session.established, nil
+		})
+		if err != nil {
+			return fmt.Errorf("open a stream for partition %d: %w", p.partition, err)
+		}
+	}
+	return nil
+}
 
 // nodeStream is a SubmitStream call whose node has answered the opening message.
 // Operations are sent only on such a call, so a dead or paused node does not make

@@ -56,3 +56,17 @@ func TestNodeThatWasLeftIsTriedOnlyOnceAllOthersHaveFailed(t *testing.T) {
 	require.NoError(t, err)
 	require.Same(t, candidates[2], endpoint)
 }
+
+func TestOpenStreamsWaitsForEveryPartition(t *testing.T) {
+	c, err := New(t.Context(), newScriptedConfig(t, &scriptedNode{}))
+	require.NoError(t, err)
+	require.NoError(t, c.OpenStreams(t.Context()))
+	for _, p := range c.pipelines {
+		p.mutex.Lock()
+		isEstablished := p.session.established
+		p.mutex.Unlock()
+		require.True(t, isEstablished)
+	}
+	c.Close()
+	require.ErrorIs(t, c.OpenStreams(t.Context()), errClosed)
+}

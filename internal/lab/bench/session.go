@@ -21,6 +21,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
+// connectTimeout bounds the wait for the streams of the load's clients.
+const connectTimeout = 10 * time.Second
+
 // DefaultLatencyLimit is the settlement p99 that no 10 s window of a valid run exceeds.
 const DefaultLatencyLimit = 500 * time.Millisecond
 
@@ -105,6 +108,9 @@ func (s *Session) openResources(ctx context.Context) (err error) {
 	if s.accounts, err = s.target.ListAccounts(ctx); err != nil {
 		return err
 	}
+	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	_ = s.target.OpenStreams(connectContext) // The load opens any remaining stream, and its latency then shows that.
 	partitionCount := s.directory.Genesis.PartitionCount
 	s.monitor = newMonitor(slices.Concat(s.listValidators()...), partitionCount, baseLagLimit+s.config.LatencyLimit, s.fetchStatus)
 	s.diagnosis = newDiagnosis(s.monitor, s.controller, &s.directory.Genesis.Parameters)

@@ -24,6 +24,7 @@ import (
 type networkClient interface {
 	Network() *client.Network
 	ListNodes() []client.Node
+	OpenStreams(ctx context.Context) error
 	SignOperation(operation *client.Operation, signer client.Signer)
 	Submit(ctx context.Context, operation *client.Operation, options client.SubmitOptions) (client.Result, error)
 	SubmitAsync(ctx context.Context, operation *client.Operation, options client.SubmitOptions, done func(client.Result, error))
@@ -74,6 +75,16 @@ func OpenTarget(ctx context.Context, path string, options TargetOptions) (*Targe
 		target.clients = append(target.clients, network)
 	}
 	return target, nil
+}
+
+// OpenStreams connects every client, so that the latency of a Run includes no handshakes.
+func (t *Target) OpenStreams(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, network := range t.clients {
+		group.Go(func() error { return network.OpenStreams(ctx) })
+	}
+	return group.Wait()
 }
 
 // Close closes the connections.
