@@ -82,10 +82,9 @@ func (m *loadModel) offerPayments() {
 	m.scheduler.Schedule(offerInterval, m.offerPayments)
 	for m.credit += m.rate * offerInterval.Seconds(); m.credit >= 1; m.credit-- {
 		sender := protocol.ChainID(m.offeredCount % openChainCount)
-		legs := []protocol.Leg{{Recipient: (sender + 1) % openChainCount, Amount: 1}}
 		m.offeredCount++
 		m.unansweredCount++
-		m.submitUntilAnswered(m.signOperation(protocol.Operation{Chain: sender, Kind: protocol.OperationTransfer, Legs: legs}), new(false))
+		m.submitUntilAnswered(m.signPayment(sender, (sender+1)%openChainCount), new(false))
 	}
 }
 

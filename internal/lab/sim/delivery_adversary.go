@@ -20,6 +20,8 @@ const (
 	firstFloodChain = openChainCount - 2
 	// wireOperations is the first byte of a payload with forwarded operations.
 	wireOperations = 1
+	// wireDelivery is the first byte of a payload with messages or acks.
+	wireDelivery = 3
 )
 
 // deliveryAdversary attacks delivery and admission on behalf of all Byzantine members. It reads the
@@ -32,13 +34,19 @@ type deliveryAdversary struct {
 	replays bool
 	// withholds keeps messages and acks out of the members' own proposals, and provides none to others.
 	withholds bool
+	// throttles lets the members' own proposals take one delivery per stream and interval, the oldest.
+	throttles bool
 	// floodCount valid transfers, each with floodLegCount legs, go to every node per interval until the heal.
 	floodCount, floodLegCount int
 	interval                  time.Duration
 
 	// captured is indexed by partition.
 	captured [][]envelope
+	// servedStreams have had their delivery of the current interval.
+	servedStreams map[streamID]bool
 }
+
+type streamID struct{ source, destination protocol.PartitionID }
 
 // drawDeliveryAdversary adds random attacks on delivery to the behaviors of the Byzantine members.
 func (s *simulation) drawDeliveryAdversary() {
@@ -63,11 +71,27 @@ func (a *deliveryAdversary) interceptMessage(message envelope) (isWithheld bool)
 	if a.replays {
 		a.capturePayload(message)
 	}
-	isWithheld = a.withholds && (slices.Contains(a.members, message.from) || slices.Contains(a.members, message.to))
+	isWithheld = a.withholds && (slices.Contains(a.members, message.from) || slices.Contains(a.members, message.to)) ||
+		a.throttles && slices.Contains(a.members, message.to) && a.throttleDelivery(message)
 	if isWithheld {
 		a.simulation.counters[eventWithheldDelivery]++
 	}
 	return isWithheld
+}
+
+// throttleDelivery reports whether to drop message. The gap makes the leader start a new session, which begins with the oldest message.
+func (a *deliveryAdversary) throttleDelivery(message envelope) (isWithheld bool) {
+	reader := codec.NewReader(message.payload)
+	if reader.ReadUint8() != wireDelivery {
+		return false
+	}
+	stream := streamID{codec.ReadUnsigned[protocol.PartitionID](reader), message.partition}
+	reader.ReadUvarint() // session
+	if offset := reader.ReadUvarint(); offset > 0 || a.servedStreams[stream] {
+		return true
+	}
+	a.servedStreams[stream] = true
+	return false
 }
 
 // capturePayload keeps the largest payloads in the first half of its list, and random ones in the second.
@@ -89,6 +113,7 @@ func (a *deliveryAdversary) capturePayload(message envelope) {
 func (a *deliveryAdversary) attackRepeatedly() {
 	s := a.simulation
 	s.scheduler.Schedule(a.interval, a.attackRepeatedly)
+	a.servedStreams = map[streamID]bool{}
 	for _, member := range a.members {
 		for _, old := range slices.Concat(a.captured...) {
 			a.broadcastPayload(member, old.partition, old.lane, old.payload)

@@ -38,11 +38,29 @@ func (s *simulation) findLeader(id protocol.ChainID) *node {
 	return s.nodesByKey[s.nodes[0].process.replicas[s.network.PartitionOf(id)].Status().Consensus.Leader]
 }
 
+// findRemoteRecipient returns the first chain from 3 that is not in the partition of payer.
+func (s *simulation) findRemoteRecipient(payer protocol.ChainID) protocol.ChainID {
+	recipient := protocol.ChainID(3)
+	for s.network.PartitionOf(recipient) == s.network.PartitionOf(payer) {
+		recipient++
+	}
+	return recipient
+}
+
+func (s *simulation) signPayment(sender, recipient protocol.ChainID) *protocol.Operation {
+	legs := []protocol.Leg{{Recipient: recipient, Amount: 1}}
+	return s.signOperation(protocol.Operation{Chain: sender, Kind: protocol.OperationTransfer, Legs: legs})
+}
+
+// payUntilHealed submits payments to n at random gaps of up to maxGap, each once.
+func (s *simulation) payUntilHealed(n *node, sender, recipient protocol.ChainID, maxGap time.Duration) {
+	s.repeatUntilHealed(maxGap, func() { s.submitToNode(n, s.signPayment(sender, recipient), func(error) {}) })
+}
+
 // measureSettlement returns the virtual time until a payment from sender is credited and acknowledged, or more than timeout.
 func (s *simulation) measureSettlement(sender, recipient protocol.ChainID, timeout time.Duration) time.Duration {
 	start, isSent, isSettled := s.getElapsed(), false, false
-	legs := []protocol.Leg{{Recipient: recipient, Amount: 1}}
-	payment := s.signOperation(protocol.Operation{Chain: sender, Kind: protocol.OperationTransfer, Legs: legs})
+	payment := s.signPayment(sender, recipient)
 	n := s.drawNode((*node).isHonestAndRunning)
 	s.submitToNode(n, payment, func(err error) { isSent = err == nil })
 	s.waitUntil("settlement", func() bool {
@@ -86,10 +104,7 @@ func TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery(t *testing.T) {
 				s := launchFixedScenario(t, seed, func(chosen *scenario) {
 					chosen.leaderTerm, chosen.options.MaxBatchMessages, chosen.options.MaxBatchOperations = time.Hour, 64, 32
 				})
-				recipient := protocol.ChainID(3)
-				for s.network.PartitionOf(recipient) == s.network.PartitionOf(payer) {
-					recipient++
-				}
+				recipient := s.findRemoteRecipient(payer)
 				require.Less(t, recipient, protocol.ChainID(firstFloodChain))
 				a, member := test.template, s.findLeader(payer)
 				switch test.role {
@@ -117,6 +132,44 @@ func TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery(t *testing.T) {
 				require.NoError(t, s.checker.violation, "seed %d", seed)
 			}
 		})
+	}
+}
+
+// Voters cannot tell a leader that takes one old message per second from one that drains a backlog. This
+// one also dates its batches as early as they accept, so that its term lasts longer than its slot.
+func TestBacklogOfAThrottlingLeaderEndsWithItsTerm(t *testing.T) {
+	t.Parallel()
+	const payer, normalBacklog, leaderTerm, drainTime = 1, 10, 10 * time.Second, time.Second
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+		s := launchFixedScenario(t, seed, func(chosen *scenario) {
+			chosen.leaderTerm, chosen.options.MaxBatchMessages = leaderTerm, 64
+			chosen.parameters = new(protocol.DefaultParameters())
+			chosen.parameters.PartitionCount = chosen.partitionCount
+		})
+		recipient := s.findRemoteRecipient(payer)
+		member := s.drawNode(func(n *node) bool { return n != s.findLeader(payer) && n != s.findLeader(recipient) })
+		member.adversary = &adversary{simulation: s, node: member}
+		member.setClockSkew(-s.network.MaxClockSkew)
+		s.startDeliveryAdversary(&deliveryAdversary{members: []*node{member}, throttles: true, interval: time.Second})
+		observer := s.drawNode((*node).isHonestAndRunning)
+		s.payUntilHealed(observer, payer, recipient, 200*time.Millisecond)
+
+		var longest time.Duration
+		normalTime, end := s.getElapsed(), s.getElapsed()+time.Duration(2*len(s.nodes))*leaderTerm
+		s.waitUntil("end of the attack", func() bool {
+			if observer.process.replicas[s.network.PartitionOf(payer)].Status().Ledger.OutboxMessages <= normalBacklog {
+				normalTime = s.getElapsed()
+			}
+			longest = max(longest, s.getElapsed()-normalTime)
+			return s.getElapsed() >= end
+		})
+
+		t.Logf("seed %d: the longest backlog lasted %s", seed, longest)
+		require.LessOrEqual(t, longest, leaderTerm+s.network.MaxClockSkew+drainTime, "seed %d: the backlog outlasts the term", seed)
+		require.Greater(t, longest, leaderTerm/4, "seed %d: the attack has no effect", seed)
+		s.healNetwork()
+		s.waitForEmptyOutboxes()
+		require.NoError(t, s.checker.violation, "seed %d", seed)
 	}
 }
 

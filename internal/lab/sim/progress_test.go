@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 const (
@@ -70,5 +73,35 @@ func TestPaymentsSettleWithinABoundDuringAnAttack(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Every batch has a block of the failing chain, and needs the votes of all three correct members. In some
+// of the trials, a failed save stops that chain between a member's prepare vote and its commit vote.
+func TestOtherChainsSettleWhileAChainIsStoppedInABareQuorum(t *testing.T) {
+	t.Parallel()
+	const failingChain, payer, recipient, trialCount = 1, 2, 3, 10
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
+		s := launchFixedScenario(t, seed, func(chosen *scenario) {
+			chosen.partitionCount, chosen.maxNetworkDelay, chosen.options.BatchInterval = 1, 20*time.Millisecond, 10*time.Millisecond
+		})
+		member, entry, voter := s.nodes[0], s.nodes[1], s.nodes[2]
+		member.adversary = &adversary{simulation: s, node: member, withholdsVotes: true}
+		s.payUntilHealed(entry, failingChain, recipient, 50*time.Millisecond)
+		for range trialCount {
+			s.runFor(s.drawDuration(s.network.CheckpointInterval))
+			voter.process.hadStorageFault = true
+			voter.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(failingChain))}})
+			s.waitUntil("stopped chain", func() bool { return !voter.process.satisfies(hasNoStoppedChain) })
+
+			duration := s.measureSettlement(payer, recipient, progressBound)
+
+			require.LessOrEqual(t, duration, progressBound, "seed %d: another chain cannot pay%s", seed, s.describeNodes())
+			s.restartStoppedNodes()
+			s.waitUntil("restart", s.areNodesReady)
+		}
+		s.healNetwork()
+		s.requireRecovery()
+		require.NoError(t, s.checker.violation, "seed %d", seed)
 	}
 }
