@@ -8,7 +8,7 @@ GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 PROCESS_TEST_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 20 ? 1 : cores / 10)))
 FUZZ_TIME ?= 5000x
 
-.PHONY: build release test test-unit test-process lint fuzz model generate clean
+.PHONY: build release test test-unit test-process lint fuzz mutations model generate clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags "-X github.com/corvane-pay/cairn/internal/version.release=$(VERSION)" -o "$(BINARY)" ./cmd/cairn
@@ -37,6 +37,10 @@ $(GOLANGCI_LINT):
 # Every fuzzer, for FUZZ_TIME each.
 fuzz:
 	GO=$(GO) test/fuzz.sh $(FUZZ_TIME)
+
+# Compiles each deliberate bug into the product, and requires that its test fails. MUTATIONS is a regular expression that selects bugs.
+mutations:
+	$(GO) test -v -count=1 -parallel 2 -timeout 60m ./test/mutations -mutations.run -run "FailsItsTest/$(MUTATIONS)"
 
 # Needs Spin and a C compiler. MODEL_CASES is a regular expression that selects cases.
 model:

@@ -6,23 +6,21 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/test/mutations"
 )
 
 // defectVariable is the environment variable that selects the defect of the mutated executable.
 const defectVariable = "MUTATION_TEST_DEFECT"
 
 // mutation inserts statements after the only match of anchor in the files of a package.
-// If a refactoring removes the match, move the mutation to the code that now does that job.
 type mutation struct{ defect, directory, anchor, statements string }
 
-var mutations = []mutation{
+var defectMutations = []mutation{
 	{"no records", "internal/replica/statesync", `for _, child := range head\.Children \{`, `if child.Kind == chain.MapRecords { continue }`},
 	{"early credit", "internal/node/api", `\) addWaiters\(.*\{`, `
 		for _, waiter := range waiters { waiter.resolve(&cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}) }
@@ -38,48 +36,19 @@ var mutations = []mutation{
 
 // buildMutatedExecutable builds cairn with every mutation, each guarded by defectVariable. It changes no source file.
 func buildMutatedExecutable(t *testing.T) string {
-	root, err := filepath.Abs("../..")
-	require.NoError(t, err)
-	sources := map[string]string{}
-	for _, m := range mutations {
-		m.applyTo(t, root, sources)
+	overlay := mutations.NewOverlay(t)
+	for _, m := range defectMutations {
+		overlay.ApplySubstitution(mutations.Substitution{
+			Directory: m.directory, Pattern: m.anchor, Replacement: fmt.Sprintf("${0}\nif selectedDefect == %q {\n%s\n}", m.defect, m.statements),
+		})
+		overlay.AddFile(filepath.Join(m.directory, "selected_defect.go"),
+			fmt.Sprintf("package %s\nimport \"os\"\nvar selectedDefect = os.Getenv(%q)\n", filepath.Base(m.directory), defectVariable))
 	}
-	outputDirectory, replacements := t.TempDir(), map[string]string{}
-	for path, source := range sources {
-		replacements[path] = filepath.Join(outputDirectory, fmt.Sprintf("%d.go", len(replacements)))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(source), config.PublicFileMode))
-	}
-	overlayPath, executable := filepath.Join(outputDirectory, "overlay.json"), filepath.Join(outputDirectory, "cairn")
-	require.NoError(t, config.WriteJSON(overlayPath, map[string]any{"Replace": replacements}, config.PublicFileMode))
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-C", root, "-buildvcs=false", "-overlay", overlayPath, "-o", executable, "./cmd/cairn").CombinedOutput()
+	executable := filepath.Join(t.TempDir(), "cairn")
+	output, err := exec.CommandContext(t.Context(),
+		"go", "build", "-C", overlay.ModuleRoot, "-buildvcs=false", "-overlay", overlay.WriteFiles(), "-o", executable, "./cmd/cairn").CombinedOutput()
 	require.NoError(t, err, "a mutation no longer compiles:\n%s", output)
 	return executable
-}
-
-// applyTo adds the mutated files to sources, by absolute path.
-func (m mutation) applyTo(t *testing.T, root string, sources map[string]string) {
-	directory := filepath.Join(root, m.directory)
-	paths, err := filepath.Glob(filepath.Join(directory, "*.go"))
-	require.NoError(t, err)
-	anchor, matchCount := regexp.MustCompile(m.anchor), 0
-	for _, path := range paths {
-		source, isMutated := sources[path]
-		if !isMutated {
-			content, err := os.ReadFile(path)
-			require.NoError(t, err)
-			source = string(content)
-		}
-		if strings.HasSuffix(path, "_test.go") || !anchor.MatchString(source) {
-			continue
-		}
-		sources[path] = anchor.ReplaceAllStringFunc(source, func(match string) string {
-			matchCount++
-			return fmt.Sprintf("%s\nif selectedDefect == %q {\n%s\n}", match, m.defect, m.statements)
-		})
-	}
-	require.Equal(t, 1, matchCount, "the mutation %q no longer applies: matches of %s in %s", m.defect, m.anchor, m.directory)
-	sources[filepath.Join(directory, "selected_defect.go")] = fmt.Sprintf(
-		"package %s\nimport \"os\"\nvar selectedDefect = os.Getenv(%q)\n", filepath.Base(directory), defectVariable)
 }
 
 func TestBenchmarksRejectDefectiveBuilds(t *testing.T) {

@@ -1,0 +1,140 @@
+package mutations
+
+const (
+	consensusDirectory = "internal/replica/consensus"
+	deliveryDirectory  = "internal/replica/delivery"
+	ledgerDirectory    = "internal/ledger"
+	chainDirectory     = "internal/ledger/chain"
+	merkleDirectory    = "internal/protocol/merkle"
+	receiptDirectory   = "internal/clientlib/receipt"
+	simulatorDirectory = "internal/lab/sim"
+)
+
+var mutations = []mutation{
+	// Safety.
+	{
+		"no outbox rebuild",
+		Substitution{ledgerDirectory, `entry\.UnfinishedMessages > 0`, `false && ${0}`},
+		ledgerDirectory, "TestOpenRebuildsOutboxesWithoutOldBatches", `expected: int\(4000\)`,
+	},
+	{
+		"no fence for votes",
+		Substitution{consensusDirectory, ` && f\.position\.Height >= f\.proven\.Height\+2`, ``},
+		consensusDirectory, "TestWipedMemberDoesNotVoteForConflictingProposal", `double vote`,
+	},
+	{
+		"no fence for reads",
+		Substitution{consensusDirectory, `\) CanServeReads\(\) bool \{`, `${0} return m.haltErr == nil`},
+		consensusDirectory, "TestNetworkWaitsForSignersOfBareQuorum", `read height decreased`,
+	},
+	{
+		"the lock of a timeout is ignored",
+		Substitution{consensusDirectory, `\) handleTimeout\(.*\{`, `${0} message.lock = nil`},
+		consensusDirectory, "TestMarginSurvivesWipeOfFastestQuorum", `two batches certified at one height`,
+	},
+	{
+		"no wait for locks",
+		Substitution{consensusDirectory, ` \|\| !f\.summarizeTimeouts\(\)\.sufficient`, ``},
+		consensusDirectory, "TestWipedMemberVotesAtItsFenceHeightOnlyAfterAdoptingALock", `Should be true`,
+	},
+	{
+		"a vote before its fsync",
+		Substitution{"internal/replica/batchlog", `\) PersistThenSend\(.*\{`, `${0} l.config.Send(output.Messages); output.Messages = nil`},
+		simulatorDirectory, "TestSeedRange", `sent before its batch was durable`,
+	},
+	{
+		"no hash check of a snapshot head",
+		Substitution{chainDirectory, `stateHash != h\.Block\.StateHash`, `false`},
+		chainDirectory, "TestEveryByteOfAHeadIsVerified", `snapshot does not match its checkpoint`,
+	},
+	{
+		"no hash check of a snapshot page",
+		Substitution{merkleDirectory, `(hash := ComputeHash\(data\)); hash != ref\.Hash`, `${1}; false`},
+		merkleDirectory, "TestVerifyPageChecksEveryRefField", `invalid page`,
+	},
+	{
+		"a chain continues after a failed save",
+		Substitution{ledgerDirectory, `\) finishSaves\(.*\{`, `${0} failed = nil`},
+		ledgerDirectory, "TestFailedSaveStopsOneChainUntilRestart", `chain is stopped until restart`,
+	},
+	{
+		"no duplicate check on delivery",
+		Substitution{chainDirectory, `if message\.Sequence <= received \{`, "received = min(received, message.Sequence-1)\n${0}"},
+		chainDirectory, "TestMoneyIsConservedAndEverythingAppliesOnceAcrossRestores", `actual *: protocol\.Amount`,
+	},
+
+	// Stored data and answers.
+	{
+		"no fdatasync in the direct log file",
+		Substitution{"internal/storage", `(?s)(\(f \*directFile\) SyncData\(.*?)f\.File\.SyncData\(\)`, `${1}nil`},
+		"internal/storage", "TestDirectLogFileIsSyncedAfterItsLastWrite", `Should be zero`,
+	},
+	{
+		"offline prune ignores the archived height",
+		Substitution{"internal/ops/offline", `min\(height, archivedHeights\[`, `max(height, 0*archivedHeights[`},
+		"test/archive", "TestPruningNeedsTwoIntactCopiesOnlineAndOffline", `is not less than or equal to`,
+	},
+	{
+		"a forwarded retry says not applied",
+		Substitution{"internal/node/api", `entry\.attempted \|\| attemptCount\.Load\(\) > 1`, `false && (${0})`},
+		"test/answers", "TestForwardedRetryNeverSaysNotApplied", `Not equal`,
+	},
+	{
+		"a statement does not wait for the end of its period",
+		Substitution{"internal/node/api", `position\.TimestampMs < to`, `false`},
+		"test/clientapi", "TestStatementWaitsForTheEndOfItsPeriod", `Not equal`,
+	},
+	{
+		"a receipt of blocks ignores the executing chain",
+		Substitution{receiptDirectory, `proof\.Block\.Chain == e\.sender && `, ``},
+		receiptDirectory, "TestReceiptCannotAttributeAPaymentToAnotherChain", `no block contains the operation`,
+	},
+	{
+		"a receipt of entries ignores the executing chain",
+		Substitution{receiptDirectory, ` \|\| origin\.Chain != sender`, ``},
+		receiptDirectory, "TestReceiptCannotAttributeAPaymentToAnotherChain", `no block contains the operation`,
+	},
+
+	// Progress against Byzantine members.
+	{
+		"replayed deliveries go ahead of new ones",
+		Substitution{deliveryDirectory, `found := s\.inbox\.findLane\(from, &header\)`, `${0}
+			if own := s.inbox.sources[header.partition].own; found == nil && own != nil && messageKind(payload[0]) == kindDelivery {
+				return decodeAndHandle(payload[1:], func(received *envelope) error {
+					replayed := &lane{source: own.source, provider: from, early: map[int64]*inboxEntry{}}
+					received.offset, received.repeatsAcks = 0, true
+					err := s.admitDelivery(replayed, received, len(payload))
+					for _, entry := range replayed.entries {
+						entry.weight, own.entries = 0, slices.Insert(own.entries, 0, entry)
+					}
+					return err
+				})
+			}`},
+		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery/replay", `is not less than or equal to "1s"`,
+	},
+	{
+		"a member leads twice in a cycle",
+		Substitution{consensusDirectory, `slices\.Contains\(rules\.listSuccessors\(\), named\.Leader\)`, `(${0} || int(named.Leader) < len(next.Members))`},
+		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttack/collusion/7", `progress: payments are not credited`,
+	},
+	{
+		"withheld messages cause no suspicion",
+		Substitution{deliveryDirectory, `s\.isSuspecting = true`, ``},
+		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery/withheld_messages", `is not less than or equal to "10s"`,
+	},
+	{
+		"a leader keeps its term for a second slot",
+		Substitution{consensusDirectory, `epoch\.GetLeaderTerm\(\)\.Milliseconds\(\)`, `2*${0}`},
+		simulatorDirectory, "TestBacklogOfAThrottlingLeaderEndsWithItsTerm", `the backlog outlasts the term`,
+	},
+	{
+		"no bound on a voter index",
+		Substitution{"internal/protocol", `int\(vote\.Member\) >= len\(record\.Members\) \|\| `, ``},
+		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttack/malformed_messages/7", `index out of range`,
+	},
+	{
+		"every certificate needs a quorum for each chain",
+		Substitution{"internal/protocol", `committee\.HasVersion\(Version2\) && \(c\.Round > 0`, `false && ${0}`},
+		simulatorDirectory, "TestOtherChainsSettleWhileAChainIsStoppedInABareQuorum", `another chain cannot pay`,
+	},
+}
