@@ -61,6 +61,9 @@ type Policy struct {
 	// leaders, and typicalCost the cost of their batches.
 	typicalDuration time.Duration
 	typicalCost     int
+	// predecessorDuration is the total duration of the latest batch of another leader, up to the target
+	// duration. Unlike typicalDuration it includes sending the proposal, and follows a rise in load at once.
+	predecessorDuration time.Duration
 }
 
 // NewPolicy returns a Policy with a full token bucket and the smallest cost limit.
@@ -149,6 +152,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	if !batch.IsOwnProposal {
 		p.typicalDuration += (duration - p.typicalDuration) / smoothingFactor
 		p.typicalCost += (cost - p.typicalCost) / smoothingFactor
+		p.predecessorDuration = min(totalDuration, p.GetTargetDuration())
 		return totalDuration, false
 	}
 	expectedDuration := max(p.typicalDuration, p.config.getNominalInterval(), expectedRoundTrips*batch.RoundTrip)
@@ -156,7 +160,8 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 		expectedDuration = max(expectedDuration, p.sizer.getTargetDuration(&p.config))
 	}
 	p.ownBatchCount++
-	return totalDuration, p.ownBatchCount > handoverBatches && duration > slownessFactor*expectedDuration
+	slowDuration := max(slownessFactor*expectedDuration, p.predecessorDuration*3/2)
+	return totalDuration, p.ownBatchCount > handoverBatches && duration > slowDuration
 }
 
 // IsLeaderCensoring reports whether batches have omitted work for the censorship timeout
