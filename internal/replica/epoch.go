@@ -45,8 +45,8 @@ func (r *Replica) requestEpochs(from protocol.PublicKey, partition protocol.Part
 	r.config.Sender.Send(from, partition, peer.LaneReplica, encodeMessage(kindEpochRequest, request))
 }
 
-// pollEpochs stores new committee changes and looks for missed ones. It asks a
-// peer's admin partition only now and then, since that can open a connection.
+// pollEpochs stores new committee changes and looks for missed ones. It asks the peers in turn, which bounds
+// how long a link stays idle. It asks a peer's admin partition only now and then, since that can open a connection.
 func (r *Replica) pollEpochs() {
 	const pollsPerAdminPoll = 16
 	if keys := r.listPeerKeys(); len(keys) > 0 {
@@ -54,7 +54,11 @@ func (r *Replica) pollEpochs() {
 		if r.leader.current == r.self || r.config.Rand.IntN(pollsPerAdminPoll*len(keys)) == 0 {
 			partition = r.network.PartitionOf(protocol.AdminChain)
 		}
-		r.requestEpochs(keys[r.config.Rand.IntN(len(keys))], partition)
+		if r.epochPollIndex == 0 {
+			r.epochPollIndex = r.config.Rand.IntN(len(keys)) // Nodes that start together ask different peers.
+		}
+		r.epochPollIndex++
+		r.requestEpochs(keys[r.epochPollIndex%len(keys)], partition)
 	}
 	r.saveEpochs()
 }

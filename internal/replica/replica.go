@@ -60,6 +60,8 @@ type Replica struct {
 	// savedEpoch is the latest epoch whose change is durable in the store.
 	savedEpoch     protocol.Epoch
 	isSavingEpochs bool
+	// epochPollIndex selects the peer of the latest pollEpochs. It is 0 before the first.
+	epochPollIndex int
 	// unavailableChains is the list that was last announced to the committee.
 	unavailableChains    []ledger.UnavailableChain
 	isAnnouncementPosted bool
