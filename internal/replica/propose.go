@@ -55,6 +55,8 @@ func (r *Replica) proposeIfDue() {
 	switch due := r.policy.FindProposalTime(now, r.hasUrgentWork, r.hasDeferrableWork); {
 	case round == 0 && now.Before(due):
 		r.proposal.deadline = due
+	case round == 0 && now.Before(r.machine.GetProposalHoldEnd()):
+		r.proposal.deadline = r.machine.GetProposalHoldEnd()
 	case r.mempool.IsChecking() && r.admission.precedesProposal:
 	case r.proposal.drainedHeight < height && r.queue.countBytes() > 0:
 		// The queued messages include the credits that the parent batch sent within this partition.

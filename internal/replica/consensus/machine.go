@@ -44,6 +44,8 @@ type Machine struct {
 	// highestTime is when a received certificate last raised highest.
 	highestTime   time.Time
 	timeoutReason string
+	// proposalHoldEnd follows an own certificate that has waited for another partition's leader.
+	proposalHoldEnd time.Time
 	// roundChangeTime is when the node last entered a round above 0.
 	roundChangeTime time.Time
 }

@@ -45,31 +45,6 @@ func (t *proposalTree) disseminateProposal(message *proposalMessage) {
 	}
 }
 
-// listDirectRecipients returns the other members, with the leaders of the node's other partitions last. Their
-// votes can wait behind their own proposals, so the first copies go to members that complete a quorum sooner.
-func (t *proposalTree) listDirectRecipients() []protocol.PublicKey {
-	if t.config.ListHostedTips == nil {
-		return t.committee.otherKeys
-	}
-	var leaders protocol.MemberSet
-	for _, tip := range t.config.ListHostedTips() {
-		if tip.NextEpoch() == t.committee.epoch {
-			leaders.Add(tip.Leadership.Leader)
-		}
-	}
-	var voterKeys, leaderKeys []protocol.PublicKey
-	for member, key := range t.committee.keys {
-		switch {
-		case key == t.key:
-		case leaders.Contains(protocol.MemberIndex(member)):
-			leaderKeys = append(leaderKeys, key)
-		default:
-			voterKeys = append(voterKeys, key)
-		}
-	}
-	return append(voterKeys, leaderKeys...)
-}
-
 // shouldShareTree reports whether votes should follow the tree. Those of a distant committee go to every member.
 func (t *proposalTree) shouldShareTree() bool {
 	return t.config.Proposals.VotesThroughTree && len(t.listVoteRecipients()) == 1

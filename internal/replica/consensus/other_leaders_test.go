@@ -1,0 +1,65 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// launchWithOtherLeader returns four members, of which the first follower leads another partition.
+func launchWithOtherLeader(t *testing.T) *cluster {
+	c := launchCluster(t, 1, 4, 0)
+	config := &c.findLeader().machine.config
+	tip := protocol.Header{Partition: config.Partition + 1, Leadership: protocol.Leadership{Leader: c.listFollowers()[0].machine.committee.self}}
+	config.ListHostedTips = func() []*protocol.Header { return []*protocol.Header{&tip} }
+	return c
+}
+
+func TestOtherLeaderGetsTheLastCopyOfAProposal(t *testing.T) {
+	t.Parallel()
+	c := launchWithOtherLeader(t)
+
+	recipients := c.findLeader().machine.tree.listDirectRecipients()
+
+	followers := c.listFollowers()
+	require.Equal(t, []protocol.PublicKey{followers[1].machine.key, followers[2].machine.key, followers[0].machine.key}, recipients)
+}
+
+func TestOnlyALongWaitForAnotherLeaderHoldsTheNextProposal(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		followerIndex             int
+		prepareDelay, commitDelay time.Duration
+		expectsHold               bool
+	}{
+		"other leader completes the margin late": {commitDelay: 60 * time.Millisecond, expectsHold: true},
+		"other leader misses the margin":         {commitDelay: 200 * time.Millisecond, expectsHold: true},
+		"short wait for the other leader":        {commitDelay: 10 * time.Millisecond},
+		"other leader is silent":                 {prepareDelay: time.Second, commitDelay: time.Second},
+		"late member leads nothing":              {followerIndex: 1, commitDelay: 60 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := launchWithOtherLeader(t)
+			leader, late, delay := c.findLeader(), c.listFollowers()[test.followerIndex], test.prepareDelay
+			c.filter = func(from, _ *node, sent message) bool {
+				if vote, isVote := sent.(*voteMessage); isVote && from == late && vote.phase == protocol.PhaseCommit {
+					delay = test.commitDelay
+				}
+				return true
+			}
+			c.getDelay = func(from, _ *node) time.Duration {
+				if from == late {
+					return delay
+				}
+				return 0
+			}
+
+			require.True(t, c.runBatches(1, time.Second))
+
+			require.Equal(t, test.expectsHold, leader.machine.GetProposalHoldEnd().After(c.now))
+		})
+	}
+}
