@@ -81,6 +81,8 @@ const (
 	maxMarginDistanceDivisor = 4
 	// splitWaitDivisor bounds a leader's wait for the votes of one half once it has a quorum.
 	splitWaitDivisor = 2
+	// slowSplitDivisor gives the part of the round timeout from which that wait costs more than split checks save.
+	slowSplitDivisor = 10
 	// roundPacingDivisor gives the minimum duration of a round per round number,
 	// so that rounds that fail at once do not become a busy loop.
 	roundPacingDivisor = 100

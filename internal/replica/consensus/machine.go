@@ -46,8 +46,8 @@ type Machine struct {
 	timeoutReason string
 	// proposalHoldEnd follows an own certificate that has waited for another partition's leader.
 	proposalHoldEnd time.Time
-	// roundChangeTime is when the node last entered a round above 0.
-	roundChangeTime time.Time
+	// splitBackoffStart is when the node last entered a round above 0, or waited long for the lock of a split batch.
+	splitBackoffStart time.Time
 }
 
 // roundState is this node's own part in the current round.
@@ -252,7 +252,7 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.position.Round = 0
 	if certificate != nil {
 		m.position = certificate.getPosition()
-		m.roundChangeTime = m.now
+		m.splitBackoffStart = m.now
 		m.activity.recordRoundChange(m.timer.timeout)
 	}
 	m.leader = m.committee.findLeader(&m.tip.Header, m.position.Round)

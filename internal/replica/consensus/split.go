@@ -28,8 +28,15 @@ func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
 func (m *Machine) canSplitChecks() bool {
 	isReliable := func(member protocol.MemberIndex) bool { return m.activity.hasBeenVoting(member, splitBackoffWindows) }
 	return m.position.Round == 0 && m.leadership.ownBatchCount >= unsplitBatchCount && m.tip.Round == 0 && !m.reports.anyUnavailable &&
-		m.now.Sub(m.roundChangeTime) >= splitBackoffWindows*m.config.Timing.ActivityWindow &&
+		m.now.Sub(m.splitBackoffStart) >= splitBackoffWindows*m.config.Timing.ActivityWindow &&
 		m.countInSmallerHalf(isReliable) > m.committee.record.FaultLimit()+m.config.Proposals.SplitSpareVoters
+}
+
+// recordSplitWait suspends split checks if the lock of header has waited long for one half.
+func (m *Machine) recordSplitWait(header *protocol.Header) {
+	if header.SplitsChecks && m.now.Sub(m.votes.prepares.quorumTime) > m.timer.timeout/slowSplitDivisor+m.timer.marginDistance {
+		m.splitBackoffStart = m.now
+	}
 }
 
 // isSplitStalled reports whether this leader's proposal is unlikely to get enough

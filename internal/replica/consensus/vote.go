@@ -132,6 +132,7 @@ func (m *Machine) collectVotes() {
 	// A lock moves no member's position, so it needs no durability margin.
 	if lock := m.votes.buildCertificate(&m.votes.prepares, protocol.PhasePrepare, proposal); lock != nil {
 		m.locks.offered[m.committee.self] = lock
+		m.recordSplitWait(proposal.header)
 		m.timer.recordProgress(m.now)
 		if m.isLeader() {
 			m.voteTree.sendCertificate(lock.Certificate)
