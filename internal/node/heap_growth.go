@@ -5,12 +5,12 @@ import (
 	"runtime/metrics"
 )
 
-// A rejoin loads the whole live heap within seconds, and the first touch of new memory costs more CPU time than the
-// collections that avoid it. So the heap's headroom starts small, and reaches GCPercent slowly once the node votes.
+// A rejoin loads the whole live heap within seconds, and on virtual machines the first touch of memory costs more than the
+// collections that avoid it. So the headroom is bounded then, and reaches GCPercent slowly once the node votes.
 const (
 	// The headroom is the larger of these two during a rejoin.
 	rejoinGCPercent     = 30
-	rejoinHeadroomBytes = 320 << 20
+	rejoinHeadroomBytes = 896 << 20
 	// headroomStepBytes is added in each maintenanceInterval after that.
 	headroomStepBytes = 8 << 20
 	gcPercentStep     = 10

@@ -7,7 +7,7 @@ import (
 )
 
 func TestHeapHeadroomGrowsOnlyAfterTheRejoin(t *testing.T) {
-	const liveBytes, maxPercent = 2 << 30, 205
+	const liveBytes, maxPercent = 3 << 30, 205
 	var growth heapGrowth
 	require.Equal(t, maxPercent, growth.advanceGCPercent(0, true, maxPercent))
 	for range 1000 {
