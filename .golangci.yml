@@ -46,6 +46,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
+            - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$

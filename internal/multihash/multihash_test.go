@@ -20,9 +20,12 @@ func newRandomBytes(size int) []byte {
 func requireStandardDigests(t require.TestingT, messages [][]byte) {
 	digests := make([][sha256.Size]byte, len(messages))
 	ComputeDigests(digests, messages)
+	queue := NewQueue([][sha256.Size]byte{})
 	for index, message := range messages {
 		require.Equal(t, sha256.Sum256(message), digests[index], "message %d of %d bytes", index, len(message))
+		queue.AddMessage(append(queue.StartMessage(), message...))
 	}
+	require.Equal(t, digests, queue.Finish())
 }
 
 func TestEveryPairOfShortLengthsMatchesTheStandardLibrary(t *testing.T) {

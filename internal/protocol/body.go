@@ -59,18 +59,18 @@ const minBlockBytes, typicalBlockBytes, typicalAckBytes = 64, 200, 16
 // Summarize encodes b and computes its roots.
 func (b *Body) Summarize(network *Network) *Summary {
 	encoded := make([]byte, 0, b.BlockCount()*typicalBlockBytes+(len(b.IncomingAcks)+len(b.EmittedAcks)+1)*typicalAckBytes)
-	blockHashes := make([]Hash, 0, b.BlockCount())
+	blockHashes := newHashQueue(b.BlockCount())
 	encoded = codec.AppendList(encoded, b.IncomingAcks)
 	for _, blocks := range [][]Block{b.Blocks, b.Checkpoints} {
 		encoded = codec.AppendCount(encoded, len(blocks))
 		for index := range blocks {
 			start := len(encoded)
 			encoded = blocks[index].AppendTo(encoded)
-			blockHashes = append(blockHashes, ComputeBlockHash(encoded[start:]))
+			blockHashes.AddMessage(append(blockHashes.startEncoding(domainBlock), encoded[start:]...))
 		}
 	}
 	encoded = codec.AppendOptional(codec.AppendList(encoded, b.EmittedAcks), b.EpochChange)
-	return b.computeRoots(network, encoded, blockHashes)
+	return b.computeRoots(network, encoded, blockHashes.Finish())
 }
 
 // DecodeCertifiedBatch decodes a body of partition and checks it against the header of
@@ -94,7 +94,7 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 	}
 	var decoder BlockDecoder
 	reader := codec.NewReader(encoded)
-	blockHashes := make([]Hash, 0, 2*len(encoded)/typicalBlockBytes)
+	blockHashes := newHashQueue(2 * len(encoded) / typicalBlockBytes)
 	readBlocks := func(areCheckpoints bool) (blocks []Block) {
 		for count := reader.ReadCount(MaxListItems); count > 0 && reader.Err() == nil; count-- {
 			if blocks == nil {
@@ -113,7 +113,7 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 			case network.PartitionOf(block.Chain) != partition:
 				reader.Failf("chain %d is not in partition %d", block.Chain, partition)
 			}
-			blockHashes = append(blockHashes, ComputeBlockHash(reader.SliceFrom(start)))
+			blockHashes.AddMessage(append(blockHashes.startEncoding(domainBlock), reader.SliceFrom(start)...))
 		}
 		return blocks
 	}
@@ -127,7 +127,7 @@ func DecodeBody(network *Network, partition PartitionID, encoded []byte) (*Body,
 	if err := cmp.Or(reader.Finish(), body.checkAcks(network, partition)); err != nil {
 		return nil, nil, fmt.Errorf("%w: %w", ErrInvalidBody, err)
 	}
-	return body, body.computeRoots(network, encoded, blockHashes), nil
+	return body, body.computeRoots(network, encoded, blockHashes.Finish()), nil
 }
 
 func (b *Body) checkAcks(network *Network, partition PartitionID) error {

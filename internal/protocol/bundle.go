@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/corvane-pay/cairn/internal/protocol/codec"
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
 
 // Bundle is a leaf of a header's MessagesRoot: consecutive messages and acks of
 // one batch for one partition, in body order.
@@ -24,29 +28,29 @@ func (b *Bundle) Decode(reader *codec.Reader) {
 
 // ComputeBundleHashes returns the leaf hash of each bundle.
 func ComputeBundleHashes(bundles []Bundle) []Hash {
-	hashes := make([]Hash, len(bundles))
-	var buffer []byte
+	hashes := newHashQueue(len(bundles))
 	for index := range bundles {
-		buffer = bundles[index].AppendTo(buffer[:0])
-		hashes[index] = computeHash(domainBundle, buffer)
+		hashes.AddMessage(bundles[index].AppendTo(hashes.startEncoding(domainBundle)))
 	}
-	return hashes
+	return hashes.Finish()
 }
 
 // collectBundles groups the outgoing messages and emitted acks by destination.
 func (b *Body) collectBundles(network *Network) []Bundle {
-	messageCounts := make([]int, network.PartitionCount)
+	messageCounts, ackCounts := make([]int, network.PartitionCount), make([]int, network.PartitionCount)
 	for index := range b.Blocks {
 		outgoing := b.Blocks[index].Outgoing
 		for messageIndex := range outgoing {
 			messageCounts[network.PartitionOf(outgoing[messageIndex].Recipient)]++
 		}
 	}
+	for _, ack := range b.EmittedAcks {
+		ackCounts[network.PartitionOf(ack.Sender)]++
+	}
 	groups := make([]Bundle, network.PartitionCount)
-	for destination, count := range messageCounts {
-		if count > 0 {
-			groups[destination].Messages = make([]Message, 0, count)
-		}
+	for destination := range groups {
+		group := &groups[destination]
+		group.Messages, group.Acks = slices.Grow(group.Messages, messageCounts[destination]), slices.Grow(group.Acks, ackCounts[destination])
 	}
 	for index := range b.Blocks {
 		for _, message := range b.Blocks[index].Outgoing {

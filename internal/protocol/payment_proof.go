@@ -43,16 +43,21 @@ func (b *Body) deriveSalts(nonce Salt) []byte {
 	return salts
 }
 
+func (e *PaymentEntry) appendSalted(buffer []byte, salt Salt) []byte {
+	return e.AppendTo(append(buffer, salt[:]...))
+}
+
 func (e *PaymentEntry) computeLeaf(salt Salt) Hash {
-	return computeHash(domainPaymentEntry, e.AppendTo(append(make([]byte, 0, 128), salt[:]...)))
+	return computeHash(domainPaymentEntry, e.appendSalted(nil, salt))
 }
 
 func (b *Body) computePaymentLeaves(salts []byte) []Hash {
-	leaves := make([]Hash, 0, len(salts)/saltBytes)
+	leaves := newHashQueue(len(salts) / saltBytes)
 	for entry := range b.iteratePaymentEntries() {
-		leaves = append(leaves, entry.computeLeaf(Salt(salts[len(leaves)*saltBytes:])))
+		leaves.AddMessage(entry.appendSalted(leaves.startEncoding(domainPaymentEntry), Salt(salts)))
+		salts = salts[saltBytes:]
 	}
-	return leaves
+	return leaves.Finish()
 }
 
 // ComputePaymentsRoot returns Header.PaymentsRoot for a header with the given Nonce.

@@ -4,6 +4,9 @@ package codec
 // before the elements themselves have been decoded.
 const maxPreallocatedElements = 4096
 
+// sharedArrayElements bounds an array of several lists, whose end may stay unused.
+const sharedArrayElements = 32
+
 // Arena supplies the memory of many short lists from a few arrays. The zero Arena is
 // empty, and gives its first list an array of exactly that list's size.
 type Arena[T any] struct{ values []T }
@@ -16,7 +19,7 @@ func (a *Arena[T]) ReadList(reader *Reader, limit int, decode func(element *T)) 
 		return nil
 	}
 	if cap(a.values)-len(a.values) < count {
-		a.values = make([]T, 0, min(max(count, 2*cap(a.values)), maxPreallocatedElements))
+		a.values = make([]T, 0, min(max(count, min(2*cap(a.values), sharedArrayElements)), maxPreallocatedElements))
 	}
 	start := len(a.values)
 	for index := range count {

@@ -3,5 +3,5 @@
 // stored, transferred and proven as pages.
 //
 // The package reads no clock and does no I/O except through a caller's
-// PageSource. Among Cairn's packages it may import only codec and cpucache.
+// PageSource. Among Cairn's packages it may import only codec, cpucache and multihash.
 package merkle

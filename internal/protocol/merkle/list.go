@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/multihash"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
@@ -124,15 +125,15 @@ func countParents(childCount int) int { return (childCount + listArity - 1) / li
 
 // appendParents appends the level above children. parents may be children[:0].
 func appendParents(parents, children []Hash) []Hash {
-	buffer := [1 + listArity*HashSize]byte{tagListNode}
+	queue := multihash.NewQueue(parents)
 	for group := range slices.Chunk(children, listArity) {
-		input := buffer[:1]
+		input := append(queue.StartMessage(), tagListNode)
 		for i := range group {
 			input = append(input, group[i][:]...)
 		}
-		parents = append(parents, ComputeHash(input))
+		queue.AddMessage(input)
 	}
-	return parents
+	return queue.Finish()
 }
 
 func hashListRoot(leafCount uint64, top Hash) Hash {
