@@ -17,7 +17,7 @@ type Draft struct {
 	loaded       Resident
 	loadedHeight protocol.BlockHeight
 	// isOutboxOnly reports that chain has only its ID and outbox.
-	isOutboxOnly, isAtCheckpoint bool
+	isOutboxOnly bool
 	// workspace is set from the first change of a small chain until BuildUpdate.
 	workspace *workspace
 	// loadedNodes holds the branches of a small chain as it was loaded.
@@ -28,7 +28,6 @@ type Draft struct {
 // change one after another get the same workspace, which so stays in the CPU cache.
 type workspace struct {
 	flat  flatChain
-	slab  stateSlab
 	arena merkle.Arena
 }
 
@@ -80,7 +79,6 @@ func (d *Draft) startVersion(base *Resident) {
 		d.loadedNodes = new(merkle.Arena)
 	}
 	d.loadedNodes.Reset()
-	d.isAtCheckpoint = false
 	d.releaseWorkspace()
 }
 
@@ -109,9 +107,6 @@ func (d *Draft) BuildUpdate(buffer *UpdateBuffer) Update {
 		}
 		return NewUpdate(NewResident(c.Pack()))
 	}
-	if d.isAtCheckpoint {
-		return NewUpdate(NewResident(c.Pack()))
-	}
 	flat, update := &d.acquireWorkspace().flat, Update{next: d.loaded}
 	if version := &update.next.version; !wasSmall || c.height != d.loadedHeight {
 		flat.flattenState(c)
@@ -119,11 +114,7 @@ func (d *Draft) BuildUpdate(buffer *UpdateBuffer) Update {
 		if update.isBuffered = buffer != nil && d.loaded.canOverwrite(stateBytes, flat.stablePages...); update.isBuffered {
 			version.state = buffer.allocateBytes(stateBytes)
 		} else {
-			slab := &d.workspace.slab
-			if d.loaded.isMutable {
-				slab = nil
-			}
-			update.next.reallocateState(slab, stateBytes, flat.stablePages...)
+			update.next.reallocateState(stateBytes, flat.stablePages...)
 		}
 		version.state, version.hasColdPages = flat.appendTo(version.state), c.hasColdPages()
 	}

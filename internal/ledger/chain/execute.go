@@ -95,7 +95,6 @@ func (d *Draft) VerifyBlock(context *Context, block *protocol.Block, blockHash p
 	defer e.release()
 	defer d.channels.reset()
 	if block.Checkpoint != nil {
-		d.isAtCheckpoint = true
 		return e.verifyCheckpoint(c, block, blockHash)
 	}
 	if err := e.reexecuteBlock(block); err != nil {

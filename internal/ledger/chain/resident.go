@@ -21,9 +21,9 @@ type Resident struct {
 func NewResident(version Packed) Resident { return Resident{version: version} }
 
 // reallocateState gives r one new allocation, with a copy of stablePages and an empty state that can hold stateBytes.
-func (r *Resident) reallocateState(slab *stateSlab, stateBytes int, stablePages ...[]byte) {
+func (r *Resident) reallocateState(stateBytes int, stablePages ...[]byte) {
 	version := &r.version
-	buffer := appendPages(slab.allocateBytes(countBytes(stablePages)+stateBytes+min(stateBytes/2, spareStateBytes)), stablePages)
+	buffer := appendPages(slices.Grow([]byte(nil), countBytes(stablePages)+stateBytes+min(stateBytes/2, spareStateBytes)), stablePages)
 	version.stablePages, version.state, version.large = slices.Clip(buffer), buffer[len(buffer):], nil
 	version.residentBytes, r.isMutable = cap(buffer)+len(version.outbox), true
 }
@@ -76,7 +76,7 @@ func (r *Resident) Apply(update *Update) {
 		if r.canOverwrite(len(state), stablePages) {
 			next.version.state = r.version.state[:0]
 		} else {
-			next.reallocateState(nil, len(state), stablePages)
+			next.reallocateState(len(state), stablePages)
 		}
 		next.version.state = append(next.version.state, state...)
 	}
@@ -115,19 +115,4 @@ func (u *Update) Prefetch(target *Resident) {
 		cpucache.PrefetchBytes(u.next.version.state)
 		cpucache.PrefetchBytes(target.version.state)
 	}
-}
-
-type stateSlab struct{ unused []byte }
-
-func (s *stateSlab) allocateBytes(size int) []byte {
-	if s == nil {
-		return slices.Grow([]byte(nil), size)
-	}
-	size = (size + 128) &^ 63
-	if size > len(s.unused) {
-		s.unused = make([]byte, 256<<10)
-	}
-	allocated := s.unused[:0:size]
-	s.unused = s.unused[size:]
-	return allocated
 }
