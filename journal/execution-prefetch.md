@@ -69,4 +69,4 @@ instructions, and no part has more than a tenth of them. Shares of one profile o
 
 The prototype's executor handles only payments, in one representation, and hands no version to a reader. Changing pages in place would remove the second and third rows, about a fifth
 (**estimated**). It needs readers that apply an undo record under a lock for each chain. An index of the runs in a cached cold page would save about 0.5 us (**estimated**).
-A vector SHA-256 saved the prototype 1.3 us (taken from its report), which is 2% of a validator's 62. None of the three was built.
+A vector SHA-256 saved the prototype 1.3 us (taken from its report), which is 2% of a validator's 62. The first was [built later](in-place-commit.md), and gained half of that estimate.

@@ -87,3 +87,12 @@ The pace became a feedback loop ([why](bare-quorum.md)), so `RecordBatch` takes 
 |---|---|
 | `TestSourceServesSlowlyOnlyWhileItsBatchesAreLate` | It reports a batch every 50 ms, from one second before the joiner starts, and timely ones afterwards. It expects the same 8 MiB/s per slot, and the same end within 1 s. |
 | `TestServingRateFollowsSpareCoresAndQuorum` | Replaced by `TestServingRateFallsOnlyOnNodesThatDelayBatches`, which has its cases except the proportional rate, which is gone, and six more. |
+
+## The in-place commit
+
+No test had failed. These changed with [the design](in-place-commit.md), and nobody but their author has read the changes.
+
+| Test | Change |
+|---|---|
+| `TestVersion1BatchesEqualThoseOfTheReleasedExecutor` | The seeds, inputs and digests are the same. It adds abandoned proposals around each batch, and concurrent and retained views. |
+| `TestPackedVersionsAndOneDraftMatchImmutableChains` | It applies updates to a `Resident`. It still requires that the previous version is unchanged, now both before and after `Apply`. |

@@ -5,7 +5,8 @@
 // BuildBlock and BuildCheckpoint. Every other node uses VerifyBlock, which
 // runs the same rules on the block's inputs and compares the result. ApplyAcks
 // shortens the outbox without a block. Export, DecodeHead and Restore move a
-// checkpointed version through a store or a peer. A ledger keeps versions as Packed.
+// checkpointed version through a store or a peer. A ledger keeps the committed version
+// as a Resident, which an Update overwrites, and other versions as Packed.
 //
 // The package checks no signatures and no delivery proofs. Callers must verify
 // that each consumed message and ack is certified, and that each operation is

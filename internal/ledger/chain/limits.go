@@ -13,7 +13,7 @@ const (
 	maxMovedChannels = 16 << 10
 	// coldPageBytes is the page size of MapColdChannels.
 	coldPageBytes = 8 << 10
-	// maxPackedBytes bounds a chain that Packed holds as bytes, which each block copies.
+	// maxPackedBytes bounds a chain that Packed holds as bytes. Each block copies its recent channels.
 	maxPackedBytes = 8 << 10
 	// shapeSizeBytes is the size of the length that starts a result of flatRoots.appendTo.
 	shapeSizeBytes = 4
