@@ -20,8 +20,10 @@ type deferredMessage struct {
 type messageBuffer struct {
 	*view
 	messages []deferredMessage
-	// latestProposal outlasts a higher certificate. On a congested link, its own follows it on the leader's connection.
+	// latestProposal is retained after a higher certificate. On a congested link, its own certificate follows on the leader's connection.
 	latestProposal *proposalMessage
+	// bodyHeight is the height of the latest element of Output.Certified that had a body.
+	bodyHeight protocol.BatchHeight
 }
 
 // takeMessages empties the buffer, and returns the messages whose height has no certificate.
@@ -58,13 +60,13 @@ func (b *messageBuffer) pruneDeferredMessages() {
 	})
 }
 
-// takeOvertakenBody returns, once, the body of the latest proposal if certificate certifies it above the tip.
-func (b *messageBuffer) takeOvertakenBody(certificate *hashedCertificate) []byte {
+// findOvertakenBody returns the body of latestProposal if certificate certifies it above the tip and bodyHeight.
+// Bodies are unchecked, so with lower heights a peer could displace valid ones or fill the driver's memory.
+func (b *messageBuffer) findOvertakenBody(certificate *hashedCertificate) []byte {
 	proposal, height := b.latestProposal, certificate.Header.Height
-	if proposal == nil || proposal.header.Height != height || height <= b.tip.Header.Height || proposal.header.ComputeHash() != certificate.hash {
+	if proposal == nil || proposal.header.Height != height || height <= max(b.tip.Header.Height, b.bodyHeight) || proposal.header.ComputeHash() != certificate.hash {
 		return nil
 	}
-	b.latestProposal = nil
 	return proposal.body
 }
 

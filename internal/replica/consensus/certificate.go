@@ -18,8 +18,8 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 	received := hashCertificate(certificate)
 	conflicts := m.hasConflict(received)
 	if !conflicts && !m.supersedesHighest(header) {
-		if body := m.buffer.takeOvertakenBody(received); body != nil && header.Epoch == m.highest.Header.Epoch && m.config.Verifier.VerifyCertificate(certificate) == nil {
-			m.output.Certified = append(m.output.Certified, Certified{Certificate: certificate, HeaderHash: received.hash, Body: body, Source: from})
+		if body := m.buffer.findOvertakenBody(received); body != nil && header.Epoch == m.highest.Header.Epoch && m.config.Verifier.VerifyCertificate(certificate) == nil {
+			m.outputCertified(Certified{Certificate: certificate, HeaderHash: received.hash, Body: body, Source: from})
 		}
 		return nil
 	}
@@ -58,6 +58,13 @@ func (m *Machine) haltOnConflict(received *hashedCertificate, from protocol.Publ
 	}
 }
 
+func (m *Machine) outputCertified(certified Certified) {
+	if certified.Body != nil {
+		m.buffer.bodyHeight = certified.Certificate.Header.Height
+	}
+	m.output.Certified = append(m.output.Certified, certified)
+}
+
 func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCertificate) {
 	certified := Certified{Certificate: certificate.Certificate, HeaderHash: certificate.hash, Source: from}
 	recovered, logged := m.candidates.logged[certificate.hash]
@@ -72,10 +79,7 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 	default:
 		certified.Body = m.buffer.findDeferredBody(certificate)
 	}
-	if certified.Body != nil {
-		m.buffer.takeOvertakenBody(certificate) // A repeated certificate must not output the body again.
-	}
-	m.output.Certified = append(m.output.Certified, certified)
+	m.outputCertified(certified)
 	m.highest = certificate
 	m.highestTime = m.now
 	m.buffer.pruneDeferredMessages()

@@ -18,7 +18,7 @@ type Output struct {
 	Validate []Validation
 	// Certified lists each verified certificate that was the highest known when
 	// it arrived. Heights may be skipped: the driver fetches what is missing,
-	// applies it and calls Advance. A lower certificate is listed only with its body.
+	// applies it and calls Advance. A lower certificate is listed only with its body, and above every earlier body.
 	Certified []Certified
 	// UnknownEpochFrom lists peers that referred to an epoch that the Verifier
 	// lacks. The driver asks them for their epoch changes.
