@@ -263,7 +263,7 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.tree.startRound()
 	m.voteTree.startRound()
 	m.leadership.startRound()
-	m.timer.leader = m.leader
+	m.timer.setLeader(m.leader, int(m.position.Round) >= len(m.committee.keys))
 	m.timer.startRound(m.now)
 	for member, timeout := range m.timeouts.received {
 		if timeout != nil {

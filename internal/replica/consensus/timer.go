@@ -31,11 +31,19 @@ type roundTimer struct {
 	marginDistance time.Duration
 	// leader leads the current round, and slowLeader led the latest one that called for a longer timeout.
 	leader, slowLeader protocol.MemberIndex
-	// baseTimeout is the lowest timeout since slowLeader changed. It is 0 until the timeout is first raised.
+	// baseTimeout is the lowest timeout since slowLeader changed. If it is 0, the next raiseTimeout sets it.
 	baseTimeout time.Duration
 }
 
 func (t *roundTimer) startRound(now time.Time) { t.roundStart, t.progressTime = now, now }
+
+// setLeader renews the limit of raiseTimeout once every member has failed to lead the height, since no other leader may ever renew it.
+func (t *roundTimer) setLeader(leader protocol.MemberIndex, haveAllLeadersFailed bool) {
+	t.leader = leader
+	if haveAllLeadersFailed {
+		t.baseTimeout = 0
+	}
+}
 
 func (t *roundTimer) hasProgress() bool { return t.progressTime.After(t.roundStart) }
 

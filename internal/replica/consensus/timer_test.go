@@ -91,3 +91,11 @@ func TestOneSlowLeaderAtMostTriplesTheRoundTimeout(t *testing.T) {
 		require.Equal(t, 3*c.timing.RoundTimeout, longest, "withholdsCertificates is %t", withholdsCertificates)
 	}
 }
+
+func TestRoundTimeoutOfASoleMemberGrowsWithItsDelays(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 1, 0)
+	c.getDelay = func(_, _ *node) time.Duration { return 4 * c.timing.RoundTimeout }
+
+	require.True(t, c.runBatches(3, 10*time.Minute))
+}
