@@ -42,6 +42,13 @@ func (t *proposalTree) listDirectRecipients() []protocol.PublicKey {
 	return append(voterKeys, leaderKeys...)
 }
 
+// updateProposalHold starts at most one hold per Timing.RoundTimeout, because no hold helps against a member that is always late.
+func (m *Machine) updateProposalHold() {
+	if hold := m.votes.computeProposalHold(); hold > 0 && m.now.Sub(m.proposalHoldEnd).Abs() >= m.config.Timing.RoundTimeout {
+		m.proposalHoldEnd = m.now.Add(hold)
+	}
+}
+
 // computeProposalHold returns 0 unless the commit certificate has waited long for other leaders. Two leaders
 // that each propose just before the other's lock arrives do so in every batch, until one of them shifts its phase.
 func (t *voteTally) computeProposalHold() time.Duration {
@@ -64,4 +71,9 @@ func (t *voteTally) isMarginDelayedBy(members protocol.MemberSet) bool {
 }
 
 // GetProposalHoldEnd returns the time before which the driver should not propose in round 0.
-func (m *Machine) GetProposalHoldEnd() time.Time { return m.proposalHoldEnd }
+func (m *Machine) GetProposalHoldEnd() time.Time {
+	if m.proposalHoldEnd.Sub(m.now) > m.config.Timing.MarginWait {
+		return time.Time{} // The clock has stepped back.
+	}
+	return m.proposalHoldEnd
+}

@@ -63,3 +63,39 @@ func TestOnlyALongWaitForAnotherLeaderHoldsTheNextProposal(t *testing.T) {
 		})
 	}
 }
+
+func TestOtherLeaderThatIsAlwaysLateCausesOneHoldPerRoundTimeout(t *testing.T) {
+	t.Parallel()
+	c := launchWithOtherLeader(t)
+	leader, late, start, holdCount := c.findLeader(), c.listFollowers()[0], c.now, 0
+	var delay time.Duration
+	c.filter = func(from, _ *node, sent message) bool {
+		delay = 0
+		if vote, isVote := sent.(*voteMessage); isVote && from == late && vote.phase == protocol.PhaseCommit {
+			delay = 70 * time.Millisecond
+		}
+		return true
+	}
+	c.getDelay = func(_, _ *node) time.Duration { return delay }
+
+	for range 6 {
+		require.True(t, c.runBatches(1, time.Second))
+		if leader.machine.GetProposalHoldEnd().After(c.now) {
+			holdCount++
+		}
+	}
+
+	require.Positive(t, holdCount)
+	require.LessOrEqual(t, holdCount, 1+int(c.now.Sub(start)/c.timing.RoundTimeout))
+}
+
+func TestBackwardClockStepEndsAProposalHold(t *testing.T) {
+	t.Parallel()
+	c := launchWithOtherLeader(t)
+	machine, steppedTime := c.findLeader().machine, c.now.Add(-time.Hour)
+	machine.proposalHoldEnd = c.now
+
+	machine.Tick(steppedTime)
+
+	require.False(t, machine.GetProposalHoldEnd().After(steppedTime))
+}

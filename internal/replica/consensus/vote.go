@@ -146,7 +146,7 @@ func (m *Machine) collectVotes() {
 		m.config.Verifier.MarkVerified(certificate.Certificate)
 		if m.isLeader() {
 			m.voteTree.sendCertificate(certificate.Certificate)
-			m.proposalHoldEnd = m.now.Add(m.votes.computeProposalHold())
+			m.updateProposalHold()
 		}
 		m.raiseHighest(m.committee.keys[m.leader], certificate)
 	}
