@@ -30,10 +30,26 @@ cost, so a consensus message takes 10 us per byte instead. That is a model. With
 
 The quota alone lowers p99, because the worst interval is the first, while the budget lasts. It has 3,982 checkpoints by ID, which the budget then lowers to 1,502.
 
+## Real processes
+
+The model has no store and no CPU. [On 40 machines](late-pivot.md#on-40-machines) the full rate raised p99 from about 325 ms to between 464 and 672 ms. Three things allowed that:
+
+- The rate ignored the spare CPU time. It is now limited to a quarter of it, at 12 us per checkpoint (estimated from 0.7 of a core at the full rate).
+- The feedback tolerated batches of about 1.7 times the usual duration, and now about 1.35.
+- Only the leader saw a request. The others took the slower batches for the usual ones, so each new leader tolerated more.
+
+We did not lower `maxPassesPerInterval`, which would also slow down a network with idle cores. The three changes were not timed separately.
+
+**Measured** by `test/measurements/checkpoints.sh`, alternately: settlement p99 while a client repeats `chain checkpoint --all` for 20 s, over that of the 15 s before.
+
+| Setting | Before | After |
+|---|---|---|
+| 15,000 payments/s on 8 cores, with a share of 15% | 2.67, 1.40, 1.59 | **2.60**, 0.64, 1.22 |
+| 4,000 payments/s on 4 shared cores, with the final 25% | 1.75, 1.51, 1.90 | 1.28, 1.08, 1.28 |
+
+The first row ran beside other measurements, and the host took the most CPU time from the run with 2.60. Its p50 rose by only 1.2, against 1.5 to 2.4 before, so that is probably noise. It was not repeated.
+
 ## What remains
 
-The model has no store, so it says nothing about the cost of saves or of extra savepoints. [On 40 machines](late-pivot.md#on-40-machines) the full rate, which is
-unchanged, raised p99 from about 325 ms to between 464 and 672 ms. So one of three runs there just doubled it, and a peer can cause that for about a minute
-before the budget ends it (estimated: 8 passes, spent at 7 less 3 per 30 s). A lower `maxPassesPerInterval` is the remedy to measure.
-
-`chain checkpoint --all` now takes up to 4.3 s where every chain has changed, and longer if batches slow down (estimated). It took 2.8 s with 250,000 chains.
+**On a busy network a request now takes nearly as long as the schedule:** `chain checkpoint --all` took 15 to 20 s in the second row, against 3.1 to 3.7 s. A late pivot's tail is longer
+for the same reason. Requests by ID and a joiner's notices share the limit, but were not measured on real processes.

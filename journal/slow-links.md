@@ -88,3 +88,37 @@ spare CPU time, and a node that applies no batches does not pace at all. Neither
 
 A restore of 600 MB with `memory_limit` at 128 MiB (134 MB) peaked at 146 and 163 MB. We blamed the 24 chunks in flight, but with two it still peaked at 151 and 152 MB.
 The executable takes 33 MB, for which the runtime's 85% left no room. With that subtracted, and the store's buffers scaled, it peaks at 130 and 131 MB (all **measured**).
+
+## Under load
+
+**The link carried every batch twice.** A restoring member received each proposal, discarded it, and fetched its batch. A load that took half of the link left nothing for the download.
+
+| Option | Verdict |
+|---|---|
+| Keep the proposals | A partition that waits for its restore slot would store batches that its pivot makes useless. Not built. |
+| **Ask the peers to pause them** | Built. It also saves the senders a third of their copies while 13 of 40 restore (estimated). |
+
+**Measured** in virtual time, with values that take half of the link before their framing. Figures are the time until the node is ready, over the time of the snapshots at the other half.
+Each row adds to the one above.
+
+| Change | 5 Mbit/s, 2 ms | 5 Mbit/s, 200 ms | 20 Mbit/s, 2 ms | 20 Mbit/s, 200 ms |
+|---|---|---|---|---|
+| None | over 1.5 | over 1.5 | over 1.5 | over 1.5 |
+| The pause, and a buffer of 128 batches for its end | 1.29 | over 1.5 | 1.18 | over 1.5 |
+| Fetches of 15 round trips instead of 5 | 1.29 | over 1.5 | 1.18 | over 1.5 |
+| A proposal outlasts a higher certificate | 1.29 | 1.47 | 1.10 | 1.33 |
+
+The longer fetches were a wrong guess for this case. They stay because an idle catch-up of small batches at 200 ms fell from up to 1.24 to at most 1.14. A trace showed the cause: during the last fetch, the leader's connection
+lagged, other members reported a higher certificate first, and the node discarded the proposals below it. It fetched those too, which kept the link congested.
+
+On real TCP (**measured**, three wipes each), with the time over that of the records at the link's *full* rate:
+
+| Link and payments/s | Before | With the pause | Also without votes, locks and most certificates | Share of the load | Final code, over the time at the spare rate |
+|---|---|---|---|---|---|
+| 5 Mbit/s, 200 ms, 20 | 1.93, 1.82, 1.78 | 2.93, 1.84, 1.75 | 1.70, 1.69, 1.61 | 0.39 | 1.04, 1.03, 0.98 |
+| 20 Mbit/s, 200 ms, 100 | 1.48, 1.50, 1.44 | 1.45, 1.43, 1.38 | 1.44, 1.45, 1.52 | 0.23 | 1.11, 1.12, 1.17 |
+| 20 Mbit/s, 80 ms, 2,500 | | | 2.19, 1.60, 3.29 | 0.49 | 1.12, 0.82, **1.68** |
+| 200 Mbit/s, 80 ms, 30,000 | over 3 in each | 2.05, 1.87, 1.89 | | not measured | |
+
+The first two columns alternated on a separate machine, whose host took the most CPU time from the run with 2.93. The third is from a shared machine with a load average near 100.
+The ratios count only the records. The run with 1.68 was the last of its network, and also fetched a tail of up to 30 s of load and the state of some 200,000 payments. We did not separate those bytes, so it counts as a miss.
