@@ -55,10 +55,10 @@ Each cell is one unaudited run of 42 to 66 s: CPU per payment in us, and p50 / p
 | | 23f72e3 | 65.4, 307 / 973; 64.4, 413 / 1,242 |
 | | 7f709a2: the heap is populated ahead of its growth and collected less often | 64.3, 358 / 1,562; 64.1, 528 / 2,650; 64.7, 557 / 2,995 |
 
-**The wrong guess was the collector.** About 60% of the time of slow batches fell into the 20% of seconds in which their leader was marking. Yet both ways of collecting
-less often made the tail longer, probably because these VMs are slow to provide new memory. We reverted 7f709a2.
+**Rarer collections did not help.** About 60% of the time of slow batches fell into the 20% of seconds in which their leader was marking. Yet both ways of collecting
+less often made the tail longer, probably because these VMs are slow to provide new memory. We reverted 7f709a2. [Handing over before a collection](leaders-and-collections.md) worked.
 
-Leader changes are not the cause either. The compute slots and their companions show no gain in one run, which is too little evidence to delete them.
+Leader changes are not the cause either. The compute slots showed no gain in one run, but [do in alternating ones](leaders-and-collections.md#the-compute-slots-stay).
 Fewer partitions are cheaper, but [two are too few](same-batch-credit.md#on-40-machines). A client's stream now spaces its messages by a sixth of its result latency, up to 10 ms (764e751); that was not timed by itself.
 
 ## A rejoin against the hardware
