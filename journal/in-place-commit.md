@@ -58,7 +58,8 @@ Times are us per payment, before and after, in the same run.
 | The same benchmark on an idle machine, 14 s | 51.9, 57.2, 57.0 | 53.5, 53.4, 55.8 |
 | CPU-seconds of that whole machine, with genesis and the stubs | 98, 103, 101 | 97, 107, 108 |
 
-The idle machine's runs show no gain beyond their spread. Collections are rarer, but not shorter: a chain is still one object. A replay gains nothing, because it already packed each
+The idle machine's runs show no gain beyond their spread. Their higher total is unexplained: generating aged chains took 2.3 to 2.8 s in both builds.
+Collections are rarer, but not shorter: a chain is still one object. A replay gains nothing, because it already packed each
 chain once. A read of a small chain now copies up to 8 KiB, about 0.7 KB for a sender. The effect on p99 at 40 machines was not measured.
 
 ## What is left

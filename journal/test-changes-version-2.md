@@ -90,7 +90,7 @@ The pace became a feedback loop ([why](bare-quorum.md)), so `RecordBatch` takes 
 
 ## The in-place commit
 
-No test had failed. These changed with [the design](in-place-commit.md), and nobody but their author has read the changes.
+Neither test had failed. They changed with [the design](in-place-commit.md), and nobody but their author has read the changes.
 
 | Test | Change |
 |---|---|
