@@ -30,6 +30,8 @@ const (
 const (
 	// formatVersion covers the batch logs and the store.
 	formatVersion = 2
+	// extentsLine is added to the identity file before the first extent, so that version 444d282 refuses the directory.
+	extentsLine = "extents\n"
 	// HistoryIndexVersion covers the history index of an archive.
 	HistoryIndexVersion = 2
 )
@@ -88,6 +90,7 @@ func OpenDirectory(
 		return nil, errors.Join(err, d.Close())
 	}
 	d.Store = NewStore(engine, faults)
+	d.Store.declareExtents = sync.OnceValue(func() error { return d.writeIdentity(extentsLine) })
 	d.Store.PageCache, d.Store.writeBufferBytes = NewPageCache(options.PageCacheBytes), options.WriteBufferBytes
 	d.closers = append(d.closers, d.Store.PageCache, engine)
 	return d, nil
@@ -99,7 +102,7 @@ func (d *Directory) openStoreEngine(logger *slog.Logger) (Engine, error) {
 		err = d.files.RemoveAll(d.files.PathJoin(d.path, reserveName))
 	}
 	if err == nil && !hasIdentityFile {
-		err = writeFile(d.files, d.files.PathJoin(d.path, identityName), []byte(formatIdentity(d.identity.Network)))
+		err = d.writeIdentity("")
 	}
 	if err != nil || d.options.StoreEngine != nil {
 		return d.options.StoreEngine, err
@@ -127,6 +130,10 @@ func formatIdentity(network protocol.Hash) string {
 	return fmt.Sprintf("cairn format %d network %s\n", formatVersion, network)
 }
 
+func (d *Directory) writeIdentity(suffix string) error {
+	return writeFile(d.files, d.files.PathJoin(d.path, identityName), []byte(formatIdentity(d.identity.Network)+suffix))
+}
+
 // CheckIdentity returns ErrIncompatible if OpenDirectory would refuse the data at path. It writes nothing.
 func CheckIdentity(files vfs.FS, path string, identity Identity) error {
 	_, err := (&Directory{files: files, path: path, identity: identity}).checkIdentity()
@@ -140,7 +147,7 @@ func (d *Directory) checkIdentity() (hasIdentityFile bool, err error) {
 		return false, d.checkLabels()
 	case err != nil:
 		return false, err
-	case string(stored) != expected:
+	case string(stored) != expected && string(stored) != expected+extentsLine:
 		return true, fmt.Errorf("%w: %s holds %q, expected %q", ErrIncompatible, path, stored, expected)
 	}
 	return true, d.checkLabels()

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"io/fs"
 	"syscall"
 	"testing"
@@ -76,4 +77,34 @@ func TestDeleteAllLeavesOtherPartitions(t *testing.T) {
 	require.Empty(t, keys)
 	require.Empty(t, reopened.ListSavepoints())
 	require.NoError(t, directory.Close())
+}
+
+// Version 444d282 compares all of IDENTITY, and would read a locator as a page.
+func TestIdentityChangesBeforeTheFirstExtent(t *testing.T) {
+	releasedIdentity := "cairn format 2 network " + protocol.Hash{1}.String() + "\n"
+	readIdentity := func(files vfs.FS) string {
+		content, err := readFile(files, "/node/data/"+identityName)
+		require.NoError(t, err)
+		return string(content)
+	}
+	items := newSmallestExtent()
+	failEachCall(t, func(files vfs.FS) {
+		directory, err := openTestDirectory(files, 1, nil)
+		if err != nil {
+			return
+		}
+		if store, err := directory.Store.OpenPartition(0); err == nil && store.Import(items[:1]) == nil {
+			require.Equal(t, releasedIdentity, readIdentity(vfs.Root(files)))
+			_ = errors.Join(store.Import(items), store.Sync()) // The failed call can be one of these.
+		}
+		_ = directory.Close()
+	}, func(files vfs.FS) {
+		directory, err := openTestDirectory(files, 1, nil)
+		require.NoError(t, err)
+		require.NoError(t, directory.Close())
+		if len(measureExtentFiles(t, files, "/node/data/"+storeName)) > 0 {
+			require.NotEqual(t, releasedIdentity, readIdentity(files))
+		}
+		require.ErrorIs(t, CheckIdentity(files, "/node/data", Identity{Network: protocol.Hash{2}}), ErrIncompatible)
+	})
 }

@@ -56,6 +56,9 @@ func (p *PartitionStore) importExtent(items []Item) error {
 // appendToExtent makes items durable, and returns the mutations that refer to them.
 func (p *PartitionStore) appendToExtent(w *extentWriter, items []Item) ([]Mutation, error) {
 	if w.file == nil {
+		if err := p.declareExtents(); err != nil {
+			return nil, err
+		}
 		w.extentFile = extentFile{number: p.extents.lastNumber.Add(1)}
 		file, err := p.pebble.options.FS.Create(p.getExtentPath(w.number), coldWrites)
 		if err != nil {

@@ -21,6 +21,8 @@ type Store struct {
 	engine Engine
 	// pebble is the engine below any buffer, if that is Pebble. Otherwise the store has no extents.
 	pebble *pebbleEngine
+	// declareExtents precedes the creation of each extent.
+	declareExtents func() error
 	// partitions maps the ID of each open partition to its *PartitionStore.
 	partitions *sync.Map
 	faults     *fault.Injector
@@ -28,7 +30,7 @@ type Store struct {
 
 // NewStore returns a Store on engine. faults may be nil.
 func NewStore(engine Engine, faults *fault.Injector) *Store {
-	s := &Store{engine: engine, faults: faults, partitions: new(sync.Map)}
+	s := &Store{engine: engine, faults: faults, partitions: new(sync.Map), declareExtents: func() error { return nil }}
 	if e, isPebble := engine.(*pebbleEngine); isPebble {
 		s.pebble, s.writeBufferBytes = e, maxBufferedBytes
 	}
