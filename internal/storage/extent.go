@@ -74,6 +74,37 @@ func (p *PartitionStore) listExtents() (extents []extentFile, err error) {
 	return extents, err
 }
 
+// removeExtentFiles removes the files of extents, whose keys and locators are deleted, once that is durable.
+func (p *PartitionStore) removeExtentFiles(extents ...extentFile) error {
+	if err := p.Sync(); err != nil {
+		return err
+	}
+	p.extentMutex.Lock()
+	p.extentMutex.Unlock() //nolint:staticcheck // It waits for the earlier readers. Later ones find no such locator.
+	return p.pebble.runIfUsable(func() (err error) {
+		for _, file := range extents {
+			err = errors.Join(err, p.pebble.files.Remove(p.getExtentPath(file.number)))
+		}
+		return err
+	})
+}
+
+// deleteAllExtents requires that the engine holds no locator.
+func (p *PartitionStore) deleteAllExtents() error {
+	extents, err := p.closeExtents()
+	if err != nil || len(extents) == 0 {
+		return err
+	}
+	mutations := make([]Mutation, len(extents))
+	for index, file := range extents {
+		mutations[index].Key = p.encodeNumberedKey(spaceExtent, file.number)
+	}
+	if err := p.engine.Write(mutations); err != nil {
+		return err
+	}
+	return p.removeExtentFiles(extents...)
+}
+
 // recoverExtents removes the extent files that the engine does not refer to, and fails the engine
 // if another is missing. No Import may be in progress.
 func (p *PartitionStore) recoverExtents() error {

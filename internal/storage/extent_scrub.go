@@ -56,6 +56,11 @@ func (p *PartitionStore) readExtentFile(number uint64, content []byte, waitForRe
 // dissolveIfSparse removes file if less than half of it is in use, after moving that part of
 // items, its entries, into the engine.
 func (p *PartitionStore) dissolveIfSparse(file extentFile, items []Item) error {
+	info, err := p.pebble.files.Stat(p.getExtentPath(file.number))
+	if err != nil {
+		return err
+	}
+	file.size = int(info.Size()) // A crash can leave entries without locators at its end.
 	// The first check takes no lock, so that an extent which stays delays no save.
 	if _, isSparse, err := p.selectLivePages(file, items); err != nil || !isSparse {
 		return err
@@ -66,17 +71,15 @@ func (p *PartitionStore) dissolveIfSparse(file extentFile, items []Item) error {
 		err = p.engine.Write(append(mutations, Mutation{Key: p.encodeNumberedKey(spaceExtent, file.number)}))
 	}
 	p.writeMutex.Unlock()
-	if err := cmp.Or(err, p.Sync()); err != nil {
+	if err != nil {
 		return err
 	}
-	p.extentMutex.Lock()
-	defer p.extentMutex.Unlock()
-	return p.pebble.runIfUsable(func() error { return p.pebble.files.Remove(p.getExtentPath(file.number)) })
+	return p.removeExtentFiles(file)
 }
 
 // selectLivePages returns a mutation for each of items, the entries of file, that the engine locates there.
 func (p *PartitionStore) selectLivePages(file extentFile, items []Item) (live []Mutation, isSparse bool, err error) {
-	liveBytes := 0
+	liveBytes, offset := 0, 0
 	cursorErr := p.engine.UseCursor(func(cursor Cursor) {
 		for index := range items {
 			key := items[index].Key[:]
@@ -85,9 +88,10 @@ func (p *PartitionStore) selectLivePages(file extentFile, items []Item) (live []
 				err = readErr
 				return
 			}
-			if locator, isLocator := parseLocator(key, value); isLocator && locator.extentNumber == file.number {
+			if locator, isLocator := parseLocator(key, value); isLocator && locator.extentNumber == file.number && locator.entry.offset == offset {
 				live, liveBytes = append(live, Mutation{key, items[index].Data}), liveBytes+locator.entry.length
 			}
+			offset += extentHeaderBytes + len(items[index].Data)
 		}
 	})
 	return live, 2*liveBytes < file.size, cmp.Or(cursorErr, err)

@@ -25,7 +25,7 @@ type PartitionStore struct {
 	writeMutex sync.Mutex
 	garbage    garbageIndex
 
-	// extentMutex is held for reading from the lookup of a locator until its page is read, and for writing to remove an extent.
+	// extentMutex is held for reading from the lookup of a locator until its page is read, and for writing before an extent is removed.
 	extentMutex sync.RWMutex
 	extents     extentWriters
 }

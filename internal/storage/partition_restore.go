@@ -77,13 +77,16 @@ func (p *PartitionStore) ListKeys() ([]Key, error) {
 	return keys, nil
 }
 
-// DeleteAll durably deletes every savepoint, head and page of the partition.
+// DeleteAll durably deletes every savepoint, head, page and extent of the partition.
 func (p *PartitionStore) DeleteAll() error {
 	keys, err := p.ListKeys()
+	if err == nil {
+		err = p.CommitRestore(nil, keys)
+	}
 	if err != nil {
 		return err
 	}
-	return p.CommitRestore(nil, keys)
+	return p.deleteAllExtents()
 }
 
 // CommitRestore atomically and durably makes savepoint, whose content has been
