@@ -56,16 +56,20 @@ func TestJoinerRefusesCorruptSnapshotUntilAnHonestSourceExists(t *testing.T) {
 // P2.
 func TestCorruptLocalStoreIsDetectedAndRepaired(t *testing.T) {
 	t.Parallel()
-	for name, alter := range map[string]func([]byte) []byte{
-		"altered tables":   invertMiddleByte,
-		"truncated tables": func(data []byte) []byte { return data[:len(data)/2] },
+	truncateData := func(data []byte) []byte { return data[:len(data)/2] }
+	for name, damageStore := range map[string]func(*testing.T, localnet.Node){
+		"altered tables":    func(t *testing.T, node localnet.Node) { alterFiles(t, node, "store/*.sst", invertMiddleByte) },
+		"truncated tables":  func(t *testing.T, node localnet.Node) { alterFiles(t, node, "store/*.sst", truncateData) },
+		"altered extents":   func(t *testing.T, node localnet.Node) { alterFiles(t, node, "store/*.extent", invertMiddleByte) },
+		"truncated extents": func(t *testing.T, node localnet.Node) { alterFiles(t, node, "store/*.extent", truncateData) },
+		"missing extent":    removeLastExtent,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t, newSpec())
 			nodes := s.ListValidatorNodes(3)
 			s.waitUntilPruned(nodes)
 			s.applyAction(s.Kill, nodes)
-			alterFiles(t, nodes[0], "store/*.sst", alter)
+			damageStore(t, nodes[0])
 
 			s.applyAction(s.Start, nodes)
 
@@ -81,6 +85,14 @@ func TestCorruptLocalStoreIsDetectedAndRepaired(t *testing.T) {
 			s.requireEqualFields(s.ListArchiveNodes()[0], nodes[0])
 		})
 	}
+}
+
+// removeLastExtent damages a partition that the node opens after intact ones.
+func removeLastExtent(t *testing.T, node localnet.Node) {
+	paths, err := filepath.Glob(filepath.Join(node.GetPath(testnet.DataDirectory), "store/*.extent"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	require.NoError(t, os.Remove(paths[len(paths)-1]))
 }
 
 const repairLogMessage = "restarting to rebuild a corrupt store"

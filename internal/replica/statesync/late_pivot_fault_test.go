@@ -66,15 +66,17 @@ var twoPassRequests = map[string]func(*download, *item) bool{
 	"late pages":     func(d *download, i *item) bool { return d.pivot.Height == secondPivot && i.kind == itemPage },
 }
 
+var sourceFaults = map[string]func(*testNode){
+	"lying":     func(n *testNode) { n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: 1}}) },
+	"slow":      func(n *testNode) { n.bytesPerSecond = 100 },
+	"silent":    func(n *testNode) { n.filterPayload = dropChunks },
+	"vanishing": func(n *testNode) { n.killProcess(0) },
+}
+
 func TestLatePivotSurvivesAFaultySourceOfEachRequest(t *testing.T) {
 	state := newBusyState(t, testChainCount, 1<<20)
 	for request, isSelected := range twoPassRequests {
-		for name, applyFault := range map[string]func(*testNode){
-			"lying":     func(n *testNode) { n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: 1}}) },
-			"slow":      func(n *testNode) { n.bytesPerSecond = 100 },
-			"silent":    func(n *testNode) { n.filterPayload = dropChunks },
-			"vanishing": func(n *testNode) { n.killProcess(0) },
-		} {
+		for name, applyFault := range sourceFaults {
 			t.Run(request+"/"+name, func(t *testing.T) {
 				_, _, joiner := state.copyForTest(t).startJoiner(1, 3)
 				faulty := joiner.waitForRequest(isSelected)

@@ -102,10 +102,12 @@ func (n *testNetwork) addJoiner() *testNode {
 	return joiner
 }
 
-func (n *testNode) startProcess() {
+func (n *testNode) startProcess() { n.startProcessOn(n.engine) }
+
+func (n *testNode) startProcessOn(engine storage.Engine) {
 	n.loop, n.budget, n.results = n.network.scheduler.NewLoop(), newTestBudget(), nil
 	n.interceptor = NewInterceptor(n.faults.CorruptSnapshot)
-	n.stores = n.network.openStores(storage.NewStore(n.engine, n.faults))
+	n.stores = n.network.openStores(storage.NewStore(engine, n.faults))
 	for partition, store := range n.stores {
 		n.services = append(n.services, New(Config{
 			Partition: protocol.PartitionID(partition), Verifier: n.network.verifier, Loop: n.loop, Store: store, Sender: n, Budget: n.budget,
