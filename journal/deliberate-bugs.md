@@ -27,3 +27,18 @@ measured, in one run each. The table names the most direct failures, not all of 
   are not redundant with the simulator.
 - Only the simulator detected the vote before its fsync. A test on real processes is unlikely to, because SIGKILL
   does not discard a completed write.
+
+## One command
+
+Edits that were applied manually could not be repeated after the ledger and the storage were rewritten. `make mutations` now compiles 22 substitutions through
+`go test -overlay`: the nine above, the five that a review found undetected, the two stalls by Byzantine members, the voter-index crash, the halt of a locked batch, and a term
+that outlasts its slot. The snapshot check, the receipt and the second stall have two each. All 22 are detected (measured).
+
+| Choice | Reason |
+|---|---|
+| A regular expression per package, not a patch | It survives a moved or renamed file. An ordinary test of 0.1 s fails when it no longer matches. |
+| One build per bug, not one with a switch | Most edits change a condition, which an inserted statement cannot. |
+| Each names one test and a pattern for its output | One substitution at first failed in 0.4 s, we infer from an unused import. An exit status alone would count a compile error as a detection. |
+
+No simulator test covered the halt of a locked batch, because healing restarts the stopped chain before progress is required.
+`TestOtherChainsSettleWhileAChainIsStoppedInABareQuorum` requires it while the chain stays stopped, and fails with the old rule in its first seed.

@@ -52,6 +52,10 @@ leader sent directly once the header listed that validator as inactive. Only val
 
 Suspicion samples one message per destination. A leader that withholds one among thousands for stopped chains, or serves one old message per second, keeps its term.
 
+The simulator now has that second leader. Its backlog lasted 13.7 to 14.5 s in four seeds, and 22 s with slots of twice the length. That exceeds the slot of 10 s, which is all that the
+guarantees stated: a slot is measured in certified time, and the leader backdates its batches by the skew bound. The guarantees now say so. We did not build a minimum drain rate. A leader
+can fill its batches with its own payments, and a correct one with a slow log would be deposed, so the term's end would still be the only bound.
+
 ## Wrong guesses
 
 - The mask of due messages was applied in place, to the slice that the evidence encodes. The first run of the random-fault test found it.

@@ -78,6 +78,6 @@ B was the first guess. A leader's own duration includes sending the proposal, an
 resign where the transfer dominates. B did not land: with it, a slow leader resigns later and clock skew enters the average, and neither cost was measured.
 It also fails the test more often, because the load is 79% of a capacity that B raises.
 
-**Still open.** In one of A's three failures, leaders resigned every two or three batches, which is what B addresses. The other two spent seconds at 640/s with separate leaders,
+**What remained,** and is continued in [leaders that slow each other](leaders-that-slow-each-other.md). In one of A's three failures, leaders resigned every two or three batches, which is what B addresses. The other two spent seconds at 640/s with separate leaders,
 and then lost a second after a handover. We infer from the traces that each leader's vote, which the margin of 4 needs, queued behind
 its own proposal, and that the new leader's link was cold. The test's capacity samples range from 691 to 863/s, so 79% of one can exceed 640/s.

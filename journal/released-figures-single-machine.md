@@ -194,6 +194,19 @@ cairn bench capacity --validators 4 --chains 40000 --state-bytes 0 --relay-share
 These are costs, not capacities. Forty validators used 22 of the 24 cores, and their worst window's p99 was 1.2 to 1.6 s. Cairn's cost per
 payment falls as batches grow, which such saturation causes. With four validators that p99 was at most 138 ms.
 
+### Repeated at 240f8b6
+
+All **measured**, and every Cairn run was valid. FastPay was built with Rust 1.95. Only 4 cores of a busy machine were available for the alternating runs, so
+Cairn ran at lower rates, at which the fixed cost of a batch weighs more.
+
+| Validators | FastPay | Cairn | Cairn's payments/s | Ratio of medians | Cairn's worst over FastPay's best |
+|---|---|---|---|---|---|
+| 4 | 2,567; 2,778; 2,787 | 6,712; 6,747; 6,765 | 4,000 | 2.4x | 2.4x |
+| 40 | 776; 771; 843 | 5,284; 5,272; 5,313 | 500 | 6.8x | 6.3x |
+
+On 24 cores of another, idle machine, with 40 validators at 9,000/s as above, 240f8b6 reached 22,031, 22,694 and 22,577, alternating with 17,141, 17,626 and 17,710 for 444d282.
+That is 1.28 times the release. FastPay did not run there, so 29 times its median is only an **estimate** across machines.
+
 ## Reads under load
 
 One validator with 250,000 chains has 4 cores, and one merchant receives half of the payments. Unrelated work ran on the machine's
