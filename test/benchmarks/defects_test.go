@@ -21,7 +21,7 @@ const defectVariable = "MUTATION_TEST_DEFECT"
 type mutation struct{ defect, directory, anchor, statements string }
 
 var defectMutations = []mutation{
-	{"no records", "internal/replica/statesync", `for _, child := range head\.Children \{`, `if child.Kind == chain.MapRecords { continue }`},
+	{"no records", "internal/replica/statesync", `for _, child := range w\.head\.Children \{`, `if child.Kind == chain.MapRecords { continue }`},
 	{"early credit", "internal/node/api", `\) addWaiters\(.*\{`, `
 		for _, waiter := range waiters { waiter.resolve(&cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}) }
 		return`},
