@@ -40,7 +40,7 @@ func (f *failStop) markSaved(slot *chainSlot) {
 	delete(f.unsaved, slot.id)
 }
 
-// disableChain discards the memory of registered slot slot and makes it refuse
+// disableChain discards the memory of a registered slot and makes it refuse
 // requests. Nothing but a restart changes a stopped slot.
 func (f *failStop) disableChain(slot *chainSlot, state ChainState, cause error) {
 	if slot.state == StateStopped {

@@ -106,7 +106,8 @@ type testNode struct {
 	engine      *storage.MemoryEngine
 	store       *storage.PartitionStore
 	prunedBelow protocol.BatchHeight
-	afterOpen   func() // may be nil
+	afterOpen   func()         // may be nil
+	heads       *VerifiedHeads // may be nil
 }
 
 func newTestNetwork(t require.TestingT, chainCount int, options Options) *testNetwork {
@@ -183,7 +184,7 @@ func (node *testNode) openLedger(previouslyUnavailable []UnavailableChain) {
 	node.Ledger, err = Open(Config{
 		Options: node.options, Network: n.verifier.Network(), Verifier: n.verifier, Loop: node.loop, Store: node.store,
 		Logger: slog.New(slog.DiscardHandler), ReadBatch: node.readBatch, FetchSnapshot: node.fetchSnapshot,
-		PreviouslyUnavailable: previouslyUnavailable,
+		PreviouslyUnavailable: previouslyUnavailable, Heads: node.heads,
 	}, savepoints[len(savepoints)-1])
 	require.NoError(n.t, err)
 	if node.afterOpen != nil {

@@ -25,7 +25,7 @@ type Draft struct {
 }
 
 // workspace holds the new pages of a small chain until they are packed. Drafts that
-// change one after another get the same workspace, which so stays in the CPU cache.
+// change one after another get the same workspace, which therefore stays in the CPU cache.
 type workspace struct {
 	flat  flatChain
 	arena merkle.Arena

@@ -7,7 +7,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// flatRoots is maps on their way into one byte slice: the size of shape, shape, and then pages.
+// flatRoots holds flattened maps. Their encoding is the size of shape, shape, and then pages.
 type flatRoots struct {
 	shape []byte
 	pages [][]byte
@@ -51,7 +51,7 @@ func (f *flatRoots) packRoots(roots ...*merkle.EmbeddedRoot) []byte {
 	return f.appendTo(make([]byte, 0, f.countBytes()))
 }
 
-// flatChain is a small chain, without its outbox, on its way into a Packed. flatRoots becomes Packed.state.
+// flatChain holds a flattened small chain without its outbox. flatRoots becomes Packed.state.
 type flatChain struct {
 	flatRoots
 	stablePages [][]byte

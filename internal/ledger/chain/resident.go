@@ -8,7 +8,7 @@ import (
 )
 
 // Resident is the committed version of a loaded chain. Apply overwrites its state in
-// place, so that memory leaves this package only as the copy that Freeze makes. Apply must not
+// place, so other packages get that state only as the copy that Freeze makes. Apply must not
 // overlap another call, and invalidates each Draft and Update that was derived from r. A
 // copy of the struct replaces the original. The zero Resident is no version.
 type Resident struct {

@@ -23,7 +23,7 @@ const (
 	maxGrowthFactor = 4
 
 	initialWindowBytes, minWindowBytes = 256 << 10, 64 << 10
-	// These many responses or items fill the window.
+	// These are the numbers of responses or items that fill the window.
 	requestsPerWindow, distantRequestsPerWindow, distantItemsPerWindow = 8, 16, 32
 
 	// The timeout is medianMultiple times the median of each source's latest response time.
