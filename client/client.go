@@ -67,7 +67,7 @@ type Client struct {
 	proofSlots, lookupSlots, confirmationSlots chan struct{}
 	// prunedLookupFailedAt holds, for each partition, when a lookup of a pruned block last failed, in Unix nanoseconds.
 	prunedLookupFailedAt []atomic.Int64
-	openGroups           []openGroup
+	openGroups           []partitionGroups
 	// fetches merges concurrent requests for one block proof or for new epochs.
 	fetches singleflight.Group
 
@@ -96,7 +96,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.proofSlots, c.lookupSlots = make(chan struct{}, maxProvedResults), make(chan struct{}, maxLookedUpResults)
 	c.confirmationSlots = make(chan struct{}, maxConfirmationGroups)
 	c.prunedLookupFailedAt = make([]atomic.Int64, c.network.PartitionCount)
-	c.openGroups = make([]openGroup, c.network.PartitionCount)
+	c.openGroups = make([]partitionGroups, c.network.PartitionCount)
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	sessionFailed := make(chan struct{}, 1)
 	for partition := range c.heights {

@@ -50,6 +50,9 @@ type openGroup struct {
 	group *confirmationGroup
 }
 
+// partitionGroups separates the confirmations that wait for credits, which a halted recipient can delay until metadataTimeout.
+type partitionGroups struct{ sent, credited openGroup }
+
 // confirmAnswer returns what f+1 validators agree on.
 func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, error) {
 	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil && !s.answer.Error.Is(ErrOutcomeUnknown)
@@ -83,7 +86,10 @@ func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, erro
 // confirmInGroup is confirmSubmissions for added and the others that arrive within groupDelay.
 // It returns nil if added has its answer.
 func (c *Client) confirmInGroup(ctx context.Context, partition PartitionID, added *confirmation) error {
-	open := &c.openGroups[partition]
+	open := &c.openGroups[partition].sent
+	if added.submission.Wait == cairnv1.Wait_WAIT_CREDITED {
+		open = &c.openGroups[partition].credited
+	}
 	open.mutex.Lock()
 	isFirst := open.group == nil || open.group.byteCount >= targetGroupBytes
 	if isFirst {

@@ -217,3 +217,29 @@ func TestExpiredBacklogIsConfirmedWithFewCalls(t *testing.T) {
 	require.Zero(t, node.lookupCount.Load())
 	require.Less(t, node.confirmationCount.Load(), int64(resultCount/4))
 }
+
+// falselyExpiringNode reports each operation as expired on its stream. Its
+// confirmations report them as sent, and one that waits for a credit never ends.
+type falselyExpiringNode struct{ pruningNode }
+
+func (n *falselyExpiringNode) Submit(ctx context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	if slices.ContainsFunc(request.Submissions, func(each *cairnv1.Submission) bool { return each.Wait == cairnv1.Wait_WAIT_CREDITED }) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return n.pruningNode.Submit(ctx, request)
+}
+
+func TestFalseExpiryDoesNotMakeAnOperationWaitForTheCreditOfAnother(t *testing.T) {
+	node := &falselyExpiringNode{}
+	node.answer = answerWithError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)
+	c := newConfirmingClient(t, node)
+	ctx, cancel := context.WithTimeout(t.Context(), resultTimeout)
+	defer cancel()
+	c.SubmitAsync(ctx, newTestTransfer(), SubmitOptions{Wait: WaitCredited}, func(Result, error) {})
+
+	result, err := c.Submit(ctx, newTestTransfer(), SubmitOptions{Wait: WaitSent})
+
+	require.NoError(t, ctx.Err())
+	require.Equal(t, StatusSent, result.Status, "error: %v", err)
+}
