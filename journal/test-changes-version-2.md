@@ -90,9 +90,42 @@ The pace became a feedback loop ([why](bare-quorum.md)), so `RecordBatch` takes 
 
 ## The in-place commit
 
-Neither test had failed. They changed with [the design](in-place-commit.md), and nobody but their author has read the changes.
+Neither test had failed. They changed with [the design](in-place-commit.md).
 
 | Test | Change |
 |---|---|
 | `TestVersion1BatchesEqualThoseOfTheReleasedExecutor` | The seeds, inputs and digests are the same. It adds abandoned proposals around each batch, and concurrent and retained views. |
 | `TestPackedVersionsAndOneDraftMatchImmutableChains` | It applies updates to a `Resident`. It still requires that the previous version is unchanged, now both before and after `Apply`. |
+
+## Review of the ledger, replica, node and client since 240f8b6
+
+A model that wrote none of the changes read the changed and deleted tests of those packages, of `protocol` and of `test/`, up to 18e2c06.
+
+| Test | Verdict |
+|---|---|
+| ledger: `TestVersion1BatchesEqualThoseOfTheReleasedExecutor`; chain: `TestPackedVersionsAndOneDraftMatchImmutableChains` | Stricter, as described above. |
+| ledger: the invariant checker, `TestVoidSaveStaysVoidAfterItsSlotIsReused`; chain: the replay helper and the cold channel test; merkle: three call sites; replica: `writeRecords` | As strict. Only calls changed. |
+| genesis: `FuzzReadAccounts` | As strict for every file that it accepted before. It skips the round trip of a file with the new header and no past, which has a shorter encoding. |
+| genesis: `TestInvalidAccountsAreRefused`; consensus: `TestUnfitMembersDoNotLead`; scenarios: `TestCorruptLocalStoreIsDetectedAndRepaired` | Stricter: cases were added. |
+| consensus: `TestRoundTimeoutReturnsToNormalSoonAfterOutages` | Its assertions are the same. Its setup now changes the leader, so nothing covered growth under one leader, and a sole member stalled on steps above 1.5 s. `TestRoundTimeoutOfASoleMemberGrowsWithItsDelays` covers that. |
+| benchmarks: `TestBenchmarksRejectDefectiveBuilds` | As strict: the same defects, each with exactly one match. |
+| measurements: `BenchmarkOpenChannels` and `channels.sh`, deleted; `BenchmarkCalls`, `slow_link.sh` | Measurements, which checked no promise. `BenchmarkCalls` omits JSON on a network with credentials. |
+| statesync: `TestSourceServesSlowlyOnlyWhileItsBatchesAreLate` | Weaker, with the design: the pace had to fall at the first late batch, and now has a second. |
+
+Nine mutations of the in-place commit and of the verified heads were run against `ledger` and `ledger/chain`.
+
+| Mutation | Result |
+|---|---|
+| `Freeze` does not copy; a growing chain clones no pages, or only its roots; a shared state is overwritten; changed stable pages go unnoticed; an execution writes in place; its buffer is released before the commit | Each fails a test. |
+| `Apply` does not check its target again | Passed. Now fails `TestApplyAfterAReloadDoesNotOverwriteTheSharedVersion`. |
+| A verified head is loaded although the manifest names a later one | Passed. Now fails `TestOpenLoadsOnlyTheVerifiedHeadsThatTheManifestNames`. |
+
+The review found no reference that outlives a commit. It found five other defects, each shown by a test that failed before its fix.
+
+| Defect | Test |
+|---|---|
+| A peer could replay certified headers with arbitrary bodies, which replaced valid ones and, in descending order, bypassed the buffer's bound. | `TestOvertakenBodiesAreOutputOnceAndInAscendingOrder` |
+| The round timeout of a sole member could not exceed 1.5 s. | See above. |
+| Another partition's leader that always voted late added 40 ms to every batch. The new limit of one hold per 500 ms was not benchmarked. | `TestOtherLeaderThatIsAlwaysLateCausesOneHoldPerRoundTimeout` |
+| A backward clock step extended that hold. | `TestBackwardClockStepEndsAProposalHold` |
+| A false expiry of a transfer to a halted recipient delayed its whole confirmation group by 10 s. It can still delay those that wait for credits. | `TestFalseExpiryDoesNotMakeAnOperationWaitForTheCreditOfAnother` |
