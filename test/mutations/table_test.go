@@ -60,7 +60,7 @@ var mutations = []mutation{
 	{
 		"no duplicate check on delivery",
 		Substitution{chainDirectory, `if message\.Sequence <= received \{`, "received = min(received, message.Sequence-1)\n${0}"},
-		chainDirectory, "TestMoneyIsConservedAndEverythingAppliesOnceAcrossRestores", `actual *: protocol\.Amount`,
+		chainDirectory, "TestMoneyIsConservedAndEverythingAppliesOnceAcrossRestores", `Not equal`,
 	},
 
 	// Stored data and answers.
