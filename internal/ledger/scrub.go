@@ -64,6 +64,9 @@ func (s *chainScrubber) scrubGroup(firstKey []byte) (nextKey []byte, err error) 
 		if err := cmp.Or(s.waitErr, store.Err()); err != nil {
 			return nil, err
 		}
+		if storage.IsTransient(cause) { // Each read of an extent opens it, so every chain with records would be refused.
+			return nil, cause
+		}
 		if cause != nil {
 			_ = (&viewSource{s.pages, savepoint.Height()}).handleReadError(id, cause) // It refuses the chain unless the savepoint has expired.
 		}

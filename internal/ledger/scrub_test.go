@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,4 +42,33 @@ func TestScrubRepairsMissingAndWrongItemsWithValidChecksums(t *testing.T) {
 
 	require.Equal(t, expected, readDamagedKeys())
 	require.NoError(t, n.compareNodes(chainCount*initialBalance))
+}
+
+// exhaustedEngine fails the reads of one key space, like a process that cannot open an extent.
+type exhaustedEngine struct {
+	storage.Engine
+	space int
+}
+
+func (e exhaustedEngine) Get(key []byte) ([]byte, error) {
+	if storage.Key(key).Space() == e.space {
+		return nil, syscall.EMFILE
+	}
+	return e.Engine.Get(key)
+}
+
+func TestScrubWithoutFileDescriptorsRefusesNoChain(t *testing.T) {
+	n := newTestNetwork(t, 2, DefaultOptions())
+	n.submitOperation(protocol.Operation{Chain: 1, Kind: protocol.OperationSetRecord, Key: []byte("key"), Value: []byte("value")})
+	n.next.Checkpoints = []protocol.ChainID{1}
+	n.certifyBatch(n.reference, n.verifier.Network().SavepointInterval, 0)
+	node := n.subject
+	node.loop.runUntilIdle()
+	pages, err := node.store.ListChainPages(1)
+	require.NoError(t, err)
+	node.config.Store, err = storage.NewStore(exhaustedEngine{node.engine, pages[len(pages)-1].Space()}, nil).OpenPartition(0)
+	require.NoError(t, err)
+	node.pages.postRefusal = func(id protocol.ChainID, cause error) { t.Errorf("chain %d was refused: %v", id, cause) }
+
+	require.ErrorIs(t, node.ScrubChains(func(int) error { return nil }), syscall.EMFILE)
 }
