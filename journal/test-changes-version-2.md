@@ -88,6 +88,10 @@ The pace became a feedback loop ([why](bare-quorum.md)), so `RecordBatch` takes 
 | `TestSourceServesSlowlyOnlyWhileItsBatchesAreLate` | It reports a batch every 50 ms, from one second before the joiner starts, and timely ones afterwards. It expects the same 8 MiB/s per slot, and the same end within 1 s. |
 | `TestServingRateFollowsSpareCoresAndQuorum` | Replaced by `TestServingRateFallsOnlyOnNodesThatDelayBatches`, which has its cases except the proportional rate, which is gone, and six more. |
 
+A model that did not write these changes found both weaker. They allowed a second before the rate fell, and no longer required the full
+rate a second after the last late batch. `TestServingRateFallsWithTheFirstLateBatchAndRecoversInASecond` now requires both.
+The other changed tests of the store and the restore are in [the review of extents](extent-review.md#changed-tests).
+
 ## The in-place commit
 
 Neither test had failed. They changed with [the design](in-place-commit.md).

@@ -70,6 +70,23 @@ func TestServingRateFallsOnlyOnNodesThatDelayBatches(t *testing.T) {
 	}
 }
 
+func TestServingRateFallsWithTheFirstLateBatchAndRecoversInASecond(t *testing.T) {
+	const coreCount = 4
+	pacer, now := servePacer{coreCount: coreCount, getSpareCores: func() float64 { return 0 }}, startTime
+	requireRateAfter := func(batch BatchTiming, duration time.Duration, expectedRate int) {
+		for range duration / testBatchInterval {
+			now = now.Add(testBatchInterval)
+			pacer.recordBatch(batch, now)
+		}
+		require.InEpsilon(t, expectedRate, pacer.computeRate(now), 0.01)
+	}
+	timely, late := newBatchTiming(40, 20, true), newBatchTiming(150, 100, true)
+	requireRateAfter(timely, testBatchInterval, votingServeBytesPerSecond)
+	requireRateAfter(late, testBatchInterval, votingServeBytesPerSecond/2)
+	requireRateAfter(late, 100*time.Millisecond, coreCount*busyServeBytesPerCore)
+	requireRateAfter(timely, time.Second, votingServeBytesPerSecond)
+}
+
 // Two thirds of the sources serve at the minimum rate of four cores, and the others at the highest without spare voters.
 func TestJoinersServeEachOtherWhileMostSourcesYield(t *testing.T) {
 	state := newTestState(t, storage.NewMemoryEngine(nil), 6, 250_000/sizeDivisor, 2_600_000_000/sizeDivisor)
