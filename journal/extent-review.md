@@ -12,6 +12,7 @@ Each has a test that failed before its fix.
 | `DeleteAll` left extents to the scrub, which no offline command runs. `archive verify` kept all records once per period, and `snapshot import` once per attempt. | It removes them. |
 | The scrub counted each copy of a page in one extent as live, and ignored entries that a crash had left without locators. Files of three times their live size stayed (measured). | It compares offsets, and uses the size of the file. |
 | An extent was unlinked under the lock that every cursor and record read takes. | The lock only waits for earlier readers. |
+| `Import` passed its caller's pages to `vfs.File.Write`, which may modify them. Only Pebble's memory file system does, in race builds, so `TestExtentsRecoverFromFailureOfEachCall` failed there. | It writes a copy, for about 0.1 CPU-seconds per 2 GB (estimated). |
 | Each read of an extent opens it. Without a free file descriptor, the scrub of snapshots refused every chain with records. | That pass ends with the error. |
 
 ## Where the version goes

@@ -84,16 +84,12 @@ func (p *PartitionStore) appendToExtent(w *extentWriter, items []Item) ([]Mutati
 
 // writeExtentEntries durably writes items, whose keys and locators are in the parallel mutations.
 func writeExtentEntries(file vfs.File, items []Item, mutations []Mutation) error {
-	header := make([]byte, extentHeaderBytes)
+	entry := make([]byte, checksumBytes) // vfs.File.Write may modify its argument, so it gets a copy of each page.
 	for index := range items {
-		page := items[index].Data
-		copy(header[checksumBytes:], mutations[index].Value)
-		copy(header[extentKeyOffset:], mutations[index].Key)
-		binary.BigEndian.PutUint32(header, crc32.Update(crc32.Checksum(header[checksumBytes:], castagnoli), castagnoli, page))
-		for _, data := range [...][]byte{header, page} {
-			if _, err := file.Write(data); err != nil {
-				return err
-			}
+		entry = append(append(append(entry[:checksumBytes], mutations[index].Value...), mutations[index].Key...), items[index].Data...)
+		binary.BigEndian.PutUint32(entry, crc32.Checksum(entry[checksumBytes:], castagnoli))
+		if _, err := file.Write(entry); err != nil {
+			return err
 		}
 	}
 	return file.Sync()
