@@ -3,10 +3,14 @@ package node
 import (
 	"runtime/debug"
 	"runtime/metrics"
+
+	"github.com/corvane-pay/cairn/internal/node/host"
+	"github.com/corvane-pay/cairn/internal/replica"
 )
 
-// A rejoin loads the whole live heap within seconds, and on virtual machines the first touch of memory costs more than the
+// A restore loads the whole live heap within seconds, and on virtual machines the first touch of memory costs more than the
 // collections that avoid it. So the headroom is bounded then, and reaches GCPercent slowly once the node votes.
+// A restart is not bounded: it reuses the memory of the previous process, and the collections made it slower.
 const (
 	// The headroom is the larger of these two during a rejoin.
 	rejoinGCPercent     = 30
@@ -18,13 +22,20 @@ const (
 
 // heapGrowth chooses the collector's percentage. The zero value is that of a new process.
 type heapGrowth struct {
-	addedBytes uint64
-	gcPercent  int
+	hasRestored bool
+	addedBytes  uint64
+	gcPercent   int
 }
 
 // updateGCPercent calls the runtime only for a new value, because that stops the world.
-func (g *heapGrowth) updateGCPercent(isRejoining bool, maxPercent int) {
-	if percent := g.advanceGCPercent(measureLiveHeap(), isRejoining, maxPercent); percent != g.gcPercent {
+func (g *heapGrowth) updateGCPercent(replicas *host.Host, maxPercent int) {
+	for _, hosted := range replicas.ListReplicas() {
+		g.hasRestored = g.hasRestored || hosted.Status().Phase == replica.PhaseRestoring
+	}
+	if !g.hasRestored {
+		return
+	}
+	if percent := g.advanceGCPercent(measureLiveHeap(), replicas.IsRejoining(), maxPercent); percent != g.gcPercent {
 		g.gcPercent = percent
 		debug.SetGCPercent(percent)
 	}

@@ -254,7 +254,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		}
 		if set := n.replicas.Load(); set != nil {
 			n.tuning.Runtime.setGoMemoryLimit(set.directory.Store.PageCache.MeasureBytes())
-			heap.updateGCPercent(set.IsRejoining(), n.tuning.Runtime.GCPercent)
+			heap.updateGCPercent(set.Host, n.tuning.Runtime.GCPercent)
 		}
 		n.cpuMeter.recordSample(readCPUSample(), float64(coreCount))
 		n.gcForecaster.recordSample(readGCSample())
