@@ -33,6 +33,9 @@ A failure must repeat on a table that is still live, because a repair downloads 
 an estimated 8 minutes. The first test took 52 s (measured) with one block of 1.3 MB, and 1 s with blocks of 4 KiB, probably because
 Pebble searches a corrupt block for the flipped bit.
 
+Checksums cannot show a key that was deleted wrongly, or a value that was wrong when it was written. So each pass now also walks the latest savepoint, at the same rate,
+which doubles its length (estimated). A failure there refuses one chain, whose repair fetches only that chain. A wrong manifest page is only logged; the next start restores the partition.
+
 ## The log queue
 
 Only fetched batches respected the limit of the write queue. With a hung write and a limit of 4 KiB, live batches queued 211 KB in

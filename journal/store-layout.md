@@ -67,3 +67,5 @@ are CPU seconds of the source and the joiner together.
 | Also no sync of earlier writes before an ingestion | 8.3, 6.8, 10.0 | no: it gained nothing, and loses the order of writes in a crash |
 
 The larger blocks cost an uncached read of one record page 60 KiB instead of 6 (not measured). A payment reads none.
+
+Extents were [built later](joiner-cost.md), and replace those larger blocks.
