@@ -107,3 +107,16 @@ when two members were 110 ms away.
 
 Slowest payment (**measured**: 10 validators on a shared machine, 2 partitions, 2,000 payments/s, five clients):
 232, 190, 242 and 258 ms with a leader killed, and 608, 762, 710 and 794 ms with one paused. Those runs had the shorter wait for silent members, but not yet the two intervals above.
+
+## What one leader can do to the timeout
+
+A leader that sent each lock just before the timeout raised every member's timeout to 16 s (**measured in simulated time**). The next failure would then take that long to detect.
+
+| Option | Verdict |
+|---|---|
+| A lower maximum | An overloaded network needs the range. Not built. |
+| Limit only the growth from slow steps | A leader whose rounds expire after their lock is named again by the locked batch, and gains half each time. Not built. |
+| Renew a limit at every leader change | That leader causes two changes per height. Not built. |
+| A factor of 3 for steps and expiries together, renewed when another leader's round calls for more | Chosen. Both behaviours end at 1.5 s (`TestOneSlowLeaderAtMostTriplesTheRoundTimeout`). |
+
+If a whole network slows down more than that within one term, it pays one more round change (estimated). Two members that collude and lead in turn can still reach 16 s.

@@ -53,3 +53,4 @@ on the archive, one at a time, although the 10,102 were in 336 batches. [The loo
 
 **Open.** The 6,640 had an answer from a node, and the client could not verify it in time; 6,032 of them had been credited within 5 s of their block. They ended 10 s or more after their deadline, which suggests
 the queues for the client's proof, lookup and confirmation slots. The record does not show which, and the client was not changed. The seed was not run again, so it is not known to pass.
+[Later runs](race-build-timeout.md#the-unknown-results-of-seed-20228) found the queue. The seed still fails.

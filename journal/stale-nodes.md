@@ -45,7 +45,9 @@ Measured with one of four validators cut off for 30 s at 15,000 payments/s, in n
 | 45 | 934 | 707, above the limit. The machine's load is the likely cause, but that is not established. |
 
 Three consecutive runs at e8d674b had 2,138, 768 and 947 ms at the cut, and 106, 126 and 93 ms after the heal. All audits passed, but **the first exceeds its limit**.
-Lint and tests ran on the other cores and the same disk then, and its steady p99 was 172 ms against 47; that cause is not established. No series of three has passed yet.
+Lint and tests ran on the other cores and the same disk then, and its steady p99 was 172 ms against 47; that cause is not established. No series of three had passed by then.
 
 An overloaded partition still drains (measured, one run, no node failed): four validators on two cores, offered 40,000 payments/s for 15 s by
 four clients, credited all 600,000 in 44 s with a clean audit.
+
+[A later entry](cut-latency.md) has the traces of slow runs, their fixes, and a series of three that passed.
