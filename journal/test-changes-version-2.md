@@ -103,7 +103,7 @@ Neither test had failed. They changed with [the design](in-place-commit.md).
 
 ## Review of the ledger, replica, node and client since 240f8b6
 
-A model that wrote none of the changes read the changed and deleted tests of those packages, of `protocol` and of `test/`, up to 18e2c06.
+A model that wrote none of the changes read the changed and deleted tests of those packages, of `protocol` and of `test/`, up to df34f74.
 
 | Test | Verdict |
 |---|---|
@@ -114,7 +114,7 @@ A model that wrote none of the changes read the changed and deleted tests of tho
 | consensus: `TestRoundTimeoutReturnsToNormalSoonAfterOutages` | Its assertions are the same. Its setup now changes the leader, so nothing covered growth under one leader, and a sole member stalled on steps above 1.5 s. `TestRoundTimeoutOfASoleMemberGrowsWithItsDelays` covers that. |
 | benchmarks: `TestBenchmarksRejectDefectiveBuilds` | As strict: the same defects, each with exactly one match. |
 | measurements: `BenchmarkOpenChannels` and `channels.sh`, deleted; `BenchmarkCalls`, `slow_link.sh` | Measurements, which checked no promise. `BenchmarkCalls` omits JSON on a network with credentials. |
-| statesync: `TestSourceServesSlowlyOnlyWhileItsBatchesAreLate` | Weaker, with the design: the pace had to fall at the first late batch, and now has a second. |
+| mutations: "no duplicate check on delivery" | Slightly weaker, and left so. The same test must fail, but now at any equality assertion, because its seed decides which differs first. |
 
 Nine mutations of the in-place commit and of the verified heads were run against `ledger` and `ledger/chain`.
 
