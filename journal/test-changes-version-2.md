@@ -133,3 +133,15 @@ The review found no reference that outlives a commit. It found five other defect
 | Another partition's leader that always voted late added 40 ms to every batch. The new limit of one hold per 500 ms was not benchmarked. | `TestOtherLeaderThatIsAlwaysLateCausesOneHoldPerRoundTimeout` |
 | A backward clock step extended that hold. | `TestBackwardClockStepEndsAProposalHold` |
 | A false expiry of a transfer to a halted recipient delayed its whole confirmation group by 10 s. It can still delay those that wait for credits. | `TestFalseExpiryDoesNotMakeAnOperationWaitForTheCreditOfAnother` |
+
+## The log pattern after an upgrade in `test/promises`
+
+`upgradeNodes` rejected every `chain is unavailable` after the upgrade. With seed 285963, the previous build's last fault fails the saves of a relay,
+so its last savepoint lacks that chain. This build then logs it as `restoring` and replays it from its own log, as the previous build does. The test was wrong.
+
+It now asks the previous executable's `inspect` which chains each node's latest savepoints lack. For each of those it accepts one `state=restoring` line,
+and newly requires that the node serves the chain. The pattern applies to every other line. A fetch from peers still fails it, because the chain is first logged as `refused`.
+The faults, the time of the kill and the seed are unchanged, and `inspect` changed no file (measured by hashes).
+
+A wait for a later savepoint before the kill was rejected, because no upgrade would then meet an unsaved chain. A first draft ran `inspect` after the
+configuration had gained keys that 444d282 rejects, and so failed with seeds 285963, 641457 and 842197. All three pass now.

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -49,7 +50,7 @@ func launchAndUpgrade(t *testing.T, spec testnet.Spec, executable string) *fault
 	t.Logf("the previous build's load ended with error %v", load.Wait())
 
 	scheduler = newFaultScheduler(t, network)
-	scheduler.upgradeNodes()
+	scheduler.upgradeNodes(executable)
 	scheduler.activateVersion2()
 	return scheduler
 }
@@ -65,20 +66,50 @@ func (s *faultScheduler) activateVersion2() {
 }
 
 // upgradeNodes kills all nodes at once, so that the current build has only the data of the previous one.
-func (s *faultScheduler) upgradeNodes() {
+func (s *faultScheduler) upgradeNodes(previousExecutable string) {
 	s.t.Log("upgrade")
 	s.applyAction(s.Kill, s.ListNodes())
 	s.upgradeTime = time.Now()
-	s.limitCaches()
-	logSizes := map[string]int{}
+	logSizes, unsavedChains := map[string]int{}, map[string][]protocol.ChainID{}
 	for _, node := range s.ListNodes() {
 		logSizes[node.Directory] = len(s.readLog(node))
+		unsavedChains[node.Directory] = s.listUnsavedChains(node, previousExecutable)
 	}
+	s.limitCaches() // It adds configuration keys that previousExecutable rejects.
 	s.applyAction(s.Start, s.ListNodes())
 	s.WaitUntilReady(s.ListNodes())
 	for _, node := range s.ListNodes() {
-		require.NotRegexp(s.t, `level=ERROR|discard|restoring|unusable|chain is unavailable`, s.readLog(node)[logSizes[node.Directory]:], "%s must start from its own data", node)
+		for _, id := range unsavedChains[node.Directory] {
+			s.waitForChainError([]localnet.Node{node}, id, nil)
+		}
+		log := s.readLog(node)[logSizes[node.Directory]:]
+		for _, id := range unsavedChains[node.Directory] {
+			// A chain whose save failed under the previous build is replayed once, from the node's own log.
+			fields := fmt.Sprintf("partition=%d chain=%d ", s.client.Network().PartitionOf(id), id)
+			log = strings.Replace(log, `"chain is unavailable" `+fields+"state=restoring", "", 1)
+		}
+		require.NotRegexp(s.t, `level=ERROR|discard|restoring|unusable|chain is unavailable`, log, "%s must start from its own data", node)
 	}
+}
+
+// listUnsavedChains returns the chains that the latest savepoints of the stopped node lack, according to executable.
+func (s *faultScheduler) listUnsavedChains(node localnet.Node, executable string) (ids []protocol.ChainID) {
+	output, err := exec.CommandContext(s.t.Context(), executable, "inspect", "--json", "--config", node.GetPath(testnet.ConfigFile)).Output()
+	require.NoError(s.t, err, "inspect %s", node)
+	var report struct {
+		Partitions []struct {
+			Savepoints []struct {
+				UnsavedChains []protocol.ChainID `json:"unsaved_chains"`
+			}
+		}
+	}
+	require.NoError(s.t, json.Unmarshal(output, &report))
+	for _, partition := range report.Partitions {
+		if count := len(partition.Savepoints); count > 0 {
+			ids = append(ids, partition.Savepoints[count-1].UnsavedChains...)
+		}
+	}
+	return ids
 }
 
 func (s *faultScheduler) readLog(node localnet.Node) string {
