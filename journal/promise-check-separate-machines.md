@@ -87,7 +87,7 @@ Each occurred in a rehearsal, and was corrected before the run on separate machi
 ## The repeat at 6d37c6d
 
 Another model that wrote none of the product repeated the check with new seeds, each once. All figures are measured.
-**It found no fault in the product. One seed of `test/promises` failed through an error in the test, which is not corrected.**
+**It found no fault in the product. One seed of `test/promises` failed through an error in the test, which was [corrected later](test-changes-version-2.md#the-log-pattern-after-an-upgrade-in-testpromises).**
 `buffered` and `nosync` were not repeated.
 
 | On the ten machines | `main` | `upgrade` |
@@ -125,10 +125,63 @@ The old build restarted, opened savepoint 436, logged that chain as `restoring` 
 This build opened savepoint 436, logged the same line and ran the chain 49 ms later. `restoring` is the documented replay from the node's own log; a chain
 that cannot be replayed opens as `refused`. The nine nodes were later restarted from their files, and the audit passed 10 of 10 checks with the complete history of 9,680 payments.
 
-So the assertion is wrong when a failed save is the old build's last fault. A replacement as strict would wait for a savepoint after that fault on every node before the kill, and keep the pattern.
+So the assertion is wrong when a failed save is the old build's last fault.
 
+## The repeats with extents
+
+A third model that wrote none of the product repeated the check after the in-place commit, extents, concurrent log recovery and the changes to leader choice
+and failure detection. Each scenario ran once per commit, with new seeds. All figures are measured.
+
+### At 3f596cc
+
+The scripts were unchanged. **No step failed, and no restore stage was missed.**
+
+| | `main` | `upgrade` |
+|---|---|---|
+| Seeds: network; loads | 489307256; 917102332, 67714660 | 956667982; 754672416, 782876, 415326417 |
+| Audit checks passed | 10 of 10 | 10 of 10 |
+| Payments, all in agreement with the statements | 1,299,284, all credited | 420,835 |
+| Reads, none backward | 66,601 | 26,028 |
+| Votes, none conflicting | 396,109 | 124,403 |
+| Held messages, all delivered | 154,816 | 11,443; 55,312 |
+| Extents of each restored validator after the power losses | 63 to 74, of 1,455 to 1,533 MiB | 64 and 72 |
+
+The interrupted released load left 11,060 payments `sent`, 21,352 `rejected` and 2,501 `unknown`.
+Two restores that resumed after a power loss took 10.5 and 12.3 s, against 6.9 and 8.6 s at 8330536 and 3.9 to 8.1 s from an empty disk. The cause was not isolated.
+The slower one made a single pass for three of its four partitions.
+
+### Additions to the check
+
+No client had read or written a record, and no run was long enough for a scrub to dissolve an extent.
+
+| Promise | Source | Check |
+|---|---|---|
+| A restore stores record pages in extents, and marks `IDENTITY` first | storage.md | Required of each suspended joiner before its power loss |
+| Records survive restores and power losses, and a confirmed write is never lost | P2, storage.md | A client reads all records of 2,000 chains from the archives. Throughout the faults it overwrites and deletes some, and compares random nodes' listings with its model. At the end it reads all of them from all nine nodes. |
+| A dissolved extent is removed only once its remaining pages are durable | storage.md | `dissolve`: 30 MB in 640 chains are overwritten, with a scrub every 500 ms and no direct I/O. All nodes lose power twice, just after a removal. |
+| An extent is synced before its locators | storage.md | `buffered`, and the control `noextentsync`, which omits that fsync |
+| 444d282 refuses a directory with extents | upgrade.md | Its `inspect` on the restored validators of `upgrade` |
+
+### On loopback
+
+`main`, `upgrade`, `buffered` and `dissolve` passed their rehearsals at df34f74. Every run of `test/promises` below passed.
+
+| Commit | Seed | Faults and flags | Nodes | Payments |
+|---|---|---|---|---|
+| a487ddb | 500322 | 24, extended | 15 | 49,252 |
+| a487ddb | 301633 | 24, stores | 10 | 56,330 |
+| a487ddb | 310381 | 24, broadcast | 5 | 30,637 |
+| a487ddb | 676948 | 20, 5,000 customers | 8 | 71,909 |
+| df34f74 with the corrected test | 285963, 641457, 842197 | 13 per build, previous (444d282) | 9, 11, 6 | 27,291; 30,084; 27,929 |
+| 2b34d71 | 980912 | 40, extended, 1,500/s | 5 | 214,532 |
+| 2b34d71 | 325279 | 60 of up to 600 ms, 2,000/s | 8 | 232,034 |
+| 2b34d71 | 350312 | 40, 5,000 customers, broadcast; no archive, so no audit from genesis | 4 | 138,158 |
+| 2b34d71 | 963807 | 30 of up to 8 s | 9 | 97,752 |
+
+## Not covered on separate machines
 
 - **The fsync after direct I/O.** This power loss keeps `O_DIRECT` writes, which the batch log and restored record pages use. It also tears no 4 KiB block, and any fsync saves all creates
   and renames. So `main` tests the buffered writes, and would miss an absent fsync of the log or of a directory. `buffered` and `nosync` cover the call in `Log.Append`, but not that in `directFile.SyncData`.
 - Since acab45a, nodes with 4 cores make one pass, so the repeat set `max_late_pivot_cores` on the joiners. Only `buffered` cut the power in a restore with the default setting.
 - A wipe of every validator (F1), 30 of 40 (F3), corrupt snapshots, Byzantine members, rollbacks, clock steps, history stores, several nodes per validator, and every figure for speed.
+- The bounds on a faulty leader's term and on throttled delivery, which need Byzantine members.
