@@ -153,6 +153,7 @@ The slower one made a single pass for three of its four partitions.
 ### Additions to the check
 
 No client had read or written a record, and no run was long enough for a scrub to dissolve an extent.
+**These additions have run only on loopback, where SIGKILL drops no writes. The check has not run on separate machines since 3f596cc.**
 
 | Promise | Source | Check |
 |---|---|---|
@@ -164,7 +165,8 @@ No client had read or written a record, and no run was long enough for a scrub t
 
 ### On loopback
 
-`main`, `upgrade`, `buffered` and `dissolve` passed their rehearsals at df34f74. Every run of `test/promises` below passed.
+`main`, `upgrade`, `buffered` and `dissolve` passed their rehearsals at df34f74, and again at 44f0b83 with network seeds 404040097, 981719624, 976422542 and 133505241.
+Those four had 402,410 payments, 22,574 record writes and 391,005 records in their final reads. Every run of `test/promises` below passed.
 
 | Commit | Seed | Faults and flags | Nodes | Payments |
 |---|---|---|---|---|
@@ -177,6 +179,9 @@ No client had read or written a record, and no run was long enough for a scrub t
 | 2b34d71 | 325279 | 60 of up to 600 ms, 2,000/s | 8 | 232,034 |
 | 2b34d71 | 350312 | 40, 5,000 customers, broadcast; no archive, so no audit from genesis | 4 | 138,158 |
 | 2b34d71 | 963807 | 30 of up to 8 s | 9 | 97,752 |
+| 44f0b83 | 141451 | 24, extended | 6 | 43,905 |
+| 44f0b83 | 295842 | 24, stores | 6 | 48,754 |
+| 44f0b83 | 114847 | 13 per build, previous (444d282) | 9 | 28,283 |
 
 ## Not covered on separate machines
 
