@@ -86,3 +86,33 @@ With 30, the plain copies alone took 10 to 14 s, and a backlog of 23 s drains in
 1. Overlapping rounds. A partition has one batch in flight, which forces six partitions and so six times the fixed cost: one partition took 38.5 us per payment, and six took 62.
 2. Pages that change in place, for about 5 us (estimated) and most of the 10 KB that a payment allocates.
 3. For a rejoin, a multi-buffer SHA-256 for pages, and extents in place of tables, for about 4 CPU-seconds (estimated).
+
+## The figures of acab45a and 6d37c6d
+
+Set A ran acab45a on newer processors, and set B ran 6d37c6d on older ones. Both had two archives and were aged by load. Latencies are p50 / p99 in ms.
+
+| Measure | Target | Set A | Set B | Met |
+|---|---|---|---|---|
+| One validator, 2.4 to 2.6 GB | 10 s | 13.0, 13.1, 12.7 s | 16.7, 20.8, 13.6 s | no |
+| A plain copy of as many bytes | slower than the rejoin | 7.2, 5.6, 6.1 s | 8.7, 8.0, 19.5 s | one of six |
+| The joiner's CPU time | 25 s | 30, 30, 30 s | 40, 45, 32 s | no |
+| Its peak memory | 2.5 GB | 3.6, 3.7, 3.7 GB | 3.9, 3.8, 2.9 GB | no |
+| Worst window's p99 | 500 ms | 605 ms for all three | 851; 1,958; 2,048 ms | no |
+| Restart with a current disk (not audited) | 4 s | | 5.2, 6.4, 6.0 s | no |
+| 13 at once | 20 s | 20.9, 26.0, 27.4 s | | no |
+| Settlement p99 meanwhile | 1 s | 10.2, 10.6, 5.2 s | | no |
+| 30 at once, until ready | 20 s | 22.8, 25.5, 33.3 s | | no |
+| The same, until the backlog is drained | 30 s | 44, 48, 61 s | | no |
+
+| Measure | Target | Set A | Set B | Met |
+|---|---|---|---|---|
+| 30,000/s for 120 s | 100 / 250 | 145 / 416; 161 / 429; 143 / 573 | 269 / 1,152; 286 / 1,427; 301 / 1,440 | no |
+| Its worst window's p99 | 500 | 570; 544; 883 | 1,638; 3,840; 3,354 | no |
+| Its CPU time per payment and validator | 30 us at capacity | 62, 62, 63 us | 68, 69, 70 us | no |
+| The same for 40 s, and one merchant receives half | 100 / 250 | 170 / 640 | | no |
+| 40,000/s for 120 s | | 188 / 582, at 52 us | | |
+| 55,000/s for 30 s | | 490 / 2,112, at 41 us | | |
+| A balance read at 30,000/s: gRPC; the Go client, with its proof * | p99 10 | 5 / 20; 14 / 67 | | no |
+| A payment lookup, likewise * | p99 10 | 23 / 139; 45 / 248 | | no |
+
+\* The worst of three series of about 180 calls, from the loaded client VM. A call that reads nothing took 5 / 17.
