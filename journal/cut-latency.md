@@ -73,3 +73,7 @@ Three traced runs of that last layout, without the pacing change and at a load a
 Their steady p99 was already 1 to 5 s. In the worst, batches continued. The slow payments were those of the 32 new clients, which share one process: their first sessions timed out
 after 0.5 s, and later ones took up to 3.5 s to open. By reading, each session starts up to 12 hedged TLS handshakes, which then compete for the same cores. That would also explain why the first second
 of 40 new clients has a p99 of 1.2 to 1.9 s on the idle machine, with either commit. A limit on concurrent handshakes was not tried.
+
+## After the later changes to consensus
+
+A series of three, fixed beforehand, at 2b34d71 with four validators (**measured**): the cut's p99 was 816, 550 and 771 ms, and the heal's 86, 132 and 152. All audits passed.
