@@ -145,3 +145,9 @@ The faults, the time of the kill and the seed are unchanged, and `inspect` chang
 
 A wait for a later savepoint before the kill was rejected, because no upgrade would then meet an unsaved chain. A first draft ran `inspect` after the
 configuration had gained keys that 444d282 rejects, and so failed with seeds 285963, 641457 and 842197. All three pass now.
+
+A model that did not write 2b34d71 reviewed it by reading the code and the manual, and ran no test. Verdict: the old test was wrong, and the replacement is as strict for this build.
+`docs/internals/storage.md` (Failures) specifies the replay, and `Open` of both builds marks such a chain `restoring`. `inspect` of 444d282 opens the data read-only, and this build cannot influence its list.
+An unlisted chain, a second `restoring` line, a `refused` or `stopped` chain and a restore from peers still match the pattern. A replay that never ends fails the new read.
+One case is newly accepted: the test does not check that a listed chain had an injected save failure, so the previous build could list a replayable chain without cause.
+That would be a defect of the previous executable, and replay would still be this build's correct response.
