@@ -190,3 +190,19 @@ Those four had 402,410 payments, 22,574 record writes and 391,005 records in the
 - Since acab45a, nodes with 4 cores make one pass, so the repeat set `max_late_pivot_cores` on the joiners. Only `buffered` cut the power in a restore with the default setting.
 - A wipe of every validator (F1), 30 of 40 (F3), corrupt snapshots, Byzantine members, rollbacks, clock steps, history stores, several nodes per validator, and every figure for speed.
 - The bounds on a faulty leader's term and on throttled delivery, which need Byzantine members.
+
+## 44f0b83 on separate machines
+
+Two attempts, each by a checker who wrote none of the product. All figures are **measured**.
+
+The first was void. The script's second network never started, and its last steps had no barrier, so `main` failed when the validators stopped before the final audit. Both errors were repaired.
+
+| Scenario of the second attempt | Seed | Result |
+|---|---|---|
+| `main` | 638487139 | Passed, with 1,663,512 payments and no missed stage |
+| `noextentsync`, a control | 117024508 | Failed, as it must |
+| `upgrade` | 577590183 | **Failed**, and was not repeated |
+
+`upgrade` found a backlog of 447 where it requires 1,000, possibly because a restart cleared the held delivery. Its record client then stopped at `quota_exceeded`, for record 400 of
+one chain, seven seconds after the switch to protocol version 2. That version has a default quota, but we did not confirm that this chain had reached it. The final audit did not run, so
+**the upgrade is unverified on separate machines at this commit**. `buffered`, `dissolve` and `nosync` did not run either.
