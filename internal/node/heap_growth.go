@@ -2,7 +2,6 @@ package node
 
 import (
 	"runtime/debug"
-	"runtime/metrics"
 
 	"github.com/corvane-pay/cairn/internal/node/host"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -35,7 +34,7 @@ func (g *heapGrowth) updateGCPercent(replicas *host.Host, maxPercent int) {
 	if !g.hasRestored {
 		return
 	}
-	if percent := g.advanceGCPercent(measureLiveHeap(), replicas.IsRejoining(), maxPercent); percent != g.gcPercent {
+	if percent := g.advanceGCPercent(readGCSample().liveBytes, replicas.IsRejoining(), maxPercent); percent != g.gcPercent {
 		g.gcPercent = percent
 		debug.SetGCPercent(percent)
 	}
@@ -49,11 +48,4 @@ func (g *heapGrowth) advanceGCPercent(liveBytes uint64, isRejoining bool, maxPer
 	percentBytes := max(liveBytes/100, 1)
 	headroomBytes := max(rejoinGCPercent*percentBytes, rejoinHeadroomBytes) + g.addedBytes
 	return min(int(headroomBytes/percentBytes)/gcPercentStep*gcPercentStep, maxPercent)
-}
-
-// measureLiveHeap returns the bytes that the latest collection found reachable.
-func measureLiveHeap() uint64 {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	return samples[0].Value.Uint64()
 }

@@ -115,7 +115,7 @@ func checkResources(directory *storage.Directory, limits *RuntimeOptions) error 
 				humanize.IBytes(usage.AvailBytes), humanize.IBytes(required))
 		}
 	}
-	if liveBytes := measureLiveHeap() + directory.Store.PageCache.MeasureBytes(); liveBytes > limits.MaxLiveHeapBytes {
+	if liveBytes := readGCSample().liveBytes + directory.Store.PageCache.MeasureBytes(); liveBytes > limits.MaxLiveHeapBytes {
 		return fmt.Errorf("admitting no operations: the live heap with the page cache is %s, expected at most %s",
 			humanize.IBytes(liveBytes), humanize.IBytes(limits.MaxLiveHeapBytes))
 	}
