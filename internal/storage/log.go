@@ -146,19 +146,34 @@ func (l *Log) Append(entries []Entry) error {
 	})
 }
 
-func (l *Log) writeEntries(entries []Entry) (err error) {
-	for index := range entries {
-		if l.buffer, err = l.active.encodeEntries(l.buffer, entries[index:index+1]); err != nil {
+// writeEntries copies the data, because a write may modify its argument. It does so in
+// parts, so that the capacity of l.buffer does not depend on the largest batch.
+func (l *Log) writeEntries(entries []Entry) error {
+	for _, entry := range entries {
+		if err := l.active.addNewEntry(&entry); err != nil {
 			return err
 		}
-		if len(l.buffer) >= appendBufferBytes || index == len(entries)-1 {
-			if _, err := l.file.Write(l.buffer); err != nil {
+		l.buffer = appendRecordHeader(l.buffer, entry)
+		data := entry.Data
+		for len(l.buffer)+len(data) >= appendBufferBytes {
+			freeBytes := max(0, appendBufferBytes-len(l.buffer))
+			l.buffer, data = append(l.buffer, data[:freeBytes]...), data[freeBytes:]
+			if err := l.flushBuffer(); err != nil {
 				return err
 			}
-			l.buffer = l.buffer[:0]
 		}
+		l.buffer = append(l.buffer, data...)
 	}
-	return nil
+	return l.flushBuffer()
+}
+
+func (l *Log) flushBuffer() error {
+	if len(l.buffer) == 0 {
+		return nil
+	}
+	_, err := l.file.Write(l.buffer)
+	l.buffer = l.buffer[:0]
+	return err
 }
 
 // Prune deletes the segments that hold only batches below height, except the

@@ -189,3 +189,14 @@ func TestConcurrentReadReturnsBatchOrErrPruned(t *testing.T) {
 	}
 	require.NoError(t, reader.Wait())
 }
+
+func TestLogRetainsNoBufferOfALargeBatch(t *testing.T) {
+	log, _ := openTestLog(t, vfs.NewMem())
+	entries := newBatchEntries(1)
+	entries[0].Data = bytes.Repeat([]byte{7}, 8<<20)
+	require.NoError(t, log.Append(entries))
+	require.LessOrEqual(t, cap(log.buffer), 2*appendBufferBytes)
+	_, body, err := log.ReadBatch(1)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(entries[0].Data, body))
+}

@@ -43,11 +43,17 @@ const (
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func appendRecord(buffer []byte, entry Entry) []byte {
+	return append(appendRecordHeader(buffer, entry), entry.Data...)
+}
+
+// appendRecordHeader appends the part of a record that precedes entry.Data.
+func appendRecordHeader(buffer []byte, entry Entry) []byte {
 	start := len(buffer)
 	buffer = binary.BigEndian.AppendUint32(append(buffer, 0, 0, 0, 0), uint32(len(entry.Data)))
 	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(entry.Kind)), uint64(entry.Height))
-	buffer = append(append(buffer, entry.HeaderHash[:]...), entry.Data...)
-	binary.BigEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+checksumBytes:], castagnoli))
+	buffer = append(buffer, entry.HeaderHash[:]...)
+	headerChecksum := crc32.Checksum(buffer[start+checksumBytes:], castagnoli)
+	binary.BigEndian.PutUint32(buffer[start:], crc32.Update(headerChecksum, castagnoli, entry.Data))
 	return buffer
 }
 
@@ -210,15 +216,20 @@ func (s *segmentIndex) addCertificate(certificate Entry, position extent) error 
 // encodeEntries indexes entries and appends their records to buffer.
 func (s *segmentIndex) encodeEntries(buffer []byte, entries []Entry) ([]byte, error) {
 	for _, entry := range entries {
-		if entry.Kind == entryMarker {
-			entry.Height = protocol.BatchHeight(s.size)
-		}
-		if err := s.addEntry(entry); err != nil {
+		if err := s.addNewEntry(&entry); err != nil {
 			return nil, err
 		}
 		buffer = appendRecord(buffer, entry)
 	}
 	return buffer, nil
+}
+
+// addNewEntry is addEntry for an entry that is about to be written. It gives a marker its offset.
+func (s *segmentIndex) addNewEntry(entry *Entry) error {
+	if entry.Kind == entryMarker {
+		entry.Height = protocol.BatchHeight(s.size)
+	}
+	return s.addEntry(*entry)
 }
 
 // listCarriedEntries returns what a new segment must repeat.
