@@ -46,6 +46,8 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context, executionMemory: acquireExecutionMemory()}
 	due := l.schedule.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
 	execution.splitInput(&input, due)
+	// Voters would reject a batch with a block of another partition's chain.
+	execution.changes = slices.DeleteFunc(execution.changes, func(c change) bool { return l.config.Network.PartitionOf(c.id) != l.config.Partition })
 	changes := execution.changes
 	buildChange := func(index int, draft *chain.Draft) error { return changes[index].buildEffects(context, draft) }
 	l.executor.runChanges(execution, buildChange)

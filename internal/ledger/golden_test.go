@@ -89,14 +89,25 @@ func (n *testNetwork) executeCompetitor() {
 
 // The executor of commit 444d282 produced the digests.
 func TestVersion1BatchesEqualThoseOfTheReleasedExecutor(t *testing.T) {
-	for seed, expected := range []string{
+	requireBatchDigests(t, protocol.Version1,
 		"6ac7910922322ee90820a9ad6f974f5a",
 		"8be4116164ea299af43243ce24c6a20e",
 		"bc44cd5ffd20e7557f1ec1264a29dbc1",
 		"b290674398a8816b79cd9d062c870c80",
-	} {
+	)
+}
+
+// The executor of commit f5c4ce1 produced the digests.
+func TestVersion2BatchesEqualThoseOfTheReleasedExecutor(t *testing.T) {
+	requireBatchDigests(t, protocol.Version2, "4e09986bebbd515a67ef1bac2e2954de", "9a92e931dfecfac649f8e42f8d34e408")
+}
+
+// requireBatchDigests executes one seeded history for each of expectedDigests.
+func requireBatchDigests(t *testing.T, version uint32, expectedDigests ...string) {
+	t.Parallel()
+	for seed, expected := range expectedDigests {
 		n, random, digest := newChannelNetwork(t, mixedChainCount, []int{1 << 30, 40_000}[seed%2]), rand.New(rand.NewPCG(uint64(seed), 0)), sha256.New()
-		n.genesis.Committee.ProtocolVersion = 1
+		n.genesis.Committee.ProtocolVersion = version
 		var err error
 		n.verifier, err = protocol.NewVerifier(n.genesis, nil, nil)
 		require.NoError(t, err)

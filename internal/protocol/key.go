@@ -64,8 +64,8 @@ func (r *EpochRecord) ValidateKeys() error {
 	return nil
 }
 
-// validateKeys checks the keys to which o gives authority.
-func (o *Operation) validateKeys() error {
+// ValidateKeys checks the keys to which o gives authority. Each costs about as much as a signature check.
+func (o *Operation) ValidateKeys() error {
 	switch o.Kind {
 	case OperationChangeOwner, OperationOpenChain:
 		if err := o.Owner.Validate(); err != nil {

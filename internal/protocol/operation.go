@@ -209,13 +209,19 @@ func (o *Operation) ValidateForVersion(version uint32) error {
 	if first := o.Kind.GetFirstVersion(); first > max(version, Version1) {
 		return fmt.Errorf("a %s operation needs protocol version %d, but the version is %d", o.Kind, first, version)
 	}
-	if err := o.validateFields(); err != nil || version < Version2 {
+	err := o.ValidateFields()
+	if err == nil && o.Kind == OperationChangeCommittee {
+		err = o.Change.Record.Validate()
+	}
+	if err != nil || version < Version2 {
 		return err
 	}
-	return o.validateKeys()
+	return o.ValidateKeys()
 }
 
-func (o *Operation) validateFields() error {
+// ValidateFields is the part of Validate that takes no longer than decoding o.
+// It leaves out ValidateKeys and the record of a committee change.
+func (o *Operation) ValidateFields() error {
 	if !o.ID.IsValid() {
 		return fmt.Errorf("operation ID %s is not a UUIDv7", o.ID)
 	}
@@ -257,7 +263,6 @@ func (o *Operation) validateFields() error {
 		if o.Change == nil {
 			return errors.New("committee change is missing")
 		}
-		return o.Change.Record.Validate()
 	default:
 		return fmt.Errorf("operation kind is %s", o.Kind)
 	}

@@ -224,10 +224,11 @@ func (v *Verifier) verifyAuthorization(change *CommitteeChange) error {
 	if !known {
 		return fmt.Errorf("%w before proposed epoch %d", ErrUnknownEpoch, change.Record.Epoch)
 	}
-	if err := previous.CheckSuccessor(&change.Record); err != nil {
+	// The signatures come first, because validating the record's keys can cost a hundred times as much.
+	if err := previous.VerifyGovernanceSignatures(v.scheme, change.Record.ComputeDigest(v.network.ID), change.GovernanceSignatures); err != nil {
 		return err
 	}
-	return previous.VerifyGovernanceSignatures(v.scheme, change.Record.ComputeDigest(v.network.ID), change.GovernanceSignatures)
+	return previous.CheckSuccessor(&change.Record)
 }
 
 // VerifyCommitteeChange checks what authorizes a ChangeCommittee operation: the

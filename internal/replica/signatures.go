@@ -60,9 +60,18 @@ func (s *signatureStage) verifyRequests(requests []chain.Request) []error {
 	return s.verifyInGroups(requests, groupSize, new(atomic.Bool))
 }
 
-// verifyCheck is verifyRequests for the mempool's operations.
+// verifyCheck is verifyRequests for the mempool's operations. It also validates the keys of those that are authorized.
 func (s *signatureStage) verifyCheck(check *mempool.Check) []error {
-	return append(s.verifyRequests(check.Requests[:check.FirstSuspect]), s.verifyRequests(check.Requests[check.FirstSuspect:])...)
+	results := append(s.verifyRequests(check.Requests[:check.FirstSuspect]), s.verifyRequests(check.Requests[check.FirstSuspect:])...)
+	for index := range results {
+		if results[index] != nil {
+			continue
+		}
+		if err := check.Requests[index].Operation.ValidateKeys(); err != nil {
+			results[index] = fmt.Errorf("%w: %w", ErrInvalidOperation, err)
+		}
+	}
+	return results
 }
 
 // verifyInGroups gives ErrInterrupted for the groups that have not begun when isCanceled is set.

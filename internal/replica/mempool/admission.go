@@ -31,8 +31,11 @@ func (p *Pool) AddForwarded(peer protocol.PublicKey, operations []protocol.Opera
 
 // admitOperation queues operation for its signature check, unless its result is already known.
 func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waiters []resultWaiter) (result Result, isDecided bool) {
-	if err := operation.Validate(); err != nil {
+	if err := operation.ValidateFields(); err != nil {
 		return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
+	}
+	if p.network.PartitionOf(operation.Chain) != p.header.Partition {
+		return Result{Err: fmt.Errorf("%w: chain %d is not in partition %d", ErrInvalidOperation, operation.Chain, p.header.Partition)}, true
 	}
 	request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(p.network.ID)}
 	if original := p.findCopy(&request); original != nil {
@@ -92,6 +95,9 @@ func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chain
 	now := max(p.header.Timestamp, protocol.NewTimestamp(offered.arrivalTime))
 	if lead := operation.ID.Timestamp().Sub(now); lead > p.network.OperationTTL/2 {
 		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the network's time", ErrInvalidOperation, operation.ID, lead)
+	}
+	if operation.Change != nil && offered.source.committeeChangeCount >= maxCommitteeChanges {
+		return fmt.Errorf("%w: %d committee changes are pending", ErrOverloaded, maxCommitteeChanges)
 	}
 	if p.fillsRestrictedShare(p.usage) && p.config.IsChainBlocked(operation.Chain) {
 		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)

@@ -9,7 +9,7 @@ import (
 // MaxSuspectRequests bounds the time for which restricted peers can delay one Check.
 const MaxSuspectRequests = 64
 
-// Check is a group of operations whose authorization the caller verifies.
+// Check is a group of operations whose authorization, and then whose keys, the caller verifies.
 type Check struct {
 	// Requests may be read from any goroutine.
 	Requests []chain.Request

@@ -27,6 +27,8 @@ const (
 	forwarderRestriction = time.Minute
 	// maxCensoredOperations bounds the overdue operations that one sweep shows to every member.
 	maxCensoredOperations = 4
+	// maxCommitteeChanges bounds the pending committee changes of one source. Each can need dozens of signature checks.
+	maxCommitteeChanges = 32
 
 	// A chain's share of each queue: its pending operations, and its messages without an ack.
 	// What exceeds the share uses only the capacity that other chains leave idle.
