@@ -114,7 +114,7 @@ type Config struct {
 	// replacing corrupt local copies and stored, which may be nil. It then calls done on the loop.
 	FetchSnapshot func(id protocol.ChainID, entry protocol.ManifestEntry, stored *protocol.ManifestEntry, done func(error))
 	// MayDropLog, if set, reports that a stopped chain can be fetched from peers after a restart, so
-	// that the log need not keep its batches. Once true for a chain, it must stay true.
+	// that the log need not keep its batches. It affects only RetentionFloor: a restart replays them if they remain.
 	MayDropLog func(id protocol.ChainID) bool
 
 	// OnChainStateChange reports that a chain has stopped running or runs again.

@@ -61,12 +61,15 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	for _, unsaved := range savepoint.Unsaved {
 		slot := l.cache.registerSlot(l.cache.findSlot(unsaved.Chain))
 		slot.stored, slot.unsavedSince = checkpoint{}, unsaved.ReplayFrom
-		state := StateRefused
-		if unsaved.ReplayFrom != 0 {
-			state = StateRestoring
+		if stored := unsaved.Stored; stored != nil {
+			slot.stored = newUnloadedCheckpoint(*stored)
+			if unsaved.ReplayFrom == 0 && stored.BatchHeight < slot.latest.getEntry().BatchHeight {
+				slot.unsavedSince = stored.BatchHeight + 1 // Earlier releases erased the height, even if the log kept the batches.
+			}
 		}
-		if unsaved.Stored != nil {
-			slot.stored = newUnloadedCheckpoint(*unsaved.Stored)
+		state := StateRefused
+		if slot.unsavedSince != 0 {
+			state = StateRestoring
 		}
 		if slot.state != StateStopped {
 			l.states.disableChain(slot, state, errNotInSavepoint)

@@ -40,10 +40,20 @@ type repair struct {
 	last       checkpoint // the last checkpoint that replay has passed
 	version    chain.Packed
 	nextHeight protocol.BatchHeight
+	// No batch above checkpointHeight and below replayStart affects the chain.
+	checkpointHeight, replayStart protocol.BatchHeight
 	// unqueued holds the checkpoints of the current step. Each is saved, so that
 	// the store sees the same sequence of differences as before the failure.
 	unqueued []checkpoint
 	err      error
+}
+
+// setNextHeight skips the batches that cannot affect the chain, because a restore may have left a gap there.
+func (r *repair) setNextHeight(height protocol.BatchHeight) {
+	r.nextHeight = height
+	if height > r.checkpointHeight {
+		r.nextHeight = max(height, r.replayStart)
+	}
 }
 
 func (p *repairer) queueRepair(slot *chainSlot, wasFetched bool) {
@@ -62,8 +72,9 @@ func (p *repairer) startRepairStep() {
 			return false // The stored checkpoint is ahead of the replayed log.
 		}
 		// Each step skips the batches before the first effect, because the log does not keep them.
-		firstEffect := min(cmp.Or(r.slot.unsavedSince, p.committed.getNextHeight()), p.findReplayStart(r.slot))
-		r.nextHeight = max(r.nextHeight, firstEffect, r.base.getEntry().BatchHeight+1)
+		r.checkpointHeight, r.replayStart = r.slot.latest.getEntry().BatchHeight, p.findReplayStart(r.slot)
+		firstEffect := min(cmp.Or(r.slot.unsavedSince, p.committed.getNextHeight()), r.replayStart)
+		r.setNextHeight(max(r.nextHeight, firstEffect, r.base.getEntry().BatchHeight+1))
 		repairs, first, areLoaded = append(repairs, r), min(first, r.nextHeight), areLoaded && !r.version.IsZero()
 		return true
 	})
@@ -103,7 +114,8 @@ func (p *repairer) runRepairStep(repairs []*repair, first, last protocol.BatchHe
 			if !needsBatch(r) {
 				continue
 			}
-			r.nextHeight, r.err = height+1, err
+			r.setNextHeight(height + 1)
+			r.err = err
 			if index, found := findChange(changes, r.id); found {
 				p.applyRepairChange(r, context, &changes[index])
 			}

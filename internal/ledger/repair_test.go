@@ -157,3 +157,43 @@ func TestRepairedChainIsUnknownUntilItsFirstBlock(t *testing.T) {
 	_, ok := n.subject.PeekChain(laterChain)
 	require.False(t, ok)
 }
+
+// stopChainAfterCheckpoint fails the save of a checkpoint of chain 0, and then certifies savepoints that do not affect it.
+func (n *testNetwork) stopChainAfterCheckpoint() {
+	n.isFetchFailing = true
+	n.subject.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(0))}})
+	n.certifyRecordCheckpoint(1, 5*time.Second)
+	for range 3 {
+		n.certifyBatch(n.reference, 5*time.Second, 0)
+	}
+	n.subject.loop.runUntilIdle()
+	n.subject.faults.Set(fault.Settings{})
+}
+
+// A restore can leave a gap in the log that no peer can refill.
+func TestRepairReadsNoBatchBetweenLatestCheckpointAndNextEffect(t *testing.T) {
+	n := newTestNetwork(t, 1, DefaultOptions())
+	n.stopChainAfterCheckpoint()
+	n.subject.Close()
+	n.subject.openLedger(nil)
+	readBatch := n.subject.config.ReadBatch
+	n.subject.config.ReadBatch = func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+		if height == 3 {
+			return nil, storage.ErrCorrupt
+		}
+		return readBatch(height)
+	}
+	n.subject.loop.runUntilIdle()
+	require.NoError(t, n.compareNodes(initialBalance))
+}
+
+func TestChainIsReplayedFromSavepointWithoutItsReplayHeight(t *testing.T) {
+	n := newTestNetwork(t, 1, DefaultOptions())
+	n.stopChainAfterCheckpoint()
+	savepoints := n.subject.store.ListSavepoints()
+	savepoints[len(savepoints)-1].Unsaved[0].ReplayFrom = 0
+	n.subject.Close()
+	n.subject.openLedger(nil)
+	n.subject.loop.runUntilIdle()
+	require.NoError(t, n.compareNodes(initialBalance))
+}

@@ -191,9 +191,6 @@ func (s *saver) collectUnsaved(queued *queuedSavepoint) (unsaved []storage.Unsav
 			if slot.stored.exists() {
 				missing.Stored = new(slot.stored.entry)
 			}
-			if slot.state == StateStopped && s.config.MayDropLog != nil && s.config.MayDropLog(id) {
-				missing.ReplayFrom = 0
-			}
 			unsaved = append(unsaved, missing)
 		case slot.state == StateRunning && slot.queuedSaves == 0: // A repair queues its saves behind later savepoints.
 			s.states.markSaved(slot)
@@ -208,7 +205,9 @@ func (s *saver) collectUnsaved(queued *queuedSavepoint) (unsaved []storage.Unsav
 func (l *Ledger) RetentionFloor() protocol.BatchHeight {
 	floor := l.saver.durable.Certificate.Header.ReplayFrom
 	for _, unsaved := range l.saver.durable.Unsaved {
-		floor = min(floor, cmp.Or(unsaved.ReplayFrom, floor))
+		if l.config.MayDropLog == nil || !l.config.MayDropLog(unsaved.Chain) {
+			floor = min(floor, cmp.Or(unsaved.ReplayFrom, floor))
+		}
 	}
 	return floor
 }

@@ -49,7 +49,11 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 			return integrity.Intact.Union(history.ListConfirmedRanges()), missing.Subtract(history.ListStoredRanges())
 		}
 	case len(integrity.Missing) > 0:
-		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), r.log.FirstHeight()-1)))
+		firstNeeded := r.log.FirstHeight()
+		if r.ledger != nil {
+			firstNeeded = min(firstNeeded, r.ledger.RetentionFloor()) // A chain that a restore has refused is replayed across its gap.
+		}
+		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), firstNeeded-1)))
 	}
 	return integrity.Intact, missing
 }

@@ -128,6 +128,7 @@ func (r *Replica) runMaintenance() {
 		r.forwardCheckpointRequests()
 		r.checkCheckpointAge()
 	}
+	r.trackStoppedChains()
 	r.pruneStorage()
 	r.publishStatus()
 	r.config.Loop.Schedule(r.options.MaintenanceInterval, func() { r.runTask(r.runMaintenance) })

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -29,7 +30,8 @@ type startupState struct {
 	hasTriedGenesis bool
 	storeLoop       countingLoop
 	fenceReporter   fenceReporter
-	stoppedChains   map[protocol.ChainID]stoppedChain
+	// quorumDurations is how long a quorum has run each stopped chain without interruption.
+	quorumDurations map[protocol.ChainID]time.Duration
 }
 
 // recoverLog initializes the follower and the consensus machine from the disk.

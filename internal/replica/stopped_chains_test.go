@@ -4,37 +4,115 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
+
+// loseChainSave stops chain 0 on each of nodes with a failed save that leaves nothing in the store.
+func (c *testCluster) loseChainSave(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(0))}})
+	}
+	require.NoError(c.t, nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+	for _, n := range nodes {
+		c.waitUntil("stopped chain", func() bool { return len(n.Status().UnavailableChains) > 0 })
+		n.faults.Set(fault.Settings{})
+	}
+}
+
+// payOtherChains makes one payment per second that involves neither chain 0 nor chain 1.
+func (n *testNode) payOtherChains(duration time.Duration) {
+	for range duration / time.Second {
+		n.cluster.RunFor(time.Second)
+		require.NoError(n.cluster.t, n.submitOperation(n.cluster.newTransfer(2, 3, 0)).Err)
+	}
+}
+
+// restartAndPay restarts every node, and requires that chain 0 then runs on all of them.
+func (c *testCluster) restartAndPay() {
+	for _, n := range c.nodes {
+		n.restartProcess()
+	}
+	c.RunFor(time.Second)
+	c.waitUntilReady()
+	require.NoError(c.t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+func (n *testNode) eraseLogAndStore() {
+	n.files, n.engine = vfs.NewMem(), storage.NewMemoryEngine(n.faults)
+}
 
 func TestStoppedChainPinsTheLogOnlyWithoutAQuorum(t *testing.T) {
 	for name, stoppedCount := range map[string]int{"one validator": 1, "two validators": 2, "all validators": 4} {
 		t.Run(name, func(t *testing.T) {
-			c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
-			stopped := c.nodes[:stoppedCount]
-			for _, n := range stopped {
-				n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(0))}})
-			}
-			require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
-			c.waitUntil("stopped chain", func() bool { return len(c.nodes[0].Status().UnavailableChains) > 0 })
-			stopHeight := c.nodes[0].Status().AppliedHeight
-			for range stoppedChainRetention/time.Second + 30 {
-				c.RunFor(time.Second)
+			var archives []protocol.PublicKey
+			c := launchCluster(t, func(config *Config) {
+				config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+			})
+			archives = []protocol.PublicKey{{1}}
+			c.loseChainSave(c.nodes[:stoppedCount]...)
+			n := c.nodes[0]
+			stopHeight := n.Status().AppliedHeight
+			for end := c.Now().Add(stoppedChainRetention + 30*time.Second); c.Now().Before(end); {
+				n.reportArchivedHeight(archives[0], n.Status().AppliedHeight)
 				require.NoError(t, c.nodes[3].submitOperation(c.newTransfer(2, 3, 0)).Err)
 			}
 
-			require.Equal(t, stoppedCount == 1, c.nodes[0].Status().FirstLogHeight > stopHeight)
-
-			for _, n := range stopped {
-				n.faults.Set(fault.Settings{})
-				n.restartProcess()
-			}
-			c.RunFor(time.Second)
-			c.waitUntilReady()
-			require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+			require.Equal(t, stoppedCount == 1, n.Status().FirstLogHeight > stopHeight)
+			archives = nil
+			c.restartAndPay()
 		})
 	}
+}
+
+func TestSurvivorOfMassWipeRebuildsItsStoppedChain(t *testing.T) {
+	for name, prunes := range map[string]bool{"complete log": false, "pruning without an archive": true} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = prunes })
+			c.loseChainSave(c.nodes[0])
+			require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)).Err)
+			c.nodes[1].payOtherChains(stoppedChainRetention + 10*time.Second)
+			for _, n := range c.nodes[1:] {
+				n.eraseLogAndStore()
+			}
+			c.restartAndPay()
+		})
+	}
+}
+
+func TestStoppedChainPinsTheLogAgainOnceItsQuorumIsSilent(t *testing.T) {
+	c := launchCluster(t, nil)
+	c.loseChainSave(c.nodes[0])
+	c.RunFor(stoppedChainRetention + 10*time.Second)
+	require.True(t, c.nodes[0].mayDropLog(0))
+	c.nodes[1].loop.Stop()
+	c.waitUntil("pinned log", func() bool { return !c.nodes[0].mayDropLog(0) })
+}
+
+func TestRestoreKeepsChainThatNoPeerServes(t *testing.T) {
+	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
+	c.loseChainSave(c.nodes...)
+	for index, n := range c.nodes {
+		n.loop.Stop()
+		c.RunFor(5 * time.Second)
+		other := c.nodes[(index+1)%len(c.nodes)]
+		other.payOtherChains(2 * maxLagIntervals * n.network.CheckpointInterval)
+		stopped, stopHeight := n.unavailableChains, n.Status().AppliedHeight
+		for _, source := range c.nodes {
+			source.dropsBatches = true // Otherwise catching up ends before the restore starts.
+		}
+		n.restartProcess()
+		n.unavailableChains = stopped // As after a pause of the process.
+		c.waitUntil("restore", func() bool { return n.ledger != nil && n.startup.pivot.Header.Height > stopHeight })
+		for _, source := range c.nodes {
+			source.dropsBatches = false
+		}
+		c.waitUntil("ready node", func() bool { return n.Status().Phase == PhaseReady })
+		other.payOtherChains(5 * time.Second)
+	}
+	c.restartAndPay()
 }

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -11,7 +13,7 @@ import (
 // log from its ReplayFrom, it is the durable state of a partition. It is immutable.
 type Savepoint struct {
 	Certificate *protocol.Certificate
-	// Unsaved lists the chains whose snapshots the store lacks.
+	// Unsaved lists, in ascending order, the chains whose snapshots the store lacks.
 	Unsaved []UnsavedChain
 }
 
@@ -27,6 +29,22 @@ type UnsavedChain struct {
 
 // Height returns the height of the batch.
 func (s *Savepoint) Height() protocol.BatchHeight { return s.Certificate.Header.Height }
+
+// FindUnsaved returns the element of Unsaved for chain id, or nil.
+func (s *Savepoint) FindUnsaved(id protocol.ChainID) *UnsavedChain {
+	index, found := slices.BinarySearchFunc(s.Unsaved, id, func(unsaved UnsavedChain, id protocol.ChainID) int { return cmp.Compare(unsaved.Chain, id) })
+	if !found {
+		return nil
+	}
+	return &s.Unsaved[index]
+}
+
+// IsKeyOfUnsavedChain reports whether key may be part of the stored checkpoint of a chain in savepoint.Unsaved.
+func (p *PartitionStore) IsKeyOfUnsavedChain(savepoint *Savepoint, key Key) bool {
+	id, hasChain := key.findChain()
+	unsaved := savepoint.FindUnsaved(id)
+	return hasChain && unsaved != nil && unsaved.Stored != nil && (!key.isHead() || key == p.LocateHead(id, unsaved.Stored.BatchHeight))
+}
 
 // AppendTo implements codec.Encoder.
 func (s *Savepoint) AppendTo(buffer []byte) []byte {

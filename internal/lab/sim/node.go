@@ -46,6 +46,8 @@ type node struct {
 	isRetired               bool
 	// resourceShortage is the result of replica.Config.CheckResources.
 	resourceShortage error
+	// restoreGapEnds holds, for each chain that a restore has refused, the first batch that the restore did not skip.
+	restoreGapEnds map[protocol.ChainID]protocol.BatchHeight
 }
 
 type disk struct {
@@ -177,6 +179,7 @@ func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.
 	if p.unavailableChains[id] == ledger.StateStopped && state != ledger.StateStopped {
 		p.simulation.checker.reportViolation("P3: stopped chain %d became %s on %s without a restart", id, state, p.node.Name)
 	}
+	p.recordRestoreGap(partition, id)
 	if state == ledger.StateRefused && !p.mayRefuseChain(partition, id) {
 		p.simulation.checker.reportViolation("%s refused chain %d although its store is intact: %w", p.node.Name, id, cause)
 	}
@@ -187,12 +190,22 @@ func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.
 	}
 }
 
+// recordRestoreGap notes a restore without chain id. Only a restore leaves a single savepoint that lacks a chain.
+func (p *process) recordRestoreGap(partition protocol.PartitionID, id protocol.ChainID) {
+	if savepoints := p.stores[partition].ListSavepoints(); len(savepoints) == 1 && savepoints[0].FindUnsaved(id) != nil {
+		if p.node.restoreGapEnds == nil {
+			p.node.restoreGapEnds = map[protocol.ChainID]protocol.BatchHeight{}
+		}
+		p.node.restoreGapEnds[id] = savepoints[0].Certificate.Header.ReplayFrom
+	}
+}
+
 // mayRefuseChain reports whether the store has failed, was corrupted, or was restored without chain id.
 // Any other refusal means that the node has lost its own data, which a fetch from peers would hide.
 func (p *process) mayRefuseChain(partition protocol.PartitionID, id protocol.ChainID) bool {
 	savepoints := p.stores[partition].ListSavepoints()
 	return p.hadStorageFault || p.node.isCorrupt || slices.ContainsFunc(savepoints[len(savepoints)-1].Unsaved, func(unsaved storage.UnsavedChain) bool {
-		return unsaved.Chain == id && (unsaved.Stored == nil || unsaved.ReplayFrom == 0)
+		return unsaved.Chain == id && (unsaved.Stored == nil || unsaved.ReplayFrom == 0 || unsaved.ReplayFrom < p.node.restoreGapEnds[id])
 	})
 }
 

@@ -62,3 +62,18 @@ func (r *reportSet) isChainBlocked(chain protocol.ChainID) bool {
 	}
 	return reported && runningCount < r.committee.record.Quorum()
 }
+
+// IsChainRunningOnQuorum reports whether a quorum of voting members have current reports that show chain
+// running. It is stronger than the negation of IsChainBlocked, which assumes that a silent member runs it.
+func (m *Machine) IsChainRunningOnQuorum(chain protocol.ChainID) bool {
+	runningCount := m.countMembers(func(member protocol.MemberIndex) bool {
+		return m.activity.isVoting(member) && m.reports.members[member].showsChainRunning(chain)
+	})
+	return runningCount > 0 && runningCount >= m.committee.record.Quorum()
+}
+
+// showsChainRunning is false for a missing or expired report, and beyond the end of a list that may be truncated.
+func (s *memberReport) showsChainRunning(chain protocol.ChainID) bool {
+	index, isListed := slices.BinarySearch(s.report.unavailable, chain)
+	return !s.reportTime.IsZero() && !isListed && index < protocol.MaxExcludedChains
+}

@@ -21,6 +21,8 @@ type reportSet struct {
 	sendTime time.Time
 	// withdrawalTime is when the node first sent its current withdrawal, or zero.
 	withdrawalTime time.Time
+	// knowsOwnChains reports that a ledger has set own.unavailable.
+	knowsOwnChains bool
 	// anyUnavailable is set while some member's report lists a chain.
 	anyUnavailable bool
 	margin         marginHistory
@@ -48,6 +50,7 @@ func (m *Machine) SetUnavailableChains(now time.Time, chains []protocol.ChainID)
 }
 
 func (r *reportSet) setUnavailable(chains []protocol.ChainID) {
+	r.knowsOwnChains = true
 	chains = slices.Compact(slices.Sorted(slices.Values(chains)))
 	chains = chains[:min(len(chains), protocol.MaxExcludedChains)]
 	if !slices.Equal(chains, r.own.unavailable) {
@@ -200,16 +203,21 @@ func (r *reportSet) updateReports() {
 		interval = timing.HeartbeatInterval
 	}
 	concernsAll := r.changed || len(own.unavailable) > 0 || own.marginMissed || own.withdrawn || r.suspectsTerm(own)
-	if !r.committee.isMember || !concernsAll && own.loadPercent == 0 || !r.startInterval(&r.sendTime, interval) {
+	// A member with an unavailable chain needs to know who runs it.
+	confirmsChains := r.anyUnavailable && r.knowsOwnChains
+	if !r.committee.isMember || !concernsAll && !confirmsChains && own.loadPercent == 0 || !r.startInterval(&r.sendTime, interval) {
 		return
 	}
 	if own.withdrawn && r.withdrawalTime.IsZero() {
 		r.withdrawalTime = r.now
 	}
 	r.changed = false
-	if concernsAll {
-		r.sendImmediately(own, r.committee.keys...)
-	} else {
-		r.sendImmediately(own, r.committee.keys[r.leader]) // Only the leader uses the load.
+	var recipients []protocol.PublicKey
+	for index, key := range r.committee.keys {
+		usesLoad := protocol.MemberIndex(index) == r.leader && own.loadPercent > 0
+		if concernsAll || usesLoad || confirmsChains && len(r.members[index].report.unavailable) > 0 {
+			recipients = append(recipients, key)
+		}
 	}
+	r.sendImmediately(own, recipients...)
 }

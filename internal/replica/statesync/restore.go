@@ -9,7 +9,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // RestoreCallbacks connect a restore to the replica. All but OnHead run on the loop.
@@ -245,18 +244,15 @@ func (s *Service) fetchChains(attempt *restore, pivot *protocol.Certificate, hea
 }
 
 func (s *Service) commitPivot(attempt *restore, pivot *protocol.Certificate) {
-	d, savepoint := attempt.download, &storage.Savepoint{Certificate: pivot}
+	d := attempt.download
 	slices.Sort(d.refused)
-	for _, id := range slices.Compact(d.refused) {
-		savepoint.Unsaved = append(savepoint.Unsaved, storage.UnsavedChain{Chain: id})
-	}
-	if count := len(savepoint.Unsaved); count > max(maxRefusedChains, int(pivot.Header.ManifestRoot.Count/2)) {
+	refused := slices.Compact(d.refused)
+	if count := len(refused); count > max(maxRefusedChains, int(pivot.Header.ManifestRoot.Count/2)) {
 		s.finishRestore(attempt, fmt.Errorf("%w of %d chains", ErrNoSource, count))
 		return
 	}
 	var err error
-	s.config.Loop.Offload(func() { err = s.config.Store.CommitRestore(savepoint, d.planner.listUnreferenced()) },
-		func() { s.finishRestore(attempt, err) })
+	s.config.Loop.Offload(func() { err = d.planner.commitSavepoint(pivot, refused) }, func() { s.finishRestore(attempt, err) })
 }
 
 func (s *Service) finishRestore(attempt *restore, err error) {

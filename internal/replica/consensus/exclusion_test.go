@@ -1,0 +1,39 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func TestOnlyCurrentAndCompleteReportsShowAChainRunning(t *testing.T) {
+	t.Parallel()
+	const lowChain, highChain = 1, 3 * protocol.MaxExcludedChains
+	c := launchCluster(t, 1, 4, 0)
+	observer := c.nodes[0].machine
+	announceChains := func(n *node, chains ...protocol.ChainID) {
+		n.scheduleInput(0, func() { n.machine.SetUnavailableChains(c.now, chains) })
+		c.runFor(4 * time.Second)
+	}
+	announceChains(c.nodes[0], lowChain, highChain)
+	for _, n := range c.nodes[1:] {
+		require.False(t, observer.IsChainRunningOnQuorum(lowChain), "missing report")
+		announceChains(n)
+	}
+	require.True(t, observer.IsChainRunningOnQuorum(highChain))
+
+	chains := []protocol.ChainID{highChain}
+	for index := range protocol.ChainID(protocol.MaxExcludedChains) {
+		chains = append(chains, 2*index)
+	}
+	announceChains(c.nodes[1], chains...)
+	require.False(t, observer.IsChainRunningOnQuorum(highChain), "truncated report")
+	require.True(t, observer.IsChainRunningOnQuorum(lowChain))
+
+	c.filter = func(from, _ *node, sent message) bool { return from != c.nodes[2] || sent.getKind() != kindReport }
+	c.runFor(5 * time.Second)
+	require.False(t, observer.IsChainRunningOnQuorum(lowChain), "expired report")
+}
