@@ -33,7 +33,8 @@ func (e *Execution) IterateOutcomes(yield func(*chain.Request, chain.Outcome) bo
 		id := requests[0].Operation.Chain
 		block := &blocks[sort.Search(len(blocks), func(index int) bool { return blocks[index].Chain >= id })]
 		for i := range block.Operations {
-			if !yield(&requests[i], chain.NewOutcome(block.Operations[i].Result, requests[i].Digest, block.Height, e.context.BatchHeight)) {
+			outcome := chain.NewOutcome(e.context.Epoch.ProtocolVersion, block.Operations[i].Result, requests[i].Digest, block.Height, e.context.BatchHeight)
+			if !yield(&requests[i], outcome) {
 				return
 			}
 		}

@@ -40,7 +40,14 @@ type EpochRecord struct {
 	ProtocolVersion     uint32      `json:"protocol_version"`
 	// LeaderTerm is the period of the leader schedule, or 0 for DefaultLeaderTerm. Version 1 has only 0.
 	LeaderTerm time.Duration `json:"leader_term_ns,omitempty"`
+	// NotAfter, unless it is 0, is the latest timestamp of a batch that may apply the change
+	// to this record. Only an epoch of Version3 or later can certify a record that has one.
+	NotAfter Timestamp `json:"not_after_ms,omitempty"`
 }
+
+// flagNotAfter is added to the encoded governance threshold of a record that has NotAfter. A record without
+// one keeps the encoding of Version2, so that a build without Version3 can decode the switch and report it.
+const flagNotAfter = 0x80
 
 // The default and the range of EpochRecord.LeaderTerm.
 const (
@@ -57,7 +64,18 @@ func (r *EpochRecord) CheckSuccessor(next *EpochRecord) error {
 	if next.ProtocolVersion < r.ProtocolVersion {
 		return fmt.Errorf("protocol version is %d, expected at least the current version %d", next.ProtocolVersion, r.ProtocolVersion)
 	}
+	if next.NotAfter != 0 && !r.HasVersion(Version3) {
+		return fmt.Errorf("a deadline needs protocol version %d, but the current version is %d", Version3, r.ProtocolVersion)
+	}
 	return next.Validate()
+}
+
+// CheckDeadline reports that the change to r can no longer be applied at time now.
+func (r *EpochRecord) CheckDeadline(now Timestamp) error {
+	if r.NotAfter != 0 && now > r.NotAfter {
+		return fmt.Errorf("the proposal for epoch %d expired at %v", r.Epoch, r.NotAfter.Time())
+	}
+	return nil
 }
 
 // FaultLimit returns f, the number of faulty members that the committee tolerates.
@@ -138,10 +156,17 @@ func (r *EpochRecord) VerifyGovernanceSignatures(scheme Scheme, digest Hash, sig
 // AppendTo implements codec.Encoder.
 func (r *EpochRecord) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendList(codec.AppendUvarint(buffer, r.Epoch), r.Members)
-	buffer = codec.AppendCount(codec.AppendArrays(buffer, r.GovernanceKeys), r.GovernanceThreshold)
+	threshold := r.GovernanceThreshold
+	if r.NotAfter != 0 {
+		threshold |= flagNotAfter
+	}
+	buffer = codec.AppendCount(codec.AppendArrays(buffer, r.GovernanceKeys), threshold)
 	buffer = codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.ProtocolVersion)
 	if r.HasVersion(Version2) {
 		buffer = codec.AppendInt64(buffer, r.LeaderTerm)
+	}
+	if r.NotAfter != 0 {
+		buffer = codec.AppendInt64(buffer, r.NotAfter)
 	}
 	return buffer
 }
@@ -151,11 +176,19 @@ func (r *EpochRecord) Decode(reader *codec.Reader) {
 	r.Epoch = Epoch(reader.ReadUvarint())
 	r.Members = codec.ReadList[Member](reader, MaxMembers)
 	r.GovernanceKeys = codec.ReadArrays[PublicKey](reader, MaxGovernanceKeys)
-	r.GovernanceThreshold = int(codec.ReadUnsigned[uint8](reader))
+	threshold := codec.ReadUnsigned[uint8](reader)
+	r.GovernanceThreshold = int(threshold &^ flagNotAfter)
 	reader.ReadFixed(r.RegistrarKey[:])
 	r.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
 	if r.HasVersion(Version2) {
 		r.LeaderTerm = time.Duration(reader.ReadInt64())
+	}
+	if threshold&flagNotAfter == 0 {
+		return
+	}
+	r.NotAfter = Timestamp(reader.ReadInt64())
+	if r.NotAfter == 0 {
+		reader.Failf("record of epoch %d has the deadline 0", r.Epoch)
 	}
 }
 

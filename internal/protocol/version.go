@@ -5,8 +5,9 @@ package protocol
 const (
 	Version1 = 1
 	Version2 = 2
+	Version3 = 3
 	// Version is the highest protocol version that this build executes, and that of a new network.
-	Version = Version2
+	Version = Version3
 )
 
 // HasVersion reports whether the rules that version introduced apply in r's epoch.

@@ -20,7 +20,7 @@ func TestSwitchFromVersion1UnderFaults(t *testing.T) {
 			_, err := s.runScenario()
 			require.NoError(t, err)
 			require.EqualValues(t, protocol.Version1, s.epochs[0].ProtocolVersion)
-			require.EqualValues(t, protocol.Version2, s.getLatestEpoch().ProtocolVersion)
+			require.EqualValues(t, protocol.Version, s.getLatestEpoch().ProtocolVersion)
 		})
 	}
 }

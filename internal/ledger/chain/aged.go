@@ -45,7 +45,8 @@ func (c *Chain) AddPast(past *Past) (*Chain, *protocol.Block, error) {
 		}
 	}
 	for _, id := range past.OperationIDs {
-		e.buffer = NewOutcome(protocol.ResultApplied, merkle.ComputeHash(id[:]), 0, 0).appendTo(e.buffer[:0])
+		// No operation has this digest, so an accounts file gives the same outcomes in every protocol version.
+		e.buffer = NewOutcome(protocol.Version1, protocol.ResultApplied, merkle.ComputeHash(id[:]), 0, 0).appendTo(e.buffer[:0])
 		e.batch.Set(id[:], e.buffer)
 		aged.state.HighestExecutedID = id
 	}

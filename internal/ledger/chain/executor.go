@@ -148,7 +148,7 @@ func (e *executor) writeBlockState(next *Chain) error {
 		}
 	}
 	for i, result := range e.results {
-		e.buffer = NewOutcome(result, e.executed[i].Digest, next.height+1, e.context.BatchHeight).appendTo(e.buffer[:0])
+		e.buffer = NewOutcome(e.context.Epoch.ProtocolVersion, result, e.executed[i].Digest, next.height+1, e.context.BatchHeight).appendTo(e.buffer[:0])
 		e.batch.Set(e.executed[i].Operation.ID[:], e.buffer)
 	}
 	return e.insertOutcomes(next)

@@ -68,7 +68,7 @@ func (e *executor) executeRequest(request Request) error {
 // within its time window and provably unused.
 func (e *executor) isExecutable(operation *protocol.Operation) (bool, error) {
 	isValid := operation.Chain == e.previous.id && operation.ValidateForVersion(e.context.Epoch.ProtocolVersion) == nil
-	if !isValid || !e.isInTimeWindow(operation.ID) {
+	if !isValid || !e.isInTimeWindow(operation.ID) || operation.Change != nil && !e.meetsDeadline(&operation.Change.Record) {
 		return false, nil
 	}
 	if _, isInBlock := e.executedIDs.findKey(operation.ID); isInBlock || e.previous.IsOutcomeDropped(operation.ID) {
@@ -81,6 +81,10 @@ func (e *executor) isExecutable(operation *protocol.Operation) (bool, error) {
 func (e *executor) isInTimeWindow(id protocol.OperationID) bool {
 	ttl, now := e.context.Network.OperationTTL, e.context.Timestamp
 	return id.Timestamp().Add(-ttl) <= now && now <= id.Timestamp().Add(ttl)
+}
+
+func (e *executor) meetsDeadline(proposed *protocol.EpochRecord) bool {
+	return proposed.NotAfter == 0 || e.context.Epoch.HasVersion(protocol.Version3) && proposed.CheckDeadline(e.context.Timestamp) == nil
 }
 
 // decideOperation returns the result of a valid operation and the chain's usage after it, without applying it.

@@ -9,39 +9,60 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// shortDigestSize is enough to tell a retry from a conflicting operation: only
-// the chain's owner can sign a collision, and it would not execute either way.
-const shortDigestSize = 8
+const (
+	// shortDigestSize tells a retry from a conflicting operation. The chain's owner chooses
+	// both operations, so the size must withstand a birthday search: 2^96 hashes.
+	shortDigestSize = 24
+	// weakDigestSize is the size before protocol.Version3. An owner finds a collision in minutes.
+	weakDigestSize = 8
+	// flagShortDigest is added to the encoded result of an outcome whose digest is not weak.
+	flagShortDigest = 0x80
+)
 
 // Outcome is what a chain remembers about an executed operation.
 type Outcome struct {
 	Result protocol.Result
-	// ShortDigest is a prefix of the operation's digest.
-	ShortDigest [shortDigestSize]byte
-	BlockHeight protocol.BlockHeight
-	BatchHeight protocol.BatchHeight
+	// ShortDigest is a prefix of the operation's digest. With HasWeakDigest, only weakDigestSize bytes of it are set.
+	ShortDigest   [shortDigestSize]byte
+	HasWeakDigest bool
+	BlockHeight   protocol.BlockHeight
+	BatchHeight   protocol.BatchHeight
 }
 
-// MatchesDigest reports whether an operation with the same ID and the given
-// digest is a retry of the executed one, and not a conflict.
+func (o Outcome) getDigestSize() int {
+	if o.HasWeakDigest {
+		return weakDigestSize
+	}
+	return shortDigestSize
+}
+
+// MatchesDigest reports whether an operation with the same ID and the given digest is a
+// retry of the executed one, and not a conflict. With HasWeakDigest, only false is certain.
 func (o Outcome) MatchesDigest(digest protocol.Hash) bool {
-	return o.ShortDigest == [shortDigestSize]byte(digest[:])
+	return bytes.HasPrefix(digest[:], o.ShortDigest[:o.getDigestSize()])
 }
 
-// NewOutcome returns the outcome of an operation with the given digest.
-func NewOutcome(result protocol.Result, digest protocol.Hash, blockHeight protocol.BlockHeight, batchHeight protocol.BatchHeight) Outcome {
-	return Outcome{result, [shortDigestSize]byte(digest[:]), blockHeight, batchHeight}
+// NewOutcome returns the outcome of an operation with the given digest that executed under a protocol version.
+func NewOutcome(version uint32, result protocol.Result, digest protocol.Hash, blockHeight protocol.BlockHeight, batchHeight protocol.BatchHeight) Outcome {
+	outcome := Outcome{Result: result, HasWeakDigest: version < protocol.Version3, BlockHeight: blockHeight, BatchHeight: batchHeight}
+	copy(outcome.ShortDigest[:outcome.getDigestSize()], digest[:])
+	return outcome
 }
 
 func (o Outcome) appendTo(buffer []byte) []byte {
-	buffer = append(append(buffer, byte(o.Result)), o.ShortDigest[:]...)
+	result := byte(o.Result)
+	if !o.HasWeakDigest {
+		result |= flagShortDigest
+	}
+	buffer = append(append(buffer, result), o.ShortDigest[:o.getDigestSize()]...)
 	return codec.AppendUvarint(codec.AppendUvarint(buffer, o.BlockHeight), o.BatchHeight)
 }
 
 func decodeOutcome(encoded []byte) (outcome Outcome, err error) {
 	reader := codec.NewReader(encoded)
-	outcome.Result = protocol.Result(reader.ReadUint8())
-	reader.ReadFixed(outcome.ShortDigest[:])
+	result := reader.ReadUint8()
+	outcome.Result, outcome.HasWeakDigest = protocol.Result(result&^flagShortDigest), result&flagShortDigest == 0
+	reader.ReadFixed(outcome.ShortDigest[:outcome.getDigestSize()])
 	outcome.BlockHeight = protocol.BlockHeight(reader.ReadUvarint())
 	outcome.BatchHeight = protocol.BatchHeight(reader.ReadUvarint())
 	return outcome, reader.Finish()

@@ -3,10 +3,13 @@ package chain
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
 func TestOrdinaryPaymentsGiveTheSameStateHashesInBothVersions(t *testing.T) {
@@ -47,5 +50,42 @@ func TestChainsKeepTheirRecordsAndRecoverFromUnsafeOwnersAfterTheSwitch(t *testi
 func TestEachHourSubtractsTheHourlyLimit(t *testing.T) {
 	for hour, expected := range []uint64{250, 150, 50, 0} {
 		require.Equal(t, expected, hourlyUsage{amount: 250}.addAmount(0, 100, protocol.Timestamp(hour*3_600_000)).amount)
+	}
+}
+
+func TestOutcomeOfVersion3DoesNotMatchADigestWithTheSameFirstBytes(t *testing.T) {
+	l := newTestLedger(t)
+	requests := map[uint32]Request{}
+	for _, version := range []uint32{protocol.Version2, protocol.Version3} {
+		l.context.Epoch = &protocol.EpochRecord{RegistrarKey: registrarKey, ProtocolVersion: version}
+		requests[version] = l.newTransfer(payerChain, protocol.Leg{Recipient: merchantChain, Amount: 1})
+		l.executeBlock(payerChain, nil, requests[version])
+	}
+	l.checkpointAndRestore(payerChain)
+	for version, request := range requests {
+		outcome, found, err := l.getChain(payerChain).voter.FindOutcome(request.Operation.ID)
+		require.NoError(t, err)
+		require.True(t, found && outcome.MatchesDigest(request.Digest), "version %d", version)
+		request.Digest[19]++
+		require.Equal(t, version == protocol.Version2, outcome.MatchesDigest(request.Digest), "version %d", version)
+		require.Equal(t, version == protocol.Version2, outcome.HasWeakDigest, "version %d", version)
+	}
+}
+
+func TestCommitteeChangeExecutesOnlyUntilItsDeadline(t *testing.T) {
+	for _, test := range []struct {
+		version         uint32
+		remainingTime   time.Duration
+		expectExecution bool
+	}{{protocol.Version3, 0, true}, {protocol.Version3, -time.Millisecond, false}, {protocol.Version2, time.Hour, false}} {
+		l := newTestLedger(t)
+		l.context.Epoch.ProtocolVersion = test.version
+		_, change := protocoltest.NewCommittee(1, 1).ProposeSuccessor()
+		change.Record.NotAfter = l.context.Timestamp.Add(test.remainingTime)
+		decoded, err := codec.Decode[protocol.CommitteeChange](codec.Encode(change))
+		require.NoError(t, err)
+		require.Equal(t, change.Record, decoded.Record)
+		block := l.executeOperation(protocol.Operation{Chain: protocol.AdminChain, Kind: protocol.OperationChangeCommittee, Change: decoded}).Block
+		require.Equal(t, test.expectExecution, block != nil, "%+v", test)
 	}
 }

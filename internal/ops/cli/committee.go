@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
+
+const defaultProposalValidity = 7 * 24 * time.Hour
 
 func newCommitteeCommand() *cobra.Command {
 	return newCommandGroup("committee", "Change the validators, the governance keys or the protocol version",
@@ -64,6 +67,7 @@ func newCommitteeProposeCommand() *cobra.Command {
 	keyFlags := addGovernanceFlags(command, &change.GovernanceThreshold)
 	flags.Uint32Var(&change.ProtocolVersion, "protocol-version", 0, "activate this protocol `version`")
 	flags.DurationVar(&change.LeaderTerm, "leader-term", 0, "time for which one member leads a partition")
+	validity := flags.Duration("valid-for", defaultProposalValidity, "time within which the change must be submitted, from protocol version 3")
 	outputPath := addProposalOutputFlag(command)
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, _ []string) error {
 		proofs, err := keyFlags.parseKeys(command, &change.GovernanceKeys, &change.RegistrarKey)
@@ -73,6 +77,12 @@ func newCommitteeProposeCommand() *cobra.Command {
 		current, err := governance.SyncCommittee(ctx, network.Client)
 		if err != nil {
 			return err
+		}
+		if *validity <= 0 {
+			return fmt.Errorf("--valid-for is %s, expected a positive duration", *validity)
+		}
+		if current.HasVersion(protocol.Version3) || flags.Changed("valid-for") {
+			change.NotAfter = protocol.NewTimestamp(time.Now().Add(*validity))
 		}
 		proposal := &governance.Proposal{Network: network.Network().ID, Previous: current, KeyProofs: proofs}
 		if proposal.Committee, err = change.ApplyTo(current); err != nil {

@@ -70,6 +70,11 @@ func printProposal(command *cobra.Command, proposal *governance.Proposal, curren
 			printResumeStatement(output, proposal.Resume)
 		} else {
 			printEpochRecord(output, proposal.Committee)
+			deadline := "another change takes its epoch number"
+			if proposal.Committee.NotAfter != 0 {
+				deadline = formatTimestamp(int64(proposal.Committee.NotAfter))
+			}
+			fmt.Fprintf(output, "valid\tuntil %s\n", deadline)
 		}
 		for _, change := range result.Changes {
 			fmt.Fprintf(output, "effect\t%s\n", change)

@@ -24,6 +24,8 @@ type Change struct {
 	RegistrarKey        protocol.PublicKey
 	ProtocolVersion     uint32
 	LeaderTerm          time.Duration
+	// NotAfter is the proposal's deadline, or 0 for none.
+	NotAfter protocol.Timestamp
 }
 
 // ApplyTo returns the record of the epoch that follows current.
@@ -35,6 +37,7 @@ func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, 
 		RegistrarKey:        cmp.Or(c.RegistrarKey, current.RegistrarKey),
 		ProtocolVersion:     cmp.Or(c.ProtocolVersion, current.ProtocolVersion),
 		LeaderTerm:          cmp.Or(c.LeaderTerm, current.LeaderTerm),
+		NotAfter:            c.NotAfter,
 	}
 	if len(c.GovernanceKeys) > 0 {
 		next.GovernanceKeys = c.GovernanceKeys

@@ -73,5 +73,8 @@ type Result struct {
 	Outcome chain.Outcome
 	// Repeated reports that the operation had executed before it was submitted.
 	Repeated bool
-	Err      error
+	// MayConflict reports that only a weak digest matched, so Outcome
+	// may be that of another operation with the same ID. Its block tells.
+	MayConflict bool
+	Err         error
 }

@@ -24,7 +24,7 @@ func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result R
 	case err != nil:
 		err = fmt.Errorf("%w: chain %d: %w", ledger.ErrChainRefused, operation.Chain, err)
 	case hasOutcome && outcome.MatchesDigest(request.Digest):
-		return nil, Result{Outcome: outcome, Repeated: true}, true
+		return nil, Result{Outcome: outcome, Repeated: true, MayConflict: outcome.HasWeakDigest}, true
 	case hasOutcome:
 		err = fmt.Errorf("%w: %s in block %d of chain %d", ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain)
 	case sender.IsOutcomeDropped(operation.ID):
@@ -33,6 +33,8 @@ func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result R
 		err = ErrExpired
 	case operation.Change != nil && operation.Change.Record.Epoch <= sender.State().Epoch:
 		err = fmt.Errorf("%w: the committee of epoch %d is already decided", ErrInvalidOperation, operation.Change.Record.Epoch)
+	case operation.Change != nil && operation.Change.Record.CheckDeadline(header.Timestamp) != nil:
+		err = fmt.Errorf("%w: %w", ErrInvalidOperation, operation.Change.Record.CheckDeadline(header.Timestamp))
 	case !hasKey:
 		err = fmt.Errorf("%w: chain %d is not open", ledger.ErrUnknownChain, operation.Chain)
 	case !request.Key.IsZero() && request.Key != key:
