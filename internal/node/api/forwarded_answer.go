@@ -2,7 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
+	"sync"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -19,7 +22,8 @@ func isRefusal(result *cairnv1.SubmitResult) bool {
 }
 
 // confirmRefusals repeats on other members each of submissions that source has refused. Unless
-// f of them agree, it replaces that element of results with an error of unknown effect.
+// f of them agree, it replaces that element of results with an error of unknown effect. A member in
+// another state can admit a repetition, so "not applied" also needs a refusal of every repetition.
 func (s *Server) confirmRefusals(ctx context.Context, to destination, source *nodepool.Endpoint, submissions []*cairnv1.Submission, results []*cairnv1.SubmitResult) {
 	requiredCount := s.config.Verifier.LatestEpoch().FaultLimit()
 	if !s.isMember(source.Key) {
@@ -40,31 +44,69 @@ func (s *Server) confirmRefusals(ctx context.Context, to destination, source *no
 		return
 	}
 	others := slices.DeleteFunc(s.listCandidates(to), func(other *nodepool.Endpoint) bool { return other.Key == source.Key || !s.isMember(other.Key) })
-	repeat := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
-		response, err := endpoint.Service.Submit(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return response.Results, checkItemResults(response.Results, len(refusals))
-	}
-	agreementCounts := make([]int, len(refusals))
-	for answer := range nodepool.CallKeys(ctx, others, requiredCount, nodepool.WaitHedgeDelay, repeat) {
-		for index, result := range answer.Value {
-			if nodepool.SummarizeResult(result) == nodepool.SummarizeResult(refusals[index]) {
-				agreementCounts[index]++
-			}
-		}
-		if slices.Min(agreementCounts) >= requiredCount {
-			return
-		}
-	}
-	for index, refusal := range refusals {
-		if agreementCounts[index] < requiredCount {
+	for index, tally := range repeatRefusals(ctx, others, requiredCount, request, refusals) {
+		refusal := refusals[index]
+		isNotApplied := refusal.Error.GetEffect() == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED
+		switch {
+		case tally.agreementCount < requiredCount:
 			refusal.Reset()
 			refusal.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-				"%s refused the operation, but %d other members agree, expected %d", source.Name, agreementCounts[index], requiredCount)
+				"%s refused the operation, but %d other members agree, expected %d", source.Name, tally.agreementCount, requiredCount)
+		case isNotApplied && tally.hasOutcome:
+			refusal.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+				"%s refused the operation, but another member reports that it has executed", source.Name)
+		case tally.mayBeAdmitted:
+			refusal.Error = refusal.Error.AssumeEarlierAttempt()
 		}
 	}
+}
+
+// refusalTally summarizes the repetitions of one refused submission.
+type refusalTally struct {
+	agreementCount            int
+	hasOutcome, mayBeAdmitted bool
+}
+
+// repeatRefusals sends request to members until requiredCount of them agree with each of refusals.
+// The tallies also cover the calls that failed or were abandoned.
+func repeatRefusals(ctx context.Context, members []*nodepool.Endpoint, requiredCount int, request *cairnv1.SubmitRequest, refusals []*cairnv1.SubmitResult,
+) []refusalTally {
+	var mutex sync.Mutex
+	tallies := make([]refusalTally, len(refusals))
+	repeat := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
+		response, err := endpoint.Service.Submit(ctx, request)
+		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+			return nil, err // The request was not sent.
+		}
+		if err == nil {
+			err = checkItemResults(response.Results, len(refusals))
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for index := range tallies {
+			tally := &tallies[index]
+			if err != nil || response.Results[index].Error.GetEffect() != cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED {
+				tally.mayBeAdmitted = true
+			}
+			if err == nil && response.Results[index].Status != cairnv1.Status_STATUS_UNSPECIFIED {
+				tally.hasOutcome = true
+			}
+		}
+		return response.GetResults(), err
+	}
+	for answer := range nodepool.CallKeys(ctx, members, requiredCount, nodepool.WaitHedgeDelay, repeat) {
+		isConfirmed := answer.Err == nil
+		for index, result := range answer.Value {
+			if nodepool.SummarizeResult(result) == nodepool.SummarizeResult(refusals[index]) {
+				tallies[index].agreementCount++
+			}
+			isConfirmed = isConfirmed && tallies[index].agreementCount >= requiredCount
+		}
+		if isConfirmed {
+			break // CallKeys cancels the other calls and waits for them.
+		}
+	}
+	return tallies
 }
 
 // forwardedBlock is one node's answer to FindBlock.

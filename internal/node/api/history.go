@@ -17,14 +17,17 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// forwardStream returns a function that continues a stream on other nodes.
+// forwardStream returns a function that continues a stream on other nodes. An error of send ends it.
 func forwardStream[Request, Response any](ctx context.Context, s *Server, to destination, request *Request, send func(*Response) error,
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
 ) func([]*nodepool.Endpoint) error {
 	return func(candidates []*nodepool.Endpoint) error {
 		var source *nodepool.Endpoint
 		arrivedAt := time.Now()
-		return nodepool.Stream[Response]{
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var sendErr error
+		err := nodepool.Stream[Response]{
 			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
 				prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
 				if err != nil {
@@ -37,9 +40,13 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 				if err := s.acknowledgeHeight(to.partition, source, getShownHeight(response)); err != nil {
 					return err
 				}
-				return send(response)
+				if sendErr = send(response); sendErr != nil {
+					cancel() // The failure is not the source's, so another node cannot help.
+				}
+				return sendErr
 			},
 		}.Receive(ctx, candidates)
+		return cmp.Or(sendErr, err)
 	}
 }
 
@@ -89,8 +96,12 @@ func (s *Server) StreamBatches(ctx context.Context, request *cairnv1.StreamBatch
 		return err
 	}
 	send := func(response *cairnv1.StreamBatchesResponse) error {
-		request.AfterBatchHeight, response.ResumeToken = response.BatchHeight, scope.FormatToken(response.BatchHeight)
-		return stream.Send(response)
+		response.ResumeToken = scope.FormatToken(response.BatchHeight)
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		request.AfterBatchHeight = response.BatchHeight
+		return nil
 	}
 	return s.serveOrForward(to, func(p *partition) error { return p.streamBatches(ctx, request, send) },
 		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.StreamBatches))
@@ -160,12 +171,14 @@ func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequ
 	}
 	var sentAt time.Time
 	send := func(response *cairnv1.WatchChainResponse) error {
-		request.AfterBatchHeight = response.BatchHeight
-		if len(response.Blocks)+len(response.Proofs) == 0 && time.Since(sentAt) < cursorInterval {
-			return nil
+		if len(response.Blocks)+len(response.Proofs) > 0 || time.Since(sentAt) >= cursorInterval {
+			sentAt, response.ResumeToken = time.Now(), scope.FormatToken(response.BatchHeight)
+			if err := stream.Send(response); err != nil {
+				return err
+			}
 		}
-		sentAt, response.ResumeToken = time.Now(), scope.FormatToken(response.BatchHeight)
-		return stream.Send(response)
+		request.AfterBatchHeight = response.BatchHeight
+		return nil
 	}
 	return s.serveOrForward(to, func(p *partition) error { return p.watchChain(ctx, request, send) },
 		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.WatchChain))

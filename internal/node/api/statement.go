@@ -37,12 +37,16 @@ func (s *Server) StreamStatement(ctx context.Context, request *cairnv1.StreamSta
 }
 
 func (w *statementWriter) sendResponse(response *cairnv1.StreamStatementResponse) error {
+	w.sentAt = time.Now()
+	if err := w.stream.Send(response); err != nil {
+		return err
+	}
 	if response.Period != nil {
 		w.request.ToMs = response.Period.ToMs
 	}
 	w.request.SkipRows += uint64(len(response.Rows))
-	w.rows, w.sentAt = nil, time.Now()
-	return w.stream.Send(response)
+	w.rows = nil
+	return nil
 }
 
 func (w *statementWriter) flushRows() error {

@@ -124,6 +124,9 @@ func decodeSubmission(request *cairnv1.Submission) (*protocol.Operation, error) 
 
 // submitLocally hands submissions to the replica, and forwards those that this node cannot serve.
 func (s *Server) submitLocally(ctx context.Context, p *partition, to destination, submissions []*submission) {
+	if len(submissions) == 0 {
+		return // Only the last result stops the watch below, which retains ctx.
+	}
 	operations := make([]*protocol.Operation, len(submissions))
 	for index, entry := range submissions {
 		operations[index] = entry.operation

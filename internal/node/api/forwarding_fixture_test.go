@@ -1,0 +1,101 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// forwardingFixture is a network of one partition whose nodes are stubs.
+type forwardingFixture struct {
+	committee *protocoltest.Committee
+	nodes     []nodepool.Node
+	// height is the batch height that every stubNode proves.
+	height atomic.Uint64
+}
+
+// stubNode answers the calls with which a server checks another node's answer. Tests embed it.
+type stubNode struct {
+	cairnv1.UnimplementedCairnServiceHandler
+	fixture *forwardingFixture
+}
+
+func (n stubNode) GetChannels(context.Context, *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	height := n.fixture.height.Load()
+	certificate := n.fixture.committee.CertifyHeader(protocol.Header{Height: protocol.BatchHeight(height)}, protocol.PhaseCommit)
+	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: height, Certificate: codec.Encode(certificate)}}, nil
+}
+
+func (stubNode) ListEpochChanges(context.Context, *cairnv1.ListEpochChangesRequest) (*cairnv1.ListEpochChangesResponse, error) {
+	return &cairnv1.ListEpochChangesResponse{}, nil
+}
+
+func newForwardingFixture(memberCount int) *forwardingFixture {
+	f := &forwardingFixture{committee: protocoltest.NewCommittee(memberCount, 1)}
+	f.height.Store(100)
+	return f
+}
+
+// addNode serves handler as node, and returns the HTTP server.
+func (f *forwardingFixture) addNode(t *testing.T, node nodepool.Node, handler cairnv1.CairnServiceHandler) *httptest.Server {
+	_, service := cairnv1.NewCairnServiceHandler(handler, connect.WithCompression("gzip", nil, nil))
+	server := httptest.NewUnstartedServer(service)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	node.Name, node.Address = fmt.Sprintf("node-%d", len(f.nodes)), server.URL
+	f.nodes = append(f.nodes, node)
+	return server
+}
+
+// addMembers serves handler as every member.
+func (f *forwardingFixture) addMembers(t *testing.T, handler cairnv1.CairnServiceHandler) {
+	for _, member := range f.committee.Members {
+		f.addNode(t, nodepool.Node{Key: member.PublicKey()}, handler)
+	}
+}
+
+// startForwarder starts a Server without replicas, and returns it with a client.
+func (f *forwardingFixture) startForwarder(t *testing.T, signer protocol.Signer) (*Server, cairnv1.CairnServiceClient) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	self, nodes := nodepool.Node{Name: "forwarder", Key: signer.PublicKey(), Address: listener.Addr().String()}, f.nodes
+	server := NewServer(Config{
+		Genesis: f.committee.Genesis, Verifier: f.committee.NewVerifier(t), Self: self, Signer: signer,
+		ListNodes: func() []nodepool.Node { return nodes }, Limits: Limits{MemoryBytes: 1 << 30, OpenFiles: 1024}, Logger: slog.New(slog.DiscardHandler),
+	})
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(listener) }()
+	pool := nodepool.New(nil, nil)
+	t.Cleanup(func() {
+		pool.Close()
+		require.NoError(t, server.Close())
+		require.NoError(t, <-served)
+	})
+	return server, pool.NewEndpoint(self).Service
+}
+
+var forwarderSigner = protocoltest.NewSigner("forwarder")
+
+func newTransfer(timestamp time.Time, recipient protocol.ChainID) *protocol.Operation {
+	return &protocol.Operation{
+		ID:    protocol.ComposeOperationID(protocol.NewTimestamp(timestamp), [16]byte{15: 1}),
+		Chain: payerID, Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: recipient, Amount: 1}},
+	}
+}

@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+	"weak"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// submitAnswer is a result, or the error of the call.
+type submitAnswer struct {
+	result *cairnv1.SubmitResult
+	err    error
+}
+
+// submitStub gives its answers in order, on whichever node it is called, and then repeats the last.
+type submitStub struct {
+	stubNode
+	answers   []submitAnswer
+	callCount atomic.Int64
+}
+
+func (n *submitStub) Submit(context.Context, *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	answer := n.answers[min(int(n.callCount.Add(1)), len(n.answers))-1]
+	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{answer.result}}, answer.err
+}
+
+func newRefusal(reason cairnv1.ErrorReason) submitAnswer {
+	return submitAnswer{result: &cairnv1.SubmitResult{Error: cairnv1.NewError(reason, "refused")}}
+}
+
+func submitTransfer(t *testing.T, service cairnv1.CairnServiceClient) *cairnv1.SubmitResult {
+	response, err := service.Submit(t.Context(), &cairnv1.SubmitRequest{
+		Submissions: []*cairnv1.Submission{{EncodedOperation: codec.Encode(newTransfer(time.Now(), 1))}},
+	})
+	require.NoError(t, err)
+	return response.Results[0]
+}
+
+func TestEffectOfForwardedRefusal(t *testing.T) {
+	refused, expired := newRefusal(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT), newRefusal(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)
+	sent := submitAnswer{result: &cairnv1.SubmitResult{Status: cairnv1.Status_STATUS_SENT, BlockHeight: 1, BatchHeight: 1}}
+	interrupted, broken := newRefusal(cairnv1.ErrorReason_ERROR_REASON_NOT_READY), submitAnswer{err: errors.New("connection reset")}
+	for name, test := range map[string]struct {
+		answers  []submitAnswer
+		expected cairnv1.ErrorEffect
+	}{
+		"every member refuses":           {[]submitAnswer{refused}, cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED},
+		"a repetition executes":          {[]submitAnswer{refused, sent, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
+		"a repetition is interrupted":    {[]submitAnswer{refused, interrupted, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
+		"a repetition has no answer":     {[]submitAnswer{refused, broken, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
+		"an expiry outlasts any attempt": {[]submitAnswer{expired, broken, expired}, cairnv1.ErrorEffect_ERROR_EFFECT_FINAL},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForwardingFixture(4)
+			stub := &submitStub{stubNode: stubNode{fixture: f}, answers: test.answers}
+			f.addMembers(t, stub)
+			_, service := f.startForwarder(t, forwarderSigner)
+			result := submitTransfer(t, service)
+			// On a slow machine, a hedged call rightly makes the effect unknown.
+			for test.expected == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED && stub.callCount.Swap(0) > 2 {
+				result = submitTransfer(t, service)
+			}
+			require.Equal(t, test.expected, result.Error.GetEffect(), "%v", result)
+		})
+	}
+}
+
+func TestEmptySubmissionDoesNotRetainItsContext(t *testing.T) {
+	f := newReadFixture(t)
+	retained := new(call)
+	pointer := weak.Make(retained)
+	new(Server).submitLocally(context.WithValue(t.Context(), callKey{}, retained), f.partition, destination{}, nil)
+	f.scheduler.RunFor(time.Second)
+	runtime.GC()
+	require.Nil(t, pointer.Value())
+	runtime.KeepAlive(f)
+}
