@@ -154,8 +154,7 @@ func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.
 // convertPayment returns the answer that payment implies, or nil if the requested wait has not ended.
 func (s *submission) convertPayment(payment *cairnv1.Payment) *cairnv1.SubmitResult {
 	if payment.Digest != s.operation.ComputeDigest(s.client.network.ID).String() {
-		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_CONFLICT,
-			"operation ID %v was used with other fields in block %d of chain %d", s.operation.ID, payment.BlockHeight, s.operation.Chain)}
+		return s.describeConflict(payment.BlockHeight)
 	}
 	answer := &cairnv1.SubmitResult{
 		Status: payment.Status, DeclineReason: payment.DeclineReason, BlockHeight: payment.BlockHeight, BatchHeight: payment.BatchHeight,

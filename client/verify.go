@@ -15,6 +15,8 @@ import (
 // maxConcurrentProofs bounds the proofs that one transfer fetches at a time.
 const maxConcurrentProofs = 32
 
+var errProvenConflict = errors.New("the certified block holds another operation with this ID")
+
 // verifyAnswer repeats attemptVerification until it succeeds or the caller's context
 // ends, because nodes can fail between a result and its proof.
 func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
@@ -67,6 +69,9 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 	isAcceptable := isUnknown && s.answer.Error.Effect == EffectUnknown
 	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
 		err := s.verifyBlocks()
+		if errors.Is(err, errProvenConflict) {
+			return s.describeConflict(s.answer.BlockHeight), nil
+		}
 		if errors.Is(err, ErrPermissionDenied) {
 			deniedAt.Store(time.Now().UnixNano())
 		}
@@ -176,7 +181,10 @@ func (s *submission) checkOperationProof(ctx context.Context) error {
 		return err
 	}
 	certified, ok := results.operations[operationKey{operation.Chain, operation.ID}]
-	if ok && uint64(certified.height) == answer.BlockHeight && certified.executed.Operation.ComputeDigest(networkID) == operation.ComputeDigest(networkID) {
+	if ok && uint64(certified.height) == answer.BlockHeight {
+		if certified.executed.Operation.ComputeDigest(networkID) != operation.ComputeDigest(networkID) {
+			return errProvenConflict
+		}
 		reason := apiconv.FormatDeclineReason(certified.executed.Result)
 		if reason == answer.DeclineReason && (reason != "") == (answer.Status == cairnv1.Status_STATUS_DECLINED) {
 			return nil
@@ -196,4 +204,9 @@ func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
 		err = newProofError("block %d of chain %d lacks the credit of leg %d", credit.BlockHeight, key.Recipient, leg)
 	}
 	return err
+}
+
+func (s *submission) describeConflict(blockHeight uint64) *cairnv1.SubmitResult {
+	return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_CONFLICT,
+		"operation ID %v was used with other fields in block %d of chain %d", s.operation.ID, blockHeight, s.operation.Chain)}
 }
