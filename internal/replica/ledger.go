@@ -38,6 +38,7 @@ func (r *Replica) openLedger() error {
 	}
 	r.enterStage(stageReplaying)
 	r.ledger, r.startup.pivot = ledger, pivot
+	r.log.RetainPivot(pivot)
 	status := ledger.Status()
 	r.config.Logger.Info("opened a savepoint", "height", savepoint.Height(), "replay_from", pivot.Header.ReplayFrom,
 		"chains", status.ChainCount, "rebuilt_outbox_messages", status.RebuiltOutboxMessages)

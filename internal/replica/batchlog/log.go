@@ -98,6 +98,14 @@ func (l *Log) Tip() *protocol.Certificate { return l.tip }
 // Floor returns the certificate that the log must reach again after a Reset, or nil.
 func (l *Log) Floor() *protocol.Certificate { return l.state.floor }
 
+// RetainPivot makes a restored pivot the floor if no batch of the log holds its certificate. The
+// floor is written with the voting state, whose position can then be proven without the store.
+func (l *Log) RetainPivot(pivot *protocol.Certificate) {
+	if floor := l.state.floor; floor != nil && floor.Header.Height < pivot.Header.Height && pivot.Header.ReplayFrom > pivot.Header.Height {
+		l.state.floor = pivot
+	}
+}
+
 // VotingState returns the machine's latest state, or nil.
 func (l *Log) VotingState() []byte { return l.state.machineState }
 

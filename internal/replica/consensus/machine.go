@@ -272,13 +272,17 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	}
 }
 
-// loadMissingCommittee restarts the height once the Verifier has learned its epoch.
+// loadMissingCommittee restarts the height once the Verifier has learned its epoch. It keeps
+// the voting state and the bodies that were recovered from the log.
 func (m *Machine) loadMissingCommittee() {
 	if len(m.committee.keys) > 0 {
 		return
 	}
 	if _, known := m.config.Verifier.FindEpoch(m.committee.epoch); known {
+		state, bodies := m.getVotingState(), m.candidates.logged
 		m.enterHeight(m.tip)
+		m.candidates.logged = bodies
+		m.resumeRound(state)
 	}
 }
 

@@ -34,7 +34,9 @@ func (s *votingState) Decode(reader *codec.Reader) {
 	s.timedOut = reader.ReadBool()
 }
 
-func (m *Machine) encodeVotingState() []byte {
+func (m *Machine) encodeVotingState() []byte { return codec.Encode(m.getVotingState()) }
+
+func (m *Machine) getVotingState() *votingState {
 	state := votingState{
 		intact: m.fence.intact, height: m.position.Height, timeoutCertificate: m.timeouts.certificate,
 		vote: m.round.vote, timedOut: m.timeouts.timedOut,
@@ -42,7 +44,7 @@ func (m *Machine) encodeVotingState() []byte {
 	if m.locks.lock != nil {
 		state.lock = m.locks.lock.Certificate
 	}
-	return codec.Encode(&state)
+	return &state
 }
 
 func (m *Machine) restoreVotingState(recovered Recovered) error {
@@ -54,18 +56,23 @@ func (m *Machine) restoreVotingState(recovered Recovered) error {
 	if err != nil {
 		return err
 	}
-	// A node that has lost the certificate or the epoch record of its last position
-	// cannot prove that position to others, so its log counts as damaged.
-	provable := state.height <= m.position.Height && len(m.committee.keys) > 0
+	// A node that has lost the certificate of its last position cannot prove that position to others, so
+	// its log counts as damaged. The proof needs no epoch record, which the repair of a store loses.
+	provable := state.height <= m.position.Height
 	m.fence.intact = state.intact && provable && !recovered.Empty && !recovered.Damaged
 	m.stateChanged = m.fence.intact != state.intact
-	if state.height == m.position.Height && provable {
-		m.enterRound(state.timeoutCertificate)
-		m.round.vote = state.vote
-		m.timeouts.timedOut = state.timedOut
-		if state.lock != nil {
-			m.locks.lock = hashCertificate(state.lock)
-		}
+	if state.height == m.position.Height {
+		m.resumeRound(state)
 	}
 	return nil
+}
+
+// resumeRound continues from state, which is that of the current height.
+func (m *Machine) resumeRound(state *votingState) {
+	m.enterRound(state.timeoutCertificate)
+	m.round.vote = state.vote
+	m.timeouts.timedOut = state.timedOut
+	if state.lock != nil {
+		m.locks.lock = hashCertificate(state.lock)
+	}
 }
