@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // staleMargin is the age beyond Options.IdleInterval at which a replica's state is stale.
@@ -43,6 +44,12 @@ func (r *Replica) checkFreshness(status *Status) error {
 		return fmt.Errorf("batch %d is %v old by the node's clock", status.AppliedHeight, age.Round(time.Second))
 	}
 	return nil
+}
+
+// ComputeStaleTimeout returns the time from the certification of a batch until every replica that lacks it is stale.
+// The batch's timestamp can be MaxClockSkew ahead of that replica's clock, and checkFreshness allows as much again.
+func ComputeStaleTimeout(network *protocol.Network) time.Duration {
+	return consensus.MaxIdle + staleMargin + 2*network.MaxClockSkew
 }
 
 // MeasureAge estimates the time since certificate, which has been applied, was certified.

@@ -2,6 +2,7 @@ package nodepool
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -22,12 +23,15 @@ const (
 
 var errNoCandidates = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "no eligible node hosts the partition")
 
+// ErrUnconfirmed marks the error of a healthy node whose answer counts only if more nodes give it.
+var ErrUnconfirmed = errors.New("unconfirmed answer")
+
 // Call returns the first success or non-retryable error that invoke gets from
 // candidates, which it may reorder. It starts the next candidate when one fails or
 // has pruned the data or, without cancelling the earlier ones, when none has answered
 // for hedgeDelay. So a paused node costs hedgeDelay, and a slow answer is never
 // discarded. The delay doubles each time to bound the extra load. Every error wraps
-// a *cairnv1.Error.
+// a *cairnv1.Error. Each ErrUnconfirmed starts two candidates, so n answers take log n round trips.
 func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) (T, error) {
@@ -49,7 +53,8 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 		archiveFailure error
 		zero           T
 	)
-	for started, finished := 0, 0; finished < len(candidates); {
+	started := 0
+	startCall := func() {
 		if index := started; index < len(candidates) {
 			started++
 			attempts.Go(func() {
@@ -57,6 +62,9 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 				answers <- answer{index, value, err}
 			})
 		}
+	}
+	for finished := 0; finished < len(candidates); {
+		startCall()
 		select {
 		case <-time.After(delay):
 			delay = min(2*delay, maxHedgeFactor*hedgeDelay)
@@ -82,6 +90,10 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 			}
 			if !allowsFailover(cause) || ctx.Err() != nil {
 				return zero, failure
+			}
+			if errors.Is(result.err, ErrUnconfirmed) {
+				startCall()
+				continue
 			}
 			endpoint.MarkFailed()
 			if endpoint.Archive {

@@ -2,6 +2,7 @@ package nodepool
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,6 +20,8 @@ type Stream[T any] struct {
 	Open func(context.Context, *Endpoint) (*connect.ServerStreamForClient[T], error)
 	// Handle consumes one message. A retryable error moves on to the next node.
 	Handle func(*T) error
+	// CheckError, if not nil, replaces the result of each node's stream.
+	CheckError func(*Endpoint, error) error
 }
 
 // Receive reads the stream to its end, trying each candidate once. It moves on
@@ -28,8 +31,11 @@ type Stream[T any] struct {
 func (s Stream[T]) Receive(ctx context.Context, candidates []*Endpoint) error {
 	var pruned, transient error
 	for index, endpoint := range candidates {
-		cause := cairnv1.ConvertError(s.receiveFrom(ctx, endpoint))
-		switch {
+		err := s.receiveFrom(ctx, endpoint)
+		if s.CheckError != nil {
+			err = s.CheckError(endpoint, err)
+		}
+		switch cause := cairnv1.ConvertError(err); {
 		case cause == nil:
 			return nil
 		case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
@@ -37,6 +43,8 @@ func (s Stream[T]) Receive(ctx context.Context, candidates []*Endpoint) error {
 			PreferArchives(candidates[index+1:])
 		case !allowsFailover(cause) || ctx.Err() != nil:
 			return endpoint.WrapError(cause)
+		case errors.Is(err, ErrUnconfirmed):
+			transient = endpoint.WrapError(cause)
 		default:
 			endpoint.MarkFailed()
 			transient = endpoint.WrapError(cause)

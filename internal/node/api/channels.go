@@ -28,8 +28,15 @@ type channelLookup struct {
 
 func (l *channelLookup) hasState() bool { return l.state != nil && l.state.Error == nil }
 
-// lookUpChannels answers lookups, with concurrent calls to their partitions, and
-// returns within lookupTimeout.
+// deniesChain reports whether the answer says that the chain, or the relay that the query expects, has not been opened.
+func (l *channelLookup) deniesChain() bool {
+	// A query about a payer also has a recipient, but names an operation and no sender.
+	expectsRelay := l.query.Recipient != nil && (l.query.Sender != nil || len(l.query.OperationId) == 0)
+	return l.hasState() && (l.state.Kind == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER || expectsRelay && l.state.Kind != cairnv1.ChainKind_CHAIN_KIND_RELAY)
+}
+
+// lookUpChannels answers lookups, with concurrent calls to their partitions. It returns
+// within lookupTimeout, or twice that if another validator denies a chain.
 func (s *Server) lookUpChannels(lookups []*channelLookup) {
 	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
 	defer cancel()
@@ -49,14 +56,47 @@ func (s *Server) lookUpChannels(lookups []*channelLookup) {
 		})
 	}
 	calls.Wait()
+	s.confirmChainKinds(slices.DeleteFunc(slices.Clone(lookups), func(lookup *channelLookup) bool { return !lookup.isIndirect || !lookup.deniesChain() }))
+}
+
+func (s *Server) buildChannelsRequest(id protocol.PartitionID, lookups []*channelLookup) *cairnv1.GetChannelsRequest {
+	options := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, MinBatchHeight: s.getFloor(id).acknowledged.Load()}
+	request := &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: options}
+	for _, lookup := range lookups {
+		request.Queries = append(request.Queries, lookup.query)
+	}
+	return request
+}
+
+// confirmChainKinds fails each of lookups whose chain's kind f+1 members do not confirm within lookupTimeout.
+func (s *Server) confirmChainKinds(lookups []*channelLookup) {
+	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
+	defer cancel()
+	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
+		for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
+			request := s.buildChannelsRequest(id, chunk)
+			compare := func(ctx context.Context, endpoint *nodepool.Endpoint) (agreements []bool, err error) {
+				response, err := endpoint.Service.GetChannels(ctx, request)
+				if err == nil {
+					err = checkItemResults(response.States, len(chunk))
+				}
+				for index := 0; err == nil && index < len(chunk); index++ {
+					agreements = append(agreements, response.States[index].Error == nil && response.States[index].Kind == chunk[index].state.Kind)
+				}
+				return agreements, err
+			}
+			for index, isConfirmed := range s.confirmItems(ctx, destination{partition: id}, protocol.PublicKey{}, len(chunk), lookupHedgeDelay, compare) {
+				if !isConfirmed {
+					chunk[index].state.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "fewer than f+1 members confirm the chain's kind")
+				}
+			}
+		}
+	}
 }
 
 func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, lookups []*channelLookup,
 ) (response *cairnv1.GetChannelsResponse, isIndirect bool, err error) {
-	request := &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}}
-	for _, lookup := range lookups {
-		request.Queries = append(request.Queries, lookup.query)
-	}
+	request := s.buildChannelsRequest(id, lookups)
 	var hasIndirectAnswer atomic.Bool
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
 		response, err := endpoint.Service.GetChannels(ctx, request)
@@ -94,6 +134,9 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	}
 	if err := checkReadItems(s.network, to.partition, request.Queries, (*cairnv1.ChannelQuery).GetChain); err != nil {
 		return nil, err
+	}
+	if s.acceptFloor(ctx, to.partition, request.Options.MinBatchHeight) {
+		return &cairnv1.GetChannelsResponse{}, nil
 	}
 	// A chain that this node cannot read fails only its own queries, unless another node can answer.
 	var local *cairnv1.GetChannelsResponse

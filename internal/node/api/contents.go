@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
@@ -24,6 +25,7 @@ func (p *partition) getRecord(ctx context.Context, request *cairnv1.GetRecordReq
 	value, found, err := current.ReadRecord(request.Key)
 	if err == nil && !found {
 		err = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "chain %d has no record %.64q", request.Chain, request.Key)
+		err = cmp.Or(p.checkFreshness(nil), err) // An error cannot be marked as stale.
 	}
 	return &cairnv1.GetRecordResponse{Position: position, Value: value}, err
 }

@@ -98,6 +98,9 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 			for _, result := range response.GetResults() {
 				result.Indirect = result.Indirect || endpoint.Key != s.config.Self.Key
 			}
+			if len(response.GetResults()) == len(waiters) && endpoint.Key != s.config.Self.Key {
+				s.confirmCreditDenials(ctx, to, endpoint, request.Queries, response.Results)
+			}
 			return response.GetResults(), err
 		})
 	var pruned, unavailable []*creditWaiter

@@ -27,8 +27,18 @@ const (
 // heightFloor holds the batch height below which the server must not answer for one
 // partition, neither from its own state nor from another node's (P5).
 type heightFloor struct {
-	// acknowledged is the highest height in any answer of this process. It is always a certified height.
+	// acknowledged is the highest height in any answer of this process, or published to it. It is always a certified height.
 	acknowledged atomic.Uint64
+	// certified is the highest height that another node has proved.
+	certified atomic.Uint64
+	// published is the height below which the validator's host of the partition, if it is another node, cannot answer.
+	published atomic.Uint64
+
+	publicationMutex sync.Mutex
+	// publication, if not nil, is closed when the running call of sendFloor ends.
+	publication chan struct{}
+
+	epochSync epochSync
 
 	// surveyMutex guards survey, and is held while a survey runs.
 	surveyMutex sync.Mutex
@@ -41,9 +51,11 @@ type heightSurvey struct {
 	err       error
 }
 
-func (f *heightFloor) raiseTo(height uint64) {
-	for current := f.acknowledged.Load(); current < height && !f.acknowledged.CompareAndSwap(current, height); {
-		current = f.acknowledged.Load()
+func (f *heightFloor) raiseTo(height uint64) { raiseHeight(&f.acknowledged, height) }
+
+func raiseHeight(target *atomic.Uint64, height uint64) {
+	for current := target.Load(); current < height && !target.CompareAndSwap(current, height); {
+		current = target.Load()
 	}
 }
 
@@ -86,9 +98,12 @@ func (s *Server) surveyHeight(id protocol.PartitionID, since time.Time) (uint64,
 
 // runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has applied the batch before it.
 func (s *Server) runSurvey(id protocol.PartitionID) (uint64, error) {
+	committee, err := s.fetchCommittee(id)
+	if err != nil {
+		return 0, err
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
 	defer cancel()
-	committee := s.config.Verifier.LatestEpoch()
 	members := slices.DeleteFunc(s.pool.ListCandidates(id), func(endpoint *nodepool.Endpoint) bool { return !s.isMember(endpoint.Key) })
 	fetchHeight := func(ctx context.Context, endpoint *nodepool.Endpoint) (uint64, error) {
 		return s.fetchCertifiedHeight(ctx, endpoint, id, 0)
@@ -121,6 +136,9 @@ func (s *Server) fetchCertifiedHeight(ctx context.Context, endpoint *nodepool.En
 		return 0, err
 	}
 	certificate, err := codec.Decode[protocol.Certificate](response.Position.GetCertificate())
+	if err == nil && certificate.Header.Epoch > s.config.Verifier.LatestEpoch().Epoch {
+		err = s.fetchEpochChanges(ctx, endpoint)
+	}
 	if err == nil {
 		err = s.config.Verifier.VerifyOldCertificate(certificate)
 	}
@@ -131,6 +149,7 @@ func (s *Server) fetchCertifiedHeight(ctx context.Context, endpoint *nodepool.En
 		return 0, fmt.Errorf("%s proved batch %d of partition %d, expected at least batch %d of partition %d",
 			endpoint.Name, header.Height, header.Partition, minimum, id)
 	}
+	raiseHeight(&s.getFloor(id).certified, uint64(certificate.Header.Height))
 	return uint64(certificate.Header.Height), nil
 }
 
@@ -140,17 +159,56 @@ func (s *Server) acknowledgeHeight(id protocol.PartitionID, endpoint *nodepool.E
 	floor, p := s.getFloor(id), s.partitions[id]
 	switch {
 	case endpoint.Key == s.config.Self.Key:
-	case height <= floor.acknowledged.Load():
+	case height <= max(floor.acknowledged.Load(), floor.certified.Load()):
 	case p != nil && height <= uint64(p.replica.Status().Consensus.CertifiedHeight):
 	default:
-		ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
-		defer cancel()
-		if _, err := s.fetchCertifiedHeight(ctx, endpoint, id, height); err != nil {
-			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the answer at batch %d has no certificate: %v", height, err)
+		if _, err := s.waitForRemoteHeight(id, endpoint, height); err != nil {
+			return err
 		}
 	}
-	floor.raiseTo(height)
+	s.raiseFloor(id, endpoint, height)
 	return nil
+}
+
+// raiseFloor records the certified height that an answer of endpoint shows.
+func (s *Server) raiseFloor(id protocol.PartitionID, endpoint *nodepool.Endpoint, height uint64) {
+	floor := s.getFloor(id)
+	if endpoint.Key == s.config.Self.Key {
+		raiseHeight(&floor.published, height)
+	}
+	floor.raiseTo(height)
+}
+
+// acknowledgeLatestHeight is acknowledgeHeight for an answer that does not name the height of the state that it shows.
+func (s *Server) acknowledgeLatestHeight(id protocol.PartitionID, endpoint *nodepool.Endpoint) error {
+	if endpoint.Key == s.config.Self.Key {
+		return nil // That node keeps the validator's floor.
+	}
+	height, err := s.waitForRemoteHeight(id, endpoint, 0)
+	s.raiseFloor(id, endpoint, height)
+	return err
+}
+
+// waitForRemoteHeight is fetchCertifiedHeight with a timeout and a retryable error.
+func (s *Server) waitForRemoteHeight(id protocol.PartitionID, endpoint *nodepool.Endpoint, minimum uint64) (uint64, error) {
+	ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
+	defer cancel()
+	height, err := s.fetchCertifiedHeight(ctx, endpoint, id, minimum)
+	if err != nil {
+		return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the answer has no certificate of batch %d or later: %v", minimum, err)
+	}
+	return height, nil
+}
+
+// acknowledgeResponse is acknowledgeHeight for the height that response, to request, shows.
+func (s *Server) acknowledgeResponse(id protocol.PartitionID, endpoint *nodepool.Endpoint, request, response any) error {
+	if request, isBlock := request.(*cairnv1.GetBlockRequest); isBlock {
+		return s.acknowledgeHeight(id, endpoint, request.BatchHeight)
+	}
+	if response, isStatement := response.(*cairnv1.StreamStatementResponse); isStatement && response.Period != nil {
+		return s.acknowledgeLatestHeight(id, endpoint) // The period precedes the rows, and is closed.
+	}
+	return s.acknowledgeHeight(id, endpoint, getShownHeight(response))
 }
 
 // prepareRequest returns a copy of request that asks endpoint for at least the height of the floor.
@@ -169,6 +227,16 @@ func prepareRequest[Request any](s *Server, id protocol.PartitionID, endpoint *n
 			return request, nil
 		}
 		field = &prepared.MinBatchHeight
+	case *cairnv1.StreamStatementRequest:
+		if prepared.ToMs > 0 || endpoint.Key == s.config.Self.Key {
+			return request, nil
+		}
+		// The request has no minimum height, and its period ends no earlier than the state of endpoint.
+		minimum, err := s.findMinimumHeight(id, endpoint, arrivedAt)
+		if err == nil {
+			_, err = s.waitForRemoteHeight(id, endpoint, minimum)
+		}
+		return request, err
 	default:
 		return request, nil
 	}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -18,33 +17,59 @@ import (
 
 // isRefusal reports whether result says that the operation has moved no money.
 func isRefusal(result *cairnv1.SubmitResult) bool {
-	return result.Status == cairnv1.Status_STATUS_DECLINED || result.Error != nil && result.Error.Effect != cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN
+	return result.Status == cairnv1.Status_STATUS_DECLINED || result.Status == cairnv1.Status_STATUS_REFUNDED ||
+		result.Error != nil && result.Error.Effect != cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN || isDefinite(result.Error)
+}
+
+// isDefinite reports whether the reason of failure, which may be nil, implies a known effect and no retry.
+func isDefinite(failure *cairnv1.Error) bool {
+	if failure == nil {
+		return false
+	}
+	classified := reclassifyError(failure)
+	return !classified.Retryable && classified.Effect != cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN
+}
+
+// convertCallFailure returns the error of another validator's call with items as a retryable one of
+// unknown effect. Only the results of items can be confirmed.
+func convertCallFailure(err error) *cairnv1.Error {
+	if failure := reclassifyError(cairnv1.ConvertError(err)); failure.Retryable {
+		return failure.AssumeEarlierAttempt()
+	}
+	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "unconfirmed answer: %v", err)
 }
 
 // confirmRefusals repeats on other members each of submissions that source has refused. Unless
 // f of them agree, it replaces that element of results with an error of unknown effect. A member in
 // another state can admit a repetition, so "not applied" also needs a refusal of every repetition.
-func (s *Server) confirmRefusals(ctx context.Context, to destination, source *nodepool.Endpoint, submissions []*cairnv1.Submission, results []*cairnv1.SubmitResult) {
-	requiredCount := s.config.Verifier.LatestEpoch().FaultLimit()
-	if !s.isMember(source.Key) {
-		requiredCount++
-	}
+// After an error, results must not be used.
+func (s *Server) confirmRefusals(ctx context.Context, to destination, source *nodepool.Endpoint, submissions []*cairnv1.Submission, results []*cairnv1.SubmitResult,
+) error {
 	request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
 	var refusals []*cairnv1.SubmitResult
 	for index, result := range results {
 		switch {
 		case !isRefusal(result):
-		case result.Status == cairnv1.Status_STATUS_UNSPECIFIED && result.Error.Retryable && result.Error.Effect == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED:
+		case result.Status == cairnv1.Status_STATUS_UNSPECIFIED && result.Error.Retryable && !isDefinite(result.Error) &&
+			result.Error.Effect == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED:
 			result.Error = result.Error.AssumeEarlierAttempt() // Repeating it would add to an overload.
 		default:
 			refusals, request.Submissions = append(refusals, result), append(request.Submissions, submissions[index])
 		}
 	}
-	if len(refusals) == 0 || requiredCount == 0 {
-		return
+	if len(refusals) == 0 {
+		return nil
 	}
-	others := slices.DeleteFunc(s.listCandidates(to), func(other *nodepool.Endpoint) bool { return other.Key == source.Key || !s.isMember(other.Key) })
-	for index, tally := range repeatRefusals(ctx, others, requiredCount, request, refusals) {
+	committee, err := s.fetchCommittee(to.partition)
+	// An expiry or a conflict shows a later state, without naming its height.
+	if err == nil && slices.ContainsFunc(refusals, func(refusal *cairnv1.SubmitResult) bool { return nodepool.SummarizeResult(refusal).IsFinal }) {
+		err = s.acknowledgeLatestHeight(to.partition, source)
+	}
+	requiredCount := committee.FaultLimit() + 1 - countMembers(committee, []protocol.PublicKey{source.Key})
+	if err != nil || requiredCount == 0 {
+		return err
+	}
+	for index, tally := range repeatRefusals(ctx, s.listOtherMembers(to, source.Key), requiredCount, request, refusals) {
 		refusal := refusals[index]
 		isNotApplied := refusal.Error.GetEffect() == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED
 		switch {
@@ -59,6 +84,7 @@ func (s *Server) confirmRefusals(ctx context.Context, to destination, source *no
 			refusal.Error = refusal.Error.AssumeEarlierAttempt()
 		}
 	}
+	return nil
 }
 
 // refusalTally summarizes the repetitions of one refused submission.
@@ -109,52 +135,37 @@ func repeatRefusals(ctx context.Context, members []*nodepool.Endpoint, requiredC
 	return tallies
 }
 
-// forwardedBlock is one node's answer to FindBlock.
-type forwardedBlock struct {
-	proof   *protocol.BlockProof
-	encoded []byte
-	expiry  error
-	// isTrusted reports an archive or a node of the server's own validator.
-	isTrusted bool
-}
-
-// forwardBlockSearch is fetchBlock on candidates. It verifies the block, and needs an expiry from a trusted node or f+1 members.
-func (s *Server) forwardBlockSearch(ctx context.Context, to destination, candidates []*nodepool.Endpoint, request *cairnv1.FindBlockRequest,
-) (*protocol.BlockProof, []byte, error) {
-	call := buildForwardedCall(s, to, request, cairnv1.CairnServiceClient.FindBlock)
-	findBlock := func(ctx context.Context, endpoint *nodepool.Endpoint) (forwardedBlock, error) {
-		response, err := call(ctx, endpoint)
-		answer := forwardedBlock{encoded: response.GetProof(), isTrusted: endpoint.Archive || endpoint.Key == s.config.Self.Key}
-		if cairnv1.ConvertError(err).GetReason() == cairnv1.ErrorReason_ERROR_REASON_EXPIRED {
-			answer.expiry = endpoint.WrapError(err)
-			return answer, nil
+// confirmCreditDenials repeats on other members each of queries that source has reported as refunded or as
+// never sent. Unless f+1 members agree, it replaces that element of results with a retryable error.
+func (s *Server) confirmCreditDenials(ctx context.Context, to destination, source *nodepool.Endpoint, queries []*cairnv1.CreditQuery, results []*cairnv1.CreditResult) {
+	request := &cairnv1.WaitCreditsRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
+	var denials []*cairnv1.CreditResult
+	for index, result := range results {
+		if result.Error != nil {
+			result.Error = reclassifyError(result.Error)
 		}
-		if err != nil || len(answer.encoded) == 0 {
-			return answer, err
-		}
-		if answer.proof, err = codec.Decode[protocol.BlockProof](answer.encoded); err != nil {
-			return answer, err
-		}
-		header := &answer.proof.Certificate.Header
-		if answer.isTrusted && s.config.Verifier.IsBeforeTrustRoot(header.Epoch) {
-			return answer, nil
-		}
-		if err = s.config.Verifier.VerifyBlockProof(answer.proof); err == nil {
-			s.getFloor(header.Partition).raiseTo(uint64(header.Height))
-		}
-		return answer, err
-	}
-	expiryCount := 0
-	for answer := range nodepool.CallKeys(ctx, candidates, 1, nodepool.ReadHedgeDelay, findBlock) {
-		if answer.Value.expiry == nil {
-			return answer.Value.proof, answer.Value.encoded, answer.Err
-		}
-		if s.isMember(answer.Key) {
-			expiryCount++
-		}
-		if answer.Value.isTrusted || expiryCount > s.config.Verifier.LatestEpoch().FaultLimit() {
-			return nil, nil, answer.Value.expiry
+		if result.Status == cairnv1.Status_STATUS_REFUNDED || result.Status == cairnv1.Status_STATUS_DECLINED || isDefinite(result.Error) {
+			denials, request.Queries = append(denials, result), append(request.Queries, queries[index])
 		}
 	}
-	return nil, nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%d members report that the operation has expired, expected f+1", expiryCount)
+	if len(denials) == 0 {
+		return
+	}
+	compare := func(ctx context.Context, endpoint *nodepool.Endpoint) (agreements []bool, err error) {
+		response, err := endpoint.Service.WaitCredits(ctx, request)
+		if err == nil {
+			err = checkItemResults(response.Results, len(denials))
+		}
+		for index := 0; err == nil && index < len(denials); index++ {
+			result, denial := response.Results[index], denials[index]
+			agreements = append(agreements, result.Status == denial.Status && result.Error.GetReason() == denial.Error.GetReason())
+		}
+		return agreements, err
+	}
+	for index, isConfirmed := range s.confirmItems(ctx, to, source.Key, len(denials), nodepool.WaitHedgeDelay, compare) {
+		if !isConfirmed {
+			denials[index].Reset()
+			denials[index].Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%s denies the credit, but fewer than f+1 members agree", source.Name)
+		}
+	}
 }

@@ -25,6 +25,8 @@ import (
 type forwardingFixture struct {
 	committee *protocoltest.Committee
 	nodes     []nodepool.Node
+	// trustRoot, if not nil, replaces the genesis committee on a forwarder.
+	trustRoot *protocol.EpochRecord
 	// height is the batch height that every stubNode proves.
 	height atomic.Uint64
 }
@@ -35,8 +37,8 @@ type stubNode struct {
 	fixture *forwardingFixture
 }
 
-func (n stubNode) GetChannels(context.Context, *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
-	height := n.fixture.height.Load()
+func (n stubNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	height := max(n.fixture.height.Load(), request.Options.GetMinBatchHeight())
 	certificate := n.fixture.committee.CertifyHeader(protocol.Header{Height: protocol.BatchHeight(height)}, protocol.PhaseCommit)
 	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: height, Certificate: codec.Encode(certificate)}}, nil
 }
@@ -76,8 +78,10 @@ func (f *forwardingFixture) startForwarder(t *testing.T, signer protocol.Signer)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	self, nodes := nodepool.Node{Name: "forwarder", Key: signer.PublicKey(), Address: listener.Addr().String()}, f.nodes
+	verifier, err := protocol.NewVerifier(f.committee.Genesis, protocol.Ed25519, f.trustRoot)
+	require.NoError(t, err)
 	server := NewServer(Config{
-		Genesis: f.committee.Genesis, Verifier: f.committee.NewVerifier(t), Self: self, Signer: signer,
+		Genesis: f.committee.Genesis, Verifier: verifier, Self: self, Signer: signer,
 		ListNodes: func() []nodepool.Node { return nodes }, Limits: Limits{MemoryBytes: 1 << 30, OpenFiles: 1024}, Logger: slog.New(slog.DiscardHandler),
 	})
 	served := make(chan error, 1)

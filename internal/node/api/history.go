@@ -27,6 +27,7 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var sendErr error
+		denials := s.newDenialCounter(to.partition)
 		err := nodepool.Stream[Response]{
 			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
 				prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
@@ -37,7 +38,10 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 				return method(endpoint.Service, ctx, prepared)
 			},
 			Handle: func(response *Response) error {
-				if err := s.acknowledgeHeight(to.partition, source, getShownHeight(response)); err != nil {
+				if err := s.acknowledgeResponse(to.partition, source, request, response); err != nil {
+					return err
+				}
+				if err := s.publishFloor(ctx, to.partition); err != nil {
 					return err
 				}
 				if sendErr = send(response); sendErr != nil {
@@ -45,6 +49,7 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 				}
 				return sendErr
 			},
+			CheckError: denials.checkError,
 		}.Receive(ctx, candidates)
 		return cmp.Or(sendErr, err)
 	}

@@ -99,6 +99,8 @@ func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, opt
 		read, err := handle.Load()
 		if err == nil && uint64(read.Chain.Height()) < minHeight {
 			err = fmt.Errorf("chain %d is at height %d, %w %d", id, read.Chain.Height(), errBelowMinimum, minHeight)
+		} else if minHeight > 0 && errors.Is(err, ledger.ErrUnknownChain) {
+			err = fmt.Errorf("chain %d has no block, and is %w %d", id, errBelowMinimum, minHeight)
 		}
 		return read, err
 	})

@@ -1,13 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -103,6 +106,9 @@ func (s *Server) serveOrForward(to destination, serve func(*partition) error, fo
 	if err == nil {
 		err = serve(p)
 	}
+	if errors.Is(err, ledger.ErrUnknownChain) {
+		err = cmp.Or(p.checkFreshness(nil), err) // An error cannot be marked as stale.
+	}
 	failure := convertError(err)
 	if !isNodeFailure(failure) {
 		return err
@@ -114,7 +120,21 @@ func (s *Server) serveOrForward(to destination, serve func(*partition) error, fo
 	if failure.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
 		nodepool.PreferArchives(candidates)
 	}
-	return forward(candidates)
+	forwardErr := forward(candidates)
+	if pruned := convertError(forwardErr); pruned.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED && failure.Retryable &&
+		s.mayHoldEarlierBatches(to.partition, pruned.FirstAvailableBatchHeight) {
+		return err
+	}
+	return forwardErr
+}
+
+// mayHoldEarlierBatches reports whether this node, once it serves, may have batches of partition id below height.
+func (s *Server) mayHoldEarlierBatches(id protocol.PartitionID, height uint64) bool {
+	p := s.partitions[id]
+	if s.config.Self.Archive {
+		return p != nil || s.hasFailedToOpen(id)
+	}
+	return p != nil && slices.ContainsFunc(p.replica.ListReadableRanges(), func(held protocol.BatchRange) bool { return uint64(held.First) < height })
 }
 
 // unaryMethod is a method expression of cairnv1.CairnServiceClient.
@@ -134,7 +154,7 @@ func routeCall[Request, Response any](ctx context.Context, s *Server, to destina
 			return err
 		},
 		func(candidates []*nodepool.Endpoint) (err error) {
-			response, err = nodepool.Call(ctx, candidates, hedgeDelay, buildForwardedCall(s, to, request, method))
+			response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(s, to, request, method))
 			return err
 		})
 	return response, err
@@ -153,7 +173,7 @@ func buildForwardedCall[Request, Response any](s *Server, to destination, reques
 		if err != nil {
 			return nil, err
 		}
-		return response, s.acknowledgeHeight(to.partition, endpoint, getShownHeight(response))
+		return response, s.acknowledgeResponse(to.partition, endpoint, request, response)
 	}
 }
 
@@ -213,6 +233,8 @@ func forwardItems[T itemResult](ctx context.Context, s *Server, to destination, 
 		results, err := invoke(ctx, endpoint)
 		if err == nil {
 			err = checkItemResults(results, count)
+		} else if endpoint.Key != s.config.Self.Key {
+			err = convertCallFailure(err)
 		}
 		if err != nil {
 			return nil, err
@@ -223,6 +245,9 @@ func forwardItems[T itemResult](ctx context.Context, s *Server, to destination, 
 		}
 		return results, s.acknowledgeHeight(to.partition, endpoint, highest)
 	})
+	if err == nil {
+		err = s.publishFloor(ctx, to.partition)
+	}
 	return results, cairnv1.ConvertError(err)
 }
 

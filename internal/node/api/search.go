@@ -22,7 +22,18 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 		return nil, newRequestError("request needs an operation_id of 16 bytes or a positive sequence")
 	}
 	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
-	return routeCall(ctx, s, to, request, (*partition).findBlock, cairnv1.CairnServiceClient.FindBlock)
+	var response *cairnv1.FindBlockResponse
+	err := s.serveOrForward(to,
+		func(p *partition) (err error) {
+			response, err = p.findBlock(ctx, request)
+			return err
+		},
+		func(candidates []*nodepool.Endpoint) (err error) {
+			response = &cairnv1.FindBlockResponse{}
+			_, response.Proof, err = s.forwardBlockSearch(ctx, to, candidates, request)
+			return err
+		})
+	return response, err
 }
 
 func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {

@@ -97,7 +97,8 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 // readClosedPeriod returns the end of a statement's period, and the chain at a
 // position after which no batch can fall into the period.
 func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest) (*chain.Chain, *cairnv1.Position, int64, error) {
-	current, position, err := p.readChain(ctx, request.Chain, newHistoryOptions(0)) // On a stale node, the wait below fails.
+	position, err := p.readPosition(ctx, newHistoryOptions(0)) // On a stale node, the wait below fails.
+	err = cmp.Or(err, p.replica.CheckChain(protocol.ChainID(request.Chain)))
 	now := max(position.GetTimestampMs(), time.Now().UnixMilli())
 	to := cmp.Or(request.ToMs, max(now+1, request.FromMs))
 	if err == nil && to > now+maxPeriodEndWait.Milliseconds() {
@@ -106,9 +107,13 @@ func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.Strea
 	}
 	for err == nil && position.TimestampMs < to {
 		if _, err = p.waitForBatch(ctx, position.BatchHeight); err == nil {
-			current, position, err = p.readChain(ctx, request.Chain, nil)
+			position, err = p.readPosition(ctx, nil)
 		}
 	}
+	if err != nil {
+		return nil, nil, 0, err
+	}
+	current, position, err := p.readChain(ctx, request.Chain, newHistoryOptions(position.BatchHeight)) // The period may include its opening.
 	return current, position, to, err
 }
 

@@ -194,7 +194,7 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 				attemptCount.Add(1)
 				response, err := endpoint.Service.Submit(ctx, request)
 				if len(response.GetResults()) == len(submissions) && endpoint.Key != s.config.Self.Key {
-					s.confirmRefusals(ctx, to, endpoint, request.Submissions, response.Results)
+					err = s.confirmRefusals(ctx, to, endpoint, request.Submissions, response.Results)
 				}
 				return response.GetResults(), err
 			})

@@ -47,14 +47,13 @@ func submitTransfer(t *testing.T, service cairnv1.CairnServiceClient) *cairnv1.S
 
 func TestEffectOfForwardedRefusal(t *testing.T) {
 	refused, expired := newRefusal(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT), newRefusal(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)
-	sent := submitAnswer{result: &cairnv1.SubmitResult{Status: cairnv1.Status_STATUS_SENT, BlockHeight: 1, BatchHeight: 1}}
 	interrupted, broken := newRefusal(cairnv1.ErrorReason_ERROR_REASON_NOT_READY), submitAnswer{err: errors.New("connection reset")}
 	for name, test := range map[string]struct {
 		answers  []submitAnswer
 		expected cairnv1.ErrorEffect
 	}{
 		"every member refuses":           {[]submitAnswer{refused}, cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED},
-		"a repetition executes":          {[]submitAnswer{refused, sent, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
+		"a repetition executes":          {[]submitAnswer{refused, sentAnswer, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
 		"a repetition is interrupted":    {[]submitAnswer{refused, interrupted, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
 		"a repetition has no answer":     {[]submitAnswer{refused, broken, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
 		"an expiry outlasts any attempt": {[]submitAnswer{expired, broken, expired}, cairnv1.ErrorEffect_ERROR_EFFECT_FINAL},
