@@ -367,6 +367,44 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.GetRecordResponse'
+  /cairn.v1.CairnService/GetRecoveryLog:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetRecoveryLog
+      description: |-
+        GetRecoveryLog returns what the node itself holds, also while it serves nothing else, so that
+         "cairn resume" can find a consistent end. That recovery may discard the returned batches.
+      operationId: cairn.v1.CairnService.GetRecoveryLog
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetRecoveryLogRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetRecoveryLogResponse'
   /cairn.v1.CairnService/GetStatus:
     post:
       tags:
@@ -1798,6 +1836,73 @@ components:
           title: value
           format: byte
       title: GetRecordResponse
+      additionalProperties: false
+    cairn.v1.GetRecoveryLogRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        firstBatchHeight:
+          type:
+            - integer
+            - string
+          title: first_batch_height
+          format: int64
+          description: The batches to return. With 0 for both, the response describes the node instead.
+        lastBatchHeight:
+          type:
+            - integer
+            - string
+          title: last_batch_height
+          format: int64
+      title: GetRecoveryLogRequest
+      additionalProperties: false
+    cairn.v1.GetRecoveryLogResponse:
+      type: object
+      properties:
+        certificates:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: certificates
+          description: Consecutive batches from first_batch_height. A size limit can end them early.
+        bodies:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: bodies
+        earliestStateHeight:
+          type:
+            - integer
+            - string
+            - "null"
+          title: earliest_state_height
+          format: int64
+          description: The lowest batch height from which the node can rebuild the state. Absent if it has no state.
+        storedBatchHeight:
+          type:
+            - integer
+            - string
+          title: stored_batch_height
+          format: int64
+          description: The last batch in the node's history stores if that is above its log, and otherwise 0.
+        resumeStatements:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: resume_statements
+          description: The canonical encoding of each resume statement that the node has accepted.
+        lostDiskKeys:
+          type: array
+          items:
+            type: string
+          title: lost_disk_keys
+          description: The keys for which the node holds a valid lost-disk statement.
+      title: GetRecoveryLogResponse
       additionalProperties: false
     cairn.v1.GetStatusRequest:
       type: object

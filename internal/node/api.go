@@ -20,7 +20,7 @@ func (n *node) startAPI() error {
 		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndexes: n.historyIndexes,
 		Version: version.Get(), DescribeHost: n.describeHost, Logger: n.logger,
 		StoreReservations: n.storeReservations, IsDraining: n.reservations.IsDraining,
-		ForwardCredentials: n.credentials,
+		ForwardCredentials: n.credentials, DescribeRecoveryLog: n.describeRecoveryLog,
 		Limits: api.Limits{
 			MemoryBytes: int64(n.config.MemoryLimit), OpenFiles: GetOpenFileLimit(),
 			RequestsPerSecond: settings.RequestsPerSecond, OperationsPerSecond: settings.OperationsPerSecond,

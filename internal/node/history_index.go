@@ -27,6 +27,7 @@ func (n *node) openHistoryIndexes() map[protocol.PartitionID]*history.Index {
 		}
 		if n.history != nil {
 			config.GetStoredHeight = n.history.partitions[id].GetConfirmedHeight
+			config.ReadHeader = n.history.partitions[id].ReadHeader
 			for _, store := range n.history.stores {
 				config.Stores = append(config.Stores, store)
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
@@ -74,7 +75,7 @@ func (n *node) uploadSnapshot(p *historyPartition, target historystore.Snapshot,
 	if err := n.history.files.UploadSnapshot(n.history.ctx, target, pivot, p.store, p.log); err != nil {
 		return err
 	}
-	byteCount, err := n.history.files.VerifyStoredSnapshot(n.history.ctx, target)
+	byteCount, err := n.history.files.VerifyStoredSnapshot(n.history.ctx, target, &pivot.Header)
 	if err == nil {
 		n.logger.Info("stored a snapshot", "object", target.FormatURL(), "bytes", byteCount)
 	}
@@ -108,10 +109,16 @@ func (n *node) scrubSnapshots() {
 // scrubSnapshotCopies returns the copies of the snapshot at pivot that stay invalid or absent.
 func (n *node) scrubSnapshotCopies(pivot protocol.KnownBatch, listed []historystore.Snapshot) (failed []historystore.Snapshot, failures error) {
 	h := n.history
+	header, err := h.partitions[pivot.Partition].ReadHeader(h.ctx, pivot.Height)
+	if errors.Is(err, storage.ErrNotFound) {
+		return nil, nil // Another archive is ahead, so a later pass verifies its snapshot.
+	} else if err != nil {
+		return nil, err
+	}
 	var valid *historystore.Snapshot
 	for _, store := range h.stores {
 		snapshot := historystore.Snapshot{Store: store, KnownBatch: pivot}
-		byteCount, err := h.files.VerifyStoredSnapshot(h.ctx, snapshot)
+		byteCount, err := h.files.VerifyStoredSnapshot(h.ctx, snapshot, header)
 		if err == nil {
 			valid = &snapshot
 		} else {
@@ -134,7 +141,7 @@ func (n *node) scrubSnapshotCopies(pivot protocol.KnownBatch, listed []historyst
 			})
 		})
 		if err == nil {
-			_, err = h.files.VerifyStoredSnapshot(h.ctx, target)
+			_, err = h.files.VerifyStoredSnapshot(h.ctx, target, header)
 		}
 		failures = errors.Join(failures, err)
 		if err == nil {

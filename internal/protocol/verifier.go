@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -32,6 +33,8 @@ type Verifier struct {
 	// records holds consecutive epochs from the trust root; changes[i] proves records[i+1].
 	records []*EpochRecord
 	changes []*EpochChange
+	// resumeStatements is replaced under mutex, and read without it.
+	resumeStatements atomic.Pointer[[]*ResumeStatement]
 }
 
 // NewVerifier returns a Verifier whose trust root is trusted, or the genesis
@@ -57,6 +60,9 @@ func (v *Verifier) Scheme() Scheme { return v.scheme }
 
 // VerifyCertificate checks a commit certificate, or the genesis certificate.
 func (v *Verifier) VerifyCertificate(certificate *Certificate) error {
+	if err := v.CheckBatchRetained(&certificate.Header); err != nil {
+		return err
+	}
 	if v.verified.containsHash(computeCertificateHash(certificate)) {
 		return nil
 	}
@@ -70,6 +76,9 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) error {
 // VerifyOldCertificate is VerifyCertificate, except that it does not cache the
 // result, so that reading history cannot evict the certificates of recent batches.
 func (v *Verifier) VerifyOldCertificate(certificate *Certificate) error {
+	if err := v.CheckBatchRetained(&certificate.Header); err != nil {
+		return err
+	}
 	if v.verified.containsHash(computeCertificateHash(certificate)) {
 		return nil
 	}
@@ -77,7 +86,12 @@ func (v *Verifier) VerifyOldCertificate(certificate *Certificate) error {
 }
 
 // VerifyLock checks a prepare certificate.
-func (v *Verifier) VerifyLock(lock *Certificate) error { return v.verifyVotes(lock, PhasePrepare) }
+func (v *Verifier) VerifyLock(lock *Certificate) error {
+	if err := v.CheckBatchRetained(&lock.Header); err != nil {
+		return err
+	}
+	return v.verifyVotes(lock, PhasePrepare)
+}
 
 // MarkVerified records a commit certificate whose votes the caller has verified.
 // It ignores a lock, which certifies nothing.

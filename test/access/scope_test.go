@@ -50,6 +50,7 @@ var expectedPermissions = map[protoreflect.Name]struct{ request, scopes string }
 	"GetNetwork":          {`{}`, anyScope},
 	"ListEpochChanges":    {`{}`, anyScope},
 	"StoreReservations":   {`{}`, "operate"},
+	"GetRecoveryLog":      {`{}`, "read-all"},
 	"GetStatus":           {`{}`, "read-all operate"},
 }
 

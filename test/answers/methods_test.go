@@ -22,7 +22,7 @@ import (
 const subjectChain = 2
 
 // nodeMethods describe the node and no chain.
-var nodeMethods = []string{"GetNetwork", "ListEpochChanges", "GetStatus", "StoreReservations"}
+var nodeMethods = []string{"GetNetwork", "ListEpochChanges", "GetStatus", "StoreReservations", "GetRecoveryLog"}
 
 // subject is a payment to subjectChain and a record that it wrote.
 type subject struct {

@@ -47,6 +47,8 @@ type Config struct {
 	DescribeHost func(status *cairnv1.NodeStatus)
 	// StoreReservations returns the reservations that the node holds afterwards.
 	StoreReservations func([]*cairnv1.Reservation) ([]*cairnv1.Reservation, error)
+	// DescribeRecoveryLog answers a GetRecoveryLogRequest without heights.
+	DescribeRecoveryLog func(context.Context, protocol.PartitionID) (*cairnv1.GetRecoveryLogResponse, error)
 	// IsDraining reports that clients must move to other nodes before a planned outage.
 	IsDraining func() bool
 	Limits     Limits

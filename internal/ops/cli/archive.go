@@ -111,12 +111,12 @@ func newArchiveRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Find the latest state that the history stores can rebuild after every disk is lost",
-		Long: "Verify the history stores from their latest snapshots, and print the latest time up to which they hold every partition.\n" +
+		Long: "Verify the history stores from their latest snapshots, and print the latest batches at which all partitions agree.\n" +
 			"Payments that were confirmed later are lost. With --apply, move all later objects aside, so that new archives start there.",
 		Args: cobra.NoArgs,
 	}
 	beforeText := command.Flags().String("before", "", "recover only the batches before this `time`")
-	shouldApply := command.Flags().Bool("apply", false, "make the stores end at that time; every node must be stopped")
+	shouldApply := command.Flags().Bool("apply", false, "make the stores end at those batches; every node must be stopped")
 	return withNodeFiles(command, func(command *cobra.Command, node *offline.Node, _ []string) error {
 		before, err := parseTime("--before", *beforeText, 0)
 		if err == nil && *shouldApply {
@@ -153,7 +153,9 @@ func printRecovery(output io.Writer, recovery *offline.Recovery, discardedDirect
 		fmt.Fprintf(output, "%d\t%d\t%d\t%s\t%d\t%s\n",
 			partition.Partition, partition.SnapshotHeight, partition.BatchHeight, formatTimestamp(partition.Time.UnixMilli()), partition.DiscardedBatchCount, newest)
 	}
-	fmt.Fprintf(output, "\nEvery payment that was sent at or after %s is lost. The committee is that of epoch %d.\n", formatTimestamp(recovery.Time.UnixMilli()), recovery.Epoch)
+	fmt.Fprintf(output, "\nEvery payment that was sent before %s is kept. Later ones are kept up to the last batch of the sender's partition.\n",
+		formatTimestamp(recovery.CompleteBefore.UnixMilli()))
+	fmt.Fprintf(output, "Every payment that was sent at or after %s is lost. The committee is that of epoch %d.\n", formatTimestamp(recovery.Time.UnixMilli()), recovery.Epoch)
 	if discardedDirectory == "" {
 		fmt.Fprintln(output, "Nothing was changed. To continue from this state, repeat the command with --apply.")
 	} else {

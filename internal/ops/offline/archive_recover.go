@@ -20,10 +20,11 @@ const maxConcurrentDials = 128
 
 // Recovery is the latest consistent state that the history stores can rebuild.
 type Recovery struct {
-	// Time is the first timestamp that is lost in any partition. Every earlier batch is recoverable.
-	Time       time.Time            `json:"time"`
-	Epoch      protocol.Epoch       `json:"epoch"`
-	Partitions []RecoveredPartition `json:"partitions"`
+	// Every batch at or after Time is lost, and every batch before CompleteBefore is recoverable. Between the two, it depends on the partition.
+	Time           time.Time            `json:"time"`
+	CompleteBefore time.Time            `json:"complete_before"`
+	Epoch          protocol.Epoch       `json:"epoch"`
+	Partitions     []RecoveredPartition `json:"partitions"`
 
 	stores []*historystore.Store
 }
@@ -39,8 +40,6 @@ type RecoveredPartition struct {
 	DiscardedBatchCount uint64 `json:"discarded_batch_count"`
 	// LastOperation is the newest recoverable operation, unless there is none since the snapshot.
 	LastOperation *RecoveredOperation `json:"last_operation,omitempty"`
-
-	epoch protocol.Epoch
 }
 
 // RecoveredOperation names an executed operation.
@@ -52,7 +51,7 @@ type RecoveredOperation struct {
 
 // PlanRecovery verifies what the stores need to rebuild every partition, and changes nothing. The partitions
 // end at different times, and a message must not arrive without having been sent. So the plan ends all of them at
-// one time, which is not after before unless that is zero. No batch uses a message or an ack from a later one.
+// the latest consistent cut of the batches that are earlier than before, or of all batches if before is zero.
 func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, error) {
 	if len(n.Config.History.StoreURLs) == 0 {
 		return nil, errors.New("history.store_urls is empty")
@@ -66,7 +65,7 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 		end = protocol.NewTimestamp(before)
 	}
 	recovery := &Recovery{stores: stores, Partitions: make([]RecoveredPartition, n.Genesis.PartitionCount)}
-	storedHeights := make([]protocol.BatchHeight, len(recovery.Partitions))
+	storedHeights, sources := make([]protocol.BatchHeight, len(recovery.Partitions)), make([]protocol.CutSource, len(recovery.Partitions))
 	for id := range protocol.PartitionID(len(storedHeights)) {
 		last, err := historystore.FindLastSegment(ctx, stores, id)
 		if err != nil {
@@ -74,22 +73,56 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 		} else if last == nil {
 			return nil, fmt.Errorf("the history stores hold no batch of partition %d of network %s", id, n.Verifier.Network().ID)
 		}
-		// The next batch, which is lost, can have the same timestamp.
-		storedHeights[id], end = last.Heights.Last, min(end, last.GetHeader(last.Heights.Last).Timestamp)
-	}
-	recovery.Time = end.Time()
-	for id := range protocol.PartitionID(len(storedHeights)) {
-		partition := &recovery.Partitions[id]
-		if *partition, err = n.planPartitionRecovery(ctx, stores, id, end); err != nil {
+		storedHeights[id] = last.Heights.Last
+		if recovery.Partitions[id], err = n.planPartitionRecovery(ctx, stores, id, storedHeights[id], end); err != nil {
 			return nil, fmt.Errorf("partition %d: %w", id, err)
 		}
-		partition.DiscardedBatchCount = uint64(storedHeights[id] - partition.BatchHeight)
+		sources[id] = n.newCutSource(ctx, historystore.NewReader(stores, id), recovery.Partitions[id].BatchHeight)
 	}
-	return recovery, n.selectRecoveredEpoch(recovery)
+	cut, err := protocol.FindCut(n.Verifier.Network(), sources)
+	if err != nil {
+		return nil, err
+	}
+	var latestTimestamp protocol.Timestamp
+	for id, header := range cut.Headers {
+		partition := &recovery.Partitions[id]
+		if header.Height < partition.BatchHeight {
+			// The cut can precede the snapshot and the last operation.
+			if *partition, err = n.planPartitionRecovery(ctx, stores, header.Partition, header.Height, end); err != nil {
+				return nil, fmt.Errorf("partition %d: %w", id, err)
+			}
+		}
+		partition.DiscardedBatchCount = uint64(storedHeights[id] - partition.BatchHeight)
+		latestTimestamp = max(latestTimestamp, header.Timestamp)
+	}
+	recovery.Time, recovery.CompleteBefore, recovery.Epoch = (latestTimestamp + 1).Time(), cut.CompleteBefore.Time(), n.selectRecoveredEpoch(recovery)
+	return recovery, nil
 }
 
-// planPartitionRecovery follows the batches from the latest valid snapshot to end.
-func (n *Node) planPartitionRecovery(ctx context.Context, stores []*historystore.Store, id protocol.PartitionID, end protocol.Timestamp) (RecoveredPartition, error) {
+func newStoredBatchReader(ctx context.Context, reader *historystore.Reader) batchReader {
+	return func(height protocol.BatchHeight) (certificate, body []byte, err error) {
+		batches, err := reader.ReadBatches(ctx, height, 1, 0)
+		if err != nil {
+			return nil, nil, err
+		}
+		return batches[0].Certificate, batches[0].Body, nil
+	}
+}
+
+func (n *Node) newCutSource(ctx context.Context, reader *historystore.Reader, last protocol.BatchHeight) protocol.CutSource {
+	return protocol.CutSource{LastHeight: last, ReadBatch: func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+		batch, err := readVerifiedBatch(n.Verifier, newStoredBatchReader(ctx, reader), height, nil)
+		if errors.Is(err, historystore.ErrNotStored) {
+			err = fmt.Errorf("%w: %w", protocol.ErrBatchPruned, err)
+		}
+		return batch, err
+	}}
+}
+
+// planPartitionRecovery follows the batches from the latest valid snapshot to height last, or to the last one before end.
+func (n *Node) planPartitionRecovery(
+	ctx context.Context, stores []*historystore.Store, id protocol.PartitionID, last protocol.BatchHeight, end protocol.Timestamp,
+) (RecoveredPartition, error) {
 	result, reader := RecoveredPartition{Partition: id}, historystore.NewReader(stores, id)
 	snapshots, err := ListStoredSnapshots(ctx, stores, id)
 	if err != nil {
@@ -97,28 +130,26 @@ func (n *Node) planPartitionRecovery(ctx context.Context, stores []*historystore
 	}
 	next, parent := protocol.BatchHeight(1), &n.Genesis.Certificate(id).Header
 	for _, snapshot := range slices.Backward(snapshots) {
-		if snapshot.Timestamp >= end {
+		if snapshot.Timestamp >= end || snapshot.Height > last {
 			continue
-		}
-		if _, err := n.VerifyStoredSnapshot(ctx, snapshot); err != nil {
-			return result, fmt.Errorf("%w\nrepair or remove the snapshot; an earlier one serves as well", err)
 		}
 		segment, err := reader.ReadSegment(ctx, snapshot.Height)
 		if err != nil {
 			return result, err
 		}
+		if _, err := n.VerifyStoredSnapshot(ctx, snapshot, segment.GetHeader(snapshot.Height)); errors.Is(err, errForeignSnapshot) {
+			continue
+		} else if err != nil {
+			return result, fmt.Errorf("%w\nrepair or remove the snapshot; an earlier one serves as well", err)
+		}
 		next, parent, result.SnapshotHeight = min(segment.GetHeader(snapshot.Height).ReplayFrom, snapshot.Height), nil, snapshot.Height
 		break
 	}
-	readBatch := func(height protocol.BatchHeight) (certificate, body []byte, err error) {
-		batches, err := reader.ReadBatches(ctx, height, 1, 0)
-		if err != nil {
-			return nil, nil, err
+	for ; next <= last; next++ {
+		batch, err := readVerifiedBatch(n.Verifier, newStoredBatchReader(ctx, reader), next, parent)
+		if err != nil && next > 1 {
+			err = errors.Join(err, describeSegmentConflict(ctx, reader, next))
 		}
-		return batches[0].Certificate, batches[0].Body, nil
-	}
-	for ; ; next++ {
-		batch, err := readVerifiedBatch(n.Verifier, readBatch, next, parent)
 		if err != nil && parent != nil && next > result.SnapshotHeight {
 			err = fmt.Errorf("%w\nrestore it, or give up all later payments with --before %s", err, parent.Timestamp.Time().Format(time.RFC3339Nano))
 		}
@@ -138,24 +169,29 @@ func (n *Node) planPartitionRecovery(ctx context.Context, stores []*historystore
 	if parent == nil || parent.Height == 0 {
 		return result, fmt.Errorf("it has no batch before %s", end.Time())
 	}
-	result.BatchHeight, result.Time, result.epoch = parent.Height, parent.Timestamp.Time(), parent.NextEpoch()
+	result.BatchHeight, result.Time = parent.Height, parent.Timestamp.Time()
 	return result, nil
 }
 
+// describeSegmentConflict names the objects that hold the batch at height and the one before, if those are of different histories.
+func describeSegmentConflict(ctx context.Context, reader *historystore.Reader, height protocol.BatchHeight) error {
+	earlier, _ := reader.ReadSegment(ctx, height-1)
+	later, _ := reader.ReadSegment(ctx, height)
+	if earlier == nil || later == nil || checkParent(later.GetHeader(height), earlier.GetHeader(height-1)) == nil {
+		return nil
+	}
+	return fmt.Errorf("objects %s and %s hold different histories: remove the one that an earlier recovery discarded", earlier.URL, later.URL)
+}
+
 // selectRecoveredEpoch keeps the committee changes whose admin blocks are recovered.
-func (n *Node) selectRecoveredEpoch(recovery *Recovery) error {
-	recovery.Epoch = n.Verifier.GetTrustRoot().Epoch
+func (n *Node) selectRecoveredEpoch(recovery *Recovery) protocol.Epoch {
+	epoch := n.Verifier.GetTrustRoot().Epoch
 	for _, change := range n.Verifier.ListEpochChanges(0) {
 		if header := &change.Certificate.Header; header.Height <= recovery.Partitions[header.Partition].BatchHeight {
-			recovery.Epoch = header.Epoch + 1
+			epoch = header.Epoch + 1
 		}
 	}
-	for _, partition := range recovery.Partitions {
-		if partition.epoch > recovery.Epoch {
-			return fmt.Errorf("partition %d has switched to epoch %d, whose committee change is lost: choose a time before the switch with --before", partition.Partition, partition.epoch)
-		}
-	}
-	return nil
+	return epoch
 }
 
 // CheckNetworkStopped returns an error if a node in nodes_file accepts a connection.
@@ -190,7 +226,7 @@ func (r *Recovery) ListLastBatches() (batches []protocol.KnownBatch) {
 // Apply makes the stores end as planned. It moves all later objects to a directory of discarded objects in
 // each store, whose name it returns. No archive may be running. After an interruption, plan again.
 func (r *Recovery) Apply(ctx context.Context) (directory string, err error) {
-	directory = "discarded/" + time.Now().UTC().Format("20060102T150405.000Z")
+	directory = historystore.FormatDiscardedDirectory()
 	for _, store := range r.stores {
 		for _, partition := range r.Partitions {
 			if err := store.DiscardBatchesAfter(ctx, partition.Partition, partition.BatchHeight, directory); err != nil {

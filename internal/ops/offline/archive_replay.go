@@ -81,9 +81,9 @@ func (n *Node) importPeriodStart(ctx context.Context, p *period, store *storage.
 		}
 		return genesis.ImportPartition(n.Genesis, p.partition.id, genesis.IterateFile(n.Config.AccountsFile), store)
 	}
-	_, err := n.readStoredSnapshot(ctx, p.snapshots[0], store)
+	_, err := n.readStoredSnapshot(ctx, p.snapshots[0], nil, store)
 	for _, snapshot := range p.snapshots[1:] {
-		_, copyErr := n.VerifyStoredSnapshot(ctx, snapshot)
+		_, copyErr := n.VerifyStoredSnapshot(ctx, snapshot, nil)
 		err = errors.Join(err, copyErr)
 	}
 	return err

@@ -31,14 +31,20 @@ func (n *Node) UploadSnapshot(
 	})
 }
 
+// errForeignSnapshot reports a valid snapshot of a history that a recovery has discarded, or that a retired committee has forged.
+var errForeignSnapshot = errors.New("the snapshot belongs to another history than the batches")
+
 // VerifyStoredSnapshot checks a snapshot of the history store against the trust root, and returns its size.
-func (n *Node) VerifyStoredSnapshot(ctx context.Context, snapshot historystore.Snapshot) (byteCount int64, err error) {
-	return n.readStoredSnapshot(ctx, snapshot, nil)
+// pivot, unless it is nil, is the header that the history has at the snapshot's height.
+func (n *Node) VerifyStoredSnapshot(ctx context.Context, snapshot historystore.Snapshot, pivot *protocol.Header) (byteCount int64, err error) {
+	return n.readStoredSnapshot(ctx, snapshot, pivot, nil)
 }
 
 // readStoredSnapshot also imports the state into store, unless that is nil. It accepts a retired
 // committee, because the caller continues with the batches that lead from the pivot to the present.
-func (n *Node) readStoredSnapshot(ctx context.Context, snapshot historystore.Snapshot, store *storage.PartitionStore) (byteCount int64, err error) {
+func (n *Node) readStoredSnapshot(
+	ctx context.Context, snapshot historystore.Snapshot, pivot *protocol.Header, store *storage.PartitionStore,
+) (byteCount int64, err error) {
 	reader := &Node{Genesis: n.Genesis}
 	if reader.Verifier, err = protocol.NewVerifier(n.Genesis, n.Verifier.Scheme(), n.Verifier.GetTrustRoot()); err != nil {
 		return 0, err
@@ -56,6 +62,9 @@ func (n *Node) readStoredSnapshot(ctx context.Context, snapshot historystore.Sna
 		}
 		if len(results) != 1 || results[0].Partition != snapshot.Partition || results[0].BatchHeight != snapshot.Height || !results[0].Time.Equal(snapshot.Timestamp.Time()) {
 			return errors.New("the content does not match the name")
+		}
+		if pivot != nil && results[0].headerHash != pivot.ComputeHash() {
+			return errForeignSnapshot
 		}
 		return nil
 	})
@@ -75,17 +84,31 @@ func ListStoredSnapshots(ctx context.Context, stores []*historystore.Store, part
 	return snapshots, failures
 }
 
+// FindContinuation is historystore.FindLastSegment, but returns only a segment that can extend log.
+func FindContinuation(ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, log *storage.Log) (*historystore.Segment, error) {
+	segment, err := historystore.FindLastSegment(ctx, stores, partition)
+	_, last := log.Bounds()
+	if segment == nil || segment.Heights.Last <= last {
+		return nil, err
+	}
+	// Timestamps never decrease within one history, and a resumed history is later than all of the discarded one.
+	if tip, tipErr := log.ReadHeader(last); tipErr == nil && segment.GetHeader(segment.Heights.Last).Timestamp < tip.Timestamp {
+		return nil, err
+	}
+	return segment, err
+}
+
 // LoadHistory prepares a partition of a starting archive. It continues a log that is behind with the last
 // segment of stores, and imports the latest valid snapshot if store has no savepoint. The replica
 // reads the batches between the two from stores. It fails only if the local disk does.
 func (n *Node) LoadHistory(
 	ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger,
 ) error {
-	segment, err := historystore.FindLastSegment(ctx, stores, partition)
+	segment, err := FindContinuation(ctx, stores, partition, log)
 	if err != nil {
 		logger.Warn("cannot read the end of the history store", "error", err)
 	}
-	if _, last := log.Bounds(); segment != nil && segment.Heights.Last > last {
+	if _, last := log.Bounds(); segment != nil {
 		logger.Info("continuing the log from the history store", "last_height", last, "stored_height", segment.Heights.Last)
 		if err := appendSegment(log, segment); err != nil {
 			return err
@@ -104,7 +127,9 @@ func (n *Node) LoadHistory(
 			continue
 		}
 		logger.Info("importing a snapshot from the history store", "object", snapshot.FormatURL())
-		if _, err = n.readStoredSnapshot(ctx, snapshot, store); err == nil {
+		// Without that batch no snapshot helps: the replay waits for it, and then compares it.
+		pivot, _ := historystore.NewReader(stores, partition).ReadLoggedHeader(ctx, log, snapshot.Height)
+		if _, err = n.readStoredSnapshot(ctx, snapshot, pivot, store); err == nil {
 			break
 		}
 		logger.Error("cannot import a snapshot; trying an earlier one", "error", err)

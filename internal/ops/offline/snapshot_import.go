@@ -111,6 +111,7 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 		if err != nil {
 			return nil, err
 		}
+		results[index].headerHash = pivot.Header.ComputeHash()
 	}
 	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
 		return nil, cmp.Or(err, errors.New("the snapshot file has data after its last partition"))

@@ -22,6 +22,9 @@ type SnapshotPartition struct {
 	Epoch     protocol.Epoch       `json:"epoch"`
 	SavepointInspection
 	UnfinishedMessages uint64 `json:"unfinished_messages"`
+
+	// headerHash is set only by readSnapshot.
+	headerHash protocol.Hash
 }
 
 // partitionWalker reads everything that a node needs to continue from pivot, and

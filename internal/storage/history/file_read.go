@@ -107,6 +107,20 @@ func (x *Index) readFooter(file *indexFile, read rangeReader) (*footer, error) {
 	return decoded, nil
 }
 
+// checkHistory removes file from the index unless its signed name describes the archive's own batch. The timestamp
+// identifies the history, because every batch after a recovery is later than every batch that it has discarded.
+func (x *Index) checkHistory(ctx context.Context, file *indexFile) error {
+	if file.isLocal || x.config.ReadHeader == nil {
+		return nil // The archive has built a local file from its own log.
+	}
+	header, err := x.config.ReadHeader(ctx, file.Last)
+	if errors.Is(err, storage.ErrNotFound) || err == nil && header.Timestamp != file.lastTimestamp {
+		address := file.stores[0].FormatIndexPartURL(x.config.Partition, file.formatName())
+		return x.discardFile(file, fmt.Errorf("%s: %w: its last batch is not in the archive's history", address, errInvalidFile))
+	}
+	return err
+}
+
 func (x *Index) loadFooter(ctx context.Context, file *indexFile) (*footer, error) {
 	loaded, isCached := x.footers.Get(file)
 	if isCached {
@@ -116,6 +130,9 @@ func (x *Index) loadFooter(ctx context.Context, file *indexFile) (*footer, error
 		loaded, err = x.readFooter(file, read)
 		return err
 	})
+	if err == nil && !file.isVerified.Load() {
+		err = x.checkHistory(ctx, file)
+	}
 	if err == nil {
 		file.isVerified.Store(true)
 		x.footers.Add(file, loaded)

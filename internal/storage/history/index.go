@@ -57,7 +57,9 @@ type Config struct {
 	Stores          []PartStore
 	GetStoredHeight func() protocol.BatchHeight
 	IsCache         bool
-	Logger          *slog.Logger
+	// ReadHeader, if set, returns a header of the archive's own history. Above its end, the error wraps storage.ErrNotFound.
+	ReadHeader func(context.Context, protocol.BatchHeight) (*protocol.Header, error)
+	Logger     *slog.Logger
 }
 
 // Index is the history index of one partition. One goroutine may call Advance while any number of Readers use it.
@@ -110,7 +112,8 @@ func (x *Index) ListIndexedRanges() protocol.BatchRanges {
 	return protocol.MergeBatchRanges(ranges...)
 }
 
-// adoptFiles adds candidates. Of files that overlap it keeps a part before a window, and then a local one. It deletes the other local ones.
+// adoptFiles adds candidates. Of files that overlap it keeps a part before a window, and then a local one. It deletes the other local ones,
+// and those with a batch that a recovery has discarded.
 func (x *Index) adoptFiles(candidates []*indexFile) {
 	getRank := func(file *indexFile) int {
 		switch {
@@ -127,12 +130,16 @@ func (x *Index) adoptFiles(candidates []*indexFile) {
 	slices.SortStableFunc(candidates, func(a, b *indexFile) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a.First, b.First)) })
 	x.files = make([]*indexFile, 0, len(candidates))
 	for _, file := range candidates {
-		if index := findFile(x.files, file.First); index == len(x.files) || x.files[index].First > file.Last {
+		if index := findFile(x.files, file.First); !x.isDiscarded(file) && (index == len(x.files) || x.files[index].First > file.Last) {
 			x.files = slices.Insert(x.files, index, file)
 		} else {
 			x.deleteLocalCopy(file)
 		}
 	}
+}
+
+func (x *Index) isDiscarded(file *indexFile) bool {
+	return x.config.Verifier.IsBatchDiscarded(protocol.KnownBatch{Partition: x.config.Partition, Height: file.Last, Timestamp: file.lastTimestamp})
 }
 
 // findFile returns the index of the first of files that ends at or after height.

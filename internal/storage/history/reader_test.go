@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -126,6 +127,33 @@ func TestReadsAreCorrectWhileTheIndexGrows(t *testing.T) {
 			return
 		default:
 		}
+	}
+}
+
+func TestPartOfAnotherHistoryIsNotRead(t *testing.T) {
+	const batchCount, cutHeight = 4 * partBatches, partBatches + 3
+	for _, hasStatement := range []bool{true, false} {
+		a := newTestArchive(t, generateBatches(batchCount, 1))
+		a.advanceIndex(allSteps)
+		a.batches = generateBatches(batchCount-partBatches/2, 1)
+		for _, batch := range a.batches[cutHeight:] {
+			batch.Certificate.Header.Timestamp += batchCount
+		}
+		last := protocol.BatchHeight(len(a.batches))
+		a.readable = protocol.NewBatchRanges(1, last)
+		if hasStatement {
+			a.config.Verifier.AcceptResumeStatement(&protocol.ResumeStatement{Batches: []protocol.KnownBatch{{Height: cutHeight}}, NotBefore: batchCount})
+		} else {
+			a.config.ReadHeader = func(_ context.Context, height protocol.BatchHeight) (*protocol.Header, error) {
+				if height > last {
+					return nil, storage.ErrNotFound
+				}
+				return &a.batches[height-1].Certificate.Header, nil
+			}
+		}
+		a.wipeDisk()
+		a.advanceIndex(allSteps)
+		a.requireCorrectPeriod(a.newReader(last), 0, 0, 2*batchCount)
 	}
 }
 

@@ -10,9 +10,15 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
+
+// FormatDiscardedDirectory returns the directory for the objects that are discarded now.
+func FormatDiscardedDirectory() string {
+	return "discarded/" + time.Now().UTC().Format("20060102T150405.000Z")
+}
 
 // DiscardBatchesAfter moves to directory every object of partition that depends on a batch after last. The earlier
 // batches of a segment stay. It works from the end, so that an interruption leaves a shorter history without a gap.
@@ -56,11 +62,13 @@ func (s *Store) DiscardBatchesAfter(ctx context.Context, partition protocol.Part
 // writeSegmentPrefix stores the batches up to last of the segment of heights as a segment of their own.
 func (s *Store) writeSegmentPrefix(ctx context.Context, partition protocol.PartitionID, heights protocol.BatchRange, last protocol.BatchHeight) error {
 	segment, err := s.readSegment(ctx, partition, heights, true)
-	if err != nil {
+	if errors.Is(err, protocol.ErrDiscardedBatch) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	prefix := protocol.BatchRange{First: heights.First, Last: last}
-	object, err := encodeSegment(prefix.First, segment.Batches[:last+1-prefix.First])
+	prefix := protocol.BatchRange{First: heights.First, Last: min(last, segment.Heights.Last)}
+	object, err := encodeSegment(prefix.First, segment.Batches[:prefix.Last+1-prefix.First])
 	if err == nil {
 		err = s.writeObject(ctx, FormatSegmentName(partition, prefix), object)
 	}
@@ -83,6 +91,16 @@ func (s *Store) DiscardEpochsAfter(ctx context.Context, last protocol.Epoch, dir
 // moveObject deletes the object name once it has read back an equal copy below directory.
 // An absent object is no error, because a bucket can still list one that an earlier call has moved.
 func (s *Store) moveObject(ctx context.Context, name, directory string) error {
+	if isCopied, err := s.copyObject(ctx, name, directory); !isCopied {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return s.wrapError("move", name, s.bucket.deleteObject(ctx, s.getKey(name)))
+}
+
+// copyObject reports whether the object name exists, and has an equal copy below directory.
+func (s *Store) copyObject(ctx context.Context, name, directory string) (isCopied bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
 	defer cancel()
 	// hashObject passes the content of an object to consume, and returns the hash of what that has read.
@@ -106,17 +124,14 @@ func (s *Store) moveObject(ctx context.Context, name, directory string) error {
 		return s.bucket.putObject(ctx, target, content, -1)
 	})
 	if !isOpened && errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return false, nil
 	}
 	if err != nil {
-		return s.wrapError("copy", name, err)
+		return false, s.wrapError("copy", name, err)
 	}
 	copied, err := hashObject(target, func(io.Reader) error { return nil })
 	if err == nil && !bytes.Equal(original, copied) {
 		err = errors.New("its copy differs")
 	}
-	if err == nil {
-		err = s.bucket.deleteObject(ctx, source)
-	}
-	return s.wrapError("move", name, err)
+	return err == nil, s.wrapError("copy", name, err)
 }

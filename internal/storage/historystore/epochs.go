@@ -32,18 +32,24 @@ func (s *Store) readEpochChange(ctx context.Context, epoch protocol.Epoch) error
 	default:
 		err = s.verifier.AddEpochChange(change)
 	}
+	if errors.Is(err, protocol.ErrDiscardedBatch) {
+		return fmt.Errorf("object %s %w: %w", s.FormatURL(name), protocol.ErrDiscardedBatch, fs.ErrNotExist)
+	}
 	if err != nil {
 		return s.newDamageError(name, err)
 	}
 	return nil
 }
 
-// LoadEpochChanges gives the verifier of stores the stored committee changes that follow its latest epoch.
+// LoadEpochChanges gives the verifier of stores the stored committee changes that follow its latest epoch, and
+// the stored resume statements. It takes them in turn, because either can be needed to judge the other.
 func LoadEpochChanges(ctx context.Context, stores []*Store) error {
+	statements, statementErr := listResumeStatements(ctx, stores)
 	for {
-		var failures error
+		failures := statementErr
 		isLoaded := false
 		for index := 0; index < len(stores) && !isLoaded; index++ {
+			stores[index].acceptSignedStatements(statements)
 			err := stores[index].readEpochChange(ctx, stores[index].verifier.LatestEpoch().Epoch+1)
 			isLoaded = err == nil
 			if !errors.Is(err, fs.ErrNotExist) {

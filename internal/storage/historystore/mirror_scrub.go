@@ -24,7 +24,10 @@ func (m *mirror) runScrubs() {
 	for rate := firstPassRateFactor * m.config.ScrubBytesPerSecond; m.ctx.Err() == nil; rate = m.config.ScrubBytesPerSecond {
 		remaining := protocol.BatchRange{First: 1, Last: m.getUploadedHeight()}
 		for m.ctx.Err() == nil {
-			_, err := m.store.saveEpochChanges(m.ctx, 0)
+			_, err := m.store.saveResumeStatements(m.ctx, 0)
+			if err == nil {
+				_, err = m.store.saveEpochChanges(m.ctx, 0)
+			}
 			if err == nil {
 				remaining.Last, err = m.scrubRange(remaining, rate)
 			}
@@ -116,6 +119,9 @@ func (m *mirror) findValidSegment(listed []protocol.BatchRange, height protocol.
 		if errors.Is(err, ErrDamaged) && m.replaceSegment(stored) {
 			segment, err = m.verifyStoredSegment(stored, child)
 		}
+		if errors.Is(err, protocol.ErrDiscardedBatch) || err == nil && !containsHeight(segment.Heights, height) {
+			continue
+		}
 		if err == nil {
 			valid = segment
 		} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, errConflict) && !errors.Is(err, fs.ErrNotExist) {
@@ -151,7 +157,7 @@ func (m *mirror) verifyStoredSegment(heights protocol.BatchRange, child *protoco
 	if errors.Is(err, ErrDamaged) || errors.Is(err, errConflict) {
 		m.markDamaged(heights, err)
 	} else if err == nil {
-		m.markConfirmed(heights)
+		m.markConfirmed(segment.Heights)
 	}
 	return segment, err
 }

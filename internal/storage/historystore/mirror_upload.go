@@ -77,9 +77,13 @@ func (m *mirror) runUploads() {
 	m.tasks.Go(m.runRepairs)
 	builder := &segmentBuilder{first: next}
 	var savedEpoch protocol.Epoch
+	var savedStatementCount int
 	for m.ctx.Err() == nil {
 		first := builder.first
 		err := m.fillSegment(builder)
+		if err == nil {
+			savedStatementCount, err = m.store.saveResumeStatements(m.ctx, savedStatementCount)
+		}
 		if err == nil && builder.isSealed {
 			// After a disaster, a segment can be verified only with the committee that certified it.
 			if savedEpoch, err = m.store.saveEpochChanges(m.ctx, savedEpoch); err == nil {
@@ -145,6 +149,9 @@ func (m *mirror) uploadNextSegment(builder *segmentBuilder) error {
 			continue
 		}
 		segment, err := m.verifyStoredSegment(stored, nil)
+		if errors.Is(err, protocol.ErrDiscardedBatch) || err == nil && !containsHeight(segment.Heights, heights.First) {
+			continue
+		}
 		if err == nil {
 			m.restartSegment(builder, segment.Heights.Last+1)
 			return nil
@@ -173,6 +180,9 @@ func (m *mirror) uploadSegment(heights protocol.BatchRange, batches []storage.Lo
 	}
 	if err != nil {
 		return fmt.Errorf("refusing to upload invalid batches: %w", err)
+	}
+	if err := m.store.preserveDiscardedSegment(m.ctx, m.config.Partition, heights); err != nil {
+		return err
 	}
 	if err := m.store.writeObject(m.ctx, name, object); err != nil {
 		return err

@@ -84,6 +84,11 @@ func (p *Partition) ReadBatches(height protocol.BatchHeight, maxCount, maxBytes 
 	return batches, err
 }
 
+// ReadHeader returns the header at height of the log's history. Above the log's end, the error wraps storage.ErrNotFound.
+func (p *Partition) ReadHeader(ctx context.Context, height protocol.BatchHeight) (*protocol.Header, error) {
+	return p.reader.ReadLoggedHeader(ctx, p.config.Log, height)
+}
+
 // IsLogCache reports whether the log may lack the batches that the stores have.
 func (p *Partition) IsLogCache() bool { return p.config.CacheBytes > 0 }
 

@@ -66,7 +66,7 @@ func NewReader(stores []*Store, partition protocol.PartitionID) *Reader {
 func (r *Reader) ReadSegment(ctx context.Context, height protocol.BatchHeight) (*Segment, error) {
 	for _, heights := range r.segments.Keys() {
 		if containsHeight(heights, height) {
-			if segment, found := r.segments.Get(heights); found {
+			if segment, found := r.segments.Get(heights); found && containsHeight(segment.Heights, height) && r.isRetained(segment) {
 				return segment, nil
 			}
 		}
@@ -92,6 +92,11 @@ func (r *Reader) ReadSegment(ctx context.Context, height protocol.BatchHeight) (
 	return nil, fmt.Errorf("read batch %d of partition %d: %w", height, r.partition, absences)
 }
 
+// isRetained reports false for a cached segment that a recovery has shortened since it was read.
+func (r *Reader) isRetained(segment *Segment) bool {
+	return r.stores[0].verifier.CheckBatchRetained(segment.GetHeader(segment.Heights.Last)) == nil
+}
+
 func (r *Reader) readFromStore(ctx context.Context, store *Store, height protocol.BatchHeight) (_ *Segment, failures error) {
 	key := listingKey{store, findGroup(height).First}
 	listed, _ := r.listings.Get(key)
@@ -107,10 +112,13 @@ func (r *Reader) readFromStore(ctx context.Context, store *Store, height protoco
 			continue
 		}
 		segment, err := r.loadSegment(ctx, store, heights)
-		if err == nil {
+		if err == nil && containsHeight(segment.Heights, height) {
 			return segment, nil
 		}
 		r.listings.Remove(key)
+		if err == nil || errors.Is(err, protocol.ErrDiscardedBatch) {
+			continue
+		}
 		failures = errors.Join(failures, err)
 		if r.OnDamage != nil && (errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist)) {
 			r.OnDamage(store, heights, err)
@@ -138,6 +146,21 @@ func (r *Reader) loadSegment(ctx context.Context, store *Store, heights protocol
 		return segment, err
 	})
 	return loaded.(*Segment), err
+}
+
+// ReadLoggedHeader is log.ReadHeader that takes a pruned or missing batch from the stores.
+func (r *Reader) ReadLoggedHeader(ctx context.Context, log *storage.Log, height protocol.BatchHeight) (*protocol.Header, error) {
+	if _, last := log.Bounds(); height > last {
+		return nil, fmt.Errorf("batch %d of partition %d: %w", height, r.partition, storage.ErrNotFound)
+	}
+	if header, err := log.ReadHeader(height); err == nil {
+		return header, nil
+	}
+	segment, err := r.ReadSegment(ctx, height)
+	if err != nil {
+		return nil, unavailableError{err}
+	}
+	return segment.GetHeader(height), nil
 }
 
 // ReadBatches is storage.Log.ReadBatches with the errors of ReadSegment. The caller must not modify the results.

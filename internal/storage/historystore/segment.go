@@ -40,6 +40,8 @@ type Segment struct {
 	Certificates []*protocol.Certificate
 	// ObjectBytes is the stored size.
 	ObjectBytes int
+	// URL is the address of the object, for messages.
+	URL string
 }
 
 // GetHeader returns the header at height, which must be within Heights.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -39,7 +40,7 @@ func (s Snapshot) getName() string {
 // FormatURL returns the address of the snapshot, for messages.
 func (s Snapshot) FormatURL() string { return s.Store.FormatURL(s.getName()) }
 
-// ListSnapshots returns the snapshots of partition in ascending order.
+// ListSnapshots returns the snapshots of partition in ascending order, without those that a recovery has discarded.
 func (s *Store) ListSnapshots(ctx context.Context, partition protocol.PartitionID) (snapshots []Snapshot, err error) {
 	names, err := s.listNames(ctx, formatSnapshotsDirectory(partition))
 	for _, name := range names {
@@ -48,7 +49,7 @@ func (s *Store) ListSnapshots(ctx context.Context, partition protocol.PartitionI
 			snapshots = append(snapshots, snapshot)
 		}
 	}
-	return snapshots, err
+	return slices.DeleteFunc(snapshots, func(snapshot Snapshot) bool { return s.verifier.IsBatchDiscarded(snapshot.KnownBatch) }), err
 }
 
 // WriteContent stores what write produces. If write fails, no object is created.

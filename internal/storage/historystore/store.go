@@ -173,16 +173,25 @@ func filterNumbers(names []string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return strings.Trim(name, "0123456789") != "" })
 }
 
-// FindLastSegment returns the last valid segment of partition in any of stores, or nil. The
-// error names the stores and later objects that could not be read, and can accompany a segment.
+// FindLastSegment returns the last valid segment of partition in any of stores, or nil. Of stores that hold
+// different histories it takes the one that ends later in time, which a recovery has started. The error
+// names the stores and later objects that could not be read, and can accompany a segment.
 func FindLastSegment(ctx context.Context, stores []*Store, partition protocol.PartitionID) (last *Segment, failures error) {
 	for _, store := range stores {
 		err := store.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
-			if last != nil && heights.Last <= last.Heights.Last {
+			segment, err := store.readSegment(ctx, partition, heights, true)
+			switch {
+			case err == nil:
+				if last == nil || segment.endsAfter(last) {
+					last = segment
+				}
+				return false
+			case errors.Is(err, protocol.ErrDiscardedBatch):
+				return true
+			case last != nil && heights.Last <= last.Heights.Last:
 				return false
 			}
-			segment, err := store.readSegment(ctx, partition, heights, true)
-			last, failures = cmp.Or(segment, last), errors.Join(failures, err)
+			failures = errors.Join(failures, err)
 			return errors.Is(err, ErrDamaged)
 		})
 		failures = errors.Join(failures, err)
@@ -190,8 +199,14 @@ func FindLastSegment(ctx context.Context, stores []*Store, partition protocol.Pa
 	return last, failures
 }
 
+func (s *Segment) endsAfter(other *Segment) bool {
+	own, others := s.GetHeader(s.Heights.Last), other.GetHeader(other.Heights.Last)
+	return cmp.Or(cmp.Compare(own.Timestamp, others.Timestamp), cmp.Compare(own.Height, others.Height)) > 0
+}
+
 // readSegment returns a verified segment. The votes of its last batch authenticate all headers
 // and bodies, so checksAllVotes is needed only where the other certificates must be valid too.
+// The segment lacks the batches that a recovery has discarded: see removeDiscardedBatches.
 func (s *Store) readSegment(ctx context.Context, partition protocol.PartitionID, heights protocol.BatchRange, checksAllVotes bool) (*Segment, error) {
 	object, err := s.readObject(ctx, FormatSegmentName(partition, heights))
 	if err != nil {
@@ -206,6 +221,10 @@ func (s *Store) verifySegment(object []byte, partition protocol.PartitionID, hei
 	if err != nil {
 		return nil, s.newDamageError(name, err)
 	}
+	if err := s.removeDiscardedBatches(segment); err != nil {
+		return nil, fmt.Errorf("object %s %w", s.FormatURL(name), err)
+	}
+	segment.URL = s.FormatURL(name)
 	certificates := segment.Certificates
 	if !checksAllVotes {
 		certificates = certificates[len(certificates)-1:]

@@ -86,6 +86,9 @@ const (
 	// CairnServiceStoreReservationsProcedure is the fully-qualified name of the CairnService's
 	// StoreReservations RPC.
 	CairnServiceStoreReservationsProcedure = "/cairn.v1.CairnService/StoreReservations"
+	// CairnServiceGetRecoveryLogProcedure is the fully-qualified name of the CairnService's
+	// GetRecoveryLog RPC.
+	CairnServiceGetRecoveryLogProcedure = "/cairn.v1.CairnService/GetRecoveryLog"
 )
 
 // CairnServiceClient is a client for the cairn.v1.CairnService service.
@@ -139,6 +142,9 @@ type CairnServiceClient interface {
 	// StoreReservations durably records planned outages on the node itself. It judges
 	// nothing: "cairn maintenance" decides from the status of all nodes.
 	StoreReservations(context.Context, *StoreReservationsRequest) (*StoreReservationsResponse, error)
+	// GetRecoveryLog returns what the node itself holds, also while it serves nothing else, so that
+	// "cairn resume" can find a consistent end. That recovery may discard the returned batches.
+	GetRecoveryLog(context.Context, *GetRecoveryLogRequest) (*GetRecoveryLogResponse, error)
 }
 
 // NewCairnServiceClient constructs a client for the cairn.v1.CairnService service. By default, it
@@ -284,6 +290,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(cairnServiceMethods.ByName("StoreReservations")),
 			connect.WithClientOptions(opts...),
 		),
+		getRecoveryLog: connect.NewClient[GetRecoveryLogRequest, GetRecoveryLogResponse](
+			httpClient,
+			baseURL+CairnServiceGetRecoveryLogProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("GetRecoveryLog")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -311,6 +323,7 @@ type cairnServiceClient struct {
 	listEpochChanges    *connect.Client[ListEpochChangesRequest, ListEpochChangesResponse]
 	getStatus           *connect.Client[GetStatusRequest, GetStatusResponse]
 	storeReservations   *connect.Client[StoreReservationsRequest, StoreReservationsResponse]
+	getRecoveryLog      *connect.Client[GetRecoveryLogRequest, GetRecoveryLogResponse]
 }
 
 // Submit calls cairn.v1.CairnService.Submit.
@@ -495,6 +508,15 @@ func (c *cairnServiceClient) StoreReservations(ctx context.Context, req *StoreRe
 	return nil, err
 }
 
+// GetRecoveryLog calls cairn.v1.CairnService.GetRecoveryLog.
+func (c *cairnServiceClient) GetRecoveryLog(ctx context.Context, req *GetRecoveryLogRequest) (*GetRecoveryLogResponse, error) {
+	response, err := c.getRecoveryLog.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CairnServiceHandler is an implementation of the cairn.v1.CairnService service.
 type CairnServiceHandler interface {
 	// Submit executes operations and returns when all of them have a result.
@@ -546,6 +568,9 @@ type CairnServiceHandler interface {
 	// StoreReservations durably records planned outages on the node itself. It judges
 	// nothing: "cairn maintenance" decides from the status of all nodes.
 	StoreReservations(context.Context, *StoreReservationsRequest) (*StoreReservationsResponse, error)
+	// GetRecoveryLog returns what the node itself holds, also while it serves nothing else, so that
+	// "cairn resume" can find a consistent end. That recovery may discard the returned batches.
+	GetRecoveryLog(context.Context, *GetRecoveryLogRequest) (*GetRecoveryLogResponse, error)
 }
 
 // NewCairnServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -687,6 +712,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(cairnServiceMethods.ByName("StoreReservations")),
 		connect.WithHandlerOptions(opts...),
 	)
+	cairnServiceGetRecoveryLogHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceGetRecoveryLogProcedure,
+		svc.GetRecoveryLog,
+		connect.WithSchema(cairnServiceMethods.ByName("GetRecoveryLog")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/cairn.v1.CairnService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CairnServiceSubmitProcedure:
@@ -733,6 +764,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceGetStatusHandler.ServeHTTP(w, r)
 		case CairnServiceStoreReservationsProcedure:
 			cairnServiceStoreReservationsHandler.ServeHTTP(w, r)
+		case CairnServiceGetRecoveryLogProcedure:
+			cairnServiceGetRecoveryLogHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -828,4 +861,8 @@ func (UnimplementedCairnServiceHandler) GetStatus(context.Context, *GetStatusReq
 
 func (UnimplementedCairnServiceHandler) StoreReservations(context.Context, *StoreReservationsRequest) (*StoreReservationsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.StoreReservations is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) GetRecoveryLog(context.Context, *GetRecoveryLogRequest) (*GetRecoveryLogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetRecoveryLog is not implemented"))
 }

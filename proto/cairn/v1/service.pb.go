@@ -24,7 +24,7 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xb2\r\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x17cairn/v1/recovery.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\x87\x0e\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
@@ -52,7 +52,8 @@ const file_cairn_v1_service_proto_rawDesc = "" +
 	"GetNetwork\x12\x1b.cairn.v1.GetNetworkRequest\x1a\x1c.cairn.v1.GetNetworkResponse\x12Y\n" +
 	"\x10ListEpochChanges\x12!.cairn.v1.ListEpochChangesRequest\x1a\".cairn.v1.ListEpochChangesResponse\x12D\n" +
 	"\tGetStatus\x12\x1a.cairn.v1.GetStatusRequest\x1a\x1b.cairn.v1.GetStatusResponse\x12\\\n" +
-	"\x11StoreReservations\x12\".cairn.v1.StoreReservationsRequest\x1a#.cairn.v1.StoreReservationsResponseB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\x11StoreReservations\x12\".cairn.v1.StoreReservationsRequest\x1a#.cairn.v1.StoreReservationsResponse\x12S\n" +
+	"\x0eGetRecoveryLog\x12\x1f.cairn.v1.GetRecoveryLogRequest\x1a .cairn.v1.GetRecoveryLogResponseB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var file_cairn_v1_service_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 0: cairn.v1.SubmitRequest
@@ -77,28 +78,30 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*ListEpochChangesRequest)(nil),     // 19: cairn.v1.ListEpochChangesRequest
 	(*GetStatusRequest)(nil),            // 20: cairn.v1.GetStatusRequest
 	(*StoreReservationsRequest)(nil),    // 21: cairn.v1.StoreReservationsRequest
-	(*SubmitResponse)(nil),              // 22: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 23: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 24: cairn.v1.SubmitStreamResponse
-	(*GetChainResponse)(nil),            // 25: cairn.v1.GetChainResponse
-	(*GetChainsResponse)(nil),           // 26: cairn.v1.GetChainsResponse
-	(*ListChainsResponse)(nil),          // 27: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 28: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 29: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 30: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 31: cairn.v1.GetChannelsResponse
-	(*GetBlockResponse)(nil),            // 32: cairn.v1.GetBlockResponse
-	(*StreamBatchesResponse)(nil),       // 33: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 34: cairn.v1.WatchChainResponse
-	(*GetPaymentResponse)(nil),          // 35: cairn.v1.GetPaymentResponse
-	(*FindBlockResponse)(nil),           // 36: cairn.v1.FindBlockResponse
-	(*StreamStatementResponse)(nil),     // 37: cairn.v1.StreamStatementResponse
-	(*CheckpointChainResponse)(nil),     // 38: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 39: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 40: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 41: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 42: cairn.v1.GetStatusResponse
-	(*StoreReservationsResponse)(nil),   // 43: cairn.v1.StoreReservationsResponse
+	(*GetRecoveryLogRequest)(nil),       // 22: cairn.v1.GetRecoveryLogRequest
+	(*SubmitResponse)(nil),              // 23: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 24: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 25: cairn.v1.SubmitStreamResponse
+	(*GetChainResponse)(nil),            // 26: cairn.v1.GetChainResponse
+	(*GetChainsResponse)(nil),           // 27: cairn.v1.GetChainsResponse
+	(*ListChainsResponse)(nil),          // 28: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 29: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 30: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 31: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 32: cairn.v1.GetChannelsResponse
+	(*GetBlockResponse)(nil),            // 33: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 34: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 35: cairn.v1.WatchChainResponse
+	(*GetPaymentResponse)(nil),          // 36: cairn.v1.GetPaymentResponse
+	(*FindBlockResponse)(nil),           // 37: cairn.v1.FindBlockResponse
+	(*StreamStatementResponse)(nil),     // 38: cairn.v1.StreamStatementResponse
+	(*CheckpointChainResponse)(nil),     // 39: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 40: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 41: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 42: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 43: cairn.v1.GetStatusResponse
+	(*StoreReservationsResponse)(nil),   // 44: cairn.v1.StoreReservationsResponse
+	(*GetRecoveryLogResponse)(nil),      // 45: cairn.v1.GetRecoveryLogResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
@@ -123,30 +126,32 @@ var file_cairn_v1_service_proto_depIdxs = []int32{
 	19, // 19: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
 	20, // 20: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
 	21, // 21: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
-	22, // 22: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	23, // 23: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	24, // 24: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	25, // 25: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	26, // 26: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
-	27, // 27: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	28, // 28: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	29, // 29: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	30, // 30: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	31, // 31: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	32, // 32: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
-	33, // 33: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	34, // 34: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	35, // 35: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
-	36, // 36: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
-	37, // 37: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
-	38, // 38: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	39, // 39: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	40, // 40: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	41, // 41: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	42, // 42: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	43, // 43: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
-	22, // [22:44] is the sub-list for method output_type
-	0,  // [0:22] is the sub-list for method input_type
+	22, // 22: cairn.v1.CairnService.GetRecoveryLog:input_type -> cairn.v1.GetRecoveryLogRequest
+	23, // 23: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	24, // 24: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	25, // 25: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	26, // 26: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	27, // 27: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
+	28, // 28: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	29, // 29: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	30, // 30: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	31, // 31: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	32, // 32: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	33, // 33: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	34, // 34: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	35, // 35: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	36, // 36: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
+	37, // 37: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
+	38, // 38: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
+	39, // 39: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	40, // 40: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	41, // 41: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	42, // 42: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	43, // 43: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	44, // 44: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
+	45, // 45: cairn.v1.CairnService.GetRecoveryLog:output_type -> cairn.v1.GetRecoveryLogResponse
+	23, // [23:46] is the sub-list for method output_type
+	0,  // [0:23] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -162,6 +167,7 @@ func file_cairn_v1_service_proto_init() {
 	file_cairn_v1_network_proto_init()
 	file_cairn_v1_payment_proto_init()
 	file_cairn_v1_read_proto_init()
+	file_cairn_v1_recovery_proto_init()
 	file_cairn_v1_status_proto_init()
 	file_cairn_v1_submit_proto_init()
 	type x struct{}

@@ -1,0 +1,122 @@
+package offline
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
+)
+
+// idleHistory is an executed partition with one empty batch for each of some checkpoint intervals.
+type idleHistory struct {
+	*partitionReplay
+	node *Node
+	log  *storage.Log
+}
+
+func createEmptyLog(t *testing.T) *storage.Log {
+	log, _, err := storage.OpenLog(vfs.NewMem(), "log", 1, nil)
+	require.NoError(t, err)
+	return log
+}
+
+func executeIdleHistory(t *testing.T, node *Node, id protocol.PartitionID, intervals ...int) *idleHistory {
+	replay, err := node.startReplay(t.Context(), &period{partition: &archivedPartition{id: id}}, storage.NewStore(storage.NewMemoryEngine(nil), nil))
+	require.NoError(t, err)
+	key, err := netdir.ReadKeyFile(node.Config.KeyFile)
+	require.NoError(t, err)
+	committee := &protocoltest.Committee{Network: node.Verifier.Network(), Record: *node.Verifier.LatestEpoch(), Members: []protocol.Signer{key.NewSigner()}}
+	target := &importTarget{log: createEmptyLog(t)}
+	for _, interval := range intervals {
+		timestamp := node.Genesis.Timestamp.Add(time.Duration(interval) * node.Genesis.CheckpointInterval)
+		execution, err := replay.ledger.Build(ledger.Input{Timestamp: timestamp, Epoch: node.Verifier.LatestEpoch()})
+		require.NoError(t, err)
+		batch := committee.CertifyBatch(protocol.Header{
+			Partition: id, Height: replay.BatchHeight + 1, Parent: replay.HeaderHash, Timestamp: timestamp,
+			ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom,
+		}, execution.Body)
+		require.NoError(t, replay.executeBatch(batch))
+		require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
+		require.NoError(t, target.flushEntries())
+	}
+	return &idleHistory{replay, node, target.log}
+}
+
+// uploadSegments stores every batch but the last, which seals no segment, and returns the store.
+func (h *idleHistory) uploadSegments(t *testing.T, address string) *historystore.Store {
+	stores, err := historystore.OpenStores([]string{address}, h.node.Verifier)
+	require.NoError(t, err)
+	p := historystore.StartPartition(t.Context(), historystore.Config{
+		Stores: stores, Partition: h.Partition, Log: h.log, ScrubInterval: time.Hour, Logger: slog.New(slog.DiscardHandler),
+	})
+	defer p.Stop()
+	require.Eventually(t, func() bool { return p.GetConfirmedHeight() == h.BatchHeight-1 }, time.Minute, time.Millisecond)
+	return stores[0]
+}
+
+func TestRepeatedRecoveryDiscardsNothingMore(t *testing.T) {
+	node, address := createGenesisNode(t, 1), "file://"+t.TempDir()
+	node.Config.History.StoreURLs = []string{address}
+	for _, id := range node.Partitions {
+		executeIdleHistory(t, node, id, 1, 2, 3, 4, 5, 6, 7).uploadSegments(t, address)
+	}
+	before := node.Genesis.Timestamp.Add(5 * node.Genesis.CheckpointInterval).Time()
+	for _, before := range []time.Time{before, before, {}} {
+		recovery, err := node.PlanRecovery(t.Context(), before)
+		require.NoError(t, err)
+		_, err = recovery.Apply(t.Context())
+		require.NoError(t, err)
+		for _, partition := range recovery.Partitions {
+			require.EqualValues(t, 4, partition.BatchHeight)
+		}
+	}
+}
+
+// No store has a resume record in the following tests, as after a recovery with an earlier release.
+func TestLogIsNotContinuedWithADiscardedHistory(t *testing.T) {
+	node := createGenesisNode(t, 1)
+	discarded, resumed := executeIdleHistory(t, node, 0, 1, 2, 3, 4, 5, 6, 7, 8), executeIdleHistory(t, node, 0, 1, 2, 20, 21)
+	stores := []*historystore.Store{discarded.uploadSegments(t, "file://"+t.TempDir()), resumed.uploadSegments(t, "file://"+t.TempDir())}
+	emptyLog := createEmptyLog(t)
+
+	require.NoError(t, node.LoadHistory(t.Context(), stores[:1], 0, resumed.store, resumed.log, slog.Default()))
+	require.NoError(t, node.LoadHistory(t.Context(), stores, 0, resumed.store, emptyLog, slog.Default()))
+
+	for log, expected := range map[*storage.Log]protocol.BatchHeight{resumed.log: 4, emptyLog: 3} {
+		_, last := log.Bounds()
+		require.Equal(t, expected, last)
+	}
+}
+
+func TestSnapshotOfADiscardedHistoryIsNotUsed(t *testing.T) {
+	node, address := createGenesisNode(t, 1), "file://"+t.TempDir()
+	node.Config.History.StoreURLs = []string{address}
+	var store *historystore.Store
+	for _, id := range node.Partitions {
+		store = executeIdleHistory(t, node, id, 1, 2, 20, 21, 22).uploadSegments(t, address)
+	}
+	discarded := executeIdleHistory(t, node, 0, 1, 2, 3, 4)
+	pivot := discarded.store.ListSavepoints()[0].Certificate
+	require.Greater(t, pivot.Header.Height, protocol.BatchHeight(2))
+	snapshot := historystore.Snapshot{Store: store, KnownBatch: protocol.NewKnownBatch(&pivot.Header)}
+	require.NoError(t, node.UploadSnapshot(t.Context(), snapshot, pivot, discarded.store, discarded.log))
+
+	recovery, err := node.PlanRecovery(t.Context(), time.Time{})
+	require.NoError(t, err)
+	require.Zero(t, recovery.Partitions[0].SnapshotHeight)
+
+	empty, err := storage.NewStore(storage.NewMemoryEngine(nil), nil).OpenPartition(0)
+	require.NoError(t, err)
+	require.NoError(t, node.LoadHistory(t.Context(), []*historystore.Store{store}, 0, empty, createEmptyLog(t), slog.New(slog.DiscardHandler)))
+	require.Empty(t, empty.ListSavepoints())
+}

@@ -1,0 +1,325 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// ErrBatchPruned tells FindCut that no source holds a batch. It then reads no earlier one.
+var ErrBatchPruned = errors.New("no source holds the batch")
+
+// CutSource is what remains of one partition after a disaster.
+type CutSource struct {
+	LastHeight BatchHeight
+	// IsRunning reports that the partition has lost no batch, and can discard none.
+	IsRunning bool
+	// ReadBatch returns a verified batch.
+	ReadBatch func(BatchHeight) (*CertifiedBatch, error)
+}
+
+// Cut is one end for each partition, such that acknowledged <= received <= sent on every channel.
+type Cut struct {
+	// Headers holds the last retained header of each partition.
+	Headers []Header
+	// CompleteBefore is the lowest timestamp that a lost or discarded batch can have.
+	CompleteBefore Timestamp
+}
+
+// channelEvent is the sending or the receipt of one message.
+type channelEvent struct {
+	message   Ack
+	isReceipt bool
+}
+
+// cutDependency is a batch that needs an event of another partition.
+type cutDependency struct {
+	batch KnownBatch
+	// earliestTimestamp is a lower bound for the timestamp of the event.
+	earliestTimestamp Timestamp
+}
+
+// cutPartition is the state of one partition in FindCut. Its tail is the batches that are not older than the earliest end.
+type cutPartition struct {
+	CutSource
+	lastTimestamp Timestamp
+	tailStart     BatchHeight
+	// requiredHeights holds, for each batch of the tail, the height that it needs of each partition.
+	requiredHeights [][]BatchHeight
+}
+
+type cutSearch struct {
+	network    *Network
+	partitions []cutPartition
+	// unusedEvents holds the heights of the events that no batch has needed yet, and unresolved the reverse.
+	unusedEvents map[channelEvent]BatchHeight
+	unresolved   map[channelEvent]cutDependency
+}
+
+// FindCut returns the latest cut of sources, which are in partition order. It discards a batch only if that, or an earlier one,
+// uses a message, an ack or a committee change from a batch that is lost or discarded. So a cut is its own latest cut.
+func FindCut(network *Network, sources []CutSource) (*Cut, error) {
+	s := &cutSearch{network: network, unusedEvents: map[channelEvent]BatchHeight{}, unresolved: map[channelEvent]cutDependency{}}
+	for _, source := range sources {
+		s.partitions = append(s.partitions, cutPartition{CutSource: source})
+	}
+	for _, step := range []func() error{s.locateTails, s.readTails, s.searchBeforeTails} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	for event, dependency := range s.unresolved {
+		s.requireHeight(dependency.batch, s.locateEvent(event), math.MaxInt64)
+	}
+	return s.describeCut(s.selectHeights())
+}
+
+func (s *cutSearch) readBatch(partition int, height BatchHeight) (*CertifiedBatch, error) {
+	batch, err := s.partitions[partition].ReadBatch(height)
+	if err != nil {
+		return nil, fmt.Errorf("partition %d: batch %d: %w", partition, height, err)
+	}
+	return batch, nil
+}
+
+// locateTails relies on the rule that no batch uses one with a later timestamp. So every batch before the tails is in the cut.
+func (s *cutSearch) locateTails() error {
+	earliestEnd := Timestamp(math.MaxInt64)
+	for id := range s.partitions {
+		p := &s.partitions[id]
+		last, err := s.readBatch(id, p.LastHeight)
+		if err != nil {
+			return err
+		}
+		p.lastTimestamp = last.Certificate.Header.Timestamp
+		if !p.IsRunning {
+			earliestEnd = min(earliestEnd, p.lastTimestamp)
+		}
+	}
+	for id := range s.partitions {
+		p := &s.partitions[id]
+		for p.tailStart = p.LastHeight + 1; p.tailStart > 1; p.tailStart-- {
+			batch, err := s.readBatch(id, p.tailStart-1)
+			if err != nil {
+				return err
+			}
+			if batch.Certificate.Header.Timestamp < earliestEnd {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// readTails merges the tails by timestamp, so that few events are unused or unresolved at any time.
+func (s *cutSearch) readTails() error {
+	timestamps := make([]Timestamp, len(s.partitions))
+	for {
+		selected, height := -1, BatchHeight(0)
+		for id := range s.partitions {
+			p := &s.partitions[id]
+			if next := p.tailStart + BatchHeight(len(p.requiredHeights)); next <= p.LastHeight && (selected < 0 || timestamps[id] < timestamps[selected]) {
+				selected, height = id, next
+			}
+		}
+		if selected < 0 {
+			return nil
+		}
+		batch, err := s.readBatch(selected, height)
+		if err != nil {
+			return err
+		}
+		timestamps[selected] = batch.Certificate.Header.Timestamp
+		s.addTailBatch(NewKnownBatch(&batch.Certificate.Header), batch.Body)
+	}
+}
+
+func (s *cutSearch) addTailBatch(batch KnownBatch, body *Body) {
+	p := &s.partitions[batch.Partition]
+	p.requiredHeights = append(p.requiredHeights, make([]BatchHeight, len(s.partitions)))
+	s.visitEvents(body, func(event channelEvent) {
+		if !s.resolveEvent(event, batch.Height) {
+			s.unusedEvents[event] = batch.Height
+		}
+	})
+	for _, ack := range body.IncomingAcks {
+		s.requireEvent(channelEvent{ack, true}, cutDependency{batch: batch})
+	}
+	for index := range body.Blocks {
+		block := &body.Blocks[index]
+		for _, message := range block.Consumed {
+			// A message is not older than the execution of its operation.
+			earliest := message.OperationID.Timestamp().Add(-s.network.OperationTTL)
+			s.requireEvent(channelEvent{Ack{message.Sender, message.Recipient, message.Sequence}, false}, cutDependency{batch, earliest})
+		}
+		if change := block.FindCommitteeChange(); change != nil {
+			for _, readiness := range change.Readiness {
+				s.requireHeight(batch, readiness.Header.Partition, readiness.Header.Height)
+			}
+		}
+	}
+	if change := body.EpochChange; change != nil {
+		s.requireHeight(batch, change.Certificate.Header.Partition, change.Certificate.Header.Height)
+	}
+}
+
+// isChannelAffected reports whether the channel of message connects two partitions, of which at least one can lose batches.
+func (s *cutSearch) isChannelAffected(message Ack) bool {
+	sender, recipient := s.network.PartitionOf(message.Sender), s.network.PartitionOf(message.Recipient)
+	return sender != recipient && (!s.partitions[sender].IsRunning || !s.partitions[recipient].IsRunning)
+}
+
+func (s *cutSearch) locateEvent(event channelEvent) PartitionID {
+	if event.isReceipt {
+		return s.network.PartitionOf(event.message.Recipient)
+	}
+	return s.network.PartitionOf(event.message.Sender)
+}
+
+func (s *cutSearch) visitEvents(body *Body, visit func(channelEvent)) {
+	visitMessages := func(messages []Message, isReceipt bool) {
+		for index := range messages {
+			if message := (Ack{messages[index].Sender, messages[index].Recipient, messages[index].Sequence}); s.isChannelAffected(message) {
+				visit(channelEvent{message, isReceipt})
+			}
+		}
+	}
+	for index := range body.Blocks {
+		visitMessages(body.Blocks[index].Outgoing, false)
+		visitMessages(body.Blocks[index].Consumed, true)
+	}
+}
+
+func (s *cutSearch) requireHeight(batch KnownBatch, source PartitionID, height BatchHeight) {
+	p := &s.partitions[batch.Partition]
+	required := p.requiredHeights[batch.Height-p.tailStart]
+	if !s.partitions[source].IsRunning {
+		required[source] = max(required[source], height)
+	}
+}
+
+func (s *cutSearch) requireEvent(event channelEvent, dependency cutDependency) {
+	if height, found := s.unusedEvents[event]; found {
+		delete(s.unusedEvents, event)
+		s.requireHeight(dependency.batch, s.locateEvent(event), height)
+	} else if _, isRequired := s.unresolved[event]; !isRequired && s.isChannelAffected(event.message) {
+		s.unresolved[event] = dependency
+	}
+}
+
+// resolveEvent reports whether a batch needs event, which is in the batch at height.
+func (s *cutSearch) resolveEvent(event channelEvent, height BatchHeight) bool {
+	dependency, found := s.unresolved[event]
+	if found {
+		delete(s.unresolved, event)
+		s.requireHeight(dependency.batch, s.locateEvent(event), height)
+	}
+	return found
+}
+
+// searchBeforeTails leaves only the lost events in s.unresolved.
+func (s *cutSearch) searchBeforeTails() error {
+	ackCounts := make([]int, len(s.partitions))
+	for event, dependency := range s.unresolved {
+		if source := &s.partitions[s.locateEvent(event)]; source.IsRunning || dependency.batch.Timestamp < source.lastTimestamp {
+			delete(s.unresolved, event) // No lost batch is old enough to hold it.
+		} else if event.isReceipt {
+			ackCounts[dependency.batch.Partition]++
+		}
+	}
+	// An ack names no operation, so the sending of its message bounds the search for the receipt.
+	for id := range s.partitions {
+		err := s.visitEarlierEvents(id, func(Timestamp) bool { return ackCounts[id] > 0 }, func(event channelEvent, header *Header) {
+			receipt := channelEvent{event.message, true}
+			if dependency, found := s.unresolved[receipt]; found && !event.isReceipt {
+				s.unresolved[receipt] = cutDependency{dependency.batch, header.Timestamp}
+				ackCounts[id]--
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for id := range s.partitions {
+		earliest, count := Timestamp(math.MaxInt64), 0
+		for event, dependency := range s.unresolved {
+			if int(s.locateEvent(event)) == id {
+				earliest, count = min(earliest, dependency.earliestTimestamp), count+1
+			}
+		}
+		err := s.visitEarlierEvents(id, func(reached Timestamp) bool { return count > 0 && reached >= earliest }, func(event channelEvent, header *Header) {
+			if s.resolveEvent(event, header.Height) {
+				count--
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// visitEarlierEvents reads backward from the tail of partition while shouldContinue accepts the timestamp of the batch read last.
+func (s *cutSearch) visitEarlierEvents(partition int, shouldContinue func(Timestamp) bool, visit func(channelEvent, *Header)) error {
+	reached := Timestamp(math.MaxInt64)
+	for height := s.partitions[partition].tailStart - 1; height > 0 && shouldContinue(reached); height-- {
+		batch, err := s.readBatch(partition, height)
+		if errors.Is(err, ErrBatchPruned) {
+			break // An event that nothing proves counts as lost.
+		} else if err != nil {
+			return err
+		}
+		reached = batch.Certificate.Header.Timestamp
+		s.visitEvents(batch.Body, func(event channelEvent) { visit(event, &batch.Certificate.Header) })
+	}
+	return nil
+}
+
+// selectHeights discards batches until every remaining one has what it needs.
+func (s *cutSearch) selectHeights() []BatchHeight {
+	heights := make([]BatchHeight, len(s.partitions))
+	for id := range s.partitions {
+		p := &s.partitions[id]
+		heights[id] = p.LastHeight
+		for index := 1; index < len(p.requiredHeights); index++ {
+			for source, inherited := range p.requiredHeights[index-1] {
+				p.requiredHeights[index][source] = max(p.requiredHeights[index][source], inherited)
+			}
+		}
+	}
+	isSatisfied := func(required, height BatchHeight) bool { return required <= height }
+	for hasChanged := true; hasChanged; {
+		hasChanged = false
+		for id := range s.partitions {
+			for p := &s.partitions[id]; heights[id] >= p.tailStart && !slices.EqualFunc(p.requiredHeights[heights[id]-p.tailStart], heights, isSatisfied); {
+				heights[id], hasChanged = heights[id]-1, true
+			}
+		}
+	}
+	return heights
+}
+
+func (s *cutSearch) describeCut(heights []BatchHeight) (*Cut, error) {
+	cut := &Cut{CompleteBefore: math.MaxInt64}
+	for id, height := range heights {
+		p := &s.partitions[id]
+		if p.IsRunning && height < p.LastHeight {
+			return nil, fmt.Errorf("partition %d is running, but its batch %d uses a batch that another partition has lost: "+
+				"bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", id, height+1, id)
+		} else if height == 0 {
+			return nil, fmt.Errorf("the first batch of partition %d uses a batch that another partition has lost", id)
+		}
+		last, lastErr := s.readBatch(id, height)
+		// A lost batch can have the timestamp of its parent.
+		next, nextErr := s.readBatch(id, min(height+1, p.LastHeight))
+		if err := errors.Join(lastErr, nextErr); err != nil {
+			return nil, err
+		}
+		cut.Headers = append(cut.Headers, last.Certificate.Header)
+		if !p.IsRunning {
+			cut.CompleteBefore = min(cut.CompleteBefore, next.Certificate.Header.Timestamp)
+		}
+	}
+	return cut, nil
+}

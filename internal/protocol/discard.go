@@ -1,0 +1,140 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+)
+
+// ErrDiscardedBatch reports a batch that has valid votes, but that a resume statement has removed from the history.
+var ErrDiscardedBatch = errors.New("was discarded by a recovery")
+
+// A resume record is resumeRecordMagic and an accepted ResumeStatement. Its name is its hash and ResumeRecordSuffix.
+const (
+	resumeRecordMagic = "cairn resume 1\n"
+	// ResumeRecordSuffix ends the name of each resume record.
+	ResumeRecordSuffix = ".resume"
+)
+
+// DiscardsBatch reports whether batch follows the one that s names, and was certified before s. No batch
+// of the resumed history has a timestamp below NotBefore, so this also covers the batches that were lost.
+func (s *ResumeStatement) DiscardsBatch(batch KnownBatch) bool {
+	if batch.Timestamp >= s.NotBefore {
+		return false
+	}
+	named, found := s.FindBatch(batch.Partition)
+	return found && batch.Height > named.Height
+}
+
+// AppendTo implements codec.Encoder.
+func (b *KnownBatch) AppendTo(buffer []byte) []byte {
+	return codec.AppendInt64(codec.AppendUvarint(codec.AppendUvarint(buffer, b.Partition), b.Height), b.Timestamp)
+}
+
+// Decode reads a value written by AppendTo.
+func (b *KnownBatch) Decode(reader *codec.Reader) {
+	b.Partition = codec.ReadUnsigned[PartitionID](reader)
+	b.Height = codec.ReadUnsigned[BatchHeight](reader)
+	b.Timestamp = Timestamp(reader.ReadInt64())
+}
+
+// AppendTo implements codec.Encoder.
+func (s *ResumeStatement) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendInt64(codec.AppendInt64(codec.AppendList(buffer, s.Batches), s.NotBefore), s.NotAfter)
+	return codec.AppendList(buffer, s.Signatures)
+}
+
+// Decode reads a value written by AppendTo.
+func (s *ResumeStatement) Decode(reader *codec.Reader) {
+	s.Batches = codec.ReadList[KnownBatch](reader, MaxPartitions)
+	s.NotBefore = Timestamp(reader.ReadInt64())
+	s.NotAfter = Timestamp(reader.ReadInt64())
+	s.Signatures = codec.ReadList[GovernanceSignature](reader, MaxListItems)
+}
+
+// EncodeRecord returns the file in which data directories and history stores keep s.
+func (s *ResumeStatement) EncodeRecord() (name string, content []byte) {
+	content = s.AppendTo([]byte(resumeRecordMagic))
+	return merkle.ComputeHash(content).String() + ResumeRecordSuffix, content
+}
+
+// DecodeResumeRecord checks content against its name. It does not verify the signatures.
+func DecodeResumeRecord(name string, content []byte) (*ResumeStatement, error) {
+	statement, err := codec.Decode[ResumeStatement](content[min(len(content), len(resumeRecordMagic)):])
+	if err != nil {
+		return nil, err
+	}
+	if expected, _ := statement.EncodeRecord(); name != expected {
+		return nil, errors.New("the content does not match the name")
+	}
+	return statement, nil
+}
+
+// VerifyPastResumeStatement checks that governance has signed statement, which may have expired.
+// It accepts the keys of every known epoch that had not ended before the statement.
+func (v *Verifier) VerifyPastResumeStatement(statement *ResumeStatement) error {
+	digest := statement.ComputeDigest(v.network.ID)
+	for _, change := range v.ListEpochChanges(0) {
+		header := &change.Certificate.Header
+		record, _ := v.FindEpoch(header.Epoch)
+		if header.Timestamp >= statement.NotBefore && record.VerifyGovernanceSignatures(v.scheme, digest, statement.Signatures) == nil {
+			return nil
+		}
+	}
+	return v.LatestEpoch().VerifyGovernanceSignatures(v.scheme, digest, statement.Signatures)
+}
+
+// AcceptResumeStatement makes v reject the batches that statement discards, on the caller's authority.
+func (v *Verifier) AcceptResumeStatement(statement *ResumeStatement) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if !v.HasResumeStatement(statement) {
+		v.resumeStatements.Store(new(append(slices.Clip(v.ListResumeStatements()), statement)))
+	}
+}
+
+// ListResumeStatements returns the accepted statements, which the caller must not modify.
+func (v *Verifier) ListResumeStatements() []*ResumeStatement {
+	if statements := v.resumeStatements.Load(); statements != nil {
+		return *statements
+	}
+	return nil
+}
+
+// HasEqualContent reports whether s and other differ at most in their signatures.
+func (s *ResumeStatement) HasEqualContent(other *ResumeStatement) bool {
+	return s.NotBefore == other.NotBefore && s.NotAfter == other.NotAfter && slices.Equal(s.Batches, other.Batches)
+}
+
+// HasResumeStatement reports whether v has accepted statement.
+func (v *Verifier) HasResumeStatement(statement *ResumeStatement) bool {
+	return slices.ContainsFunc(v.ListResumeStatements(), statement.HasEqualContent)
+}
+
+// FindRetainedHeight returns the height of batch or, if that is discarded, of its last ancestor that is not.
+func (v *Verifier) FindRetainedHeight(batch KnownBatch) BatchHeight {
+	height := batch.Height
+	for _, statement := range v.ListResumeStatements() {
+		if statement.DiscardsBatch(batch) {
+			named, _ := statement.FindBatch(batch.Partition)
+			height = min(height, named.Height)
+		}
+	}
+	return height
+}
+
+// IsBatchDiscarded reports whether an accepted statement discards batch.
+func (v *Verifier) IsBatchDiscarded(batch KnownBatch) bool {
+	return v.FindRetainedHeight(batch) < batch.Height
+}
+
+// CheckBatchRetained returns an error that wraps ErrDiscardedBatch if an accepted statement discards the batch of header.
+func (v *Verifier) CheckBatchRetained(header *Header) error {
+	if v.IsBatchDiscarded(NewKnownBatch(header)) {
+		return fmt.Errorf("%w: batch %s of partition %d %w", ErrInvalidCertificate, NewKnownBatch(header), header.Partition, ErrDiscardedBatch)
+	}
+	return nil
+}
