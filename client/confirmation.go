@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -21,6 +23,11 @@ type confirmation struct {
 	counts     map[nodepool.ResultSummary]int
 	// answer is nil until f+1 members, and so at least one honest one, agree on it.
 	answer *cairnv1.SubmitResult
+	// isRejection reports that the answer to be confirmed has EffectNotApplied.
+	isRejection bool
+	// mayBeAdmitted reports a repetition that has ended without an attested refusal. A member
+	// in another state, or one that receives it later, can admit what the others refuse.
+	mayBeAdmitted atomic.Bool
 }
 
 // countAnswer ignores a refusal, and an answer that does not come from the member's own state.
@@ -33,6 +40,11 @@ func (c *confirmation) countAnswer(answer *cairnv1.SubmitResult, faultLimit int)
 	if c.counts[summary] > faultLimit {
 		c.answer = buildAgreedAnswer(summary, answer.Error.GetMessage())
 	}
+}
+
+// needsEveryRefusal reports whether the effect of answer depends on the repetitions that are still in progress.
+func (c *confirmation) needsEveryRefusal() bool {
+	return c.isRejection && c.answer.Error != nil && !c.mayBeAdmitted.Load()
 }
 
 // confirmationGroup holds confirmations of one partition that share their calls.
@@ -57,8 +69,9 @@ type partitionGroups struct{ sent, credited openGroup }
 func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, error) {
 	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil && !s.answer.Error.Is(ErrOutcomeUnknown)
 	own := &confirmation{
-		submission: &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck},
-		counts:     map[nodepool.ResultSummary]int{},
+		submission:  &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck},
+		counts:      map[nodepool.ResultSummary]int{},
+		isRejection: s.answer.Error.GetEffect() == EffectNotApplied,
 	}
 	if s.waitsForCredits() && !creditsFailed {
 		own.submission.Wait = cairnv1.Wait_WAIT_CREDITED
@@ -74,7 +87,7 @@ func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, erro
 		return nil, err
 	}
 	own.answer.Repeated = s.answer.Repeated
-	if s.answer.Error.GetEffect() == EffectNotApplied && own.answer.Error != nil && own.answer.Error.Is(s.answer.Error) {
+	if own.isRejection && !own.mayBeAdmitted.Load() && own.answer.Error != nil && own.answer.Error.Is(s.answer.Error) {
 		own.answer.Error = cairnv1.NewError(s.answer.Error.Reason, "%v", s.answer.Error) // No attempt has an unknown effect.
 	}
 	if creditsFailed && own.answer.Status == cairnv1.Status_STATUS_SENT {
@@ -142,8 +155,11 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 	if len(members) == 0 {
 		return errNoAgreement
 	}
-	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
-		return c.repeatSubmissions(ctx, endpoint, confirmations)
+	// CallKeys waits for its calls when the loop ends. They have their own context, so that a rejection can await their refusals.
+	callContext, cancelCalls := context.WithCancel(ctx)
+	defer cancelCalls()
+	invoke := func(_ context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
+		return c.repeatSubmissions(callContext, endpoint, confirmations)
 	}
 	for answer := range nodepool.CallKeys(ctx, members, committee.FaultLimit()+1, nodepool.ReadHedgeDelay, invoke) {
 		if answer.Err != nil {
@@ -152,9 +168,15 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 		for index, result := range answer.Value {
 			confirmations[index].countAnswer(result, committee.FaultLimit())
 		}
-		if !slices.ContainsFunc(confirmations, func(each *confirmation) bool { return each.answer == nil }) {
-			return nil
+		if slices.ContainsFunc(confirmations, func(each *confirmation) bool { return each.answer == nil }) {
+			continue
 		}
+		if slices.ContainsFunc(confirmations, (*confirmation).needsEveryRefusal) {
+			time.AfterFunc(refusalTimeout, cancelCalls)
+		} else {
+			cancelCalls()
+		}
+		return nil
 	}
 	return errNoAgreement
 }
@@ -166,6 +188,18 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 		request.Submissions = append(request.Submissions, repeated.submission)
 	}
 	response, isAuthentic, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.Submit)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
+		return nil, err // The request was not sent.
+	}
+	for index, repeated := range confirmations {
+		failure := cairnv1.ConvertError(err)
+		if err == nil && len(response.Results) == len(confirmations) && response.Results[index].Status == cairnv1.Status_STATUS_UNSPECIFIED {
+			failure = response.Results[index].Error
+		}
+		if !isAuthentic || !isNotApplied(failure) {
+			repeated.mayBeAdmitted.Store(true)
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, err
@@ -177,6 +211,11 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 		return nil, response.Results[0].Error
 	}
 	return response.Results, nil
+}
+
+// isNotApplied also checks the reason of failure, which may be nil, because an attestation does not cover the effect.
+func isNotApplied(failure *Error) bool {
+	return failure.GetEffect() == EffectNotApplied && cairnv1.NewError(failure.Reason, "").Effect == EffectNotApplied
 }
 
 // buildAgreedAnswer returns an answer with no field that only one validator vouches for, except errorMessage.

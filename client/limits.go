@@ -36,6 +36,9 @@ const (
 	// A group closes after groupDelay or at targetGroupBytes of operations, which is about 500 payments.
 	groupDelay       = 20 * time.Millisecond
 	targetGroupBytes = 48 << 10
+	// refusalTimeout bounds the wait for the remaining repetitions of an operation that f+1 validators have rejected.
+	// After it, the effect is unknown.
+	refusalTimeout = 2 * time.Second
 	// prunedLookupInterval is how long a failed lookup of a pruned block suspends those of its partition.
 	prunedLookupInterval = 10 * time.Second
 	// deniedProofInterval is how long a refusal of the credential suspends the requests for a partition's blocks.

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -71,7 +73,7 @@ func drawRetryDelay(retryCount int) time.Duration {
 // abandon completes the request without an answer, because of cause. sessionError,
 // which may be nil, is the latest failure of its pipeline.
 func (r *request) abandon(cause, sessionError error) {
-	failure := cairnv1.ConvertError(cause)
+	failure := proto.CloneOf(cairnv1.ConvertError(cause)) // Other requests have the same cause, but their own effect.
 	if r.lastFailure != nil {
 		failure = cairnv1.NewError(r.lastFailure.Reason, "%v; last error: %v", cause, r.lastFailure)
 	} else if sessionError != nil {

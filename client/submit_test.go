@@ -111,26 +111,34 @@ func newScriptedConfig(t *testing.T, node cairnv1.CairnServiceHandler) Config {
 	}
 	genesis.ManifestRoots = make([]merkle.Ref, genesis.PartitionCount)
 	config := Config{Genesis: genesis, TrustNodes: true, DisableDiscovery: true}
-	for index := range 3 {
-		signer := protocoltest.NewSigner(fmt.Sprint("validator-", index))
-		// A test may still add members, which changes the network ID.
-		handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			_, service := cairnv1.NewCairnServiceHandler(node, connect.WithInterceptors(nodepool.NewAttester(genesis.Network().ID, signer)))
-			service.ServeHTTP(writer, request)
-		})
-		server := httptest.NewUnstartedServer(handler)
-		server.Config.Protocols = new(http.Protocols)
-		server.Config.Protocols.SetUnencryptedHTTP2(true)
-		if index == 0 {
-			server.Config.ConnState = func(connection net.Conn, _ http.ConnState) { _ = connection.Close() }
-		}
-		server.Start()
-		t.Cleanup(server.Close)
-		member := protocol.Member{Name: fmt.Sprint("validator-", index), Key: signer.PublicKey()}
-		genesis.Committee.Members = append(genesis.Committee.Members, member)
-		config.Nodes = append(config.Nodes, Node{Name: member.Name, Key: member.Key, Address: server.URL})
+	for range 3 {
+		addScriptedMember(t, &config, node)
 	}
 	return config
+}
+
+// addScriptedMember adds a committee member that serves node. The first member closes every connection.
+func addScriptedMember(t *testing.T, config *Config, node cairnv1.CairnServiceHandler) {
+	t.Helper()
+	genesis := config.Genesis
+	index := len(genesis.Committee.Members)
+	signer := protocoltest.NewSigner(fmt.Sprint("validator-", index))
+	// A test may still add members, which changes the network ID.
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		_, service := cairnv1.NewCairnServiceHandler(node, connect.WithInterceptors(nodepool.NewAttester(genesis.Network().ID, signer)))
+		service.ServeHTTP(writer, request)
+	})
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	if index == 0 {
+		server.Config.ConnState = func(connection net.Conn, _ http.ConnState) { _ = connection.Close() }
+	}
+	server.Start()
+	t.Cleanup(server.Close)
+	member := protocol.Member{Name: fmt.Sprint("validator-", index), Key: signer.PublicKey()}
+	genesis.Committee.Members = append(genesis.Committee.Members, member)
+	config.Nodes = append(config.Nodes, Node{Name: member.Name, Key: member.Key, Address: server.URL})
 }
 
 func newTestClient(t *testing.T, config Config) *Client {

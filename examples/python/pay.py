@@ -78,22 +78,31 @@ class Node:
 
 
 def submit_operation(node, operation):
-    """Return the result of a signed operation. Retrying with one ID never pays twice."""
+    """Return the result of a signed operation, or exit if it is unknown. Retrying with one ID never pays twice."""
+    print(f"sending with --id {operation['id']}", file=sys.stderr, flush=True)  # The process may be interrupted.
+    unknown_outcome_message = f"the outcome is unknown: retry only with --id {operation['id']}"
+    may_be_admitted = False
     deadline = time.monotonic() + RETRY_DURATION_SECONDS
     while time.monotonic() < deadline:
         try:
             response = node.call_method("Submit", {"submissions": [{"operation": operation, "wait": "WAIT_CREDITED"}]})
             result = response["results"][0]
-            if not result.get("error", {}).get("retryable"):
+            failure = result.get("error", {})
+            is_not_applied = failure.get("effect") == "ERROR_EFFECT_NOT_APPLIED"
+            if not failure.get("retryable"):
+                if is_not_applied and may_be_admitted:  # That effect covers only the last attempt.
+                    sys.exit(f"{failure['message']}\n{unknown_outcome_message}")
                 return result
-            cause = result["error"]["message"]
+            may_be_admitted |= not is_not_applied
+            cause = failure["message"]
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, urllib.error.HTTPError) and error.code in CREDENTIAL_STATUS_CODES:
                 sys.exit(f"{error.read().decode()}\nretry only with --id {operation['id']}")
+            may_be_admitted = True
             cause = error
         print(f"retrying: {cause}", file=sys.stderr)
         time.sleep(1)
-    sys.exit(f"the outcome is unknown: retry only with --id {operation['id']}")
+    sys.exit(unknown_outcome_message)
 
 
 def main():

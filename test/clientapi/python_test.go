@@ -8,10 +8,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPythonExamplePays(t *testing.T) {
+func skipWithoutPython(t *testing.T) {
+	t.Helper()
 	if err := exec.CommandContext(t.Context(), "python3", "-c", "import cryptography").Run(); err != nil {
 		t.Skipf("python3 with the cryptography package is not installed: %v", err)
 	}
+}
+
+func TestPythonExampleReportsUnknownEffects(t *testing.T) {
+	skipWithoutPython(t)
+	output, err := exec.CommandContext(t.Context(), "python3", "-B", "../../examples/python/pay_test.py").CombinedOutput()
+	require.NoError(t, err, string(output))
+}
+
+func TestPythonExamplePays(t *testing.T) {
+	skipWithoutPython(t)
 	n := startNetwork(t, nil)
 	key, err := n.keyring.ListOwnerKeys(1)[0].MarshalText()
 	require.NoError(t, err)

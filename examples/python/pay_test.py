@@ -1,0 +1,42 @@
+"""Tests of pay.py against a scripted node. Run them with: python3 pay_test.py"""
+
+import unittest
+from unittest import mock
+
+import pay
+
+
+def build_error_response(effect, is_retryable=False):
+    error = {"effect": f"ERROR_EFFECT_{effect}", "retryable": is_retryable, "message": "scripted"}
+    return {"results": [{"status": "STATUS_UNSPECIFIED", "error": error}]}
+
+
+def submit_with_responses(*responses):
+    node = mock.Mock()
+    node.call_method.side_effect = responses
+    with mock.patch("time.sleep"):
+        return pay.submit_operation(node, {"id": "ID"})
+
+
+class SubmitOperationTest(unittest.TestCase):
+    def test_refusal_after_an_unknown_effect_is_unknown(self):
+        for first in TimeoutError(), build_error_response("UNKNOWN", True):
+            with self.assertRaisesRegex(SystemExit, "unknown: retry only with --id ID"):
+                submit_with_responses(first, build_error_response("NOT_APPLIED"))
+
+    def test_refusal_of_every_attempt_is_returned(self):
+        refusal = build_error_response("NOT_APPLIED")
+        self.assertEqual(submit_with_responses(build_error_response("NOT_APPLIED", True), refusal), refusal["results"][0])
+
+    def test_final_error_after_an_unknown_effect_is_returned(self):
+        expiry = build_error_response("FINAL")
+        self.assertEqual(submit_with_responses(TimeoutError(), expiry), expiry["results"][0])
+
+    def test_id_is_printed_before_the_first_attempt(self):
+        with mock.patch("builtins.print") as print_mock, self.assertRaises(KeyboardInterrupt):
+            submit_with_responses(KeyboardInterrupt())
+        self.assertIn("--id ID", str(print_mock.call_args))
+
+
+if __name__ == "__main__":
+    unittest.main()
