@@ -11,7 +11,7 @@ import (
 )
 
 func TestReceiptOfAVersion1BatchRequiresDiscloseBlocks(t *testing.T) {
-	n := launchReleasedNetwork(t)
+	n := launchReleasedNetwork(t, harness.Version1Commit)
 	id := n.sendReleasedPayment("10", "credited")
 	n.applyAction(n.Kill, n.ListNodes())
 	n.requireStartFromOwnData(n.Network.Network, n.ListNodes())

@@ -37,10 +37,13 @@ type releasedNetwork struct {
 	historyFiles []string
 }
 
-func launchReleasedNetwork(t *testing.T) *releasedNetwork {
-	n, path := &releasedNetwork{t: t, executable: buildRelease(t)}, harness.CreateDirectory(t)
-	runProgram(t, n.executable, "localnet", "up", "--network", path, "--archives", "2", "--chains", "500", "--relay-chains", "3",
-		"--state-bytes", "4MB", "--checkpoint-interval", "2s", "--savepoint-interval", "1s", "--trace-votes")
+// launchReleasedNetwork passes flags to `localnet up` of commit.
+func launchReleasedNetwork(t *testing.T, commit string, flags ...string) *releasedNetwork {
+	n, path := &releasedNetwork{t: t, executable: harness.BuildRelease(t, commit)}, harness.CreateDirectory(t)
+	runProgram(t, n.executable, append([]string{
+		"localnet", "up", "--network", path, "--archives", "2", "--chains", "500", "--relay-chains", "3",
+		"--state-bytes", "4MB", "--checkpoint-interval", "2s", "--savepoint-interval", "1s", "--trace-votes",
+	}, flags...)...)
 	current, err := localnet.Open(path, localnet.Launcher{})
 	require.NoError(t, err)
 	n.Network = harness.Attach(t, current, harness.DefaultSpec())
@@ -135,7 +138,7 @@ func (n *releasedNetwork) changeProtocolVersion(version uint32) error {
 }
 
 func TestReleasedNetworkUpgradesWithAllItsData(t *testing.T) {
-	n := launchReleasedNetwork(t)
+	n := launchReleasedNetwork(t, harness.Version1Commit)
 	receiptFile, snapshotFile, keyFile := filepath.Join(n.Path, "receipt.json"), filepath.Join(n.Path, "snapshot"), filepath.Join(n.Path, "extra.key")
 	publicKey := n.runReleased("keygen", keyFile)
 	killLoad := n.startLoad(n.executable)
@@ -145,13 +148,7 @@ func TestReleasedNetworkUpgradesWithAllItsData(t *testing.T) {
 	n.upgradeAndDowngradeOneNode()
 	n.waitForSettlement()
 
-	n.runReleased("localnet", "fault", "hold-delivery", "--all")
-	undelivered := map[string]string{}
-	for index := range undeliveredPaymentCount {
-		payer := strconv.Itoa(20 + index)
-		undelivered[payer] = n.sendReleasedPayment(payer, "sent")
-	}
-	n.runReleased("chain", "checkpoint", "20")
+	undelivered := n.sendUndeliveredPayments()
 	n.applyAction(n.Kill, n.ListNodes())
 	killLoad()
 	imported := n.ListValidatorNodes(1)
@@ -182,10 +179,28 @@ func TestReleasedNetworkUpgradesWithAllItsData(t *testing.T) {
 	killLoad()
 	n.WaitUntilDrained(n.ListNodes())
 
+	require.Equal(t, statement, runCurrent(t, statementArguments...))
+	n.requireCompleteHistory(undelivered)
+}
+
+// sendUndeliveredPayments holds delivery, and returns the ID of one payment for each of several payers.
+func (n *releasedNetwork) sendUndeliveredPayments() map[string]string {
+	n.runReleased("localnet", "fault", "hold-delivery", "--all")
+	undelivered := map[string]string{}
+	for index := range undeliveredPaymentCount {
+		payer := strconv.Itoa(20 + index)
+		undelivered[payer] = n.sendReleasedPayment(payer, "sent")
+	}
+	n.runReleased("chain", "checkpoint", "20")
+	return undelivered
+}
+
+// requireCompleteHistory checks the result of sendUndeliveredPayments and of each load, stops the network, and verifies its archives.
+func (n *releasedNetwork) requireCompleteHistory(undelivered map[string]string) {
+	t := n.t
 	for payer, id := range undelivered {
 		require.Contains(t, runCurrent(t, "pay", "--from", payer, "--to", "499", "--via", "3", "--amount", "7", "--id", id, "--json"), `"credited"`)
 	}
-	require.Equal(t, statement, runCurrent(t, statementArguments...))
 	report := n.RequireCleanAudit(audit.Options{HistoryFiles: n.historyFiles})
 	require.True(t, report.FromGenesis)
 	require.Empty(t, report.Ledger.InFlight)
