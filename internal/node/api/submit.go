@@ -132,13 +132,18 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, to destination
 		operations[index] = entry.operation
 	}
 	refused := &forwardQueue[*submission]{forward: func(entries []*submission, failure *cairnv1.Error) { s.forwardSubmissions(ctx, to, entries, failure) }}
+	weakMatches := s.newWeakMatchQueue(ctx, p, to.routing)
 	handleResult := func(entry *submission, result replica.Result) {
 		if entry.hasLocalResult.Swap(true) {
 			return
 		}
 		if result.Err == nil {
 			p.floor.raiseTo(uint64(result.Outcome.BatchHeight))
-			entry.deliver(describeOutcome(result))
+			if result.MayConflict {
+				weakMatches.addItem(weakMatch{entry, result}, nil)
+			} else {
+				entry.deliver(describeOutcome(result))
+			}
 			return
 		}
 		failure := convertError(result.Err)

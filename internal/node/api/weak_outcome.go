@@ -1,0 +1,60 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// An outcome of protocol version 1 or 2 keeps so little of its operation's digest that the owner can
+// sign a second operation that matches it. This file compares such a submission with the outcome's block.
+
+// weakMatch is a submission whose result has MayConflict.
+type weakMatch struct {
+	*submission
+	result replica.Result
+}
+
+// newWeakMatchQueue returns a queue that answers its items in the background.
+func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition, routing cairnv1.Routing) *forwardQueue[weakMatch] {
+	fetchBlock := func(operation *protocol.Operation) (*protocol.BlockProof, error) {
+		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+		defer cancel()
+		proof, _, err := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(operation.Chain), OperationId: operation.ID[:], Routing: routing}, false)
+		return proof, err
+	}
+	return &forwardQueue[weakMatch]{forward: func(matches []weakMatch, _ *cairnv1.Error) {
+		s.startTask(func() { p.answerWeakMatches(matches, fetchBlock) })
+	}}
+}
+
+// answerWeakMatches calls fetchBlock for the blocks that the log lacks, until it fails. Without
+// the block, the match counts as a retry, which must return the first outcome also after a restore.
+func (p *partition) answerWeakMatches(matches []weakMatch, fetchBlock func(*protocol.Operation) (*protocol.BlockProof, error)) {
+	slices.SortFunc(matches, func(a, b weakMatch) int {
+		return cmp.Compare(a.result.Outcome.BatchHeight, b.result.Outcome.BatchHeight)
+	})
+	prover := blockProver{partition: p}
+	var fetchErr error
+	// The latest batches come first, because other nodes prune those last.
+	for _, match := range slices.Backward(matches) {
+		operation, outcome := match.operation, match.result.Outcome
+		proof, err := prover.readBlock(outcome.BatchHeight, operation.Chain, outcome.BlockHeight)
+		if err != nil && fetchErr == nil {
+			proof, fetchErr = fetchBlock(operation)
+		}
+		isConflict := proof != nil && slices.ContainsFunc(proof.Block.Operations, func(executed protocol.ExecutedOperation) bool {
+			return executed.Operation.ID == operation.ID && executed.Operation.ComputeDigest(p.network.ID) != operation.ComputeDigest(p.network.ID)
+		})
+		if isConflict {
+			match.fail(cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_CONFLICT,
+				"%v: %s in block %d of chain %d", replica.ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain))
+		} else {
+			match.deliver(describeOutcome(match.result))
+		}
+	}
+}

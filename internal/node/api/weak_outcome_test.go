@@ -1,0 +1,39 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/internal/storage"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func TestMatchOfAWeakDigestIsComparedWithTheBlock(t *testing.T) {
+	f := newReadFixture(t)
+	executed := protocol.Operation{
+		Chain: 7, ID: protocol.ComposeOperationID(protocoltest.GenesisTime, [16]byte{}),
+		Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 2, Amount: 1}},
+	}
+	colliding := executed
+	colliding.Legs = []protocol.Leg{{Recipient: 2, Amount: 900_000}}
+	block := protocol.Block{Chain: 7, Height: 1, Operations: []protocol.ExecutedOperation{{Operation: executed, Result: protocol.ResultApplied}}}
+	batch := f.committee.CertifyBatch(protocol.Header{Height: 1000, ReplayFrom: 1}, &protocol.Body{Blocks: []protocol.Block{block}})
+	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BlockHeight: 1, BatchHeight: 1000}, Repeated: true, MayConflict: true}
+	getAnswer := func(operation protocol.Operation, fetched *protocol.BlockProof, fetchErr error) (answer *cairnv1.SubmitResult) {
+		entry := &submission{operation: &operation, deliver: func(delivered *cairnv1.SubmitResult) { answer = delivered }}
+		f.partition.answerWeakMatches([]weakMatch{{entry, result}}, func(*protocol.Operation) (*protocol.BlockProof, error) { return fetched, fetchErr })
+		return answer
+	}
+
+	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, nil, storage.ErrPruned).Status, "no node has the block")
+	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, batch.ProveBlock(0), nil).Status)
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, getAnswer(colliding, batch.ProveBlock(0), nil).Error.GetReason())
+	f.partition.handleBatch(batch)
+	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, nil, storage.ErrPruned).Status)
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, getAnswer(colliding, nil, storage.ErrPruned).Error.GetReason())
+}
