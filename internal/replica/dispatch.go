@@ -42,6 +42,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case *rangeRequest:
 		r.handleRangeRequest(from, content.heights)
 	case *rangeResponse:
+		r.ancestry.HandleResponse(from, content.last, content.batches, r.config.Loop.Now())
 		r.refiller.handleResponse(peerSource{r, from}, content.last, content.batches)
 	case *archivedNotice:
 		r.handleArchivedNotice(from, content)

@@ -59,6 +59,11 @@ func (r *Replica) pollEpochs() {
 		}
 		r.epochPollIndex++
 		r.requestEpochs(keys[r.epochPollIndex%len(keys)], partition)
+		r.pollEarlierEpochs(keys)
+	}
+	// The notice of learnEpochs can be lost, and the validator's other node may be the only one that knows the change.
+	if admin := r.network.PartitionOf(protocol.AdminChain); admin != r.config.Partition {
+		r.requestEpochs(r.self, admin)
 	}
 	r.saveEpochs()
 }
@@ -96,7 +101,7 @@ func (r *Replica) saveEpochs() bool {
 
 func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequest) {
 	var response epochResponse
-	changes := r.config.Verifier.ListEpochChanges(request.after)
+	changes := r.listEpochChanges(request.after)
 	for _, change := range changes[:min(len(changes), maxEpochChanges)] {
 		response.changes = append(response.changes, *change)
 	}
@@ -106,6 +111,7 @@ func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequ
 }
 
 func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochResponse) {
+	r.addEarlierEpochs(from, response.changes)
 	isNew := false
 	for index := range response.changes {
 		isNew = r.addEpochChange(&response.changes[index]) || isNew

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
@@ -17,9 +19,10 @@ const (
 
 // catchUp holds the parts that transfer batches.
 type catchUp struct {
-	config  *catchup.Config
-	fetcher *catchup.Fetcher
-	server  *catchup.Server
+	config   *catchup.Config
+	fetcher  *catchup.Fetcher
+	server   *catchup.Server
+	ancestry ancestryState
 }
 
 func (r *Replica) newCatchUp() catchUp {
@@ -33,7 +36,7 @@ func (r *Replica) newCatchUp() catchUp {
 		},
 		Send: func(to protocol.PublicKey, payload []byte) { r.sendMessage(to, peer.LaneBatches, payload) },
 	}
-	return catchUp{config, catchup.NewFetcher(config), catchup.NewServer(config)}
+	return catchUp{config, catchup.NewFetcher(config), catchup.NewServer(config), ancestryState{AncestryFetcher: catchup.NewAncestryFetcher(config)}}
 }
 
 func (r *Replica) getTargetCertificate() *protocol.Certificate {
@@ -42,6 +45,7 @@ func (r *Replica) getTargetCertificate() *protocol.Certificate {
 
 // fetchMissingBatches requests the batches between the log and the highest known certificate.
 func (r *Replica) fetchMissingBatches() {
+	r.fetchAncestors()
 	fetcher, now := r.fetcher, r.config.Loop.Now()
 	if r.startup.pivot == nil || r.log.NextHeight() > r.getTargetCertificate().Header.Height {
 		fetcher.RecordProgress()
@@ -56,6 +60,9 @@ func (r *Replica) fetchMissingBatches() {
 	}
 	if r.isRestoreBetter() {
 		r.startRestore()
+	}
+	if r.isNextBatchUnlinked() && !r.ancestry.HasFailed() {
+		return
 	}
 	next := r.log.NextHeight()
 	request := fetcher.StartRequest(next, next == r.getTargetCertificate().Header.Height, now)
@@ -83,7 +90,11 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *catchup
 	}
 	var certificates []*protocol.Certificate
 	var err error
-	r.offloadTask(func() { certificates, err = r.catchUp.config.VerifyResponse(response, tip) }, func() {
+	ancestors := r.ancestry.HeaderChain
+	r.offloadTask(func() { certificates, err = r.catchUp.config.VerifyResponse(response, tip, ancestors) }, func() {
+		if errors.Is(err, catchup.ErrBeforeTrustRoot) && r.linkNextBatch() {
+			err = nil // The batches are requested again once parent hashes can authenticate them.
+		}
 		if err != nil {
 			r.reportInvalidMessage(from, err)
 		}

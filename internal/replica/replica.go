@@ -60,6 +60,7 @@ type Replica struct {
 	// savedEpoch is the latest epoch whose change is durable in the store.
 	savedEpoch     protocol.Epoch
 	isSavingEpochs bool
+	earlierEpochs  earlierEpochs
 	// epochPollIndex selects the peer of the latest pollEpochs. It is 0 before the first.
 	epochPollIndex int
 	// unavailableChains is the list that was last announced to the committee.
@@ -94,6 +95,7 @@ func New(config Config) (*Replica, error) {
 		Sender: config.Sender, Budget: config.RestoreBudget, Logger: config.Logger,
 		Rand: config.Rand, Options: r.options.StateSync,
 	})
+	r.loadEarlierEpochs()
 	if err := r.recoverLog(); err != nil {
 		return nil, fmt.Errorf("recover partition %d: %w", config.Partition, err)
 	}

@@ -142,6 +142,7 @@ func (r *Replica) startRestore() {
 	r.startup.isRestoring, r.startup.heads = true, ledger.NewVerifiedHeads(&r.options.Ledger)
 	r.stateSync.Restore(statesync.RestoreCallbacks{
 		IsAcceptable: r.isPivotAcceptable, CountUnreplayed: r.countUnreplayedBatches, OnHead: r.startup.heads.AddHead,
+		IsLinked: r.isPivotLinked, OnRejected: r.linkPivots,
 		OnPivot: func(pivot *protocol.Certificate, proceed func()) {
 			r.runTask(func() {
 				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom,
@@ -181,14 +182,15 @@ func (r *Replica) countUnreplayedBatches() uint64 {
 	return uint64(end - min(r.ledger.NextHeight(), end))
 }
 
-// isPivotAcceptable requires a pivot that gives up no certified batch of the
-// log, and whose committee has not been retired for longer than the epoch grace.
+// isPivotAcceptable rejects a pivot that only a retired committee, which can sign anything, vouches for.
 func (r *Replica) isPivotAcceptable(pivot *protocol.Certificate) bool {
+	return (r.isCommitteeCurrent(&pivot.Header) || r.isPivotLinked(&pivot.Header)) && r.canContinueFrom(pivot)
+}
+
+// canContinueFrom reports whether pivot gives up no certified batch of the log.
+func (r *Replica) canContinueFrom(pivot *protocol.Certificate) bool {
 	height := pivot.Header.Height
 	switch {
-	case pivot.Header.Epoch+1 < r.config.Verifier.LatestEpoch().Epoch,
-		!r.network.IsEpochAccepted(pivot.Header.Epoch, &r.machine.HighestCertificate().Header):
-		return false
 	case r.ledger != nil:
 		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
 	default:

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -32,6 +33,14 @@ func (s *Server) encodeEpochChanges(ctx context.Context, first, last protocol.Ep
 		}
 	}
 	return encoded, nil
+}
+
+// loadEarlierVerifier is earlierEpochs.loadVerifier for a caller without a context.
+func (s *Server) loadEarlierVerifier() (*protocol.Verifier, error) {
+	const loadTimeout = 2 * time.Second
+	ctx, cancel := context.WithTimeout(s.ctx, loadTimeout)
+	defer cancel()
+	return s.earlierEpochs.loadVerifier(ctx, s)
 }
 
 // loadVerifier fetches the changes from another node, unless an earlier call has.

@@ -22,6 +22,8 @@ type partition struct {
 	credits   *creditTracker
 	network   *protocol.Network
 	verifier  *protocol.Verifier
+	// loadEarlierVerifier, if set, returns the committees before the trust root.
+	loadEarlierVerifier func() (*protocol.Verifier, error)
 	// isDraining is Config.IsDraining, or nil.
 	isDraining func() bool
 	// index is nil on a node without a history index.
@@ -139,9 +141,26 @@ func (p *partition) readTimestamp(height protocol.BatchHeight) (protocol.Timesta
 // authenticates the batches that it fetches by parent hashes, so a faulty peer can
 // have altered their votes. The error sends the request to another node.
 func (p *partition) checkCertificate(certificate *protocol.Certificate) error {
-	if err := p.verifier.VerifyOldCertificate(certificate); err != nil {
+	err := p.verifier.VerifyOldCertificate(certificate)
+	if errors.Is(err, protocol.ErrUnknownEpoch) && p.isInEarlierTail(&certificate.Header) {
+		var earlier *protocol.Verifier
+		if earlier, err = p.loadEarlierVerifier(); err == nil {
+			err = earlier.VerifyOldCertificate(certificate)
+		}
+	}
+	if err != nil {
 		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 			"%s has no valid certificate of batch %d of partition %d: %v", p.validator, certificate.Header.Height, p.id, err)
 	}
 	return nil
+}
+
+// isInEarlierTail reports whether header precedes the trust root, and may hold the latest block of a chain.
+// Parent hashes link such a batch to the applied one, so earlier committees vouch only for its votes.
+func (p *partition) isInEarlierTail(header *protocol.Header) bool {
+	if p.loadEarlierVerifier == nil || !p.verifier.IsBeforeTrustRoot(header.Epoch) {
+		return false
+	}
+	applied := p.replica.Status().Applied
+	return applied != nil && header.Height >= min(applied.Header.ReplayFrom, applied.Header.Height)
 }

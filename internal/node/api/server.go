@@ -104,6 +104,7 @@ func NewServer(config Config) *Server {
 	for id, hosted := range config.Replicas {
 		s.partitions[id] = newPartition(id, config.Self.Name, hosted, config.Verifier)
 		s.partitions[id].isDraining = config.IsDraining
+		s.partitions[id].loadEarlierVerifier = s.loadEarlierVerifier
 	}
 	for _, p := range s.partitions {
 		unsubscribe := p.replica.Subscribe(p.handleBatch)

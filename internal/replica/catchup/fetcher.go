@@ -193,7 +193,7 @@ type Outcome struct {
 // FinishResponse ends the verification that AcceptResponse has started.
 func (f *Fetcher) FinishResponse(transfer *peer.Transfer, outcome Outcome, now time.Time) {
 	arrivalTime, verifiedBytes := outcome.ArrivalTime, outcome.AppendedBytes
-	f.sawPruned = f.sawPruned || errors.Is(outcome.Err, errBeforeTrustRoot) && transfer.Source == f.source
+	f.sawPruned = f.sawPruned || errors.Is(outcome.Err, ErrBeforeTrustRoot) && transfer.Source == f.source
 	f.isVerifying = false
 	if verifiedBytes == 0 {
 		f.AbandonSource(transfer.Source, now)

@@ -9,13 +9,16 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
-// errBeforeTrustRoot reports votes that the node can never verify. Like a pruned batch, it leads to a restore.
-var errBeforeTrustRoot = errors.New("the epoch is before the trust root")
+// ErrBeforeTrustRoot reports votes that the node can never verify. Unless a HeaderChain
+// can authenticate the batches, it leads to a restore, like a pruned batch.
+var ErrBeforeTrustRoot = errors.New("the epoch is before the trust root")
 
 // VerifyResponse authenticates consecutive batches by the last one's votes and by
 // parent hashes. An archive serves every certificate as a proof, so it checks all votes.
 // A validator checks those of savepoints, which it offers as pivots. tip ends the log, and may be nil.
-func (c *Config) VerifyResponse(response *Response, tip *protocol.Certificate) ([]*protocol.Certificate, error) {
+// The batches must agree with ancestors. If the last one precedes the trust root, the result ends at the last in ancestors.
+func (c *Config) VerifyResponse(response *Response, tip *protocol.Certificate, ancestors HeaderChain) ([]*protocol.Certificate, error) {
+	linkedCount := 0
 	certificates := make([]*protocol.Certificate, len(response.Batches))
 	for index, batch := range response.Batches {
 		certificate, err := codec.Decode[protocol.Certificate](slices.Clone(batch.Certificate)) // It outlives the payload.
@@ -32,9 +35,18 @@ func (c *Config) VerifyResponse(response *Response, tip *protocol.Certificate) (
 			return nil, fmt.Errorf("%w: fetched batch %d has epoch %d, expected %d",
 				protocol.ErrInvalidCertificate, height, header.Epoch, certificates[index-1].Header.NextEpoch())
 		}
+		certificates[index] = certificate
+		if ancestors.ContainsHeader(header) {
+			linkedCount = index + 1
+		} else if ancestors.HasHeight(height) {
+			return nil, fmt.Errorf("%w: fetched batch %d is not an ancestor of batch %d", protocol.ErrInvalidCertificate, height, ancestors.Anchor.Height)
+		}
 		if c.Archive || index == len(certificates)-1 {
 			if c.Verifier.IsBeforeTrustRoot(header.Epoch) {
-				return nil, fmt.Errorf("fetched batch %d has epoch %d: %w", height, header.Epoch, errBeforeTrustRoot)
+				if linkedCount > 0 && !c.Archive {
+					return certificates[:linkedCount], nil
+				}
+				return nil, fmt.Errorf("fetched batch %d has epoch %d: %w", height, header.Epoch, ErrBeforeTrustRoot)
 			}
 			if err := c.Verifier.VerifyCertificate(certificate); err != nil {
 				return nil, err
@@ -45,7 +57,7 @@ func (c *Config) VerifyResponse(response *Response, tip *protocol.Certificate) (
 				return nil, err
 			}
 		}
-		certificates[index], tip = certificate, certificate
+		tip = certificate
 	}
 	return certificates, nil
 }

@@ -23,7 +23,7 @@ func TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch(t *testing.T) {
 		child := signers.CertifyBatch(protocol.Header{Height: 11, ReplayFrom: 1, Parent: unsigned.Certificate.Header.ComputeHash()}, &protocol.Body{})
 		_, err := config.VerifyResponse(&Response{From: 10, Batches: []Batch{
 			{codec.Encode(unsigned.Certificate), unsigned.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
-		}}, nil)
+		}}, nil, HeaderChain{})
 		return err
 	}
 	require.NoError(t, verifyWithChild(current))
@@ -41,7 +41,7 @@ func TestFetchedSavepointNeedsItsOwnVotes(t *testing.T) {
 		child := committee.CertifyBatch(header, &protocol.Body{})
 		_, err := config.VerifyResponse(&Response{From: 10, Batches: []Batch{
 			{codec.Encode(unsigned.Certificate), unsigned.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
-		}}, tip)
+		}}, tip, HeaderChain{})
 		return err
 	}
 	require.NoError(t, verifyWithoutVotes(time.Millisecond))

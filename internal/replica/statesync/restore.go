@@ -15,6 +15,10 @@ import (
 type RestoreCallbacks struct {
 	// IsAcceptable reports whether the replica can continue from pivot, which may not be verified yet.
 	IsAcceptable func(pivot *protocol.Certificate) bool
+	// IsLinked, if set, reports that parent hashes authenticate pivot, so that votes from before the trust root need not.
+	IsLinked func(pivot *protocol.Header) bool
+	// OnRejected, if set, receives the unverified pivots of a poll from which none was chosen.
+	OnRejected func(pivots []*protocol.Certificate)
 	// OnPivot reports the chosen pivot, and again each one that replaces an
 	// expired one. It must call proceed once nothing else writes to the store.
 	OnPivot func(pivot *protocol.Certificate, proceed func())
@@ -70,6 +74,9 @@ func (s *Service) Restore(callbacks RestoreCallbacks) {
 
 // IsAwaitingSlot reports whether a restore waits for those of the node's other partitions.
 func (s *Service) IsAwaitingSlot() bool { return s.restore != nil && s.restore.isAwaitingSlot }
+
+// IsSearching reports whether a restore has yet to choose its pivot.
+func (s *Service) IsSearching() bool { return s.restore != nil && s.restore.download == nil }
 
 // CancelRestore ends the current restore, if any, without a callback.
 func (s *Service) CancelRestore() {
@@ -145,6 +152,10 @@ func (r *restore) countOffers(source protocol.PublicKey) (count int) {
 // choosePivot takes the newest valid pivot that has more than half as many
 // sources as the most widely held one, so that a few peers cannot force theirs.
 func (s *Service) choosePivot(attempt *restore) {
+	var pivots []*protocol.Certificate
+	for _, offered := range attempt.candidates {
+		pivots = append(pivots, offered.certificates[0])
+	}
 	candidates := slices.DeleteFunc(attempt.candidates, func(offered *candidate) bool {
 		return !attempt.callbacks.IsAcceptable(offered.certificates[0])
 	})
@@ -161,7 +172,7 @@ func (s *Service) choosePivot(attempt *restore) {
 	})
 	for _, offered := range candidates {
 		for _, pivot := range offered.certificates {
-			if s.config.Verifier.VerifyCertificate(pivot) == nil {
+			if s.isPivotAuthentic(attempt, pivot) {
 				attempt.download = s.newDownload(&offered.header, offered.sources)
 				attempt.download.canRefuse, s.latestDownload = canRefuse, attempt.download
 				s.stopRepairs()
@@ -171,6 +182,14 @@ func (s *Service) choosePivot(attempt *restore) {
 			}
 		}
 	}
+	if attempt.callbacks.OnRejected != nil && len(pivots) > 0 {
+		attempt.callbacks.OnRejected(pivots)
+	}
+}
+
+func (s *Service) isPivotAuthentic(attempt *restore, pivot *protocol.Certificate) bool {
+	verifier, isLinked := s.config.Verifier, attempt.callbacks.IsLinked
+	return verifier.VerifyCertificate(pivot) == nil || verifier.IsBeforeTrustRoot(pivot.Header.Epoch) && isLinked != nil && isLinked(&pivot.Header)
 }
 
 // downloadPivot fetches the manifest, then every chain, and then commits the savepoint. If

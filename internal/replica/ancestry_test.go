@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// startNextEpoch returns once n has applied a batch of the next epoch, which has the same members.
+func (n *testNode) startNextEpoch() {
+	c, record := n.cluster, *n.config.Verifier.LatestEpoch()
+	record.Epoch++
+	require.NoError(c.t, n.submitOperation(&protocol.Operation{
+		Chain: protocol.AdminChain, ID: c.newTransfer(0, 1, 0).ID, Kind: protocol.OperationChangeCommittee,
+		Change: &protocol.CommitteeChange{
+			Record: record, Readiness: []protocol.Certificate{*n.follower.applied},
+			GovernanceSignatures: c.committee.ApproveDigest(record.ComputeDigest(c.committee.Network.ID)),
+		},
+	}).Err)
+	for n.follower.applied.Header.Epoch < record.Epoch {
+		require.NoError(c.t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	}
+}
+
+// restartWithTrustRoot also loads the stored committee changes, as a host does. A nil root is genesis.
+func (n *testNode) restartWithTrustRoot(root *protocol.EpochRecord) {
+	c := n.cluster
+	c.configure = func(config *Config) {
+		var err error
+		config.Verifier, err = protocol.NewVerifier(config.Genesis, config.Verifier.Scheme(), root)
+		require.NoError(c.t, err)
+		require.NoError(c.t, storage.NewStore(n.engine, n.faults).LoadEpochChanges(config.Verifier))
+	}
+	n.restartProcess()
+}
+
+func TestRestoreAfterCommitteeChangesNeedsNoQuorum(t *testing.T) {
+	const earlierBatchCount = 8 // More than one response holds.
+	for name, test := range map[string]struct {
+		changeCount                             int
+		hasTrustRoot, isPivotCurrent, isCrashed bool
+	}{
+		"pivot of a retired committee":        {changeCount: 2},
+		"pivot before the trust root":         {changeCount: 1, hasTrustRoot: true},
+		"pivot two epochs before":             {changeCount: 2, hasTrustRoot: true},
+		"crash after the download of a pivot": {changeCount: 2, hasTrustRoot: true, isCrashed: true},
+		"tail before the trust root":          {changeCount: 1, hasTrustRoot: true, isPivotCurrent: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, func(config *Config) { config.Options.FetchBytes = 512 })
+			survivor, joiners := c.nodes[0], c.nodes[2:]
+			payUntilSavepoint := func() {
+				for height := survivor.getLatestPivot().Height; survivor.getLatestPivot().Height == height; {
+					require.NoError(t, survivor.submitOperation(c.newTransfer(0, 1, 0)).Err)
+				}
+			}
+			c.RunFor(5 * time.Second)
+			payUntilSavepoint()
+			for test.isPivotCurrent && survivor.follower.applied.Header.Height < survivor.getLatestPivot().Height+earlierBatchCount {
+				require.NoError(t, survivor.submitOperation(c.newTransfer(2, 3, 0)).Err)
+			}
+			for range test.changeCount {
+				survivor.startNextEpoch()
+			}
+			if epochStart := survivor.follower.applied.Header.Height; test.isPivotCurrent {
+				payUntilSavepoint()
+				require.Less(t, survivor.getLatestPivot().ReplayFrom+earlierBatchCount, epochStart)
+			}
+			require.Equal(t, test.isPivotCurrent, survivor.getLatestPivot().Epoch > 0)
+			var root *protocol.EpochRecord
+			if test.hasTrustRoot {
+				root = survivor.config.Verifier.LatestEpoch()
+			}
+
+			for _, n := range joiners {
+				n.eraseLogAndStore()
+				n.restartWithTrustRoot(root)
+			}
+			for pending := slices.Clone(joiners); test.isCrashed && len(pending) > 0; {
+				hasLedger := func(n *testNode) bool { return n.ledger != nil }
+				c.waitUntil("download", func() bool { return slices.ContainsFunc(pending, hasLedger) })
+				index := slices.IndexFunc(pending, hasLedger)
+				pending[index].restartWithTrustRoot(root)
+				pending = slices.Delete(pending, index, index+1)
+			}
+
+			c.waitUntilReady()
+			require.NoError(t, joiners[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+		})
+	}
+}
+
+func TestNodesPassOnCommitteeChangesBeforeTheirTrustRoot(t *testing.T) {
+	for name, isWiped := range map[string]bool{"stored changes": false, "fetched changes": true} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, nil)
+			c.nodes[0].startNextEpoch()
+			c.nodes[0].startNextEpoch()
+			root := c.nodes[0].config.Verifier.LatestEpoch()
+			for _, n := range c.nodes[1:] {
+				c.RunFor(5 * time.Second)
+				if isWiped {
+					n.eraseLogAndStore()
+				}
+				n.restartWithTrustRoot(root)
+				c.waitUntilReady()
+			}
+			for _, n := range c.nodes[1:] {
+				n.restartWithTrustRoot(root)
+			}
+			c.nodes[0].eraseLogAndStore()
+			c.nodes[0].restartWithTrustRoot(nil)
+
+			c.waitUntilReady()
+		})
+	}
+}

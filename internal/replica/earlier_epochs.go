@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// earlierEpochPollIntervals is the number of maintenance intervals between two requests for earlierEpochs.
+const earlierEpochPollIntervals = 4
+
+// earlierEpochs holds the committee changes from genesis to a later trust root. The replica of the
+// admin partition stores them, and passes them on to peers with an older root. It acts on none of them.
+type earlierEpochs struct {
+	// verifier starts at genesis. It is set only while the changes are being collected.
+	verifier *protocol.Verifier
+	// changes is empty until they lead to the trust root, because retired keys can sign other sequences.
+	changes       []*protocol.EpochChange
+	intervalCount int
+	// source is the peer of the latest request.
+	source protocol.PublicKey
+}
+
+// loadEarlierEpochs reads the changes that the store has.
+func (r *Replica) loadEarlierEpochs() {
+	if !r.config.Verifier.IsBeforeTrustRoot(0) || r.config.Partition != r.network.PartitionOf(protocol.AdminChain) {
+		return
+	}
+	r.restartEarlierEpochs()
+	if r.earlierEpochs.verifier == nil {
+		return
+	}
+	if err := r.config.Store.LoadEpochChanges(r.earlierEpochs.verifier); err != nil {
+		r.config.Logger.Warn("cannot load the committee changes before the trust root; fetching them from peers", "error", err)
+	}
+	if !r.completeEarlierEpochs() {
+		r.restartEarlierEpochs()
+	}
+}
+
+func (r *Replica) restartEarlierEpochs() {
+	var err error
+	if r.earlierEpochs.verifier, err = protocol.NewVerifier(r.config.Genesis, r.config.Verifier.Scheme(), nil); err != nil {
+		r.config.Logger.Warn("cannot pass on the committee changes before the trust root", "error", err)
+	}
+}
+
+// completeEarlierEpochs ends the collection, and reports so, if the changes lead to the trust root.
+func (r *Replica) completeEarlierEpochs() bool {
+	verifier, root := r.earlierEpochs.verifier, r.config.Verifier.GetTrustRoot()
+	record, known := verifier.FindEpoch(root.Epoch)
+	if !known || record.ComputeDigest(r.network.ID) != root.ComputeDigest(r.network.ID) {
+		return false
+	}
+	r.earlierEpochs = earlierEpochs{changes: verifier.ListEpochChanges(0)[:root.Epoch]}
+	return true
+}
+
+// pollEarlierEpochs runs once per maintenance interval.
+func (r *Replica) pollEarlierEpochs(peers []protocol.PublicKey) {
+	if r.earlierEpochs.verifier == nil {
+		return
+	}
+	if r.earlierEpochs.intervalCount%earlierEpochPollIntervals == 0 {
+		r.requestEarlierEpochs(peers[r.config.Rand.IntN(len(peers))])
+	}
+	r.earlierEpochs.intervalCount++
+}
+
+func (r *Replica) requestEarlierEpochs(from protocol.PublicKey) {
+	r.earlierEpochs.source = from
+	request := &epochRequest{after: r.earlierEpochs.verifier.LatestEpoch().Epoch, replyPartition: r.config.Partition}
+	r.sendMessage(from, peer.LaneReplica, encodeMessage(kindEpochRequest, request))
+}
+
+// addEarlierEpochs takes the changes before the trust root from a response. If they contradict
+// the collected ones or the trust root, the collection starts again at genesis.
+func (r *Replica) addEarlierEpochs(from protocol.PublicKey, changes []protocol.EpochChange) {
+	verifier := r.earlierEpochs.verifier
+	if verifier == nil || from != r.earlierEpochs.source {
+		return
+	}
+	var err error
+	previous := verifier.LatestEpoch().Epoch
+	for index := 0; index < len(changes) && err == nil; index++ {
+		if epoch := changes[index].Certificate.Header.Epoch; epoch == verifier.LatestEpoch().Epoch && r.config.Verifier.IsBeforeTrustRoot(epoch) {
+			err = verifier.AddEpochChange(&changes[index])
+		}
+	}
+	switch latest := verifier.LatestEpoch().Epoch; {
+	case r.completeEarlierEpochs():
+		r.saveEarlierEpochs()
+	case err != nil || !r.config.Verifier.IsBeforeTrustRoot(latest):
+		r.restartEarlierEpochs()
+	case latest > previous:
+		r.requestEarlierEpochs(from)
+	}
+}
+
+func (r *Replica) saveEarlierEpochs() {
+	changes := r.earlierEpochs.changes
+	var err error
+	r.offloadTask(func() {
+		for _, change := range changes {
+			err = errors.Join(err, r.config.Store.SaveEpochChange(change))
+		}
+	}, func() {
+		if err != nil {
+			r.stopPartition(err)
+		}
+	})
+}
+
+// listEpochChanges returns, in order, the known changes that start an epoch above after.
+func (r *Replica) listEpochChanges(after protocol.Epoch) []*protocol.EpochChange {
+	earlier, later := r.earlierEpochs.changes, r.config.Verifier.ListEpochChanges(after)
+	if after >= protocol.Epoch(len(earlier)) {
+		return later
+	}
+	return slices.Concat(earlier[after:], later)
+}
