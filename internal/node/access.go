@@ -41,14 +41,17 @@ func (n *node) loadAccess() error {
 
 // refreshAccess applies changes to the credentials, the certificate, the nodes file and the committee.
 func (n *node) refreshAccess() {
-	keys := []protocol.PublicKey{n.signer.PublicKey()}
+	var keys []protocol.PublicKey
 	for _, entry := range n.addresses.listNodes() {
 		keys = append(keys, entry.Key)
 	}
-	for _, member := range n.verifier.LatestEpoch().Members {
-		keys = append(keys, member.Key)
+	// Without a current replica, the latest known committee may hold retired keys.
+	if server := n.apiServer.Load(); server != nil && server.HasCurrentReplica() {
+		for _, member := range n.verifier.LatestEpoch().Members {
+			keys = append(keys, member.Key)
+		}
 	}
-	n.guard.SetNodeKeys(keys)
+	n.guard.SetNodeKeys(n.signer.PublicKey(), keys)
 	n.warnings.setWarning(warningCredentials, n.guard.ReloadCredentials())
 	n.warnings.setWarning(warningTLS, errors.Join(n.guard.ReloadCertificate(time.Now()), n.checkAPIScheme()))
 }

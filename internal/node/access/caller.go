@@ -19,6 +19,8 @@ type Caller struct {
 	// Name identifies a credential or a node. It is empty on a listener without authentication.
 	Name  string
 	Scope Scope
+	// isNode reports the key of another validator or archive.
+	isNode bool
 
 	// validity ends when the credential is revoked or its scope changes. It may be nil.
 	validity context.Context
@@ -61,6 +63,11 @@ func (c *Caller) RequireReadAll() error {
 // RequireOperate refuses a caller that may not operate the node.
 func (c *Caller) RequireOperate() error {
 	return c.requirePermission(c.Scope.Operate, PermissionOperate)
+}
+
+// RequireCheckpoint refuses a caller that may neither request a checkpoint nor forward such a request.
+func (c *Caller) RequireCheckpoint() error {
+	return c.requirePermission(c.Scope.Operate || c.isNode, PermissionOperate)
 }
 
 // RequireStatus refuses a caller that may not read a node's status, which can name any chain.

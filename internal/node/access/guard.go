@@ -78,13 +78,14 @@ func (g *Guard) loadCredentials() error {
 	return nil
 }
 
-// SetNodeKeys replaces the keys that AuthenticateClientOrNode accepts. A node has the full
-// scope: it stores every chain anyway, and checks its own callers before it forwards their requests.
-func (g *Guard) SetNodeKeys(keys []protocol.PublicKey) {
-	callers := map[protocol.PublicKey]*Caller{}
+// SetNodeKeys replaces the keys that AuthenticateClientOrNode accepts. Only self has the full scope. Each of
+// keys may call what nodes forward: a node stores every chain anyway, and checks its own callers first.
+func (g *Guard) SetNodeKeys(self protocol.PublicKey, keys []protocol.PublicKey) {
+	callers := map[protocol.PublicKey]*Caller{self: newRevocableCaller("node "+self.String(), FullScope())}
 	for _, key := range keys {
 		if callers[key] == nil {
-			callers[key] = newRevocableCaller("node "+key.String(), FullScope())
+			callers[key] = newRevocableCaller("node "+key.String(), Scope{Submit: true, ReadAll: true})
+			callers[key].isNode = true
 		}
 	}
 	replaceCallers(&g.mutex, &g.nodeCallers, callers)

@@ -34,7 +34,9 @@ func authorizeRequest(caller *access.Caller, request any) error {
 		return caller.RequireReadAll()
 	case *cairnv1.GetStatusRequest:
 		return caller.RequireStatus()
-	case *cairnv1.CheckpointChainRequest, *cairnv1.CheckpointPartitionRequest, *cairnv1.StoreReservationsRequest:
+	case *cairnv1.CheckpointChainRequest, *cairnv1.CheckpointPartitionRequest:
+		return caller.RequireCheckpoint()
+	case *cairnv1.StoreReservationsRequest:
 		return caller.RequireOperate()
 	default:
 		return fmt.Errorf("%w: no permission covers %T", access.ErrPermissionDenied, request)
