@@ -46,10 +46,24 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 		return c.lookUpPayment(ctx, endpoint, request)
 	}
 	c.discoverMembers(ctx, c.network.PartitionOf(sender))
-	var notFound error
-	absenceCount, expiryCount := 0, 0
+	var notFound, rejection error
+	absenceCount, expiryCount, rejectionCount := 0, 0, 0
 	syncEpochs := sync.OnceFunc(func() { _, _ = c.SyncEpochs(ctx, 0) }) // After a failure, the known members still count.
 	for answer := range nodepool.CallKeys(ctx, c.pool.ListCandidates(c.network.PartitionOf(sender)), 1, nodepool.WaitHedgeDelay, invoke) {
+		if answer.Value.rejection != nil {
+			rejection = answer.Value.rejection
+			syncEpochs()
+			if answer.Value.isAuthentic && c.isMember(answer.Key) {
+				rejectionCount++
+			}
+			if rejectionCount >= c.countRequiredAttestations() {
+				break
+			}
+			continue
+		}
+		if answer.Err != nil && rejection != nil {
+			break
+		}
 		absence := answer.Value.absence
 		if absence == nil || c.config.TrustNodes {
 			c.observePayment(answer.Value.response.GetPayment())
@@ -73,6 +87,9 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 			return nil, notFound
 		}
 	}
+	if rejection != nil {
+		return nil, rejection
+	}
 	return nil, newProofError("%d committee members attest that operation %v has not executed, expected f+1", absenceCount, id)
 }
 
@@ -80,7 +97,9 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 type lookupAnswer struct {
 	response *cairnv1.GetPaymentResponse
 	// absence wraps ErrExpired or ErrNotFound.
-	absence     error
+	absence error
+	// rejection wraps ErrInvalidRequest. As a failure, it would make the lookup wait for every node.
+	rejection   error
 	isAuthentic bool
 }
 
@@ -89,6 +108,9 @@ func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint,
 	if failure := cairnv1.ConvertError(err); failure.Is(ErrExpired) || failure.Is(ErrNotFound) {
 		// The attestation covers the reason, from which the effect follows.
 		return lookupAnswer{absence: endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure)), isAuthentic: isAuthentic}, nil
+	}
+	if cairnv1.ConvertError(err).Is(ErrInvalidRequest) {
+		return lookupAnswer{rejection: endpoint.WrapError(err), isAuthentic: isAuthentic}, nil
 	}
 	if err != nil || c.config.TrustNodes {
 		return lookupAnswer{response: response}, err
