@@ -114,7 +114,7 @@ func (l creditLookup) indexBatch(height protocol.BatchHeight) bool {
 // answers the other queries for its credits, so a backlog costs one search per batch.
 func (l creditLookup) searchHistory(waiters []*creditWaiter) {
 	shouldDownload := len(waiters) > maxSingleSearches
-	searchPayments(waiters, l.fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+	searchPayments(l.server.network, waiters, l.fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
 		l.partition.credits.resolveWaiter(waiter, result)
 		height := protocol.BatchHeight(result.BatchHeight)
 		if height > 0 && height <= l.partition.replica.Status().AppliedHeight && !l.indexBatch(height) && shouldDownload {
@@ -170,14 +170,14 @@ func verifyRemoteBatch(verifier *protocol.Verifier, partition protocol.Partition
 }
 
 // searchPayments is one pass of searchHistory. The waiters that earlier passes have left go first, so new ones cannot starve them.
-func searchPayments(waiters []*creditWaiter, fetchPayment func(*cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error),
+func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPayment func(*cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error),
 	resolve func(*creditWaiter, *cairnv1.CreditResult),
 ) {
 	start := time.Now()
 	for _, waiter := range waiters {
 		waiter.searchDueTime = cmp.Or(waiter.searchDueTime, start)
 	}
-	// An ID starts with its timestamp. Once a payment's blocks are pruned, so are those of the earlier ones.
+	// An ID starts with its timestamp, so a pruned payment precedes those that it answers for.
 	slices.SortFunc(waiters, func(a, b *creditWaiter) int {
 		return cmp.Or(a.searchDueTime.Compare(b.searchDueTime), bytes.Compare(b.query.OperationId, a.query.OperationId))
 	})
@@ -185,19 +185,25 @@ func searchPayments(waiters []*creditWaiter, fetchPayment func(*cairnv1.CreditQu
 		previous *cairnv1.CreditQuery
 		payment  *cairnv1.Payment
 		failure  *cairnv1.Error
+		pruned   = map[protocol.PartitionID]prunedPayment{}
 	)
 	for _, waiter := range waiters {
 		query := waiter.query
+		partition := network.PartitionOf(protocol.ChainID(query.Payer))
 		switch {
 		case waiter.isResolved():
 			continue
-		case failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED && bytes.Compare(query.OperationId, previous.GetOperationId()) <= 0:
+		case pruned[partition].coversWaiter(waiter):
+			previous, payment, failure = query, nil, pruned[partition].failure
 		case previous != nil && previous.Payer == query.Payer && bytes.Equal(previous.OperationId, query.OperationId):
 		case time.Since(start) > historyPassDuration:
 			return
 		default:
 			payment, failure = fetchPayment(query)
 			previous = query
+			if failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
+				pruned[partition] = prunedPayment{waiter, failure}
+			}
 		}
 		result := describeCredit(query, payment, failure)
 		result.Indirect = waiter.progress.isIndirect
@@ -205,6 +211,20 @@ func searchPayments(waiters []*creditWaiter, fetchPayment func(*cairnv1.CreditQu
 	}
 }
 
+// prunedPayment is a waiter whose operation is in a batch that no node has.
+type prunedPayment struct {
+	waiter  *creditWaiter
+	failure *cairnv1.Error
+}
+
+// coversWaiter reports whether the operation of other, in the same partition, is in that batch or an earlier one.
+// The heights are the caller's claims, so they count only within its own call.
+func (p prunedPayment) coversWaiter(other *creditWaiter) bool {
+	height := other.query.SentBatchHeight
+	return p.waiter != nil && p.waiter.ctx == other.ctx && height > 0 && height <= p.waiter.query.SentBatchHeight
+}
+
+// fetchPayment fails with ERROR_REASON_PRUNED only if the payer's own block is pruned.
 func (l creditLookup) fetchPayment(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
 	s := l.server
 	ctx, cancel := context.WithTimeout(s.ctx, historySearchTimeout)
@@ -214,7 +234,13 @@ func (l creditLookup) fetchPayment(query *cairnv1.CreditQuery) (*cairnv1.Payment
 	response, err := s.GetPayment(ctx, &cairnv1.GetPaymentRequest{
 		Sender: query.Payer, Id: protocol.OperationID(query.OperationId).String(), MinBatchHeights: minimums,
 	})
-	return response.GetPayment(), convertError(err)
+	failure := convertError(err)
+	if failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
+		if origin, _, _ := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: query.Payer, OperationId: query.OperationId}, false); origin != nil {
+			failure = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "%v", failure)
+		}
+	}
+	return response.GetPayment(), failure
 }
 
 // describeCredit returns the answer to query, given its payment or the failure to find that.

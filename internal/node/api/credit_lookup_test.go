@@ -28,11 +28,11 @@ type slowHistory struct {
 func (h *slowHistory) runPass(addedIDs ...byte) {
 	for _, firstByte := range addedIDs {
 		id := protocol.OperationID{firstByte}
-		h.waiters = append(h.waiters, &creditWaiter{query: &cairnv1.CreditQuery{OperationId: id[:]}, done: func(_ int, result *cairnv1.CreditResult) {
+		h.waiters = append(h.waiters, &creditWaiter{query: &cairnv1.CreditQuery{OperationId: id[:], SentBatchHeight: uint64(firstByte)}, done: func(_ int, result *cairnv1.CreditResult) {
 			h.reasons[firstByte] = result.Error.GetReason()
 		}})
 	}
-	searchPayments(h.waiters, h.fetchPayment, (*creditWaiter).resolve)
+	searchPayments(protocoltest.NewCommittee(1, 1).Network, h.waiters, h.fetchPayment, (*creditWaiter).resolve)
 	h.waiters = slices.DeleteFunc(h.waiters, (*creditWaiter).isResolved)
 }
 
@@ -64,6 +64,32 @@ func TestPrunedPaymentAnswersOnlyForEarlierOnes(t *testing.T) {
 		history.runPass(5)
 		require.Equal(t, map[byte]cairnv1.ErrorReason{1: unknown, 2: unknown, 3: unknown, 4: credited, 5: credited}, history.reasons)
 		require.Equal(t, 3, history.searchCount)
+	})
+}
+
+func TestPrunedPaymentDoesNotAnswerForAnotherPartitionOrALaterBatch(t *testing.T) {
+	network, otherPayer := protocoltest.NewCommittee(1, 2).Network, protocol.ChainID(1)
+	for network.PartitionOf(otherPayer) == network.PartitionOf(0) {
+		otherPayer++
+	}
+	earlierID, laterID := protocol.OperationID{1}, protocol.OperationID{2}
+	pruned := &cairnv1.CreditQuery{OperationId: laterID[:], SentBatchHeight: 5}
+	fetchPayment := func(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
+		if query == pruned {
+			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED, "pruned")
+		}
+		return &cairnv1.Payment{Legs: []*cairnv1.PaymentLeg{{Status: cairnv1.Status_STATUS_CREDITED}}}, nil
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for _, kept := range []*cairnv1.CreditQuery{
+			{Payer: uint64(otherPayer), OperationId: earlierID[:], SentBatchHeight: 4}, {OperationId: earlierID[:], SentBatchHeight: 6},
+		} {
+			results := map[*cairnv1.CreditQuery]*cairnv1.CreditResult{}
+			searchPayments(network, []*creditWaiter{{query: kept}, {query: pruned}}, fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+				results[waiter.query] = result
+			})
+			require.Equal(t, cairnv1.Status_STATUS_CREDITED, results[kept].Status)
+		}
 	})
 }
 
