@@ -35,6 +35,16 @@ func TestOneMemberCannotExpireASubmissionByFailingTheCall(t *testing.T) {
 	require.Equal(t, cairnv1.Status_STATUS_SENT, result.Status, "%v", result)
 }
 
+func TestOneMemberCannotForgeAnOutcome(t *testing.T) {
+	for _, forged := range []cairnv1.Status{cairnv1.Status_STATUS_SENT, cairnv1.Status_STATUS_CREDITED, cairnv1.Status_STATUS_REFUNDED} {
+		f := newForwardingFixture(4)
+		answers := []submitAnswer{{result: &cairnv1.SubmitResult{Status: forged}}, newRefusal(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)}
+		f.addMembers(t, &submitStub{stubNode: stubNode{fixture: f}, answers: answers})
+		_, service := f.startForwarder(t, forwarderSigner)
+		require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_EXPIRED, submitTransfer(t, service).Error.GetReason())
+	}
+}
+
 // epochStub adds the change that follows the genesis committee to another stub.
 type epochStub struct {
 	cairnv1.CairnServiceHandler

@@ -13,11 +13,12 @@ import (
 )
 
 // After "expired", "declined" or "not applied", a caller may pay again under a new ID. So the
-// server passes on such an answer from other validators only if f+1 of them give it.
+// server passes on such an answer from other validators only if f+1 of them give it. The same
+// holds for "sent", after which a caller stops repeating the operation.
 
 // isRefusal reports whether result says that the operation has moved no money.
 func isRefusal(result *cairnv1.SubmitResult) bool {
-	return result.Status == cairnv1.Status_STATUS_DECLINED || result.Status == cairnv1.Status_STATUS_REFUNDED ||
+	return result.Status == cairnv1.Status_STATUS_DECLINED ||
 		result.Error != nil && result.Error.Effect != cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN || isDefinite(result.Error)
 }
 
@@ -39,7 +40,7 @@ func convertCallFailure(err error) *cairnv1.Error {
 	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "unconfirmed answer: %v", err)
 }
 
-// confirmRefusals repeats on other members each of submissions that source has refused. Unless
+// confirmRefusals repeats on other members each of submissions that source has refused or reported as sent. Unless
 // f of them agree, it replaces that element of results with an error of unknown effect. A member in
 // another state can admit a repetition, so "not applied" also needs a refusal of every repetition.
 // After an error, results must not be used.
@@ -49,7 +50,7 @@ func (s *Server) confirmRefusals(ctx context.Context, to destination, source *no
 	var refusals []*cairnv1.SubmitResult
 	for index, result := range results {
 		switch {
-		case !isRefusal(result):
+		case !isRefusal(result) && result.Status == cairnv1.Status_STATUS_UNSPECIFIED:
 		case result.Status == cairnv1.Status_STATUS_UNSPECIFIED && result.Error.Retryable && !isDefinite(result.Error) &&
 			result.Error.Effect == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED:
 			result.Error = result.Error.AssumeEarlierAttempt() // Repeating it would add to an overload.
@@ -76,7 +77,7 @@ func (s *Server) confirmRefusals(ctx context.Context, to destination, source *no
 		case tally.agreementCount < requiredCount:
 			refusal.Reset()
 			refusal.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-				"%s refused the operation, but %d other members agree, expected %d", source.Name, tally.agreementCount, requiredCount)
+				"%s has answered, but %d other members agree, expected %d", source.Name, tally.agreementCount, requiredCount)
 		case isNotApplied && tally.hasOutcome:
 			refusal.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 				"%s refused the operation, but another member reports that it has executed", source.Name)
@@ -120,7 +121,12 @@ func repeatRefusals(ctx context.Context, members []*nodepool.Endpoint, requiredC
 		}
 		return response.GetResults(), err
 	}
-	for answer := range nodepool.CallKeys(ctx, members, requiredCount, nodepool.WaitHedgeDelay, repeat) {
+	// An abandoned call makes the effect of a refusal unknown, but does not affect an outcome.
+	hedgeDelay := nodepool.ReadHedgeDelay
+	if slices.ContainsFunc(refusals, isRefusal) {
+		hedgeDelay = nodepool.WaitHedgeDelay
+	}
+	for answer := range nodepool.CallKeys(ctx, members, requiredCount, hedgeDelay, repeat) {
 		isConfirmed := answer.Err == nil
 		for index, result := range answer.Value {
 			if nodepool.SummarizeResult(result) == nodepool.SummarizeResult(refusals[index]) {
