@@ -9,8 +9,10 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -82,7 +84,7 @@ func ReadKeyFile(path string) (PrivateKey, error) {
 
 // WriteKeyFile durably creates a key file with mode 0600. It never replaces an existing file.
 func WriteKeyFile(path string, key PrivateKey) error {
-	return writePrivateFile(path, os.O_EXCL, append(hex.AppendEncode([]byte(protocol.PrivateKeyPrefix), key[:]), '\n'))
+	return writePrivateFile(path, append(hex.AppendEncode([]byte(protocol.PrivateKeyPrefix), key[:]), '\n'))
 }
 
 func checkPrivateMode(path string) error {
@@ -103,19 +105,48 @@ func readPrivateText(path string) ([]byte, error) {
 	return config.ReadText(path)
 }
 
-// writePrivateFile opens path with the extra flag, writes data in one call, and
-// syncs the file and its directory.
-func writePrivateFile(path string, flag int, data []byte) error {
+// appendPrivateText durably replaces the file at path with its text in UTF-8, followed by lines.
+// A failure or a crash leaves the old or the new file. A lock on the directory serializes processes.
+func appendPrivateText(path string, lines []byte) (err error) {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	} else if _, statErr := os.Lstat(path); statErr == nil {
+		return err // The link's target is missing.
+	}
 	if err := os.MkdirAll(filepath.Dir(path), config.DirectoryMode); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, config.PrivateFileMode)
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	if err := syscall.Flock(int(directory.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	text, err := readPrivateText(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := config.WriteFile(path, append(text, lines...), config.PrivateFileMode); err != nil {
+		return err
+	}
+	return directory.Sync()
+}
+
+// writePrivateFile creates path, which must not exist, and syncs the file and its directory.
+// It removes the file after a failed write.
+func writePrivateFile(path string, data []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), config.DirectoryMode); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, config.PrivateFileMode)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+		return errors.Join(err, os.Remove(path))
 	}
 	directory, err := os.Open(filepath.Dir(path))
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -117,7 +116,7 @@ func (k *Keyring) AddOwnerKeys(keys ...OwnerKey) error {
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if err := writePrivateFile(filepath.Join(k.directory, OwnerKeysFile), os.O_APPEND, lines); err != nil {
+	if err := appendPrivateText(filepath.Join(k.directory, OwnerKeysFile), lines); err != nil {
 		return fmt.Errorf("store owner keys: %w", err)
 	}
 	for _, owner := range keys {

@@ -36,5 +36,5 @@ func FindToken(path string) (string, error) {
 
 // WriteTokenFile durably creates a token file with mode 0600. It never replaces an existing file.
 func WriteTokenFile(path, token string) error {
-	return writePrivateFile(path, os.O_EXCL, []byte(token+"\n"))
+	return writePrivateFile(path, []byte(token+"\n"))
 }
