@@ -3,6 +3,7 @@ package table
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/currency"
@@ -10,7 +11,13 @@ import (
 
 var (
 	// titleCurrency matches "Amounts in USD", "Currency: USD" and "(USD)".
-	titleCurrency = regexp.MustCompile(`(?:\b(?i:in|currency)\W+|\()([A-Z]{3})\b`)
+	titleCurrency  = regexp.MustCompile(`(?:\b(?i:in|currency)\W+|[(\[])([A-Z]{3})\b`)
+	titleToken     = regexp.MustCompile(`\pL+|\p{Sc}`)
+	currencySymbol = regexp.MustCompile(`^\p{Sc}$`)
+	// ambiguousCodes are also common words or names. A title states them only in a form that titleCurrency matches.
+	ambiguousCodes = strings.Fields("ALL BAD BAM BAN BOB BOP COP CUP GEL MAD MOP PEN RON RUB SIT SOS TOP TRY")
+	// currencyHeaders name a column of currencies, whose cells may be empty.
+	currencyHeaders = []string{"ccy", "curr", "währung", "devise", "moneda"}
 	// headerCurrency matches the code or symbol in "Amount (USD)", "amount_usd" and "Amount $".
 	headerCurrency = regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[\s)\]]*$|(\p{Sc})`)
 )
@@ -33,10 +40,41 @@ func checkCurrency(text, expected string) error {
 
 // checkTitleCurrency returns an error if a line above the header names a currency other than expected.
 func checkTitleCurrency(title, expected string) error {
-	if match := titleCurrency.FindStringSubmatch(title); match != nil && expected != "" && isCurrencyCode(match[1]) {
-		return checkCurrency(match[1], expected)
+	if expected == "" {
+		return nil
+	}
+	if unit, err := currency.ParseISO(expected); err == nil {
+		if symbol := fmt.Sprint(currency.NarrowSymbol(unit)); strings.ContainsAny(symbol, "$£") {
+			title = strings.ReplaceAll(title, symbol, " ") // "R$" is not "$".
+		}
+	}
+	stated := slices.DeleteFunc(titleToken.FindAllString(title, -1), func(token string) bool { return !isUnambiguousCurrency(token) })
+	for _, match := range titleCurrency.FindAllStringSubmatch(title, -1) {
+		if isCurrencyCode(match[1]) {
+			stated = append(stated, match[1])
+		}
+	}
+	for _, text := range stated {
+		if err := checkCurrency(text, expected); err != nil {
+			return fmt.Errorf("%w; remove that word from the title if it is not the currency of the amounts", err)
+		}
 	}
 	return nil
+}
+
+// isUnambiguousCurrency reports whether text is a currency symbol, or a code that is no common word.
+// The code of a withdrawn currency counts only in upper case.
+func isUnambiguousCurrency(text string) bool {
+	code := strings.ToUpper(text)
+	if !isCurrencyCode(code) || slices.Contains(ambiguousCodes, code) {
+		return currencySymbol.MatchString(text)
+	}
+	for current := currency.Query(); text != code && current.Next(); {
+		if current.Unit().String() == code {
+			return true
+		}
+	}
+	return text == code
 }
 
 // splitHeaderCurrency separates the name of an amount column from its currency, if it has one.
@@ -49,7 +87,7 @@ func splitHeaderCurrency(field, expected string) (name, unit string) {
 }
 
 // unknownColumn is a column that the caller does not read. It states the currency of each
-// row if its name says so or, whatever its name, if it holds only ISO 4217 codes.
+// row if its name says so or, whatever its name, if it holds only ISO 4217 codes and currency symbols.
 type unknownColumn struct {
 	index int
 	name  string
@@ -69,7 +107,10 @@ func (c *unknownColumn) checkRow(row *Row, expected string) error {
 	case c.isNamedCurrency():
 		return checkCurrency(text, expected)
 	case text == "" || strings.EqualFold(text, expected):
-	case !isCurrencyCode(text):
+	case slices.Contains(currencyHeaders, normalizeName(c.name)):
+		return checkCurrency(text, expected)
+	case checkCurrency(text, expected) == nil:
+	case !isCurrencyCode(text) && !isUnambiguousCurrency(text):
 		c.hasOtherValues, c.foreignCurrency = true, nil
 	case c.foreignCurrency == nil:
 		c.foreignCurrency = fmt.Errorf("line %d: %w; delete column %q if it is not a currency", row.Line, checkCurrency(text, expected), c.name)

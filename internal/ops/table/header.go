@@ -33,6 +33,7 @@ type header struct {
 func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 	closest := matchHeader(nil, columns)
 	var titleErr error
+	var titles []string
 	for line, atEnd := 1, false; line <= maxHeaderLine && !atEnd; line++ {
 		content, err := text.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -52,11 +53,12 @@ func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 			case len(candidate.missing) == 0 && len(candidate.repeated) > 0:
 				return nil, fmt.Errorf("line %d: more than one column means %s", line, strings.Join(candidate.repeated, ", "))
 			case len(candidate.missing) == 0:
-				return candidate, cmp.Or(titleErr, candidate.checkStatedCurrency())
+				return candidate, cmp.Or(candidate.checkTitles(titles, closest.line), titleErr, candidate.checkStatedCurrency())
 			case len(candidate.missing) < len(closest.missing):
 				closest = candidate
 			}
 		}
+		titles = append(titles, string(content))
 		if err := checkTitleCurrency(string(content), closest.currency); err != nil {
 			titleErr = fmt.Errorf("line %d: %w", line, err)
 		}

@@ -137,6 +137,9 @@ func (r *Row) visitIfNotEmpty(visit func(*Row) error) error {
 	case count > r.header.fieldCount:
 		return fmt.Errorf("row has %d fields but the header has %d; a value contains an unquoted %q", count, r.header.fieldCount, r.header.separator)
 	}
+	if err := r.checkJoinedRows(); err != nil {
+		return err
+	}
 	for _, column := range r.header.columns {
 		if err := r.checkSplitNumber(column); err != nil {
 			return err

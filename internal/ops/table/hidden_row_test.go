@@ -1,0 +1,41 @@
+package table
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRowThatWouldBeSkippedIsRefused(t *testing.T) {
+	for text, expected := range map[string]string{
+		"2,100,March\nto,amount,reference\n3,200,March\n":        "line 1: a data row is above the header on line 2",
+		"payee,amount\n2,\"1,250.00\"\nto,amount\n3,200\n":       "line 2: a data row is above the header on line 3",
+		"name;sum;payee\nAda;12,50;2\nto,amount\n3,200\n":        "line 2: a data row is above",
+		"March 1,200,300\nreference,to,amount\nMarch,3,200\n":    "line 1: a data row is above",
+		"to,amount,reference\n2,100,March\n3,200,\"\n4,300,\"\n": "line 3: a quoted field joins 2 lines",
+		"note,to,amount\nMarch,2,100\n\",3,200\n\",4,300\n":      "line 3: a quoted field joins 2 lines",
+	} {
+		require.ErrorContains(t, readAmounts(text, 2), expected, text)
+	}
+	require.NoError(t, readAmounts("to,amount,address\n2,100,\"12, High Street\nLeeds, 4\"\n", 2))
+}
+
+func TestOrdinaryTitlesAreAccepted(t *testing.T) {
+	for _, title := range []string{
+		"March 31, 2027", "2027,,", "Total 1,250,000.00", `Total,"1,250.00"`, "Period,2027-03-01,2027-03-31", "Year,2027,Month,3",
+		"ALL STAFF", "Top earners in all offices", "Prepared by Bob and Ron", "Amounts in €", "eur payroll", "Paid in MAR 2027",
+	} {
+		require.NoError(t, readAmounts(title+"\nto,amount\n2,5\n", 2), title)
+	}
+}
+
+func TestForeignCurrencyIsRefusedInAnySpelling(t *testing.T) {
+	for _, title := range []string{
+		"Payroll March 2027 - USD", "USD payroll", "Amounts in $", "Amounts in usd", "Paid in MAR 2027 (USD)", "Payroll [USD]", "payroll_usd", "Amounts in TRY",
+	} {
+		require.ErrorContains(t, readAmounts(title+"\nto,amount\n2,5\n", 2), "line 1: the currency is", title)
+	}
+	for _, text := range []string{"to,amount,ccy\n2,5,usd\n", "to,amount,ccy\n2,5,USD\n3,5,n/a\n", "to,amount,Währung\n2,5,$\n", "to,amount,unit\n2,5,usd\n3,5,$\n"} {
+		require.ErrorContains(t, readAmounts(text, 2), "line 2: the currency is", text)
+	}
+}
