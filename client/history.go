@@ -81,6 +81,14 @@ func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) error {
 	return err
 }
 
+// getMinStreamHeight returns the height that a stream which ends at a node's current one must reach, to keep reads monotonic.
+func (c *Client) getMinStreamHeight(partition PartitionID, options StreamOptions) uint64 {
+	if options.Follow || options.Validator != nil {
+		return 0
+	}
+	return c.heights[partition].Load()
+}
+
 // FormatResumeToken returns the StreamOptions.ResumeToken with which StreamBatches continues after batch.
 func FormatResumeToken(batch *CertifiedBatch) string {
 	header := &batch.Certificate.Header
@@ -97,29 +105,34 @@ func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, optio
 	if err := options.resolveCursor(apiconv.NewPartitionScope(c.network.ID, partition)); err != nil {
 		return err
 	}
+	var minHeight uint64
+	if options.Last == 0 {
+		minHeight = c.getMinStreamHeight(partition, options)
+	}
 	err := receiveStream(ctx, c, partition, options, visit,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*batchStream, error) {
-			return openBatchStream(ctx, endpoint, partition, options)
+			return openBatchStream(ctx, endpoint, partition, options, minHeight)
 		},
 		func(response *cairnv1.StreamBatchesResponse) (*CertifiedBatch, error) {
 			batch, err := c.decodeBatch(ctx, response, partition, options.After+1)
 			if err == nil {
 				options.After++
+				c.observeHeight(partition, uint64(options.After))
 			}
 			return batch, err
 		})
-	if err == nil && options.After < options.Last {
-		return newProofError("stream of partition %d ended at batch %d, before batch %d", partition, options.After, options.Last)
+	if last := max(options.Last, BatchHeight(minHeight)); err == nil && options.After < last {
+		return newProofError("stream of partition %d ended at batch %d, before batch %d", partition, options.After, last)
 	}
 	return err
 }
 
 type batchStream = connect.ServerStreamForClient[cairnv1.StreamBatchesResponse]
 
-func openBatchStream(ctx context.Context, endpoint *nodepool.Endpoint, partition PartitionID, options StreamOptions) (*batchStream, error) {
+func openBatchStream(ctx context.Context, endpoint *nodepool.Endpoint, partition PartitionID, options StreamOptions, minHeight uint64) (*batchStream, error) {
 	return endpoint.Service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{
 		Partition: uint32(partition), AfterBatchHeight: uint64(options.After), LastBatchHeight: uint64(options.Last), Follow: options.Follow,
-		Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
+		MinBatchHeight: minHeight, Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
 	})
 }
 
@@ -159,11 +172,12 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 	if err := options.resolveCursor(scope); err != nil {
 		return err
 	}
-	cursor := options.After
-	return receiveStream(ctx, c, c.network.PartitionOf(id), options, visit,
+	cursor, partition := options.After, c.network.PartitionOf(id)
+	minHeight := c.getMinStreamHeight(partition, options)
+	return receiveStream(ctx, c, partition, options, visit,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.WatchChainResponse], error) {
 			return endpoint.Service.WatchChain(ctx, &cairnv1.WatchChainRequest{
-				Chain: uint64(id), AfterBatchHeight: uint64(cursor), Follow: options.Follow,
+				Chain: uint64(id), AfterBatchHeight: uint64(cursor), Follow: options.Follow, MinBatchHeight: minHeight,
 				Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
 			})
 		},
@@ -183,6 +197,9 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 			}
 			if c.config.TrustNodes {
 				update.Cursor = height
+			}
+			if update.Cursor > cursor { // The caller's own cursor is unverified.
+				c.observeHeight(partition, uint64(update.Cursor))
 			}
 			cursor, update.ResumeToken = update.Cursor, scope.FormatToken(uint64(update.Cursor))
 			return update, nil

@@ -108,7 +108,7 @@ func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (*
 	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout/2)
 	defer cancel()
 	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*resultIndex, error) {
-		stream, err := openBatchStream(ctx, endpoint, partition, StreamOptions{After: height - 1, Last: height})
+		stream, err := openBatchStream(ctx, endpoint, partition, StreamOptions{After: height - 1, Last: height}, 0)
 		if err != nil {
 			return nil, err
 		}
