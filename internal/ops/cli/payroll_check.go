@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -40,9 +41,11 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 func (c *connection) checkRoutes(ctx context.Context, transfer *client.Operation, rows *payroll) error {
 	err := c.checkRecipients(ctx, rows)
 	if err != nil && c.command.Flag(operationIDFlag).Changed {
-		if isExecuted, _ := c.checkOperationID(ctx, transfer); isExecuted {
+		isExecuted, lookupErr := c.checkOperationID(ctx, transfer)
+		if isExecuted {
 			return nil
 		}
+		return errors.Join(lookupErr, err)
 	}
 	return err
 }
@@ -50,11 +53,16 @@ func (c *connection) checkRoutes(ctx context.Context, transfer *client.Operation
 // checkOperationID reports whether transfer has already executed, and returns an error if its ID rules out a success.
 func (c *connection) checkOperationID(ctx context.Context, transfer *client.Operation) (isExecuted bool, err error) {
 	response, err := c.GetPayment(ctx, transfer.Chain, transfer.ID)
-	if err != nil {
-		if age := time.Since(transfer.ID.Timestamp().Time()); age.Abs() > c.Genesis().OperationTTL {
-			return false, fmt.Errorf("--id %v has expired or is in the future: %w", transfer.ID, err)
+	switch {
+	case errors.Is(err, client.ErrExpired):
+		return false, fmt.Errorf("--id %v has expired: %w", transfer.ID, err)
+	case errors.Is(err, client.ErrNotFound):
+		if time.Until(transfer.ID.Timestamp().Time()) > c.Genesis().OperationTTL {
+			return false, fmt.Errorf("--id %v is in the future: %w", transfer.ID, err)
 		}
 		return false, nil
+	case err != nil:
+		return false, fmt.Errorf("look up the payroll: %w (the outcome is unknown: retry only with --id %v)", err, transfer.ID)
 	}
 	switch payment := response.Payment; {
 	case payment.Digest != transfer.ComputeDigest(c.Network().ID).String():

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -31,7 +32,8 @@ const (
 	exportSummaryFile  = "summary.csv"
 	exportSummaryHead  = "chain,rows,opening_balance,closing_balance\n"
 	// exportConcurrency is the number of statements in progress.
-	exportConcurrency = 16
+	exportConcurrency     = 16
+	periodEndPollInterval = 100 * time.Millisecond
 )
 
 type exportReport struct {
@@ -83,8 +85,30 @@ func formatSummary(lines map[client.ChainID]string) []byte {
 	return content
 }
 
-func listAllChains(ctx context.Context, network *connection) (ids []client.ChainID, err error) {
+// waitForPeriodEnd returns once the client has seen a batch of partition at or after time to.
+// Its reads are monotonic, so the later ones include every batch of the period, on any node.
+func waitForPeriodEnd(ctx context.Context, network *connection, partition client.PartitionID, to time.Time) error {
+	for deadline := time.Now().Add(readTimeout); ; {
+		response, err := network.GetChannels(ctx, partition, nil, client.ReadOptions{})
+		timestampMs := response.GetPosition().GetTimestampMs()
+		if err != nil || timestampMs >= to.UnixMilli() {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("the period has not ended: it extends to %s, and partition %d is at %s", formatTimestamp(to.UnixMilli()), partition, formatTimestamp(timestampMs))
+		}
+		if err := async.Sleep(ctx, periodEndPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// listAllChains returns at least the chains that existed before time to.
+func listAllChains(ctx context.Context, network *connection, to time.Time) (ids []client.ChainID, err error) {
 	for partition := 0; err == nil && partition < network.Genesis().PartitionCount; partition++ {
+		if err := waitForPeriodEnd(ctx, network, client.PartitionID(partition), to); err != nil {
+			return nil, err
+		}
 		err = network.ListChains(ctx, client.PartitionID(partition), client.ReadOptions{}, func(page *cairnv1.ListChainsResponse) error {
 			for _, chain := range page.Chains {
 				if id := client.ChainID(chain.Id); id != protocol.AdminChain {
@@ -113,7 +137,6 @@ func runExport(ctx context.Context, network *connection, from, to time.Time, dir
 
 // exportStatements writes the statement of every chain that directory lacks.
 func exportStatements(ctx context.Context, network *connection, from, to time.Time, directory string) (*exportReport, error) {
-	// Otherwise a chain could be opened within the period and after the listing.
 	if to.After(time.Now()) {
 		return nil, fmt.Errorf("the period has not ended: it extends to %s", formatTimestamp(to.UnixMilli()))
 	}
@@ -122,7 +145,7 @@ func exportStatements(ctx context.Context, network *connection, from, to time.Ti
 	if err != nil {
 		return nil, err
 	}
-	ids, err := listAllChains(ctx, network)
+	ids, err := listAllChains(ctx, network, to)
 	if err != nil {
 		return nil, err
 	}
