@@ -46,6 +46,8 @@ type pendingBatch struct {
 	// While the stream is at scannedGeneration, no message is due before its lostOffset reaches dueOffset.
 	scannedGeneration int
 	dueOffset         int64
+	// While the stream's resumeCount is parkedResumeCount, the first parkedCount identities have an ack or a skipped recipient.
+	parkedCount, parkedResumeCount int
 }
 
 // messageQueue holds the messages to one destination partition.

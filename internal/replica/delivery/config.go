@@ -64,8 +64,15 @@ const (
 const (
 	// maxScannedMessages bounds the messages that one step examines.
 	maxScannedMessages = 1 << 14
-	maxReadBatches     = 16
-	maxCachedBatches   = 4 * maxReadBatches
+	// stepsPerInterval is the rate of steps while each uses all of that budget.
+	stepsPerInterval = 200
+	// maxCollectedMessages is the number of messages at which a pass starts to prove their senders.
+	maxCollectedMessages = maxScannedMessages / 2
+	// After seekThresholdMessages of a channel that a stream cannot send, a checkpoint proof seeks to the next channel.
+	seekThresholdMessages = 256
+
+	maxReadBatches   = 16
+	maxCachedBatches = 4 * maxReadBatches
 	// The log keeps a backlog of at least minRetainedMessages for up to
 	// logRetentionIntervals checkpoint intervals.
 	minRetainedMessages   = 4096

@@ -50,6 +50,10 @@ func (t *stream) advanceRepair(scanBudget *int) bool {
 	if pending.height <= source.unprovableHeight {
 		t.collectSenders(pending, scanBudget)
 		pass.cursor = bundleCursor{height: pending.height + 1}
+		// A new session discards the pass, so its first delivery must not wait for the whole backlog.
+		if pass.senders.messageCount >= maxCollectedMessages {
+			pass.senders.startProving()
+		}
 		return true
 	}
 	// The messages of a provable batch may follow those of the collected senders.
@@ -73,19 +77,27 @@ func (t *stream) advanceRepair(scanBudget *int) bool {
 	return true
 }
 
-// hasSendable remembers a negative result, so that a backlog for a stopped chain costs later passes one step per batch.
+// hasSendable remembers a negative result for the session. It also parks the messages for skipped recipients
+// until one of those runs again, so that their backlog costs later sessions one step per batch.
 func (t *stream) hasSendable(batch *pendingBatch, scanBudget *int) bool {
 	*scanBudget--
 	if batch.scannedGeneration == t.generation && batch.dueOffset > t.lostOffset {
 		return false
 	}
+	if batch.parkedResumeCount != t.resumeCount {
+		batch.parkedCount, batch.parkedResumeCount = 0, t.resumeCount
+	}
 	dueOffset := int64(math.MaxInt64)
-	for _, identity := range batch.identities {
+	for index := batch.parkedCount; index < len(batch.identities); index++ {
 		*scanBudget--
+		identity := batch.identities[index]
 		switch message, isSendable := t.findSendable(identity); {
 		case isSendable:
 			return true
-		case message.height != 0 && !t.isSkipped(identity.Recipient):
+		case message.height == 0 || t.isSkipped(identity.Recipient):
+			batch.identities[index], batch.identities[batch.parkedCount] = batch.identities[batch.parkedCount], identity
+			batch.parkedCount++
+		default:
 			dueOffset = min(dueOffset, message.sentOffset)
 		}
 	}
@@ -97,8 +109,10 @@ func (t *stream) collectSenders(batch *pendingBatch, scanBudget *int) {
 	if !t.hasSendable(batch, scanBudget) {
 		return
 	}
-	*scanBudget -= len(batch.identities)
-	for _, identity := range batch.identities {
+	identities := batch.identities[batch.parkedCount:]
+	*scanBudget -= len(identities)
+	t.repair.senders.messageCount += len(identities)
+	for _, identity := range identities {
 		if _, isSendable := t.findSendable(identity); isSendable {
 			t.repair.senders.addSender(identity.Sender)
 		}

@@ -10,6 +10,8 @@ import (
 // then proven in chain order, so that neighbours share a certificate and the pages of the manifest.
 type senderQueue struct {
 	collected, remaining []protocol.ChainID
+	// messageCount is the number of messages in the batches from which senders were collected.
+	messageCount int
 	// next is where the proofs of remaining[0] continue.
 	next outboxPosition
 }
@@ -101,6 +103,7 @@ func (t *stream) proveSender(builder *checkpointBuilder, scanBudget *int) (isCom
 	proof, isComplete := SenderProof{Block: *block}, true
 	// The range starts and ends with a selected message. unselectedCount of the destination's follow the latest one.
 	rangeCount, provenCount, unselectedCount := 0, 0, 0
+	var channelStart protocol.Ack
 	err = version.IterateOutbox(queue.next.recipient, queue.next.sequence, func(entry *protocol.OutboxEntry) bool {
 		identity := identifyMessage(&entry.Message)
 		if builder.entryCount+rangeCount >= maxProvenEntries || *scanBudget < -maxProvenEntries {
@@ -109,6 +112,14 @@ func (t *stream) proveSender(builder *checkpointBuilder, scanBudget *int) (isCom
 		}
 		*scanBudget--
 		isForDestination := t.service.network.PartitionOf(identity.Recipient) == t.destination
+		if channelStart.Sequence == 0 || identity.Recipient != channelStart.Recipient {
+			channelStart = identity
+		}
+		if rangeCount == 0 && identity.Sequence >= channelStart.Sequence+seekThresholdMessages &&
+			(!isForDestination || t.isSkipped(identity.Recipient)) {
+			queue.next, isComplete = outboxPosition{recipient: identity.Recipient + 1}, false
+			return false
+		}
 		var message pendingMessage
 		isSendable := false
 		if isForDestination {

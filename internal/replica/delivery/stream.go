@@ -21,8 +21,12 @@ type stream struct {
 	session     uint64
 	renewalTick int
 	// generation changes with the session and with skippedRecipients.
-	generation        int
+	generation int
+	// skippedRecipients outlasts the session. resumeCount counts the subscriptions that removed a chain from it.
 	skippedRecipients []protocol.ChainID
+	resumeCount       int
+	// isStepScheduled is set while the repair loop waits for its next scan budget.
+	isStepScheduled bool
 
 	// These offsets ascend across sessions. The subscriber's are lower by baseOffset.
 	baseOffset, sentOffset, releasedOffset, limitOffset int64
@@ -61,8 +65,12 @@ func (s *Service) handleSubscription(request *subscription) {
 		t.startSession(request)
 	}
 	if !slices.Equal(request.skippedRecipients, t.skippedRecipients) {
+		previous := t.skippedRecipients
 		t.skippedRecipients = request.skippedRecipients
 		t.generation++
+		if slices.ContainsFunc(previous, func(id protocol.ChainID) bool { return !t.isSkipped(id) }) {
+			t.resumeCount++
+		}
 	}
 	t.renewalTick = s.tickCount
 	t.releasedOffset = min(max(t.releasedOffset, t.baseOffset+request.releasedOffset), t.sentOffset)
@@ -83,11 +91,17 @@ func (t *stream) startSession(request *subscription) {
 	if first := t.service.batches.findRecent(func(header *protocol.Header) bool { return header.Timestamp >= request.ackCursor }); first != nil {
 		t.head.height = first.certificate.Header.Height
 	}
+	// A recent message that the previous session did not deliver must not fall behind a backlog.
+	if oldest := t.service.batches.findRecentFrom(0); oldest != nil {
+		if recent := t.queue.listBatchesFrom(oldest.certificate.Header.Height); len(recent) > 0 && len(recent) < len(t.queue.batches) {
+			t.head.height = min(t.head.height, recent[0].height)
+		}
+	}
 	t.startPass()
 }
 
 func (t *stream) endSession() {
-	t.session, t.skippedRecipients = 0, nil
+	t.session = 0
 	t.startPass()
 }
 
@@ -141,6 +155,17 @@ func (t *stream) sendDeliveries() {
 		if !canAdvanceHead || !canRepair {
 			t.headLead = 0
 		}
+	}
+	if scanBudget <= 0 && !t.isStepScheduled {
+		t.isStepScheduled = true
+		t.service.config.Loop.Schedule(t.service.config.Options.RetryInterval/stepsPerInterval, t.runScheduledStep)
+	}
+}
+
+func (t *stream) runScheduledStep() {
+	t.isStepScheduled = false
+	if t.isSubscribed() {
+		t.sendDeliveries()
 	}
 }
 

@@ -19,7 +19,8 @@ type complaint struct {
 
 // resetInbox ends the streams of the previous term, and starts new ones if this node leads.
 func (s *Service) resetInbox() {
-	s.inbox.skippedRecipients = nil
+	// A subscription without a chain that is still blocked would make the provider scan its backlog again.
+	s.inbox.skippedRecipients = slices.DeleteFunc(s.inbox.skippedRecipients, func(id protocol.ChainID) bool { return !s.config.IsChainBlocked(id) })
 	for partition := range protocol.PartitionID(s.network.PartitionCount) {
 		previous := s.inbox.sources[partition]
 		s.inbox.sources[partition] = inboxSource{isOwnDown: previous.isOwnDown}
