@@ -18,6 +18,14 @@ The first version broke `TestOldDiskCatchesUpFromACurrentTrustRoot`. The node no
 previous epoch's blocks, and it could not prove those chains, because it checks the votes of each proof that it serves. For the
 log's tail it now checks them against the earlier committees, which it already fetched for receipts.
 
-**Test.** The four cases with a trust root of `TestRestoreAfterCommitteeChangesNeedsNoQuorum`. All failed without the fix.
+Parent hashes need one batch of the trusted epoch. I found by reading that the partition still halted if it had none, because the
+wipe came before or at its switch. The previous committee is then still in office, and the switch needs the joiners' votes in it.
+A node now accepts that one committee once a quorum of the trusted one has answered its fence query with only earlier batches, and
+2 s have brought no later one. The record comes from [the changes that lead from genesis to the trust root](bug-committee-changes-before-trust-root-are-not-passed-on.md).
 
-**Cost** (by reading). The batches before the trust root are downloaded twice.
+**Tests.** The four cases with a trust root of `TestRestoreAfterCommitteeChangesNeedsNoQuorum`, and the three of
+`TestTrustRootOfAnUnfinishedCommitteeChangeNeedsNoQuorum`. All failed without their fix. `TestLessThanAQuorumCannotMakeAnEarlierCommitteeTrusted` covers the condition.
+
+**Cost** (by reading). The batches before the trust root are downloaded twice. A node that has accepted the previous committee
+verifies its certificates until it restarts, like a node that ran through the change. For that record it relies on genesis, so retired
+validator and governance keys together could forge it.

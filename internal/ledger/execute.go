@@ -99,7 +99,7 @@ func reserveAuthorizations(changes []change, effects []chain.Effects) []chain.Re
 
 func (c *Config) newContext(header *protocol.Header) (*chain.Context, error) {
 	epoch, found := c.Verifier.FindEpoch(header.Epoch)
-	if c.Verifier.IsBeforeTrustRoot(header.Epoch) {
+	if !found && c.Verifier.IsBeforeTrustRoot(header.Epoch) {
 		// Such a batch is only replayed. Its signatures are not checked, so it needs no keys.
 		epoch = &protocol.EpochRecord{Epoch: header.Epoch, ProtocolVersion: header.GetVersion()}
 	} else if !found {

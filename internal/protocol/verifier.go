@@ -33,6 +33,9 @@ type Verifier struct {
 	// records holds consecutive epochs from the trust root; changes[i] proves records[i+1].
 	records []*EpochRecord
 	changes []*EpochChange
+	// outgoingRecord and outgoingChange are nil until AcceptOutgoingEpoch.
+	outgoingRecord *EpochRecord
+	outgoingChange *EpochChange
 	// resumeStatements is replaced under mutex, and read without it.
 	resumeStatements atomic.Pointer[[]*ResumeStatement]
 }
@@ -172,16 +175,19 @@ func (v *Verifier) FindEpoch(epoch Epoch) (*EpochRecord, bool) {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()
 	first := v.records[0].Epoch
+	if v.outgoingRecord != nil && epoch == v.outgoingRecord.Epoch {
+		return v.outgoingRecord, true
+	}
 	if epoch < first || uint64(epoch-first) >= uint64(len(v.records)) {
 		return nil, false
 	}
 	return v.records[epoch-first], true
 }
 
-// IsBeforeTrustRoot reports whether epoch ended before the trust root, so that v can never learn its record.
+// IsBeforeTrustRoot reports whether epoch precedes the trust root, so that no committee change gives v its record.
 func (v *Verifier) IsBeforeTrustRoot(epoch Epoch) bool { return epoch < v.GetTrustRoot().Epoch }
 
-// GetTrustRoot returns the earliest known record, which the caller must not modify.
+// GetTrustRoot returns the record that v started from, which the caller must not modify.
 func (v *Verifier) GetTrustRoot() *EpochRecord {
 	v.mutex.RLock()
 	defer v.mutex.RUnlock()

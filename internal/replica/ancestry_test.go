@@ -13,6 +13,14 @@ import (
 
 // startNextEpoch returns once n has applied a batch of the next epoch, which has the same members.
 func (n *testNode) startNextEpoch() {
+	record := n.certifyCommitteeChange()
+	for n.follower.applied.Header.Epoch < record.Epoch {
+		require.NoError(n.cluster.t, n.submitOperation(n.cluster.newTransfer(0, 1, 0)).Err)
+	}
+}
+
+// certifyCommitteeChange returns the next epoch's record before the partition has switched to it.
+func (n *testNode) certifyCommitteeChange() *protocol.EpochRecord {
 	c, record := n.cluster, *n.config.Verifier.LatestEpoch()
 	record.Epoch++
 	require.NoError(c.t, n.submitOperation(&protocol.Operation{
@@ -22,9 +30,7 @@ func (n *testNode) startNextEpoch() {
 			GovernanceSignatures: c.committee.ApproveDigest(record.ComputeDigest(c.committee.Network.ID)),
 		},
 	}).Err)
-	for n.follower.applied.Header.Epoch < record.Epoch {
-		require.NoError(c.t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
-	}
+	return &record
 }
 
 // restartWithTrustRoot also loads the stored committee changes, as a host does. A nil root is genesis.
@@ -119,4 +125,51 @@ func TestNodesPassOnCommitteeChangesBeforeTheirTrustRoot(t *testing.T) {
 			c.waitUntilReady()
 		})
 	}
+}
+
+func TestTrustRootOfAnUnfinishedCommitteeChangeNeedsNoQuorum(t *testing.T) {
+	for name, test := range map[string]struct{ isSwitchCertified, isWiped bool }{
+		"restart before the switch": {},
+		"wipe before the switch":    {isWiped: true},
+		"wipe at the switch":        {isWiped: true, isSwitchCertified: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, nil)
+			survivor := c.nodes[0]
+			survivor.startNextEpoch()
+			root := survivor.certifyCommitteeChange()
+			c.waitUntil("switch", func() bool { return survivor.follower.applied.Header.SwitchesEpoch == test.isSwitchCertified })
+			for _, n := range c.nodes[2:] {
+				n.loop.Stop()
+			}
+			c.RunFor(time.Second)
+			require.Less(t, survivor.follower.applied.Header.Epoch, root.Epoch)
+			require.Equal(t, test.isSwitchCertified, survivor.follower.applied.Header.SwitchesEpoch)
+
+			for _, n := range c.nodes[2:] {
+				if test.isWiped {
+					n.eraseLogAndStore()
+				}
+				n.restartWithTrustRoot(root)
+			}
+
+			c.waitUntilReady()
+			require.NoError(t, c.nodes[3].submitOperation(c.newTransfer(0, 1, 0)).Err)
+		})
+	}
+}
+
+func TestLessThanAQuorumCannotMakeAnEarlierCommitteeTrusted(t *testing.T) {
+	c := launchCluster(t, nil)
+	root, joiner := c.nodes[0].certifyCommitteeChange(), c.nodes[3]
+	c.nodes[1].loop.Stop()
+	c.nodes[2].loop.Stop()
+	joiner.eraseLogAndStore()
+	joiner.restartWithTrustRoot(root)
+
+	c.RunFor(virtualTimeout)
+
+	require.NotEmpty(t, joiner.earlierEpochs.changes)
+	_, isKnown := joiner.config.Verifier.FindEpoch(0)
+	require.False(t, isKnown)
 }

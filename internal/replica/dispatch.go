@@ -11,6 +11,7 @@ import (
 func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, payload []byte) error {
 	switch lane {
 	case peer.LaneConsensus:
+		r.recordEarlierAnswer(from, payload)
 		return r.machine.HandleMessage(r.config.Loop.Now(), from, payload)
 	case peer.LaneSnapshots:
 		return r.stateSync.HandleMessage(from, payload)

@@ -12,7 +12,8 @@ import (
 const earlierEpochPollIntervals = 4
 
 // earlierEpochs holds the committee changes from genesis to a later trust root. The replica of the
-// admin partition stores them, and passes them on to peers with an older root. It acts on none of them.
+// admin partition stores them, and passes them on to peers with an older root.
+// A replica acts on them only in acceptOutgoingEpoch.
 type earlierEpochs struct {
 	// verifier starts at genesis. It is set only while the changes are being collected.
 	verifier *protocol.Verifier
@@ -23,11 +24,14 @@ type earlierEpochs struct {
 	source protocol.PublicKey
 }
 
-// loadEarlierEpochs reads the changes that the store has.
 func (r *Replica) loadEarlierEpochs() {
-	if !r.config.Verifier.IsBeforeTrustRoot(0) || r.config.Partition != r.network.PartitionOf(protocol.AdminChain) {
-		return
+	if r.config.Verifier.IsBeforeTrustRoot(0) && r.config.Partition == r.network.PartitionOf(protocol.AdminChain) {
+		r.collectEarlierEpochs()
 	}
+}
+
+// collectEarlierEpochs reads the changes from the store, or else starts to fetch them. It runs at most once.
+func (r *Replica) collectEarlierEpochs() {
 	r.restartEarlierEpochs()
 	if r.earlierEpochs.verifier == nil {
 		return
@@ -72,7 +76,7 @@ func (r *Replica) pollEarlierEpochs(peers []protocol.PublicKey) {
 func (r *Replica) requestEarlierEpochs(from protocol.PublicKey) {
 	r.earlierEpochs.source = from
 	request := &epochRequest{after: r.earlierEpochs.verifier.LatestEpoch().Epoch, replyPartition: r.config.Partition}
-	r.sendMessage(from, peer.LaneReplica, encodeMessage(kindEpochRequest, request))
+	r.config.Sender.Send(from, r.network.PartitionOf(protocol.AdminChain), peer.LaneReplica, encodeMessage(kindEpochRequest, request))
 }
 
 // addEarlierEpochs takes the changes before the trust root from a response. If they contradict

@@ -162,9 +162,7 @@ func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round,
 		Skip:           skipChain,
 	}
 	input.Operations = slices.DeleteFunc(input.Operations, func(request chain.Request) bool { return changesOtherEpoch(request.Operation, epoch.Epoch) })
-	if changes := r.config.Verifier.ListEpochChanges(epoch.Epoch); len(changes) > 0 {
-		input.EpochChange = changes[0]
-	}
+	input.EpochChange = r.config.Verifier.FindEpochChange(epoch.Epoch)
 	return input, selection
 }
 

@@ -61,6 +61,7 @@ type Replica struct {
 	savedEpoch     protocol.Epoch
 	isSavingEpochs bool
 	earlierEpochs  earlierEpochs
+	outgoingEpoch  outgoingEpoch
 	// epochPollIndex selects the peer of the latest pollEpochs. It is 0 before the first.
 	epochPollIndex int
 	// unavailableChains is the list that was last announced to the committee.
@@ -117,6 +118,7 @@ func (r *Replica) runMaintenance() {
 		r.stopPartition(err)
 		return
 	}
+	r.acceptOutgoingEpoch()
 	r.pollEpochs()
 	r.announceIntactRanges()
 	r.expireArchiveReports()
