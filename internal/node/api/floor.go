@@ -40,15 +40,28 @@ type heightFloor struct {
 
 	epochSync epochSync
 
-	// surveyMutex guards survey, and is held while a survey runs.
-	surveyMutex sync.Mutex
-	survey      heightSurvey
+	// A refusal has its own survey, so that it does not wait for minSurveyInterval.
+	survey, refusalSurvey heightSurvey
 }
 
 type heightSurvey struct {
+	// mutex is held while a survey runs.
+	mutex     sync.Mutex
 	startedAt time.Time
 	height    uint64
 	err       error
+}
+
+// getHeight returns the result of a run that started after since, and at least minInterval after the previous one.
+func (s *heightSurvey) getHeight(since time.Time, minInterval time.Duration, run func() (uint64, error)) (uint64, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.startedAt.Before(since) {
+		time.Sleep(time.Until(s.startedAt.Add(minInterval)))
+		s.startedAt = time.Now()
+		s.height, s.err = run()
+	}
+	return s.height, s.err
 }
 
 func (f *heightFloor) raiseTo(height uint64) { raiseHeight(&f.acknowledged, height) }
@@ -85,15 +98,7 @@ func (s *Server) findMinimumHeight(id protocol.PartitionID, endpoint *nodepool.E
 
 // surveyHeight returns a height that no batch certified before since exceeds. Concurrent calls share a survey.
 func (s *Server) surveyHeight(id protocol.PartitionID, since time.Time) (uint64, error) {
-	floor := s.getFloor(id)
-	floor.surveyMutex.Lock()
-	defer floor.surveyMutex.Unlock()
-	if survey := &floor.survey; survey.startedAt.Before(since) {
-		time.Sleep(time.Until(survey.startedAt.Add(minSurveyInterval)))
-		survey.startedAt = time.Now()
-		survey.height, survey.err = s.runSurvey(id)
-	}
-	return floor.survey.height, floor.survey.err
+	return s.getFloor(id).survey.getHeight(since, minSurveyInterval, func() (uint64, error) { return s.runSurvey(id) })
 }
 
 // runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has applied the batch before it.

@@ -25,9 +25,17 @@ type submission struct {
 	attempted bool
 	// hasLocalResult lets only the first of the replica's result and an interruption take effect.
 	hasLocalResult atomic.Bool
+	// deferredRefusals, if not nil, receives the submission if the local state refuses it.
+	deferredRefusals *forwardQueue[*submission]
 }
 
-func (s *submission) fail(failure *cairnv1.Error) { s.deliver(&cairnv1.SubmitResult{Error: failure}) }
+func (s *submission) fail(failure *cairnv1.Error) {
+	if s.deferredRefusals != nil && dependsOnState(failure) {
+		s.deferredRefusals.addItem(&submission{request: s.request, operation: s.operation, deliver: s.deliver}, failure)
+		return
+	}
+	s.deliver(&cairnv1.SubmitResult{Error: failure})
+}
 
 // Submit implements cairnv1.CairnServiceHandler.
 func (s *Server) Submit(ctx context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
@@ -94,7 +102,7 @@ func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submi
 		if waitsForCredits {
 			// This node waits for the credits even if it forwards the submission.
 			request.Wait = cairnv1.Wait_WAIT_SENT
-			entry.deliver = func(result *cairnv1.SubmitResult) { s.waitForLegs(ctx, operation, result, finish) }
+			entry.deliver = func(result *cairnv1.SubmitResult) { s.waitForLegs(ctx, operation, routing, result, finish) }
 		}
 		submissions = append(submissions, entry)
 	}
@@ -105,6 +113,7 @@ func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submi
 			err = p.checkServing()
 		}
 		if err == nil {
+			s.deferRefusals(ctx, p, to, group)
 			s.admitSubmissions(ctx, p, group, func(admitted []*submission) { s.submitLocally(ctx, p, to, admitted) })
 		} else {
 			s.forwardSubmissions(ctx, to, group, convertError(err))
@@ -216,8 +225,14 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 	})
 }
 
-// waitForLegs adds the credits of a sent transfer to result, and then calls done.
-func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation, result *cairnv1.SubmitResult, done func(*cairnv1.SubmitResult)) {
+// waitForLegs adds the credits of a sent transfer to result, and then calls done. ROUTING_LOCAL selects
+// only the node that admits the transfer: clients send it to the payer's host, wherever the recipients are.
+func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation, routing cairnv1.Routing, result *cairnv1.SubmitResult,
+	done func(*cairnv1.SubmitResult),
+) {
+	if routing == cairnv1.Routing_ROUTING_LOCAL {
+		routing = cairnv1.Routing_ROUTING_UNSPECIFIED
+	}
 	if result.Status != cairnv1.Status_STATUS_SENT {
 		done(result)
 		return
@@ -229,7 +244,11 @@ func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation,
 	}
 	result.Credits = make([]*cairnv1.CreditResult, len(queries))
 	var answerCount atomic.Int64
-	s.startWaiters(ctx, queries, cairnv1.Routing_ROUTING_UNSPECIFIED, true, func(leg int, credit *cairnv1.CreditResult) {
+	s.startWaiters(ctx, queries, routing, true, func(leg int, credit *cairnv1.CreditResult) {
+		if credit.Indirect && routing == cairnv1.Routing_ROUTING_VALIDATOR {
+			credit = &cairnv1.CreditResult{Tag: credit.Tag, Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+				"only another validator can report the credit of leg %d, but routing is %v", leg, routing)}
+		}
 		result.Credits[leg] = credit
 		if answerCount.Add(1) == int64(len(queries)) {
 			result.Status, result.Error = apiconv.CombineCredits(result.Credits)

@@ -1,0 +1,59 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func TestLaggingNodeDoesNotRefuseAnExecutedTransfer(t *testing.T) {
+	lagging, f := newReadFixture(t), newForwardingFixture(4)
+	lagging.runLoopInline()
+	f.committee = lagging.committee
+	f.addMembers(t, &submitStub{stubNode: stubNode{fixture: f}, answers: []submitAnswer{sentAnswer}})
+	server, _ := f.startForwarder(t, forwarderSigner)
+	server.partitions[0] = lagging.partition
+	response, err := server.Submit(t.Context(), &cairnv1.SubmitRequest{
+		Submissions: []*cairnv1.Submission{{EncodedOperation: codec.Encode(newTransfer(lagging.scheduler.Now(), 5000))}},
+	})
+	require.NoError(t, err)
+	require.Equal(t, cairnv1.Status_STATUS_SENT, response.Results[0].Status, "%v", response)
+}
+
+// creditStub reports every operation as sent, and answers every credit query with result.
+type creditStub struct {
+	*submitStub
+	result *cairnv1.CreditResult
+}
+
+func (n creditStub) WaitCredits(context.Context, *cairnv1.WaitCreditsRequest) (*cairnv1.WaitCreditsResponse, error) {
+	return &cairnv1.WaitCreditsResponse{Results: []*cairnv1.CreditResult{n.result}}, nil
+}
+
+func TestWaitForCreditsStaysWithinTheValidatorOnRequest(t *testing.T) {
+	for name, own := range map[string]*cairnv1.CreditResult{
+		"the validator's node fails":        {Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "restoring")},
+		"the validator's node asks another": {Status: cairnv1.Status_STATUS_CREDITED, Indirect: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForwardingFixture(4)
+			sender := &submitStub{stubNode: stubNode{fixture: f}, answers: []submitAnswer{sentAnswer}}
+			f.addMembers(t, creditStub{sender, &cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}})
+			f.addNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, creditStub{sender, own})
+			_, service := f.startForwarder(t, forwarderSigner)
+			response, err := service.Submit(t.Context(), &cairnv1.SubmitRequest{
+				Submissions: []*cairnv1.Submission{{EncodedOperation: codec.Encode(newTransfer(time.Now(), 1)), Wait: cairnv1.Wait_WAIT_CREDITED}},
+				Routing:     cairnv1.Routing_ROUTING_VALIDATOR,
+			})
+			require.NoError(t, err)
+			require.Equal(t, cairnv1.Status_STATUS_SENT, response.Results[0].Status)
+			require.True(t, response.Results[0].Error.GetRetryable())
+		})
+	}
+}
