@@ -2236,6 +2236,18 @@ components:
           title: stored_batch_height
           format: int64
           description: The last batch that an archive knows to be in a history store. Absent without a store.
+        confirmedRanges:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.BatchRange'
+          title: confirmed_ranges
+          description: |-
+            The batches that an archive has read back from every history store. With a store,
+             only the intact batches in these ranges let another node delete its copy.
+        archiveCount:
+          type: integer
+          title: archive_count
+          description: The archives of this partition in the node's nodes file.
       title: LogStatus
       additionalProperties: false
       description: LogStatus describes the batches that a node stores.

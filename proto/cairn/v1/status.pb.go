@@ -511,8 +511,13 @@ type LogStatus struct {
 	MissingRanges []*BatchRange `protobuf:"bytes,5,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
 	// The last batch that an archive knows to be in a history store. Absent without a store.
 	StoredBatchHeight *uint64 `protobuf:"varint,6,opt,name=stored_batch_height,json=storedBatchHeight,proto3,oneof" json:"stored_batch_height,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The batches that an archive has read back from every history store. With a store,
+	// only the intact batches in these ranges let another node delete its copy.
+	ConfirmedRanges []*BatchRange `protobuf:"bytes,7,rep,name=confirmed_ranges,json=confirmedRanges,proto3" json:"confirmed_ranges,omitempty"`
+	// The archives of this partition in the node's nodes file.
+	ArchiveCount  uint32 `protobuf:"varint,8,opt,name=archive_count,json=archiveCount,proto3" json:"archive_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogStatus) Reset() {
@@ -583,6 +588,20 @@ func (x *LogStatus) GetMissingRanges() []*BatchRange {
 func (x *LogStatus) GetStoredBatchHeight() uint64 {
 	if x != nil && x.StoredBatchHeight != nil {
 		return *x.StoredBatchHeight
+	}
+	return 0
+}
+
+func (x *LogStatus) GetConfirmedRanges() []*BatchRange {
+	if x != nil {
+		return x.ConfirmedRanges
+	}
+	return nil
+}
+
+func (x *LogStatus) GetArchiveCount() uint32 {
+	if x != nil {
+		return x.ArchiveCount
 	}
 	return 0
 }
@@ -1135,14 +1154,16 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
-	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\xde\x02\n" +
+	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\xc4\x03\n" +
 	"\tLogStatus\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
 	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\x122\n" +
 	"\x15archived_batch_height\x18\x03 \x01(\x04R\x13archivedBatchHeight\x129\n" +
 	"\rintact_ranges\x18\x04 \x03(\v2\x14.cairn.v1.BatchRangeR\fintactRanges\x12;\n" +
 	"\x0emissing_ranges\x18\x05 \x03(\v2\x14.cairn.v1.BatchRangeR\rmissingRanges\x123\n" +
-	"\x13stored_batch_height\x18\x06 \x01(\x04H\x00R\x11storedBatchHeight\x88\x01\x01B\x16\n" +
+	"\x13stored_batch_height\x18\x06 \x01(\x04H\x00R\x11storedBatchHeight\x88\x01\x01\x12?\n" +
+	"\x10confirmed_ranges\x18\a \x03(\v2\x14.cairn.v1.BatchRangeR\x0fconfirmedRanges\x12#\n" +
+	"\rarchive_count\x18\b \x01(\rR\farchiveCountB\x16\n" +
 	"\x14_stored_batch_height\"f\n" +
 	"\n" +
 	"BatchRange\x12,\n" +
@@ -1239,13 +1260,14 @@ var file_cairn_v1_status_proto_depIdxs = []int32{
 	4,  // 9: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
 	6,  // 10: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
 	6,  // 11: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
-	9,  // 12: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	12, // 13: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 12: cairn.v1.LogStatus.confirmed_ranges:type_name -> cairn.v1.BatchRange
+	9,  // 13: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	12, // 14: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
