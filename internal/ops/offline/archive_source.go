@@ -2,16 +2,21 @@ package offline
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
+
+// uploadMargin, with two checkpoint intervals, is the time by which a working store can be behind the latest batch.
+const uploadMargin = 5 * time.Second
 
 // archivedPartition is the history of one partition in an archive's log and stores.
 type archivedPartition struct {
@@ -40,8 +45,13 @@ func (n *Node) openArchivedPartition(ctx context.Context, stores []*historystore
 		if err != nil {
 			return nil, err
 		}
+		var requiredEpoch protocol.Epoch
 		if segment != nil {
+			requiredEpoch = segment.GetHeader(segment.Heights.Last).Epoch
 			p.storedHeights[index], p.lastHeight = segment.Heights.Last, max(p.lastHeight, segment.Heights.Last)
+		}
+		if err := stores[index].VerifyEpochChanges(ctx, requiredEpoch); err != nil {
+			return nil, err
 		}
 	}
 	directory, err := n.openDirectory()
@@ -60,6 +70,53 @@ func (n *Node) openArchivedPartition(ctx context.Context, stores []*historystore
 	}
 	p.lastHeight = max(p.lastHeight, last)
 	return p, nil
+}
+
+// checkCoverage returns an error unless the history, and each store by itself, extends over the period of options.
+// Without options.To, a store may lack the latest batches, which an archive is about to upload.
+func (p *archivedPartition) checkCoverage(ctx context.Context, verifier *protocol.Verifier, options VerifyOptions) error {
+	if len(p.stores) == 0 && options.From.IsZero() && options.To.IsZero() {
+		return nil
+	}
+	readBatch := p.newBatchReader(ctx, verifier)
+	lastTime, err := readBatchTime(readBatch, p.lastHeight)
+	if err != nil {
+		return err
+	}
+	if expected := cmp.Or(options.To, options.From); lastTime.Before(expected) {
+		return fmt.Errorf("the history ends with batch %d at %s, expected a batch at or after %s", p.lastHeight, lastTime.UTC(), expected.UTC())
+	}
+	end := cmp.Or(options.To, lastTime.Add(-2*verifier.Network().CheckpointInterval-uploadMargin))
+	for index, storedHeight := range p.storedHeights {
+		if storedHeight == p.lastHeight {
+			continue
+		}
+		firstAbsentTime, readErr := readBatchTime(readBatch, storedHeight+1)
+		if readErr != nil {
+			return readErr
+		}
+		if firstAbsentTime.Before(end) {
+			err = errors.Join(err, fmt.Errorf("history store %s lacks batch %d of %s and all later ones, expected every batch before %s",
+				p.stores[index].FormatURL(""), storedHeight+1, firstAbsentTime.UTC(), end.UTC()))
+		}
+	}
+	return err
+}
+
+// readBatchTime returns the timestamp of the batch at height, or the zero time for height 0.
+func readBatchTime(readBatch batchReader, height protocol.BatchHeight) (time.Time, error) {
+	if height == 0 {
+		return time.Time{}, nil
+	}
+	var certificate *protocol.Certificate
+	encoded, _, err := readBatch(height)
+	if err == nil {
+		certificate, err = codec.Decode[protocol.Certificate](encoded)
+	}
+	if err != nil {
+		return time.Time{}, fmt.Errorf("batch %d: %w", height, err)
+	}
+	return certificate.Header.Timestamp.Time(), nil
 }
 
 // newBatchReader returns a reader that requires a valid and equal copy in each store that has reached

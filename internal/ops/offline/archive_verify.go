@@ -121,6 +121,9 @@ func (v *verification) planPeriods(ctx context.Context, stores []*historystore.S
 	if err != nil {
 		return nil, err
 	}
+	if err := partition.checkCoverage(ctx, v.Verifier, v.options); err != nil {
+		return nil, err
+	}
 	snapshots, err := ListStoredSnapshots(ctx, stores, id)
 	periods := []*period{{partition: partition, last: partition.lastHeight}}
 	for _, snapshot := range snapshots {
@@ -209,7 +212,8 @@ func (v *verification) verifyPeriod(ctx context.Context, p *period) error {
 	}
 	p.result = replay.ReplayedPartition
 	v.addProgress(0, p.last-replay.BatchHeight)
-	if v.options.OnPeriod == nil || replay.BatchHeight < p.last || p.last == p.partition.lastHeight {
+	isPartlyStored := slices.ContainsFunc(p.partition.storedHeights, func(height protocol.BatchHeight) bool { return height < p.last })
+	if v.options.OnPeriod == nil || replay.BatchHeight < p.last || p.last == p.partition.lastHeight || isPartlyStored {
 		return nil
 	}
 	v.mutex.Lock()

@@ -62,6 +62,21 @@ func LoadEpochChanges(ctx context.Context, stores []*Store) error {
 	}
 }
 
+// VerifyEpochChanges reads this store's copy of each change that the verifier knows. Those
+// after requiredEpoch may be absent, because an archive uploads them with its next segment.
+func (s *Store) VerifyEpochChanges(ctx context.Context, requiredEpoch protocol.Epoch) error {
+	for epoch := protocol.Epoch(1); epoch <= s.verifier.LatestEpoch().Epoch; epoch++ {
+		err := s.readEpochChange(ctx, epoch)
+		if errors.Is(err, fs.ErrNotExist) && epoch > requiredEpoch {
+			continue
+		}
+		if err != nil {
+			return fmt.Errorf("committee change to epoch %d: %w", epoch, err)
+		}
+	}
+	return nil
+}
+
 // saveEpochChanges stores each known change after epoch after, unless the store has a valid
 // copy. It returns the latest epoch that is stored together with all earlier ones.
 func (s *Store) saveEpochChanges(ctx context.Context, after protocol.Epoch) (protocol.Epoch, error) {

@@ -231,7 +231,9 @@ func (s *Store) verifySegment(object []byte, partition protocol.PartitionID, hei
 	}
 	for _, certificate := range certificates {
 		if err := s.verifier.VerifyOldCertificate(certificate); errors.Is(err, protocol.ErrUnknownEpoch) {
-			return nil, s.wrapError("verify", name, err) // The object may be valid, so it must not be replaced.
+			// The object may be valid, so it must not be replaced.
+			return nil, fmt.Errorf("restore the committee change %s, and keep the segment that needs it: %w",
+				s.FormatURL(formatEpochName(s.verifier.LatestEpoch().Epoch+1)), s.wrapError("verify", name, err))
 		} else if err != nil {
 			return nil, s.newDamageError(name, err)
 		}
