@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -30,9 +31,18 @@ type archiveReport struct {
 type retentionState struct {
 	// reports holds the latest report of each configured archive.
 	reports map[protocol.PublicKey]archiveReport
+	// archiveCount is the number of configured archives at the latest maintenance.
+	archiveCount int
 	// collectedHeight is the argument of the latest garbage collection.
 	collectedHeight protocol.BatchHeight
 	isPruning       bool
+}
+
+// isTipInRetiredEpoch reports that the log counts as no copy, because retired keys can certify another
+// history. A certificate of the current committee binds the log to the network's by parent hashes.
+func (r *Replica) isTipInRetiredEpoch() bool {
+	tip := r.follower.machineTip
+	return tip != nil && tip.Header.Epoch < r.config.Verifier.LatestEpoch().Epoch
 }
 
 func (r *Replica) announceIntactRanges() {
@@ -42,6 +52,11 @@ func (r *Replica) announceIntactRanges() {
 	intact, _ := r.listLogRanges()
 	if r.config.History != nil {
 		intact = intact.Intersect(r.config.History.ListConfirmedRanges()) // Every archive may lose its disk.
+	}
+	if r.machine.Status().Fence == consensus.FenceQuerying {
+		intact = nil // The latest epoch is unknown. The notice withdraws that of an earlier process.
+	} else if r.isTipInRetiredEpoch() {
+		return
 	}
 	r.broadcastMessage(peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{intact[max(0, len(intact)-maxReportedRanges):]}))
 }
@@ -53,8 +68,13 @@ func (r *Replica) handleArchivedNotice(from protocol.PublicKey, notice *archived
 }
 
 func (r *Replica) expireArchiveReports() {
+	archives := map[protocol.PublicKey]bool{}
+	for _, key := range r.config.ListArchives() {
+		archives[key] = true
+	}
+	r.retention.archiveCount = len(archives)
 	maps.DeleteFunc(r.retention.reports, func(key protocol.PublicKey, report archiveReport) bool {
-		return r.config.Loop.Now().After(report.expiry) || !slices.Contains(r.config.ListArchives(), key)
+		return r.config.Loop.Now().After(report.expiry) || !archives[key]
 	})
 }
 

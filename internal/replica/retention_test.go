@@ -4,10 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 func (n *testNode) reportArchivedHeight(archive protocol.PublicKey, height protocol.BatchHeight) {
@@ -78,4 +81,26 @@ func TestStoppedChainDoesNotHaltGarbageCollectionAndRecoversWithoutPeers(t *test
 	}
 	c.waitUntilReady()
 	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+func TestArchiveWhoseLogEndsInARetiredEpochCountsAsNoCopy(t *testing.T) {
+	signer := protocoltest.NewSigner("archive")
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		config.Archive = config.Signer.PublicKey() == signer.PublicKey()
+		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+	})
+	archive := &testNode{cluster: c, signer: signer, files: vfs.NewMem(), engine: storage.NewMemoryEngine(nil)}
+	c.nodes, archives = append(c.nodes, archive), append(archives, signer.PublicKey())
+	archive.restartProcess()
+	c.waitUntil("an archived batch", func() bool { return c.nodes[0].Status().ArchivedHeight > 0 })
+
+	for _, n := range c.nodes[1:4] {
+		n.loop.Stop() // No batch of epoch 1 can continue the archive's log.
+	}
+	_, change := c.committee.ProposeSuccessor()
+	require.NoError(t, archive.config.Verifier.AddEpochChange(c.committee.CertifyChange(change, protocol.ResultApplied)))
+	c.RunFor((archiveReportIntervals + 2) * archive.options.MaintenanceInterval)
+	require.Zero(t, c.nodes[0].Status().ArchivedHeight)
+	require.Empty(t, archive.Status().IntactRanges)
 }

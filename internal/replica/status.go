@@ -35,6 +35,10 @@ type Status struct {
 	// IntactRanges holds the batches that count as a copy of history. MissingRanges
 	// holds those that the log must have and cannot read. The rest are not verified yet.
 	IntactRanges, MissingRanges protocol.BatchRanges
+	// ConfirmedRanges holds the batches that were read back from every history store.
+	ConfirmedRanges protocol.BatchRanges
+	// ArchiveCount is the number of configured archives.
+	ArchiveCount int
 	// StoredHeight is the last batch that is known to be in a history store. It is nil without a store.
 	StoredHeight *protocol.BatchHeight
 	// ArchivedHeight is the height up to which the log is not needed as history.
@@ -80,7 +84,13 @@ func (r *Replica) publishStatus() {
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()
 	status.IntactRanges, status.MissingRanges = r.listLogRanges()
-	status.StoredHeight = r.findStoredHeight()
+	if r.config.Archive && r.isTipInRetiredEpoch() {
+		status.IntactRanges = nil
+	}
+	status.StoredHeight, status.ArchiveCount = r.findStoredHeight(), r.retention.archiveCount
+	if r.config.History != nil {
+		status.ConfirmedRanges = r.config.History.ListConfirmedRanges()
+	}
 	status.ArchivedHeight = min(r.findArchivedHeight(), status.LastLogHeight)
 	if r.ledger != nil {
 		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains

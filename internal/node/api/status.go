@@ -45,7 +45,8 @@ func describeReplica(status *replica.Status, now time.Time) *cairnv1.PartitionSt
 		Log: &cairnv1.LogStatus{
 			FirstBatchHeight: uint64(status.FirstLogHeight), LastBatchHeight: uint64(status.LastLogHeight), ArchivedBatchHeight: uint64(status.ArchivedHeight),
 			IntactRanges: apiconv.DescribeBatchRanges(status.IntactRanges), MissingRanges: apiconv.DescribeBatchRanges(status.MissingRanges),
-			StoredBatchHeight: (*uint64)(status.StoredHeight),
+			StoredBatchHeight: (*uint64)(status.StoredHeight), ConfirmedRanges: apiconv.DescribeBatchRanges(status.ConfirmedRanges),
+			ArchiveCount: uint32(status.ArchiveCount),
 		},
 		Consensus: describeConsensus(&status.Consensus, status.Equivocations),
 		Ledger:    describeLedger(status, now),

@@ -34,7 +34,7 @@ type Node struct {
 	AccountsFile     string                 `toml:"accounts_file" comment:"The genesis accounts. Only the first launch of a network and a new archive read this file."`
 	NodesFile        string                 `toml:"nodes_file" comment:"The addresses of the network's nodes. Changes take effect without a restart."`
 	CredentialsFile  string                 `toml:"credentials_file" comment:"The credentials that the listeners accept, from \"cairn credential\". Changes take effect without a restart."`
-	TrustedEpochFile string                 `toml:"trusted_epoch_file" comment:"Optional: a recent epoch record to trust instead of the genesis committee."`
+	TrustedEpochFile string                 `toml:"trusted_epoch_file" comment:"Optional, for validators only: a recent epoch record to trust instead of the genesis committee."`
 	Partitions       []protocol.PartitionID `toml:"partitions" comment:"The partitions that this node hosts. An empty list means all of them."`
 	Archive          bool                   `toml:"archive" comment:"An archive re-executes every batch, serves all history and does not vote."`
 	MemoryLimit      ByteSize               `toml:"memory_limit" comment:"The memory that the process aims to stay within. Cache sizes derive from it."`
@@ -178,6 +178,8 @@ func (n *Node) Validate() error {
 		return errors.New("history.store_urls has a duplicate")
 	case n.Archive && n.History.PruneWithoutArchive:
 		return errors.New("history.prune_without_archive is set, but an archive never prunes")
+	case n.Archive && n.TrustedEpochFile != "":
+		return errors.New("trusted_epoch_file is set, but an archive verifies and serves every epoch from genesis: remove the setting")
 	case n.API.RequestsPerSecond < 0 || n.API.OperationsPerSecond < 0:
 		return errors.New("api.requests_per_second and api.operations_per_second must be at least 0")
 	case len(slices.Compact(slices.Sorted(slices.Values(n.Partitions)))) != len(n.Partitions):

@@ -75,6 +75,7 @@ func TestInvalidFileNamesTheCause(t *testing.T) {
 		"[api]\ntls_key_file = 'key.pem'":                      "api.tls_certificate_file is empty",
 		"[history]\narchive_quorum = 0":                        "history.archive_quorum is 0",
 		"archive = true\nhistory.prune_without_archive = true": "an archive never prunes",
+		"archive = true\ntrusted_epoch_file = 'epoch.json'":    "trusted_epoch_file is set, but an archive",
 	} {
 		_, err := loadText(t, t.TempDir(), text)
 		require.ErrorContains(t, err, expected)

@@ -29,6 +29,7 @@ const (
 	WarningResources     = "resources"
 	WarningDuplicateKey  = "duplicate_key"
 	WarningOutdatedPeers = "outdated_peers"
+	WarningUnhostedData  = "unhosted_data"
 )
 
 // CheckOpenFileLimit returns an error if limit is below MinOpenFiles.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // CountVotersAtHeight returns the number of voters of partition that have applied the batch at height.
@@ -21,12 +22,26 @@ func (s *Survey) CountVotersAtHeight(partition protocol.PartitionID, height prot
 	return len(voters)
 }
 
+// listVerifiedRanges returns the intact batches of a replica whose log the current committee
+// continues. A log that ends in an earlier epoch can hold batches that retired keys have certified.
+func (s *Survey) listVerifiedRanges(status *cairnv1.PartitionStatus) protocol.BatchRanges {
+	if status.Consensus.GetEpoch() < uint64(s.Committee.Epoch) {
+		return nil
+	}
+	return apiconv.ParseBatchRanges(status.Log.GetIntactRanges())
+}
+
 // FindArchivedHeight returns the last batch of partition that archiveQuorum archives, and
-// at least one, have verified together with all earlier batches. It fails if too few answered.
+// at least one, have verified together with all earlier batches, in each of their history stores too.
+// It fails if too few answered.
 func (s *Survey) FindArchivedHeight(partition protocol.PartitionID, archiveQuorum int) (protocol.BatchHeight, error) {
 	heights := map[protocol.PublicKey]protocol.BatchHeight{}
 	for report, status := range s.iterateReplicas(int(partition)) {
-		if intact := apiconv.ParseBatchRanges(status.Log.GetIntactRanges()); report.Node.Archive && intact.Contains(1) {
+		intact := s.listVerifiedRanges(status)
+		if status.Log != nil && status.Log.StoredBatchHeight != nil {
+			intact = intact.Intersect(apiconv.ParseBatchRanges(status.Log.ConfirmedRanges))
+		}
+		if report.Node.Archive && intact.Contains(1) {
 			heights[report.Node.Key] = intact.FindFirstAbsent(1) - 1
 		}
 	}

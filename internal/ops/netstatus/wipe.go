@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -103,6 +104,7 @@ func (s *Survey) checkOtherCopies(partition int, key protocol.PublicKey, wiped [
 			stored := protocol.NewBatchRanges(max(first, 1), last).Subtract(apiconv.ParseBatchRanges(log.GetMissingRanges()))
 			held, hasStatus = held.Union(stored).Union(intact), true
 		case !slices.Contains(wiped, report.Node.Key):
+			intact = s.listVerifiedRanges(status)
 			if wipesArchive && !report.Node.Archive {
 				// One report from the wiped archive lets a validator prune, whatever archived height it shows
 				// now. Its copy counts only for the latest batches, which a remaining archive is about to store.
@@ -113,15 +115,28 @@ func (s *Survey) checkOtherCopies(partition int, key protocol.PublicKey, wiped [
 	}
 	reached := protocol.NewBatchRanges(1, max(highestKept, 1))
 	claim := "holds"
-	if !hasStatus {
+	switch {
+	case !hasStatus:
 		held, claim = reached, "gave no status and may hold"
-	} else if othersAreCurrent {
+	case s.mayHoldUnhostedLog(partition, key):
+		held, claim = held.Union(reached), "may keep the log of a partition that it no longer hosts (see \"cairn drop\"), with"
+	}
+	if othersAreCurrent {
 		held = held.Intersect(reached)
 	}
 	if lost := held.Subtract(kept); len(lost) > 0 {
 		return fmt.Errorf("%s %s batches %s of partition %d, of which no other node keeps a verified copy", s.findName(key.String()), claim, lost, partition)
 	}
 	return nil
+}
+
+// mayHoldUnhostedLog reports whether a node of key can have a log of partition that its status does not describe.
+func (s *Survey) mayHoldUnhostedLog(partition int, key protocol.PublicKey) bool {
+	return slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
+		_, hasUnhostedData := report.Status.GetWarningsByKind()[health.WarningUnhostedData]
+		isHosted := slices.ContainsFunc(report.Status.GetPartitions(), func(status *cairnv1.PartitionStatus) bool { return int(status.Partition) == partition })
+		return report.Node.Key == key && !isHosted && (hasUnhostedData || report.Status == nil)
+	})
 }
 
 // findFollowedHeight returns the last batch of the current archives outside wiped, or math.MaxInt64 if there is none.
@@ -142,7 +157,7 @@ func isCurrentArchive(report *NodeReport, status *cairnv1.PartitionStatus) bool 
 func (s *Survey) checkArchivesAreCurrent(partition int, wiped []protocol.PublicKey) error {
 	configured, current := s.countArchives(partition, wiped)
 	if expected := min(configured, minCurrentArchives); current < expected {
-		return fmt.Errorf("partition %d would have %d current archives, expected %d", partition, current, expected)
+		return fmt.Errorf("partition %d would have %d current archives, expected %d that run and are in this nodes file", partition, current, expected)
 	}
 	return nil
 }
@@ -160,5 +175,18 @@ func (s *Survey) countArchives(partition int, wiped []protocol.PublicKey) (confi
 			current[report.Node.Key] = true
 		}
 	}
-	return len(configured), len(current)
+	return max(len(configured), s.countReportedArchives(partition)), len(current)
+}
+
+// countReportedArchives returns the number of archives of partition that more than f members
+// have in their nodes files, and so a correct one. The caller's file can be older.
+func (s *Survey) countReportedArchives(partition int) int {
+	counts := make([]int, len(s.Committee.Members))
+	for report, status := range s.iterateReplicas(partition) {
+		if index, isMember := s.Committee.FindMember(report.Node.Key); isMember {
+			counts[index] = int(status.Log.GetArchiveCount())
+		}
+	}
+	slices.Sort(counts)
+	return counts[s.Committee.Quorum()-1]
 }

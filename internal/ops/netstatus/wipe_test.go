@@ -50,6 +50,42 @@ func stopChain(survey *Survey, nodeIndex int, id uint64) {
 	getPartition(survey, nodeIndex).Ledger = &cairnv1.LedgerStatus{UnavailableChainCount: 1, UnavailableChains: []*cairnv1.UnavailableChain{{Chain: id}}}
 }
 
+var unhostedWarning = map[string]string{"unhosted_data": "data_directory keeps partitions [0]"}
+
+// omitArchive removes the archive from survey, although reporterCount members know it.
+func omitArchive(survey *Survey, reporterCount int) {
+	survey.Nodes = survey.Nodes[:len(survey.Nodes)-1]
+	for index := range reporterCount {
+		getPartition(survey, index).Log.ArchiveCount = 1
+	}
+}
+
+func TestWipeKeepsTheLogOfAMovedPartition(t *testing.T) {
+	for _, status := range []*cairnv1.NodeStatus{{WarningsByKind: unhostedWarning}, nil} {
+		survey := newHealthySurvey(4)
+		key := survey.Nodes[0].Node.Key
+		survey.Nodes = append(survey.Nodes, NodeReport{Node: survey.Nodes[0].Node, Status: status})
+		require.True(t, survey.AssessWipe(key).Safe)
+		getPartition(survey, 4).Log = newIntactLog(50, 100)
+		require.Regexp(t, "no longer hosts.* batches 1-49 ", survey.AssessWipe(key).Reasons)
+		survey.Nodes[5].Status = &cairnv1.NodeStatus{}
+		require.True(t, survey.AssessWipe(key).Safe)
+	}
+}
+
+func TestArchivedHeightEndsAtTheLastBatchOfEveryStore(t *testing.T) {
+	survey := newHealthySurvey(4)
+	log := getPartition(survey, 4).Log
+	log.StoredBatchHeight, log.ConfirmedRanges = new(uint64(90)), newIntactLog(1, 30).IntactRanges
+	height, err := survey.FindArchivedHeight(0, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 30, height)
+
+	survey.Committee.Epoch++
+	_, err = survey.FindArchivedHeight(0, 1)
+	require.ErrorContains(t, err, "0 archives reported history")
+}
+
 func TestAssessWipe(t *testing.T) {
 	const archiveIndex = 7 // A committee of 7 has quorum 5 and margin 6.
 	safe := WipeAssessment{Safe: true, KeepsQuorum: true, KeepsMargin: true, KeepsHistory: true}
@@ -78,8 +114,11 @@ func TestAssessWipe(t *testing.T) {
 		"stopped and the archive has a gap": {func(s *Survey) {
 			s.Nodes[0].Status, getPartition(s, archiveIndex).Log.IntactRanges[0].FirstBatchHeight = nil, 2
 		}, losesHistory},
-		"the archive is stopped": {func(s *Survey) { s.Nodes[archiveIndex].Status = nil }, losesHistory},
-		"the archive is cut off": {func(s *Survey) { s.Nodes[archiveIndex].Status.TimeMs *= 2 }, losesHistory},
+		"unhosted data is archived":        {func(s *Survey) { s.Nodes[0].Status.WarningsByKind = unhostedWarning }, safe},
+		"the nodes file lacks the archive": {func(s *Survey) { omitArchive(s, 3) }, losesHistory},
+		"f members claim an archive":       {func(s *Survey) { omitArchive(s, 2) }, safe},
+		"the archive is stopped":           {func(s *Survey) { s.Nodes[archiveIndex].Status = nil }, losesHistory},
+		"the archive is cut off":           {func(s *Survey) { s.Nodes[archiveIndex].Status.TimeMs *= 2 }, losesHistory},
 		"votes are late": {func(s *Survey) {
 			for index := range archiveIndex {
 				getPartition(s, index).Consensus.MarginMissed = true
@@ -115,6 +154,12 @@ func TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune(t *testing.T) {
 			getPartition(s, second).Log = newIntactLog(1, 60)
 			s.Nodes[second].Status.TimeMs *= 2
 		}, []int{first}, "node-4 holds batches 61-100"},
+		"the other archive has followed a retired committee": {func(s *Survey) {
+			s.Committee.Epoch = 1
+			for index := range second {
+				getPartition(s, index).Consensus.Epoch = 1
+			}
+		}, []int{first}, "node-4 holds batches 1-100"},
 		"the other archive has unverified batches": {func(s *Survey) {
 			getPartition(s, second).Log.IntactRanges[0].FirstBatchHeight = 21
 		}, []int{first}, "node-4 holds batches 1-20"},
