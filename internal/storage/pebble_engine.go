@@ -128,7 +128,7 @@ func (e *pebbleEngine) checkExistingFiles() error {
 		// Pebble would create a new store and delete the tables as obsolete.
 		return fmt.Errorf("%w: it has tables, but no manifest marker", ErrCorrupt)
 	}
-	return nil
+	return e.checkClosedManifest()
 }
 
 func (e *pebbleEngine) Get(key []byte) (value []byte, err error) {

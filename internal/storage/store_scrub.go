@@ -30,7 +30,7 @@ func (s *Store) Scrub(ctx context.Context, waitForRead func(byteCount int) error
 }
 
 // ScrubEngine reads each table of engine from the disk, past every cache, and verifies its size and
-// checksums. Corruption fails the engine, as in any other read. waitForRead precedes each read, and
+// checksums, and then those of the MANIFEST. Corruption fails the engine, as in any other read. waitForRead precedes each read, and
 // may fail only when ctx ends.
 func ScrubEngine(ctx context.Context, engine Engine, waitForRead func(byteCount int) error) error {
 	e, isPebble := engine.(*pebbleEngine)
@@ -56,7 +56,7 @@ func ScrubEngine(ctx context.Context, engine Engine, waitForRead func(byteCount 
 		}
 		return e.reportScrubFailure(path, cause)
 	}
-	return nil
+	return e.scrubManifest()
 }
 
 // reportScrubFailure fails the engine if cause means that the file at path is damaged. It returns the scrub's error.
