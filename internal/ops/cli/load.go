@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -111,7 +112,12 @@ func (f *loadFlags) runLoad(command *cobra.Command, _ []string) (err error) {
 	if err := printLoadReport(command, report, f.includeSeries); err != nil {
 		return err
 	}
-	if report.Sent == 0 || f.tracePath != "" {
+	switch trace, isTrace := workload.(loadgen.Trace); {
+	case len(trace) > int(report.Submitted):
+		return errors.Join(report.CheckFailures(), fmt.Errorf("%d of the trace's %d payments were not submitted", len(trace)-int(report.Submitted), len(trace)))
+	case report.Sent == 0:
+		return cmp.Or(report.CheckFailures(), errors.New("no payment was sent"))
+	case isTrace:
 		return report.CheckFailures()
 	}
 	return nil

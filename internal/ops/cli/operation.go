@@ -112,12 +112,16 @@ func (c *connection) submitOperation(ctx context.Context, operation *client.Oper
 	case result.Status == client.StatusRefunded:
 		err = fmt.Errorf("payment %v was refunded: its recipient or relay has not been opened", operation.ID)
 	}
-	return errors.Join(err, printResult(c.command, report, func(output io.Writer) {
+	outputErr := printResult(c.command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "id\t%v\nstatus\t%s\n", report.ID, report.Status)
 		if report.Height > 0 {
 			fmt.Fprintf(output, "block\theight %d of chain %d, in batch %d\n", report.Height, report.Chain, report.BatchHeight)
 		}
-	}))
+	})
+	if outputErr != nil {
+		outputErr = fmt.Errorf("operation %v is %s, but its result could not be printed: %w", report.ID, report.Status, outputErr)
+	}
+	return errors.Join(err, outputErr)
 }
 
 // checkLocalClock returns an error if this machine's clock, which new operation IDs carry, differs from certified time.

@@ -167,8 +167,14 @@ func printPayment(command *cobra.Command, genesis *client.Genesis, payment *cair
 		fmt.Fprintf(output, "id\t%s\nstatus\t%s\n", report.ID, strings.TrimSuffix(report.Status+": "+report.DeclineReason, ": "))
 		fmt.Fprintf(output, "executed\t%s on chain %d at height %d\n", report.Time, report.Sender, report.Height)
 		for _, leg := range report.Legs {
-			fmt.Fprintf(output, "leg %d\t%s to chain %d, reference %q: %s\n",
-				leg.Index, formatAmount(genesis, uint64(leg.Amount)), leg.Recipient, leg.Reference, leg.Status)
+			route := fmt.Sprintf("to chain %d", leg.Recipient)
+			if leg.Via != nil {
+				route += fmt.Sprintf(" via chain %d", *leg.Via)
+			}
+			fmt.Fprintf(output, "leg %d\t%s %s, reference %q: %s\n", leg.Index, formatAmount(genesis, uint64(leg.Amount)), route, leg.Reference, leg.Status)
+			if leg.Status == string(client.StatusSent) {
+				fmt.Fprintln(output, "  no credit\tthis receipt does not prove that the money arrived; it may be in transit or refunded")
+			}
 			for _, step := range leg.Steps {
 				fmt.Fprintf(output, "  %s\t%s on chain %d at height %d\n", step.Kind, step.Time, step.Chain, step.Height)
 			}

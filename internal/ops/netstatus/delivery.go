@@ -64,7 +64,7 @@ type DeliveryReport struct {
 
 // ExplainDelivery names what keeps each message in the outbox of chain sender there.
 func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
-	report, err := summarizeOutbox(ctx, network, sender)
+	report, err := s.summarizeOutbox(ctx, network, sender)
 	if err != nil {
 		if cause, explanation := s.explainChain(network.Network(), sender); cause != "" {
 			err = fmt.Errorf("%s: %w", explanation, err)
@@ -86,10 +86,23 @@ func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, se
 	return report, nil
 }
 
-func summarizeOutbox(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
+// readOutboxPage accepts a stale page only if no surveyed node has applied a later batch.
+func (s *Survey) readOutboxPage(ctx context.Context, network *client.Client, sender protocol.ChainID, after *cairnv1.Message) (*cairnv1.ListOutboxResponse, error) {
+	options := client.ReadOptions{AllowStale: true}
+	page, err := network.ListOutbox(ctx, sender, after, options)
+	for _, status := range s.iterateReplicas(int(network.Network().PartitionOf(sender))) {
+		options.MinBatchHeight = max(options.MinBatchHeight, protocol.BatchHeight(status.BatchHeight))
+	}
+	if position := page.GetPosition(); position.GetStale() && position.BatchHeight < uint64(options.MinBatchHeight) {
+		return network.ListOutbox(ctx, sender, after, options)
+	}
+	return page, err
+}
+
+func (s *Survey) summarizeOutbox(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
 	report := &DeliveryReport{Chain: sender, Truncated: true, Channels: []*ChannelReport{}}
 	for last := (*cairnv1.Message)(nil); report.Truncated && report.Messages < maxExplainedMessages; {
-		page, err := network.ListOutbox(ctx, sender, last, client.ReadOptions{AllowStale: true})
+		page, err := s.readOutboxPage(ctx, network, sender, last)
 		if err != nil {
 			return nil, err
 		}
