@@ -8,8 +8,9 @@
  *   BYZANTINE  member 3 signs everything and reveals no position and no lock,
  *              and member 0 restarts with a current disk
  * With STOPPED_CHAIN, no member restarts, and a chain of every batch can stop on any member at any time.
- * Define NO_FENCE, NO_ADOPTION, NO_MARGIN or NO_EXCLUSION_RULE to remove a rule, and FORK_ONLY to
- * search for a fork without stopping at the first double vote. HEIGHTS and ROUNDS
+ * Define NO_FENCE, NO_ADOPTION, NO_MARGIN, NO_RECORD or NO_EXCLUSION_RULE to remove a rule, and FORK_ONLY to
+ * search for a fork without stopping at the first double vote. LOGGED_ONLY further restricts that
+ * search to the heights that a member had logged before the restart. HEIGHTS and ROUNDS
  * (at most 4) bound the search.
  */
 
@@ -68,6 +69,9 @@ byte earlier_rounds[MEMBERS * (HEIGHTS + 1)];
 #define get_earlier_rounds(member, encoded) earlier_rounds[get_height(encoded) * MEMBERS + member]
 #define was_reached_earlier(member, encoded) (get_round(encoded) < get_earlier_rounds(member, encoded))
 bool restarted;
+/* The number of batches that a member had logged before its restart, and the highest such number. */
+byte recorded_height[MEMBERS];
+byte logged_height;
 
 /* Signatures stay in the network for ever, also after their signer restarts. */
 byte prepare_signers[POSITIONS * 2];
@@ -84,7 +88,7 @@ byte stopped_members;
 byte executing_signers[POSITIONS * 2];
 #endif
 
-hidden byte entry, other, remaining, lowest, highest, intact_count;
+hidden byte entry, other, remaining, lowest, highest, intact_count, has_recorded_batch, unlocked_set;
 
 #define is_running(member) (position[member] < POSITIONS && fence_state[member] != QUERYING)
 #define may_vote(member) \
@@ -115,6 +119,18 @@ hidden byte entry, other, remaining, lowest, highest, intact_count;
 #define has_reached(member, encoded) (member >= HONEST_COUNT || position[member] >= encoded || was_reached_earlier(member, encoded))
 #define may_end(encoded) \
 	(has_reached(0, encoded) + has_reached(1, encoded) + has_reached(2, encoded) + has_reached(3, encoded) >= RELEASE_COUNT)
+
+#ifdef LOGGED_ONLY
+#define is_checked(encoded) (get_height(encoded) < logged_height)
+/* The restarted members are symmetric, so member 0 is one that has logged a batch. */
+#define may_restart (get_height(position[0]) > 0)
+/* Round changes before the restart would take the search above 2 GB. */
+#define may_change_round restarted
+#else
+#define is_checked(encoded) true
+#define may_restart true
+#define may_change_round true
+#endif
 
 #ifdef FORK_ONLY
 #define may_sign_at(member, encoded) true
@@ -186,7 +202,7 @@ inline send_commit(member) {
 	commit_signers[entry] = commit_signers[entry] | get_bit(member);
 	if
 	:: count_signers(commit_signers[entry]) >= RELEASE_COUNT ->
-		assert(certified_value[get_height(entry)] != 3 - prepared_value[entry]); /* no fork */
+		assert(certified_value[get_height(entry)] != 3 - prepared_value[entry] || !is_checked(entry)); /* no fork */
 		certified_value[get_height(entry)] = prepared_value[entry];
 		commit_signers[entry] = 0
 	:: else
@@ -233,15 +249,22 @@ inline count_intact(set) {
 
 #define is_sufficient(set) (set == ALL_MEMBERS || count_members(set) >= QUORUM && intact_count > FAULT_LIMIT)
 
+/* A member has logged batch_count batches, or is locked on the last of them. */
+#define holds_batch(member, batch_count) (get_height(position[member]) >= batch_count || lock[member] != 0 && \
+	get_height(lock[member] - 1) == batch_count - 1 && prepared_value[lock[member] - 1] == certified_value[batch_count - 1])
+
 inline establish_fence(member, omitted_set) {
 	remaining = ALL_MEMBERS & ~(omitted_set) | get_bit(member);
 	count_intact(remaining);
+	highest = 0;
+	has_recorded_batch = false;
+	for (other : 0 .. MEMBERS - 1) {
+		highest = ((remaining & get_bit(other)) && position[other] > highest -> position[other] : highest);
+		has_recorded_batch = has_recorded_batch || (remaining & get_bit(other)) && holds_batch(other, recorded_height[member])
+	}
 	if
-	:: is_sufficient(remaining) ->
-		highest = 0;
-		for (other : 0 .. MEMBERS - 1) {
-			highest = ((remaining & get_bit(other)) && position[other] > highest -> position[other] : highest)
-		}
+	:: is_sufficient(remaining) && has_recorded_batch ->
+		recorded_height[member] = 0;
 		lock[member] = (get_height(highest) == get_height(position[member]) -> lock[member] : 0);
 		position[member] = highest;
 #ifdef NO_FENCE
@@ -264,8 +287,14 @@ inline adopt_lock(member, omitted_set) {
 	}
 	remaining = remaining & ~(omitted_set) | get_bit(member);
 	count_intact(remaining);
+	/* A member that is not intact can instead say that it holds no lock, without timing out. */
+	unlocked_set = 0;
+	for (other : 0 .. HONEST_COUNT - 1) {
+		unlocked_set = unlocked_set | ((fence_state[other] != QUERYING && !intact[other] &&
+			get_height(position[other]) <= get_height(position[member]) && lock[other] == 0) << other)
+	}
 	if
-	:: is_sufficient(remaining) ->
+	:: is_sufficient((remaining | unlocked_set)) ->
 		for (other : 0 .. HONEST_COUNT - 1) {
 			signed_last[other] = ((remaining & get_bit(other)) && position[other] < position[member] -> TIMEOUT : signed_last[other])
 		}
@@ -286,6 +315,12 @@ inline restart_members() {
 	restarted = true;
 	for (other : 0 .. RESTART_COUNT - 1) {
 		get_earlier_rounds(other, position[other]) = get_round(position[other]) + 1;
+#ifndef NO_RECORD
+		recorded_height[other] = get_height(position[other]);
+#endif
+#ifdef LOGGED_ONLY
+		logged_height = (get_height(position[other]) > logged_height -> get_height(position[other]) : logged_height);
+#endif
 		fence_state[other] = QUERYING;
 		signed_last[other] = NOTHING;
 #ifndef BYZANTINE
@@ -306,7 +341,8 @@ end:
 	:: d_step { may_prepare(_pid, 2) && value_used[get_height(position[_pid])] -> send_prepare(_pid, 2) }
 	:: d_step { may_vote(_pid) && signed_last[_pid] < COMMIT && prepared_value[position[_pid]] != 0 &&
 		lock[_pid] <= position[_pid] + 1 -> send_commit(_pid) }
-	:: d_step { is_running(_pid) && may_end(position[_pid]) && get_round(position[_pid]) < ROUNDS - 1 -> enter_round(_pid) }
+	:: d_step { may_change_round && is_running(_pid) && may_end(position[_pid]) &&
+		get_round(position[_pid]) < ROUNDS - 1 -> enter_round(_pid) }
 	:: d_step { is_running(_pid) && certified_value[get_height(position[_pid])] != 0 -> enter_height(_pid) }
 	/* A member never omits itself, so one of the four choices is the full set. */
 	:: d_step { fence_state[_pid] == QUERYING -> establish_fence(_pid, 1) }
@@ -320,7 +356,7 @@ end:
 #ifdef STOPPED_CHAIN
 	:: d_step { !is_stopped(_pid) -> stopped_members = stopped_members | get_bit(_pid) }
 #else
-	:: d_step { _pid == 0 && !restarted -> restart_members() }
+	:: d_step { _pid == 0 && !restarted && may_restart -> restart_members() }
 #endif
 	od
 }

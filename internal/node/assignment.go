@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -78,13 +79,27 @@ func (n *node) checkAssignment(ctx context.Context) error {
 	return group.Wait()
 }
 
-// checkStoredPartitions returns an error if directory holds partitions that the node does not
+// markUnhostedPartitions marks and reports the partitions in directory that the node does not
 // host. The node never deletes them: a mistyped partitions list would then lose history.
-func (n *node) checkStoredPartitions(directory *storage.Directory) error {
+func (n *node) markUnhostedPartitions(directory *storage.Directory) error {
 	stored, err := directory.ListPartitions()
 	unhosted := slices.DeleteFunc(stored, func(partition protocol.PartitionID) bool { return slices.Contains(n.partitionIDs, partition) })
 	if len(unhosted) > 0 {
-		return fmt.Errorf("data_directory keeps partitions %v, which the node no longer hosts: stop it and run \"cairn drop\"", unhosted)
+		n.warnings.setWarning(warningUnhostedData,
+			fmt.Errorf("data_directory keeps partitions %v, which the node no longer hosts: stop it and run \"cairn drop\"", unhosted))
+	}
+	for _, partition := range unhosted {
+		err = errors.Join(err, directory.MarkUnhosted(partition))
 	}
 	return err
+}
+
+// listValidators returns the keys of the validators in nodes that host partition.
+func listValidators(nodes []netdir.Node, partition protocol.PartitionID) (keys []protocol.PublicKey) {
+	for _, entry := range nodes {
+		if !entry.Archive && slices.Contains(entry.Partitions, partition) {
+			keys = append(keys, entry.Key)
+		}
+	}
+	return keys
 }

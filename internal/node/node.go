@@ -194,6 +194,7 @@ func (n *node) startServices(ctx context.Context) error {
 	n.tasks.Go(func() error { return n.scrubStore(ctx) })
 	n.tasks.Go(func() error { return n.watchSetAside(ctx) })
 	n.tasks.Go(func() error { return n.watchClock(ctx) })
+	n.tasks.Go(func() error { return n.syncProgressFiles(ctx) })
 	return nil
 }
 

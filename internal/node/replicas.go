@@ -30,6 +30,8 @@ type replicaSet struct {
 	transport  *peer.Transport
 	partitions map[protocol.PartitionID]hostedPartition
 	limiter    eventloop.Limiter
+
+	progressFiles []*progressFile
 }
 
 type hostedPartition struct {
@@ -69,7 +71,9 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		partition := n.partitionIDs[index]
 		set.partitions[partition] = hostedPartition{set.partitions[partition].loop, opened}
 	}
-	n.warnings.setWarning(warningUnhostedData, n.checkStoredPartitions(directory))
+	if err := n.markUnhostedPartitions(directory); err != nil {
+		return nil, err
+	}
 	if err := directory.AllocateReserve(); err != nil {
 		n.logger.Warn("running without a disk reserve", "error", err)
 	}
@@ -86,13 +90,13 @@ func (n *node) configureReplica(set *replicaSet, config *replica.Config) (err er
 	config.Loop, config.SetUrgent, config.Signer, config.Archive = loop, loop.SetUrgent, n.signer, n.config.Archive
 	config.ListArchives = func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) }
 	config.ArchiveQuorum, config.PruneWithoutArchive = n.config.History.ArchiveQuorum, n.config.History.PruneWithoutArchive
-	config.HasLaunched, config.RecordLaunch = n.hasLaunchRecord(partition), func() { n.writeLaunchRecord(partition) }
+	config.ListValidators = func() []protocol.PublicKey { return listValidators(n.addresses.listNodes(), partition) }
 	config.GetRoundTrip = func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) }
 	config.GetSpareCores = n.cpuMeter.getSpareCores
 	config.CheckResources = func() error { return n.warnings.getWarning(warningResources) }
 	config.Observer, config.Logger = n.newObserver(), n.logger.With("partition", partition)
 	config.Rand, config.Options = rand.New(rand.NewChaCha8(netdir.GenerateKey())), n.tuning.Replica
-	return nil
+	return n.configureProgress(set, config)
 }
 
 func (n *node) startReplicas(set *replicaSet) error {

@@ -33,12 +33,13 @@ const (
 	warningUnhostedData
 	warningSetAside
 	warningOpenFiles
+	warningProgressRecord
 	warningKindCount
 )
 
 var warningNames = [warningKindCount]string{
 	health.WarningStorage, health.WarningResources, health.WarningDuplicateKey, health.WarningOutdatedPeers, "clock_step", "certified_time", "nodes_file",
-	"credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside", "open_files",
+	"credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside", "open_files", "progress_record",
 }
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.

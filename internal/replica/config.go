@@ -106,10 +106,14 @@ type Config struct {
 	ArchiveQuorum       int
 	PruneWithoutArchive bool
 
-	// RecordLaunch, if set, records outside the data directory that the partition has run.
-	// It runs outside the loop. HasLaunched reports that an earlier process did so.
-	RecordLaunch func()
-	HasLaunched  bool
+	// ListValidators, if set, returns the validators that are configured now, whether or not they are members.
+	ListValidators func() []protocol.PublicKey
+	// RecordProgress, if set, stores the latest durable batch outside the data directory, before the replica applies it.
+	// It runs outside the loop, and its error stops the partition. Progress is what earlier processes have
+	// stored. HasLaunched reports that the partition has run on one of them.
+	RecordProgress func(consensus.ProgressRecord) error
+	Progress       consensus.Progress
+	HasLaunched    bool
 	// ImportGenesis stores the partition's savepoint at height 0. It runs outside the loop.
 	ImportGenesis func() error
 	// CheckResources, if set, returns an error while the node is short of disk

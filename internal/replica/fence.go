@@ -15,8 +15,7 @@ import (
 // the shortest time between two such entries.
 const fenceLogInterval = 2 * time.Second
 
-// fenceReporter logs what a replica waits for at its signing fence, and records the
-// partition's launch once the fence is passed.
+// fenceReporter logs what a replica waits for at its signing fence.
 type fenceReporter struct {
 	nextLogTime  time.Time
 	loggedReason string
@@ -53,9 +52,6 @@ func (r *Replica) reportFence() {
 		reporter.isDone = true
 		if reporter.loggedReason != "" {
 			config.Logger.Info("passed the signing fence")
-		}
-		if config.RecordLaunch != nil && !config.HasLaunched && protocol.NewTimestamp(now) <= config.Genesis.LaunchDeadline {
-			config.Loop.Offload(config.RecordLaunch, func() {})
 		}
 	case reporter.nextLogTime.IsZero():
 		reporter.nextLogTime = now.Add(fenceLogInterval)

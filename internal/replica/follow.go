@@ -30,6 +30,9 @@ type follower struct {
 }
 
 func (r *Replica) handleCertified(certified consensus.Certified) {
+	if r.machine.IsMarginMissed() && !r.status.Load().Consensus.MarginMissed {
+		r.publishStatus() // Before any client or other partition hears of the batch.
+	}
 	if certified.Certificate.Header.Height < r.log.NextHeight() {
 		return
 	}
@@ -65,6 +68,7 @@ func (r *Replica) appendBufferedBatches() (isExtended bool) {
 // appendBatch reports whether batch, which is at the log's next height, extends the log.
 func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 	height, pivot := batch.Certificate.Header.Height, &r.startup.pivot.Header
+	batch.RecordsProgress = r.config.RecordProgress != nil && r.machine.ShouldRecordBatch(height)
 	err := r.log.Append(batch, pivot)
 	switch executed := r.candidates.byHash[batch.HeaderHash]; {
 	case errors.Is(err, batchlog.ErrRetiredEpoch):

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
@@ -53,6 +54,8 @@ type testNode struct {
 	files   vfs.FS
 	engine  *storage.MemoryEngine
 	faults  *fault.Injector
+	// progress outlasts the replacement of files and engine.
+	progress consensus.Progress
 	// interceptFileCall, if set, runs before each call on the log's files.
 	interceptFileCall func(errorfs.Op) error
 	// dropsBatches and dropsDeliveries make the node send nothing on those lanes.
@@ -115,6 +118,10 @@ func (n *testNode) restartProcess() {
 		RestoreBudget: statesync.NewBudget(1, 4, 2), Logger: slog.New(slog.DiscardHandler), Options: DefaultOptions(),
 		Rand:         rand.New(rand.NewPCG(uint64(c.Now().UnixNano()), uint64(slices.Index(c.nodes, n)))),
 		ListArchives: func() []protocol.PublicKey { return nil },
+	}
+	config.Progress, config.RecordProgress = n.progress, func(record consensus.ProgressRecord) error {
+		n.progress = consensus.Progress{Record: record}
+		return nil
 	}
 	config.Options.BatchInterval = proposer.NominalInterval
 	var err error

@@ -64,6 +64,7 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, executed *
 	duration, isSlowLeader := r.policy.RecordBatch(r.config.Loop.Now(), proposer.AppliedBatch{
 		CertifiedBatch: batch, IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(),
 		HasSpareVoters: r.hasSpareVoters(&batch.Certificate.Header),
+		MarginOverrun:  r.machine.GetMarginOverrun(batch.Certificate.Header.Height),
 		Lag:            r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
 	})
 	if batch.Certificate.Round > 0 {

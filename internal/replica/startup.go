@@ -45,6 +45,7 @@ func (r *Replica) recoverLog() error {
 	var err error
 	r.log, err = batchlog.Open(batchlog.Config{
 		Storage: config.Log, Offload: r.offloadVotingTask, Send: r.sendConsensusMessages, OnDurable: r.handleDurableBatch,
+		RecordProgress: config.RecordProgress,
 	}, config.Recovered.VotingState)
 	if err != nil {
 		return err
@@ -77,12 +78,12 @@ func (r *Replica) recoverLog() error {
 	binary.BigEndian.PutUint64(nonce[8:], config.Rand.Uint64())
 	r.machine, err = consensus.New(consensus.Config{
 		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, ListArchives: config.ListArchives,
-		LaunchDeadline: launchDeadline,
-		Nonce:          nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
+		ListValidators: config.ListValidators, LaunchDeadline: launchDeadline,
+		Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		GetRoundTrip: config.GetRoundTrip, ListHostedTips: config.ListHostedTips, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{
 		Tip: follower.machineTip, VotingState: r.log.VotingState(), Bodies: config.Recovered.Bodies,
-		Empty: config.Recovered.Empty, Damaged: config.Recovered.Damaged,
+		Empty: config.Recovered.Empty, Damaged: config.Recovered.Damaged, Progress: config.Progress,
 	}, config.Loop.Now())
 	return err
 }

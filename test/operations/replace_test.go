@@ -3,6 +3,7 @@ package operations
 import (
 	"context"
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -82,6 +83,8 @@ func TestHistorySignedByRetiredKeysIsRefused(t *testing.T) {
 	fork, joiner := t.TempDir(), network.ListValidatorNodes(3)
 	forkNodesFile := writeDirectory(t, network, fork, retired...)
 	for _, node := range retired {
+		// With their progress records, the nodes would refuse to fork.
+		require.NoError(t, os.RemoveAll(node.GetPath("launched")))
 		editConfiguration(t, node, func(configuration *config.Node) {
 			configuration.NodesFile, configuration.Testing.TraceFile = forkNodesFile, ""
 			// The fork outgrows the real history.

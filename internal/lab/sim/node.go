@@ -39,6 +39,8 @@ type node struct {
 	process   *process // nil while the node is down
 	clockSkew time.Duration
 	adversary *adversary // nil for an honest node
+	// progress outlasts the replacement of disk.
+	progress map[protocol.PartitionID]consensus.ProgressRecord
 
 	// isRecovering is set from a wipe or a rollback until the node is ready, and
 	// isCorrupt from a corruption until a wipe. Both count against the fault limit.
@@ -157,6 +159,14 @@ func (p *process) configureReplica(config *replica.Config) error {
 	config.Signer = observedSigner{signer(n.Key), func(digest protocol.Hash) { s.checker.observeSignature(p, digest) }}
 	config.Archive, config.ListArchives = n.Archive, func() []protocol.PublicKey { return s.archives }
 	config.ArchiveQuorum, config.PruneWithoutArchive = len(s.archives), len(s.archives) == 0
+	if n.progress == nil {
+		n.progress = map[protocol.PartitionID]consensus.ProgressRecord{}
+	}
+	partition := config.Partition
+	config.Progress.Record, config.RecordProgress = n.progress[partition], func(record consensus.ProgressRecord) error {
+		n.progress[partition] = record
+		return nil
+	}
 	config.CheckResources = func() error { return n.resourceShortage }
 	config.Logger = s.logger.With("node", n.Name, "partition", config.Partition)
 	config.Rand, config.Options = rand.New(rand.NewPCG(s.random.Uint64(), 0)), n.adversary.alterOptions(s.scenario.options)

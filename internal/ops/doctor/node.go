@@ -47,6 +47,8 @@ func CheckNode(ctx context.Context, path string) *Report {
 	directory.Credentials, err = apitls.NewNodeCredentials(privateKey)
 	r.addProblem("key", LevelError, err, "put the node's private key at key_file")
 	r.addSuccess("key", "%s", key)
+	r.addProblem("key", LevelWarning, node.CheckLaunchDirectory(configuration.KeyFile),
+		"create that directory for the node's user; without it the node refuses a launch, and cannot recognize old data")
 	directory.Genesis, err = netdir.ReadGenesis(configuration.GenesisFile)
 	if r.addProblem("genesis", LevelError, err, "copy the network's genesis.json to genesis_file") {
 		return r

@@ -3,6 +3,7 @@ package netstatus
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -10,14 +11,14 @@ import (
 // ErrUnappliedBatch reports that the height of a partition's last batch is known, but not yet its timestamp.
 var ErrUnappliedBatch = errors.New("no node has applied it yet")
 
-// ListResumeBatches returns the last known batch of each partition in which no member
-// is intact. It fails if there is no such partition, or if one of those batches is in doubt.
+// ListResumeBatches returns the last known batch of each partition in which no member is intact,
+// or a member waits for a resume statement. It fails if there is no such partition, or if one of those batches is in doubt.
 // With ErrUnappliedBatch it still returns every height.
 func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 	var batches []protocol.KnownBatch
 	var unappliedErr error
 	for partition := range s.PartitionCount {
-		if s.hasIntactMember(partition) {
+		if s.hasIntactMember(partition) && !s.awaitsResumeStatement(partition) {
 			continue
 		}
 		batch, err := s.findLastBatch(partition)
@@ -31,7 +32,7 @@ func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 		batches = append(batches, batch)
 	}
 	if len(batches) == 0 {
-		return nil, errors.New("every partition has an intact member, so no node waits for a resume statement")
+		return nil, errors.New("every partition has an intact member, and no node waits for a resume statement")
 	}
 	return batches, unappliedErr
 }
@@ -53,6 +54,16 @@ func (s *Survey) IsFromHistoryStore(batch protocol.KnownBatch) bool {
 func (s *Survey) hasIntactMember(partition int) bool {
 	for report, status := range s.iterateReplicas(partition) {
 		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetIntact() {
+			return true
+		}
+	}
+	return false
+}
+
+// awaitsResumeStatement reports whether a member cannot rule out a later batch. Its failure then names the command.
+func (s *Survey) awaitsResumeStatement(partition int) bool {
+	for report, status := range s.iterateReplicas(partition) {
+		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && strings.Contains(status.Failure, `"cairn resume"`) {
 			return true
 		}
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	Send    func([]consensus.Message)
 	// OnDurable is the callback of each certified batch. DurableHeight includes that batch.
 	OnDurable func()
+	// RecordProgress runs outside the loop, between the write and the callback of a batch with RecordsProgress.
+	RecordProgress func(consensus.ProgressRecord) error
 }
 
 // Log orders the writes to a storage.Log.
@@ -57,6 +59,8 @@ type Batch struct {
 	EncodedCertificate []byte
 	// Body has been checked against the header. It is nil if the log already has it.
 	Body []byte
+	// RecordsProgress selects the batch for Config.RecordProgress.
+	RecordsProgress bool
 }
 
 // Open returns a Log that continues config.Storage, whose latest voting state entry is
@@ -161,6 +165,9 @@ func (l *Log) Append(batch Batch, pivot *protocol.Header) error {
 	l.appendEntry(storage.Entry{Kind: storage.EntryCertificate, Height: header.Height, HeaderHash: batch.HeaderHash, Data: batch.EncodedCertificate})
 	if floor := l.state.floor; floor != nil && floor.Header.Height <= header.Height {
 		l.state.floor = nil
+	}
+	if batch.RecordsProgress {
+		l.getOpenWrite().progress = consensus.ProgressRecord{Height: header.Height, Epoch: header.Epoch, Timestamp: header.Timestamp, HeaderHash: batch.HeaderHash}
 	}
 	l.tip, l.nextHeight = batch.Certificate, header.Height+1
 	l.RunWhenDurable(func() {

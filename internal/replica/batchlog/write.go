@@ -25,6 +25,8 @@ type logWrite struct {
 	resetHeight protocol.BatchHeight
 	messages    []consensus.Message
 	callbacks   []func()
+	// progress is recorded after the entries, unless its height is 0.
+	progress consensus.ProgressRecord
 }
 
 // durableState is the content of the log's voting state entry.
@@ -114,6 +116,9 @@ func (l *Log) Flush() {
 	l.config.Offload(func() {
 		if len(write.entries) > 0 {
 			err = l.config.Storage.Append(write.entries)
+		}
+		if err == nil && write.progress.Height != 0 {
+			err = l.config.RecordProgress(write.progress)
 		}
 		if err == nil && write.resetHeight != 0 {
 			err = l.config.Storage.Reset(write.resetHeight)

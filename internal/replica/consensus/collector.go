@@ -23,6 +23,10 @@ type collector struct {
 	complete   bool
 	// hasMarginWaitExpired reports that the certificate waited for the durability margin, and lacks it.
 	hasMarginWaitExpired bool
+	// isMarginLate reports that the margin was missing after one margin wait, even if it has arrived since.
+	isMarginLate bool
+	// lossReportTime is when this certificate made the node report the loss of the margin, or zero.
+	lossReportTime time.Time
 }
 
 // addVote adds a vote that its member has sent. It replaces a bundled one that is not verified yet.

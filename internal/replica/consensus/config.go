@@ -17,6 +17,8 @@ type Config struct {
 	// ListArchives returns the archives that are configured now. They must all
 	// answer the fence query when too few members are intact, or none has stayed up.
 	ListArchives func() []protocol.PublicKey
+	// ListValidators, if set, returns the validators that are configured now. They must all answer a sole member's fence query.
+	ListValidators func() []protocol.PublicKey
 	// LaunchDeadline is the last time at which a start from genesis is accepted.
 	// It is 0 if the node has recorded, outside its log, that the partition has run.
 	LaunchDeadline protocol.Timestamp
@@ -52,7 +54,8 @@ type Timing struct {
 	// sent again. It grows with the typical protocol step, and slowly with the round timeout.
 	RetransmitInterval time.Duration
 	// MarginWait bounds the wait for the durability margin once a quorum exists.
-	// It grows with the round timeout, and with the distance from a quorum to the margin. 0 disables the margin.
+	// It grows with the round timeout, and with the distance from a quorum to the margin. Until
+	// the loss of the margin is reported, a commit certificate waits up to four times as long. 0 disables the margin.
 	MarginWait time.Duration
 	// ActivityWindow is how long a member counts as voting after its last vote,
 	// and as unreachable after a refused connection.
@@ -140,4 +143,5 @@ type Recovered struct {
 	Bodies map[protocol.Hash][]byte
 	// Empty and Damaged report a log that was absent or that lost entries.
 	Empty, Damaged bool
+	Progress       Progress
 }

@@ -37,6 +37,12 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 			m.voteTree.startBranch(from, message, leaves)
 		}
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
+	case *lockMessage:
+		m.fence.observeLock(&message.Certificate)
+		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
+	case *timeoutMessage:
+		m.fence.observeLock(message.lock)
+		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	case roundMessage:
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	}

@@ -23,16 +23,19 @@ type fence struct {
 	state FenceState
 	// proven is the highest position that the answers prove.
 	proven Position
-	// intact is false from a start with an empty or damaged log until the node passes its fence.
+	// intact is false from a start with an empty, damaged or old log until the node passes its fence.
 	intact bool
 	// adopted reports that the node has adopted a lock at the current height.
 	adopted bool
+	// unlocked holds the members that have answered the current round's timeout request with purposeNoLock.
+	unlocked protocol.MemberSet
 	// nonces holds the nonce of each member's latest query, by member index.
 	nonces []Nonce
 	// answers is used only in FenceQuerying.
 	answers    map[protocol.PublicKey]peerAnswer
 	statements map[protocol.PublicKey]*protocol.LostDiskStatement
 	guard      resumeGuard
+	progress   progressCheck
 
 	queryTime, broadcastTime time.Time
 	// sufficientTime is when the answers became sufficient, or zero.
@@ -56,7 +59,9 @@ type answerSummary struct {
 	fewIntact bool
 	// anyIntact, anyPassed and anyAuthorized report that some member answered so.
 	anyIntact, anyPassed, anyAuthorized bool
-	missing                             []protocol.PublicKey
+	// awaitsNonMembers reports that the sole member lacks the answer of a configured validator.
+	awaitsNonMembers bool
+	missing          []protocol.PublicKey
 }
 
 // describeWait says why the missing answers are needed.
@@ -64,6 +69,10 @@ func (s *answerSummary) describeWait() string {
 	switch {
 	case s.sufficient:
 		return "the node proceeds without them when the fence grace period ends"
+	case s.awaitsNonMembers:
+		return "a sole member cannot tell whether its committee has changed, so every validator in the nodes file must answer"
+	case s.fewIntact && !s.anyPassed:
+		return "no member has stayed up and at most f of the members that answered are intact, so every member and archive must answer"
 	case s.fewIntact:
 		return "at most f of the members that answered are intact, so every member and archive must answer"
 	case !s.anyPassed:
@@ -85,6 +94,8 @@ func newFence(shared *view, locks *lockSet, timeouts *timeoutSet) fence {
 func (f *fence) startEpoch() { f.nonces = make([]Nonce, len(f.committee.keys)) }
 
 func (f *fence) startHeight() { f.adopted = false }
+
+func (f *fence) startRound() { f.unlocked = protocol.MemberSet{} }
 
 func (f *fence) awaitsBatch() bool {
 	return f.state == FenceWaiting && f.highest.Header.Height <= f.proven.Height
@@ -168,6 +179,15 @@ func (f *fence) summarizeFenceAnswers() answerSummary {
 			total.sufficient = total.sufficient && !needsArchives
 		}
 	}
+	// No other member can tell a sole one that its disk precedes a committee change.
+	if members := f.config.Verifier.LatestEpoch().Members; len(members) == 1 && members[0].Key == f.key && f.config.ListValidators != nil {
+		for _, validator := range f.config.ListValidators() {
+			if validator != f.key && !f.answers[validator].received && !f.isDiskLost(validator) && !slices.Contains(total.missing, validator) {
+				total.missing = append(total.missing, validator)
+				total.sufficient, total.awaitsNonMembers = false, true
+			}
+		}
+	}
 	return total
 }
 
@@ -184,8 +204,9 @@ func (f *fence) establishFence() bool {
 	summary := f.summarizeFenceAnswers()
 	firstLaunch := f.highest.Header.Height == 0
 	f.err = nil
-	if summary.sufficient && (firstLaunch || !summary.anyIntact) {
-		f.err = f.guard.checkAuthorization(&f.highest.Header, f.now, summary.anyAuthorized)
+	usesAuthorization := false
+	if summary.sufficient {
+		usesAuthorization, f.err = f.checkContinuation(&summary)
 	}
 	if !summary.sufficient || f.err != nil {
 		f.sufficientTime = time.Time{}
@@ -204,14 +225,14 @@ func (f *fence) establishFence() bool {
 	}
 
 	f.raisePosition(f.position)
-	if summary.fewIntact {
-		// A member that answered with an empty disk may have restored a backup since.
+	if summary.fewIntact || f.proven.Height < f.progress.Record.Height {
+		// A member that answered with an empty or old disk may have got a later one since.
 		f.raisePosition(f.getKnownPosition())
 	}
 	// A higher position can only have come from a retired committee's certificate,
 	// which a certificate of a later epoch has replaced since.
 	f.proven.Height = min(f.proven.Height, f.highest.Header.Height+2)
-	if !summary.anyIntact {
+	if usesAuthorization {
 		f.guard.authorizedHeight = f.proven.Height
 	}
 	f.state = FenceWaiting
@@ -264,6 +285,8 @@ func (f *fence) answerQuery(from protocol.PublicKey, query *fenceQuery) {
 	}
 	if lock := f.locks.lock; lock != nil {
 		answer.latestEpoch = max(answer.latestEpoch, lock.Header.NextEpoch())
+		// The peer may have logged this batch's certificate, and lost it.
+		f.sendImmediately(&lockMessage{*lock.Certificate}, from)
 	}
 	f.sendImmediately(answer, from)
 }
@@ -317,13 +340,20 @@ func (f *fence) summarizeTimeouts() answerSummary {
 	return f.summarizeAnswers(f.committee.record, func(member int) peerAnswer {
 		timeout := f.timeouts.received[member]
 		if timeout == nil || !f.timeouts.coversPreviousRound(timeout) {
-			return peerAnswer{}
+			return peerAnswer{received: f.unlocked.Contains(protocol.MemberIndex(member))}
 		}
 		if timeout.lock != nil && (lock == nil || timeout.lock.Round > lock.Round) {
 			return peerAnswer{}
 		}
 		return peerAnswer{received: true, intact: timeout.intact}
 	})
+}
+
+// mayDenyLock reports whether the node, which cannot sign a timeout, may instead say that it holds no lock at
+// height. Like a lost-disk statement, that promises nothing: adoption relies only on the intact members' timeouts.
+func (f *fence) mayDenyLock(height protocol.BatchHeight) bool {
+	return f.state != FenceQuerying && !f.intact && f.highest.Header.Height < height &&
+		(f.locks.lock == nil || f.position.Height < height)
 }
 
 // adoptLock lets the node vote at the current height once its lock is the highest

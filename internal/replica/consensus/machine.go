@@ -81,6 +81,7 @@ func New(config Config, recovered Recovered, now time.Time) (*Machine, error) {
 	if err := m.restoreVotingState(recovered); err != nil {
 		return nil, fmt.Errorf("partition %d: restore voting state: %w", config.Partition, err)
 	}
+	m.fence.restoreProgress(recovered.Progress)
 	m.applyRules()
 	return m, nil
 }
@@ -92,11 +93,11 @@ func (m *Machine) connectParts() {
 	m.activity = activity{view: shared}
 	m.candidates = candidateSet{view: shared}
 	m.locks = lockSet{view: shared, timer: &m.timer, candidates: &m.candidates}
-	m.votes = voteTally{view: shared, timer: &m.timer, activity: &m.activity}
+	m.reports = reportSet{view: shared, activity: &m.activity}
+	m.votes = voteTally{view: shared, timer: &m.timer, activity: &m.activity, reports: &m.reports}
 	m.timeouts = timeoutSet{view: shared}
 	m.fence = newFence(shared, &m.locks, &m.timeouts)
 	m.recovery = recovery{view: shared, fence: &m.fence, timeouts: &m.timeouts}
-	m.reports = reportSet{view: shared, activity: &m.activity}
 	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, recovery: &m.recovery, leadership: &m.leadership}
 	m.voteTree = voteTree{view: shared, activity: &m.activity, votes: &m.votes}
 	m.leadership = leadership{view: shared, activity: &m.activity, reports: &m.reports}
@@ -259,6 +260,7 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.proposalHash = protocol.Hash{}
 	m.round = roundState{}
 	m.timeouts.startRound(certificate)
+	m.fence.startRound()
 	m.votes.startRound()
 	m.tree.startRound()
 	m.voteTree.startRound()

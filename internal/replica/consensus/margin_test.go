@@ -81,3 +81,43 @@ func TestRoundChangeWaitsOnceForDisconnectedVoters(t *testing.T) {
 	require.Equal(t, 30, c.certified[c.certifiedHeight].Header.Leadership.Active.Count())
 	require.Zero(t, c.countMarginWaits(20))
 }
+
+func TestCertificateWithoutTheMarginFollowsTheReportOfItsLoss(t *testing.T) {
+	t.Parallel()
+	for name, stopVoter := range map[string]func(*node){"cut": func(n *node) { n.side = 1 }, "crash": (*node).killProcess} {
+		c := launchCluster(t, 1, 8, 0)
+		leader, followers := c.findLeader(), c.listFollowers()
+		isReported, certificateCount := map[*node]bool{}, 0
+		c.filter = func(_, to *node, sent message) bool {
+			switch message := sent.(type) {
+			case *reportMessage:
+				isReported[to] = isReported[to] || message.marginMissed
+			case *commitMessage:
+				certificateCount++
+				require.True(t, isReported[to] && leader.machine.Status().MarginMissed, name)
+			}
+			return true
+		}
+		for _, n := range followers[:2] {
+			stopVoter(n)
+		}
+		require.True(t, c.runBatches(5, time.Second), name)
+		require.Positive(t, certificateCount)
+	}
+}
+
+func TestLagOfTheSurvivorsBelowFourMarginWaitsCertifiesNothing(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 8, 0)
+	survivors := c.listFollowers()[:2]
+	wiped := append([]*node{c.findLeader()}, c.listFollowers()[2:]...)
+	for _, n := range survivors {
+		n.side = 1
+	}
+	require.False(t, c.runBatches(1, 4*c.timing.MarginWait))
+	wipeNodes(wiped)
+	for _, n := range survivors {
+		n.side = 0
+	}
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}

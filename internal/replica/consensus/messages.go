@@ -319,6 +319,8 @@ const (
 	purposeProposalNotice
 	purposeProposalRequest
 	purposeTimeoutRequest
+	// purposeNoLock answers purposeTimeoutRequest, whose position it repeats. The sender is not intact and holds no lock there.
+	purposeNoLock
 )
 
 // positionMessage states its sender's position without proof.
@@ -338,7 +340,7 @@ func (p *positionMessage) AppendTo(buffer []byte) []byte {
 func (p *positionMessage) Decode(reader *codec.Reader) {
 	p.position = readPosition(reader)
 	p.purpose = positionPurpose(reader.ReadUint8())
-	if p.purpose > purposeTimeoutRequest {
+	if p.purpose > purposeNoLock {
 		reader.Failf("unknown position purpose %d", p.purpose)
 	}
 	p.awaitsBatch = reader.ReadBool()

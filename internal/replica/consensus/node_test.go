@@ -36,11 +36,14 @@ type node struct {
 	index   int
 	signer  protocol.Signer
 	disk    disk
+	// progress outlasts the replacement of disk.
+	progress Progress
 	// machine is nil while the process is stopped.
 	machine *Machine
 
 	// trustRoot, if set, replaces genesis as the first epoch that the node knows.
 	trustRoot   *protocol.EpochRecord
+	validators  []protocol.PublicKey
 	byzantine   bool
 	side        int
 	clockOffset time.Duration
@@ -72,11 +75,12 @@ func (n *node) startProcess() {
 	config := Config{
 		Signer: n.signer, Verifier: c.newVerifier(n.trustRoot, n.disk.epoch), ListArchives: func() []protocol.PublicKey { return c.archives },
 		LaunchDeadline: c.genesis.LaunchDeadline, Timing: c.timing, Proposals: c.proposalOptions,
-		GetRoundTrip: n.getRoundTrip,
+		GetRoundTrip: n.getRoundTrip, ListValidators: func() []protocol.PublicKey { return n.validators },
 	}
 	binary.BigEndian.PutUint64(config.Nonce[:], c.random.Uint64())
 	recovered := Recovered{
 		Tip: c.genesis.Certificate(0), VotingState: n.disk.votingState, Bodies: n.disk.bodies, Empty: n.disk.bodies == nil,
+		Progress: n.progress,
 	}
 	if height := n.disk.getHeight(); height > 0 {
 		recovered.Tip = n.disk.batches[height-1].Certificate
@@ -201,6 +205,9 @@ func (n *node) applyBatch(batch Certified) {
 		if header.Height == n.disk.getHeight()+1 && sha256.Sum256(batch.Body) == header.BodyHash {
 			n.learnEpoch(header.NextEpoch())
 			n.disk.batches, n.disk.bodies = append(n.disk.batches, batch), map[protocol.Hash][]byte{}
+			if n.machine.ShouldRecordBatch(header.Height) {
+				n.progress = Progress{Record: ProgressRecord{header.Height, header.Epoch, header.Timestamp, batch.HeaderHash}}
+			}
 			n.machine.Advance(n.getTime(), batch.Certificate)
 		}
 	})

@@ -122,6 +122,9 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 	}
 	m.recovery.sendPositionProof(from, message.position)
 	m.recovery.requestPositionProof(from, message.position)
+	if message.purpose == purposeTimeoutRequest && !m.canSign() && m.fence.mayDenyLock(message.position.Height) {
+		m.sendImmediately(&positionMessage{position: message.position, purpose: purposeNoLock}, from)
+	}
 	member, ok := m.committee.record.FindMember(from)
 	if !ok || message.position != m.position || !m.canSign() {
 		return
@@ -139,6 +142,8 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 		m.sendPayload(m.tree.payload, from)
 	case message.purpose == purposeTimeoutRequest:
 		m.sendTimeout(from)
+	case message.purpose == purposeNoLock:
+		m.fence.unlocked.Add(member)
 	}
 }
 

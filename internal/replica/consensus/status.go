@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -122,12 +121,11 @@ func (m *Machine) Status() Status {
 		FencePosition:   m.fence.proven,
 		FirstLaunch:     m.fence.firstLaunch,
 		ActiveMembers:   active,
-		MarginMissed: len(active) < m.committee.record.Margin() ||
-			slices.ContainsFunc(m.reports.members, func(member memberReport) bool { return member.report.marginMissed }),
-		RoundTimeout:  m.timer.timeout,
-		TimeoutReason: m.timeoutReason,
-		Counters:      m.counters,
-		Err:           m.Err(),
+		MarginMissed:    m.IsMarginMissed(),
+		RoundTimeout:    m.timer.timeout,
+		TimeoutReason:   m.timeoutReason,
+		Counters:        m.counters,
+		Err:             m.Err(),
 	}
 	if !m.ready || m.now.Sub(m.highestTime) > maxActivityAge {
 		status.ActiveMembers = nil

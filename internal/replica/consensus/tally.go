@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -11,8 +12,12 @@ type voteTally struct {
 	*view
 	timer    *roundTimer
 	activity *activity
+	reports  *reportSet
 
 	prepares, commits, timeouts collector
+	// marginOverrun is how long the commit certificate at overrunHeight has waited beyond one margin wait.
+	marginOverrun time.Duration
+	overrunHeight protocol.BatchHeight
 	// latest is indexed by member index. It reveals double votes, and holds those that precede their proposal.
 	latest []latestVotes
 }
@@ -110,7 +115,7 @@ func (t *voteTally) buildCertificate(votes *collector, phase protocol.Phase, pro
 
 // finishCollection returns the votes of a certificate, once, when c has verified
 // votes that satisfy areEnough. With withMargin it first waits, for a bounded time,
-// for the durability margin. Otherwise it returns nil.
+// for the durability margin. Otherwise it returns nil. A report of the margin's loss precedes each commit certificate that lacks it.
 func (t *voteTally) finishCollection(
 	c *collector, withMargin bool, areEnough func([]protocol.Vote) bool, computeDigest func(*protocol.Vote) protocol.Hash,
 ) []protocol.Vote {
@@ -125,12 +130,24 @@ func (t *voteTally) finishCollection(
 		marginMissed := withMargin && len(c.votes) < record.Margin()
 		marginWait := t.timer.getMarginWait()
 		awaitsMargin := marginMissed && marginWait > 0 && t.activity.isMarginExpected()
+		isCommit := c == &t.commits
+		awaitsReport := awaitsMargin && isCommit && t.awaitMarginReport()
 		if awaitsMargin && !t.isDue(c.quorumTime.Add(marginWait)) {
+			break
+		}
+		c.isMarginLate = c.isMarginLate || marginMissed
+		if awaitsReport {
 			break
 		}
 		if c.verifyVotes(t.config.Verifier.Scheme(), t.committee.keys, computeDigest) {
 			if marginMissed {
 				t.counters.MarginMisses++
+			}
+			if marginMissed && isCommit {
+				t.reports.reportMarginLoss()
+			}
+			if c.isMarginLate && isCommit {
+				t.overrunHeight, t.marginOverrun = t.position.Height, max(t.now.Sub(c.quorumTime)-marginWait, 0)
 			}
 			c.complete = true
 			c.hasMarginWaitExpired = awaitsMargin

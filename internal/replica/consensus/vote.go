@@ -139,7 +139,7 @@ func (m *Machine) collectVotes() {
 		}
 	}
 	if certificate := m.votes.buildCertificate(&m.votes.commits, protocol.PhaseCommit, proposal); certificate != nil {
-		m.reports.margin.recordCertificate(len(m.votes.commits.votes) >= m.committee.record.Margin(), m.now, m.reports.getReportLifetime())
+		m.reports.margin.recordCertificate(!m.votes.commits.isMarginLate, m.now, m.reports.getReportLifetime())
 		if m.votes.commits.hasMarginWaitExpired {
 			m.activity.recordMissingVotes()
 		}

@@ -13,13 +13,19 @@ type votingState struct {
 	lock               *protocol.Certificate
 	vote               *voteMessage
 	timedOut           bool
+	// authorizedHeight is that of the resumeGuard. It is encoded only if it is not 0, which earlier releases require.
+	authorizedHeight protocol.BatchHeight
 }
 
 func (s *votingState) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(append(buffer, formatVersion), s.intact)
 	buffer = codec.AppendOptional(codec.AppendUvarint(buffer, s.height), s.timeoutCertificate)
 	buffer = codec.AppendOptional(codec.AppendOptional(buffer, s.lock), s.vote)
-	return codec.AppendBool(buffer, s.timedOut)
+	buffer = codec.AppendBool(buffer, s.timedOut)
+	if s.authorizedHeight == 0 {
+		return buffer
+	}
+	return codec.AppendUvarint(buffer, s.authorizedHeight)
 }
 
 func (s *votingState) Decode(reader *codec.Reader) {
@@ -32,6 +38,9 @@ func (s *votingState) Decode(reader *codec.Reader) {
 	s.lock = codec.ReadOptional[protocol.Certificate](reader)
 	s.vote = codec.ReadOptional[voteMessage](reader)
 	s.timedOut = reader.ReadBool()
+	if reader.Remaining() > 0 {
+		s.authorizedHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	}
 }
 
 func (m *Machine) encodeVotingState() []byte { return codec.Encode(m.getVotingState()) }
@@ -44,6 +53,9 @@ func (m *Machine) getVotingState() *votingState {
 	if m.locks.lock != nil {
 		state.lock = m.locks.lock.Certificate
 	}
+	if height := m.fence.guard.authorizedHeight; !state.intact && height > launchBatchCount {
+		state.authorizedHeight = height
+	}
 	return &state
 }
 
@@ -55,6 +67,9 @@ func (m *Machine) restoreVotingState(recovered Recovered) error {
 	state, err := codec.Decode[votingState](recovered.VotingState)
 	if err != nil {
 		return err
+	}
+	if !recovered.Damaged {
+		m.fence.guard.authorizedHeight = max(m.fence.guard.authorizedHeight, state.authorizedHeight)
 	}
 	// A node that has lost the certificate of its last position cannot prove that position to others, so
 	// its log counts as damaged. The proof needs no epoch record, which the repair of a store loses.

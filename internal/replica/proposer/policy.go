@@ -133,6 +133,8 @@ type AppliedBatch struct {
 	Lag time.Duration
 	// RoundTrip is the round trip time to the committee.
 	RoundTrip time.Duration
+	// MarginOverrun is an exceptional wait for late voters, which says nothing about the leader's speed.
+	MarginOverrun time.Duration
 }
 
 // RecordBatch adapts the cost limit, and returns the time from the batch's timestamp to now. isSlowLeader
@@ -161,7 +163,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	}
 	p.ownBatchCount++
 	slowDuration := max(slownessFactor*expectedDuration, p.predecessorDuration*3/2)
-	return totalDuration, p.ownBatchCount > handoverBatches && duration > slowDuration
+	return totalDuration, p.ownBatchCount > handoverBatches && duration-batch.MarginOverrun > slowDuration
 }
 
 // IsLeaderCensoring reports whether batches have omitted work for the censorship timeout

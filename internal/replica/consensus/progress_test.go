@@ -1,0 +1,167 @@
+package consensus
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// requireOldStateRefusal requires that no node certifies or serves anything, and that refusing ask for a resume statement.
+func (c *cluster) requireOldStateRefusal(t *testing.T, refusing []*node, cause string) {
+	t.Helper()
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	require.NoError(t, c.violation)
+	for _, n := range refusing {
+		require.ErrorIs(t, n.machine.Err(), ErrResumeStatementRequired)
+		require.ErrorContains(t, n.machine.Err(), cause)
+		require.ErrorContains(t, n.machine.Err(), `"cairn resume"`)
+		require.False(t, n.machine.canSign() || n.machine.CanServeReads())
+	}
+}
+
+// requireResume gives up the batches that no node has, and requires progress.
+func (c *cluster) requireResume(t *testing.T) {
+	t.Helper()
+	machine := c.nodes[0].machine
+	c.checker = newChecker()
+	for _, n := range c.nodes {
+		n.readHeight, n.disk.lastCommitVote = 0, nil
+	}
+	require.NoError(t, machine.AddResumeStatement(c.now, c.signResumeStatement(protocol.NewKnownBatch(&machine.highest.Header))))
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+func (c *cluster) createBackups() (backups []disk) {
+	for _, n := range c.nodes {
+		backups = append(backups, n.disk.createBackup())
+	}
+	return backups
+}
+
+func TestWipedMembersRefuseTheStateOfAnOldSurvivor(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		isSurvivorRunning, areRecordsLost bool
+		cause                             string
+	}{
+		"stopped survivor":                {false, false, "this node once logged batch"},
+		"disconnected survivor":           {true, false, "this node once logged batch"},
+		"stopped survivor, lost machines": {false, true, "no current progress record"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := launchCluster(t, 1, 4, 0)
+			survivor, wiped := c.nodes[0], c.nodes[1:]
+			survivor.side = 1
+			if !test.isSurvivorRunning {
+				survivor.killProcess()
+			}
+			require.True(t, c.runBatches(200, time.Minute))
+			for _, n := range wiped {
+				n.killProcess()
+				if test.areRecordsLost {
+					n.progress = Progress{}
+				}
+			}
+			survivor.side = 0
+			wipeNodes(wiped)
+			c.startStoppedNodes()
+			c.requireOldStateRefusal(t, wiped, test.cause)
+
+			c.requireResume(t)
+			c.killAllNodes()
+			c.startStoppedNodes()
+			require.NoError(t, c.runUntilVoting(5*time.Second), "a power loss below the discarded height")
+		})
+	}
+}
+
+func TestMembersRefuseBackupsOnEveryNode(t *testing.T) {
+	t.Parallel()
+	c, _, _ := launchClusterWithArchive(t)
+	backups := c.createBackups()
+	require.True(t, c.runBatches(20, 5*time.Second))
+	c.killAllNodes()
+	for index, n := range c.nodes {
+		n.restartWithDisk(backups[index])
+	}
+	c.requireOldStateRefusal(t, c.nodes, "this node once logged batch")
+	c.requireResume(t)
+}
+
+func TestMembersRefuseLogsThatTheyHaveNotHosted(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	c.killAllNodes()
+	for _, n := range c.nodes {
+		n.progress.WasUnhosted = true
+	}
+	c.startStoppedNodes()
+	c.requireOldStateRefusal(t, c.nodes, "no member's log is intact")
+}
+
+func TestRecordedBatchThatTheSurvivorHasOnlyLockedNeedsNoStatement(t *testing.T) {
+	t.Parallel()
+	for _, restartsSurvivor := range []bool{false, true} {
+		c := launchCluster(t, 1, 4, 0)
+		followers, leader := c.listFollowers(), c.findLeader()
+		survivor, height := followers[0], c.certifiedHeight+1
+		c.filter = func(_, _ *node, sent message) bool { return sent.getKind() != kindCommit }
+		require.True(t, c.runUntil(time.Second, func() bool { return leader.progress.Record.Height == height }))
+		c.filter = nil
+		wipeNodes(append(followers[1:], leader))
+		if restartsSurvivor {
+			survivor.restartWithDisk(survivor.disk)
+		}
+		require.Less(t, survivor.disk.getHeight(), height)
+		require.NoError(t, c.runUntilVoting(5*time.Second))
+	}
+}
+
+func TestRecordOfADiscardedBatchDoesNotBlockItsNode(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	n := c.nodes[0]
+	n.killProcess()
+	n.progress.Record.Height += 1_000_000
+	require.True(t, c.runBatches(2, 5*time.Second))
+	n.startProcess()
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+func TestLaunchNeedsAWritableProgressRecord(t *testing.T) {
+	t.Parallel()
+	c := newCluster(1, 4, 0)
+	n := c.nodes[0]
+	n.progress.Err = syscall.EROFS
+	c.startStoppedNodes()
+	require.False(t, c.runBatches(1, 5*time.Second))
+	require.ErrorIs(t, n.machine.Err(), syscall.EROFS)
+
+	n.progress.Err = nil
+	n.restartWithDisk(n.disk)
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+func TestSoleMemberWaitsForEveryConfiguredValidator(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 1, 1)
+	founder, successor := c.nodes[0], c.nodes[1]
+	founder.validators = []protocol.PublicKey{founder.signer.PublicKey(), successor.signer.PublicKey()}
+	backup, progress := founder.disk.createBackup(), founder.progress
+	c.targetEpoch = 1
+	require.True(t, c.runBatches(20, 5*time.Second))
+
+	successor.side, founder.progress = 1, progress
+	founder.restartWithDisk(backup)
+	c.runFor(2 * c.timing.LongFenceGrace)
+	require.NoError(t, c.violation)
+	require.Equal(t, founder.validators[1:], founder.machine.Status().WaitingFor)
+
+	successor.side = 0
+	require.NoError(t, c.runUntilVoting(time.Minute))
+}

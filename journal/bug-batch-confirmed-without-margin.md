@@ -1,0 +1,26 @@
+# A short lag and a mass wipe silently lost a credited payment
+
+**Found by** the simulator, and shown on separate processes by an independent model tester who checked the clients' record.
+
+**Symptom.** Two of eight validators were cut off for 0.3 s, and the other six were wiped. A credited payment was gone, although the
+leader had reported `margin_missed: false`.
+
+**Cause.** A collector released a certificate without the durability margin after 80 ms, but reported the loss only after three such certificates.
+
+**Fix.** A collector sends its report to every peer before any commit certificate that lacks the margin, and a replica publishes it before
+it applies the batch. While the missing members still count as voting, the first such certificate waits three margin waits for them, and one
+more after the report. If the signers are wiped after that, the [progress record](bug-stopped-member-rolls-network-back.md) halts the partition
+with a report. The payment is then lost, but not silently; a bare quorum must be able to confirm payments.
+
+**Tests.** `TestCertificateWithoutTheMarginFollowsTheReportOfItsLoss`, `TestLagOfTheSurvivorsBelowFourMarginWaitsCertifiesNothing`,
+`TestStatusShowsTheLostMarginBeforeAClientHearsOfABatchWithoutIt`.
+
+**Cost** (computed from the intervals, not measured on machines). None while the margin is prompt, or after its loss is reported. When
+a quarter of the members fall silent, one batch waits 320 ms instead of 80 ms. Members that are late by less can delay two of every eight
+batches by up to 240 ms without a report.
+
+**Failed attempt.** With the longer wait alone, the leader judged itself slow and resigned, which two existing tests caught. The extra
+wait no longer counts as its own time.
+
+**Rejected by reasoning.** Certifying at once and delaying only the answers needs a second visible height in reads, streams and delivery.
+A wait that grows with the round timeout would let a late voter raise each with the other.
