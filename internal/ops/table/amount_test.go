@@ -48,3 +48,35 @@ func TestUnambiguousAmountsAreAccepted(t *testing.T) {
 	}
 	require.NoError(t, readAmounts("to,amount,reference\n2,12,50\n", 0))
 }
+
+func TestUnquotedCommaNeverSelectsAnotherValue(t *testing.T) {
+	for _, text := range []string{
+		"to,gross,amount,reference\n2,1,200.00,950.00,",
+		"to,gross,amount,reference\n2,$1,200.00,950.00",
+		"to,gross,amount,reference,note\n2,1,000,000.00,950.00",
+		"to,gross,tax,name,amount,reference,note\n2,5,200.00,1,100.00,Ada,950.00",
+		"to,hours,amount,reference\n2,7,5,950.00",
+		"amount,gross,to,reference\n950.00,1,200,2",
+		"to,reference,amount,note\n2,Invoices 17,18,950.00,",
+		"to,amount,reference\n1,234,50.00,",
+		"to,amount,reference\n2,1,250.00 XTS,",
+		"to,amount,reference\n2,1,250.00 EUR",
+		"to,amount,reference\n2,1,250.00 before tax,",
+		"to,amount,reference\n2,12,50 €",
+		"to,amount,reference\n2,1,250.-",
+		"to,amount,reference,note\n2,1,25,000.00",
+	} {
+		require.ErrorContains(t, readAmounts(text, 2), "could be", text)
+	}
+}
+
+func TestAdjacentNumbersWithOneReadingAreAccepted(t *testing.T) {
+	for _, text := range []string{
+		"to,amount,reference\n2,250,salary,\n2,250.00,1001\n2,100,1 March\n2,100,03/2027\n2,100,250 Main Street\n2,250,,\n",
+		"employee,to,amount,reference\n17,250,100,salary\n17,250,100.00,1001\n",
+		"to,date,amount,reference\n2,2027-01-31,950.00,1001\n",
+		"to,gross,amount,reference\n2,\"1,200.00\",950.00,\n2,900,750.00,March\n2,900,750.00,\n2,900,750.00,2027-03\n",
+	} {
+		require.NoError(t, readAmounts(text, 2), text)
+	}
+}

@@ -17,6 +17,8 @@ type header struct {
 	line       int
 	separator  rune
 	fieldCount int
+	// paddedFieldCount includes the blank fields at the end of the line.
+	paddedFieldCount int
 	// requiredFieldCount is the number of fields up to the last required column.
 	requiredFieldCount int
 	columns            []Column
@@ -71,7 +73,7 @@ func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 }
 
 func matchHeader(fields []string, columns []Column) *header {
-	matched := &header{fieldCount: countFields(fields), columns: columns, indexes: map[string]int{}}
+	matched := &header{fieldCount: countFields(fields), paddedFieldCount: len(fields), columns: columns, indexes: map[string]int{}}
 	isKnown := map[int]bool{}
 	for _, column := range columns {
 		indexes, statedCurrency := column.findFields(fields)

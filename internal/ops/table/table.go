@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -32,13 +31,6 @@ const (
 	numberSeparators = ".,' \u00a0\u202f"
 )
 
-var (
-	// splitAtThousands matches the first two groups of a number such as 1,250.00.
-	splitAtThousands = regexp.MustCompile(`^[1-9]\d{0,2},\d{3}(\.\d+)?$`)
-	// splitAtDecimals matches a number with a decimal comma.
-	splitAtDecimals = regexp.MustCompile(`^\d+([.'’\p{Zs}]\d{3})*,\d+$`)
-)
-
 // Column describes one column. Headers match whatever their letter case, spaces and punctuation.
 type Column struct {
 	Name    string
@@ -49,7 +41,7 @@ type Column struct {
 	// another currency in its title, its header or an unknown column is refused.
 	Currency string
 	// AllowsSeparators marks numbers that may have thousands separators and up to Scale decimals.
-	// A row is refused if such a number could continue beyond the comma that ends its field.
+	// In a table with such a column, a row is refused if one of its commas could be part of a value.
 	AllowsSeparators bool
 	Scale            uint8
 }
@@ -140,10 +132,8 @@ func (r *Row) visitIfNotEmpty(visit func(*Row) error) error {
 	if err := r.checkJoinedRows(); err != nil {
 		return err
 	}
-	for _, column := range r.header.columns {
-		if err := r.checkSplitNumber(column); err != nil {
-			return err
-		}
+	if err := r.checkSplitValues(); err != nil {
+		return err
 	}
 	for _, column := range r.header.unknown {
 		if err := column.checkRow(r, r.header.currency); err != nil {
@@ -152,22 +142,6 @@ func (r *Row) visitIfNotEmpty(visit func(*Row) error) error {
 	}
 	err := visit(r)
 	return cmp.Or(r.err, err)
-}
-
-// checkSplitNumber returns an error if the row is also complete when the value
-// in column, the comma and the next field are read as one number.
-func (r *Row) checkSplitNumber(column Column) error {
-	index, isPresent := r.header.indexes[column.Name]
-	if !isPresent || !column.AllowsSeparators || r.header.separator != ',' || countFields(r.fields) <= r.header.requiredFieldCount {
-		return nil
-	}
-	value, next := r.getField(index), r.getField(index+1)
-	joined := value + "," + next
-	isNumber := splitAtThousands.MatchString(joined) || len(next) <= int(column.Scale) && splitAtDecimals.MatchString(joined)
-	if isNumber && bytes.Contains(r.source, []byte(joined)) {
-		return fmt.Errorf("%s could be %s or %s; put it in double quotes, or separate the fields with semicolons", column.Name, value, joined)
-	}
-	return nil
 }
 
 // getField returns the field at index without surrounding space. A row may omit its last fields.
