@@ -62,7 +62,8 @@ func (c *Client) decodeBlockProof(ctx context.Context, encoded []byte, id ChainI
 type StreamOptions struct {
 	// After is the cursor: the stream starts in the next batch. 0 is genesis.
 	After BatchHeight
-	// ResumeToken replaces After with a stored cursor, which is refused in another network, chain or partition.
+	// ResumeToken replaces After with a stored cursor, which is refused in another network, chain or
+	// partition, and if a disaster recovery has discarded the history before it.
 	ResumeToken string
 	// Last, if positive, is the last batch that StreamBatches returns.
 	Last BatchHeight
@@ -75,10 +76,10 @@ type StreamOptions struct {
 	PreferArchives bool
 }
 
-func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) error {
-	height, err := scope.ResolveCursor(uint64(o.After), o.ResumeToken)
-	o.After = BatchHeight(height)
-	return err
+func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) (apiconv.Cursor, error) {
+	cursor, err := scope.ResolveCursor(uint64(o.After), o.ResumeToken)
+	o.After = BatchHeight(cursor.Height)
+	return cursor, err
 }
 
 // getMinStreamHeight returns the height that a stream which ends at a node's current one must reach, to keep reads monotonic.
@@ -92,7 +93,12 @@ func (c *Client) getMinStreamHeight(partition PartitionID, options StreamOptions
 // FormatResumeToken returns the StreamOptions.ResumeToken with which StreamBatches continues after batch.
 func FormatResumeToken(batch *CertifiedBatch) string {
 	header := &batch.Certificate.Header
-	return apiconv.NewPartitionScope(header.Network, header.Partition).FormatToken(uint64(header.Height))
+	return apiconv.NewPartitionScope(header.Network, header.Partition).FormatToken(newBatchCursor(batch))
+}
+
+func newBatchCursor(batch *CertifiedBatch) apiconv.Cursor {
+	header := &batch.Certificate.Header
+	return apiconv.NewCursor(uint64(header.Height), header.ComputeHash().String())
 }
 
 // StreamBatches calls visit for each batch of partition, in order and without gaps,
@@ -102,21 +108,25 @@ func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, optio
 	if err := c.checkPartition(partition); err != nil {
 		return err
 	}
-	if err := options.resolveCursor(apiconv.NewPartitionScope(c.network.ID, partition)); err != nil {
+	cursor, err := options.resolveCursor(apiconv.NewPartitionScope(c.network.ID, partition))
+	if err != nil {
 		return err
 	}
 	var minHeight uint64
 	if options.Last == 0 {
 		minHeight = c.getMinStreamHeight(partition, options)
 	}
-	err := receiveStream(ctx, c, partition, options, visit,
+	err = receiveStream(ctx, c, partition, options, visit,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*batchStream, error) {
 			return openBatchStream(ctx, endpoint, partition, options, minHeight)
 		},
 		func(response *cairnv1.StreamBatchesResponse) (*CertifiedBatch, error) {
 			batch, err := c.decodeBatch(ctx, response, partition, options.After+1)
 			if err == nil {
-				options.After++
+				err = cursor.CheckHash(batch.Certificate.Header.Parent.String())
+			}
+			if err == nil {
+				options.After, cursor = options.After+1, newBatchCursor(batch)
 				c.observeHeight(partition, uint64(options.After))
 			}
 			return batch, err
@@ -153,7 +163,7 @@ func (c *Client) decodeBatch(ctx context.Context, response *cairnv1.StreamBatche
 type ChainUpdate struct {
 	// Cursor is the value of StreamOptions.After that resumes after this update.
 	Cursor BatchHeight
-	// ResumeToken is Cursor with its network and chain. Store it for StreamOptions.ResumeToken.
+	// ResumeToken is Cursor with its network, chain and history. Store it for StreamOptions.ResumeToken.
 	ResumeToken string
 	// Blocks is empty if the update only advances the cursor. Payments and events
 	// that arrived are in Consumed, and those that left are in Outgoing.
@@ -169,41 +179,95 @@ type ChainUpdate struct {
 // without blocks advance the cursor.
 func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptions, visit func(ChainUpdate) error) error {
 	scope := apiconv.NewChainScope(c.network.ID, id)
-	if err := options.resolveCursor(scope); err != nil {
+	cursor, err := options.resolveCursor(scope)
+	if err != nil {
 		return err
 	}
-	cursor, partition := options.After, c.network.PartitionOf(id)
+	partition := c.network.PartitionOf(id)
 	minHeight := c.getMinStreamHeight(partition, options)
+	// unchecked is the current node, until its history is known to continue that of cursor.
+	var unchecked *nodepool.Endpoint
 	return receiveStream(ctx, c, partition, options, visit,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.WatchChainResponse], error) {
+			unchecked = endpoint
 			return endpoint.Service.WatchChain(ctx, &cairnv1.WatchChainRequest{
-				Chain: uint64(id), AfterBatchHeight: uint64(cursor), Follow: options.Follow, MinBatchHeight: minHeight,
+				Chain: uint64(id), AfterBatchHeight: cursor.Height, Follow: options.Follow, MinBatchHeight: minHeight,
 				Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
 			})
 		},
 		func(response *cairnv1.WatchChainResponse) (ChainUpdate, error) {
-			update, height := ChainUpdate{Cursor: cursor}, BatchHeight(response.BatchHeight)
-			for _, encoded := range response.Proofs {
-				proof, err := c.decodeBlockProof(ctx, encoded, id, height)
-				if err != nil {
-					return update, err
-				}
-				block, count := proof.Block, len(update.Blocks)
-				if height <= cursor || block.PreviousBatch > update.Cursor || count > 0 && uint64(block.Height) != update.Blocks[count-1].Height+1 {
-					return update, newProofError("block %d of chain %d in batch %d does not follow cursor %d", block.Height, id, height, cursor)
-				}
-				update.Blocks = append(update.Blocks, apiconv.DescribeBlock(block, block.ComputeHash()))
-				update.Cursor, update.Timestamp = height, proof.Certificate.Header.Timestamp.Time()
+			update, next, err := c.decodeChainUpdate(ctx, id, cursor, response)
+			switch {
+			case err != nil || len(update.Blocks) > 0:
+				unchecked = nil
+			case unchecked != nil && (response.TimestampMs > 0 || response.BatchHeight > cursor.Height): // The node's search has ended.
+				err, unchecked = c.checkIdleChain(ctx, unchecked, id, cursor, options.Validator), nil
 			}
-			if c.config.TrustNodes {
-				update.Cursor = height
+			if err != nil {
+				return update, err
 			}
-			if update.Cursor > cursor { // The caller's own cursor is unverified.
-				c.observeHeight(partition, uint64(update.Cursor))
+			if next.Height > cursor.Height { // The caller's own cursor is unverified.
+				c.observeHeight(partition, next.Height)
 			}
-			cursor, update.ResumeToken = update.Cursor, scope.FormatToken(uint64(update.Cursor))
+			cursor = next
+			if reported, err := scope.ResolveCursor(0, response.ResumeToken); err == nil && next.HashPrefix == "" {
+				next.HashPrefix = reported.HashPrefix // No block has arrived yet. A false hash can only cause a refusal.
+			}
+			update.Cursor, update.ResumeToken = BatchHeight(next.Height), scope.FormatToken(next)
 			return update, nil
 		})
+}
+
+// decodeChainUpdate returns the blocks of response, which must follow cursor, and the cursor after them.
+func (c *Client) decodeChainUpdate(ctx context.Context, id ChainID, cursor apiconv.Cursor, response *cairnv1.WatchChainResponse,
+) (update ChainUpdate, next apiconv.Cursor, err error) {
+	next, height := cursor, response.BatchHeight
+	for _, encoded := range response.Proofs {
+		proof, err := c.decodeBlockProof(ctx, encoded, id, BatchHeight(height))
+		if err != nil {
+			return update, next, err
+		}
+		block, count := proof.Block, len(update.Blocks)
+		if height <= cursor.Height || uint64(block.PreviousBatch) > next.Height || count > 0 && uint64(block.Height) != update.Blocks[count-1].Height+1 {
+			return update, next, newProofError("block %d of chain %d in batch %d does not follow cursor %d", block.Height, id, height, cursor.Height)
+		}
+		if err := next.CheckHash(block.Previous.String()); err != nil {
+			return update, next, err
+		}
+		described := apiconv.DescribeBlock(block, block.ComputeHash())
+		update.Blocks, update.Timestamp = append(update.Blocks, described), proof.Certificate.Header.Timestamp.Time()
+		next = apiconv.NewCursor(height, described.Hash)
+	}
+	if c.config.TrustNodes {
+		next.Height = height
+	}
+	return update, next, nil
+}
+
+// checkIdleChain checks cursor against the latest block of chain id, for which endpoint has sent no later one.
+func (c *Client) checkIdleChain(ctx context.Context, endpoint *nodepool.Endpoint, id ChainID, cursor apiconv.Cursor, validator *PublicKey) error {
+	if cursor.HashPrefix == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	checkState := func(state *cairnv1.Chain) error {
+		if state.GetBatchHeight() > cursor.Height {
+			return nil // The link of the next block decides.
+		}
+		return cursor.CheckHash(state.GetBlockHash())
+	}
+	response, err := endpoint.Service.GetChain(ctx, &cairnv1.GetChainRequest{
+		Chain: uint64(id), Options: &cairnv1.ReadOptions{MinBatchHeight: cursor.Height, Routing: endpoint.SelectRouting()},
+	})
+	if err != nil || checkState(response.Chain) == nil {
+		return err
+	}
+	// A refusal ends the stream, so it needs a verified state.
+	if response, err = c.GetChain(ctx, id, ReadOptions{MinBatchHeight: BatchHeight(cursor.Height), Validator: validator}); err != nil {
+		return err
+	}
+	return checkState(response.Chain)
 }
 
 // receiveStream passes each response through decode to visit. open must resume after

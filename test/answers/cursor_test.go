@@ -2,9 +2,11 @@ package answers
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
@@ -49,4 +51,46 @@ func TestResumeTokenIsBoundToItsNetworkAndChain(t *testing.T) {
 	require.Contains(t, stderr, "is from network")
 	err := drainStream(later.connectNode(later.ListNodes()[0]).WatchChain(later.ctx, &cairnv1.WatchChainRequest{Chain: 2, ResumeToken: update.ResumeToken}))
 	require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrInvalidRequest)
+}
+
+func TestNodeRefusesResumeTokenOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.NodesPerValidator = 2 })
+	n.requireStatus(client.StatusCredited, n.signTransfer(1, 2, 1))
+	n.WaitUntilDrained(n.ListNodes())
+	// One of a validator's two nodes forwards each stream.
+	for _, node := range n.ListNodes()[:2] {
+		service := n.connectNode(node)
+		for _, resume := range []func(token string) (string, error){
+			func(token string) (string, error) {
+				return readLastToken(service.WatchChain(n.ctx, &cairnv1.WatchChainRequest{Chain: 2, ResumeToken: token}))
+			},
+			func(token string) (string, error) {
+				return readLastToken(service.StreamBatches(n.ctx, &cairnv1.StreamBatchesRequest{ResumeToken: token, LastBatchHeight: uint64(1 + min(len(token), 1))}))
+			},
+		} {
+			token, err := resume("")
+			require.NoError(t, err)
+			parts := strings.Split(token, ".")
+			require.Len(t, parts, 4)
+			releasedToken := strings.Join(parts[:3], ".")
+			for _, valid := range []string{token, releasedToken} {
+				_, err = resume(valid)
+				require.NoError(t, err)
+			}
+			_, err = resume(releasedToken + ".0123456789abcdef")
+			require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrInvalidRequest)
+			require.ErrorContains(t, err, "discarded")
+		}
+	}
+}
+
+func readLastToken[T any](stream *connect.ServerStreamForClient[T], err error) (token string, _ error) {
+	if err != nil {
+		return "", err
+	}
+	for stream.Receive() {
+		token = any(stream.Msg()).(interface{ GetResumeToken() string }).GetResumeToken()
+	}
+	return token, errors.Join(stream.Err(), stream.Close())
 }

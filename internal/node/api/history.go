@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -55,22 +56,58 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 	}
 }
 
-// resolveCursor replaces a request's token with its height. It refuses a height that this network
-// has not reached: once it has, a stream would silently skip the batches up to that height.
-func (s *Server) resolveCursor(to destination, scope apiconv.CursorScope, height *uint64, token *string) (err error) {
-	if *height, err = scope.ResolveCursor(*height, *token); err != nil {
-		return err
+// streamCursor keeps the cursor fields of a stream's request at the point from which any node can resume.
+type streamCursor struct {
+	scope  apiconv.CursorScope
+	height *uint64
+	// token is empty unless the cursor has a hash.
+	token *string
+	// includesHash is false while the network may have nodes that refuse a token with a hash.
+	includesHash bool
+}
+
+func (c *streamCursor) advanceTo(cursor apiconv.Cursor) {
+	*c.height, *c.token = cursor.Height, ""
+	if cursor.HashPrefix != "" {
+		*c.token = c.scope.FormatToken(cursor)
 	}
-	*token = ""
+}
+
+// checkHash is Cursor.CheckHash at the current position.
+func (c *streamCursor) checkHash(hash protocol.Hash) error {
+	cursor, err := c.scope.ResolveCursor(*c.height, *c.token)
+	return cmp.Or(err, cursor.CheckHash(hash.String()))
+}
+
+// normalizeToken rewrites the token of a response at height, which may be another node's, and returns its cursor.
+func (c *streamCursor) normalizeToken(height uint64, token *string) apiconv.Cursor {
+	cursor, err := c.scope.ResolveCursor(0, *token)
+	if err != nil || cursor.Height != height || !c.includesHash {
+		cursor = apiconv.Cursor{Height: height}
+	}
+	*token = c.scope.FormatToken(cursor)
+	return cursor
+}
+
+// resolveCursor sets a request's height to that of its token. It refuses a height that this network
+// has not reached: once it has, a stream would silently skip the batches up to that height.
+func (s *Server) resolveCursor(to destination, scope apiconv.CursorScope, height *uint64, token *string) (*streamCursor, error) {
+	start, err := scope.ResolveCursor(*height, *token)
+	if err != nil {
+		return nil, err
+	}
+	cursor := &streamCursor{scope, height, token, start.HashPrefix != "" || s.config.Verifier.LatestEpoch().ProtocolVersion >= protocol.Version3}
+	cursor.advanceTo(start)
 	p := s.partitions[to.partition]
 	if p == nil || *height <= uint64(p.replica.Status().Consensus.CertifiedHeight)+1 {
-		return nil
+		return cursor, nil
 	}
 	// After a failed survey, the stream itself fails with a retryable error.
 	if limit, err := s.surveyHeight(to.partition, time.Now()); err == nil && *height > limit {
-		return newRequestError("cursor %d is above batch %d, the latest of partition %d: it is from another network or partition", *height, limit-1, to.partition)
+		return nil, newRequestError("cursor %d is above batch %d, the latest of partition %d: it is from another network or partition, or from before a recovery",
+			*height, limit-1, to.partition)
 	}
-	return nil
+	return cursor, nil
 }
 
 // waitForBatch returns the partition's height once it is above height.
@@ -97,23 +134,24 @@ func (s *Server) StreamBatches(ctx context.Context, request *cairnv1.StreamBatch
 		return err
 	}
 	scope := apiconv.NewPartitionScope(s.network.ID, to.partition)
-	if err := s.resolveCursor(to, scope, &request.AfterBatchHeight, &request.ResumeToken); err != nil {
+	cursor, err := s.resolveCursor(to, scope, &request.AfterBatchHeight, &request.ResumeToken)
+	if err != nil {
 		return err
 	}
 	send := func(response *cairnv1.StreamBatchesResponse) error {
-		response.ResumeToken = scope.FormatToken(response.BatchHeight)
+		next := cursor.normalizeToken(response.BatchHeight, &response.ResumeToken)
 		if err := stream.Send(response); err != nil {
 			return err
 		}
-		request.AfterBatchHeight = response.BatchHeight
+		cursor.advanceTo(next)
 		return nil
 	}
-	return s.serveOrForward(to, func(p *partition) error { return p.streamBatches(ctx, request, send) },
+	return s.serveOrForward(to, func(p *partition) error { return p.streamBatches(ctx, request, cursor, send) },
 		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.StreamBatches))
 }
 
 // streamBatches relies on send to advance request.AfterBatchHeight.
-func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBatchesRequest, send func(*cairnv1.StreamBatchesResponse) error) error {
+func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBatchesRequest, cursor *streamCursor, send func(*cairnv1.StreamBatchesResponse) error) error {
 	// A range with an explicit end does not depend on the node being current.
 	position, err := p.readPosition(ctx, &cairnv1.ReadOptions{
 		MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight), AllowStale: request.LastBatchHeight > 0,
@@ -142,8 +180,13 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 		if err != nil {
 			return err
 		}
+		header := &batch.Certificate.Header
+		if err := cursor.checkHash(header.Parent); err != nil {
+			return cmp.Or(p.checkCertificate(batch.Certificate), err)
+		}
 		response, err := p.describeBatch(batch, request.Encoding)
 		if err == nil {
+			response.ResumeToken = cursor.scope.FormatToken(apiconv.NewCursor(response.BatchHeight, header.ComputeHash().String()))
 			err = send(response)
 		}
 		if err != nil {
@@ -171,36 +214,39 @@ func (p *partition) describeBatch(batch *protocol.CertifiedBatch, encoding cairn
 func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
 	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
 	scope := apiconv.NewChainScope(s.network.ID, protocol.ChainID(request.Chain))
-	if err := s.resolveCursor(to, scope, &request.AfterBatchHeight, &request.ResumeToken); err != nil {
+	cursor, err := s.resolveCursor(to, scope, &request.AfterBatchHeight, &request.ResumeToken)
+	if err != nil {
 		return err
 	}
 	var sentAt time.Time
 	send := func(response *cairnv1.WatchChainResponse) error {
+		next := cursor.normalizeToken(response.BatchHeight, &response.ResumeToken)
 		if len(response.Blocks)+len(response.Proofs) > 0 || time.Since(sentAt) >= cursorInterval {
-			sentAt, response.ResumeToken = time.Now(), scope.FormatToken(response.BatchHeight)
+			sentAt = time.Now()
 			if err := stream.Send(response); err != nil {
 				return err
 			}
 		}
-		request.AfterBatchHeight = response.BatchHeight
+		cursor.advanceTo(next)
 		return nil
 	}
-	return s.serveOrForward(to, func(p *partition) error { return p.watchChain(ctx, request, send) },
+	return s.serveOrForward(to, func(p *partition) error { return p.watchChain(ctx, request, cursor, send) },
 		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.WatchChain))
 }
 
 // watchChain relies on send to advance request.AfterBatchHeight and to limit the
 // rate of responses without blocks.
-func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainRequest, send func(*cairnv1.WatchChainResponse) error) error {
+func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainRequest, cursor *streamCursor, send func(*cairnv1.WatchChainResponse) error) error {
 	for {
 		current, position, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight)})
 		if err != nil {
 			return err
 		}
-		if err := p.sendChainBlocks(ctx, request, current.BatchHeight(), send); err != nil {
+		if err := p.sendChainBlocks(ctx, request, cursor, current, send); err != nil {
 			return err
 		}
-		err = send(&cairnv1.WatchChainResponse{BatchHeight: position.BatchHeight, TimestampMs: position.TimestampMs})
+		token := cursor.scope.FormatToken(apiconv.NewCursor(position.BatchHeight, current.BlockHash().String()))
+		err = send(&cairnv1.WatchChainResponse{BatchHeight: position.BatchHeight, TimestampMs: position.TimestampMs, ResumeToken: token})
 		if err != nil || !request.Follow {
 			return err
 		}
@@ -210,13 +256,16 @@ func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainR
 	}
 }
 
-// sendChainBlocks sends the chain's blocks from the cursor to the batch at latest. It
+// sendChainBlocks sends the chain's blocks from the cursor to the latest of current. It
 // finds them by following each block's link to the previous one, so it reads no
 // batch without a block of the chain, and the pruning of such batches is harmless.
-func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchChainRequest, latest protocol.BatchHeight, send func(*cairnv1.WatchChainResponse) error) error {
+func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchChainRequest, cursor *streamCursor, current *chain.Chain,
+	send func(*cairnv1.WatchChainResponse) error,
+) error {
 	defer releaseStreamSlot(ctx)
 	var heights []protocol.BatchHeight
-	for height := latest; uint64(height) > request.AfterBatchHeight; {
+	hashAtCursor := current.BlockHash()
+	for height := current.BatchHeight(); uint64(height) > request.AfterBatchHeight; {
 		if err := renewStreamSlot(ctx); err != nil {
 			return err
 		}
@@ -227,11 +276,14 @@ func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchC
 		if len(blocks) == 0 {
 			return fmt.Errorf("batch %d of partition %d lacks the linked block of chain %d", height, p.id, request.Chain)
 		}
-		heights, height = append(heights, height), blocks[0].Block.PreviousBatch
+		heights, height, hashAtCursor = append(heights, height), blocks[0].Block.PreviousBatch, blocks[0].Block.Previous
 		// The client sees that the node is alive while a long search runs.
-		if err := send(&cairnv1.WatchChainResponse{BatchHeight: request.AfterBatchHeight}); err != nil {
+		if err := send(&cairnv1.WatchChainResponse{BatchHeight: request.AfterBatchHeight, ResumeToken: request.ResumeToken}); err != nil {
 			return err
 		}
+	}
+	if err := cursor.checkHash(hashAtCursor); err != nil {
+		return err
 	}
 	for _, height := range slices.Backward(heights) {
 		if err := renewStreamSlot(ctx); err != nil {
@@ -244,8 +296,10 @@ func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchC
 		response := &cairnv1.WatchChainResponse{BatchHeight: uint64(height)}
 		for _, block := range blocks {
 			response.TimestampMs = int64(block.Certificate.Header.Timestamp)
+			hash := block.Block.ComputeHash()
+			response.ResumeToken = cursor.scope.FormatToken(apiconv.NewCursor(response.BatchHeight, hash.String()))
 			if includesDecoded(request.Encoding) {
-				response.Blocks = append(response.Blocks, apiconv.DescribeBlock(block.Block, block.Block.ComputeHash()))
+				response.Blocks = append(response.Blocks, apiconv.DescribeBlock(block.Block, hash))
 			}
 			if includesCanonical(request.Encoding) {
 				proof, err := p.encodeBlockProof(block)

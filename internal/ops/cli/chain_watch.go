@@ -21,7 +21,7 @@ func newChainWatchCommand() *cobra.Command {
 		Use:   "watch (ID | --partition P)",
 		Short: "Print the payments and events of a chain or a partition as they are certified",
 		Long: "Print the payments and events of a chain or a partition as they are certified.\n" +
-			"Each line starts with a cursor: the batch height, the chain or partition, and the network.\n" +
+			"Each line starts with a cursor: the batch height, the chain or partition, the network, and a hash of the history.\n" +
 			"After the last line of a batch, pass it to --cursor to resume.\n" +
 			"With --json, the output is one JSON document per batch, and resume_token is the cursor.",
 		Args: cobra.MaximumNArgs(1),
