@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -23,11 +24,24 @@ type laggingNode struct {
 	cairnv1.UnimplementedCairnServiceHandler
 	height       atomic.Uint64
 	lookupReason cairnv1.ErrorReason
+	// historyID determines the hashes of the batches.
+	historyID byte
+}
+
+func (n *laggingNode) buildBatch(height uint64) *protocol.CertifiedBatch {
+	header := protocol.Header{Height: protocol.BatchHeight(height), Timestamp: protocol.Timestamp(height), Parent: protocol.Hash{n.historyID}}
+	if height > 1 {
+		header.Parent = n.buildBatch(height - 1).Certificate.Header.ComputeHash()
+	}
+	committee := protocoltest.NewCommittee(1, 1)
+	committee.Network = newLaggingGenesis().Network()
+	return committee.CertifyBatch(header, &protocol.Body{})
 }
 
 func (n *laggingNode) GetChannels(context.Context, *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
 	height := n.height.Add(1)
-	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: height, TimestampMs: int64(height)}}, nil
+	certificate := codec.Encode(n.buildBatch(height).Certificate)
+	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: height, TimestampMs: int64(height), Certificate: certificate}}, nil
 }
 
 func (n *laggingNode) ListChains(context.Context, *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
@@ -41,14 +55,7 @@ func (n *laggingNode) GetPayment(context.Context, *cairnv1.GetPaymentRequest) (*
 	return nil, cairnv1.NewError(n.lookupReason, "scripted").BuildStatus()
 }
 
-func connectToLaggingNode(t *testing.T, node *laggingNode) *connection {
-	t.Helper()
-	_, handler := cairnv1.NewCairnServiceHandler(node)
-	server := httptest.NewUnstartedServer(handler)
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
-	t.Cleanup(server.Close)
+func newLaggingGenesis() *client.Genesis {
 	member := protocol.Member{Name: "validator-0", Key: protocoltest.DeriveKey(1)}
 	document := &client.Genesis{
 		Name: "test", Currency: "EUR", Parameters: protocol.DefaultParameters(), Timestamp: 1, LaunchDeadline: 2, ManifestRoots: make([]merkle.Ref, 1),
@@ -58,6 +65,19 @@ func connectToLaggingNode(t *testing.T, node *laggingNode) *connection {
 		},
 	}
 	document.PartitionCount = 1
+	return document
+}
+
+func connectToLaggingNode(t *testing.T, node cairnv1.CairnServiceHandler) *connection {
+	t.Helper()
+	_, handler := cairnv1.NewCairnServiceHandler(node)
+	server := httptest.NewUnstartedServer(handler)
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	document := newLaggingGenesis()
+	member := document.Committee.Members[0]
 	connected, err := client.New(t.Context(), client.Config{
 		Genesis: document, TrustNodes: true, DisableDiscovery: true, Nodes: []client.Node{{Name: member.Name, Key: member.Key, Address: server.URL}},
 	})

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +21,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -31,10 +34,16 @@ const (
 	exportProgressFile = "summary.partial"
 	exportSummaryFile  = "summary.csv"
 	exportSummaryHead  = "chain,rows,opening_balance,closing_balance\n"
+	// exportHistoryFile has one resume token per partition, for a batch that follows the period.
+	exportHistoryFile = "history.txt"
+	// exportReplacedFile is the summary of an export without exportHistoryFile, while that export is repeated.
+	exportReplacedFile = "summary.replaced"
 	// exportConcurrency is the number of statements in progress.
 	exportConcurrency     = 16
 	periodEndPollInterval = 100 * time.Millisecond
 )
+
+var summaryLinePattern = regexp.MustCompile(`^\d+,\d+(,\d+(\.\d+)?){2}\n$`)
 
 type exportReport struct {
 	ChainCount int `json:"chains"`
@@ -67,7 +76,7 @@ func prepareExport(directory, period string) (map[client.ChainID]string, error) 
 		}
 		for line := range strings.Lines(string(content)) {
 			text, _, _ := strings.Cut(line, ",")
-			if id, err := parseChainID(text); err == nil && strings.HasSuffix(line, "\n") {
+			if id, err := parseChainID(text); err == nil && summaryLinePattern.MatchString(line) {
 				if _, err := os.Stat(filepath.Join(directory, text+".csv")); err == nil {
 					lines[id] = line
 				}
@@ -75,6 +84,64 @@ func prepareExport(directory, period string) (map[client.ChainID]string, error) 
 		}
 	}
 	return lines, nil
+}
+
+// bindExportHistory returns an error unless the statements in lines are from the network's present history,
+// which a disaster recovery can change. If directory records no history, it clears lines and records one.
+// The client must have seen the end of the period.
+func bindExportHistory(ctx context.Context, network *connection, directory string, lines map[client.ChainID]string) error {
+	path := filepath.Join(directory, exportHistoryFile)
+	stored, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if tokens := strings.Fields(string(stored)); len(lines) > 0 && len(tokens) == network.Genesis().PartitionCount {
+		return checkExportHistory(ctx, network, directory, tokens)
+	}
+	var content []byte
+	for partition := range client.PartitionID(network.Genesis().PartitionCount) {
+		certificate, err := network.GetCertificate(ctx, partition, client.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		cursor := apiconv.NewCursor(uint64(certificate.Header.Height), certificate.Header.ComputeHash().String())
+		content = fmt.Appendln(content, apiconv.NewPartitionScope(network.Network().ID, partition).FormatToken(cursor))
+	}
+	clear(lines)
+	for _, name := range []string{exportProgressFile, exportSummaryFile} {
+		if err := os.Rename(filepath.Join(directory, name), filepath.Join(directory, exportReplacedFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return config.WriteFile(path, content, config.PublicFileMode)
+}
+
+func checkExportHistory(ctx context.Context, network *connection, directory string, tokens []string) error {
+	for index, token := range tokens {
+		partition := client.PartitionID(index)
+		cursor, err := apiconv.NewPartitionScope(network.Network().ID, partition).ResolveCursor(0, token)
+		if err == nil {
+			options := client.StreamOptions{ResumeToken: token, Last: client.BatchHeight(cursor.Height + 1)}
+			err = network.StreamBatches(ctx, partition, options, func(*client.CertifiedBatch) error { return nil })
+		}
+		if errors.Is(err, client.ErrInvalidRequest) {
+			return fmt.Errorf("%s holds statements of a history that partition %d no longer has; choose another directory (%w)", directory, partition, err)
+		}
+		if err != nil {
+			return fmt.Errorf("compare the history of partition %d with that of %s: %w", partition, directory, err)
+		}
+	}
+	return nil
+}
+
+// newLineAppender returns a function that writes one line to output. After a failure, which may
+// leave part of a line, it writes nothing more: a bufio.Writer keeps its first error.
+func newLineAppender(output io.Writer) func(line string) error {
+	writer := bufio.NewWriter(output)
+	return func(line string) error {
+		_, _ = writer.WriteString(line) // Flush returns the error.
+		return writer.Flush()
+	}
 }
 
 func formatSummary(lines map[client.ChainID]string) []byte {
@@ -149,6 +216,9 @@ func exportStatements(ctx context.Context, network *connection, from, to time.Ti
 	if err != nil {
 		return nil, err
 	}
+	if err := bindExportHistory(ctx, network, directory, lines); err != nil {
+		return nil, err
+	}
 	report := &exportReport{ChainCount: len(ids), ResumedCount: len(lines), Summary: filepath.Join(directory, exportSummaryFile)}
 	ids = slices.DeleteFunc(ids, func(id client.ChainID) bool { return lines[id] != "" })
 	progressPath := filepath.Join(directory, exportProgressFile)
@@ -160,6 +230,7 @@ func exportStatements(ctx context.Context, network *connection, from, to time.Ti
 		return nil, err
 	}
 	var mutex sync.Mutex
+	appendLine := newLineAppender(progress)
 	showProgress, scale := newProgressPrinter(network.command, "statements"), network.Genesis().Scale
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(exportConcurrency)
@@ -176,8 +247,7 @@ func exportStatements(ctx context.Context, network *connection, from, to time.Ti
 			defer mutex.Unlock()
 			lines[id] = fmt.Sprintf("%d,%d,%s,%s\n", id, written.RowCount, formatDecimal(uint64(written.OpeningBalance), scale), formatDecimal(uint64(written.ClosingBalance), scale))
 			showProgress(uint64(len(lines)-report.ResumedCount), uint64(len(ids)))
-			_, err = progress.WriteString(lines[id])
-			return err
+			return appendLine(lines[id])
 		})
 	}
 	if err := errors.Join(group.Wait(), ctx.Err(), progress.Close()); err != nil {
@@ -186,5 +256,5 @@ func exportStatements(ctx context.Context, network *connection, from, to time.Ti
 	if err := config.WriteFile(report.Summary, formatSummary(lines), config.PublicFileMode); err != nil {
 		return nil, err
 	}
-	return report, os.Remove(progressPath)
+	return report, errors.Join(os.Remove(progressPath), os.RemoveAll(filepath.Join(directory, exportReplacedFile)))
 }

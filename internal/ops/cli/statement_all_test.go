@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// statementNode reports its historyID as every balance.
+type statementNode struct{ laggingNode }
+
+func (n *statementNode) StreamStatement(_ context.Context, request *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	return stream.Send(&cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: request.ToMs, OpeningBalance: uint64(n.historyID)}})
+}
+
+func (n *statementNode) StreamBatches(_ context.Context, request *cairnv1.StreamBatchesRequest, stream *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
+	batch := n.buildBatch(request.AfterBatchHeight + 1)
+	return stream.Send(&cairnv1.StreamBatchesResponse{Certificate: codec.Encode(batch.Certificate), Body: batch.Summary.Encoded})
+}
+
+// exportHistory exports the history with historyID to directory, and returns the summary's rows.
+func exportHistory(t *testing.T, historyID byte, directory string) (rows string, resumedCount int, err error) {
+	t.Helper()
+	network := connectToLaggingNode(t, &statementNode{laggingNode{historyID: historyID}})
+	report, err := exportStatements(t.Context(), network, time.Time{}, time.UnixMilli(4), directory)
+	if err != nil {
+		return "", 0, err
+	}
+	summary, err := os.ReadFile(report.Summary)
+	return strings.TrimPrefix(string(summary), exportSummaryHead), report.ResumedCount, err
+}
+
+func TestExportOfDiscardedHistoryIsNotResumed(t *testing.T) {
+	directory := t.TempDir()
+	for expectedCount := range 2 {
+		rows, resumedCount, err := exportHistory(t, 1, directory)
+		require.NoError(t, err)
+		require.Equal(t, "7,0,1,1\n", rows)
+		require.Equal(t, expectedCount, resumedCount)
+	}
+	_, _, err := exportHistory(t, 2, directory)
+	require.ErrorContains(t, err, "choose another directory")
+
+	// A released build records no history.
+	require.NoError(t, os.Remove(filepath.Join(directory, "history.txt")))
+	rows, _, err := exportHistory(t, 2, directory)
+	require.NoError(t, err)
+	require.Equal(t, "7,0,2,2\n", rows)
+}
+
+func TestExportRewritesADamagedSummaryLine(t *testing.T) {
+	directory := t.TempDir()
+	expected, _, err := exportHistory(t, 1, directory)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, exportProgressFile), []byte("7,0,8,0,1,1\n"), 0o600))
+	rows, _, err := exportHistory(t, 1, directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, rows)
+}
+
+// fullDisk has room for half of its first write, and for all later ones.
+type fullDisk struct{ content []byte }
+
+func (d *fullDisk) Write(data []byte) (int, error) {
+	if len(d.content) == 0 {
+		d.content = append(d.content, data[:len(data)/2]...)
+		return len(d.content), syscall.ENOSPC
+	}
+	d.content = append(d.content, data...)
+	return len(data), nil
+}
+
+func TestNoProgressLineFollowsAFailedWrite(t *testing.T) {
+	disk := &fullDisk{}
+	appendLine := newLineAppender(disk)
+	require.ErrorIs(t, appendLine("7,0,1,1\n"), syscall.ENOSPC)
+	require.ErrorIs(t, appendLine("8,0,1,1\n"), syscall.ENOSPC)
+	require.Equal(t, "7,0,", string(disk.content))
+}
