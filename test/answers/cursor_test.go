@@ -55,7 +55,7 @@ func TestResumeTokenIsBoundToItsNetworkAndChain(t *testing.T) {
 
 func TestNodeRefusesResumeTokenOfAnotherHistory(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, func(spec *testnet.Spec) { spec.NodesPerValidator = 2 })
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.Partitions, spec.NodesPerValidator = 2, 2 })
 	n.requireStatus(client.StatusCredited, n.signTransfer(1, 2, 1))
 	n.WaitUntilDrained(n.ListNodes())
 	// One of a validator's two nodes forwards each stream.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -78,19 +79,24 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	genesisPath := command.Flags().String("genesis", "", "the network's genesis `file`")
-	directory := command.Flags().String("network", os.Getenv(networkVariable), "`directory` with the genesis file and any trusted epoch, instead of --genesis")
+	directory := command.Flags().String("network", os.Getenv(networkVariable), "`directory` with any trusted epoch and, without --genesis, the genesis file")
 	epochPath := command.Flags().String("trusted-epoch", "", "JSON `file` of an epoch record; earlier committees are then not trusted")
 	addJSONFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if *genesisPath == "" && *directory == "" {
 			return errors.New("give the trust root with --genesis or --network")
 		}
+		for _, name := range []string{"genesis", "network", "trusted-epoch"} {
+			if flag := command.Flag(name); flag.Changed && flag.Value.String() == "" {
+				return fmt.Errorf("--%s is empty, expected a path", name)
+			}
+		}
 		genesis, err := netdir.ReadGenesis(cmp.Or(*genesisPath, filepath.Join(*directory, netdir.GenesisFile)))
 		var trustedEpoch *client.EpochRecord
 		if err == nil && *epochPath != "" {
 			err = config.ReadJSON(*epochPath, &trustedEpoch)
-		} else if err == nil && *genesisPath == "" {
-			trustedEpoch, err = netdir.ReadTrustedEpoch(*directory)
+		} else if err == nil && *directory != "" {
+			trustedEpoch, err = readDirectoryEpoch(*directory, genesis, command.Flags().Changed("network"))
 		}
 		if err != nil {
 			return err
@@ -102,6 +108,22 @@ func newReceiptVerifyCommand() *cobra.Command {
 		return printPayment(command, genesis, payment)
 	}
 	return command
+}
+
+// readDirectoryEpoch returns any trusted epoch in directory, unless its genesis file is of another
+// network than genesis. That is an error if the user has named the directory with a flag.
+func readDirectoryEpoch(directory string, genesis *client.Genesis, isExplicit bool) (*client.EpochRecord, error) {
+	if _, err := os.Stat(directory); err != nil && isExplicit {
+		return nil, fmt.Errorf("--network: %w", err)
+	}
+	switch own, err := netdir.ReadGenesis(filepath.Join(directory, netdir.GenesisFile)); {
+	case errors.Is(err, fs.ErrNotExist) || err == nil && own.Network().ID == genesis.Network().ID:
+		return netdir.ReadTrustedEpoch(directory)
+	case err == nil && isExplicit:
+		return nil, fmt.Errorf("--network is the directory of network %v, but --genesis is of network %v", own.Network().ID, genesis.Network().ID)
+	default:
+		return nil, err
+	}
 }
 
 func verifyReceiptFile(path string, genesis *client.Genesis, trustedEpoch *client.EpochRecord) (*cairnv1.Payment, error) {
