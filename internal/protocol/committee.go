@@ -239,6 +239,21 @@ func (c *CommitteeChange) Decode(reader *codec.Reader) {
 // EpochChange is the proof of an admin block that applied a committee change.
 type EpochChange = BlockProof
 
+// maxEpochChangesBytes bounds a response with committee changes. No signature covers their readiness, so one member can pad them.
+const maxEpochChangesBytes = 4 << 20
+
+// LimitEpochChanges returns as many of changes as fit one response: at least the first, and at most maxCount.
+func LimitEpochChanges(changes []*EpochChange, maxCount int) []*EpochChange {
+	totalBytes := 0
+	for index, change := range changes {
+		totalBytes += len(codec.Encode(change))
+		if index == maxCount || index > 0 && totalBytes > maxEpochChangesBytes {
+			return changes[:index]
+		}
+	}
+	return changes
+}
+
 // FindCommitteeChange returns the committee change that b applied, or nil.
 func (b *Block) FindCommitteeChange() *CommitteeChange {
 	if b.Chain != AdminChain {

@@ -102,7 +102,7 @@ func (r *Replica) saveEpochs() bool {
 func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequest) {
 	var response epochResponse
 	changes := r.listEpochChanges(request.after)
-	for _, change := range changes[:min(len(changes), maxEpochChanges)] {
+	for _, change := range protocol.LimitEpochChanges(changes, maxEpochChanges) {
 		response.changes = append(response.changes, *change)
 	}
 	if len(changes) > 0 && int(request.replyPartition) < r.network.PartitionCount {
@@ -116,7 +116,7 @@ func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochRe
 	for index := range response.changes {
 		isNew = r.addEpochChange(&response.changes[index]) || isNew
 	}
-	if isNew && len(response.changes) == maxEpochChanges {
+	if isNew {
 		r.requestEpochs(from, r.config.Partition)
 	}
 	r.saveEpochs()

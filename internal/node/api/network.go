@@ -41,7 +41,7 @@ func (s *Server) GetNetwork(context.Context, *cairnv1.GetNetworkRequest) (*cairn
 func (s *Server) ListEpochChanges(_ context.Context, request *cairnv1.ListEpochChangesRequest) (*cairnv1.ListEpochChangesResponse, error) {
 	changes := s.config.Verifier.ListEpochChanges(protocol.Epoch(request.AfterEpoch))
 	response := &cairnv1.ListEpochChangesResponse{}
-	for _, change := range changes[:min(len(changes), maxEpochChanges)] {
+	for _, change := range protocol.LimitEpochChanges(changes, maxEpochChanges) {
 		response.Changes = append(response.Changes,
 			&cairnv1.EpochChange{Committee: apiconv.DescribeCommittee(&change.Block.FindCommitteeChange().Record), Proof: codec.Encode(change)})
 	}

@@ -102,4 +102,5 @@ func printEpochRecord(output io.Writer, record *protocol.EpochRecord) {
 		fmt.Fprintf(output, "governance key\t%s\n", key)
 	}
 	fmt.Fprintf(output, "registrar key\t%s\n", record.RegistrarKey)
+	fmt.Fprintf(output, "leader term\t%s\n", record.GetLeaderTerm())
 }
