@@ -44,18 +44,35 @@ func (n *node) CheckLiveness(ctx context.Context) error {
 
 // AddLostDiskStatement implements admin.Backend.
 func (n *node) AddLostDiskStatement(statement *protocol.LostDiskStatement) error {
-	return n.callStartedPartitions(func(hosted hostedPartition, done func(error)) { hosted.replica.AddLostDiskStatement(statement, done) })
+	err := n.callStartedPartitions(func(hosted hostedPartition, done func(error)) { hosted.replica.AddLostDiskStatement(statement, done) })
+	if err == nil {
+		n.submitted.addLostDisk(statement)
+	}
+	return err
 }
 
 // AddResumeStatement implements admin.Backend.
 func (n *node) AddResumeStatement(statement *protocol.ResumeStatement) error {
+	if err := n.waitUntilStarted(); err != nil {
+		return err
+	}
+	if err := n.acceptResumeStatement(statement); err != nil {
+		return fmt.Errorf("resume statement: %w", err)
+	}
 	return n.callStartedPartitions(func(hosted hostedPartition, done func(error)) { hosted.replica.AddResumeStatement(statement, done) })
 }
 
-func (n *node) callStartedPartitions(call func(hosted hostedPartition, done func(error))) error {
+func (n *node) waitUntilStarted() error {
 	<-n.started
 	if n.replicas.Load() == nil {
 		return errors.New("the node could not open its data_directory")
+	}
+	return nil
+}
+
+func (n *node) callStartedPartitions(call func(hosted hostedPartition, done func(error))) error {
+	if err := n.waitUntilStarted(); err != nil {
+		return err
 	}
 	return n.callPartitions(context.Background(), call)
 }

@@ -52,7 +52,7 @@ func (n *node) openHistoryStores(ctx context.Context) error {
 			n.history.startStores = append(n.history.startStores, store)
 		}
 	}
-	return err
+	return errors.Join(err, historystore.LoadResumeStatements(ctx, n.history.startStores, n.genesis))
 }
 
 // openPartitionHistory brings the disk up to the history stores, and starts the uploads. It returns nil without stores.

@@ -66,6 +66,10 @@ type node struct {
 	changes      changeTracker
 	diskUsage    atomic.Pointer[vfs.DiskUsage]
 	reservations *maintenance.Book
+	submitted    *submittedStatements
+	// savedStatementCount is the number of the verifier's resume statements that are durable.
+	savedStatementCount int
+	hasDiscardedBatch   atomic.Bool
 	// hasWithdrawn is the latest value of reservations.IsDraining that the replicas were told.
 	hasWithdrawn bool
 	// replicas is nil while the data directory is being opened, and if that failed.
@@ -96,18 +100,21 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 	var storageFailure error
 	// The clock outlasts a repair, which must not make the node accept a step of the wall clock.
 	var processClock *clock.Clock
-	for repairCount := 0; ; repairCount++ {
+	submitted := &submittedStatements{lostDisk: map[protocol.PublicKey]*protocol.LostDiskStatement{}}
+	for repairCount := 0; ; {
 		n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{}), repairCount: repairCount}
 		if err := n.loadFiles(); err != nil {
 			return err
 		}
-		if repairCount == 0 {
+		if processClock == nil {
 			n.tuning.Runtime.configureGoRuntime()
 			processClock = clock.New(n.faults.Settings().WallClockOffset)
 		}
-		n.clock = processClock
+		n.clock, n.submitted = processClock, submitted
 		n.warnings.setWarning(warningStorage, storageFailure)
-		if err := n.runServices(ctx); !errors.Is(err, errRepairNeeded) {
+		if err := n.runServices(ctx); errors.Is(err, errRepairNeeded) {
+			repairCount++
+		} else if !errors.Is(err, errRollbackNeeded) {
 			return err
 		}
 		if ctx.Err() != nil {
@@ -190,6 +197,7 @@ func (n *node) startServices(ctx context.Context) error {
 		return err
 	}
 	n.startHistoryTasks()
+	n.repeatSubmissions()
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
 	n.tasks.Go(func() error { return n.scrubStore(ctx) })
 	n.tasks.Go(func() error { return n.watchSetAside(ctx) })
@@ -247,6 +255,9 @@ func (n *node) runMaintenance(ctx context.Context) error {
 	var heap heapGrowth
 	for async.Sleep(ctx, maintenanceInterval) == nil {
 		if err := n.reloadNodesIfChanged(); err != nil {
+			return err
+		}
+		if err := n.applyResumeStatements(); err != nil {
 			return err
 		}
 		if cause := n.findRepairableCorruption(); cause != nil {

@@ -2,12 +2,142 @@ package node
 
 import (
 	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
 
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
+
+const (
+	// surveyTimeout is the wait for another node's status.
+	surveyTimeout = 5 * time.Second
+	// submissionGrace delays a rollback, so that the admin listener can answer the submission that has caused it.
+	submissionGrace = time.Second
+)
+
+// errRollbackNeeded restarts the services. They remove the discarded batches from the disk when they start.
+var errRollbackNeeded = errors.New("a recovery has discarded batches of this node")
+
+// submittedStatements holds what operators have given to this process. It outlasts a restart of the services.
+type submittedStatements struct {
+	mutex      sync.Mutex
+	lostDisk   map[protocol.PublicKey]*protocol.LostDiskStatement
+	resume     *protocol.ResumeStatement
+	resumeTime time.Time
+}
+
+func (s *submittedStatements) addLostDisk(statement *protocol.LostDiskStatement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lostDisk[statement.Member] = statement
+}
+
+// listLostDisks returns the statements that have not expired.
+func (s *submittedStatements) listLostDisks(now time.Time) []*protocol.LostDiskStatement {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.lostDisk)), func(statement *protocol.LostDiskStatement) bool {
+		return protocol.NewTimestamp(now) > statement.NotAfter
+	})
+}
+
+func (s *submittedStatements) setResume(statement *protocol.ResumeStatement) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.resume, s.resumeTime = statement, time.Now()
+}
+
+func (s *submittedStatements) getResume() (statement *protocol.ResumeStatement, age time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.resume, time.Since(s.resumeTime)
+}
+
+// acceptResumeStatement checks statement against the batches of every partition, and makes it durable.
+func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error {
+	if err := n.verifier.VerifyResumeStatement(statement, protocol.NewTimestamp(n.clock.Now())); err != nil {
+		return err
+	}
+	if !n.verifier.HasResumeStatement(statement) {
+		if err := n.checkResumeCut(statement); err != nil {
+			return err
+		}
+		if err := n.replicas.Load().directory.SaveResumeStatement(statement); err != nil {
+			return err
+		}
+	}
+	n.submitted.setResume(statement)
+	n.verifier.AcceptResumeStatement(statement)
+	return nil
+}
+
+func (n *node) checkResumeCut(statement *protocol.ResumeStatement) error {
+	ctx, cancel := context.WithTimeout(context.Background(), netstatus.ResumeTimeout)
+	defer cancel()
+	network, err := client.New(ctx, client.Config{
+		Genesis: n.genesis, TrustedEpoch: n.verifier.GetTrustRoot(), Nodes: n.listPoolNodes(), DisableDiscovery: true, TLS: n.credentials.TLS,
+	})
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	survey, err := netstatus.CollectSurvey(ctx, network, surveyTimeout)
+	if err != nil {
+		return err
+	}
+	if survey.Committee, err = network.SyncEpochs(ctx, uint64(survey.Committee.Epoch)); err != nil {
+		return err
+	}
+	return netstatus.CollectResumeSurvey(ctx, network, survey).CheckStatement(ctx, statement)
+}
+
+// repeatSubmissions gives the replicas the statements that they had before a rollback.
+func (n *node) repeatSubmissions() {
+	ignoreResult := func(error) {} // The node's status shows a statement that is still needed.
+	for _, hosted := range n.listPartitions() {
+		for _, statement := range n.submitted.listLostDisks(n.clock.Now()) {
+			hosted.replica.AddLostDiskStatement(statement, ignoreResult)
+		}
+		if statement, _ := n.submitted.getResume(); statement != nil {
+			hosted.replica.AddResumeStatement(statement, ignoreResult)
+		}
+	}
+}
+
+// applyResumeStatements saves the statements that peers and history stores have supplied. It
+// returns errRollbackNeeded if one of them discards a batch that a replica knows.
+func (n *node) applyResumeStatements() error {
+	set := n.replicas.Load()
+	// After a failed write, a restart of the services would resume a stopped chain (P3).
+	if set == nil || len(n.verifier.ListResumeStatements()) == 0 || set.directory.HasFailedWrite() {
+		return nil
+	}
+	// The flag is read first, so that the statement which has set it is among those saved.
+	isNeeded := n.hasDiscardedBatch.Load()
+	for _, statement := range n.verifier.ListResumeStatements()[n.savedStatementCount:] {
+		if err := set.directory.SaveResumeStatement(statement); err != nil {
+			n.logger.Error("cannot save a resume statement", "error", err)
+			return nil
+		}
+		n.savedStatementCount++
+	}
+	for _, hosted := range n.listPartitions() {
+		hosted.replica.ReportDiscardedBatch(func() { n.hasDiscardedBatch.Store(true) })
+	}
+	if _, age := n.submitted.getResume(); !isNeeded || age < submissionGrace {
+		return nil
+	}
+	n.logger.Warn("restarting to remove the batches that a recovery has discarded")
+	return errRollbackNeeded
+}
 
 // describeRecoveryLog returns what a recovery must know of a hosted partition, apart from its status and its batches.
 func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.PartitionID) (*cairnv1.GetRecoveryLogResponse, error) {
@@ -26,6 +156,9 @@ func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.Parti
 	}
 	for _, statement := range n.verifier.ListResumeStatements() {
 		response.ResumeStatements = append(response.ResumeStatements, codec.Encode(statement))
+	}
+	for _, statement := range n.submitted.listLostDisks(n.clock.Now()) {
+		response.LostDiskKeys = append(response.LostDiskKeys, statement.Member.String())
 	}
 	return response, nil
 }

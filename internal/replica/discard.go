@@ -1,7 +1,12 @@
 package replica
 
 import (
+	"math"
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/batchlog"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // FindEarliestStateHeight returns the lowest batch after which the replica could rebuild the state without a peer.
@@ -15,4 +20,90 @@ func (r *Replica) FindEarliestStateHeight() (height protocol.BatchHeight, hasSta
 		return 0, true
 	}
 	return savepoints[0].Height(), true
+}
+
+// RemoveDiscardedBatches returns the log and the store of config to the last batch that no accepted resume statement
+// discards. It must precede New, and any other use of them. The next call completes one that a crash has interrupted.
+func RemoveDiscardedBatches(config *Config) error {
+	if len(config.Verifier.ListResumeStatements()) == 0 {
+		return nil
+	}
+	savepoints := config.Store.ListSavepoints()
+	firstDiscarded := slices.IndexFunc(savepoints, func(savepoint *storage.Savepoint) bool {
+		return config.Verifier.CheckBatchRetained(&savepoint.Certificate.Header) != nil
+	})
+	if height, isShortened := findRetainedHeight(config); isShortened {
+		if err := batchlog.DiscardBatchesAfter(config.Log, height); err != nil {
+			return err
+		}
+		config.Recovered.VotingState = nil
+	}
+	switch {
+	case firstDiscarded < 0:
+		return nil
+	case firstDiscarded == 0:
+		return config.Store.DeleteAll()
+	}
+	return config.Store.CommitRestore(savepoints[firstDiscarded-1], nil)
+}
+
+// findRetainedHeight returns the height at which the disk of config must end, if it has passed that in a discarded history.
+func findRetainedHeight(config *Config) (height protocol.BatchHeight, isShortened bool) {
+	var known []protocol.KnownBatch
+	first, last := config.Log.Bounds()
+	for height := last; height >= max(first, 1) && len(known) == 0; height-- {
+		if header, err := config.Log.ReadHeader(height); err == nil {
+			known = append(known, protocol.NewKnownBatch(header))
+		}
+	}
+	if floor := batchlog.DecodeFloor(config.Recovered.VotingState); floor != nil {
+		known = append(known, protocol.NewKnownBatch(&floor.Header))
+	}
+	for _, savepoint := range config.Store.ListSavepoints() {
+		known = append(known, protocol.NewKnownBatch(&savepoint.Certificate.Header))
+	}
+	// The log can be empty or damaged at its end. That end is in a resumed history only if something else is.
+	end := protocol.KnownBatch{Partition: config.Partition, Height: last}
+	for _, batch := range known {
+		end.Timestamp = max(end.Timestamp, batch.Timestamp)
+	}
+	height = math.MaxInt64
+	for _, batch := range append(known, end) {
+		if config.Verifier.IsBatchDiscarded(batch) {
+			height, isShortened = min(height, config.Verifier.FindRetainedHeight(batch)), true
+		}
+	}
+	return height, isShortened
+}
+
+// ReportDiscardedBatch calls report, on the replica's loop, if an accepted resume statement discards a batch
+// that the replica knows. Only RemoveDiscardedBatches and a new Replica end that. It also works after a failure.
+func (r *Replica) ReportDiscardedBatch(report func()) {
+	r.config.Loop.Post(func() {
+		known := []*protocol.Certificate{r.machine.HighestCertificate(), r.follower.machineTip, r.log.Tip(), r.startup.pivot}
+		if slices.ContainsFunc(known, func(certificate *protocol.Certificate) bool {
+			return certificate != nil && r.config.Verifier.CheckBatchRetained(&certificate.Header) != nil
+		}) {
+			report()
+		}
+	})
+}
+
+// findResumeTimestamp returns the lowest timestamp with which a child of parent is not a discarded batch.
+func (r *Replica) findResumeTimestamp(parent *protocol.Header) (timestamp protocol.Timestamp) {
+	for _, statement := range r.config.Verifier.ListResumeStatements() {
+		if statement.DiscardsBatch(protocol.KnownBatch{Partition: parent.Partition, Height: parent.Height + 1}) {
+			timestamp = max(timestamp, statement.NotBefore)
+		}
+	}
+	return timestamp
+}
+
+// isLogAtCut reports whether the log ends at the batch that a resume statement names. Every remaining pivot can then
+// need earlier batches than the log has. The statement was accepted because some node holds those and the cut.
+func (r *Replica) isLogAtCut() bool {
+	return slices.ContainsFunc(r.config.Verifier.ListResumeStatements(), func(statement *protocol.ResumeStatement) bool {
+		named, found := statement.FindBatch(r.config.Partition)
+		return found && named.Height+1 == r.log.NextHeight()
+	})
 }

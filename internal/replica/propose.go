@@ -152,7 +152,7 @@ func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round,
 	selection := r.delivery.Select(round, min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
 	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / proposer.OperationCost
 	input := ledger.Input{
-		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp),
+		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp, r.findResumeTimestamp(parent)),
 		Epoch:          epoch,
 		Operations:     r.mempool.SelectRequests(min(operationLimit, r.options.MaxBatchOperations), costLimit/operationShareDivisor, skipChain),
 		Messages:       selection.Messages,

@@ -195,7 +195,7 @@ func (r *Replica) canContinueFrom(pivot *protocol.Certificate) bool {
 	case r.ledger != nil:
 		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
 	default:
-		return height+1 >= r.log.NextHeight() || r.canLogReplay(pivot)
+		return height+1 >= r.log.NextHeight() || r.canLogReplay(pivot) || r.isLogAtCut()
 	}
 }
 

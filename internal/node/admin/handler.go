@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"time"
 )
 
 // NewHandler returns the handler of the admin listener. It rejects cross-origin
@@ -42,7 +43,11 @@ func NewHandler(backend Backend, metrics, webPage http.Handler) http.Handler {
 	})
 	mux.Handle("PUT "+faultsPath, newActionHandler(backend.SetFaults))
 	mux.Handle("POST "+lostDiskPath, newActionHandler(backend.AddLostDiskStatement))
-	mux.Handle("POST "+resumePath, newActionHandler(backend.AddResumeStatement))
+	mux.HandleFunc("POST "+resumePath, func(writer http.ResponseWriter, request *http.Request) {
+		// The check of a signed statement has its own, longer timeout.
+		_ = http.NewResponseController(writer).SetWriteDeadline(time.Time{})
+		newActionHandler(backend.AddResumeStatement)(writer, request)
+	})
 	mux.Handle("GET /metrics", metrics)
 	mux.Handle("GET /", webPage)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)

@@ -53,6 +53,9 @@ func Open(config Config) (*Host, error) {
 	if err := config.Directory.Store.LoadEpochChanges(config.Verifier); err != nil {
 		return nil, err
 	}
+	if err := config.Directory.LoadResumeStatements(config.Verifier); err != nil {
+		return nil, err
+	}
 	h := &Host{partitions: config.Partitions}
 	if config.Faults != nil {
 		h.faults = newFaultySender(config.Sender, config.Faults)
@@ -103,6 +106,9 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 		Sender: shared.Sender, Store: files.store, Log: files.log, Recovered: files.recovered, RestoreBudget: shared.RestoreBudget,
 		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, files.store) },
 		IsRejoining:   h.IsRejoining, ListHostedTips: h.listTips,
+	}
+	if err := replica.RemoveDiscardedBatches(&config); err != nil {
+		return nil, err
 	}
 	if err := shared.ConfigureReplica(&config); err != nil {
 		return nil, err

@@ -22,7 +22,7 @@ func newLostDiskCommand() *cobra.Command {
 		Use:   "submit PROPOSAL...",
 		Short: "Give a signed statement to nodes",
 		Long:  "Give a signed statement to nodes through their admin listeners. Every waiting node needs it, and needs it again after a restart.",
-	}, governance.KindLostDisk, func(ctx context.Context, node admin.Client, proposal *governance.Proposal) error {
+	}, governance.KindLostDisk, readTimeout, func(ctx context.Context, node admin.Client, proposal *governance.Proposal) error {
 		return node.AddLostDiskStatement(ctx, proposal.BuildStatement())
 	})
 	return newCommandGroup("lost-disk", "Let a recovery proceed without a validator or archive that will not return",
@@ -40,7 +40,7 @@ func newLostDiskProposeCommand() *cobra.Command {
 	archiveName := command.Flags().String("archive", "", "`name` of the archive")
 	command.MarkFlagsOneRequired("validator", "archive")
 	command.MarkFlagsMutuallyExclusive("validator", "archive")
-	return withStatementProposal(command, func(survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
+	return withStatementProposal(command, readTimeout, func(_ context.Context, _ *connection, survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
 		var lost protocol.Member
 		var err error
 		if command.Flags().Changed("archive") {
@@ -53,13 +53,13 @@ func newLostDiskProposeCommand() *cobra.Command {
 }
 
 // withStatementProposal makes command write the statement that build derives from a survey.
-func withStatementProposal(command *cobra.Command,
-	build func(survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error),
+func withStatementProposal(command *cobra.Command, defaultTimeout time.Duration,
+	build func(ctx context.Context, network *connection, survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error),
 ) *cobra.Command {
 	command.Args = cobra.NoArgs
 	validity := command.Flags().Duration("valid-for", time.Hour, "how long the statement is valid, from now")
 	outputPath := addProposalOutputFlag(command)
-	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, _ []string) error {
+	return withConnection(command, defaultTimeout, func(ctx context.Context, network *connection, _ []string) error {
 		// A wiped node may know no committee change, so every node is asked for its epoch.
 		survey, err := netstatus.CollectSurvey(ctx, network.Client, nodeStatusTimeout)
 		if err != nil {
@@ -69,7 +69,7 @@ func withStatementProposal(command *cobra.Command,
 			return err
 		}
 		now := protocol.NewTimestamp(time.Now())
-		proposal, err := build(survey, now, now.Add(*validity))
+		proposal, err := build(ctx, network, survey, now, now.Add(*validity))
 		if err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func withStatementProposal(command *cobra.Command,
 }
 
 // withStatementSubmission makes command read a proposal of the given kind, and call send for each address in --admin.
-func withStatementSubmission(command *cobra.Command, kind governance.Kind,
+func withStatementSubmission(command *cobra.Command, kind governance.Kind, timeout time.Duration,
 	send func(ctx context.Context, node admin.Client, proposal *governance.Proposal) error,
 ) *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
@@ -104,7 +104,7 @@ func withStatementSubmission(command *cobra.Command, kind governance.Kind,
 		}
 		accepted := []string{}
 		for _, address := range *addresses {
-			ctx, cancel := context.WithTimeout(command.Context(), readTimeout)
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			if failure := send(ctx, admin.Client{Address: address, Credentials: credentials}, proposal); failure != nil {
 				err = errors.Join(err, failure)
 			} else {

@@ -23,28 +23,39 @@ func newResumeCommand() *cobra.Command {
 	var recoveryID string
 	propose := withStatementProposal(&cobra.Command{
 		Use:   "propose",
-		Short: "Write an unsigned statement that names the last known batch of each partition",
-		Long: "Write an unsigned statement that names the last known batch, and its time, of each partition in which no\n" +
-			"member's log is intact. Payments that were confirmed after those batches are lost when the network resumes.",
-	}, func(survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
-		batches, err := selectResumeBatches(survey, recoveryID)
+		Short: "Write an unsigned statement that names the last consistent batch of each partition",
+		Long: "Write an unsigned statement that names a last batch, and its time, for each partition that waits for one. They are the latest\n" +
+			"at which no partition has used a lost batch of another. Payments that were confirmed after them are lost when the network resumes.",
+	}, netstatus.ResumeTimeout, func(ctx context.Context, network *connection, survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
+		logs := netstatus.CollectResumeSurvey(ctx, network.Client, survey)
+		batches, err := selectResumeBatches(survey, recoveryID, logs.Accepted...)
+		if err := cmp.Or(err, netstatus.CheckStatementTime(notBefore, batches)); err != nil {
+			return nil, err
+		}
+		batches, err = logs.FindCut(ctx, batches)
 		return &governance.Proposal{Resume: &governance.Resume{Batches: batches, NotBefore: notBefore, NotAfter: notAfter}}, err
 	})
 	propose.Flags().StringVar(&recoveryID, "recovery-id", "", "the `ID` that \"cairn archive recover --apply\" printed; required after a rebuild from a history store")
 	submit := withStatementSubmission(&cobra.Command{
 		Use:   "submit PROPOSAL...",
 		Short: "Give a signed statement to the nodes of one member",
-		Long:  "Give a signed statement to the nodes of any one member, through their admin listeners. The other nodes then resume too.",
-	}, governance.KindResume, func(ctx context.Context, node admin.Client, proposal *governance.Proposal) error {
+		Long: "Give a signed statement to every node of any one member, through their admin listeners. The first checks it against the\n" +
+			"batches of all partitions. The other members then resume too, in each partition that one of those nodes hosts.",
+	}, governance.KindResume, netstatus.ResumeTimeout, func(ctx context.Context, node admin.Client, proposal *governance.Proposal) error {
 		return node.AddResumeStatement(ctx, proposal.BuildResumeStatement())
 	})
 	return newCommandGroup("resume", "Let a network continue after every member has lost its log", propose, newProposalSignCommand(), submit)
 }
 
-func selectResumeBatches(survey *netstatus.Survey, recoveryID string) ([]protocol.KnownBatch, error) {
+// selectResumeBatches returns the last batches of the waiting partitions. accepted holds the earlier statements.
+func selectResumeBatches(survey *netstatus.Survey, recoveryID string, accepted ...*protocol.ResumeStatement) ([]protocol.KnownBatch, error) {
 	batches, err := survey.ListResumeBatches()
-	// A disk from before the recovery can hold the certificate of a discarded batch, which no node will ever apply.
-	if err == nil || recoveryID != "" && errors.Is(err, netstatus.ErrUnappliedBatch) {
+	// Some partitions may have resumed already. Their statement then limits the others too.
+	isPartlyResumed := slices.ContainsFunc(accepted, func(statement *protocol.ResumeStatement) bool {
+		return len(batches) < survey.PartitionCount && strings.EqualFold(recoveryID, computeRecoveryID(statement.Batches))
+	})
+	// A disk from before the recovery can hold a discarded batch after a gap, which no node will ever apply.
+	if !isPartlyResumed && (err == nil || recoveryID != "" && errors.Is(err, netstatus.ErrUnappliedBatch)) {
 		err = cmp.Or(checkRecoveryID(survey, batches, recoveryID), err)
 	}
 	return batches, err
@@ -59,11 +70,14 @@ func computeRecoveryID(batches []protocol.KnownBatch) string {
 	return hex.EncodeToString(hasher.Sum(nil)[:8])
 }
 
-// checkRecoveryID refuses batches from a history store unless "archive recover --apply" has selected exactly those.
+// checkRecoveryID refuses batches that only history stores have kept, unless "archive recover --apply" has verified and selected
+// exactly those. Its remedy empties every disk, so it does not apply once a disk has survived or a partition runs.
 func checkRecoveryID(survey *netstatus.Survey, batches []protocol.KnownBatch, recoveryID string) error {
 	const remedy = `stop every node, run "cairn archive recover --apply", start the nodes on empty data directories, and pass the printed --recovery-id`
 	switch {
-	case recoveryID == "" && slices.ContainsFunc(batches, survey.IsFromHistoryStore):
+	case recoveryID != "" && len(batches) < survey.PartitionCount:
+		return fmt.Errorf("recovery ID %s is not that of the partitions that are running: omit --recovery-id", recoveryID)
+	case recoveryID == "" && len(batches) == survey.PartitionCount && !survey.HasIntactLog() && slices.ContainsFunc(batches, survey.IsFromHistoryStore):
 		return errors.New("the last batches come from a history store, in which one partition can hold a credit whose debit another has lost: " + remedy)
 	case recoveryID != "" && !strings.EqualFold(recoveryID, computeRecoveryID(batches)):
 		heights := make([]protocol.BatchHeight, len(batches))

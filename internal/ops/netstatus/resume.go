@@ -3,22 +3,24 @@ package netstatus
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// queryingFence is the ConsensusStatus.Fence of a node that may sign nothing.
+const queryingFence = "querying"
+
 // ErrUnappliedBatch reports that the height of a partition's last batch is known, but not yet its timestamp.
 var ErrUnappliedBatch = errors.New("no node has applied it yet")
 
-// ListResumeBatches returns the last known batch of each partition in which no member is intact,
-// or a member waits for a resume statement. It fails if there is no such partition, or if one of those batches is in doubt.
+// ListResumeBatches returns the last batch that a node holds of each partition that waits for a resume
+// statement. It fails if there is no such partition, or if one of those batches is in doubt.
 // With ErrUnappliedBatch it still returns every height.
 func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 	var batches []protocol.KnownBatch
 	var unappliedErr error
 	for partition := range s.PartitionCount {
-		if s.hasIntactMember(partition) && !s.awaitsResumeStatement(partition) {
+		if s.isRunning(partition) {
 			continue
 		}
 		batch, err := s.findLastBatch(partition)
@@ -32,7 +34,7 @@ func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 		batches = append(batches, batch)
 	}
 	if len(batches) == 0 {
-		return nil, errors.New("every partition has an intact member, and no node waits for a resume statement")
+		return nil, errors.New("a quorum of every partition has established its signing fence, so no node waits for a resume statement")
 	}
 	return batches, unappliedErr
 }
@@ -51,33 +53,37 @@ func (s *Survey) IsFromHistoryStore(batch protocol.KnownBatch) bool {
 	return hasStore && !hasIntactHolder
 }
 
-func (s *Survey) hasIntactMember(partition int) bool {
-	for report, status := range s.iterateReplicas(partition) {
-		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetIntact() {
-			return true
+// HasIntactLog reports whether any member or archive has kept the log of any partition.
+func (s *Survey) HasIntactLog() bool {
+	for partition := range s.PartitionCount {
+		for _, status := range s.iterateReplicas(partition) {
+			if status.Consensus.GetIntact() {
+				return true
+			}
 		}
 	}
 	return false
 }
 
-// awaitsResumeStatement reports whether a member cannot rule out a later batch. Its failure then names the command.
-func (s *Survey) awaitsResumeStatement(partition int) bool {
+// isRunning reports whether partition continues, or has continued, without a further statement.
+func (s *Survey) isRunning(partition int) bool {
+	establishedCount := 0
 	for report, status := range s.iterateReplicas(partition) {
-		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && strings.Contains(status.Failure, `"cairn resume"`) {
-			return true
+		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetFence() != queryingFence {
+			establishedCount++
 		}
 	}
-	return false
+	return establishedCount >= s.Committee.Quorum()
 }
 
-// findLastBatch returns the batch of the highest certificate that any node knows. Some
-// node must have applied it, and some node must have every fence answer.
+// findLastBatch returns the last batch that any node holds. Some node must have applied it, and some node must
+// have every fence answer. A later certificate does not count: without its body, it can never be applied.
 func (s *Survey) findLastBatch(partition int) (protocol.KnownBatch, error) {
 	applied := protocol.KnownBatch{Partition: protocol.PartitionID(partition)}
-	certifiedHeight, hasEveryAnswer := uint64(0), false
+	loggedHeight, hasEveryAnswer := uint64(0), false
 	for _, status := range s.iterateReplicas(partition) {
-		certifiedHeight = max(certifiedHeight, status.Consensus.GetCertifiedHeight())
-		hasEveryAnswer = hasEveryAnswer || status.Failure != "" && len(status.Consensus.GetWaitingFor()) == 0
+		loggedHeight = max(loggedHeight, status.Log.GetLastBatchHeight())
+		hasEveryAnswer = hasEveryAnswer || status.Failure != "" && status.Consensus.GetFence() == queryingFence && len(status.Consensus.GetWaitingFor()) == 0
 		if status.BatchHeight > uint64(applied.Height) && status.BatchTimestampMs != 0 {
 			applied.Height, applied.Timestamp = protocol.BatchHeight(status.BatchHeight), protocol.Timestamp(status.BatchTimestampMs)
 		}
@@ -85,11 +91,11 @@ func (s *Survey) findLastBatch(partition int) (protocol.KnownBatch, error) {
 	switch {
 	case !hasEveryAnswer:
 		return applied, errors.New("a member or an archive has not answered")
-	case certifiedHeight == 0:
+	case loggedHeight == 0:
 		return applied, errors.New("no node has any batch")
-	case uint64(applied.Height) < certifiedHeight:
-		certified := protocol.KnownBatch{Partition: applied.Partition, Height: protocol.BatchHeight(certifiedHeight)}
-		return certified, fmt.Errorf("batch %d is certified, but %w", certifiedHeight, ErrUnappliedBatch)
+	case uint64(applied.Height) < loggedHeight:
+		logged := protocol.KnownBatch{Partition: applied.Partition, Height: protocol.BatchHeight(loggedHeight)}
+		return logged, fmt.Errorf("batch %d is certified, but %w", loggedHeight, ErrUnappliedBatch)
 	}
 	return applied, nil
 }

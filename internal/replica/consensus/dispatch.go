@@ -18,7 +18,10 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 	case *fenceAnswer:
 		return m.handleFenceAnswer(from, message)
 	case *fenceQuery:
+		m.sendResumeStatements(from)
 		m.handleFenceQuery(from, message)
+	case *resumeMessage:
+		m.handleResumeMessage(from, &message.ResumeStatement)
 	case *positionMessage:
 		m.handlePosition(from, message)
 	case *reportMessage:

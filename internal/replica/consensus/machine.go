@@ -179,6 +179,7 @@ func (m *Machine) applyRules() {
 		return
 	}
 	m.loadMissingCommittee()
+	m.applyResumeStatements()
 	if m.fence.state == FenceQuerying && m.fence.establishFence() {
 		m.timer.startRound(m.now)
 		m.recovery.announceAwaitedBatch()

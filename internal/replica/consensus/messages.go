@@ -26,6 +26,7 @@ const (
 	kindReport
 	kindTreeNotice
 	kindVoteBundle
+	kindResume
 )
 
 type message interface {
@@ -77,6 +78,8 @@ func newMessage(kind messageKind) message {
 		return &reportMessage{}
 	case kindTreeNotice:
 		return &treeNotice{}
+	case kindResume:
+		return &resumeMessage{}
 	case kindVoteBundle:
 		return &voteBundle{}
 	}

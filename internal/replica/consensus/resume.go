@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -26,16 +27,23 @@ const launchBatchCount = 1
 // committee cannot know what it has certified before, so it needs an authorization:
 // the launch window for height 0, and a resume statement for any later height.
 type resumeGuard struct {
+	verifier       *protocol.Verifier
 	launchDeadline protocol.Timestamp
 	hasLaunched    bool
 	statement      *protocol.ResumeStatement
 	// authorizedHeight is the highest certified height that a used authorization
 	// covers, or 0. The members are intact before they certify the next one.
 	authorizedHeight protocol.BatchHeight
+	// senders holds, by digest, the members that have sent a signed statement which this node has not accepted.
+	senders      map[protocol.Hash][]protocol.PublicKey
+	announceTime time.Time
 }
 
 func newResumeGuard(config *Config, recovered *Recovered) resumeGuard {
-	guard := resumeGuard{launchDeadline: config.LaunchDeadline, hasLaunched: config.LaunchDeadline == 0}
+	guard := resumeGuard{
+		verifier: config.Verifier, launchDeadline: config.LaunchDeadline, hasLaunched: config.LaunchDeadline == 0,
+		senders: map[protocol.Hash][]protocol.PublicKey{},
+	}
 	if len(recovered.VotingState) > 0 && !recovered.Damaged {
 		// The node has signed with this log, so it may complete an interrupted first launch.
 		guard.authorizedHeight = launchBatchCount
@@ -55,15 +63,25 @@ func (g *resumeGuard) isAuthorized(highest *protocol.Header, now time.Time) bool
 	return named == protocol.NewKnownBatch(highest)
 }
 
+// isPeerClaimCovered reports whether another member can have an authorization to continue after highest. A faulty
+// one can claim it, so it needs a statement that this node has verified. Members become intact one batch after that.
+func (g *resumeGuard) isPeerClaimCovered(highest *protocol.Header, now time.Time) bool {
+	return highest.Height <= launchBatchCount || slices.ContainsFunc(g.verifier.ListResumeStatements(), func(statement *protocol.ResumeStatement) bool {
+		named, found := statement.FindBatch(highest.Partition)
+		return found && protocol.NewTimestamp(now) <= statement.NotAfter &&
+			(named == protocol.NewKnownBatch(highest) || named.Height+1 == highest.Height && g.verifier.CheckBatchRetained(highest) == nil)
+	})
+}
+
 // checkAuthorization returns an error unless the committee may continue after
-// highest. isPeerAuthorized reports that another member has an authorization.
+// highest. isPeerAuthorized reports that another member claims an authorization.
 func (g *resumeGuard) checkAuthorization(highest *protocol.Header, now time.Time, isPeerAuthorized bool) error {
 	switch {
 	case highest.Height == 0 && !g.hasLaunched && protocol.NewTimestamp(now) > g.launchDeadline:
 		return fmt.Errorf("partition %d: no member has a certified batch: %w", highest.Partition, ErrLaunchWindowClosed)
 	case highest.Height == 0 && g.hasLaunched:
 		return fmt.Errorf("partition %d: no member has a certified batch: %w", highest.Partition, ErrAlreadyLaunched)
-	case highest.Height == 0 || isPeerAuthorized || g.isAuthorized(highest, now):
+	case highest.Height == 0 || isPeerAuthorized && g.isPeerClaimCovered(highest, now) || g.isAuthorized(highest, now):
 		return nil
 	}
 	return fmt.Errorf(`partition %d: %w, and the last known batch is %s: bring back a member's disk, or give up any later batch with "cairn resume"`,
@@ -71,7 +89,8 @@ func (g *resumeGuard) checkAuthorization(highest *protocol.Header, now time.Time
 }
 
 // AddResumeStatement verifies statement. While it is valid and names the highest
-// known batch, the members may establish their fences although none is intact.
+// known batch, the members may establish their fences although none is intact. The caller must have checked
+// that it names a consistent cut, and must give one that discards a known batch to the Verifier first.
 func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeStatement) error {
 	if err := m.config.Verifier.VerifyResumeStatement(statement, protocol.NewTimestamp(now)); err != nil {
 		return fmt.Errorf("resume statement: %w", err)
@@ -79,8 +98,9 @@ func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeSt
 	known := protocol.NewKnownBatch(&m.highest.Header)
 	named, found := statement.FindBatch(m.config.Partition)
 	switch {
-	case named == known:
+	case named == known || found && m.config.Verifier.HasResumeStatement(statement) && m.fence.state != FencePassed && known.Timestamp < statement.NotBefore:
 		m.now = now
+		m.config.Verifier.AcceptResumeStatement(statement)
 		m.fence.guard.statement = statement
 		m.applyRules()
 	case found && m.fence.state == FenceQuerying:
@@ -89,4 +109,68 @@ func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeSt
 		return fmt.Errorf("resume statement names no batch of this partition, expected batch %s", known)
 	}
 	return nil
+}
+
+// resumeMessage is a statement that its sender has accepted.
+type resumeMessage struct{ protocol.ResumeStatement }
+
+func (*resumeMessage) getKind() messageKind { return kindResume }
+
+// handleResumeMessage accepts a statement from one member while the partition awaits it. Otherwise it needs
+// f+1 members, because governance may have signed a statement that a returning disk then made unnecessary.
+func (m *Machine) handleResumeMessage(from protocol.PublicKey, statement *protocol.ResumeStatement) {
+	verifier, senders := m.config.Verifier, m.fence.guard.senders
+	committee := verifier.LatestEpoch()
+	if _, isMember := committee.FindMember(from); !isMember || verifier.HasResumeStatement(statement) {
+		return
+	}
+	if verifier.VerifyPastResumeStatement(statement) != nil {
+		return // The node may not know the epoch of its signers. The sender repeats it.
+	}
+	digest := statement.ComputeDigest(m.network.ID)
+	if !slices.Contains(senders[digest], from) {
+		senders[digest] = append(senders[digest], from)
+	}
+	known := protocol.NewKnownBatch(&m.highest.Header)
+	named, _ := statement.FindBatch(m.config.Partition)
+	isAwaited := (m.fence.state == FenceWaiting || errors.Is(m.fence.err, ErrResumeStatementRequired)) &&
+		(named == known || statement.DiscardsBatch(known)) && protocol.NewTimestamp(m.now) <= statement.NotAfter
+	if isAwaited || len(senders[digest]) > committee.FaultLimit() {
+		verifier.AcceptResumeStatement(statement)
+		delete(senders, digest)
+	}
+}
+
+// sendResumeStatements tells a starting peer of every recovery, because its disk may be from before one.
+func (m *Machine) sendResumeStatements(peer protocol.PublicKey) {
+	for _, statement := range m.config.Verifier.ListResumeStatements() {
+		m.sendImmediately(&resumeMessage{*statement}, peer)
+	}
+}
+
+// applyResumeStatements drops a lock on a discarded batch, and repeats the statements that are still valid.
+func (m *Machine) applyResumeStatements() {
+	statements := m.config.Verifier.ListResumeStatements()
+	if len(statements) == 0 {
+		return
+	}
+	isDiscarded := func(lock *hashedCertificate) bool {
+		return lock != nil && m.config.Verifier.IsBatchDiscarded(protocol.NewKnownBatch(&lock.Header))
+	}
+	if isDiscarded(m.locks.lock) {
+		m.locks.lock, m.stateChanged = nil, true
+	}
+	for member, offered := range m.locks.offered {
+		if isDiscarded(offered) {
+			m.locks.offered[member] = nil
+		}
+	}
+	if !m.committee.isMember || !m.startInterval(&m.fence.guard.announceTime, m.config.Timing.ReportInterval) {
+		return
+	}
+	for _, statement := range statements {
+		if protocol.NewTimestamp(m.now) <= statement.NotAfter {
+			m.broadcastImmediately(&resumeMessage{*statement})
+		}
+	}
 }

@@ -137,7 +137,7 @@ func (v *view) checkSuccessor(header *protocol.Header) error {
 	case header.EpochStart != v.computeEpochStart(header):
 		return fmt.Errorf("header has epoch start %d, expected %d", header.EpochStart, v.computeEpochStart(header))
 	}
-	return nil
+	return v.config.Verifier.CheckBatchRetained(header)
 }
 
 func (v *view) computeEpochStart(header *protocol.Header) protocol.Timestamp {

@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -25,7 +26,7 @@ func VerifyEvidence(
 	}
 	for index := range deliveries {
 		certificate := &deliveries[index].Certificate
-		if err := checkSource(verifier.Network(), &certificate.Header, header); err != nil {
+		if err := cmp.Or(checkSource(verifier.Network(), &certificate.Header, header), verifier.CheckBatchRetained(&certificate.Header)); err != nil {
 			return nil, err
 		}
 		switch hash := certificate.Header.ComputeHash(); {

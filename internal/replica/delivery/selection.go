@@ -119,7 +119,8 @@ func (s *Service) openReaders(maxItems int) (readers []laneReader, selection *Se
 
 func (b *selector) addEntry(entry *inboxEntry, isFresh bool) {
 	source := &entry.delivery.Certificate.Header
-	entry.isDone = entry.isDone || !b.service.network.IsEpochAccepted(source.Epoch, b.next)
+	entry.isDone = entry.isDone || !b.service.network.IsEpochAccepted(source.Epoch, b.next) ||
+		b.service.config.Verifier.IsBatchDiscarded(protocol.NewKnownBatch(source))
 	if entry.isDone {
 		return
 	}

@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// ReadRecoveryLog returns the verified batches from first to last that node holds, also if it waits for a
+// resume statement. It is for "cairn resume": that statement may discard them.
+func (c *Client) ReadRecoveryLog(ctx context.Context, node Node, partition PartitionID, first, last BatchHeight) (batches []*CertifiedBatch, _ error) {
+	for first <= last {
+		response, err := c.ConnectNode(node).GetRecoveryLog(ctx, &cairnv1.GetRecoveryLogRequest{
+			Partition: uint32(partition), FirstBatchHeight: uint64(first), LastBatchHeight: uint64(last),
+		})
+		if err != nil {
+			return nil, cairnv1.ConvertError(err)
+		}
+		if len(response.Bodies) == 0 || len(response.Bodies) != len(response.Certificates) {
+			return nil, newProofError("response has %d certificates and %d bodies", len(response.Certificates), len(response.Bodies))
+		}
+		for index, body := range response.Bodies {
+			batch, err := c.decodeBatch(ctx, &cairnv1.StreamBatchesResponse{Certificate: response.Certificates[index], Body: body}, partition, first)
+			if err != nil {
+				return nil, err
+			}
+			batches, first = append(batches, batch), first+1
+		}
+	}
+	return batches, nil
+}
+
+// DecodeResumeStatement verifies an element of GetRecoveryLogResponse.ResumeStatements.
+func (c *Client) DecodeResumeStatement(encoded []byte) (*protocol.ResumeStatement, error) {
+	statement, err := codec.Decode[protocol.ResumeStatement](encoded)
+	if err != nil {
+		return nil, err
+	}
+	return statement, c.verifier.VerifyPastResumeStatement(statement)
+}

@@ -1,0 +1,223 @@
+package netstatus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const (
+	// ResumeTimeout bounds the search for a cut, which can read minutes of every partition's batches.
+	ResumeTimeout = 30 * time.Minute
+	// recoveryLogTimeout bounds one call to a node, which may read a segment from each of its history stores.
+	recoveryLogTimeout = 2 * time.Minute
+	// recoveryLogBatchCount is the number of batches that are requested, and kept in memory, for one partition.
+	recoveryLogBatchCount     = 16
+	maxConcurrentDescriptions = 64
+)
+
+// recoveryLog is what one reachable node holds of one partition.
+type recoveryLog struct {
+	node        client.Node
+	status      *cairnv1.PartitionStatus
+	description *cairnv1.GetRecoveryLogResponse
+	err         error
+}
+
+// ResumeSurvey is a Survey together with what its nodes could contribute to a recovery.
+type ResumeSurvey struct {
+	*Survey
+	network *client.Client
+	// logs holds, for each partition, its archives and then its other nodes.
+	logs [][]*recoveryLog
+	// Accepted holds the signed resume statements that some node has accepted.
+	Accepted []*protocol.ResumeStatement
+}
+
+// CollectResumeSurvey asks each reachable node of survey about each partition that it hosts.
+func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Survey) *ResumeSurvey {
+	s := &ResumeSurvey{Survey: survey, network: network, logs: make([][]*recoveryLog, survey.PartitionCount)}
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentDescriptions)
+	for partition := range s.logs {
+		for report, status := range s.iterateReplicas(partition) {
+			log, index := &recoveryLog{node: report.Node, status: status}, len(s.logs[partition])
+			if report.Node.Archive {
+				index = 0
+			}
+			s.logs[partition] = slices.Insert(s.logs[partition], index, log)
+			calls.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, recoveryLogTimeout)
+				defer cancel()
+				log.description, log.err = network.ConnectNode(log.node).GetRecoveryLog(ctx, &cairnv1.GetRecoveryLogRequest{Partition: uint32(partition)})
+				return nil
+			})
+		}
+	}
+	_ = calls.Wait() // Each log has its own error.
+	for _, log := range slices.Concat(s.logs...) {
+		for _, encoded := range log.description.GetResumeStatements() {
+			if statement, err := network.DecodeResumeStatement(encoded); err == nil && !slices.ContainsFunc(s.Accepted, statement.HasEqualContent) {
+				s.Accepted = append(s.Accepted, statement)
+			}
+		}
+	}
+	return s
+}
+
+// FindCut returns the batches that a resume statement must name: the latest consistent cut of lastBatches, which are
+// the result of ListResumeBatches. It fails if a disk or a history store may hold a later batch than those.
+func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.KnownBatch) ([]protocol.KnownBatch, error) {
+	sources := make([]protocol.CutSource, s.PartitionCount)
+	for partition, logs := range s.logs {
+		sources[partition].IsRunning = true
+		for _, log := range logs {
+			sources[partition].LastHeight = max(sources[partition].LastHeight, protocol.BatchHeight(log.status.BatchHeight))
+		}
+	}
+	for _, last := range lastBatches {
+		if err := s.checkNoLaterBatch(last); err != nil {
+			return nil, fmt.Errorf("the last batch of partition %d is not known: %w", last.Partition, err)
+		}
+		// Other partitions may have resumed on a statement that did not reach this one.
+		for _, statement := range s.Accepted {
+			if statement.DiscardsBatch(last) {
+				last, _ = statement.FindBatch(last.Partition)
+			}
+		}
+		sources[last.Partition] = protocol.CutSource{LastHeight: last.Height}
+	}
+	for partition := range sources {
+		sources[partition].ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
+	}
+	cut, err := protocol.FindCut(s.network.Network(), sources)
+	if err != nil {
+		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
+	}
+	batches := make([]protocol.KnownBatch, len(lastBatches))
+	for index, last := range lastBatches {
+		batches[index] = protocol.NewKnownBatch(&cut.Headers[last.Partition])
+		if err := s.checkRollback(batches[index], sources[last.Partition]); err != nil {
+			return nil, fmt.Errorf("partition %d must end at batch %s, because it has used a batch that another partition has lost, but %w",
+				last.Partition, batches[index], err)
+		}
+	}
+	return batches, nil
+}
+
+// checkNoLaterBatch returns an error if a history store, or a node that has not answered, can hold a batch after last.
+func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
+	var lostDiskKeys []string
+	hasLaterCertificate := false
+	for _, log := range s.logs[last.Partition] {
+		if log.err != nil && log.node.Archive {
+			return fmt.Errorf("%s: %w; repair that, or remove an unreachable store from history.store_urls, which gives up its batches", log.node.Name, log.err)
+		}
+		if stored := log.description.GetStoredBatchHeight(); stored > uint64(last.Height) {
+			return fmt.Errorf("the nodes end at batch %d, but a history store of %s reaches batch %d: restart that archive, so that it continues from the store",
+				last.Height, log.node.Name, stored)
+		}
+		lostDiskKeys = append(lostDiskKeys, log.description.GetLostDiskKeys()...)
+		hasLaterCertificate = hasLaterCertificate || log.status.Consensus.GetCertifiedHeight() > uint64(last.Height)
+	}
+	for _, report := range s.Nodes {
+		_, isMember := s.Committee.FindMember(report.Node.Key)
+		isNeeded := report.Node.Archive || isMember && hasLaterCertificate
+		if report.Err != nil && isNeeded && report.Node.HostsPartition(last.Partition) && !slices.Contains(lostDiskKeys, report.Node.Key.String()) {
+			return fmt.Errorf("%s has not answered, and no lost-disk statement names it: %w", report.Node.Name, report.Err)
+		}
+	}
+	return nil
+}
+
+// checkRollback returns an error unless the nodes can return from the last batch of source to end.
+func (s *ResumeSurvey) checkRollback(end protocol.KnownBatch, source protocol.CutSource) error {
+	const remedy = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
+	if end.Height == source.LastHeight {
+		return nil
+	}
+	if !slices.ContainsFunc(s.logs[end.Partition], func(log *recoveryLog) bool {
+		return log.err == nil && log.description.EarliestStateHeight != nil && *log.description.EarliestStateHeight <= uint64(end.Height) &&
+			log.status.Log.GetLastBatchHeight() >= uint64(end.Height)
+	}) {
+		return errors.New("no node can rebuild that state: " + remedy)
+	}
+	for height := end.Height + 1; height <= source.LastHeight && end.Partition == s.network.Network().PartitionOf(protocol.AdminChain); height++ {
+		batch, err := source.ReadBatch(height)
+		if err != nil {
+			return err
+		}
+		if index, found := protocol.FindChainBlock(batch.Body.Blocks, protocol.AdminChain); found && batch.Body.Blocks[index].FindCommitteeChange() != nil {
+			return fmt.Errorf("running nodes cannot undo the committee change in batch %d: %s", height, remedy)
+		}
+	}
+	return nil
+}
+
+// newBatchReader returns a protocol.CutSource.ReadBatch that tries each node whose log covers the batch.
+func (s *ResumeSurvey) newBatchReader(ctx context.Context, partition protocol.PartitionID) func(protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+	var cached []*protocol.CertifiedBatch
+	var cachedFirst protocol.BatchHeight
+	return func(height protocol.BatchHeight) (_ *protocol.CertifiedBatch, failures error) {
+		if height >= cachedFirst && height < cachedFirst+protocol.BatchHeight(len(cached)) {
+			return cached[height-cachedFirst], nil
+		}
+		start := height - height%recoveryLogBatchCount
+		for _, log := range s.logs[partition] {
+			first := max(1, start, protocol.BatchHeight(log.status.Log.GetFirstBatchHeight()))
+			last := min(start+recoveryLogBatchCount-1, protocol.BatchHeight(log.status.Log.GetLastBatchHeight()))
+			if height < first || height > last {
+				continue
+			}
+			ctx, cancel := context.WithTimeout(ctx, recoveryLogTimeout)
+			batches, err := s.network.ReadRecoveryLog(ctx, log.node, partition, first, last)
+			cancel()
+			if err == nil {
+				cached, cachedFirst = batches, first
+				return batches[height-first], nil
+			}
+			failures = errors.Join(failures, fmt.Errorf("%s: %w", log.node.Name, err))
+		}
+		if failures == nil {
+			return nil, protocol.ErrBatchPruned
+		}
+		return nil, failures
+	}
+}
+
+// CheckStatement returns an error unless statement names the result of FindCut, or some node has accepted it already.
+func (s *ResumeSurvey) CheckStatement(ctx context.Context, statement *protocol.ResumeStatement) error {
+	if slices.ContainsFunc(s.Accepted, statement.HasEqualContent) {
+		return nil
+	}
+	lastBatches, err := s.ListResumeBatches()
+	if err != nil {
+		return err
+	}
+	expected, err := s.FindCut(ctx, lastBatches)
+	if err != nil {
+		return err
+	}
+	if !slices.Equal(statement.Batches, expected) {
+		return fmt.Errorf(`it names batches %v, but the latest consistent end is %v: run "cairn resume propose" again`, statement.Batches, expected)
+	}
+	return CheckStatementTime(statement.NotBefore, lastBatches)
+}
+
+// CheckStatementTime returns an error unless notBefore follows lastBatches, so that it separates the two histories.
+func CheckStatementTime(notBefore protocol.Timestamp, lastBatches []protocol.KnownBatch) error {
+	for _, last := range lastBatches {
+		if last.Timestamp >= notBefore {
+			return fmt.Errorf(`batch %s of partition %d is not older than the statement: check the clock, and run "cairn resume propose" again`, last, last.Partition)
+		}
+	}
+	return nil
+}
