@@ -8,6 +8,8 @@ became ready without a statement, and 21,000 of a supply of 100,000,000 were gon
 **Fix.** The signing fence now demands a statement where it cannot rule out a later batch. That statement names [the latest consistent cut](bug-resume-creates-money.md) of
 the disks and the stores together. A recovery ID is required only if no disk has survived.
 
-**Test.** The second case of `TestResumeDiscardsACreditWhoseDebitIsLost`.
+A first version recognized a surviving disk only by its intact log, and so advised emptying a rolled-back one. A batch that no store has now counts too.
+
+**Tests.** The second case of `TestResumeDiscardsACreditWhoseDebitIsLost`, and `TestRebuildIsNotDemandedIfARolledBackDiskIsAheadOfTheStore`.
 
 **Cost.** This recovery now needs the governance keys.

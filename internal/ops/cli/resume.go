@@ -74,10 +74,11 @@ func computeRecoveryID(batches []protocol.KnownBatch) string {
 // exactly those. Its remedy empties every disk, so it does not apply once a disk has survived or a partition runs.
 func checkRecoveryID(survey *netstatus.Survey, batches []protocol.KnownBatch, recoveryID string) error {
 	const remedy = `stop every node, run "cairn archive recover --apply", start the nodes on empty data directories, and pass the printed --recovery-id`
+	hasSurvivingDisk := survey.HasIntactLog() || slices.ContainsFunc(batches, survey.IsOnlyOnDisks)
 	switch {
 	case recoveryID != "" && len(batches) < survey.PartitionCount:
 		return fmt.Errorf("recovery ID %s is not that of the partitions that are running: omit --recovery-id", recoveryID)
-	case recoveryID == "" && len(batches) == survey.PartitionCount && !survey.HasIntactLog() && slices.ContainsFunc(batches, survey.IsFromHistoryStore):
+	case recoveryID == "" && len(batches) == survey.PartitionCount && !hasSurvivingDisk && slices.ContainsFunc(batches, survey.IsFromHistoryStore):
 		return errors.New("the last batches come from a history store, in which one partition can hold a credit whose debit another has lost: " + remedy)
 	case recoveryID != "" && !strings.EqualFold(recoveryID, computeRecoveryID(batches)):
 		heights := make([]protocol.BatchHeight, len(batches))

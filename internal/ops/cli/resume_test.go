@@ -64,3 +64,15 @@ func TestRecoveryIDStaysValidAfterOnePartitionHasResumed(t *testing.T) {
 	_, err = selectResumeBatches(survey, "0123")
 	require.ErrorContains(t, err, "omit --recovery-id")
 }
+
+func TestRebuildIsNotDemandedIfARolledBackDiskIsAheadOfTheStore(t *testing.T) {
+	survey := newWaitingSurvey(2)
+	partitions := survey.Nodes[0].Status.Partitions
+	partitions[0].Log.StoredBatchHeight, partitions[1].Log.StoredBatchHeight = new(uint64(100)), new(uint64(100))
+	_, err := selectResumeBatches(survey, "")
+	require.ErrorContains(t, err, "empty data directories")
+
+	*partitions[1].Log.StoredBatchHeight = 90
+	_, err = selectResumeBatches(survey, "")
+	require.NoError(t, err)
+}

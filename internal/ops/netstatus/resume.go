@@ -65,6 +65,18 @@ func (s *Survey) HasIntactLog() bool {
 	return false
 }
 
+// IsOnlyOnDisks reports whether a member has logged batch although no history store has it. Some disk has then
+// survived, even if it does not count as intact.
+func (s *Survey) IsOnlyOnDisks(batch protocol.KnownBatch) (isLogged bool) {
+	for report, status := range s.iterateReplicas(int(batch.Partition)) {
+		if status.Log.GetStoredBatchHeight() >= uint64(batch.Height) {
+			return false
+		}
+		isLogged = isLogged || !report.Node.Archive && status.Log.GetLastBatchHeight() >= uint64(batch.Height)
+	}
+	return isLogged
+}
+
 // isRunning reports whether partition continues, or has continued, without a further statement.
 func (s *Survey) isRunning(partition int) bool {
 	establishedCount := 0
