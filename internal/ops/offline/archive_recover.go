@@ -229,6 +229,9 @@ func (r *Recovery) Apply(ctx context.Context) (directory string, err error) {
 	directory = historystore.FormatDiscardedDirectory()
 	for _, store := range r.stores {
 		for _, partition := range r.Partitions {
+			if err := store.SplitDamagedSegments(ctx, r.stores, partition.Partition, partition.BatchHeight, directory); err != nil {
+				return "", err
+			}
 			if err := store.DiscardBatchesAfter(ctx, partition.Partition, partition.BatchHeight, directory); err != nil {
 				return "", err
 			}

@@ -2,6 +2,8 @@ package offline
 
 import (
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -119,4 +121,27 @@ func TestSnapshotOfADiscardedHistoryIsNotUsed(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, node.LoadHistory(t.Context(), []*historystore.Store{store}, 0, empty, createEmptyLog(t), slog.New(slog.DiscardHandler)))
 	require.Empty(t, empty.ListSavepoints())
+}
+
+func TestRecoverySplitsADamagedSegmentFromAnotherStore(t *testing.T) {
+	node, directory := createGenesisNode(t, 1), t.TempDir()
+	node.Config.History.StoreURLs = []string{"file://" + t.TempDir(), "file://" + directory}
+	for _, id := range node.Partitions {
+		for _, address := range node.Config.History.StoreURLs {
+			executeIdleHistory(t, node, id, 1, 2, 2, 3).uploadSegments(t, address)
+		}
+	}
+	name := historystore.FormatSegmentName(0, protocol.BatchRange{First: 2, Last: 3})
+	require.NoError(t, os.Truncate(filepath.Join(directory, node.Verifier.Network().ID.String(), name), 20))
+	recovery, err := node.PlanRecovery(t.Context(), time.Time{})
+	require.NoError(t, err)
+	recovery.Partitions[0].BatchHeight = 2
+
+	_, err = recovery.Apply(t.Context())
+	require.NoError(t, err)
+
+	node.Config.History.StoreURLs = node.Config.History.StoreURLs[1:]
+	recovery, err = node.PlanRecovery(t.Context(), time.Time{})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, recovery.Partitions[0].BatchHeight)
 }
