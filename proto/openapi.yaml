@@ -1888,7 +1888,7 @@ components:
             - string
           title: stored_batch_height
           format: int64
-          description: The last batch in the node's history stores if that is above its log, and otherwise 0.
+          description: The last batch in the node's history stores, which it lists for this call.
         resumeStatements:
           type: array
           items:

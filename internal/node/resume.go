@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -146,12 +148,17 @@ func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.Parti
 		response.EarliestStateHeight = new(uint64(height))
 	}
 	if h := n.history; h != nil {
-		segment, err := offline.FindContinuation(ctx, h.stores, partition, h.partitions[partition].log)
+		log, maxHeight := h.partitions[partition].log, protocol.BatchHeight(math.MaxInt64)
+		segment, err := offline.FindContinuation(ctx, h.stores, partition, log)
+		if err == nil && segment == nil {
+			_, maxHeight = log.Bounds() // Any later batch is of a discarded history.
+			segment, err = historystore.FindLastSegment(ctx, h.stores, partition)
+		}
 		if err != nil {
 			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "find the end of the history stores: %v", err)
 		}
 		if segment != nil {
-			response.StoredBatchHeight = uint64(segment.Heights.Last)
+			response.StoredBatchHeight = uint64(min(segment.Heights.Last, maxHeight))
 		}
 	}
 	for _, statement := range n.verifier.ListResumeStatements() {

@@ -43,6 +43,7 @@ type ResumeSurvey struct {
 }
 
 // CollectResumeSurvey asks each reachable node of survey about each partition that it hosts.
+// It updates the stored heights of survey, because a status can precede the archive's first listing.
 func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Survey) *ResumeSurvey {
 	s := &ResumeSurvey{Survey: survey, network: network, logs: make([][]*recoveryLog, survey.PartitionCount)}
 	var calls errgroup.Group
@@ -64,6 +65,9 @@ func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Su
 	}
 	_ = calls.Wait() // Each log has its own error.
 	for _, log := range slices.Concat(s.logs...) {
+		if stored := log.description.GetStoredBatchHeight(); log.status.Log != nil && stored > log.status.Log.GetStoredBatchHeight() {
+			log.status.Log.StoredBatchHeight = &stored
+		}
 		for _, encoded := range log.description.GetResumeStatements() {
 			if statement, err := network.DecodeResumeStatement(encoded); err == nil && !slices.ContainsFunc(s.Accepted, statement.HasEqualContent) {
 				s.Accepted = append(s.Accepted, statement)

@@ -89,7 +89,7 @@ type GetRecoveryLogResponse struct {
 	Bodies       [][]byte `protobuf:"bytes,2,rep,name=bodies,proto3" json:"bodies,omitempty"`
 	// The lowest batch height from which the node can rebuild the state. Absent if it has no state.
 	EarliestStateHeight *uint64 `protobuf:"varint,3,opt,name=earliest_state_height,json=earliestStateHeight,proto3,oneof" json:"earliest_state_height,omitempty"`
-	// The last batch in the node's history stores if that is above its log, and otherwise 0.
+	// The last batch in the node's history stores, which it lists for this call.
 	StoredBatchHeight uint64 `protobuf:"varint,4,opt,name=stored_batch_height,json=storedBatchHeight,proto3" json:"stored_batch_height,omitempty"`
 	// The canonical encoding of each resume statement that the node has accepted.
 	ResumeStatements [][]byte `protobuf:"bytes,5,rep,name=resume_statements,json=resumeStatements,proto3" json:"resume_statements,omitempty"`
