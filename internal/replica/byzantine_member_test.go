@@ -45,7 +45,7 @@ func launchDefaultCluster(t *testing.T, memberCount int, options ...genesisOptio
 }
 
 // alterVoterIndexes sets Vote.Member to protocol.MaxMembers in each certificate of a
-// catchup.Response whose votes VerifyResponse does not check.
+// catchup.Response but the last and those of savepoints.
 func alterVoterIndexes(t *testing.T, source *testNode, payload []byte) []byte {
 	decoded, err := decodeMessage(payload)
 	require.NoError(t, err)

@@ -83,7 +83,7 @@ func (r *Replica) isRestoreBetter() bool {
 }
 
 func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *catchup.Response, payload []byte) {
-	fetcher, arrivalTime, tip := r.fetcher, r.config.Loop.Now(), r.log.Tip()
+	fetcher, arrivalTime := r.fetcher, r.config.Loop.Now()
 	transfer := fetcher.AcceptResponse(from, response, r.log.NextHeight(), arrivalTime)
 	if transfer == nil {
 		return
@@ -91,7 +91,7 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *catchup
 	var certificates []*protocol.Certificate
 	var err error
 	ancestors := r.ancestry.HeaderChain
-	r.offloadTask(func() { certificates, err = r.catchUp.config.VerifyResponse(response, tip, ancestors) }, func() {
+	r.offloadTask(func() { certificates, err = r.catchUp.config.VerifyResponse(response, ancestors) }, func() {
 		if errors.Is(err, catchup.ErrBeforeTrustRoot) && r.linkNextBatch() {
 			err = nil // The batches are requested again once parent hashes can authenticate them.
 		}

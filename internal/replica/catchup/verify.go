@@ -13,11 +13,10 @@ import (
 // can authenticate the batches, it leads to a restore, like a pruned batch.
 var ErrBeforeTrustRoot = errors.New("the epoch is before the trust root")
 
-// VerifyResponse authenticates consecutive batches by the last one's votes and by
-// parent hashes. An archive serves every certificate as a proof, so it checks all votes.
-// A validator checks those of savepoints, which it offers as pivots. tip ends the log, and may be nil.
+// VerifyResponse authenticates consecutive batches by their votes and by parent hashes.
+// It checks all votes, because every stored certificate is served as a proof and counts as a copy.
 // The batches must agree with ancestors. If the last one precedes the trust root, the result ends at the last in ancestors.
-func (c *Config) VerifyResponse(response *Response, tip *protocol.Certificate, ancestors HeaderChain) ([]*protocol.Certificate, error) {
+func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain) ([]*protocol.Certificate, error) {
 	linkedCount := 0
 	certificates := make([]*protocol.Certificate, len(response.Batches))
 	for index, batch := range response.Batches {
@@ -51,13 +50,12 @@ func (c *Config) VerifyResponse(response *Response, tip *protocol.Certificate, a
 			if err := c.Verifier.VerifyCertificate(certificate); err != nil {
 				return nil, err
 			}
-		} else if tip != nil && c.Verifier.Network().IsSavepoint(header, tip.Header.Timestamp) {
+		} else if !c.Verifier.IsBeforeTrustRoot(header.Epoch) {
 			// Only parent hashes can authenticate a batch that precedes the trust root.
-			if err := c.Verifier.VerifyCertificate(certificate); err != nil && !errors.Is(err, protocol.ErrUnknownEpoch) {
+			if err := c.Verifier.VerifyOldCertificate(certificate); err != nil {
 				return nil, err
 			}
 		}
-		tip = certificate
 	}
 	return certificates, nil
 }

@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,33 +16,39 @@ func TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch(t *testing.T) {
 	config := &Config{Verifier: retired.NewVerifier(t)}
 	require.NoError(t, config.Verifier.AddEpochChange(retired.CertifyChange(change, protocol.ResultApplied)))
 
-	unsigned := current.CertifyBatch(protocol.Header{Height: 10, ReplayFrom: 1}, &protocol.Body{})
-	unsigned.Certificate.Votes = nil
+	parent := current.CertifyBatch(protocol.Header{Height: 10, ReplayFrom: 1}, &protocol.Body{})
 	verifyWithChild := func(signers *protocoltest.Committee) error {
-		child := signers.CertifyBatch(protocol.Header{Height: 11, ReplayFrom: 1, Parent: unsigned.Certificate.Header.ComputeHash()}, &protocol.Body{})
+		child := signers.CertifyBatch(protocol.Header{Height: 11, ReplayFrom: 1, Parent: parent.Certificate.Header.ComputeHash()}, &protocol.Body{})
 		_, err := config.VerifyResponse(&Response{From: 10, Batches: []Batch{
-			{codec.Encode(unsigned.Certificate), unsigned.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
-		}}, nil, HeaderChain{})
+			{codec.Encode(parent.Certificate), parent.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
+		}}, HeaderChain{})
 		return err
 	}
 	require.NoError(t, verifyWithChild(current))
 	require.ErrorIs(t, verifyWithChild(retired), protocol.ErrInvalidCertificate)
 }
 
-func TestFetchedSavepointNeedsItsOwnVotes(t *testing.T) {
+func TestEveryFetchedBatchNeedsItsOwnVotes(t *testing.T) {
 	committee := protocoltest.NewCommittee(4, 1)
 	config := &Config{Verifier: committee.NewVerifier(t)}
-	verifyWithoutVotes := func(age time.Duration) error {
-		tip := &protocol.Certificate{}
-		header := protocol.Header{Height: 10, ReplayFrom: 1, Timestamp: tip.Header.Timestamp.Add(age)}
-		unsigned := committee.CertifyBatch(header, &protocol.Body{})
-		unsigned.Certificate.Votes, header.Height, header.Parent = nil, 11, unsigned.Certificate.Header.ComputeHash()
-		child := committee.CertifyBatch(header, &protocol.Body{})
-		_, err := config.VerifyResponse(&Response{From: 10, Batches: []Batch{
-			{codec.Encode(unsigned.Certificate), unsigned.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
-		}}, tip, HeaderChain{})
+	verifyWithoutVotes := func(unsignedHeight protocol.BatchHeight) error {
+		response, header := &Response{From: 10}, protocol.Header{Height: 10, ReplayFrom: 1}
+		for ; header.Height <= 13; header.Height++ {
+			if header.Height == 12 {
+				header.Timestamp = header.Timestamp.Add(committee.Network.SavepointInterval)
+			}
+			batch := committee.CertifyBatch(header, &protocol.Body{})
+			if header.Height == unsignedHeight {
+				batch.Certificate.Votes = nil
+			}
+			header.Parent = batch.Certificate.Header.ComputeHash()
+			response.Batches = append(response.Batches, Batch{codec.Encode(batch.Certificate), batch.Summary.Encoded})
+		}
+		_, err := config.VerifyResponse(response, HeaderChain{})
 		return err
 	}
-	require.NoError(t, verifyWithoutVotes(time.Millisecond))
-	require.ErrorIs(t, verifyWithoutVotes(committee.Network.SavepointInterval), protocol.ErrInvalidCertificate)
+	require.NoError(t, verifyWithoutVotes(0))
+	for height := protocol.BatchHeight(10); height <= 13; height++ {
+		require.ErrorIs(t, verifyWithoutVotes(height), protocol.ErrInvalidCertificate, height)
+	}
 }
