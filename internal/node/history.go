@@ -46,6 +46,7 @@ func (n *node) openHistoryStores(ctx context.Context) error {
 		ctx: ctx, stores: stores, files: &offline.Node{Genesis: n.genesis, Verifier: n.verifier}, partitions: map[protocol.PartitionID]*historyPartition{},
 	}
 	for _, store := range stores {
+		store.BindIdentity(n.config.ListMarkerRecordDirectories()...)
 		if err := store.CheckAccess(ctx, storeProbeTimeout); err != nil {
 			n.logger.Warn("starting without a history store", "error", err)
 		} else {
@@ -76,6 +77,7 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 	options := &n.tuning.Replica
 	partition := historystore.StartPartition(h.ctx, historystore.Config{
 		Stores: h.stores, Partition: id, Log: log, CacheBytes: n.getLogCacheBytes(),
+		MinStoreCount: n.config.History.CountRequiredStores(len(listArchives(n.addresses.listNodes(), id))),
 		ScrubInterval: options.LogScrubInterval, ScrubBytesPerSecond: options.LogScrubBytesPerSecond, Logger: logger,
 	})
 	n.addStopper(partition.Stop)

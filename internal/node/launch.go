@@ -24,7 +24,7 @@ import (
 const (
 	// launchDirectory, beside key_file, has a progress file for each partition that the node hosts. A key outlasts
 	// the wipe or the rollback of data_directory, so these files show that the remaining data is old.
-	launchDirectory = "launched"
+	launchDirectory = config.LaunchDirectory
 	// progressFileSuffix follows the name of the empty file with which earlier releases recorded only the launch.
 	progressFileSuffix    = "-progress"
 	progressFormatVersion = 1

@@ -89,7 +89,7 @@ func (n *node) configureReplica(set *replicaSet, config *replica.Config) (err er
 	set.partitions[partition] = hostedPartition{loop: loop}
 	config.Loop, config.SetUrgent, config.Signer, config.Archive = loop, loop.SetUrgent, n.signer, n.config.Archive
 	config.ListArchives = func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) }
-	config.ArchiveQuorum, config.PruneWithoutArchive = n.config.History.ArchiveQuorum, n.config.History.PruneWithoutArchive
+	config.CountRequiredArchives, config.PruneWithoutArchive = n.config.History.CountRequiredArchives, n.config.History.PruneWithoutArchive
 	config.ListValidators = func() []protocol.PublicKey { return listValidators(n.addresses.listNodes(), partition) }
 	config.GetRoundTrip = func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) }
 	config.GetSpareCores = n.cpuMeter.getSpareCores

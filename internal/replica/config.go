@@ -105,6 +105,8 @@ type Config struct {
 	ListArchives        func() []protocol.PublicKey
 	ArchiveQuorum       int
 	PruneWithoutArchive bool
+	// CountRequiredArchives, if set, replaces ArchiveQuorum. Its argument is the number of ListArchives.
+	CountRequiredArchives func(archiveCount int) int
 
 	// ListValidators, if set, returns the validators that are configured now, whether or not they are members.
 	ListValidators func() []protocol.PublicKey

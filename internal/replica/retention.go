@@ -31,7 +31,7 @@ type archiveReport struct {
 type retentionState struct {
 	// reports holds the latest report of each configured archive.
 	reports map[protocol.PublicKey]archiveReport
-	// archiveCount is the number of configured archives at the latest maintenance.
+	// archiveCount is the number of configured archives at the latest report or maintenance.
 	archiveCount int
 	// collectedHeight is the argument of the latest garbage collection.
 	collectedHeight protocol.BatchHeight
@@ -62,6 +62,7 @@ func (r *Replica) announceIntactRanges() {
 }
 
 func (r *Replica) handleArchivedNotice(from protocol.PublicKey, notice *archivedNotice) {
+	r.expireArchiveReports()
 	if slices.Contains(r.config.ListArchives(), from) {
 		r.retention.reports[from] = archiveReport{notice.ranges, r.config.Loop.Now().Add(archiveReportIntervals * r.options.MaintenanceInterval)}
 	}
@@ -82,6 +83,9 @@ func (r *Replica) expireArchiveReports() {
 // each batch from its first to that height is intact on ArchiveQuorum other holders.
 func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 	quorum := r.config.ArchiveQuorum
+	if r.config.CountRequiredArchives != nil {
+		quorum = r.config.CountRequiredArchives(r.retention.archiveCount)
+	}
 	switch {
 	case r.config.History != nil:
 		return r.config.History.GetReleasedHeight()

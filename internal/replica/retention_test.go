@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	nodeconfig "github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -103,4 +104,27 @@ func TestArchiveWhoseLogEndsInARetiredEpochCountsAsNoCopy(t *testing.T) {
 	c.RunFor((archiveReportIntervals + 2) * archive.options.MaintenanceInterval)
 	require.Zero(t, c.nodes[0].Status().ArchivedHeight)
 	require.Empty(t, archive.Status().IntactRanges)
+}
+
+func TestQuorumOfOneKeepsTwoCopiesUnlessASingleCopyIsAllowed(t *testing.T) {
+	for name, test := range map[string]struct {
+		archives        []protocol.PublicKey
+		allowSingleCopy bool
+		expectedHeight  protocol.BatchHeight
+	}{
+		"one archive":  {[]protocol.PublicKey{{1}}, false, 1},
+		"two archives": {[]protocol.PublicKey{{1}, {2}}, false, 0},
+		"allowed":      {[]protocol.PublicKey{{1}, {2}}, true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var archives []protocol.PublicKey
+			c := launchCluster(t, func(config *Config) {
+				config.CountRequiredArchives = nodeconfig.History{ArchiveQuorum: 1, AllowSingleCopy: test.allowSingleCopy}.CountRequiredArchives
+				config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+			})
+			archives = test.archives
+			c.nodes[0].reportArchivedHeight(archives[0], 1)
+			require.Equal(t, test.expectedHeight, c.nodes[0].Status().ArchivedHeight)
+		})
+	}
 }

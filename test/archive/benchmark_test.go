@@ -41,6 +41,7 @@ func launchAgedNetwork(b *testing.B, periodCount int) *agedNetwork {
 	spec.Validators, spec.Archives, spec.Chains, spec.Config.Testing.TraceFile = 1, 1, 2000, ""
 	spec.OperationTTL, spec.OutcomeRetention = 5*time.Second, 6*time.Second
 	spec.Config.History = config.History{StoreURLs: []string{"file://" + b.TempDir()}, CacheSize: 1, SnapshotInterval: config.Duration(benchmarkSnapshotInterval)}
+	spec.Config.History.AllowSingleCopy = true
 	spec.Config.Testing.InternalOptions = map[string]any{"history_index": map[string]any{"window_bytes": 256 << 10, "part_windows": 4}}
 	spec.Config.Tuning.Set(node.BatchIntervalKey, "40ms") // Otherwise the number of batches depends on the machine's other work.
 	n := &agedNetwork{Network: harness.Launch(b, spec), b: b, closingPath: filepath.Join(b.TempDir(), "closing"), paymentID: protocol.NewOperationID(time.Now()).String()}

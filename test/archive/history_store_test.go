@@ -29,6 +29,7 @@ func useHistoryStores(spec *testnet.Spec, addresses ...string) {
 	spec.Archives, spec.OperationTTL, spec.OutcomeRetention = 2, 5*time.Second, 6*time.Second
 	history := &spec.Config.History
 	history.StoreURLs, history.CacheSize, history.SnapshotInterval = addresses, 1, config.Duration(5*time.Second)
+	history.AllowSingleCopy = len(addresses) == 1
 	spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"log_scrub_interval": "1s"}, "history_index": smallIndexFiles}
 }
 

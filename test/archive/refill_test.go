@@ -137,7 +137,7 @@ func TestPruningNeedsTwoIntactCopiesOnlineAndOffline(t *testing.T) {
 	require.NoError(t, n.Kill(n.NewContext(), append(validators, archives[1])))
 	require.NoError(t, n.Start(n.NewContext(), archives[:1]))
 	files := n.loadFiles(validators[0])
-	files.Config.History.ArchiveQuorum = 1
+	files.Config.History.ArchiveQuorum, files.Config.History.AllowSingleCopy = 1, true
 	ctx := n.NewContext()
 	pruned, err := files.PruneLogs(ctx)
 	for err != nil && ctx.Err() == nil {

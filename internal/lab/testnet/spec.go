@@ -80,8 +80,12 @@ func DefaultSpec() Spec {
 }
 
 // BuildNodeConfig returns Config. An ArchiveQuorum of 0 becomes the default, or 1 in a network with one archive.
+// An ArchiveQuorum of 1 allows a single copy.
 func (s *Spec) BuildNodeConfig() config.Node {
 	template := s.Config
+	if template.History.ArchiveQuorum == 1 && s.Archives > 1 {
+		template.History.AllowSingleCopy = true
+	}
 	if template.History.ArchiveQuorum == 0 {
 		template.History.ArchiveQuorum = config.DefaultArchiveQuorum
 		if s.Archives == 1 {

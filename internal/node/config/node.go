@@ -22,6 +22,9 @@ const (
 	DefaultAdminPort = 7402
 )
 
+// LaunchDirectory is the directory beside key_file for the records that must outlast a wipe.
+const LaunchDirectory = "launched"
+
 // MinMemoryLimit is the lowest memory_limit that a node accepts.
 const MinMemoryLimit ByteSize = 64 << 20
 
@@ -80,10 +83,28 @@ const minSnapshotInterval = Duration(time.Second)
 type History struct {
 	ArchiveQuorum       int  `toml:"archive_quorum" comment:"How many of the archives in nodes_file must hold a batch intact before it is deleted."`
 	PruneWithoutArchive bool `toml:"prune_without_archive" comment:"Delete batches that no archive has stored. That history is lost for ever."`
+	AllowSingleCopy     bool `toml:"allow_single_copy,omitempty" comment:"Delete batches that only one of several archives, or only one history store, holds."`
 
 	StoreURLs        []string `toml:"store_urls" comment:"Archives only: history stores, as \"file:///PATH\" or \"s3://BUCKET/PREFIX?region=NAME\". Each gets a full copy."`
 	CacheSize        ByteSize `toml:"cache_size" comment:"The size above which an archive deletes its oldest batches that every store has. With 0 it keeps all of them."`
 	SnapshotInterval Duration `toml:"snapshot_interval" comment:"The time between the snapshots in each store. A new archive executes the batches since the latest."`
+}
+
+// CountRequiredArchives returns the number of archives, of archiveCount, that must hold a batch before a validator deletes it.
+// The first release wrote archive_quorum = 1 into every file, so that value alone does not choose a single copy.
+func (h History) CountRequiredArchives(archiveCount int) int {
+	if h.AllowSingleCopy {
+		return h.ArchiveQuorum
+	}
+	return max(h.ArchiveQuorum, min(archiveCount, DefaultArchiveQuorum))
+}
+
+// CountRequiredStores returns the number of distinct stores that must hold a batch before one of archiveCount archives deletes it.
+func (h History) CountRequiredStores(archiveCount int) int {
+	if h.AllowSingleCopy {
+		return 1
+	}
+	return min(h.CountRequiredArchives(archiveCount), DefaultArchiveQuorum)
 }
 
 // Testing holds the settings of test networks.
@@ -205,6 +226,12 @@ func (n *Node) Validate() error {
 		n.API.Authentication.validate("api.authentication"),
 		n.Admin.Authentication.validate("admin.authentication"),
 	)
+}
+
+// ListMarkerRecordDirectories returns where an archive records the identities of its
+// history stores, in order of preference. The first outlasts a wipe, but can be read-only.
+func (n *Node) ListMarkerRecordDirectories() []string {
+	return []string{filepath.Join(filepath.Dir(n.KeyFile), LaunchDirectory), n.DataDirectory}
 }
 
 func (n *Node) isInDataDirectory(path string) bool {

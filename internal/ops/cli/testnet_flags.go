@@ -32,7 +32,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 		"prune all that checkpoints cover, without an archive")
 	history := &spec.Config.History
 	flags.StringArrayVar(&history.StoreURLs, "history-url", nil, "file:// or s3:// `URL` of a history store for the archives; may be repeated")
-	flags.Var(&history.CacheSize, "history-cache-size", "size of an archive's logs above which it relies on the history store; 0 keeps all (default 1GiB with --history-url)")
+	flags.Var(&history.CacheSize, "history-cache-size", "size of an archive's logs above which it relies on the history store; 0 keeps all (default 1GiB with two --history-url, or one and an archive quorum of 1)")
 	flags.DurationVar((*time.Duration)(&history.SnapshotInterval), "history-snapshot-interval", time.Duration(history.SnapshotInterval), "time between the snapshots in the history store")
 	relayChains := flags.UintSlice("relay-chains", nil, "`IDs` of the chains that are relays")
 	hideDefaults(flags, "history-cache-size", "relay-chains")
@@ -74,7 +74,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 				spec.RelayChains = append(spec.RelayChains, protocol.ChainID(chain))
 			}
 		}
-		if len(history.StoreURLs) > 0 && !flags.Changed("history-cache-size") {
+		if len(history.StoreURLs) >= max(1, spec.BuildNodeConfig().History.CountRequiredStores(spec.Archives)) && !flags.Changed("history-cache-size") {
 			history.CacheSize = testHistoryCacheSize
 		}
 		if *traceVotes {

@@ -15,16 +15,17 @@ import (
 const historyStoreTimeout = 5 * time.Second
 
 // checkHistoryStores checks that an archive can list its stores, and does not rely on a single one.
-func (r *Report) checkHistoryStores(ctx context.Context, history config.History, verifier *protocol.Verifier) {
+func (r *Report) checkHistoryStores(ctx context.Context, history config.History, verifier *protocol.Verifier, recordDirectories ...string) {
 	stores, err := historystore.OpenStores(history.StoreURLs, verifier)
 	for _, store := range stores {
+		store.BindIdentity(recordDirectories...)
 		err = errors.Join(err, store.CheckAccess(ctx, historyStoreTimeout))
 	}
 	switch {
 	case err != nil:
 		r.addProblem("history", LevelError, err, "correct history.store_urls, or give this shell the node's S3 credentials")
 	case len(stores) == 1 && history.CacheSize > 0:
-		r.addProblem("history", LevelWarning, errors.New("the archive deletes history that has only one other copy"),
+		r.addProblem("history", LevelWarning, errors.New("history.cache_size would leave history with only one other copy"),
 			"add a second store to history.store_urls, or set history.cache_size = 0")
 	case len(stores) > 0:
 		r.addSuccess("history", "%d history stores answer", len(stores))

@@ -76,7 +76,7 @@ func CheckNode(ctx context.Context, path string) *Report {
 	if !configuration.Archive {
 		r.checkHistory(configuration.History, directory, partitions)
 	} else {
-		r.checkHistoryStores(ctx, configuration.History, verifier)
+		r.checkHistoryStores(ctx, configuration.History, verifier, configuration.ListMarkerRecordDirectories()...)
 	}
 	r.checkDisk(configuration.DataDirectory, tuning.Runtime.MinFreeDiskBytes)
 	r.checkListeners(ctx, &configuration, admin.Client{Address: configuration.Admin.Listen, Key: key, Credentials: directory.Credentials})

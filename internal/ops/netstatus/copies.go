@@ -31,6 +31,12 @@ func (s *Survey) listVerifiedRanges(status *cairnv1.PartitionStatus) protocol.Ba
 	return apiconv.ParseBatchRanges(status.Log.GetIntactRanges())
 }
 
+// CountConfiguredArchives returns the number of archives of partition, whether or not they answered.
+func (s *Survey) CountConfiguredArchives(partition protocol.PartitionID) int {
+	count, _ := s.countArchives(int(partition), nil)
+	return count
+}
+
 // FindArchivedHeight returns the last batch of partition that archiveQuorum archives, and
 // at least one, have verified together with all earlier batches, in each of their history stores too.
 // It fails if too few answered.

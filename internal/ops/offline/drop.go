@@ -61,7 +61,7 @@ func (n *Node) checkOtherCopies(ctx context.Context, partition protocol.Partitio
 	if n.Config.History.PruneWithoutArchive && !n.Config.Archive {
 		return nil
 	}
-	archivedHeight, err := survey.FindArchivedHeight(partition, n.Config.History.ArchiveQuorum)
+	archivedHeight, err := survey.FindArchivedHeight(partition, n.Config.History.CountRequiredArchives(survey.CountConfiguredArchives(partition)))
 	if err == nil && archivedHeight < lastHeight {
 		err = fmt.Errorf("the archives hold the batches up to %d, expected %d", archivedHeight, lastHeight)
 	}

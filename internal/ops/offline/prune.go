@@ -63,7 +63,7 @@ func (n *Node) queryArchivedHeights(ctx context.Context) (map[protocol.Partition
 	}
 	heights := map[protocol.PartitionID]protocol.BatchHeight{}
 	for _, id := range n.Partitions {
-		if heights[id], err = survey.FindArchivedHeight(id, n.Config.History.ArchiveQuorum); err != nil {
+		if heights[id], err = survey.FindArchivedHeight(id, n.Config.History.CountRequiredArchives(survey.CountConfiguredArchives(id))); err != nil {
 			return nil, err
 		}
 	}

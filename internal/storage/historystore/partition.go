@@ -1,8 +1,10 @@
 package historystore
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -27,6 +29,9 @@ type Config struct {
 	Log       *storage.Log
 	// CacheBytes is the size above which Log may lose its oldest batches. With 0, it keeps all.
 	CacheBytes uint64
+	// MinStoreCount is the number of distinct stores without which CacheBytes has no effect. Archives can share
+	// stores, so those are all the copies of a batch that has left the logs. Above 1, it needs Store.BindIdentity.
+	MinStoreCount int
 	// ScrubInterval is the pause between two passes over a store, which read ScrubBytesPerSecond.
 	ScrubInterval       time.Duration
 	ScrubBytesPerSecond int
@@ -40,6 +45,10 @@ type Partition struct {
 	mirrors []*mirror
 	// releasedHeight is the last batch that the log may delete, and pinnedHeight a savepoint that is being uploaded.
 	releasedHeight, pinnedHeight atomic.Uint64
+	// distinctStoreCount is 0 until every store has answered, if the count matters.
+	distinctStoreCount atomic.Int64
+	// cacheFailure says why the log is not kept within CacheBytes.
+	cacheFailure atomic.Pointer[error]
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -50,6 +59,9 @@ type Partition struct {
 func StartPartition(ctx context.Context, config Config) *Partition {
 	p := &Partition{config: config, reader: NewReader(config.Stores, config.Partition)}
 	p.ctx, p.cancel = context.WithCancel(ctx)
+	if config.CacheBytes == 0 || min(config.MinStoreCount, len(config.Stores)) <= 1 {
+		p.distinctStoreCount.Store(1)
+	}
 	mirrors := map[*Store]*mirror{}
 	for _, store := range config.Stores {
 		mirrors[store] = &mirror{Partition: p, store: store, damaged: map[protocol.BatchRange]error{}}
@@ -90,10 +102,15 @@ func (p *Partition) ReadHeader(ctx context.Context, height protocol.BatchHeight)
 }
 
 // IsLogCache reports whether the log may lack the batches that the stores have.
-func (p *Partition) IsLogCache() bool { return p.config.CacheBytes > 0 }
+func (p *Partition) IsLogCache() bool {
+	return p.config.CacheBytes > 0 && cmp.Or(int(p.distinctStoreCount.Load()), len(p.mirrors)) >= p.config.MinStoreCount
+}
 
 // ListConfirmedRanges returns the batches that p has read back from every store and verified.
 func (p *Partition) ListConfirmedRanges() protocol.BatchRanges {
+	if p.distinctStoreCount.Load() == 0 {
+		return nil
+	}
 	confirmed := p.mirrors[0].listConfirmedRanges()
 	for _, m := range p.mirrors[1:] {
 		confirmed = confirmed.Intersect(m.listConfirmedRanges())
@@ -132,6 +149,9 @@ func (p *Partition) GetPinnedHeight() protocol.BatchHeight {
 
 // Err names the stores that are failing, and the objects that are damaged or missing.
 func (p *Partition) Err() (err error) {
+	if failure := p.cacheFailure.Load(); failure != nil {
+		err = *failure
+	}
 	for _, m := range p.mirrors {
 		err = errors.Join(err, m.describeProblems())
 	}
@@ -145,6 +165,14 @@ func (p *Partition) listLoggedRanges() protocol.BatchRanges {
 }
 
 func (p *Partition) runReleases() {
+	for p.distinctStoreCount.Load() == 0 {
+		count, err := countDistinctStores(p.ctx, p.config.Stores)
+		p.cacheFailure.Store(&err)
+		p.distinctStoreCount.Store(int64(count))
+		if err != nil && async.Sleep(p.ctx, retryDelay) != nil {
+			return
+		}
+	}
 	for async.Sleep(p.ctx, retryDelay) == nil {
 		if err := p.releaseExcess(); err != nil && p.ctx.Err() == nil {
 			p.config.Logger.Warn("cannot release batches from the log", "error", err)
@@ -158,6 +186,11 @@ func (p *Partition) releaseExcess() error {
 	size, err := p.config.Log.MeasureSize()
 	if err != nil || size <= p.config.CacheBytes {
 		return err
+	}
+	if !p.IsLogCache() {
+		p.cacheFailure.Store(new(fmt.Errorf("the log of partition %d exceeds history.cache_size, because history.store_urls has %d distinct stores, expected %d",
+			p.config.Partition, p.distinctStoreCount.Load(), p.config.MinStoreCount)))
+		return nil
 	}
 	logged := p.listLoggedRanges()
 	excessCount := protocol.BatchHeight(float64(logged.CountBatches()) * (1 - float64(p.config.CacheBytes)/float64(size)))

@@ -28,15 +28,16 @@ const (
 
 // Store is the objects of one network at one URL. It is safe for concurrent use.
 type Store struct {
-	bucket   bucket
-	location string
-	verifier *protocol.Verifier
+	bucket bucket
+	// address is the configured URL, and location the same without its query.
+	address, location string
+	verifier          *protocol.Verifier
 }
 
 // OpenStores returns the stores at addresses for the network of verifier. It does no I/O.
 func OpenStores(addresses []string, verifier *protocol.Verifier) (stores []*Store, err error) {
 	for _, address := range addresses {
-		store := &Store{verifier: verifier}
+		store := &Store{address: address, verifier: verifier}
 		if store.bucket, store.location, err = openBucket(address); err != nil {
 			return nil, err
 		}
