@@ -1,10 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -16,8 +19,37 @@ func (c *Client) isMember(key PublicKey) bool {
 	return found
 }
 
-// countRequiredAttestations returns f+1, or fewer if the caller has limited the client to fewer members.
-func (c *Client) countRequiredAttestations() int {
+// attesterSet tracks the members that have answered one read, and how many must.
+type attesterSet struct {
+	client   *Client
+	answered map[PublicKey]bool
+	// unidentifiedCount is the number of addresses without a key that have not answered. Each may be another member's.
+	unidentifiedCount int
+}
+
+func (c *Client) newAttesterSet(partition PartitionID) *attesterSet {
+	set := &attesterSet{client: c, answered: map[PublicKey]bool{}}
+	if c.config.DisableDiscovery {
+		set.unidentifiedCount = len(c.listCandidates(partition, &PublicKey{}))
+	}
+	return set
+}
+
+// addAnswer records an answer of the node with nodeKey, and reports whether attester is a member that has not answered before.
+func (s *attesterSet) addAnswer(nodeKey, attester PublicKey) bool {
+	if nodeKey.IsZero() {
+		s.unidentifiedCount--
+	}
+	if s.answered[attester] || !s.client.isMember(attester) {
+		return false
+	}
+	s.answered[attester] = true
+	return true
+}
+
+// countRequired returns f+1, or fewer if the caller has limited the client to fewer members.
+func (s *attesterSet) countRequired() int {
+	c := s.client
 	count := c.LatestEpoch().FaultLimit() + 1
 	switch {
 	case c.config.TrustNodes:
@@ -25,13 +57,13 @@ func (c *Client) countRequiredAttestations() int {
 	case !c.config.DisableDiscovery:
 		return count
 	}
-	configured := map[PublicKey]bool{}
+	members := maps.Clone(s.answered)
 	for _, node := range c.config.Nodes {
 		if c.isMember(node.Key) {
-			configured[node.Key] = true
+			members[node.Key] = true
 		}
 	}
-	return min(count, len(configured))
+	return min(count, len(members)+s.unidentifiedCount)
 }
 
 // discoverMembers runs discovery now if the client knows too few members of partition to tolerate f faulty ones.
@@ -43,15 +75,46 @@ func (c *Client) discoverMembers(ctx context.Context, partition PartitionID) {
 	_, _ = shareFetch(ctx, c, "nodes", func(ctx context.Context) (struct{}, error) { return struct{}{}, c.DiscoverNodes(ctx) })
 }
 
-// callAttested is nodepool.CallAttested, except that a client which trusts the nodes asks for no attestation.
+// callAttested returns the answer of endpoint and the key that has signed it, or zero. That is the key of
+// endpoint or, if it has none, a member's. A client that trusts the nodes asks for no attestation.
 func callAttested[Request, Response any](ctx context.Context, c *Client, endpoint *nodepool.Endpoint, request *Request,
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*Response, error),
-) (response *Response, isAuthentic bool, err error) {
+) (response *Response, attester PublicKey, err error) {
 	if c.config.TrustNodes {
 		response, err = method(endpoint.Service, ctx, request)
-		return response, true, err
+		return response, endpoint.Key, err
 	}
-	return nodepool.CallAttested(ctx, c.network.ID, endpoint, request, method)
+	response, attestation, err := nodepool.CallAttested(ctx, c.network.ID, endpoint, request, method)
+	if endpoint.Key.IsZero() && !cairnv1.ConvertError(err).GetRetryable() {
+		attester = c.identifyAttester(ctx, attestation)
+	} else if attestation.IsSignedBy(endpoint.Key) {
+		attester = endpoint.Key
+	}
+	return response, attester, err
+}
+
+func (c *Client) identifyAttester(ctx context.Context, attestation nodepool.Attestation) PublicKey {
+	for committee := c.LatestEpoch(); ; {
+		for _, member := range committee.Members {
+			if attestation.IsSignedBy(member.Key) {
+				return member.Key
+			}
+		}
+		latest, err := c.SyncEpochs(ctx, 0)
+		if err != nil || latest.Epoch == committee.Epoch {
+			return PublicKey{}
+		}
+		committee = latest
+	}
+}
+
+// findVersion1Attester returns the key under which an unsigned chain state of endpoint counts, or zero. Nodes that know
+// only protocol version 1 attest nothing. Discovery is not authenticated, so the caller must have configured the key.
+func (c *Client) findVersion1Attester(endpoint *nodepool.Endpoint) PublicKey {
+	if c.LatestEpoch().HasVersion(protocol.Version2) || !slices.ContainsFunc(c.config.Nodes, func(node Node) bool { return node.Key == endpoint.Key }) {
+		return PublicKey{}
+	}
+	return endpoint.Key
 }
 
 // chainAnswer is one node's answer to a chainQuery.
@@ -61,26 +124,27 @@ type chainAnswer struct {
 	unknownChain error
 	// attester is the key that has signed the answer, or zero.
 	attester PublicKey
+	// isCounted reports that this is the first answer of a member.
+	isCounted bool
 }
 
-// chainQuery asks one node for the states of chains, and reports whether the node's key has attested the answer.
-type chainQuery func(context.Context, *nodepool.Endpoint, *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, bool, error)
+// chainQuery asks one node for the states of chains, and returns them with the attester of callAttested.
+type chainQuery func(context.Context, *nodepool.Endpoint, *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, PublicKey, error)
 
 // readChains returns the states of a prefix of ids that is not empty.
 func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []ChainID, options ReadOptions, query chainQuery,
 ) (*cairnv1.GetChainsResponse, error) {
-	return runRead(c, partition, options, func(options ReadOptions) (*cairnv1.GetChainsResponse, error) {
-		requiredCount := c.countRequiredAttestations()
+	return runRead(ctx, c, partition, options, func(options ReadOptions) (*cairnv1.GetChainsResponse, error) {
+		attesters := c.newAttesterSet(partition)
+		requiredCount := attesters.countRequired()
 		if options.Validator != nil || options.AllowStale {
 			requiredCount = 0
 		} else {
 			c.discoverMembers(ctx, partition)
 		}
 		invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (answer chainAnswer, err error) {
-			page, isAuthentic, err := query(ctx, endpoint, c.buildReadOptions(endpoint, options))
-			if isAuthentic {
-				answer.attester = endpoint.Key
-			}
+			page, attester, err := query(ctx, endpoint, c.buildReadOptions(endpoint, options))
+			answer.attester = cmp.Or(attester, c.findVersion1Attester(endpoint))
 			if cairnv1.ConvertError(err).Is(ErrUnknownChain) {
 				answer.unknownChain = endpoint.WrapError(err)
 				return answer, nil
@@ -99,11 +163,12 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 			if requiredCount == 0 {
 				return answer.Value.page, answer.Value.unknownChain
 			}
-			if answer.Value.page == nil && !c.isMember(answer.Key) {
+			if answer.Value.page == nil && !c.isMember(answer.Value.attester) {
 				_, _ = c.SyncEpochs(ctx, 0) // No certificate has shown the current committee.
 			}
+			answer.Value.isCounted = attesters.addAnswer(answer.Key, answer.Value.attester)
 			answers = append(answers, answer.Value)
-			if page, err := c.mergeChainAnswers(answers); page != nil || err != nil {
+			if page, err := c.mergeChainAnswers(answers, attesters.countRequired()); page != nil || err != nil {
 				return page, err
 			}
 		}
@@ -111,19 +176,18 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 	})
 }
 
-// isAttested reports whether enough members have attested an answer that matches.
-func (c *Client) isAttested(answers []chainAnswer, matches func(chainAnswer) bool) bool {
-	count := 0
+// countAttesters returns the number of members that have attested an answer that matches.
+func (c *Client) countAttesters(answers []chainAnswer, matches func(chainAnswer) bool) (count int) {
 	for _, answer := range answers {
-		if c.isMember(answer.attester) && matches(answer) {
+		if answer.isCounted && c.isMember(answer.attester) && matches(answer) {
 			count++
 		}
 	}
-	return count >= max(c.countRequiredAttestations(), 1)
+	return count
 }
 
 // mergeChainAnswers returns what answers establish. Both results are nil if they do not suffice.
-func (c *Client) mergeChainAnswers(answers []chainAnswer) (merged *cairnv1.GetChainsResponse, unknownChain error) {
+func (c *Client) mergeChainAnswers(answers []chainAnswer, requiredCount int) (merged *cairnv1.GetChainsResponse, unknownChain error) {
 	var position *cairnv1.Position
 	for _, answer := range answers {
 		if answer.page != nil && answer.page.Position.BatchHeight >= position.GetBatchHeight() {
@@ -131,13 +195,13 @@ func (c *Client) mergeChainAnswers(answers []chainAnswer) (merged *cairnv1.GetCh
 		}
 	}
 	var chains []*cairnv1.ProvenChain
-	for latest := c.selectLatestState(answers, 0); latest != nil; latest = c.selectLatestState(answers, len(chains)) {
+	for latest := c.selectLatestState(answers, 0, requiredCount); latest != nil; latest = c.selectLatestState(answers, len(chains), requiredCount) {
 		chains = append(chains, latest)
 	}
 	isUnknown := func(answer chainAnswer) bool { return answer.page == nil }
 	if len(chains) > 0 {
 		merged = &cairnv1.GetChainsResponse{Position: position, Chains: chains}
-	} else if c.isAttested(answers, isUnknown) {
+	} else if slices.ContainsFunc(answers, isUnknown) && c.countAttesters(answers, isUnknown) >= requiredCount {
 		unknownChain = answers[slices.IndexFunc(answers, isUnknown)].unknownChain
 	}
 	return merged, unknownChain
@@ -145,7 +209,7 @@ func (c *Client) mergeChainAnswers(answers []chainAnswer) (merged *cairnv1.GetCh
 
 // selectLatestState returns the highest state at index that is true, because it has a proof or enough
 // attestations, and current, because enough members know of no later one. It returns nil if there is none.
-func (c *Client) selectLatestState(answers []chainAnswer, index int) (latest *cairnv1.ProvenChain) {
+func (c *Client) selectLatestState(answers []chainAnswer, index, requiredCount int) (latest *cairnv1.ProvenChain) {
 	getState := func(answer chainAnswer) *cairnv1.ProvenChain {
 		if chains := answer.page.GetChains(); index < len(chains) {
 			return chains[index]
@@ -164,7 +228,7 @@ func (c *Client) selectLatestState(answers []chainAnswer, index int) (latest *ca
 		isNotLater := func(other chainAnswer) bool {
 			return getState(other) != nil && getState(other).Chain.Height <= state.Chain.Height
 		}
-		if c.isAttested(answers, isNotLater) && (hasCertificateProof(state.Proof) || c.isAttested(answers, isSame)) {
+		if c.countAttesters(answers, isNotLater) >= requiredCount && (hasCertificateProof(state.Proof) || c.countAttesters(answers, isSame) >= max(requiredCount, 1)) {
 			latest = state
 		}
 	}

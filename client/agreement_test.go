@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -64,4 +65,20 @@ func TestRejectionByOneNodeIsReplacedByTheMembersAnswer(t *testing.T) {
 	result, err := newConfirmingClient(t, node).Submit(t.Context(), newTestTransfer(), SubmitOptions{})
 	require.NoError(t, err)
 	require.Equal(t, StatusSent, result.Status)
+}
+
+type emptyLedgerNode struct{ discoverableNode }
+
+func (*emptyLedgerNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN, "scripted").BuildStatus()
+}
+
+func TestUnattestedChainReadCountsOnlyInVersion1(t *testing.T) {
+	for version, expected := range map[uint32]bool{protocol.Version1: true, protocol.Version2: false} {
+		config := newScriptedConfig(t, &emptyLedgerNode{})
+		config.TrustNodes, config.Genesis.Committee.ProtocolVersion = false, version
+		config.Nodes[1].Key, config.Nodes[2].Key = config.Nodes[2].Key, config.Nodes[1].Key // No attestation is valid.
+		_, err := newTestClient(t, config).GetChain(t.Context(), 1, ReadOptions{})
+		require.Equal(t, expected, errors.Is(err, ErrUnknownChain), "version %d: %v", version, err)
+	}
 }

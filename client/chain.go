@@ -20,17 +20,17 @@ import (
 // and f+1 members attest that they know of no later one. Neither covers CheckpointHeight and OutboxMessages.
 func (c *Client) GetChain(ctx context.Context, id ChainID, options ReadOptions) (*cairnv1.GetChainResponse, error) {
 	page, err := c.readChains(ctx, c.network.PartitionOf(id), []ChainID{id}, options,
-		func(ctx context.Context, endpoint *nodepool.Endpoint, common *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, bool, error) {
+		func(ctx context.Context, endpoint *nodepool.Endpoint, common *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, PublicKey, error) {
 			request := &cairnv1.GetChainRequest{Chain: uint64(id), MinHeight: uint64(options.MinHeight), Options: common}
-			response, isAuthentic, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChain)
+			response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChain)
 			if err != nil {
-				return nil, isAuthentic, err
+				return nil, attester, err
 			}
 			if height := response.Chain.GetHeight(); height < request.MinHeight {
-				return nil, false, newProofError("chain %d is at height %d, below the minimum %d", id, height, request.MinHeight)
+				return nil, attester, newProofError("chain %d is at height %d, below the minimum %d", id, height, request.MinHeight)
 			}
 			proven := &cairnv1.ProvenChain{Chain: response.Chain, Proof: response.Proof}
-			return &cairnv1.GetChainsResponse{Position: response.Position, Chains: []*cairnv1.ProvenChain{proven}}, isAuthentic, nil
+			return &cairnv1.GetChainsResponse{Position: response.Position, Chains: []*cairnv1.ProvenChain{proven}}, attester, nil
 		})
 	if err != nil {
 		return nil, err
@@ -61,7 +61,7 @@ func (c *Client) fetchChainPage(ctx context.Context, partition PartitionID, ids 
 		requested[index] = uint64(id)
 	}
 	return c.readChains(ctx, partition, ids, options,
-		func(ctx context.Context, endpoint *nodepool.Endpoint, common *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, bool, error) {
+		func(ctx context.Context, endpoint *nodepool.Endpoint, common *cairnv1.ReadOptions) (*cairnv1.GetChainsResponse, PublicKey, error) {
 			request := &cairnv1.GetChainsRequest{Partition: uint32(partition), Chains: requested, Options: common}
 			return callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChains)
 		})
@@ -110,10 +110,24 @@ func (c *Client) verifyChain(ctx context.Context, id ChainID, response *cairnv1.
 	proven := apiconv.DescribeState(id, state, stateHash)
 	proven.Height, proven.BlockHash, proven.BatchHeight = uint64(block.Height), block.ComputeHash().String(), uint64(batchHeight)
 	proven.CheckpointHeight, proven.OutboxMessages = reported.GetCheckpointHeight(), reported.GetOutboxMessages()
+	normalizeReport(reported, proven)
 	if stateHash != block.StateHash || !proto.Equal(proven, reported) {
 		return fmt.Errorf("it differs from the certified block at height %d", block.Height)
 	}
 	return nil
+}
+
+// normalizeReport gives the report of a node of another release the fields of this one.
+func normalizeReport(reported, proven *cairnv1.Chain) {
+	if reported == nil {
+		return
+	}
+	reported.ProtoReflect().SetUnknown(nil)
+	if reported.Quota != nil {
+		reported.Quota.ProtoReflect().SetUnknown(nil)
+	} else { // The node knows only protocol version 1.
+		reported.Quota, reported.SubscriptionPolicy, reported.ApprovedSubscribers = proven.Quota, proven.SubscriptionPolicy, proven.ApprovedSubscribers
+	}
 }
 
 // verifyLatestBlock returns the block of a ChainProof and its batch height. Both are certified if hasCertificateProof.

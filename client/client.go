@@ -32,7 +32,7 @@ type Config struct {
 	Nodes []Node
 	// Addresses lists nodes or load balancers from which the other nodes are discovered.
 	Addresses []string
-	// DisableDiscovery limits the client to Nodes and Addresses.
+	// DisableDiscovery limits the client to Nodes and Addresses. If those are fewer than f+1 members, a read needs all of them.
 	DisableDiscovery bool
 	// Token is the secret from "cairn credential issue". Nodes beyond loopback require it.
 	Token string
@@ -60,6 +60,7 @@ type Client struct {
 	pipelines []*pipeline
 	// heights holds the highest batch height seen in each partition.
 	heights      []atomic.Uint64
+	surveys      []heightSurvey
 	resultCaches []resultCache
 	// pending has one element for each operation without a result.
 	pending chan struct{}
@@ -91,6 +92,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	c.heights = make([]atomic.Uint64, c.network.PartitionCount)
+	c.surveys = make([]heightSurvey, c.network.PartitionCount)
 	c.resultCaches = make([]resultCache, c.network.PartitionCount)
 	c.pending = make(chan struct{}, cmp.Or(config.MaxPending, defaultMaxPending))
 	c.proofSlots, c.lookupSlots = make(chan struct{}, maxProvedResults), make(chan struct{}, maxLookedUpResults)

@@ -187,7 +187,8 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 	for _, repeated := range confirmations {
 		request.Submissions = append(request.Submissions, repeated.submission)
 	}
-	response, isAuthentic, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.Submit)
+	response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.Submit)
+	isAuthentic := attester == endpoint.Key
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		return nil, err // The request was not sent.
 	}

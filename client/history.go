@@ -83,11 +83,12 @@ func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) (apiconv.Cursor
 }
 
 // getMinStreamHeight returns the height that a stream which ends at a node's current one must reach, to keep reads monotonic.
-func (c *Client) getMinStreamHeight(partition PartitionID, options StreamOptions) uint64 {
+func (c *Client) getMinStreamHeight(ctx context.Context, partition PartitionID, options StreamOptions) (uint64, error) {
 	if options.Follow || options.Validator != nil {
-		return 0
+		return 0, nil
 	}
-	return c.heights[partition].Load()
+	surveyed, err := c.findSurveyedHeight(ctx, partition)
+	return max(surveyed, c.heights[partition].Load()), err
 }
 
 // FormatResumeToken returns the StreamOptions.ResumeToken with which StreamBatches continues after batch.
@@ -114,7 +115,9 @@ func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, optio
 	}
 	var minHeight uint64
 	if options.Last == 0 {
-		minHeight = c.getMinStreamHeight(partition, options)
+		if minHeight, err = c.getMinStreamHeight(ctx, partition, options); err != nil {
+			return err
+		}
 	}
 	err = receiveStream(ctx, c, partition, options, visit,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*batchStream, error) {
@@ -184,7 +187,10 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 		return err
 	}
 	partition := c.network.PartitionOf(id)
-	minHeight := c.getMinStreamHeight(partition, options)
+	minHeight, err := c.getMinStreamHeight(ctx, partition, options)
+	if err != nil {
+		return err
+	}
 	// unchecked is the current node, until its history is known to continue that of cursor.
 	var unchecked *nodepool.Endpoint
 	return receiveStream(ctx, c, partition, options, visit,

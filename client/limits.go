@@ -47,6 +47,16 @@ const (
 	maxCreditQueryRetries = 4
 	// maxCreditConfirmations bounds the retries of the confirmation of a credit whose block no node has.
 	maxCreditConfirmations = 4
+	// maxAgreementRounds bounds the attempts of a read whose answers differ. Each further
+	// one asks for a future batch, whose distance doubles after roundsPerLead attempts.
+	maxAgreementRounds = 16
+	roundsPerLead      = 4
+	// minStatementSources is the number of nodes that must agree on a statement if one of them is an archive.
+	minStatementSources = 2
+	// statementPageRows is the number of a statement's rows under one hash.
+	statementPageRows = 1000
+	// statementHedgeDelay applies to a node that keeps sending. A silent one fails much earlier.
+	statementHedgeDelay = 10 * time.Second
 )
 
 // Failover and retries.

@@ -5,10 +5,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"time"
-
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
@@ -42,21 +38,39 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 	for partition := range c.heights {
 		request.MinBatchHeights = append(request.MinBatchHeights, c.heights[partition].Load())
 	}
+	response, err := c.findPayment(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	switch isRaised, err := c.raiseMinBatchHeights(ctx, request, response.GetPayment()); {
+	case err != nil:
+		return nil, err
+	case isRaised:
+		return c.findPayment(ctx, request)
+	default:
+		return response, nil
+	}
+}
+
+// findPayment returns the first proven answer to request, or the error on which enough members agree.
+func (c *Client) findPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
+	partition := c.network.PartitionOf(ChainID(request.Sender))
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
 		return c.lookUpPayment(ctx, endpoint, request)
 	}
-	c.discoverMembers(ctx, c.network.PartitionOf(sender))
+	c.discoverMembers(ctx, partition)
+	attesters := c.newAttesterSet(partition)
 	var notFound, rejection error
 	absenceCount, expiryCount, rejectionCount := 0, 0, 0
 	syncEpochs := sync.OnceFunc(func() { _, _ = c.SyncEpochs(ctx, 0) }) // After a failure, the known members still count.
-	for answer := range nodepool.CallKeys(ctx, c.pool.ListCandidates(c.network.PartitionOf(sender)), 1, nodepool.WaitHedgeDelay, invoke) {
+	for answer := range nodepool.CallKeys(ctx, c.pool.ListCandidates(partition), 1, nodepool.WaitHedgeDelay, invoke) {
 		if answer.Value.rejection != nil {
 			rejection = answer.Value.rejection
 			syncEpochs()
-			if answer.Value.isAuthentic && c.isMember(answer.Key) {
+			if attesters.addAnswer(answer.Key, answer.Value.attester) {
 				rejectionCount++
 			}
-			if rejectionCount >= c.countRequiredAttestations() {
+			if rejectionCount >= attesters.countRequired() {
 				break
 			}
 			continue
@@ -74,7 +88,7 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 		if !isExpiry {
 			notFound = absence
 		}
-		if answer.Value.isAuthentic && c.isMember(answer.Key) {
+		if attesters.addAnswer(answer.Key, answer.Value.attester) {
 			absenceCount++
 			if isExpiry {
 				expiryCount++
@@ -83,14 +97,14 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 		if expiryCount > c.LatestEpoch().FaultLimit() {
 			return nil, absence
 		}
-		if notFound != nil && absenceCount >= c.countRequiredAttestations() {
+		if notFound != nil && absenceCount >= attesters.countRequired() {
 			return nil, notFound
 		}
 	}
 	if rejection != nil {
 		return nil, rejection
 	}
-	return nil, newProofError("%d committee members attest that operation %v has not executed, expected f+1", absenceCount, id)
+	return nil, newProofError("%d committee members attest that operation %v has not executed, expected f+1", absenceCount, request.Id)
 }
 
 // lookupAnswer is one node's response to a lookup, or its report that the operation has not executed.
@@ -99,18 +113,18 @@ type lookupAnswer struct {
 	// absence wraps ErrExpired or ErrNotFound.
 	absence error
 	// rejection wraps ErrInvalidRequest. As a failure, it would make the lookup wait for every node.
-	rejection   error
-	isAuthentic bool
+	rejection error
+	attester  PublicKey
 }
 
 func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.GetPaymentRequest) (lookupAnswer, error) {
-	response, isAuthentic, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetPayment)
+	response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetPayment)
 	if failure := cairnv1.ConvertError(err); failure.Is(ErrExpired) || failure.Is(ErrNotFound) {
 		// The attestation covers the reason, from which the effect follows.
-		return lookupAnswer{absence: endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure)), isAuthentic: isAuthentic}, nil
+		return lookupAnswer{absence: endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure)), attester: attester}, nil
 	}
 	if cairnv1.ConvertError(err).Is(ErrInvalidRequest) {
-		return lookupAnswer{rejection: endpoint.WrapError(err), isAuthentic: isAuthentic}, nil
+		return lookupAnswer{rejection: endpoint.WrapError(err), attester: attester}, nil
 	}
 	if err != nil || c.config.TrustNodes {
 		return lookupAnswer{response: response}, err
@@ -145,32 +159,6 @@ func VerifyReceipt(genesis *Genesis, trustedEpoch *EpochRecord, proof *cairnv1.R
 		return nil, err
 	}
 	return receipt.Verify(verifier, proof)
-}
-
-// StreamStatement calls visit for each page of the payments of chain id from time
-// from until just before time to, and returns the period's end and opening balance.
-// A zero from means genesis and a zero to means now. The rows carry no proofs.
-func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.Time, visit func([]*cairnv1.StatementRow) error,
-) (period *cairnv1.StatementPeriod, err error) {
-	var toMs int64
-	if !to.IsZero() {
-		toMs = max(to.UnixMilli(), 1)
-	}
-	var rowCount uint64
-	err = receiveStream(ctx, c, c.network.PartitionOf(id), StreamOptions{PreferArchives: true}, visit,
-		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.StreamStatementResponse], error) {
-			return endpoint.Service.StreamStatement(ctx, &cairnv1.StreamStatementRequest{
-				Chain: uint64(id), FromMs: max(from.UnixMilli(), 0), ToMs: cmp.Or(period.GetToMs(), toMs), SkipRows: rowCount, Routing: endpoint.SelectRouting(),
-			})
-		},
-		func(response *cairnv1.StreamStatementResponse) ([]*cairnv1.StatementRow, error) {
-			if period = cmp.Or(period, response.Period); response.Period != nil && !proto.Equal(period, response.Period) {
-				return nil, newProofError("statement of chain %d resumed with another period or opening balance", id)
-			}
-			rowCount += uint64(len(response.Rows))
-			return response.Rows, nil
-		})
-	return period, err
 }
 
 // convertPayment returns the answer that payment implies, or nil if the requested wait has not ended.

@@ -43,21 +43,25 @@ type positionedResponse interface{ GetPosition() *cairnv1.Position }
 func readState[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions,
 	invoke func(context.Context, cairnv1.CairnServiceClient, *cairnv1.ReadOptions) (T, error),
 ) (response T, err error) {
-	return runRead(c, partition, options, func(options ReadOptions) (T, error) {
-		return nodepool.Call(ctx, c.listCandidates(partition, options.Validator), nodepool.ReadHedgeDelay,
-			func(ctx context.Context, endpoint *nodepool.Endpoint) (T, error) {
-				response, err := invoke(ctx, endpoint.Service, c.buildReadOptions(endpoint, options))
-				if err == nil && !c.config.TrustNodes {
-					_, err = c.verifyPosition(ctx, response.GetPosition(), partition, uint64(options.MinBatchHeight))
-				}
-				return response, err
-			})
-	})
+	return runRead(ctx, c, partition, options, func(options ReadOptions) (T, error) { return readOneNode(ctx, c, partition, options, invoke) })
+}
+
+func readOneNode[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions,
+	invoke func(context.Context, cairnv1.CairnServiceClient, *cairnv1.ReadOptions) (T, error),
+) (T, error) {
+	return nodepool.Call(ctx, c.listCandidates(partition, options.Validator), nodepool.ReadHedgeDelay,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (T, error) {
+			response, err := invoke(ctx, endpoint.Service, c.buildReadOptions(endpoint, options))
+			if err == nil && !c.config.TrustNodes {
+				_, err = c.verifyPosition(ctx, response.GetPosition(), partition, uint64(options.MinBatchHeight))
+			}
+			return response, err
+		})
 }
 
 // runRead calls read with options whose MinBatchHeight keeps the client's reads monotonic.
 // It passes AllowStale only after a read without it has failed.
-func runRead[T positionedResponse](c *Client, partition PartitionID, options ReadOptions, read func(ReadOptions) (T, error)) (response T, err error) {
+func runRead[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions, read func(ReadOptions) (T, error)) (response T, err error) {
 	if err := c.checkPartition(partition); err != nil {
 		return response, err
 	}
@@ -66,7 +70,14 @@ func runRead[T positionedResponse](c *Client, partition PartitionID, options Rea
 	}
 	current := options
 	current.AllowStale = false
-	response, err = read(current)
+	if options.Validator == nil {
+		var surveyed uint64
+		surveyed, err = c.findSurveyedHeight(ctx, partition)
+		current.MinBatchHeight = max(current.MinBatchHeight, BatchHeight(surveyed))
+	}
+	if err == nil {
+		response, err = read(current)
+	}
 	if options.AllowStale && cairnv1.ConvertError(err).GetRetryable() {
 		response, err = read(options)
 	}
@@ -121,12 +132,12 @@ func (c *Client) GetChannels(ctx context.Context, partition PartitionID, queries
 }
 
 // ListChains calls visit for each page of the chains of partition, in ID order. Pages
-// may be from different batch heights. Only their positions are verified.
+// may be from different batch heights. f+1 members must agree on each.
 func (c *Client) ListChains(ctx context.Context, partition PartitionID, options ReadOptions, visit func(*cairnv1.ListChainsResponse) error) error {
 	for start := new(uint64); start != nil; {
-		page, err := readState(ctx, c, partition, options,
-			func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListChainsResponse, error) {
-				return service.ListChains(ctx, &cairnv1.ListChainsRequest{Partition: uint32(partition), StartChain: *start, Options: common})
+		page, err := readAgreedState(ctx, c, partition, options, cairnv1.CairnServiceClient.ListChains,
+			func(common *cairnv1.ReadOptions) *cairnv1.ListChainsRequest {
+				return &cairnv1.ListChainsRequest{Partition: uint32(partition), StartChain: *start, Options: common}
 			})
 		if err == nil {
 			err = visit(page)
@@ -139,31 +150,29 @@ func (c *Client) ListChains(ctx context.Context, partition PartitionID, options 
 	return nil
 }
 
-// GetRecord returns a record of chain id, or ErrNotFound. Only the position is verified.
+// GetRecord returns a record of chain id, or ErrNotFound. f+1 members must agree on either.
 func (c *Client) GetRecord(ctx context.Context, id ChainID, key []byte, options ReadOptions) (*cairnv1.GetRecordResponse, error) {
-	return readState(ctx, c, c.network.PartitionOf(id), options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetRecordResponse, error) {
-			return service.GetRecord(ctx, &cairnv1.GetRecordRequest{Chain: uint64(id), Key: key, Options: common})
+	return readAgreedState(ctx, c, c.network.PartitionOf(id), options, cairnv1.CairnServiceClient.GetRecord,
+		func(common *cairnv1.ReadOptions) *cairnv1.GetRecordRequest {
+			return &cairnv1.GetRecordRequest{Chain: uint64(id), Key: key, Options: common}
 		})
 }
 
 // ListRecords returns the page of records at pageToken, which is nil for the first.
-// Only the position is verified.
+// f+1 members must agree on it.
 func (c *Client) ListRecords(ctx context.Context, id ChainID, pageToken []byte, options ReadOptions) (*cairnv1.ListRecordsResponse, error) {
-	return readState(ctx, c, c.network.PartitionOf(id), options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListRecordsResponse, error) {
-			return service.ListRecords(ctx, &cairnv1.ListRecordsRequest{Chain: uint64(id), PageToken: pageToken, Options: common})
+	return readAgreedState(ctx, c, c.network.PartitionOf(id), options, cairnv1.CairnServiceClient.ListRecords,
+		func(common *cairnv1.ReadOptions) *cairnv1.ListRecordsRequest {
+			return &cairnv1.ListRecordsRequest{Chain: uint64(id), PageToken: pageToken, Options: common}
 		})
 }
 
 // ListOutbox returns the page of outbox entries that follows the message after,
-// which is nil for the first page. Only the position is verified.
+// which is nil for the first page. f+1 members must agree on it.
 func (c *Client) ListOutbox(ctx context.Context, id ChainID, after *cairnv1.Message, options ReadOptions) (*cairnv1.ListOutboxResponse, error) {
-	return readState(ctx, c, c.network.PartitionOf(id), options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.ListOutboxResponse, error) {
-			return service.ListOutbox(ctx, &cairnv1.ListOutboxRequest{
-				Chain: uint64(id), StartRecipient: after.GetRecipient(), StartSequence: after.GetSequence() + 1, Options: common,
-			})
+	return readAgreedState(ctx, c, c.network.PartitionOf(id), options, cairnv1.CairnServiceClient.ListOutbox,
+		func(common *cairnv1.ReadOptions) *cairnv1.ListOutboxRequest {
+			return &cairnv1.ListOutboxRequest{Chain: uint64(id), StartRecipient: after.GetRecipient(), StartSequence: after.GetSequence() + 1, Options: common}
 		})
 }
 

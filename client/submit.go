@@ -224,7 +224,14 @@ func (s *submission) reportResult() {
 	c := s.client
 	c.observeHeight(c.network.PartitionOf(s.operation.Chain), s.answer.BatchHeight)
 	for leg, credit := range s.answer.Credits {
-		c.observeHeight(c.network.PartitionOf(s.operation.Legs[leg].Recipient), credit.BatchHeight)
+		route := &s.operation.Legs[leg]
+		c.observeHeight(c.network.PartitionOf(route.Recipient), credit.BatchHeight)
+		if credit.Error == nil && credit.BatchHeight == 0 {
+			c.observeUnnamedBatch(route.Recipient)
+		}
+		if credit.Error == nil && route.HasVia {
+			c.observeUnnamedBatch(route.Via)
+		}
 	}
 	<-c.pending
 	if s.answer.Error != nil {

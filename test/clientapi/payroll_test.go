@@ -1,6 +1,7 @@
 package clientapi
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -60,4 +62,27 @@ func TestLegWithOnlyViaGoesThroughTheRelay(t *testing.T) {
 	inconsistent.Legs[0].Via = relayChain
 	_, err = n.client.Submit(n.ctx, n.signOperation(inconsistent), client.SubmitOptions{})
 	require.ErrorContains(t, err, "HasVia")
+}
+
+func TestDryRunAppliesQuotasAndTheAdmissionWindow(t *testing.T) {
+	n := startNetwork(t, useOnePartition)
+	dryRun := "payroll --dry-run " + writeFile(t, "to,amount\n2,1\n3,1\n")
+	assertRefusal := func(flags, expectedCause string) {
+		_, stderr, _ := n.runCommand(dryRun + " " + flags)
+		assert.Contains(t, stderr, expectedCause)
+	}
+	assertRefusal("--from 1 --id "+protocol.NewOperationID(time.Now().Add(n.directory.Genesis.OperationTTL*19/20)).String(), "in the future")
+
+	// Two placeholders exhaust a quota of one, also if the hour changes.
+	n.requireStatus(client.StatusCredited, client.NewTransfer(1, client.Leg{Recipient: 2, Amount: 1}))
+	for _, command := range []string{"chain subscribe 1 8", "chain subscribe 1 9", "chain quota 1 --placeholders-per-hour 1"} {
+		_, stderr, exitCode := n.runCommand(command)
+		require.Zero(t, exitCode, stderr)
+	}
+	assertRefusal("--from 1", "line 3: quota exceeded")
+	n.requireReport("payroll --dry-run --from 1 "+writeFile(t, "to,amount\n2,1\n"), 0, `{"payments": 1}`)
+
+	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
+	n.requireStatus(client.StatusSent, client.NewTransfer(5, slices.Repeat([]client.Leg{{Recipient: 2, Amount: 1}}, protocol.MaxLegs)...))
+	assertRefusal("--from 5", "10000 undelivered messages")
 }

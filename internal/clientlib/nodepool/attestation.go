@@ -1,6 +1,7 @@
 package nodepool
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -61,6 +62,10 @@ func (t transcript) writeLine(format string, values ...any) {
 func startTranscript(network protocol.Hash, nonce string, request any) (transcript, bool) {
 	t := transcript{sha256.New()}
 	t.writeLine("%s %x %x", attestationDomain, network[:], nonce)
+	writeRead := func(method string, options *cairnv1.ReadOptions, format string, values ...any) {
+		t.writeLine("%s %d %d %t", method, options.GetRouting(), options.GetMinBatchHeight(), options.GetAllowStale())
+		t.writeLine(format, values...)
+	}
 	switch request := request.(type) {
 	case *cairnv1.SubmitRequest:
 		t.writeLine("Submit %d", request.Routing)
@@ -75,6 +80,14 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 	case *cairnv1.GetChainsRequest:
 		t.writeLine("GetChains %d %d %d", request.Options.GetRouting(), request.Options.GetMinBatchHeight(), request.Chains)
 		t.writeLine("stale %t", request.Options.GetAllowStale())
+	case *cairnv1.GetRecordRequest:
+		writeRead("GetRecord", request.Options, "%d %x", request.Chain, request.Key)
+	case *cairnv1.ListRecordsRequest:
+		writeRead("ListRecords", request.Options, "%d %d %x", request.Chain, request.Limit, request.PageToken)
+	case *cairnv1.ListOutboxRequest:
+		writeRead("ListOutbox", request.Options, "%d %d %d %d", request.Chain, request.Limit, request.StartRecipient, request.StartSequence)
+	case *cairnv1.ListChainsRequest:
+		writeRead("ListChains", request.Options, "%d %d %d", request.Partition, request.Limit, request.StartChain)
 	default:
 		return t, false
 	}
@@ -103,8 +116,35 @@ func (t transcript) computeDigest(response any, err error) protocol.Hash {
 		for _, proven := range response.Chains {
 			writeChain(proven.Chain)
 		}
+	case *cairnv1.GetRecordResponse:
+		t.writeLine("value %x", response.Value)
+	case *cairnv1.ListRecordsResponse:
+		t.writeLine("next %x", response.NextPageToken)
+		for _, record := range response.Records {
+			t.writeLine("record %x %x", record.Key, sha256.Sum256(record.Value))
+		}
+	case *cairnv1.ListOutboxResponse:
+		t.writeLine("more %t", response.HasMore)
+		for _, entry := range response.Entries {
+			m := cmp.Or(entry.Message, &cairnv1.Message{})
+			t.writeLine("entry %d %d %d %d %d %d %d %q %d %d %d %t %d %x", entry.BlockHeight, entry.BatchHeight, entry.TimestampMs, m.Sender, m.Recipient,
+				m.Sequence, m.Kind, m.OperationId, m.Payer, m.Leg, m.Amount, m.FinalRecipient != nil, m.GetFinalRecipient(), m.Data)
+		}
+	case *cairnv1.ListChainsResponse:
+		t.writeLine("next %t %d", response.NextChain != nil, response.GetNextChain())
+		for _, c := range response.Chains {
+			writeChain(c)
+			t.writeLine("state %d %q %d %d %q %d %d %d %d %d", c.Kind, c.Owner, c.Balance, c.BatchHeight, c.StateHash, c.CheckpointHeight,
+				c.OutboxMessages, c.Subscribers, c.SubscriptionPolicy, c.ApprovedSubscribers)
+			t.writeLine("quota %d %d %d", c.Quota.GetRecordBytes(), c.Quota.GetUnpaidBytesPerHour(), c.Quota.GetPlaceholdersPerHour())
+		}
 	}
 	return protocol.Hash(t.hash.Sum(nil))
+}
+
+// HashAnswer returns a hash of the fields that an attestation covers, of err or else of response.
+func HashAnswer(response any, err error) protocol.Hash {
+	return transcript{sha256.New()}.computeDigest(response, err)
 }
 
 // NewAttester returns the server's interceptor that attests each answer whose request has a nonce.
@@ -134,10 +174,21 @@ func NewAttester(network protocol.Hash, signer protocol.Signer) connect.UnaryInt
 	}
 }
 
-// CallAttested sends request to endpoint with method, and checks the attestation of the answer.
+// Attestation is the unchecked signature of one answer.
+type Attestation struct {
+	digest    protocol.Hash
+	signature []byte
+}
+
+// IsSignedBy reports whether key has attested the answer.
+func (a Attestation) IsSignedBy(key protocol.PublicKey) bool {
+	return len(a.signature) == len(protocol.Signature{}) && protocol.Ed25519.Verify(key, a.digest, protocol.Signature(a.signature))
+}
+
+// CallAttested sends request to endpoint with method, and returns the answer with its attestation.
 func CallAttested[Request, Response any](ctx context.Context, network protocol.Hash, endpoint *Endpoint, request *Request,
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*Response, error),
-) (response *Response, isAuthentic bool, err error) {
+) (response *Response, attestation Attestation, err error) {
 	nonce := rand.Text()
 	ctx, call := connect.NewClientContext(ctx)
 	call.RequestHeader().Set(nonceHeader, nonce)
@@ -147,8 +198,8 @@ func CallAttested[Request, Response any](ctx context.Context, network protocol.H
 		header = status.Meta()
 	}
 	signature, _ := hex.DecodeString(header.Get(attestationHeader)) // A malformed one has the wrong length.
-	recorded, ok := startTranscript(network, nonce, request)
-	isAuthentic = ok && len(signature) == len(protocol.Signature{}) &&
-		protocol.Ed25519.Verify(endpoint.Key, recorded.computeDigest(response, err), protocol.Signature(signature))
-	return response, isAuthentic, err
+	if recorded, ok := startTranscript(network, nonce, request); ok {
+		attestation = Attestation{recorded.computeDigest(response, err), signature}
+	}
+	return response, attestation, err
 }

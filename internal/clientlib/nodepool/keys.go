@@ -11,7 +11,21 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// CallKeys yields at most one answer for each key of candidates, so that a validator with several
+// Identity is equal for the nodes of one validator or archive. Each address without a key has its own.
+type Identity struct {
+	key     protocol.PublicKey
+	address string
+}
+
+// Identity returns the Identity of the node.
+func (n *Node) Identity() Identity {
+	if n.Key.IsZero() {
+		return Identity{address: n.Address}
+	}
+	return Identity{key: n.Key}
+}
+
+// CallKeys yields at most one answer for each Identity of candidates, so that a validator with several
 // nodes counts once. It starts width calls at once, and one more after each failure, after each
 // hedgeDelay without an answer, and whenever the caller needs more than the started ones.
 //
@@ -32,9 +46,9 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 		defer cancel()
 
 		attempts := make(chan attempt, len(candidates))
-		running, answered := map[*Endpoint]bool{}, map[protocol.PublicKey]bool{}
+		running, answered := map[*Endpoint]bool{}, map[Identity]bool{}
 		startCall := func() {
-			for len(candidates) > 0 && answered[candidates[0].Key] {
+			for len(candidates) > 0 && answered[candidates[0].Identity()] {
 				candidates = candidates[1:]
 			}
 			if len(candidates) == 0 {
@@ -61,12 +75,12 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 				startCall()
 			case result := <-attempts:
 				delete(running, result.endpoint)
-				isCounted := result.err == nil && !answered[result.endpoint.Key]
+				isCounted := result.err == nil && !answered[result.endpoint.Identity()]
 				if result.err != nil {
 					failures = append(failures, recordFailure(ctx, result.endpoint, result.err, candidates))
 				}
 				if isCounted {
-					answered[result.endpoint.Key] = true
+					answered[result.endpoint.Identity()] = true
 					if !yield(Answer[T]{Key: result.endpoint.Key, Value: result.value}) {
 						return
 					}

@@ -94,14 +94,19 @@ func addLengthPrefix(size int) int {
 	return size + binary.PutUvarint(prefix[:], uint64(size))
 }
 
+// HasExhaustedPlaceholders reports whether the quota declines an operation with a new peer at time now.
+func (c *Controls) HasExhaustedPlaceholders(now protocol.Timestamp) bool {
+	if c.placeholders.amount == 0 {
+		return false
+	}
+	limit := c.Quota.FillDefaults().PlaceholdersPerHour
+	return c.placeholders.addAmount(0, limit, now).amount >= limit
+}
+
 // exceedsPlaceholderQuota also makes a leader, but no voter, defer a transfer with several legs while
 // many messages are in flight: the payer learns of a placeholder only from its refund.
 func (e *executor) exceedsPlaceholderQuota(operation *protocol.Operation) (bool, error) {
-	isExhausted := false
-	if controls := &e.state.Controls; controls.placeholders.amount > 0 {
-		limit := controls.Quota.FillDefaults().PlaceholdersPerHour
-		isExhausted = controls.placeholders.addAmount(0, limit, e.context.Timestamp).amount >= limit
-	}
+	isExhausted := e.state.Controls.HasExhaustedPlaceholders(e.context.Timestamp)
 	pendingCount := e.previous.OutboxCount() + uint64(len(e.outgoing))
 	mustWait := !e.derivesKeys && len(operation.Legs) > 1 && pendingCount >= protocol.MaxLegs
 	if !isExhausted && !mustWait {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -33,7 +35,47 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 		return fmt.Errorf("insufficient funds: chain %d has %s, and the rows add up to %s",
 			transfer.Chain, formatAmount(c.Genesis(), sender.Chain.Balance), formatAmount(c.Genesis(), rows.total))
 	}
-	return c.checkRecipients(ctx, rows)
+	if err := c.checkRecipients(ctx, rows); err != nil {
+		return err
+	}
+	return c.checkNewRecipients(ctx, sender, rows)
+}
+
+// checkNewRecipients applies the limits on legs through a relay, or to a chain that sender has never paid.
+func (c *connection) checkNewRecipients(ctx context.Context, sender *cairnv1.GetChainResponse, rows *payroll) error {
+	id := client.ChainID(sender.Chain.Id)
+	state, _, err := chain.DecodeState(id, sender.Proof.GetState())
+	var cause string
+	switch {
+	case err != nil || !c.LatestEpoch().HasVersion(protocol.Version2):
+		return err
+	case state.Controls.HasExhaustedPlaceholders(protocol.Timestamp(sender.Position.TimestampMs)):
+		cause = fmt.Sprintf("quota exceeded: chain %d has used its %d placeholders per hour", id, sender.Chain.Quota.GetPlaceholdersPerHour())
+	case len(rows.legs) > 1 && sender.Chain.OutboxMessages >= protocol.MaxLegs:
+		cause = fmt.Sprintf("chain %d has %d undelivered messages", id, sender.Chain.OutboxMessages)
+	default:
+		return nil
+	}
+	for start := 0; start < len(rows.legs); start += cairnv1.MaxReadItems {
+		legs := rows.legs[start:min(start+cairnv1.MaxReadItems, len(rows.legs))]
+		var queries []*cairnv1.ChannelQuery
+		for _, leg := range legs {
+			queries = append(queries, &cairnv1.ChannelQuery{Chain: uint64(id), Recipient: new(uint64(leg.Recipient))})
+		}
+		response, err := c.GetChannels(ctx, c.Network().PartitionOf(id), queries, client.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		for index, channel := range response.States[:min(len(legs), len(response.States))] {
+			if channel.Error != nil {
+				return fmt.Errorf("read chain %d: %w", id, channel.Error)
+			}
+			if legs[index].HasVia || channel.Sent == 0 {
+				return fmt.Errorf("line %d: %s, so it cannot pay a new recipient or use a relay now", rows.lines[start+index], cause)
+			}
+		}
+	}
+	return nil
 }
 
 // checkRoutes refuses a payroll with a leg that would be refunded. A node makes the same check, but
@@ -57,7 +99,7 @@ func (c *connection) checkOperationID(ctx context.Context, transfer *client.Oper
 	case errors.Is(err, client.ErrExpired):
 		return false, fmt.Errorf("--id %v has expired: %w", transfer.ID, err)
 	case errors.Is(err, client.ErrNotFound):
-		if time.Until(transfer.ID.Timestamp().Time()) > c.Genesis().OperationTTL {
+		if time.Until(transfer.ID.Timestamp().Time()) > c.Genesis().OperationTTL/2 { // A node admits no later ID.
 			return false, fmt.Errorf("--id %v is in the future: %w", transfer.ID, err)
 		}
 		return false, nil

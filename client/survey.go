@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// heightSurvey keeps reads of a partition monotonic with the results that imply one of its
+// batches without naming it, such as the relay's batch of a credited payment.
+type heightSurvey struct {
+	// resultCount is the number of such results. height includes the batches of the first coveredCount.
+	resultCount, coveredCount, height atomic.Uint64
+}
+
+// observeUnnamedBatch makes later reads of chain id show every batch that is certified now.
+func (c *Client) observeUnnamedBatch(id ChainID) {
+	c.surveys[c.network.PartitionOf(id)].resultCount.Add(1)
+}
+
+// findSurveyedHeight returns a height that includes each batch of observeUnnamedBatch. It may be that of the next batch.
+func (c *Client) findSurveyedHeight(ctx context.Context, partition PartitionID) (uint64, error) {
+	survey := &c.surveys[partition]
+	for requiredCount := survey.resultCount.Load(); survey.coveredCount.Load() < requiredCount; {
+		_, err := shareFetch(ctx, c, fmt.Sprint("survey ", partition), func(ctx context.Context) (struct{}, error) {
+			resultCount := survey.resultCount.Load()
+			height, err := c.runSurvey(ctx, partition)
+			if err == nil {
+				survey.height.Store(max(survey.height.Load(), height))
+				survey.coveredCount.Store(resultCount)
+			}
+			return struct{}{}, err
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return survey.height.Load(), nil
+}
+
+// runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has
+// applied the batch before it. With DisableDiscovery, the configured nodes that answer suffice.
+func (c *Client) runSurvey(ctx context.Context, partition PartitionID) (height uint64, err error) {
+	fetchHeight := func(ctx context.Context, endpoint *nodepool.Endpoint) (uint64, error) {
+		response, err := endpoint.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{
+			Partition: uint32(partition), Options: c.buildReadOptions(endpoint, ReadOptions{}),
+		})
+		if err == nil && !c.config.TrustNodes {
+			_, err = c.verifyPosition(ctx, response.Position, partition, 0)
+		}
+		return response.GetPosition().GetBatchHeight(), err
+	}
+	c.discoverMembers(ctx, partition)
+	candidates, memberCount := c.pool.ListCandidates(partition), 0
+	syncEpochs := sync.OnceFunc(func() { _, _ = c.SyncEpochs(ctx, 0) }) // After a failure, the known members still count.
+	for answer := range nodepool.CallKeys(ctx, candidates, c.LatestEpoch().Quorum(), nodepool.ReadHedgeDelay, fetchHeight) {
+		if err = answer.Err; err != nil {
+			break
+		}
+		height = max(height, answer.Value+1)
+		if c.config.TrustNodes && !c.isMember(answer.Key) {
+			syncEpochs()
+		}
+		if c.isMember(answer.Key) {
+			memberCount++
+		}
+		if memberCount >= c.LatestEpoch().Quorum() {
+			return height, nil
+		}
+	}
+	if c.config.DisableDiscovery && height > 0 {
+		return height, nil
+	}
+	if err == nil {
+		err = ErrNotReady
+	}
+	return 0, fmt.Errorf("%d members reported their height in partition %d, expected %d: %w", memberCount, partition, c.LatestEpoch().Quorum(), err)
+}
+
+// raiseMinBatchHeights makes request include the surveyed heights of the partitions in
+// which a leg of payment appears to be undelivered, and reports whether that changed it.
+func (c *Client) raiseMinBatchHeights(ctx context.Context, request *cairnv1.GetPaymentRequest, payment *cairnv1.Payment) (isRaised bool, err error) {
+	partitions := map[PartitionID]bool{}
+	for _, leg := range payment.GetLegs() {
+		if leg.Status != cairnv1.Status_STATUS_SENT {
+			continue
+		}
+		partitions[c.network.PartitionOf(ChainID(leg.Recipient))] = true
+		if leg.Via != nil {
+			partitions[c.network.PartitionOf(ChainID(*leg.Via))] = true
+		}
+	}
+	for partition := range partitions {
+		height, err := c.findSurveyedHeight(ctx, partition)
+		if err != nil {
+			return false, err
+		}
+		if height > request.MinBatchHeights[partition] {
+			request.MinBatchHeights[partition], isRaised = height, true
+		}
+	}
+	return isRaised, nil
+}
