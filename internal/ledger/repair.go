@@ -242,7 +242,7 @@ func (p *repairer) startFetches() {
 			switch {
 			case slot.state != StateRefused:
 			case err != nil:
-				slot.cause = fmt.Errorf("fetch checkpoint %d: %w", entry.Height, err)
+				slot.cause = fmt.Errorf("fetch checkpoint %d: %w; the local copy: %w", entry.Height, err, slot.cause)
 				p.scheduleRepair(slot)
 			default:
 				slot.stored = newUnloadedCheckpoint(entry)

@@ -84,9 +84,9 @@ func (n *node) checkAssignment(ctx context.Context) error {
 func (n *node) markUnhostedPartitions(directory *storage.Directory) error {
 	stored, err := directory.ListPartitions()
 	unhosted := slices.DeleteFunc(stored, func(partition protocol.PartitionID) bool { return slices.Contains(n.partitionIDs, partition) })
-	if len(unhosted) > 0 {
+	if kept := slices.DeleteFunc(slices.Clone(unhosted), directory.IsDropped); len(kept) > 0 {
 		n.warnings.setWarning(warningUnhostedData,
-			fmt.Errorf("data_directory keeps partitions %v, which the node no longer hosts: stop it and run \"cairn drop\"", unhosted))
+			fmt.Errorf("data_directory keeps partitions %v, which the node no longer hosts: stop it and run \"cairn drop\"", kept))
 	}
 	for _, partition := range unhosted {
 		err = errors.Join(err, directory.MarkUnhosted(partition))

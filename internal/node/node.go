@@ -126,8 +126,8 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 	}
 }
 
-func (n *node) runServices(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
+func (n *node) runServices(parent context.Context) error {
+	ctx, cancel := context.WithCancel(parent)
 	n.tasks, ctx = errgroup.WithContext(ctx)
 	defer cancel()
 	result := make(chan error, 1)
@@ -143,6 +143,19 @@ func (n *node) runServices(ctx context.Context) error {
 		result <- errors.Join(err, n.stopServices())
 	}()
 	<-ctx.Done()
+	return waitForStop(parent, context.Cause(ctx), result)
+}
+
+// waitForStop returns the result of services that are stopping for cause. A repair
+// does not end the process, so it has no timeout until parent ends.
+func waitForStop(parent context.Context, cause error, result <-chan error) error {
+	if errors.Is(cause, errRepairNeeded) {
+		select {
+		case err := <-result:
+			return err
+		case <-parent.Done():
+		}
+	}
 	select {
 	case err := <-result:
 		return err

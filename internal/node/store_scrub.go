@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -25,13 +26,16 @@ const (
 type storeScrubCounters struct{ byteCount, passCount atomic.Uint64 }
 
 // scrubStore verifies the checkpoint store in paced passes, until ctx ends.
-// A damaged file fails its engine, which findRepairableCorruption then reports.
+// A damaged table fails its engine, which findRepairableCorruption then reports.
 func (n *node) scrubStore(ctx context.Context) error {
 	set, options := n.replicas.Load(), &n.tuning.Runtime
 	limiter := rate.NewLimiter(rate.Limit(options.StoreScrubBytesPerSecond), storage.ScrubReadBytes)
 	waitForRead := func(byteCount int) error {
 		n.storeScrub.byteCount.Add(uint64(byteCount))
 		return limiter.WaitN(ctx, byteCount)
+	}
+	if set != nil {
+		n.tasks.Go(func() error { return n.verifyChainsAfterDamage(ctx, set) })
 	}
 	for delay := min(options.StoreScrubInterval, maxFirstScrubDelay); set != nil && async.Sleep(ctx, delay) == nil; delay = options.StoreScrubInterval {
 		err := set.directory.Store.Scrub(ctx, waitForRead)
@@ -43,6 +47,25 @@ func (n *node) scrubStore(ctx context.Context) error {
 			n.logger.Info("scrubbed the store")
 		} else if ctx.Err() == nil {
 			n.logger.Error("the store scrub failed", "error", err)
+		}
+	}
+	return nil
+}
+
+// verifyChainsAfterDamage verifies every chain, without pacing, whenever another extent is found damaged.
+// Damage seldom ends at one page, and the other affected chains must not wait for a read or the next scrub.
+func (n *node) verifyChainsAfterDamage(ctx context.Context, set *replicaSet) error {
+	verifiedCounts := make([]uint64, len(set.ListReplicas()))
+	for async.Sleep(ctx, maintenanceInterval) == nil {
+		for index, hosted := range set.ListReplicas() {
+			count := set.directory.Store.CountDamagedExtents()
+			if count == verifiedCounts[index] || hosted.Status().Phase != replica.PhaseReady {
+				continue
+			}
+			verifiedCounts[index] = count
+			if err := hosted.ScrubChains(func(int) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
+				n.logger.Error("the verification of the chains after damage to an extent failed", "error", err)
+			}
 		}
 	}
 	return nil

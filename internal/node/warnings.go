@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 
@@ -79,7 +80,7 @@ func (n *node) updateWarnings() {
 	n.warnings.setWarning(warningOpenFiles, health.CheckOpenFileLimit(GetOpenFileLimit()))
 	// Taking the status records its changes, so that a stall is timed from its start.
 	n.apiServer.Load().GetNodeStatus()
-	if usage, err := vfs.Default.GetDiskUsage(n.config.DataDirectory); err == nil {
+	if usage, err := storage.MeasureUsage(vfs.Default, n.config.DataDirectory); err == nil {
 		n.diskUsage.Store(&usage)
 	}
 	if n.traceWriter != nil {
@@ -91,6 +92,9 @@ func (n *node) updateWarnings() {
 	}
 	if err := set.directory.Store.Err(); err != nil {
 		n.warnings.setWarning(warningStorage, fmt.Errorf("every chain is stopped until restart: %w", err))
+	}
+	if err := set.directory.AllocateReserve(); err != nil {
+		n.logger.Debug("cannot extend the disk reserve", "error", err)
 	}
 	n.warnings.setWarning(warningResources, checkResources(set.directory, &n.tuning.Runtime))
 	peers := set.transport.Status()
@@ -110,10 +114,11 @@ func newPeerError(message string, names []string) error {
 // checkResources returns an error while the node must not admit operations.
 func checkResources(directory *storage.Directory, limits *RuntimeOptions) error {
 	// A disk that cannot be measured is left to the write path, which stops on a failure.
-	if usage, err := directory.MeasureUsage(); err == nil {
-		if required := min(limits.MinFreeDiskBytes, usage.TotalBytes/minFreeDiskDivisor); usage.AvailBytes < required {
-			return fmt.Errorf("admitting no operations: the disk has %s free, expected at least %s",
-				humanize.IBytes(usage.AvailBytes), humanize.IBytes(required))
+	systems, _ := directory.ListFileSystems()
+	for _, system := range systems {
+		if required := min(limits.MinFreeDiskBytes, system.TotalBytes/minFreeDiskDivisor); system.AvailBytes < required {
+			return fmt.Errorf("admitting no operations: the disk has %s free, expected at least %s, in directory %s",
+				humanize.IBytes(system.AvailBytes), humanize.IBytes(required), filepath.Base(system.Path))
 		}
 	}
 	if liveBytes := readGCSample().liveBytes + directory.Store.PageCache.MeasureBytes(); liveBytes > limits.MaxLiveHeapBytes {

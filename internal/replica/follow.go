@@ -50,7 +50,7 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 // isLogQueueFull reports that no more certified batches may wait for the disk.
 // The replica fetches those that it misses meanwhile once the queue has drained.
 func (r *Replica) isLogQueueFull() bool {
-	return r.log.QueuedBytes() > maxUnwrittenResponses*r.options.FetchBytes
+	return r.space.isAwaitingPruning || r.log.QueuedBytes() > maxUnwrittenResponses*r.options.FetchBytes
 }
 
 // appendBufferedBatches reports whether it has extended the log.

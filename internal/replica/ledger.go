@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
@@ -8,6 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
@@ -125,6 +127,17 @@ func (r *Replica) announceUnavailableChains() {
 		ids[index] = unavailable.Chain
 	}
 	r.machine.SetUnavailableChains(r.config.Loop.Now(), ids)
-	r.stateSync.SetUnavailableChains(ids)
+	r.stateSync.SetUnavailableChains(listUnservedChains(r.unavailableChains))
 	r.publishStatus()
+}
+
+// listUnservedChains omits the chains that are refused for damage on this disk. Their
+// other pages are intact, and may be those that every other holder has lost.
+func listUnservedChains(chains []ledger.UnavailableChain) (ids []protocol.ChainID) {
+	for _, unavailable := range chains {
+		if unavailable.State != ledger.StateRefused || !errors.Is(unavailable.Cause, storage.ErrCorrupt) {
+			ids = append(ids, unavailable.Chain)
+		}
+	}
+	return ids
 }

@@ -55,6 +55,7 @@ type Replica struct {
 	candidates  candidateSet
 	checkpoints checkpointRequests
 	retention   retentionState
+	space       spaceState
 	traffic     Traffic
 	subscribers []*subscriber
 	// savedEpoch is the latest epoch whose change is durable in the store.
@@ -108,6 +109,7 @@ func New(config Config) (*Replica, error) {
 func (r *Replica) Start() {
 	r.postTask(func() {
 		startLogScrubber(&r.config)
+		r.space.isAwaitingPruning = r.config.Store.IsLowOnSpace()
 		r.openLocalSavepoint()
 		r.runMaintenance()
 	})
@@ -134,6 +136,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.trackStoppedChains()
 	r.pruneStorage()
+	r.updatePruningWait()
 	r.publishStatus()
 	r.config.Loop.Schedule(r.options.MaintenanceInterval, func() { r.runTask(r.runMaintenance) })
 }

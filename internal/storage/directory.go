@@ -70,6 +70,9 @@ type Directory struct {
 	closers      []io.Closer
 
 	hasWriteError atomic.Bool
+	// baseFiles is the file system below files, without faults, retries or the tracking of errors.
+	baseFiles vfs.FS
+	space     spaceState
 }
 
 // OpenDirectory locks or creates the data directory at path, releases its reserve and opens
@@ -80,8 +83,8 @@ func OpenDirectory(
 	if err := createDirectory(files, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	d := &Directory{path: path, identity: identity, options: options}
-	d.files = &interceptedFS{files, faults, func(error) { d.hasWriteError.Store(true) }}
+	d := &Directory{path: path, identity: identity, options: options, baseFiles: files, space: spaceState{reservedBytes: map[string]int64{}}}
+	d.files = &interceptedFS{descriptorRetryFS{files}, faults, func(error) { d.hasWriteError.Store(true) }}
 	if err := d.acquireLock(); err != nil {
 		return nil, err
 	}
@@ -90,6 +93,7 @@ func OpenDirectory(
 		return nil, errors.Join(err, d.Close())
 	}
 	d.Store = NewStore(engine, faults)
+	d.Store.IsLowOnSpace = d.IsLowOnSpace
 	d.Store.declareExtents = sync.OnceValue(func() error { return d.writeIdentity(extentsLine) })
 	d.Store.PageCache, d.Store.writeBufferBytes = NewPageCache(options.PageCacheBytes), options.WriteBufferBytes
 	d.closers = append(d.closers, d.Store.PageCache, engine)
@@ -99,7 +103,7 @@ func OpenDirectory(
 func (d *Directory) openStoreEngine(logger *slog.Logger) (Engine, error) {
 	hasIdentityFile, err := d.checkIdentity()
 	if err == nil {
-		err = d.files.RemoveAll(d.files.PathJoin(d.path, reserveName))
+		err = d.releaseSpace()
 	}
 	if err == nil && !hasIdentityFile {
 		err = d.writeIdentity("")
@@ -155,10 +159,19 @@ func (d *Directory) checkIdentity() (hasIdentityFile bool, err error) {
 
 // OpenLog opens the batch log of partition. Close closes it. Different partitions can be opened concurrently.
 func (d *Directory) OpenLog(partition protocol.PartitionID) (*Log, Recovered, error) {
-	if _, err := d.preparePart(fmt.Sprintf(logNameFormat, partition)); err != nil {
+	if err := d.removeImportMarker(partition); err != nil {
 		return nil, Recovered{}, err
 	}
-	log, recovered, err := OpenLog(d.files, d.getLogPath(partition), d.options.SegmentBytes, d.Store.faults)
+	return d.recoverLog(partition)
+}
+
+func (d *Directory) recoverLog(partition protocol.PartitionID) (*Log, Recovered, error) {
+	path, err := d.preparePart(fmt.Sprintf(logNameFormat, partition))
+	if err != nil {
+		return nil, Recovered{}, err
+	}
+	defer d.acquireRecoverySpace(path)()
+	log, recovered, err := OpenLog(d.files, path, d.options.SegmentBytes, d.Store.faults)
 	if err == nil {
 		d.closersMutex.Lock()
 		defer d.closersMutex.Unlock()
@@ -189,28 +202,10 @@ func (d *Directory) getLogPath(partition protocol.PartitionID) string {
 	return d.files.PathJoin(d.path, fmt.Sprintf(logNameFormat, partition))
 }
 
-// AllocateReserve takes the reserve again once every log is open, using at most
-// a quarter of the free space.
-func (d *Directory) AllocateReserve() error {
-	usage, err := d.MeasureUsage()
-	reserveBytes := min(d.options.ReserveBytes, int64(usage.AvailBytes/4))
-	if err != nil || reserveBytes == 0 {
-		return err
-	}
-	file, err := d.files.Create(d.files.PathJoin(d.path, reserveName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return fmt.Errorf("allocate disk reserve: %w", err)
-	}
-	return errors.Join(file.Preallocate(0, reserveBytes), file.Close())
-}
-
 // HasFailedWrite reports whether any write to a log or the store has failed since OpenDirectory.
 func (d *Directory) HasFailedWrite() bool {
 	return d.hasWriteError.Load() || d.Store.faults.HasFailedWrite()
 }
-
-// MeasureUsage returns the size and free space of the directory's file system.
-func (d *Directory) MeasureUsage() (vfs.DiskUsage, error) { return d.files.GetDiskUsage(d.path) }
 
 // Close closes the logs and the store, and then releases the lock.
 func (d *Directory) Close() (err error) {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -42,7 +44,30 @@ func (d *Directory) deleteLog(partition protocol.PartitionID) error {
 	if err := errors.Join(log.DeleteSegments(math.MaxInt64), log.Close()); err != nil {
 		return err
 	}
-	return errors.Join(d.files.RemoveAll(path), syncDirectory(d.files, d.path))
+	names, err := d.listLogFiles(partition)
+	for _, name := range names {
+		err = errors.Join(err, d.files.RemoveAll(d.files.PathJoin(path, name)))
+	}
+	if err := errors.Join(err, syncDirectory(d.files, path)); err != nil {
+		return err
+	}
+	// A mount point stays, without files.
+	if err := d.files.Remove(path); err != nil && !errors.Is(err, syscall.EBUSY) && !errors.Is(err, syscall.ENOTEMPTY) {
+		return err
+	}
+	return syncDirectory(d.files, d.path)
+}
+
+// listLogFiles omits the directory that belongs to a mounted file system.
+func (d *Directory) listLogFiles(partition protocol.PartitionID) ([]string, error) {
+	names, err := d.files.List(d.getLogPath(partition))
+	return slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" }), err
+}
+
+// IsDropped reports whether the log directory of partition has no files, like a mount point after DropPartition.
+func (d *Directory) IsDropped(partition protocol.PartitionID) bool {
+	names, err := d.listLogFiles(partition)
+	return err == nil && len(names) == 0
 }
 
 // deletePrefixes atomically and durably deletes the keys with one of prefixes. It

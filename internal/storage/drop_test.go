@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,4 +57,40 @@ func TestDropPartitionReleasesItsSpaceAndKeepsTheOthers(t *testing.T) {
 	stored, err := directory.ListPartitions()
 	require.NoError(t, err)
 	require.Equal(t, []protocol.PartitionID{0, 2}, stored)
+}
+
+// mountedFS has a mount point at path, which cannot be removed.
+type mountedFS struct {
+	vfs.FS
+	path string
+}
+
+func (f mountedFS) Remove(path string) error {
+	if path == f.path {
+		return syscall.EBUSY
+	}
+	return f.FS.Remove(path)
+}
+
+func (f mountedFS) RemoveAll(path string) error {
+	if path == f.path {
+		return syscall.EBUSY
+	}
+	return f.FS.RemoveAll(path)
+}
+
+func TestDropPartitionEmptiesAMountedLog(t *testing.T) {
+	files := mountedFS{vfs.NewMem(), "/node/data/log-1"}
+	directory, err := openTestDirectory(files, 1, nil)
+	require.NoError(t, err)
+	log, _, err := directory.OpenLog(1)
+	require.NoError(t, err)
+	appendBatches(t, log, 3)
+
+	require.NoError(t, directory.DropPartition(1))
+
+	names, err := files.List(files.path)
+	require.NoError(t, err)
+	require.Empty(t, names)
+	require.NoError(t, directory.Close())
 }

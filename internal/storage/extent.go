@@ -83,7 +83,9 @@ func (p *PartitionStore) removeExtentFiles(extents ...extentFile) error {
 	p.extentMutex.Unlock() //nolint:staticcheck // It waits for the earlier readers. Later ones find no such locator.
 	return p.pebble.runIfUsable(func() (err error) {
 		for _, file := range extents {
-			err = errors.Join(err, p.pebble.files.Remove(p.getExtentPath(file.number)))
+			if removeErr := p.pebble.files.Remove(p.getExtentPath(file.number)); !errors.Is(removeErr, fs.ErrNotExist) {
+				err = errors.Join(err, removeErr)
+			}
 		}
 		return err
 	})
@@ -105,8 +107,8 @@ func (p *PartitionStore) deleteAllExtents() error {
 	return p.removeExtentFiles(extents...)
 }
 
-// recoverExtents removes the extent files that the engine does not refer to, and fails the engine
-// if another is missing. No Import may be in progress.
+// recoverExtents removes the extent files that the engine does not refer to. A missing
+// file costs only its pages, when they are read or scrubbed. No Import may be in progress.
 func (p *PartitionStore) recoverExtents() error {
 	e := p.pebble
 	if e == nil || e.options.ReadOnly {
@@ -127,8 +129,7 @@ func (p *PartitionStore) recoverExtents() error {
 	}
 	for _, referenced := range extents {
 		if !isUnreferenced[referenced.number] {
-			e.reportCorruption(p.getExtentPath(referenced.number), fs.ErrNotExist)
-			return e.Err()
+			p.damage.recordPath(p.getExtentPath(referenced.number))
 		}
 		delete(isUnreferenced, referenced.number)
 		p.extents.lastNumber.Store(referenced.number)

@@ -4,13 +4,32 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // nearbyBytes is the distance up to which a read counts as sequential. Pages are read in
 // pre-order and stored in the order of their keys, which differ within one path of a subtree.
 const nearbyBytes = 64 << 10
+
+// extentDamage holds the extents that were found damaged or missing.
+type extentDamage struct {
+	paths sync.Map
+	count atomic.Uint64
+}
+
+func (d *extentDamage) recordPath(path string) {
+	if _, isKnown := d.paths.LoadOrStore(path, nil); !isKnown {
+		d.count.Add(1)
+	}
+}
+
+// CountDamagedExtents returns the number of distinct extents that were missing at the start, or have failed a page read since.
+func (s *Store) CountDamagedExtents() uint64 { return s.damage.count.Load() }
 
 // extentReader resolves the locators of one partition. The caller holds its extentMutex for reading.
 type extentReader struct {
@@ -27,7 +46,8 @@ type extentReader struct {
 }
 
 // resolveValue returns value, which the engine holds at key, or the page that it locates. With readsAhead,
-// the page is valid until the next call. A damaged extent fails the engine, like a damaged table.
+// the page is valid until the next call. A damaged or unreadable entry fails only its own reads,
+// with ErrCorrupt and merkle.ErrInvalidPage, until an import replaces its locator.
 func (r *extentReader) resolveValue(key, value []byte) ([]byte, error) {
 	locator, isLocator := parseLocator(key, value)
 	if !isLocator {
@@ -41,8 +61,10 @@ func (r *extentReader) resolveValue(key, value []byte) ([]byte, error) {
 	if err == nil && item.Key != Key(key) {
 		err = fmt.Errorf("the entry at offset %d has key %x, expected %x", locator.entry.offset, item.Key, key)
 	}
-	if err = classifyReadError(err); errors.Is(err, ErrCorrupt) && !IsTransient(err) {
-		r.store.pebble.reportCorruption(r.store.getExtentPath(locator.extentNumber), err)
+	if isDamage(err) {
+		path := r.store.getExtentPath(locator.extentNumber)
+		r.store.damage.recordPath(path)
+		return nil, fmt.Errorf("%w: %s: %w: %w", ErrCorrupt, path, merkle.ErrInvalidPage, err)
 	}
 	return item.Data, err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 )
 
@@ -14,23 +15,77 @@ func (p *PartitionStore) scrubExtents(ctx context.Context, waitForRead func(byte
 		return err
 	}
 	var content []byte
+	var damage error
 	for _, file := range extents {
 		content = slices.Grow(content[:0], file.size)[:file.size]
 		items, err := p.readExtentFile(file.number, content, waitForRead)
-		if err != nil { // A rebuild is expensive, so a failure counts only if it repeats.
+		if err != nil { // A failure counts only if it repeats.
 			items, err = p.readExtentFile(file.number, content, waitForRead)
 		}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case err != nil:
-			return p.pebble.reportScrubFailure(p.getExtentPath(file.number), err)
+		case isDamage(err):
+			damage, err = errors.Join(damage, p.handleDamagedExtent(file, err)), p.Err()
+		case err == nil:
+			err = p.dissolveIfSparse(file, items)
 		}
-		if err := p.dissolveIfSparse(file, items); err != nil {
+		if err != nil {
+			return errors.Join(damage, err)
+		}
+	}
+	return damage
+}
+
+// handleDamagedExtent dissolves file if that loses no page, and returns the scrub's report of cause.
+func (p *PartitionStore) handleDamagedExtent(file extentFile, cause error) error {
+	if err := p.dissolveByLocators(file); err != nil {
+		return fmt.Errorf("%w: keeping the damaged extent %s until its chains are repaired: %w", ErrCorrupt, p.getExtentPath(file.number), err)
+	}
+	return fmt.Errorf("%w: removed the damaged extent %s, and kept all of its pages in use: %w", ErrCorrupt, p.getExtentPath(file.number), cause)
+}
+
+// dissolveByLocators moves the pages that the engine locates in file into the engine, and
+// removes file. It changes nothing if one of them is unreadable.
+func (p *PartitionStore) dissolveByLocators(file extentFile) error {
+	isInFile := func(key, value []byte) bool {
+		locator, isLocator := parseLocator(key, value)
+		return isLocator && locator.extentNumber == file.number
+	}
+	var pages []Mutation
+	err := p.engine.Scan(p.appendPrefix(nil, spaceRecordPage), func(key, value []byte) error {
+		if isInFile(key, value) {
+			pages = append(pages, Mutation{Key: slices.Clone(key)})
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for index := range pages {
+		if pages[index].Value, err = p.readRecordPage(pages[index].Key); err != nil && !errors.Is(err, ErrNotFound) {
 			return err
 		}
 	}
-	return nil
+	writeLivePages := func() error {
+		p.writeMutex.Lock() // Garbage collection must not delete a page between the check and the write.
+		defer p.writeMutex.Unlock()
+		mutations := []Mutation{{Key: p.encodeNumberedKey(spaceExtent, file.number)}}
+		for _, page := range pages {
+			value, err := p.engine.Get(page.Key)
+			if err != nil && !errors.Is(err, ErrNotFound) {
+				return err
+			}
+			if isInFile(page.Key, value) {
+				mutations = append(mutations, page)
+			}
+		}
+		return p.engine.Write(mutations)
+	}
+	if err := writeLivePages(); err != nil {
+		return err
+	}
+	return p.removeExtentFiles(file)
 }
 
 // readExtentFile reads an extent into content, which has its expected size, and returns its verified entries.

@@ -123,7 +123,7 @@ func TestScrubRemovesOnlySparseExtentsWhileTheyAreRead(t *testing.T) {
 	}
 }
 
-func TestDamagedExtentIsSetAsideWithItsStore(t *testing.T) {
+func TestDamagedExtentCostsOnlyItsDamagedPages(t *testing.T) {
 	items := newSmallestExtent()
 	for damage, damageFile := range map[string]func(path string, content []byte) error{
 		"flipped bit": func(path string, content []byte) error {
@@ -149,12 +149,23 @@ func TestDamagedExtentIsSetAsideWithItsStore(t *testing.T) {
 				require.NoError(t, errors.Join(err, damageFile(store.getExtentPath(1), content)))
 
 				require.ErrorIs(t, readStore(store), ErrCorrupt)
-				require.ErrorIs(t, store.Err(), ErrCorrupt)
+				require.NoError(t, store.Err())
+				require.EqualValues(t, 1, store.CountDamagedExtents())
+				require.NoError(t, store.pebble.Close())
 
 				store, err = openDiskPartition(t, store.pebble.path)
 				require.NoError(t, err)
-				require.Empty(t, store.ListSavepoints())
-				require.Empty(t, measureExtentFiles(t, vfs.Default, store.pebble.path))
+				require.Len(t, store.ListSavepoints(), 1)
+				require.ErrorIs(t, readStore(store), ErrCorrupt)
+
+				damaged := items
+				if damage == "flipped bit" {
+					damaged = items[7:]
+				}
+				require.NoError(t, errors.Join(store.Import(damaged), comparePages(store, items)))
+				require.ErrorContains(t, store.Scrub(t.Context(), skipPacing), "removed the damaged extent")
+				require.NoFileExists(t, store.getExtentPath(1))
+				require.NoError(t, errors.Join(store.Scrub(t.Context(), skipPacing), comparePages(store, items)))
 			})
 		}
 	}
@@ -172,13 +183,6 @@ func TestEntriesWithoutDurableLocatorsAreIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(store.Scrub(t.Context(), skipPacing), comparePages(store, items)))
 	require.Len(t, measureExtentFiles(t, vfs.Default, store.pebble.path), 1)
-}
-
-func TestMissingExtentIsFoundAtTheStart(t *testing.T) {
-	store := restoreToDisk(t, newSmallestExtent())
-	require.NoError(t, errors.Join(store.pebble.Close(), os.Remove(store.getExtentPath(1))))
-	_, err := openDiskPartition(t, store.pebble.path)
-	require.ErrorIs(t, err, ErrCorrupt)
 }
 
 func TestExtentsRecoverFromFailureOfEachCall(t *testing.T) {

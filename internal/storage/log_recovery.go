@@ -62,6 +62,10 @@ func (l *Log) recoverSegments() (Recovered, error) {
 	entries := scan.listRecoveredEntries(content)
 	if scan.isDamaged && len(scan.batches) > 0 {
 		view.firsts = append(view.firsts, scan.getNextHeight())
+	} else if scan.hasUnreadableBlock {
+		if err := l.linkToRemnant(l.getPath(view.getLastSegment()), max(scan.maxHeight+1, scan.getNextHeight())); err != nil {
+			return Recovered{}, err
+		}
 	} else if tail := content[scan.validBytes:]; len(bytes.TrimRight(tail, "\x00")) > 0 {
 		if err := l.writeRemnant(tail, max(scan.maxHeight+1, scan.getNextHeight())); err != nil {
 			return Recovered{}, err
@@ -75,11 +79,14 @@ func (l *Log) recoverSegments() (Recovered, error) {
 }
 
 func (l *Log) loadSegment(id segmentID) ([]byte, segmentScan, error) {
-	content, err := readFile(l.files, l.getPath(id))
+	content, unreadableCount, err := readAvailableBlocks(l.files, l.getPath(id))
 	if err != nil {
 		return nil, segmentScan{}, err
 	}
 	scan, err := scanSegment(id.first, bytes.NewReader(content), len(content))
+	if unreadableCount > 0 { // An unreadable block may hold later writes, so it is never a torn tail.
+		scan.isDamaged, scan.hasUnreadableBlock = true, true
+	}
 	return content, scan, err
 }
 

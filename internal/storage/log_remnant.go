@@ -32,6 +32,18 @@ func (l *Log) writeRemnant(content []byte, last protocol.BatchHeight) error {
 	return writeFile(l.files, path, content)
 }
 
+// linkToRemnant keeps a segment that cannot be copied and is about to be replaced.
+func (l *Log) linkToRemnant(segmentPath string, last protocol.BatchHeight) error {
+	path, err := l.findRemnantPath(last)
+	if err != nil {
+		return err
+	}
+	if err := l.files.Link(segmentPath, path); err != nil {
+		return err
+	}
+	return syncDirectory(l.files, l.directory)
+}
+
 func (l *Log) renameToRemnant(segmentPath string, last protocol.BatchHeight) error {
 	path, err := l.findRemnantPath(last)
 	if err != nil {

@@ -64,6 +64,9 @@ func openSizedEngine(files vfs.FS, path string, cacheBytes int, logger *slog.Log
 		return openPebble(files, path, options, logger)
 	}
 	engine, cause := openEngine()
+	if errors.Is(cause, errUnconfirmedDamage) {
+		engine, cause = openEngine()
+	}
 	if !errors.Is(cause, ErrCorrupt) {
 		return engine, cause
 	}
@@ -127,6 +130,9 @@ func (e *pebbleEngine) checkExistingFiles() error {
 	case manifest == "" && slices.ContainsFunc(names, isTable):
 		// Pebble would create a new store and delete the tables as obsolete.
 		return fmt.Errorf("%w: it has tables, but no manifest marker", ErrCorrupt)
+	}
+	if err := e.checkUnreadableTables(names); err != nil {
+		return err
 	}
 	return e.checkClosedManifest()
 }

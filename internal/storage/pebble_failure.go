@@ -30,7 +30,11 @@ func (e *pebbleEngine) reportCorruption(filePath string, cause error) {
 }
 
 func markCorrupt(files vfs.FS, path string) error {
-	marker, err := files.Create(files.PathJoin(path, corruptionMarkerName), vfs.WriteCategoryUnspecified)
+	return createMarker(files, path, corruptionMarkerName)
+}
+
+func createMarker(files vfs.FS, path, name string) error {
+	marker, err := files.Create(files.PathJoin(path, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +22,7 @@ const (
 	// coldWrites marks a table that is unlikely to be read soon.
 	coldWrites vfs.DiskWriteCategory = "cold"
 	// failedReadDelay paces the compactions of a failed engine, which Pebble retries without a backoff.
+	// It also precedes the read that confirms an EIO.
 	failedReadDelay = 250 * time.Millisecond
 )
 
@@ -122,10 +124,17 @@ func (f *trackedFile) ReadAt(data []byte, offset int64) (count int, err error) {
 	if err := f.engine.checkReadable(); err != nil {
 		return 0, err
 	}
-	err = f.runIfOpen(func() error {
+	read := func() error {
 		count, err = f.File.ReadAt(data, offset)
 		return err
-	})
+	}
+	if err = f.runIfOpen(read); errors.Is(err, syscall.EIO) {
+		err = f.runIfOpen(read)
+	}
+	if errors.Is(err, syscall.EIO) && !f.engine.options.ReadOnly {
+		f.engine.reportUnreadableTable(f.path, err)
+		return count, f.engine.Err()
+	}
 	// Pebble reads only within the size of a table, but does not count EOF as corruption.
 	if count < len(data) && errors.Is(err, io.EOF) {
 		f.engine.reportCorruption(f.path, fmt.Errorf("the table is truncated: read %d bytes at offset %d, expected %d", count, offset, len(data)))

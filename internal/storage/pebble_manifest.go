@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
@@ -59,7 +61,15 @@ func hasSecondRecord(tail []byte) bool {
 
 // checkClosedManifest accepts an invalid last record, which a crash can leave.
 func (e *pebbleEngine) checkClosedManifest() error {
-	_, err := e.verifyManifest(func(int) bool { return true })
+	isWriteIncomplete := func(int) bool { return true }
+	_, err := e.verifyManifest(isWriteIncomplete)
+	if errors.Is(err, syscall.EIO) {
+		time.Sleep(failedReadDelay)
+		_, err = e.verifyManifest(isWriteIncomplete)
+	}
+	if errors.Is(err, syscall.EIO) {
+		return errors.Join(ErrCorrupt, err)
+	}
 	return classifyReadError(err)
 }
 

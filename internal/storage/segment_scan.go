@@ -29,6 +29,8 @@ type segmentScan struct {
 	// isDamaged reports a write that started after validBytes. Each write waits for
 	// the fsync of the previous one, so the invalid record is then no torn tail.
 	isDamaged bool
+	// hasUnreadableBlock is set only by loadSegment.
+	hasUnreadableBlock bool
 	// maxHeight is the highest height of a valid body or certificate.
 	maxHeight protocol.BatchHeight
 }

@@ -15,6 +15,8 @@ import (
 type Store struct {
 	// PageCache holds pages of cold channels. It may be nil, and must be set before OpenPartition.
 	PageCache *PageCache
+	// IsLowOnSpace is the method of the enclosing Directory. It must be set before OpenPartition.
+	IsLowOnSpace func() bool
 	// writeBufferBytes bounds the writes that each partition holds until its Sync. With 0 it holds none.
 	writeBufferBytes int
 
@@ -25,12 +27,14 @@ type Store struct {
 	declareExtents func() error
 	// partitions maps the ID of each open partition to its *PartitionStore.
 	partitions *sync.Map
+	damage     *extentDamage
 	faults     *fault.Injector
 }
 
 // NewStore returns a Store on engine. faults may be nil.
 func NewStore(engine Engine, faults *fault.Injector) *Store {
 	s := &Store{engine: engine, faults: faults, partitions: new(sync.Map), declareExtents: func() error { return nil }}
+	s.damage, s.IsLowOnSpace = new(extentDamage), func() bool { return false }
 	if e, isPebble := engine.(*pebbleEngine); isPebble {
 		s.pebble, s.writeBufferBytes = e, maxBufferedBytes
 	}

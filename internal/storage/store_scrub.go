@@ -16,17 +16,16 @@ import (
 const ScrubReadBytes = 256 << 10
 
 // Scrub runs ScrubEngine on the engine of s. It then does the same for the extents of the open
-// partitions, and frees the space of their deleted pages.
+// partitions, and frees the space of their deleted pages. It reports a damaged extent, which does not fail the engine.
 func (s *Store) Scrub(ctx context.Context, waitForRead func(byteCount int) error) error {
 	if err := ScrubEngine(ctx, s.engine, waitForRead); err != nil {
 		return err
 	}
+	var err error
 	for _, partition := range s.partitions.Range {
-		if err := partition.(*PartitionStore).scrubExtents(ctx, waitForRead); err != nil {
-			return err
-		}
+		err = errors.Join(err, partition.(*PartitionStore).scrubExtents(ctx, waitForRead))
 	}
-	return nil
+	return err
 }
 
 // ScrubEngine reads each table of engine from the disk, past every cache, and verifies its size and
@@ -59,9 +58,14 @@ func ScrubEngine(ctx context.Context, engine Engine, waitForRead func(byteCount 
 	return e.scrubManifest()
 }
 
+// isDamage reports whether the error of a read describes the file, and not the process.
+func isDamage(err error) bool {
+	return err != nil && !IsTransient(err) && (errors.Is(classifyReadError(err), ErrCorrupt) || errors.Is(err, syscall.EIO))
+}
+
 // reportScrubFailure fails the engine if cause means that the file at path is damaged. It returns the scrub's error.
 func (e *pebbleEngine) reportScrubFailure(path string, cause error) error {
-	if errors.Is(classifyReadError(cause), ErrCorrupt) || errors.Is(cause, syscall.EIO) {
+	if isDamage(cause) {
 		e.reportCorruption(path, fmt.Errorf("scrub: %w", cause))
 	}
 	return cmp.Or(e.Err(), cause)

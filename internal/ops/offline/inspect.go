@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // Inspection describes a data directory.
@@ -47,7 +48,7 @@ func (n *Node) InspectData() (*Inspection, error) {
 			}
 			inspection.Partitions = append(inspection.Partitions, described)
 		}
-		usage, err := n.Files.GetDiskUsage(n.Config.DataDirectory)
+		usage, err := storage.MeasureUsage(n.Files, n.Config.DataDirectory)
 		inspection.Epoch, inspection.FreeBytes = n.Verifier.LatestEpoch().Epoch, usage.AvailBytes
 		return err
 	})
@@ -56,7 +57,7 @@ func (n *Node) InspectData() (*Inspection, error) {
 
 func (p *storedPartition) describeData() (result PartitionInspection, err error) {
 	result = PartitionInspection{
-		Partition: p.id, LogDamaged: p.recovered.Damaged, HasVotingState: p.recovered.VotingState != nil, RestartHeight: p.findRestartHeight(),
+		Partition: p.id, LogDamaged: p.recovered.Damaged, HasVotingState: p.recovered.VotingState != nil, RestartHeight: p.findFirstReplayedHeight(),
 	}
 	result.FirstBatchHeight, result.LastBatchHeight = p.log.Bounds()
 	for _, savepoint := range p.store.ListSavepoints() {
@@ -83,6 +84,24 @@ func (p *storedPartition) findRestartHeight() protocol.BatchHeight {
 	height := savepoints[0].Certificate.Header.ReplayFrom
 	for _, unsaved := range savepoints[len(savepoints)-1].Unsaved {
 		if unsaved.ReplayFrom != 0 {
+			height = min(height, unsaved.ReplayFrom)
+		}
+	}
+	return height
+}
+
+// findFirstReplayedHeight returns the first batch that the next start replays. That start opens
+// the latest savepoint, and fetches an unsaved chain from peers if its batches are pruned.
+func (p *storedPartition) findFirstReplayedHeight() protocol.BatchHeight {
+	savepoints := p.store.ListSavepoints()
+	if len(savepoints) == 0 {
+		return 1
+	}
+	latest := savepoints[len(savepoints)-1]
+	height := latest.Certificate.Header.ReplayFrom
+	first, _ := p.log.Bounds()
+	for _, unsaved := range latest.Unsaved {
+		if unsaved.ReplayFrom >= first {
 			height = min(height, unsaved.ReplayFrom)
 		}
 	}

@@ -71,14 +71,7 @@ func (n *Node) ImportSnapshot(ctx context.Context, input io.ReadSeeker) (importe
 }
 
 func openImportTarget(directory *storage.Directory, partition protocol.PartitionID) (*importTarget, error) {
-	log, recovered, err := directory.OpenLog(partition)
-	if err != nil {
-		return nil, err
-	}
-	if recovered.VotingState != nil {
-		return nil, fmt.Errorf("the node has already run partition %d; import into an empty data_directory", partition)
-	}
-	store, err := directory.Store.OpenPartition(partition)
+	store, log, err := directory.OpenForImport(partition)
 	return &importTarget{store: store, log: log}, err
 }
 

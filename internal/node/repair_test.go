@@ -1,0 +1,23 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRepairWaitsForASlowDiskUntilAShutdownIsRequested(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		result := make(chan error, 1)
+		time.AfterFunc(10*shutdownTimeout, func() { result <- errRepairNeeded })
+		require.ErrorIs(t, waitForStop(ctx, errRepairNeeded, result), errRepairNeeded)
+
+		require.ErrorContains(t, waitForStop(ctx, errRepairNeeded, result), "shutdown did not finish")
+		require.Error(t, ctx.Err())
+	})
+}
