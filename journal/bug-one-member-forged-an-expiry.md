@@ -11,7 +11,7 @@ An independent model tester of the API found this. A faulty member executed a fo
 |---|---|
 | Unary reads and streams | `denialCounter` continues with the next nodes until f+1 members give the same reason. Any positive answer wins. |
 | Error of a `Submit` or `WaitCredits` call | Becomes retryable, with an unknown effect |
-| A credit reported as refunded or never sent | `confirmCreditDenials` |
+| A credit reported as refunded or never sent | `confirmCredits` |
 | A recipient or relay reported as not opened | `confirmChainKinds` |
 
 The effect and the retry advice of a read's error come from its reason, not from the other node's fields. An archive's `INVALID_REQUEST`

@@ -13,3 +13,4 @@ confirmed payment can still rest on one member, and is then marked `indirect`.
 
 **Cost** (estimated). Each group of submissions that is forwarded to another validator takes f more calls and one more round trip.
 Forwarding within a validator, and the Go client's own routing, are unchanged.
+That remainder was [fixed afterwards](bug-one-member-forged-a-credit.md).

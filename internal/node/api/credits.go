@@ -99,7 +99,7 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 				result.Indirect = result.Indirect || endpoint.Key != s.config.Self.Key
 			}
 			if len(response.GetResults()) == len(waiters) && endpoint.Key != s.config.Self.Key {
-				s.confirmCreditDenials(ctx, to, endpoint, request.Queries, response.Results)
+				s.confirmCredits(ctx, to, endpoint, request.Queries, response.Results)
 			}
 			return response.GetResults(), err
 		})

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -240,4 +241,28 @@ func TestBlockFromBeforeTheTrustRootIsVerified(t *testing.T) {
 		_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: operation.ID.String()})
 		require.Equal(t, isForged, err != nil, "%v", err)
 	}
+}
+
+// creditForgingStub reports a refunded payment as credited in its first answer.
+type creditForgingStub struct{ lookupStub }
+
+func (n *creditForgingStub) WaitCredits(context.Context, *cairnv1.WaitCreditsRequest) (*cairnv1.WaitCreditsResponse, error) {
+	result := &cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}
+	if n.hasAnswered.Swap(true) {
+		result.Status = cairnv1.Status_STATUS_REFUNDED
+	}
+	return &cairnv1.WaitCreditsResponse{Results: []*cairnv1.CreditResult{result}}, nil
+}
+
+func TestOneMemberCannotForgeACredit(t *testing.T) {
+	f := newForwardingFixture(4)
+	node := &creditForgingStub{}
+	node.fixture = f
+	f.addMembers(t, node)
+	_, service := f.startForwarder(t, forwarderSigner)
+	query := apiconv.BuildCreditQuery(newTransfer(time.Now(), 1), 0, 0)
+	response, err := service.WaitCredits(t.Context(), &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}})
+	require.NoError(t, err)
+	require.True(t, node.hasAnswered.Load())
+	require.NotEqual(t, cairnv1.Status_STATUS_CREDITED, response.Results[0].Status)
 }

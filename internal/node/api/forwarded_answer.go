@@ -141,37 +141,37 @@ func repeatRefusals(ctx context.Context, members []*nodepool.Endpoint, requiredC
 	return tallies
 }
 
-// confirmCreditDenials repeats on other members each of queries that source has reported as refunded or as
+// confirmCredits repeats on other members each of queries that source has reported as credited, refunded or
 // never sent. Unless f+1 members agree, it replaces that element of results with a retryable error.
-func (s *Server) confirmCreditDenials(ctx context.Context, to destination, source *nodepool.Endpoint, queries []*cairnv1.CreditQuery, results []*cairnv1.CreditResult) {
+func (s *Server) confirmCredits(ctx context.Context, to destination, source *nodepool.Endpoint, queries []*cairnv1.CreditQuery, results []*cairnv1.CreditResult) {
 	request := &cairnv1.WaitCreditsRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
-	var denials []*cairnv1.CreditResult
+	var claims []*cairnv1.CreditResult
 	for index, result := range results {
 		if result.Error != nil {
 			result.Error = reclassifyError(result.Error)
 		}
-		if result.Status == cairnv1.Status_STATUS_REFUNDED || result.Status == cairnv1.Status_STATUS_DECLINED || isDefinite(result.Error) {
-			denials, request.Queries = append(denials, result), append(request.Queries, queries[index])
+		if result.Status != cairnv1.Status_STATUS_UNSPECIFIED || isDefinite(result.Error) {
+			claims, request.Queries = append(claims, result), append(request.Queries, queries[index])
 		}
 	}
-	if len(denials) == 0 {
+	if len(claims) == 0 {
 		return
 	}
 	compare := func(ctx context.Context, endpoint *nodepool.Endpoint) (agreements []bool, err error) {
 		response, err := endpoint.Service.WaitCredits(ctx, request)
 		if err == nil {
-			err = checkItemResults(response.Results, len(denials))
+			err = checkItemResults(response.Results, len(claims))
 		}
-		for index := 0; err == nil && index < len(denials); index++ {
-			result, denial := response.Results[index], denials[index]
-			agreements = append(agreements, result.Status == denial.Status && result.Error.GetReason() == denial.Error.GetReason())
+		for index := 0; err == nil && index < len(claims); index++ {
+			result, claim := response.Results[index], claims[index]
+			agreements = append(agreements, result.Status == claim.Status && result.Error.GetReason() == claim.Error.GetReason())
 		}
 		return agreements, err
 	}
-	for index, isConfirmed := range s.confirmItems(ctx, to, source.Key, len(denials), nodepool.WaitHedgeDelay, compare) {
+	for index, isConfirmed := range s.confirmItems(ctx, to, source.Key, len(claims), nodepool.WaitHedgeDelay, compare) {
 		if !isConfirmed {
-			denials[index].Reset()
-			denials[index].Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "%s denies the credit, but fewer than f+1 members agree", source.Name)
+			claims[index].Reset()
+			claims[index].Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "fewer than f+1 members agree with %s about the credit", source.Name)
 		}
 	}
 }
