@@ -7,8 +7,11 @@ GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 # Each package of process tests runs several networks, so it gets ten cores.
 PROCESS_TEST_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 20 ? 1 : cores / 10)))
 FUZZ_TIME ?= 5000x
+PYTHON_TOOLS := bin/tools/python
+# Each script of a known bug gets four cores.
+KNOWN_BUG_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 8 ? 1 : cores / 4)))
 
-.PHONY: build release test test-unit test-process lint fuzz mutations model generate clean
+.PHONY: build release test test-unit test-process lint fuzz known-bugs mutations model generate clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags "-X github.com/corvane-pay/cairn/internal/version.release=$(VERSION)" -o "$(BINARY)" ./cmd/cairn
@@ -37,6 +40,17 @@ $(GOLANGCI_LINT):
 # Every fuzzer, for FUZZ_TIME each.
 fuzz:
 	GO=$(GO) test/fuzz.sh $(FUZZ_TIME)
+
+# Lints the scripts of the open bugs, and requires that each still shows its bug. They need root, Python 3.11, minio and strace.
+# KNOWN_BUGS is a regular expression that selects scripts, such as api/stale.
+known-bugs: $(PYTHON_TOOLS)/requirements.txt
+	$(PYTHON_TOOLS)/bin/ruff check --no-cache test/knownbugs
+	$(GO) test -v -count=1 -parallel $(KNOWN_BUG_JOBS) -timeout 0 ./test/knownbugs -knownbugs.python $(abspath $(PYTHON_TOOLS))/bin/python -run "StillShows/$(KNOWN_BUGS)"
+
+$(PYTHON_TOOLS)/requirements.txt: test/knownbugs/requirements.txt
+	python3 -m venv $(PYTHON_TOOLS)
+	$(PYTHON_TOOLS)/bin/pip install --quiet --requirement $<
+	cp $< $@
 
 # Compiles each deliberate bug into the product, and requires that its test fails. MUTATIONS is a regular expression that selects bugs.
 mutations:
