@@ -87,7 +87,7 @@ func prepareExport(directory, period string) (map[client.ChainID]string, error) 
 }
 
 // bindExportHistory returns an error unless the statements in lines are from the network's present history,
-// which a disaster recovery can change. If directory records no history, it clears lines and records one.
+// which a disaster recovery can change. If directory records no verifiable history, it clears lines and records one.
 // The client must have seen the end of the period.
 func bindExportHistory(ctx context.Context, network *connection, directory string, lines map[client.ChainID]string) error {
 	path := filepath.Join(directory, exportHistoryFile)
@@ -96,7 +96,10 @@ func bindExportHistory(ctx context.Context, network *connection, directory strin
 		return err
 	}
 	if tokens := strings.Fields(string(stored)); len(lines) > 0 && len(tokens) == network.Genesis().PartitionCount {
-		return checkExportHistory(ctx, network, directory, tokens)
+		if err := checkExportHistory(ctx, network, directory, tokens); !errors.Is(err, client.ErrInvalidProof) || network.directory.TrustedEpoch == nil {
+			return err
+		}
+		printProgress(network.command, "The history of %s cannot be verified from the trusted epoch, so every statement is written again.", directory)
 	}
 	var content []byte
 	for partition := range client.PartitionID(network.Genesis().PartitionCount) {

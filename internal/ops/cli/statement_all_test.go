@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -86,4 +87,22 @@ func TestNoProgressLineFollowsAFailedWrite(t *testing.T) {
 	require.ErrorIs(t, appendLine("7,0,1,1\n"), syscall.ENOSPC)
 	require.ErrorIs(t, appendLine("8,0,1,1\n"), syscall.ENOSPC)
 	require.Equal(t, "7,0,", string(disk.content))
+}
+
+// unverifiableHistoryNode sends batches that the client cannot verify, like those before its trust root.
+type unverifiableHistoryNode struct{ statementNode }
+
+func (*unverifiableHistoryNode) StreamBatches(_ context.Context, _ *cairnv1.StreamBatchesRequest, stream *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
+	return stream.Send(&cairnv1.StreamBatchesResponse{})
+}
+
+func TestExportFromBeforeTheTrustRootIsWrittenAgain(t *testing.T) {
+	directory := t.TempDir()
+	_, _, err := exportHistory(t, 1, directory)
+	require.NoError(t, err)
+	network := connectToLaggingNode(t, &unverifiableHistoryNode{})
+	network.directory = &netdir.Directory{TrustedEpoch: network.LatestEpoch()}
+	report, err := exportStatements(t.Context(), network, time.Time{}, time.UnixMilli(4), directory)
+	require.NoError(t, err)
+	require.Zero(t, report.ResumedCount)
 }

@@ -14,6 +14,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/google/renameio/v2"
+
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -128,10 +130,29 @@ func appendPrivateText(path string, lines []byte) (err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := config.WriteFile(path, append(text, lines...), config.PrivateFileMode); err != nil {
+	if err := replacePrivateFile(path, append(text, lines...)); err != nil {
 		return err
 	}
 	return directory.Sync()
+}
+
+// replacePrivateFile atomically writes the file at path. An existing one keeps its owner, who could not read a file of root.
+func replacePrivateFile(path string, data []byte) (err error) {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(config.PrivateFileMode), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Cleanup()) }()
+	var existing syscall.Stat_t
+	if syscall.Stat(path, &existing) == nil && int(existing.Uid) != os.Geteuid() {
+		if err := file.Chown(int(existing.Uid), int(existing.Gid)); err != nil {
+			return err
+		}
+	}
+	if _, err := file.Write(data); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
 
 // writePrivateFile creates path, which must not exist, and syncs the file and its directory.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -16,6 +17,20 @@ var (
 	currencySymbol = regexp.MustCompile(`^\p{Sc}$`)
 	// ambiguousCodes are also common words or names. A title states them only in a form that titleCurrency matches.
 	ambiguousCodes = strings.Fields("ALL BAD BAM BAN BOB BOP COP CUP GEL MAD MOP PEN RON RUB SIT SOS TOP TRY")
+	// labelledCurrency matches the value in "Currency: X" and "Currency,X".
+	labelledCurrency = regexp.MustCompile(`(?i)(?:\bcurrency\s*[:=]|^\W*currency"?\s*[,;|\t])[\s",;|]*([^",;|\t\r\n]+)`)
+	// currencyName matches a common name of a currency, after the word that may name its country.
+	currencyName = regexp.MustCompile(`(?i)(?:([\pL.]+)\s+)?\b(dollar|euro|franc|pound|sterling|peso|rupee|yen|yuan|renminbi|krona|kronor|krone|kroner|zloty|forint|lira|ruble|rouble|dirham|dinar|shekel)s?(?:\PL|$)`)
+	// codesByName lists the currencies that each of those names, and each country, can mean.
+	codesByName = map[string]string{
+		"dollar": "USD CAD AUD NZD SGD HKD TWD BBD BMD BND BSD BZD FJD GYD JMD KYD LRD NAD SBD SRD TTD XCD", "euro": "EUR",
+		"franc": "CHF XAF XOF XPF BIF CDF DJF GNF KMF RWF", "pound": "GBP EGP FKP GIP LBP SDG SHP SSP SYP", "sterling": "GBP",
+		"peso": "ARS CLP COP CUP DOP MXN PHP UYU", "rupee": "INR LKR MUR NPR PKR SCR", "yen": "JPY", "yuan": "CNY", "renminbi": "CNY",
+		"krona": "SEK ISK", "kronor": "SEK", "krone": "DKK NOK", "kroner": "DKK NOK", "zloty": "PLN", "forint": "HUF", "lira": "TRY",
+		"ruble": "RUB BYN", "rouble": "RUB BYN", "dirham": "AED MAD", "dinar": "BHD DZD IQD JOD KWD LYD RSD TND", "shekel": "ILS",
+		"us": "USD", "u.s.": "USD", "american": "USD", "canadian": "CAD", "australian": "AUD", "zealand": "NZD", "singapore": "SGD", "kong": "HKD",
+		"swiss": "CHF", "british": "GBP", "egyptian": "EGP", "mexican": "MXN", "indian": "INR", "danish": "DKK", "norwegian": "NOK",
+	}
 	// currencyHeaders name a column of currencies, whose cells may be empty.
 	currencyHeaders = []string{"ccy", "curr", "währung", "devise", "moneda"}
 	// headerCurrency matches the code or symbol in "Amount (USD)", "amount_usd" and "Amount $".
@@ -45,13 +60,26 @@ func checkTitleCurrency(title, expected string) error {
 	}
 	if unit, err := currency.ParseISO(expected); err == nil {
 		if symbol := fmt.Sprint(currency.NarrowSymbol(unit)); strings.ContainsAny(symbol, "$£") {
-			title = strings.ReplaceAll(title, symbol, " ") // "R$" is not "$".
+			title = strings.ReplaceAll(title, symbol, " "+expected+" ") // "R$" is not "$".
 		}
 	}
 	stated := slices.DeleteFunc(titleToken.FindAllString(title, -1), func(token string) bool { return !isUnambiguousCurrency(token) })
 	for _, match := range titleCurrency.FindAllStringSubmatch(title, -1) {
 		if isCurrencyCode(match[1]) {
 			stated = append(stated, match[1])
+		}
+	}
+	title = currencyName.ReplaceAllStringFunc(title, func(name string) string {
+		match := currencyName.FindStringSubmatch(strings.ToLower(name))
+		if match == nil || !slices.Contains(strings.Fields(cmp.Or(codesByName[match[1]], codesByName[match[2]])), expected) {
+			stated = append(stated, strings.TrimSpace(name))
+		}
+		return " " + expected + " "
+	})
+	for _, match := range labelledCurrency.FindAllStringSubmatch(title, -1) {
+		tokens := titleToken.FindAllString(match[1], -1)
+		if len(tokens) > 0 && !slices.ContainsFunc(tokens, func(token string) bool { return checkCurrency(token, expected) == nil }) {
+			stated = append(stated, strings.TrimSpace(match[1]))
 		}
 	}
 	for _, text := range stated {

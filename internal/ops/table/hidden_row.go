@@ -15,9 +15,27 @@ var (
 	chainIDField = regexp.MustCompile(`^\s*\d+(\.0)?\s*$`)
 	// labelledTotal matches the end of "Total: 1,250,000.00", whose commas separate no fields.
 	labelledTotal = regexp.MustCompile(`[\pL:]\s+\p{Sc}?\d{1,3}(,\d{3})+`)
+	// writtenDate matches "Jan 9, 2027", whose comma separates no fields.
+	writtenDate = regexp.MustCompile(`(?i)\b(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*\.? \d{1,2}, 20\d\d\b`)
+	// adjacentCode matches what may be the currency in "50 EUR" and "EUR 50".
+	adjacentCode = regexp.MustCompile(`^[A-Za-z]{3}|[A-Za-z]{3}$`)
 )
 
-func isValueField(field string) bool { return valueField.MatchString(strings.TrimSpace(field)) }
+func isValueField(field string) bool {
+	field = strings.TrimSpace(field)
+	if code := adjacentCode.FindString(field); !valueField.MatchString(field) && isCurrencyCode(strings.ToUpper(code)) {
+		field = strings.Replace(field, code, "", 1)
+	}
+	return valueField.MatchString(field)
+}
+
+// canBeHeaderOf reports whether line has only names, and at least as many as row has fields.
+func canBeHeaderOf(line, row string) bool {
+	return strings.ContainsFunc(fieldSeparators, func(separator rune) bool {
+		names, fieldCount := splitLine(line, separator), countFields(splitLine(row, separator))
+		return fieldCount > 1 && countFields(names) >= fieldCount && !slices.ContainsFunc(names, isValueField)
+	})
+}
 
 func splitLine(line string, separator rune) []string {
 	reader := newFieldReader(strings.NewReader(line), separator)
@@ -39,7 +57,7 @@ func (h *header) matchesColumns(line string) bool {
 // Unless followsHeader, its values must be adjacent, which distinguishes it from "Year,2027,Month,3".
 func matchesOtherLayout(line string, followsHeader bool) bool {
 	for _, separator := range fieldSeparators {
-		fields := splitLine(labelledTotal.ReplaceAllString(line, ""), separator)
+		fields := splitLine(labelledTotal.ReplaceAllString(writtenDate.ReplaceAllString(line, ""), ""), separator)
 		followsValue := false
 		for _, field := range fields {
 			isValue := isValueField(field)
@@ -59,7 +77,9 @@ func matchesOtherLayout(line string, followsHeader bool) bool {
 // partialHeaderLine is the number of a line that names only some required columns, or 0.
 func (h *header) checkTitles(titles []string, partialHeaderLine int) error {
 	for index, title := range titles {
-		if h.matchesColumns(title) || matchesOtherLayout(title, partialHeaderLine > 0 && index >= partialHeaderLine) {
+		followsHeader := partialHeaderLine > 0 && index >= partialHeaderLine ||
+			slices.ContainsFunc(titles[:index], func(line string) bool { return canBeHeaderOf(line, title) })
+		if h.matchesColumns(title) || matchesOtherLayout(title, followsHeader) {
 			return fmt.Errorf("line %d: a data row is above the header on line %d; move it below the header, or delete it", index+1, h.line)
 		}
 	}

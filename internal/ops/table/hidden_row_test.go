@@ -39,3 +39,18 @@ func TestForeignCurrencyIsRefusedInAnySpelling(t *testing.T) {
 		require.ErrorContains(t, readAmounts(text, 2), "line 2: the currency is", text)
 	}
 }
+
+func TestTitlesWithCurrencyNamesAndRowsOfUnknownLayouts(t *testing.T) {
+	for title, expected := range map[string]string{
+		"Amounts in US dollars": "the currency is", "Currency: Swiss francs": "the currency is", "Currency: try": "the currency is", "Currency,Kwanza": "the currency is",
+		"Name,Account No,Dept,Net Pay\nBob,4,Sales,50": "line 2: a data row", "4,50 EUR,x": "line 1: a data row", "4,EUR 50,x": "line 1: a data row",
+	} {
+		require.ErrorContains(t, readAmounts(title+"\nto,amount\n2,5\n", 2), expected, title)
+	}
+	for _, title := range []string{"Generated Jan 9, 2027, 17:30", "Amounts in euros", "Currency: Euro", "Currency: €", "Currency,eur,", "Europe", "Payroll,March\nYear,2027,Month,3"} {
+		require.NoError(t, readAmounts(title+"\nto,amount\n2,5\n", 2), title)
+	}
+	require.NoError(t, checkTitleCurrency("Currency: US dollars", "USD"))
+	require.NoError(t, checkTitleCurrency("Currency: $, monthly", "USD"))
+	require.Error(t, checkTitleCurrency("Amounts in US dollars", "CAD"))
+}
