@@ -136,47 +136,6 @@ func (s *Server) selectVerifier(ctx context.Context, endpoint *nodepool.Endpoint
 	}
 }
 
-// proveExpiry returns nil once endpoint has sent every certified batch in which operation id of sender
-// could have executed, and none holds it. It then acknowledges the last of them.
-func (s *Server) proveExpiry(ctx context.Context, endpoint *nodepool.Endpoint, sender protocol.ChainID, id protocol.OperationID) error {
-	partition := s.network.PartitionOf(sender)
-	start, expiry := id.Timestamp().Add(-s.network.OperationTTL), id.Timestamp().Add(s.network.OperationTTL)
-	latest, err := s.fetchCertifiedHeight(ctx, endpoint, partition, 0)
-	if err != nil {
-		return err
-	}
-	// The search ends at the last batch before start, or at batch 1. The scan checks that.
-	first := uint64(1)
-	for last := latest; first < last; {
-		middle, isEarlier := (first+last+1)/2, true
-		err := s.visitRemoteBatches(ctx, endpoint, partition, middle, middle, func(batch *protocol.CertifiedBatch) (bool, error) {
-			isEarlier = batch.Certificate.Header.Timestamp < start
-			return true, nil
-		})
-		switch {
-		case err != nil && cairnv1.ConvertError(err).Reason != cairnv1.ErrorReason_ERROR_REASON_PRUNED:
-			return err
-		case isEarlier:
-			first = middle
-		default:
-			last = middle - 1
-		}
-	}
-	return s.visitRemoteBatches(ctx, endpoint, partition, first, latest, func(batch *protocol.CertifiedBatch) (bool, error) {
-		header := &batch.Certificate.Header
-		if uint64(header.Height) == first && first > 1 && header.Timestamp >= start {
-			return false, fmt.Errorf("batch %d does not precede the operation's time to live", first)
-		}
-		if index, found := protocol.FindChainBlock(batch.Body.Blocks, sender); found && hasOperation(&batch.Body.Blocks[index], id) {
-			return false, fmt.Errorf("batch %d holds the operation", header.Height)
-		}
-		if header.Timestamp > expiry {
-			s.raiseFloor(partition, endpoint, uint64(header.Height))
-		}
-		return header.Timestamp > expiry, nil
-	})
-}
-
 // visitRemoteBatches passes the verified batches of endpoint from first to visit, which must report isDone by last.
 func (s *Server) visitRemoteBatches(ctx context.Context, endpoint *nodepool.Endpoint, partition protocol.PartitionID, first, last uint64,
 	visit func(*protocol.CertifiedBatch) (isDone bool, err error),

@@ -78,6 +78,8 @@ type Server struct {
 	httpServer    *http.Server
 	forwardCount  atomic.Int64
 
+	batchSummaries summaryCache
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	// taskMutex orders the start of a task before or after Close's cancel.
