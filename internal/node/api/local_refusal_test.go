@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,45 @@ func TestLaggingNodeDoesNotRefuseAnExecutedTransfer(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.Equal(t, cairnv1.Status_STATUS_SENT, response.Results[0].Status, "%v", response)
+}
+
+// laggingHost refuses every operation until a read has made it wait for the fixture's height.
+type laggingHost struct {
+	stubNode
+	isDisconnected bool
+	isCurrent      atomic.Bool
+}
+
+func (n *laggingHost) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	if request.Options.GetMinBatchHeight() >= n.fixture.height.Load() {
+		if n.isDisconnected {
+			return nil, newStatus(cairnv1.ErrorReason_ERROR_REASON_NOT_READY)
+		}
+		n.isCurrent.Store(true)
+	}
+	return n.stubNode.GetChannels(ctx, request)
+}
+
+func (n *laggingHost) Submit(context.Context, *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	answer := newRefusal(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT)
+	if n.isCurrent.Load() {
+		answer = sentAnswer
+	}
+	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{answer.result}}, nil
+}
+
+func TestForwarderRechecksTheRefusalOfItsOwnHost(t *testing.T) {
+	for name, isDisconnected := range map[string]bool{"the host catches up": false, "the host is disconnected": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newForwardingFixture(4)
+			host := &laggingHost{stubNode: stubNode{fixture: f}, isDisconnected: isDisconnected}
+			f.addMembers(t, &submitStub{stubNode: host.stubNode, answers: []submitAnswer{sentAnswer}})
+			f.addNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, host)
+			_, service := f.startForwarder(t, forwarderSigner)
+			result := submitTransfer(t, service)
+			require.Equal(t, cairnv1.Status_STATUS_SENT, result.Status, "%v", result)
+		})
+	}
 }
 
 // creditStub reports every operation as sent, and answers every credit query with result.

@@ -27,11 +27,13 @@ type submission struct {
 	hasLocalResult atomic.Bool
 	// deferredRefusals, if not nil, receives the submission if the local state refuses it.
 	deferredRefusals *forwardQueue[*submission]
+	// refusal is why the submission is in such a queue.
+	refusal *cairnv1.Error
 }
 
 func (s *submission) fail(failure *cairnv1.Error) {
 	if s.deferredRefusals != nil && dependsOnState(failure) {
-		s.deferredRefusals.addItem(&submission{request: s.request, operation: s.operation, deliver: s.deliver}, failure)
+		s.deferredRefusals.addItem(&submission{request: s.request, operation: s.operation, deliver: s.deliver, refusal: failure}, failure)
 		return
 	}
 	s.deliver(&cairnv1.SubmitResult{Error: failure})
@@ -207,8 +209,12 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 			func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
 				attemptCount.Add(1)
 				response, err := endpoint.Service.Submit(ctx, request)
-				if len(response.GetResults()) == len(submissions) && endpoint.Key != s.config.Self.Key {
+				switch {
+				case len(response.GetResults()) != len(submissions):
+				case endpoint.Key != s.config.Self.Key:
 					err = s.confirmRefusals(ctx, to, endpoint, request.Submissions, response.Results)
+				case to.routing == cairnv1.Routing_ROUTING_UNSPECIFIED:
+					s.recheckHostRefusals(ctx, endpoint, submissions, response.Results)
 				}
 				return response.GetResults(), err
 			})
