@@ -3,12 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
@@ -29,6 +31,8 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 		defer cancel()
 		var sendErr error
 		denials := s.newDenialCounter(to.partition)
+		var pruned error
+		mayAnswerLater := false
 		err := nodepool.Stream[Response]{
 			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
 				prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
@@ -36,7 +40,7 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 					return nil, err
 				}
 				source = endpoint
-				return method(endpoint.Service, ctx, prepared)
+				return method(endpoint.Service, ctx, removeUnsupportedToken(s, prepared))
 			},
 			Handle: func(response *Response) error {
 				if err := s.acknowledgeResponse(to.partition, source, request, response); err != nil {
@@ -50,10 +54,39 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 				}
 				return sendErr
 			},
-			CheckError: denials.checkError,
+			CheckError: func(endpoint *nodepool.Endpoint, err error) error {
+				err = denials.checkError(endpoint, err)
+				switch {
+				case errors.Is(err, nodepool.ErrUnconfirmed):
+				case cairnv1.ConvertError(err).GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
+					pruned = err
+				default:
+					mayAnswerLater = true
+				}
+				return err
+			},
 		}.Receive(ctx, candidates)
+		if refusal := denials.explainError(pruned); !mayAnswerLater && cairnv1.ConvertError(refusal).GetReason() == cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST {
+			err = refusal
+		}
 		return cmp.Or(sendErr, err)
 	}
+}
+
+// removeUnsupportedToken returns request without its resume token while the network may have
+// nodes that refuse one with a hash. The request's height is that of the token.
+func removeUnsupportedToken[Request any](s *Server, request *Request) *Request {
+	if s.config.Verifier.LatestEpoch().HasVersion(protocol.Version3) {
+		return request
+	}
+	cloned := any(proto.Clone(any(request).(proto.Message)))
+	switch cloned := cloned.(type) {
+	case *cairnv1.WatchChainRequest:
+		cloned.ResumeToken = ""
+	case *cairnv1.StreamBatchesRequest:
+		cloned.ResumeToken = ""
+	}
+	return cloned.(*Request)
 }
 
 // streamCursor keeps the cursor fields of a stream's request at the point from which any node can resume.
