@@ -77,6 +77,9 @@ func (f *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 		return nil, err
 	}
 	file, err := f.interceptedFS.Open(path, options...)
+	if err != nil && isTable(path) && !errors.Is(err, fs.ErrNotExist) {
+		time.Sleep(failedReadDelay) // Pebble's background tasks log the error and retry at once.
+	}
 	if err != nil || !isTable(path) {
 		return file, err
 	}

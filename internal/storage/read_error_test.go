@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -144,4 +145,21 @@ func TestStoreWhoseTableIsReadableAgainIsKept(t *testing.T) {
 	engine = openTestEngine(t, files)
 	_, err = engine.Get([]byte("key"))
 	require.NoError(t, errors.Join(err, engine.Close()))
+}
+
+func TestTableThatCannotBeOpenedIsRetriedWithADelay(t *testing.T) {
+	files := vfs.NewMem()
+	engine := openTestEngine(t, files)
+	require.NoError(t, errors.Join(writeTable(engine, "key", "value"), engine.Close()))
+	var openCount atomic.Int64
+	start := time.Now()
+	engine = openTestEngine(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(call errorfs.Op) error {
+		if call.Kind == errorfs.OpOpen && isTable(call.Path) && openCount.Add(1) <= 2 {
+			return syscall.EACCES
+		}
+		return nil
+	})))
+	require.Eventually(t, func() bool { return openCount.Load() > 2 }, time.Minute, time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(start), 2*failedReadDelay)
+	require.NoError(t, engine.Close())
 }
