@@ -143,7 +143,7 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, to destination
 		operations[index] = entry.operation
 	}
 	refused := &forwardQueue[*submission]{forward: func(entries []*submission, failure *cairnv1.Error) { s.forwardSubmissions(ctx, to, entries, failure) }}
-	weakMatches := s.newWeakMatchQueue(ctx, p, to.routing)
+	weakMatches := s.newWeakMatchQueue(ctx, p)
 	handleResult := func(entry *submission, result replica.Result) {
 		if entry.hasLocalResult.Swap(true) {
 			return

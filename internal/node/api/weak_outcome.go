@@ -19,12 +19,13 @@ type weakMatch struct {
 	result replica.Result
 }
 
-// newWeakMatchQueue returns a queue that answers its items in the background.
-func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition, routing cairnv1.Routing) *forwardQueue[weakMatch] {
+// newWeakMatchQueue returns a queue that answers its items in the background. It fetches
+// blocks from any node, whatever the submission's routing, because each has a certificate.
+func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition) *forwardQueue[weakMatch] {
 	fetchBlock := func(operation *protocol.Operation) (*protocol.BlockProof, error) {
 		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 		defer cancel()
-		proof, _, err := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(operation.Chain), OperationId: operation.ID[:], Routing: routing}, false)
+		proof, _, err := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(operation.Chain), OperationId: operation.ID[:]}, false)
 		return proof, err
 	}
 	return &forwardQueue[weakMatch]{forward: func(matches []weakMatch, _ *cairnv1.Error) {

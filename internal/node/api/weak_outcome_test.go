@@ -2,11 +2,13 @@ package api
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -36,4 +38,16 @@ func TestMatchOfAWeakDigestIsComparedWithTheBlock(t *testing.T) {
 	f.partition.handleBatch(batch)
 	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, nil, storage.ErrPruned).Status)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, getAnswer(colliding, nil, storage.ErrPruned).Error.GetReason())
+}
+
+func TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode(t *testing.T) {
+	f, now := newForwardingFixture(4), time.Now()
+	proof := codec.Encode(certifyOperations(f.committee, 100, newTransfer(now, 1)).ProveBlock(0))
+	f.addMembers(t, stateStub{historyStub{stubNode{fixture: f}}, proof})
+	server, _ := f.startForwarder(t, forwarderSigner)
+	answers := make(chan *cairnv1.SubmitResult, 1)
+	entry := &submission{operation: newTransfer(now, 2), deliver: func(answer *cairnv1.SubmitResult) { answers <- answer }}
+	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, MayConflict: true}
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result}, nil)
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, (<-answers).Error.GetReason())
 }
