@@ -40,3 +40,11 @@ func (c *Client) DecodeResumeStatement(encoded []byte) (*protocol.ResumeStatemen
 	}
 	return statement, c.verifier.VerifyPastResumeStatement(statement)
 }
+
+// GetCommitteeChangeHeight returns the height of the batch with the latest committee change that the client has verified, or 0.
+func (c *Client) GetCommitteeChangeHeight() (height BatchHeight) {
+	for _, change := range c.verifier.ListEpochChanges(0) {
+		height = change.Certificate.Header.Height
+	}
+	return height
+}

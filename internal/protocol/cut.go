@@ -300,13 +300,23 @@ func (s *cutSearch) selectHeights() []BatchHeight {
 	return heights
 }
 
+// RunningPartitionError reports a cut that would shorten a running partition.
+type RunningPartitionError struct {
+	Partition PartitionID
+	// Heights holds the last batch of each partition in that cut.
+	Heights []BatchHeight
+}
+
+func (e *RunningPartitionError) Error() string {
+	return fmt.Sprintf("partition %d is running, but its batch %d uses a batch that another partition has lost", e.Partition, e.Heights[e.Partition]+1)
+}
+
 func (s *cutSearch) describeCut(heights []BatchHeight) (*Cut, error) {
 	cut := &Cut{CompleteBefore: math.MaxInt64}
 	for id, height := range heights {
 		p := &s.partitions[id]
 		if p.IsRunning && height < p.LastHeight {
-			return nil, fmt.Errorf("partition %d is running, but its batch %d uses a batch that another partition has lost: "+
-				"bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", id, height+1, id)
+			return nil, &RunningPartitionError{PartitionID(id), heights}
 		} else if height == 0 {
 			return nil, fmt.Errorf("the first batch of partition %d uses a batch that another partition has lost", id)
 		}

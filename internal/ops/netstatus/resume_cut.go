@@ -22,6 +22,8 @@ const (
 	// recoveryLogBatchCount is the number of batches that are requested, and kept in memory, for one partition.
 	recoveryLogBatchCount     = 16
 	maxConcurrentDescriptions = 64
+
+	rollbackRemedy = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
 )
 
 // recoveryLog is what one reachable node holds of one partition.
@@ -40,12 +42,15 @@ type ResumeSurvey struct {
 	logs [][]*recoveryLog
 	// Accepted holds the signed resume statements that some node has accepted.
 	Accepted []*protocol.ResumeStatement
+	// committeeChangeHeight is the batch with the latest known committee change, or 0.
+	committeeChangeHeight protocol.BatchHeight
 }
 
 // CollectResumeSurvey asks each reachable node of survey about each partition that it hosts.
 // It updates the stored heights of survey, because a status can precede the archive's first listing.
 func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Survey) *ResumeSurvey {
 	s := &ResumeSurvey{Survey: survey, network: network, logs: make([][]*recoveryLog, survey.PartitionCount)}
+	s.committeeChangeHeight = network.GetCommitteeChangeHeight()
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentDescriptions)
 	for partition := range s.logs {
@@ -103,8 +108,15 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 		sources[partition].ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
 	}
 	cut, err := protocol.FindCut(s.network.Network(), sources)
+	adminPartition := s.network.Network().PartitionOf(protocol.AdminChain)
+	if running, isRunning := errors.AsType[*protocol.RunningPartitionError](err); isRunning {
+		err = s.addWipeAdvice(running, running.Heights[adminPartition])
+	}
 	if err != nil {
 		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
+	}
+	if err := s.checkCommitteeKept(cut.Headers[adminPartition].Height); err != nil {
+		return nil, err
 	}
 	batches := make([]protocol.KnownBatch, len(lastBatches))
 	for index, last := range lastBatches {
@@ -142,17 +154,37 @@ func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
 	return nil
 }
 
+func (l *recoveryLog) canRebuildState(height protocol.BatchHeight) bool {
+	return l.err == nil && l.description.EarliestStateHeight != nil && *l.description.EarliestStateHeight <= uint64(height) &&
+		l.status.Log.GetLastBatchHeight() >= uint64(height)
+}
+
+// addWipeAdvice names a wipe of the running partition as a remedy only if the network could resume after it.
+func (s *ResumeSurvey) addWipeAdvice(running *protocol.RunningPartitionError, adminHeight protocol.BatchHeight) error {
+	isCopy := func(log *recoveryLog) bool {
+		return log.node.Archive && log.canRebuildState(running.Heights[running.Partition])
+	}
+	if !slices.ContainsFunc(s.logs[running.Partition], isCopy) || s.checkCommitteeKept(adminHeight) != nil {
+		return fmt.Errorf("%w: bring back a disk with that batch, and wipe nothing, because no archive could resume partition %d", running, running.Partition)
+	}
+	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", running, running.Partition)
+}
+
+// checkCommitteeKept returns an error if ending the admin chain's partition at adminHeight gives up a change that a node follows.
+func (s *ResumeSurvey) checkCommitteeKept(adminHeight protocol.BatchHeight) error {
+	if s.committeeChangeHeight > adminHeight {
+		return fmt.Errorf("running nodes cannot undo the committee change in batch %d: %s", s.committeeChangeHeight, rollbackRemedy)
+	}
+	return nil
+}
+
 // checkRollback returns an error unless the nodes can return from the last batch of source to end.
 func (s *ResumeSurvey) checkRollback(end protocol.KnownBatch, source protocol.CutSource) error {
-	const remedy = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
 	if end.Height == source.LastHeight {
 		return nil
 	}
-	if !slices.ContainsFunc(s.logs[end.Partition], func(log *recoveryLog) bool {
-		return log.err == nil && log.description.EarliestStateHeight != nil && *log.description.EarliestStateHeight <= uint64(end.Height) &&
-			log.status.Log.GetLastBatchHeight() >= uint64(end.Height)
-	}) {
-		return errors.New("no node can rebuild that state: " + remedy)
+	if !slices.ContainsFunc(s.logs[end.Partition], func(log *recoveryLog) bool { return log.canRebuildState(end.Height) }) {
+		return errors.New("no node can rebuild that state: " + rollbackRemedy)
 	}
 	for height := end.Height + 1; height <= source.LastHeight && end.Partition == s.network.Network().PartitionOf(protocol.AdminChain); height++ {
 		batch, err := source.ReadBatch(height)
@@ -160,7 +192,7 @@ func (s *ResumeSurvey) checkRollback(end protocol.KnownBatch, source protocol.Cu
 			return err
 		}
 		if index, found := protocol.FindChainBlock(batch.Body.Blocks, protocol.AdminChain); found && batch.Body.Blocks[index].FindCommitteeChange() != nil {
-			return fmt.Errorf("running nodes cannot undo the committee change in batch %d: %s", height, remedy)
+			return fmt.Errorf("running nodes cannot undo the committee change in batch %d: %s", height, rollbackRemedy)
 		}
 	}
 	return nil
