@@ -12,6 +12,7 @@ import (
 func newLogRefiller(r *Replica) logRefiller {
 	return logRefiller{
 		config: &r.config, getHighestCertificate: r.getTargetCertificate, requested: map[rangeSource]bool{},
+		listReportedRanges: r.listReportedRanges, isHeaderAttested: r.isHeaderAttested,
 		listMissing: func() protocol.BatchRanges {
 			if r.ledger == nil || r.log.IsResetting() {
 				return nil // A restore goes first, and may make the batches unnecessary.

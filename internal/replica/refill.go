@@ -20,12 +20,15 @@ type rangeSource interface {
 
 // logRefiller fetches the batches that the log is missing. It fills each gap from its end, so that
 // the parent hash of a stored batch authenticates each fetched one. Votes alone would not,
-// because a retired committee can sign anything.
+// because a retired committee can sign anything. If no source has that end, it probes below it.
 type logRefiller struct {
 	config *Config
 	// listMissing returns the heights to refill.
 	listMissing func() protocol.BatchRanges
 	listSources func() []rangeSource
+	// listReportedRanges and isHeaderAttested are the methods of Replica that probes use.
+	listReportedRanges func() protocol.BatchRanges
+	isHeaderAttested   func(*protocol.Header, []protocol.PublicKey) bool
 	// getHighestCertificate authenticates the end of a gap that no stored batch follows.
 	getHighestCertificate func() *protocol.Certificate
 	// onStored follows each write to the log. An error is a failed write.
@@ -34,6 +37,8 @@ type logRefiller struct {
 	// gap is the range that is being requested. untried lists the sources that have not been asked for it.
 	gap     protocol.BatchRange
 	untried []rangeSource
+	// probeHashes is nil unless the request for gap is a probe. It holds the last header of each source's response.
+	probeHashes map[rangeSource]protocol.Hash
 	// source is the source that was asked last, and deadline the time of the next request.
 	source   rangeSource
 	deadline time.Time
@@ -73,7 +78,7 @@ func (f *logRefiller) continueRefill() {
 	if len(missing) == 0 {
 		return
 	}
-	if len(f.untried) == 0 || f.gap.First > f.gap.Last || !missing.Contains(f.gap.Last) || missing.Contains(f.gap.Last+1) {
+	if len(f.untried) == 0 || f.gap.First > f.gap.Last || !missing.Contains(f.gap.Last) || f.probeHashes == nil && missing.Contains(f.gap.Last+1) {
 		f.selectNextGap(missing)
 		f.checkChildBatch()
 	} else {
@@ -84,6 +89,10 @@ func (f *logRefiller) continueRefill() {
 // checkChildBatch reads the batch after gap before the first request. If that batch is damaged too, no
 // response can be authenticated, so the pass is skipped until the scrub has added the batch to the gap.
 func (f *logRefiller) checkChildBatch() {
+	if f.probeHashes != nil {
+		f.requestFromNextSource()
+		return
+	}
 	child := f.gap.Last + 1
 	var err error
 	f.isAccessingLog = true
@@ -110,9 +119,15 @@ func (f *logRefiller) requestFromNextSource() {
 }
 
 // selectNextGap takes the gaps in turn, so that one which no source has does not block the others.
+// A gap whose end is unavailable takes two turns: a probe, and then a request for that end.
 func (f *logRefiller) selectNextGap(missing protocol.BatchRanges) {
 	index := slices.IndexFunc(missing, func(gap protocol.BatchRange) bool { return gap.Last > f.gap.Last })
 	f.gap, f.untried, f.sawRefusal = missing[max(index, 0)], f.listSources(), false
+	if f.probeHashes == nil && f.gap.First < f.gap.Last && f.unavailable.Contains(f.gap.Last) {
+		f.gap.Last, f.probeHashes = f.selectProbeHeight(f.gap), map[rangeSource]protocol.Hash{}
+	} else {
+		f.probeHashes = nil
+	}
 	f.config.Rand.Shuffle(len(f.untried), func(i, j int) { f.untried[i], f.untried[j] = f.untried[j], f.untried[i] })
 }
 
@@ -129,13 +144,24 @@ func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeig
 		f.abandonSource(source)
 		return
 	}
-	f.isAccessingLog = true
 	highest := f.getHighestCertificate()
 	var verifyErr, storeErr error
+	if f.probeHashes != nil && f.listMissing().Contains(last+1) {
+		if highest, verifyErr = f.attestProbe(source, batches[len(batches)-1]); verifyErr != nil {
+			f.config.Logger.Debug("cannot refill the batch log with the response to a probe", "error", verifyErr)
+			f.abandonSource(source)
+			return
+		}
+	}
+	storeEntries := f.config.Log.Refill
+	if f.config.Archive && (f.config.History == nil || !f.config.History.IsLogCache()) {
+		storeEntries = f.config.Log.RefillUnpruned
+	}
+	f.isAccessingLog = true
 	f.config.Loop.Offload(func() {
 		var entries []storage.Entry
 		if entries, verifyErr = authenticateRange(f.config, highest, last, batches); verifyErr == nil {
-			storeErr = f.config.Log.Refill(entries)
+			storeErr = storeEntries(entries)
 		}
 	}, func() {
 		f.isAccessingLog = false
@@ -165,7 +191,7 @@ func (f *logRefiller) recordProgress(source rangeSource, batchCount int) {
 	first := f.gap.Last + 1 - protocol.BatchHeight(batchCount)
 	f.config.Logger.Info("refilled the batch log", "first_height", first, "last_height", f.gap.Last)
 	f.gap.Last, f.deadline, f.transfer, f.sawRefusal = first-1, time.Time{}, nil, false
-	f.untried = append([]rangeSource{source}, f.listSources()...)
+	f.untried, f.probeHashes = append([]rangeSource{source}, f.listSources()...), nil
 	f.onStored(nil)
 	f.continueRefill()
 }

@@ -12,7 +12,7 @@ import (
 
 // authenticateRange returns the log entries of consecutive batches that end at last. It requires one
 // hash chain through the stored batches on both sides, and valid votes, because each certificate is
-// served as a proof. highest is the highest verified certificate. It blocks.
+// served as a proof. highest is the highest verified certificate, or the attested end of a probe. It blocks.
 func authenticateRange(config *Config, highest *protocol.Certificate, last protocol.BatchHeight, batches []catchup.Batch) ([]storage.Entry, error) {
 	expectedHash := highest.Header.ComputeHash()
 	if highest.Header.Height != last {

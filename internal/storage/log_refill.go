@@ -19,13 +19,19 @@ type encodedSegment struct {
 // entries holds the body and then the certificate of each, with consecutive heights. The caller
 // must have authenticated them. An error that wraps ErrCorrupt, ErrPruned or ErrNotFound,
 // or that IsTransient accepts, leaves the log usable.
-func (l *Log) Refill(entries []Entry) error {
+func (l *Log) Refill(entries []Entry) error { return l.refillEntries(entries, false) }
+
+// RefillUnpruned is Refill for a log that is never pruned. entries may end any distance
+// below the log's first batch, and the batches between the two become missing.
+func (l *Log) RefillUnpruned(entries []Entry) error { return l.refillEntries(entries, true) }
+
+func (l *Log) refillEntries(entries []Entry, allowsGap bool) error {
 	l.layoutMutex.Lock()
 	defer l.layoutMutex.Unlock()
 	for len(entries) > 0 {
 		id, _, _ := l.view.Load().findSegment(entries[len(entries)-1].Height)
 		start := slices.IndexFunc(entries, func(entry Entry) bool { return entry.Height >= id.first })
-		if err := l.refillSegment(entries[start:]); err != nil {
+		if err := l.refillSegment(entries[start:], allowsGap); err != nil {
 			return fmt.Errorf("refill from batch %d: %w", entries[start].Height, err)
 		}
 		entries = entries[:start]
@@ -35,9 +41,11 @@ func (l *Log) Refill(entries []Entry) error {
 
 // refillSegment stores entries, whose heights belong to one segment, as a new segment. That hides
 // the rest of the damaged segment from readers, so its later intact batches are copied first.
-func (l *Log) refillSegment(entries []Entry) error {
+func (l *Log) refillSegment(entries []Entry, allowsGap bool) error {
 	refilled := encodedSegment{heights: protocol.BatchRange{First: entries[0].Height, Last: entries[len(entries)-1].Height}}
 	switch first, last := l.Bounds(); {
+	case refilled.heights.Last+1 < first && allowsGap:
+		l.integrity.recordResult(protocol.NewBatchRanges(refilled.heights.Last+1, first-1), nil)
 	case refilled.heights.Last+1 < first:
 		return ErrPruned
 	case refilled.heights.Last > last:
