@@ -10,6 +10,8 @@ import (
 	"io"
 	"io/fs"
 	"math"
+	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -20,6 +22,8 @@ const (
 	// footerReadBytes is the first read of a file, which usually contains the whole footer.
 	footerReadBytes = 128 << 10
 	maxFooterBytes  = 64 << 20
+	// firstReadTimeout limits the first attempt on each store, so that a read reaches the next store before its client gives up.
+	firstReadTimeout = time.Second
 )
 
 var (
@@ -63,15 +67,32 @@ func (x *Index) readCopies(ctx context.Context, file *indexFile, read func(range
 		}
 		return x.discardFile(file, fmt.Errorf("%s: %w", x.getPath(name), err))
 	}
+	if len(x.config.Stores) > 1 {
+		if err := x.readStoredCopies(ctx, file, firstReadTimeout, read); !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+	}
+	return x.readStoredCopies(ctx, file, math.MaxInt64, read)
+}
+
+// readStoredCopies starts at the store that answered last, and gives each request timeout.
+// It also tries the stores that are not known to have file, which may have been unreachable at the start.
+func (x *Index) readStoredCopies(ctx context.Context, file *indexFile, timeout time.Duration, read func(rangeReader) error) error {
 	var failures error
-	for _, store := range file.stores {
+	name, preferredIndex := file.formatName(), int(x.preferredIndex.Load())
+	for step := range x.config.Stores {
+		index := (preferredIndex + step) % len(x.config.Stores)
+		store := x.config.Stores[index]
 		err := read(func(offset, length int64) ([]byte, error) {
+			ctx, cancel := context.WithTimeout(ctx, timeout)
+			defer cancel()
 			return store.ReadIndexPart(ctx, x.config.Partition, name, offset, length)
 		})
 		if err == nil {
+			x.preferredIndex.Store(int64(index))
 			return nil
 		}
-		if errors.Is(err, errInvalidFile) || errors.Is(err, fs.ErrNotExist) {
+		if slices.Contains(file.stores, store) && (errors.Is(err, errInvalidFile) || errors.Is(err, fs.ErrNotExist)) {
 			return x.discardFile(file, fmt.Errorf("%s: %w", store.FormatIndexPartURL(x.config.Partition, name), err))
 		}
 		failures = errors.Join(failures, err)

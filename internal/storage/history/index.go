@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -66,6 +67,8 @@ type Config struct {
 type Index struct {
 	config  Config
 	footers *lru.Cache[*indexFile, *footer]
+	// preferredIndex is the store that answered last, so that an outage of another delays only one read.
+	preferredIndex atomic.Int64
 
 	mutex sync.Mutex
 	// files is in ascending order, and no two overlap. The slice is replaced, never modified.

@@ -1,11 +1,17 @@
 package history
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"maps"
 	"slices"
 )
+
+// copyBufferBytes is the size of the range requests that copy a part between stores.
+const copyBufferBytes = 256 << 10
 
 // adoptStoredParts fails only if no store answers.
 func (x *Index) adoptStoredParts(ctx context.Context) error {
@@ -38,25 +44,86 @@ func (x *Index) adoptStoredParts(ctx context.Context) error {
 	return nil
 }
 
-// UploadParts writes each local part to the stores that lack it. It may run beside Advance, in one goroutine.
-func (x *Index) UploadParts(ctx context.Context) error {
+// UploadParts writes each part to the stores that lack it, and skips a store after its first failure.
+// It may run beside Advance, in one goroutine.
+func (x *Index) UploadParts(ctx context.Context) (failures error) {
+	for _, store := range x.config.Stores {
+		failures = errors.Join(failures, x.fillStore(ctx, store))
+	}
+	return failures
+}
+
+func (x *Index) fillStore(ctx context.Context, store PartStore) (copyErr error) {
 	for _, file := range x.listFiles() {
-		if !x.isListed.Load() || !file.isPart || !file.isLocal || len(file.stores) == len(x.config.Stores) || file.Last > x.config.GetStoredHeight() {
+		if !x.isListed.Load() || !file.isPart || slices.Contains(file.stores, store) || file.Last > x.config.GetStoredHeight() {
 			continue
 		}
-		for _, store := range x.config.Stores {
-			if slices.Contains(file.stores, store) {
-				continue
-			}
+		if file.isLocal {
 			if err := x.uploadPart(ctx, store, file); err != nil {
-				return err
+				return errors.Join(copyErr, err)
 			}
+		} else if copyErr != nil {
+			continue // The source may be the store that fails, so the local parts are still uploaded.
+		} else if copyErr = x.copyPart(ctx, store, file); copyErr != nil {
+			continue
 		}
-		uploaded := &indexFile{span: file.span, isPart: true, isLocal: !x.config.IsCache, stores: x.config.Stores}
+		stores := append(slices.Clone(file.stores), store)
+		isLocal := file.isLocal && (!x.config.IsCache || len(stores) < len(x.config.Stores))
+		uploaded := &indexFile{span: file.span, isPart: true, isLocal: isLocal, stores: stores}
 		uploaded.isVerified.Store(file.isVerified.Load())
 		x.replaceFile(file, uploaded)
 	}
-	return nil
+	return copyErr
+}
+
+// copyPart gives target a part of the other stores, unless it has one with a valid footer.
+func (x *Index) copyPart(ctx context.Context, target PartStore, file *indexFile) error {
+	if x.checkStoredFooter(ctx, target, file) == nil {
+		return nil
+	}
+	if _, err := x.loadFooter(ctx, file); err != nil {
+		return err
+	}
+	var failures error
+	for _, source := range file.stores {
+		content := bufio.NewReaderSize(&partReader{read: x.newStoreReader(ctx, source, file)}, copyBufferBytes)
+		err := target.WriteIndexPart(ctx, x.config.Partition, file.formatName(), content, -1)
+		if err == nil {
+			return x.checkStoredFooter(ctx, target, file)
+		}
+		failures = errors.Join(failures, err)
+	}
+	return failures
+}
+
+// partReader reads one copy of a part from its start.
+type partReader struct {
+	read   rangeReader
+	offset int64
+}
+
+func (r *partReader) Read(buffer []byte) (int, error) {
+	content, err := r.read(r.offset, int64(min(len(buffer), copyBufferBytes)))
+	if err != nil {
+		// The wrapped error never equals io.ErrUnexpectedEOF, which an S3 client takes for the end of the content.
+		return 0, fmt.Errorf("offset %d: %w", r.offset, err)
+	}
+	if len(content) == 0 {
+		return 0, io.EOF
+	}
+	r.offset += int64(len(content))
+	return copy(buffer, content), nil
+}
+
+func (x *Index) newStoreReader(ctx context.Context, store PartStore, file *indexFile) rangeReader {
+	return func(offset, length int64) ([]byte, error) {
+		return store.ReadIndexPart(ctx, x.config.Partition, file.formatName(), offset, length)
+	}
+}
+
+func (x *Index) checkStoredFooter(ctx context.Context, store PartStore, file *indexFile) error {
+	_, err := x.readFooter(file, x.newStoreReader(ctx, store, file))
+	return err
 }
 
 // uploadPart reads back only the footer: a part that is lost later is rebuilt.
@@ -72,9 +139,7 @@ func (x *Index) uploadPart(ctx context.Context, store PartStore, file *indexFile
 		err = store.WriteIndexPart(ctx, x.config.Partition, name, content, info.Size())
 	}
 	if err == nil {
-		_, err = x.readFooter(file, func(offset, length int64) ([]byte, error) {
-			return store.ReadIndexPart(ctx, x.config.Partition, name, offset, length)
-		})
+		err = x.checkStoredFooter(ctx, store, file)
 	}
 	return err
 }

@@ -19,7 +19,7 @@ type directoryBucket string
 
 func (b directoryBucket) getPath(name string) string { return filepath.Join(string(b), name) }
 
-func (b directoryBucket) putObject(_ context.Context, name string, content io.Reader, _ int64) error {
+func (b directoryBucket) writeFile(ctx context.Context, name string, content io.Reader) error {
 	path := b.getPath(name)
 	directory := filepath.Dir(path)
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
@@ -30,6 +30,10 @@ func (b directoryBucket) putObject(_ context.Context, name string, content io.Re
 		return err
 	}
 	if _, err = io.Copy(file, content); err == nil {
+		// A write that its caller has abandoned must not replace a later one.
+		err = errors.Join(file.Sync(), ctx.Err())
+	}
+	if err == nil {
 		err = file.CloseAtomicallyReplace()
 	}
 	// Another writer may have created an ancestor without syncing it yet.
@@ -50,11 +54,7 @@ func syncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (b directoryBucket) openObject(_ context.Context, name string) (io.ReadCloser, error) {
-	return os.Open(b.getPath(name))
-}
-
-func (b directoryBucket) readRange(_ context.Context, name string, offset, length int64) ([]byte, error) {
+func (b directoryBucket) readFileRange(name string, offset, length int64) ([]byte, error) {
 	file, err := os.Open(b.getPath(name))
 	if err != nil {
 		return nil, err
@@ -72,7 +72,7 @@ func (b directoryBucket) readRange(_ context.Context, name string, offset, lengt
 	return content, err
 }
 
-func (b directoryBucket) listNames(_ context.Context, directory string) (names []string, err error) {
+func (b directoryBucket) listFiles(directory string) (names []string, err error) {
 	entries, err := os.ReadDir(b.getPath(directory))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -85,6 +85,6 @@ func (b directoryBucket) listNames(_ context.Context, directory string) (names [
 	return names, err
 }
 
-func (b directoryBucket) deleteObject(_ context.Context, name string) error {
+func (b directoryBucket) deleteFile(name string) error {
 	return errors.Join(os.Remove(b.getPath(name)), syncDirectory(filepath.Dir(b.getPath(name))))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -59,12 +60,22 @@ func openS3Bucket(address *url.URL) (*s3Bucket, error) {
 	} else if usesPathStyle {
 		options.BucketLookup = minio.BucketLookupPath
 	}
+	transport, err := minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	// The context of each request has a timeout, which for an upload adapts to the link.
+	options.Transport, transport.ResponseHeaderTimeout = transport, 0
 	client, err := minio.New(endpoint.Host, options)
 	return &s3Bucket{client, address.Host, strings.Trim(address.Path, "/")}, err
 }
 
 func (b *s3Bucket) putObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), content, size, minio.PutObjectOptions{PartSize: uploadPartBytes, SendContentMd5: true})
+	options := minio.PutObjectOptions{PartSize: uploadPartBytes, SendContentMd5: true}
+	if source, isTimed := content.(uploadSource); isTimed {
+		options.Progress = progressHook{source.timer} // The client reads a whole part before it sends any of it.
+	}
+	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), content, size, options)
 	return err
 }
 
@@ -93,10 +104,16 @@ func (b *s3Bucket) readRange(ctx context.Context, name string, offset, length in
 
 func (b *s3Bucket) getObject(ctx context.Context, name string, options minio.GetObjectOptions) (io.ReadCloser, error) {
 	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey || response.StatusCode == http.StatusForbidden && b.isUnlisted(ctx, name) {
 		return nil, fs.ErrNotExist
 	}
 	return content, err
+}
+
+// isUnlisted reports that a listing succeeds and lacks name. Some access policies answer a read of an absent key with 403.
+func (b *s3Bucket) isUnlisted(ctx context.Context, name string) bool {
+	names, err := b.listNames(ctx, path.Dir(name))
+	return err == nil && !slices.Contains(names, path.Base(name))
 }
 
 func (b *s3Bucket) listNames(ctx context.Context, directory string) (names []string, err error) {

@@ -101,11 +101,9 @@ func (s *Store) moveObject(ctx context.Context, name, directory string) error {
 
 // copyObject reports whether the object name exists, and has an equal copy below directory.
 func (s *Store) copyObject(ctx context.Context, name, directory string) (isCopied bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
-	defer cancel()
 	// hashObject passes the content of an object to consume, and returns the hash of what that has read.
 	hashObject := func(key string, consume func(io.Reader) error) ([]byte, error) {
-		content, err := s.bucket.openObject(ctx, key)
+		content, err := s.startDownload(ctx, key)
 		if err != nil {
 			return nil, err
 		}
@@ -121,7 +119,7 @@ func (s *Store) copyObject(ctx context.Context, name, directory string) (isCopie
 	isOpened := false
 	original, err := hashObject(source, func(content io.Reader) error {
 		isOpened = true
-		return s.bucket.putObject(ctx, target, content, -1)
+		return s.uploadObject(ctx, target, content, -1)
 	})
 	if !isOpened && errors.Is(err, fs.ErrNotExist) {
 		return false, nil

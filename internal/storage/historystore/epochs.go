@@ -83,7 +83,7 @@ func (s *Store) saveEpochChanges(ctx context.Context, after protocol.Epoch) (pro
 	for _, change := range s.verifier.ListEpochChanges(after) {
 		epoch := change.Certificate.Header.Epoch + 1
 		err := s.readEpochChange(ctx, epoch)
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
+		if err != nil {
 			if err = s.writeObject(ctx, formatEpochName(epoch), change.AppendTo([]byte(epochMagic))); err == nil {
 				err = s.readEpochChange(ctx, epoch)
 			}

@@ -30,10 +30,8 @@ func (s *Store) ReadIndexPart(ctx context.Context, partition protocol.PartitionI
 
 // WriteIndexPart implements history.PartStore.
 func (s *Store) WriteIndexPart(ctx context.Context, partition protocol.PartitionID, name string, content io.Reader, size int64) error {
-	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
-	defer cancel()
 	name = formatIndexName(partition, name)
-	return s.wrapError("write", name, s.bucket.putObject(ctx, s.getKey(name), content, size))
+	return s.wrapError("write", name, s.uploadObject(ctx, s.getKey(name), content, size))
 }
 
 // FormatIndexPartURL implements history.PartStore.

@@ -17,7 +17,12 @@ const (
 	firstPassRateFactor = 16
 	// minScrubBytes is the least that an object counts towards the rate, which so bounds requests too.
 	minScrubBytes = 64 << 10
+	// maxReadAttempts is the number of failed reads after which an object of a reachable store counts as damaged.
+	maxReadAttempts = 3
 )
+
+// errUnreadable accompanies ErrDamaged. A store with its own checksums reports bit rot as a failed read.
+var errUnreadable = errors.New("the store lists it but cannot read it")
 
 // runScrubs verifies the whole store again and again, from the latest batch to the first.
 func (m *mirror) runScrubs() {
@@ -28,11 +33,10 @@ func (m *mirror) runScrubs() {
 			if err == nil {
 				_, err = m.store.saveEpochChanges(m.ctx, 0)
 			}
-			if err == nil {
-				remaining.Last, err = m.scrubRange(remaining, rate)
-			}
-			m.recordResult(taskScrub, err)
-			if err == nil {
+			var scrubErr error
+			remaining.Last, scrubErr = m.scrubRange(remaining, rate)
+			m.recordResult(taskScrub, errors.Join(err, scrubErr))
+			if scrubErr == nil {
 				break
 			}
 			async.Sleep(m.ctx, retryDelay)
@@ -46,7 +50,14 @@ func (m *mirror) runRepairs() {
 	for async.Sleep(m.ctx, retryDelay) == nil {
 		var pending protocol.BatchRanges
 		sources := m.listSourceRanges()
-		m.updateState(func() { pending, m.suspect = m.suspect.Union(m.lost.Intersect(sources)), nil })
+		m.updateState(func() {
+			pending, m.suspect = m.suspect.Union(m.lost.Intersect(sources)), nil
+			for heights, cause := range m.damaged {
+				if errors.Is(cause, errUnreadable) { // The failure may have been temporary.
+					pending = pending.Union(protocol.NewBatchRanges(heights.First, min(heights.Last, m.uploadedHeight)))
+				}
+			}
+		})
 		var failure error
 		for _, heights := range slices.Backward(pending) {
 			if last, err := m.scrubRange(heights, firstPassRateFactor*m.config.ScrubBytesPerSecond); err != nil {
@@ -150,7 +161,11 @@ func findGap(listed []protocol.BatchRange, height, limit protocol.BatchHeight) p
 
 // verifyStoredSegment reads a segment from the store and records the result. child may be nil.
 func (m *mirror) verifyStoredSegment(heights protocol.BatchRange, child *protocol.Header) (*Segment, error) {
-	segment, err := m.store.readSegment(m.ctx, m.config.Partition, heights, true)
+	object, err := m.readListedSegment(heights)
+	var segment *Segment
+	if err == nil {
+		segment, err = m.store.verifySegment(object, m.config.Partition, heights, true)
+	}
 	if err == nil {
 		err = m.checkHashChain(segment, child)
 	}
@@ -160,6 +175,24 @@ func (m *mirror) verifyStoredSegment(heights protocol.BatchRange, child *protoco
 		m.markConfirmed(segment.Heights)
 	}
 	return segment, err
+}
+
+// readListedSegment distinguishes a failure of one object, which wraps ErrDamaged, from a failure of the store.
+func (m *mirror) readListedSegment(heights protocol.BatchRange) ([]byte, error) {
+	name := FormatSegmentName(m.config.Partition, heights)
+	for attempt := 1; ; attempt++ {
+		object, err := m.store.readObject(m.ctx, name)
+		if err == nil || errors.Is(err, fs.ErrNotExist) || m.store.CheckAccess(m.ctx, requestTimeout) != nil {
+			return object, err
+		}
+		if conflict := m.findConflict(heights); conflict != nil {
+			return nil, conflict
+		}
+		if attempt == maxReadAttempts || m.isDamaged(heights) {
+			return nil, fmt.Errorf("%w: %w", m.store.newDamageError(name, errors.Unwrap(err)), errUnreadable)
+		}
+		async.Sleep(m.ctx, retryDelay)
+	}
 }
 
 // checkHashChain compares segment with the log or, beyond that, with the header of a later batch, which may be nil.
@@ -208,7 +241,11 @@ func (m *mirror) repairGap(gap protocol.BatchRange) error {
 			heights := builder.getHeights()
 			if len(builder.batches) > 0 && !m.isDamaged(heights) {
 				if err := m.uploadSegment(heights, builder.batches); !m.reportRepair(heights, err) && !errors.Is(err, ErrDamaged) && !errors.Is(err, errConflict) {
-					return err
+					// If only this object fails, its batches stay lost, and runRepairs retries them.
+					if m.store.CheckAccess(m.ctx, requestTimeout) != nil {
+						return err
+					}
+					break
 				}
 			}
 			run.First = heights.Last + 1

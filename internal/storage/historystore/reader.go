@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
@@ -20,9 +22,14 @@ const (
 	// cachedSegmentCount lets a replay, an index rebuild and two requests each keep a segment.
 	cachedSegmentCount = 4
 	cachedListingCount = 64
-	// maxConcurrentLoads bounds the memory of the segments that one Reader is decoding.
+	// maxConcurrentLoads bounds the memory of the segments that one Reader is decoding from each store.
 	maxConcurrentLoads = 2
+	// hedgeDelay is shorter than the time for which a client waits for a message.
+	hedgeDelay = time.Second
 )
+
+// errLoadAbandoned tells the callers that share a load that the context of its first caller has ended.
+var errLoadAbandoned = errors.New("the load of the segment was abandoned")
 
 // ErrNotStored reports a height that is in no listed segment.
 var ErrNotStored = errors.New("is missing")
@@ -51,14 +58,18 @@ type Reader struct {
 	segments       *lru.Cache[protocol.BatchRange, *Segment]
 	listings       *lru.Cache[listingKey, []protocol.BatchRange]
 	loads          singleflight.Group
-	loadSlots      chan struct{}
+	loadSlots      map[*Store]chan struct{}
 }
 
 // NewReader returns a Reader of partition.
 func NewReader(stores []*Store, partition protocol.PartitionID) *Reader {
 	segments, _ := lru.New[protocol.BatchRange, *Segment](cachedSegmentCount) // It fails only for a size below 1.
 	listings, _ := lru.New[listingKey, []protocol.BatchRange](cachedListingCount)
-	return &Reader{stores: stores, partition: partition, segments: segments, listings: listings, loadSlots: make(chan struct{}, maxConcurrentLoads)}
+	loadSlots := map[*Store]chan struct{}{}
+	for _, store := range stores {
+		loadSlots[store] = make(chan struct{}, maxConcurrentLoads)
+	}
+	return &Reader{stores: stores, partition: partition, segments: segments, listings: listings, loadSlots: loadSlots}
 }
 
 // ReadSegment returns a segment with the batch at height. Of its certificates, only the last has been
@@ -71,15 +82,43 @@ func (r *Reader) ReadSegment(ctx context.Context, height protocol.BatchHeight) (
 			}
 		}
 	}
+	return r.readFromAnyStore(ctx, height)
+}
+
+// readFromAnyStore asks the next store after a failure, and also after each hedgeDelay without an answer.
+func (r *Reader) readFromAnyStore(ctx context.Context, height protocol.BatchHeight) (*Segment, error) {
+	type readResult struct {
+		index   int
+		segment *Segment
+		err     error
+	}
+	var reads sync.WaitGroup
+	defer reads.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var failures, absences error
-	preferredIndex := int(r.preferredIndex.Load())
-	for offset := range r.stores {
-		index := (preferredIndex + offset) % len(r.stores)
-		segment, err := r.readFromStore(ctx, r.stores[index], height)
-		if segment != nil {
-			r.preferredIndex.Store(int64(index))
-			return segment, nil
+	preferredIndex, results := int(r.preferredIndex.Load()), make(chan readResult, len(r.stores))
+	for startedCount, failedCount := 0, 0; failedCount < len(r.stores); {
+		if startedCount < len(r.stores) {
+			index := (preferredIndex + startedCount) % len(r.stores)
+			startedCount++
+			reads.Go(func() {
+				segment, err := r.readFromStore(ctx, r.stores[index], height)
+				results <- readResult{index, segment, err}
+			})
 		}
+		var result readResult
+		select {
+		case result = <-results:
+		case <-time.After(hedgeDelay):
+			continue
+		}
+		if result.segment != nil {
+			r.preferredIndex.Store(int64(result.index))
+			return result.segment, nil
+		}
+		failedCount++
+		err := result.err
 		if errors.Is(err, ErrNotStored) {
 			absences = errors.Join(absences, err)
 		} else {
@@ -136,16 +175,31 @@ func (r *Reader) loadSegment(ctx context.Context, store *Store, heights protocol
 			return nil, err
 		}
 	}
-	loaded, err, _ := r.loads.Do(fmt.Sprintf("%p %v", store, heights), func() (any, error) {
-		r.loadSlots <- struct{}{}
-		defer func() { <-r.loadSlots }()
+	load := func() (any, error) {
+		select {
+		case r.loadSlots[store] <- struct{}{}:
+			defer func() { <-r.loadSlots[store] }()
+		case <-ctx.Done():
+			return nil, errLoadAbandoned
+		}
 		segment, err := store.readSegment(ctx, r.partition, heights, false)
 		if err == nil {
 			r.segments.Add(heights, segment)
+		} else if ctx.Err() != nil {
+			return nil, errLoadAbandoned
 		}
 		return segment, err
-	})
-	return loaded.(*Segment), err
+	}
+	for ctx.Err() == nil {
+		select {
+		case result := <-r.loads.DoChan(fmt.Sprintf("%p %v", store, heights), load):
+			if !errors.Is(result.Err, errLoadAbandoned) {
+				return result.Val.(*Segment), result.Err
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil, ctx.Err()
 }
 
 // ReadLoggedHeader is log.ReadHeader that takes a pruned or missing batch from the stores.

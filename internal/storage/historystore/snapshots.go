@@ -7,7 +7,6 @@ import (
 	"io"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -17,8 +16,6 @@ import (
 const (
 	// snapshotNameFormat holds the height and the timestamp of the pivot. The object is a snapshot file in zstd frames.
 	snapshotNameFormat = "%012d-%013d.snapshot.zst"
-	// longTransferTimeout bounds the transfer of a snapshot or an index part.
-	longTransferTimeout = 2 * time.Hour
 	// maxSnapshotWindowBytes bounds the memory with which a snapshot is decompressed.
 	maxSnapshotWindowBytes = 64 << 20
 )
@@ -54,8 +51,6 @@ func (s *Store) ListSnapshots(ctx context.Context, partition protocol.PartitionI
 
 // WriteContent stores what write produces. If write fails, no object is created.
 func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error) error {
-	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
-	defer cancel()
 	reader, writer := io.Pipe()
 	encoder, err := zstd.NewWriter(writer, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
@@ -67,7 +62,7 @@ func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error)
 		// The joined error never equals io.ErrUnexpectedEOF, which the S3 client takes for the end of the content.
 		writer.CloseWithError(errors.Join(write(encoder), encoder.Close()))
 	}()
-	err = s.Store.bucket.putObject(ctx, s.Store.getKey(s.getName()), reader, -1)
+	err = s.Store.uploadObject(ctx, s.Store.getKey(s.getName()), reader, -1)
 	reader.CloseWithError(err)
 	<-done
 	return s.Store.wrapError("write", s.getName(), err)
@@ -75,9 +70,7 @@ func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error)
 
 // ReadContent passes the snapshot file to read, which must verify it.
 func (s Snapshot) ReadContent(ctx context.Context, read func(io.Reader) error) error {
-	ctx, cancel := context.WithTimeout(ctx, longTransferTimeout)
-	defer cancel()
-	object, err := s.Store.bucket.openObject(ctx, s.Store.getKey(s.getName()))
+	object, err := s.Store.startDownload(ctx, s.Store.getKey(s.getName()))
 	if err != nil {
 		return s.Store.wrapError("read", s.getName(), err)
 	}

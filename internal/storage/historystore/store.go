@@ -10,13 +10,14 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 const (
-	// requestTimeout bounds a listing, and the transfer of an object other than a snapshot.
+	// requestTimeout bounds a listing, and the time for which a transfer may make no progress.
 	requestTimeout = 30 * time.Second
 	// groupBatchCount is the number of heights whose segments share a directory. No segment spans
 	// two groups, so one short listing finds the segment of a height.
@@ -32,6 +33,8 @@ type Store struct {
 	// address is the configured URL, and location the same without its query.
 	address, location string
 	verifier          *protocol.Verifier
+	// uploadTimeouts holds the time.Duration for the retry of each upload that has stalled.
+	uploadTimeouts sync.Map
 }
 
 // OpenStores returns the stores at addresses for the network of verifier. It does no I/O.
@@ -86,9 +89,7 @@ func (s *Store) CheckAccess(ctx context.Context, timeout time.Duration) error {
 }
 
 func (s *Store) readObject(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	reader, err := s.bucket.openObject(ctx, s.getKey(name))
+	reader, err := s.startDownload(ctx, s.getKey(name))
 	if err != nil {
 		return nil, s.wrapError("read", name, err)
 	}
@@ -98,9 +99,7 @@ func (s *Store) readObject(ctx context.Context, name string) ([]byte, error) {
 }
 
 func (s *Store) writeObject(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	return s.wrapError("write", name, s.bucket.putObject(ctx, s.getKey(name), bytes.NewReader(content), int64(len(content))))
+	return s.wrapError("write", name, s.uploadObject(ctx, s.getKey(name), bytes.NewReader(content), int64(len(content))))
 }
 
 // findGroup returns the heights that share a directory with height.
