@@ -34,13 +34,13 @@ type Store struct {
 	address, location string
 	verifier          *protocol.Verifier
 	// uploadTimeouts holds the time.Duration for the retry of each upload that has stalled.
-	uploadTimeouts sync.Map
+	uploadTimeouts *sync.Map
 }
 
 // OpenStores returns the stores at addresses for the network of verifier. It does no I/O.
 func OpenStores(addresses []string, verifier *protocol.Verifier) (stores []*Store, err error) {
 	for _, address := range addresses {
-		store := &Store{address: address, verifier: verifier}
+		store := &Store{address: address, verifier: verifier, uploadTimeouts: &sync.Map{}}
 		if store.bucket, store.location, err = openBucket(address); err != nil {
 			return nil, err
 		}
