@@ -3,6 +3,7 @@ package netstatus
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -77,15 +78,24 @@ func (s *Survey) IsOnlyOnDisks(batch protocol.KnownBatch) (isLogged bool) {
 	return isLogged
 }
 
-// isRunning reports whether partition continues, or has continued, without a further statement.
+// isRunning reports whether partition continues, or has continued, without a further statement. While at most
+// f members are intact, lock adoption needs every member, so one that demands a statement halts the partition.
 func (s *Survey) isRunning(partition int) bool {
-	establishedCount := 0
+	establishedCount, intactCount, hasRefusal := 0, 0, false
 	for report, status := range s.iterateReplicas(partition) {
-		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetFence() != queryingFence {
+		if _, isMember := s.Committee.FindMember(report.Node.Key); !isMember {
+			continue
+		}
+		if status.Consensus.GetIntact() {
+			intactCount++
+		}
+		if status.Consensus.GetFence() != queryingFence {
 			establishedCount++
+		} else if strings.Contains(status.Failure, `"cairn resume"`) {
+			hasRefusal = true
 		}
 	}
-	return establishedCount >= s.Committee.Quorum()
+	return establishedCount >= s.Committee.Quorum() && (!hasRefusal || intactCount > s.Committee.FaultLimit())
 }
 
 // findLastBatch returns the last batch that any node holds. Some node must have applied it, and some node must

@@ -28,3 +28,32 @@ func TestIsFromHistoryStore(t *testing.T) {
 		require.Equal(t, test.expected, survey.IsFromHistoryStore(protocol.KnownBatch{Height: 100}), name)
 	}
 }
+
+func TestOneRefusingMemberNeedsAResumeStatementUnlessOthersCanAdopt(t *testing.T) {
+	const refusal = `the state may be old: give up any later batch with "cairn resume"`
+	for name, test := range map[string]struct {
+		intactCount int
+		failure     string
+		isListed    bool
+	}{
+		"f intact members":   {1, refusal, true},
+		"f+1 intact members": {2, refusal, false},
+		"another failure":    {1, "no space left on device", false},
+	} {
+		survey := newHealthySurvey(4)
+		for index := range 4 {
+			status := getPartition(survey, index)
+			status.BatchHeight, status.BatchTimestampMs, status.Log.LastBatchHeight = 100, 1, 100
+			status.Consensus.Fence, status.Consensus.Intact = "waiting", index < test.intactCount
+		}
+		refusing := getPartition(survey, 3)
+		refusing.Consensus.Fence, refusing.Failure = queryingFence, test.failure
+		batches, err := survey.ListResumeBatches()
+		if !test.isListed {
+			require.ErrorContains(t, err, "no node waits for a resume statement", name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, []protocol.KnownBatch{{Height: 100, Timestamp: 1}}, batches, name)
+	}
+}

@@ -28,7 +28,8 @@ type Progress struct {
 // progressCheck compares a node's Progress with what its peers know. It is used only in FenceQuerying.
 type progressCheck struct {
 	Progress
-	// isRolledBack reports a log that is intact, except that it ends below Record.
+	// isRolledBack reports a log that is intact, except that it ended below Record at this start or an earlier one.
+	// The voting state holds it until the node passes its fence.
 	isRolledBack bool
 	// isRecordLocked reports that a member holds a lock on the batch of Record.
 	isRecordLocked bool
@@ -49,7 +50,10 @@ func (m *Machine) ShouldRecordBatch(height protocol.BatchHeight) bool {
 
 // restoreProgress follows restoreVotingState. A log that is known to be old is not intact.
 func (f *fence) restoreProgress(progress Progress) {
-	f.progress = progressCheck{Progress: progress}
+	f.progress.Progress = progress
+	if progress.WasUnhosted && f.progress.isRolledBack {
+		f.progress.isRolledBack, f.stateChanged = false, true
+	}
 	if f.intact && (progress.WasUnhosted || f.isRecordAhead()) {
 		f.intact, f.stateChanged, f.guard.authorizedHeight = false, true, 0
 		f.progress.isRolledBack = !progress.WasUnhosted

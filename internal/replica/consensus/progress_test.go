@@ -165,3 +165,34 @@ func TestSoleMemberWaitsForEveryConfiguredValidator(t *testing.T) {
 	successor.side = 0
 	require.NoError(t, c.runUntilVoting(time.Minute))
 }
+
+func TestRollbackIsRememberedAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	for _, wasUnhosted := range []bool{false, true} {
+		c, _, _ := launchClusterWithArchive(t)
+		members := c.nodes[:4]
+		backups := c.createBackups()
+		require.True(t, c.runBatches(20, 5*time.Second))
+		members[0].killProcess()
+		members[1].killProcess()
+		c.runFor(2 * time.Second)
+		c.killAllNodes()
+		for index, n := range members {
+			n.restartWithDisk(backups[index])
+		}
+		for _, isMarked := range []bool{wasUnhosted, false} {
+			c.runFor(2 * time.Second)
+			for _, n := range members {
+				n.progress.WasUnhosted = isMarked
+				n.restartWithDisk(n.disk)
+				require.False(t, n.machine.Status().Intact)
+			}
+		}
+		c.startStoppedNodes()
+		if wasUnhosted {
+			c.requireOldStateRefusal(t, members, "no member's log is intact")
+		} else {
+			require.NoError(t, c.runUntilVoting(10*time.Second))
+		}
+	}
+}

@@ -15,6 +15,8 @@ type votingState struct {
 	timedOut           bool
 	// authorizedHeight is that of the resumeGuard. It is encoded only if it is not 0, which earlier releases require.
 	authorizedHeight protocol.BatchHeight
+	// isRolledBack is that of the progressCheck. It is encoded only if it is true, and authorizedHeight then precedes it even if 0.
+	isRolledBack bool
 }
 
 func (s *votingState) AppendTo(buffer []byte) []byte {
@@ -22,6 +24,9 @@ func (s *votingState) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendOptional(codec.AppendUvarint(buffer, s.height), s.timeoutCertificate)
 	buffer = codec.AppendOptional(codec.AppendOptional(buffer, s.lock), s.vote)
 	buffer = codec.AppendBool(buffer, s.timedOut)
+	if s.isRolledBack {
+		return codec.AppendBool(codec.AppendUvarint(buffer, s.authorizedHeight), true)
+	}
 	if s.authorizedHeight == 0 {
 		return buffer
 	}
@@ -41,6 +46,9 @@ func (s *votingState) Decode(reader *codec.Reader) {
 	if reader.Remaining() > 0 {
 		s.authorizedHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
 	}
+	if reader.Remaining() > 0 {
+		s.isRolledBack = reader.ReadBool()
+	}
 }
 
 func (m *Machine) encodeVotingState() []byte { return codec.Encode(m.getVotingState()) }
@@ -48,7 +56,7 @@ func (m *Machine) encodeVotingState() []byte { return codec.Encode(m.getVotingSt
 func (m *Machine) getVotingState() *votingState {
 	state := votingState{
 		intact: m.fence.intact, height: m.position.Height, timeoutCertificate: m.timeouts.certificate,
-		vote: m.round.vote, timedOut: m.timeouts.timedOut,
+		vote: m.round.vote, timedOut: m.timeouts.timedOut, isRolledBack: m.fence.progress.isRolledBack && !m.fence.intact,
 	}
 	if m.locks.lock != nil {
 		state.lock = m.locks.lock.Certificate
@@ -75,7 +83,8 @@ func (m *Machine) restoreVotingState(recovered Recovered) error {
 	// its log counts as damaged. The proof needs no epoch record, which the repair of a store loses.
 	provable := state.height <= m.position.Height
 	m.fence.intact = state.intact && provable && !recovered.Empty && !recovered.Damaged
-	m.stateChanged = m.fence.intact != state.intact
+	m.fence.progress.isRolledBack = state.isRolledBack && provable && !recovered.Damaged && !recovered.Empty
+	m.stateChanged = m.fence.intact != state.intact || m.fence.progress.isRolledBack != state.isRolledBack
 	if state.height == m.position.Height {
 		m.resumeRound(state)
 	}
