@@ -8,8 +8,8 @@ GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
 PROCESS_TEST_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 20 ? 1 : cores / 10)))
 FUZZ_TIME ?= 5000x
 PYTHON_TOOLS := bin/tools/python
-# Each script of a known bug gets four cores.
-KNOWN_BUG_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 8 ? 1 : cores / 4)))
+# Each script of a known bug gets three cores.
+KNOWN_BUG_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 6 ? 1 : cores / 3)))
 
 .PHONY: build release test test-unit test-process lint fuzz known-bugs mutations model generate clean
 

@@ -17,8 +17,8 @@ type scenario struct {
 	leaderTerm                                     time.Duration
 	// parameters, if not nil, replaces newParameters.
 	parameters *protocol.Parameters
-	// switchesVersion starts the network at protocol version 1.
-	switchesVersion bool
+	// switchesVersion starts the network at protocol version 1, or at 2 with startsAtVersion2.
+	switchesVersion, startsAtVersion2 bool
 	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.
 	onlyForgesSignatures bool
 	// forgesWithoutSplit clears SplitsChecks in a batch with a forged owner signature, instead of setting it.

@@ -143,7 +143,9 @@ func (s *simulation) createNetwork() error {
 	if s.scenario.parameters != nil {
 		s.genesis.Parameters = *s.scenario.parameters
 	}
-	if s.scenario.switchesVersion {
+	if s.scenario.startsAtVersion2 {
+		s.genesis.Committee.ProtocolVersion = protocol.Version2
+	} else if s.scenario.switchesVersion {
 		s.genesis.Committee.ProtocolVersion, s.genesis.Committee.LeaderTerm = protocol.Version1, 0
 	}
 	for range s.scenario.validatorCount {

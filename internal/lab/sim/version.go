@@ -2,10 +2,10 @@ package sim
 
 import "github.com/corvane-pay/cairn/internal/protocol"
 
-// exerciseVersions proposes protocol version 2 after a third of the load, and submits
-// an operation of that version, which nodes must refuse until the switch.
+// exerciseVersions proposes the latest protocol version after a third of the load, and submits
+// an operation of version 2, which nodes must refuse in version 1.
 func (s *simulation) exerciseVersions() {
-	if record := *s.getLatestEpoch(); !record.HasVersion(protocol.Version2) && s.proposedEpoch == nil && s.getElapsed() > s.scenario.loadDuration/3 {
+	if record := *s.getLatestEpoch(); !record.HasVersion(protocol.Version) && s.proposedEpoch == nil && s.getElapsed() > s.scenario.loadDuration/3 {
 		record.Epoch++
 		s.proposeEpoch(record)
 	}

@@ -49,6 +49,14 @@ func (c *cluster) waitUntilStored(t *testing.T, n *node) {
 }
 
 func TestMembersRestoredFromBackupsWaitForTheArchive(t *testing.T) {
+	requireWaitForArchiveAfterRollback(t, true)
+}
+
+func TestMembersRestoredFromBackupsWithoutProgressRecordsWaitForTheArchive(t *testing.T) {
+	requireWaitForArchiveAfterRollback(t, false)
+}
+
+func requireWaitForArchiveAfterRollback(t *testing.T, keepsProgressRecords bool) {
 	t.Parallel()
 	c, members, archive := launchClusterWithArchive(t)
 	var backups []disk
@@ -59,6 +67,9 @@ func TestMembersRestoredFromBackupsWaitForTheArchive(t *testing.T) {
 	c.waitUntilStored(t, archive)
 	c.killAllNodes()
 	for index, n := range members {
+		if !keepsProgressRecords {
+			n.progress = Progress{}
+		}
 		n.restartWithDisk(backups[index])
 	}
 	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
