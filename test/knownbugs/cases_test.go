@@ -13,7 +13,7 @@ var knownBugs = []knownBug{
 	{script: "operations/lost_disk_refuses_outgoing_member.py"},
 	{script: "process/restart_discards_download.py"},
 	{script: "scale/waiting_credits_block_other_payments.py"},
-	{script: "storage/chain_repair_never_ends_and_fills_disk.py"},
+	{script: "storage/chain_repair_never_ends_and_fills_disk.py", dependsOnTiming: true},
 	{script: "api/abandoned-credit-queries-exceed-memory-limit.py"},
 	{script: "api/payroll-credit-query-hangs-partition.py"},
 	{script: "backup/audit_fails_on_archive_gap.py"},
@@ -85,8 +85,7 @@ var knownBugs = []knownBug{
 	{script: "record/mass_wipe_loses_confirmed_payment.py"},
 	{script: "storage/block_cache_exceeds_memory_limit_with_cgo.py"},
 	{script: "storage/damaged_manifest_tail_deletes_store.py"},
-	{script: "storage/full_disk_restart_ignores_archives.py"},
+	{script: "storage/full_disk_restart_ignores_archives.py", dependsOnTiming: true},
 	{script: "storage/hung_store_exceeds_memory_limit.py"},
-	{script: "storage/low_space_restart_halts_network.py"},
 	{script: "storage/old_gap_stops_pruning.py"},
 }
