@@ -77,6 +77,9 @@ func LoadPastChannels(accounts Accounts) (channels PastChannels, _ error) {
 	return channels, nil
 }
 
+// IsEmpty reports that no channel has a message at genesis.
+func (p *PastChannels) IsEmpty() bool { return len(p.senders) == 0 }
+
 // CountMessages returns the last sequence that senderID has sent, and recipientID has consumed, at genesis.
 func (p *PastChannels) CountMessages(senderID, recipientID protocol.ChainID) protocol.Sequence {
 	sender, recipient := findEndpoint(p.senders, senderID), findEndpoint(p.recipients, recipientID)

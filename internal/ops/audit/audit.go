@@ -113,7 +113,7 @@ type auditor struct {
 	callSlots chan struct{}
 	// hasFullModel reports that the replay starts at genesis or at closing, and not at the listed state.
 	hasFullModel bool
-	// closing is nil unless the replay starts there. The model then keeps only the channels with unacknowledged messages.
+	// closing is nil unless the replay starts there. The model then has no counters of recipients.
 	closing        *closingFile
 	encodedClosing []byte
 	progress       replayProgress
@@ -155,6 +155,11 @@ func auditSource(ctx context.Context, network source, accounts genesis.Accounts,
 // needsHistory reports that the listed state cannot replace a replay.
 func (a *auditor) needsHistory() bool {
 	return !a.options.At.IsZero() || a.options.SincePath != "" || a.options.SavePath != ""
+}
+
+// lacksIdleChannels reports that a channel without counters in the model may have been used since genesis.
+func (a *auditor) lacksIdleChannels() bool {
+	return a.closing != nil && (!a.closing.hasIdleChannels || a.closing.hasPastChannels && a.accounts == nil)
 }
 
 // endsInThePast reports that the replay ends at Options.At, where no node's state can be compared with it.

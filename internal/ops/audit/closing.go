@@ -11,14 +11,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
-// A closing file is closingMagic, the network ID, a timestamp, the model of each partition after every batch up
-// to that timestamp, and the SHA-256 of all that. It omits the channels whose messages are all acknowledged and the
-// operations that have expired, so its size does not grow with history. Equal models have equal files.
-const closingMagic = "cairn closing 1\n"
+// A closing file is closingMagic, the network ID, a timestamp, the two flags of closingFile, the model of each partition
+// after every batch up to that timestamp, and the SHA-256 of all that. It omits the operations that have expired.
+// Equal models have equal files. Format 1 has neither the flags nor the idle channels.
+const closingMagic, format1Magic = "cairn closing 2\n", "cairn closing 1\n"
 
 // encodeClosing returns the current model, which must be that after every batch up to timestamp.
 func (a *auditor) encodeClosing(timestamp protocol.Timestamp) []byte {
@@ -28,7 +29,13 @@ func (a *auditor) encodeClosing(timestamp protocol.Timestamp) []byte {
 		return nil
 	})
 	networkID := a.genesis.Network().ID
-	content := append(codec.AppendInt64(append([]byte(closingMagic), networkID[:]...), timestamp), slices.Concat(parts...)...)
+	hasIdleChannels, hasPastChannels := true, !a.pastChannels.IsEmpty()
+	if a.closing != nil {
+		hasIdleChannels, hasPastChannels = a.closing.hasIdleChannels, a.closing.hasPastChannels
+	}
+	header := codec.AppendInt64(append([]byte(closingMagic), networkID[:]...), timestamp)
+	header = codec.AppendBool(codec.AppendBool(header, hasIdleChannels), hasPastChannels)
+	content := slices.Concat(append([][]byte{header}, parts...)...)
 	checksum := sha256.Sum256(content)
 	return append(content, checksum[:]...)
 }
@@ -48,14 +55,13 @@ func (p *partition) appendModel(buffer []byte, timestamp protocol.Timestamp) []b
 		if chain.unpaid != nil {
 			buffer = codec.AppendInt64(codec.AppendUvarint(codec.AppendUvarint(buffer, chain.unpaid.limit), chain.unpaid.used), chain.unpaid.hour.Unix())
 		}
-	}
-	var open []channel
-	for key, counters := range p.outgoing {
-		if counters.acknowledged < counters.sent {
-			open = append(open, key)
+		buffer = codec.AppendCount(buffer, len(chain.idleChannels))
+		var previous protocol.ChainID
+		for _, idle := range chain.idleChannels {
+			buffer, previous = codec.AppendUvarint(codec.AppendUvarint(buffer, idle.recipient-previous), idle.sent), idle.recipient
 		}
 	}
-	slices.SortFunc(open, compareChannels)
+	open := slices.SortedFunc(maps.Keys(p.outgoing), compareChannels)
 	buffer = codec.AppendCount(buffer, len(open))
 	for _, key := range open {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, key.sender), key.recipient)
@@ -98,6 +104,11 @@ type closingFile struct {
 	path      string
 	timestamp protocol.Timestamp
 	models    []byte
+	isFormat1 bool
+	// hasIdleChannels is false for format 1 and for the closings that continue one.
+	hasIdleChannels bool
+	// hasPastChannels reports that the genesis accounts define channels.
+	hasPastChannels bool
 }
 
 // getTime returns the time that the closing excludes, as Options.At does.
@@ -108,7 +119,8 @@ func readClosing(path string, genesis *protocol.Genesis) (*closingFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.HasPrefix(content, []byte(closingMagic)) {
+	closing := &closingFile{path: path, isFormat1: bytes.HasPrefix(content, []byte(format1Magic))}
+	if !closing.isFormat1 && !bytes.HasPrefix(content, []byte(closingMagic)) {
 		return nil, fmt.Errorf("%s is not a closing of this version: it starts with %q, expected %q", path, content[:min(len(content), len(closingMagic))], closingMagic)
 	}
 	end := len(content) - sha256.Size
@@ -121,11 +133,16 @@ func readClosing(path string, genesis *protocol.Genesis) (*closingFile, error) {
 	if expected := genesis.Network().ID; networkID != expected {
 		return nil, fmt.Errorf("closing %s belongs to network %s, expected %s", path, networkID, expected)
 	}
-	return &closingFile{path, protocol.Timestamp(reader.ReadInt64()), reader.ReadRaw(reader.Remaining())}, nil
+	closing.timestamp = protocol.Timestamp(reader.ReadInt64())
+	if !closing.isFormat1 {
+		closing.hasIdleChannels, closing.hasPastChannels = reader.ReadBool(), reader.ReadBool()
+	}
+	closing.models = reader.ReadRaw(reader.Remaining())
+	return closing, nil
 }
 
 // loadClosing makes the model that of a.closing.
-func (a *auditor) loadClosing() error {
+func (a *auditor) loadClosing() (err error) {
 	reader := codec.NewReader(a.closing.models)
 	for _, p := range a.partitions {
 		p.decodeModel(reader)
@@ -133,7 +150,16 @@ func (a *auditor) loadClosing() error {
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("closing %s: %w", a.closing.path, err)
 	}
-	return nil
+	a.closing.models = nil
+	switch {
+	case !a.closing.hasIdleChannels:
+		a.addLimitation(CheckOrder, StatusPartial, "the closing is or continues one of format 1, which lacks the sequences of idle channels; save a closing from genesis")
+	case a.lacksIdleChannels():
+		a.addLimitation(CheckOrder, StatusPartial, "without the genesis accounts file, the first sequence of each channel was not checked")
+	case a.closing.hasPastChannels:
+		a.pastChannels, err = genesis.LoadPastChannels(a.accounts)
+	}
+	return err
 }
 
 func (p *partition) decodeModel(reader *codec.Reader) {
@@ -149,6 +175,13 @@ func (p *partition) decodeModel(reader *codec.Reader) {
 		reader.ReadFixed(chain.stateHash[:])
 		if reader.ReadBool() {
 			chain.unpaid = &unpaidModel{limit: reader.ReadUvarint(), used: reader.ReadUvarint(), hour: time.Unix(reader.ReadInt64(), 0).UTC()}
+		}
+		if !p.closing.isFormat1 {
+			var recipient protocol.ChainID
+			chain.idleChannels = codec.ReadListFunc(reader, math.MaxInt32, func(idle *idleChannel) {
+				recipient += readChain()
+				*idle = idleChannel{recipient, protocol.Sequence(reader.ReadUvarint())}
+			})
 		}
 	}
 	for range reader.ReadCount(math.MaxInt32) {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,50 @@ func TestDetectsViolationsAfterAClosing(t *testing.T) {
 		{"balance", CheckConservation, "its payments give 940", alterListings(0, 0, func(c *cairnv1.Chain) { c.Balance++ })},
 		{"lost payment", CheckClientResults, "no block executed it", func(f *fixture) { f.payments[3].Status, f.payments[3].BatchHeight = "sent", 2 }},
 	})
+}
+
+// newFixtureWithIdleChannel acknowledges both messages from chain 0 to chain 1 in batch 3, and sends one with sequence in batch 4.
+func newFixtureWithIdleChannel(recipient protocol.ChainID, sequence protocol.Sequence) *fixture {
+	f := newFixture()
+	f.bodies[2].IncomingAcks[0].Sequence = 2
+	f.bodies = append(f.bodies, &protocol.Body{Blocks: []protocol.Block{{
+		Operations: []protocol.ExecutedOperation{buildTransfer(5, protocol.Leg{Recipient: recipient, Amount: 50})},
+		Outgoing:   []protocol.Message{buildCredit(5, 0, recipient, sequence)},
+	}}})
+	for _, node := range f.nodes {
+		node.statusHeight, node.listHeight = len(f.bodies), len(f.bodies)
+	}
+	return f
+}
+
+func TestClosingKeepsTheSequenceOfAnIdleChannel(t *testing.T) {
+	for _, milliseconds := range []int64{1500, 3500} {
+		closingPath := newFixtureWithIdleChannel(1, 3).saveClosing(t, "", milliseconds)
+		for recipient, expected := range map[protocol.ChainID]protocol.Sequence{1: 3, 3: 1} {
+			for _, sequence := range []protocol.Sequence{1, 2, 3, 7} {
+				f := newFixtureWithIdleChannel(recipient, sequence)
+				f.options.SincePath = closingPath
+				report, err := f.runAudit(t)
+				require.NoError(t, err)
+				if sequence == expected {
+					require.NoError(t, report.Err())
+					require.Equal(t, StatusPassed, findStatus(report, CheckOrder))
+				} else {
+					require.ErrorContains(t, report.Err(), fmt.Sprintf("expected message %d", expected))
+				}
+			}
+		}
+	}
+}
+
+// The file is the closing of newFixtureWithIdleChannel at 3.5 s, in format 1.
+func TestClosingOfFormat1OpensAndMakesTheOrderCheckPartial(t *testing.T) {
+	f := newFixtureWithIdleChannel(1, 3)
+	firstPath := filepath.Join("testdata", "format-1.closing")
+	for _, path := range []string{firstPath, f.saveClosing(t, firstPath, 3600)} {
+		f.options = Options{SincePath: path}
+		require.Equal(t, StatusPartial, findStatus(f.requireCleanAudit(t), CheckOrder))
+	}
 }
 
 func TestFailedAuditWritesNoClosing(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-const initialBalance = 1000
+const initialBalance, lastChainID = 1000, 9
 
 // fakeNetwork serves scripted batches of one partition. Batch h has the timestamp h seconds.
 type fakeNetwork struct {
@@ -37,6 +37,7 @@ type fakeNode struct {
 	equivocations            uint64
 	alterChain               func(*cairnv1.Chain)
 	alterChannel             func(*cairnv1.ChannelState)
+	omittedChains            []uint64
 }
 
 func newFakeNetwork(chainCount int, bodies ...*protocol.Body) *fakeNetwork {
@@ -130,6 +131,9 @@ type fakeChain struct {
 
 func (n *fakeNode) computeChain(id uint64) fakeChain {
 	chain := fakeChain{balance: initialBalance, sent: map[uint64]uint64{}, received: map[uint64]uint64{}}
+	if int(id) >= len(n.network.accounts) {
+		chain.balance = 0
+	}
 	for _, certified := range n.network.batches[:n.listHeight] {
 		batch := client.DescribeBatch(certified)
 		for _, ack := range batch.IncomingAcks {
@@ -163,8 +167,11 @@ func (n *fakeNode) ListChains(_ context.Context, request *cairnv1.ListChainsRequ
 	}
 	n.alterChain(described)
 	response := &cairnv1.ListChainsResponse{Position: buildPosition(n.listHeight), Chains: []*cairnv1.Chain{described}}
-	if int(id)+1 < len(n.network.accounts) {
-		response.NextChain = new(id + 1)
+	for next := id + 1; next <= lastChainID && response.NextChain == nil; next++ {
+		exists := int(next) < len(n.network.accounts) || n.computeChain(next).height > 0
+		if exists && !slices.Contains(n.omittedChains, next) {
+			response.NextChain = new(next)
+		}
 	}
 	return response, nil
 }

@@ -112,8 +112,11 @@ func (p *partition) listOtherHosts(ctx context.Context) {
 			continue
 		}
 		listings.Go(func() {
-			expected := ids[max(0, len(ids)-limit)*index/max(1, len(p.hosts)-1):]
-			_ = p.listChains(ctx, other.node, expected[0], limit, func(protocol.ChainID, chainState) {}) // It reports the node.
+			var start protocol.ChainID
+			if offset := max(0, len(ids)-limit) * index / max(1, len(p.hosts)-1); offset > 0 {
+				start = ids[offset]
+			}
+			_ = p.listChains(ctx, other.node, start, limit, func(protocol.ChainID, chainState) {}) // It reports the node.
 		})
 	}
 	listings.Wait()
@@ -128,33 +131,35 @@ func (p *partition) listChains(ctx context.Context, target *node, start protocol
 		page, err := target.Service.ListChains(callContext, &cairnv1.ListChainsRequest{Partition: uint32(p.id), StartChain: *next, Options: p.buildReadOptions()})
 		cancel()
 		if err == nil {
-			err = p.recordPage(target, page, visit)
+			err = p.recordPage(target, protocol.ChainID(*next), page, visit)
 		}
 		if err != nil {
 			p.addUncheckedNode(target, fmt.Sprintf("list partition %d from chain %d: %v", p.id, *next, err))
 			return err
 		}
-		p.checkPageIsComplete(target, protocol.ChainID(*next), page)
 		next, limit = page.NextChain, limit-len(page.Chains)
 	}
 	return nil
 }
 
-func (p *partition) recordPage(target *node, page *cairnv1.ListChainsResponse, visit func(protocol.ChainID, chainState)) error {
+func (p *partition) recordPage(target *node, start protocol.ChainID, page *cairnv1.ListChainsResponse, visit func(protocol.ChainID, chainState)) error {
 	if len(page.Chains) == 0 && page.NextChain != nil {
 		return errors.New("page is empty and is not the last")
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.latestTimestamp = max(p.latestTimestamp, protocol.Timestamp(page.Position.GetTimestampMs()))
+	listed := listedPage{witness{target.Name, protocol.BatchHeight(page.Position.GetBatchHeight())}, start, page.NextChain, make([]protocol.ChainID, 0, len(page.Chains))}
 	for _, chain := range page.Chains {
 		state := chainState{height: protocol.BlockHeight(chain.Height), balance: protocol.Amount(chain.Balance), outboxSize: chain.OutboxMessages}
 		if err := state.stateHash.UnmarshalText([]byte(chain.StateHash)); err != nil {
 			return fmt.Errorf("state hash of chain %d: %w", chain.Id, err)
 		}
-		p.addObservation(protocol.ChainID(chain.Id), state, witness{target.Name, protocol.BatchHeight(page.Position.GetBatchHeight())})
+		p.addObservation(protocol.ChainID(chain.Id), state, listed.witness)
+		listed.chains = append(listed.chains, protocol.ChainID(chain.Id))
 		visit(protocol.ChainID(chain.Id), state)
 	}
+	p.listedPages = append(p.listedPages, listed)
 	return nil
 }
 
@@ -163,20 +168,43 @@ func (p *partition) findGenesisChain(id protocol.ChainID) (index int, found bool
 	return slices.BinarySearchFunc(p.genesisChains, id, func(entry Balance, id protocol.ChainID) int { return cmp.Compare(entry.Chain, id) })
 }
 
-// checkPageIsComplete checks that page has every genesis chain from start to its end.
-func (p *partition) checkPageIsComplete(target *node, start protocol.ChainID, page *cairnv1.ListChainsResponse) {
-	index, _ := p.findGenesisChain(start)
-	listed := page.Chains
-	for _, expected := range p.genesisChains[index:] {
-		id := uint64(expected.Chain)
-		if page.NextChain != nil && id >= *page.NextChain {
-			return
+// listedPage is the range of chains that one answer covers, and the chains that it lists.
+type listedPage struct {
+	witness
+	start protocol.ChainID
+	// next is nil for the last page.
+	next   *uint64
+	chains []protocol.ChainID
+}
+
+// checkPagesAreComplete checks that each page lists every chain in its range that existed at its batch. It must follow the replay.
+func (p *partition) checkPagesAreComplete() {
+	existsFrom := map[protocol.ChainID]protocol.BatchHeight{}
+	for id, chain := range p.chains {
+		if chain.height > chain.startHeight {
+			existsFrom[id] = chain.firstBatchHeight
 		}
-		for len(listed) > 0 && listed[0].Id < id {
-			listed = listed[1:]
+	}
+	for id, observed := range p.observations {
+		for ; observed != nil; observed = observed.previous {
+			if height, found := existsFrom[id]; observed.height > 0 && (!found || observed.first.batchHeight < height) {
+				existsFrom[id] = observed.first.batchHeight
+			}
 		}
-		if len(listed) == 0 || listed[0].Id != id {
-			p.addViolation(CheckEqualHashes, "%s does not list chain %d, which is in genesis", target.Name, id)
+	}
+	for _, account := range p.genesisChains {
+		existsFrom[account.Chain] = 0
+	}
+	ids := slices.Sorted(maps.Keys(existsFrom))
+	for _, page := range p.listedPages {
+		index, _ := slices.BinarySearch(ids, page.start)
+		for _, id := range ids[index:] {
+			if page.next != nil && uint64(id) >= *page.next {
+				break
+			}
+			if _, isListed := slices.BinarySearch(page.chains, id); !isListed && existsFrom[id] <= page.batchHeight {
+				p.addViolation(CheckEqualHashes, "%s does not list chain %d at batch %d, although it exists at batch %d", page.name, id, page.batchHeight, existsFrom[id])
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -23,6 +25,7 @@ type partition struct {
 	latestTimestamp     protocol.Timestamp
 	observations        map[protocol.ChainID]*observation
 	observationsByBatch map[protocol.BatchHeight][]*observation
+	listedPages         []listedPage
 	// clientResults holds what clients recorded about operations of this partition's chains.
 	clientResults map[operationKey]*clientResult
 	votes         map[voteKey]protocol.Hash
@@ -53,6 +56,8 @@ type partition struct {
 // chainModel is what the replayed blocks imply about a chain.
 type chainModel struct {
 	startHeight protocol.BlockHeight
+	// firstBatchHeight is the batch of the block after startHeight, or 0 if a closing includes that block.
+	firstBatchHeight protocol.BatchHeight
 	// Without the genesis accounts, startBalance follows from the first answer about the chain.
 	startBalance    protocol.Amount
 	hasStartBalance bool
@@ -63,6 +68,26 @@ type chainModel struct {
 	blockHash, stateHash protocol.Hash
 	outboxSize           uint64
 	unpaid               *unpaidModel
+	// idleChannels is in recipient order. An entry is outdated while partition.outgoing has its channel.
+	idleChannels []idleChannel
+}
+
+// idleChannel is an outgoing channel whose messages are all acknowledged.
+type idleChannel struct {
+	recipient protocol.ChainID
+	sent      protocol.Sequence
+}
+
+func (c *chainModel) findIdleChannel(recipient protocol.ChainID) (index int, found bool) {
+	return slices.BinarySearchFunc(c.idleChannels, recipient, func(idle idleChannel, id protocol.ChainID) int { return cmp.Compare(idle.recipient, id) })
+}
+
+func (c *chainModel) setIdleChannel(idle idleChannel) {
+	if index, found := c.findIdleChannel(idle.recipient); found {
+		c.idleChannels[index] = idle
+	} else {
+		c.idleChannels = slices.Insert(c.idleChannels, index, idle)
+	}
 }
 
 type channel struct{ sender, recipient protocol.ChainID }
@@ -125,11 +150,16 @@ func (p *partition) getReceived(key channel) (last protocol.Sequence, known bool
 
 // getOutgoing is getReceived for the sender's counters.
 func (p *partition) getOutgoing(key channel) (counters outgoingCounters, known bool) {
-	if counters, known = p.outgoing[key]; !known {
-		counters.sent = p.pastChannels.CountMessages(key.sender, key.recipient)
-		counters.acknowledged = counters.sent
+	if counters, known = p.outgoing[key]; known {
+		return counters, true
 	}
-	return counters, known
+	if chain := p.chains[key.sender]; chain != nil {
+		if index, found := chain.findIdleChannel(key.recipient); found {
+			return outgoingCounters{chain.idleChannels[index].sent, chain.idleChannels[index].sent}, true
+		}
+	}
+	sent := p.pastChannels.CountMessages(key.sender, key.recipient)
+	return outgoingCounters{sent, sent}, false
 }
 
 type operationKey struct {

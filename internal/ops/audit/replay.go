@@ -65,6 +65,7 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 	a.report.Ledger = *ledger
 	_ = a.forEachPartition(func(p *partition) error {
 		p.checkUncertifiedObservations()
+		p.checkPagesAreComplete()
 		if !a.endsInThePast() {
 			p.checkClientResults()
 		}

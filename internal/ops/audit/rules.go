@@ -36,7 +36,7 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 func (p *partition) applyIncomingAck(ack protocol.Ack) {
 	key := channel{ack.Sender, ack.Recipient}
 	counters, known := p.getOutgoing(key)
-	if !known && p.closing != nil {
+	if !known && p.lacksIdleChannels() {
 		return // The channel has no unacknowledged message.
 	}
 	if ack.Sequence > counters.sent {
@@ -44,8 +44,9 @@ func (p *partition) applyIncomingAck(ack protocol.Ack) {
 	} else if ack.Sequence > counters.acknowledged {
 		p.getChain(ack.Sender).outboxSize -= uint64(ack.Sequence - counters.acknowledged)
 		p.outgoing[key] = outgoingCounters{counters.sent, ack.Sequence}
-		if p.closing != nil && ack.Sequence == counters.sent {
+		if ack.Sequence == counters.sent {
 			delete(p.outgoing, key)
+			p.getChain(ack.Sender).setIdleChannel(idleChannel{ack.Recipient, ack.Sequence})
 		}
 	}
 }
@@ -53,7 +54,7 @@ func (p *partition) applyIncomingAck(ack protocol.Ack) {
 // checkPrematureAcks reports messages that no outbox will deliver.
 func (p *partition) checkPrematureAcks() {
 	for key := range p.inFlight {
-		if counters, known := p.getPartition(key.sender).outgoing[key.channel]; key.sequence <= counters.acknowledged || !known && p.closing != nil {
+		if counters, known := p.getPartition(key.sender).getOutgoing(key.channel); known && key.sequence <= counters.acknowledged || !known && p.closing != nil {
 			p.addViolation(CheckOutboxes, "message %d from chain %d left the outbox before chain %d consumed it", key.sequence, key.sender, key.recipient)
 		}
 	}
@@ -72,6 +73,9 @@ func (p *partition) applyBlock(header *protocol.Header, block *protocol.Block, h
 	}
 	if block.Height != chain.height+1 || chain.blockHash != (protocol.Hash{}) && block.Previous != chain.blockHash {
 		p.addViolation(CheckOrder, "block %d of chain %d in batch %d does not follow the certified block %d", block.Height, block.Chain, header.Height, chain.height)
+	}
+	if chain.height == chain.startHeight {
+		chain.firstBatchHeight = header.Height
 	}
 	chain.height, chain.blockHash, chain.stateHash = block.Height, hash, block.StateHash
 	chain.balanceChange += change
@@ -114,7 +118,7 @@ func (p *partition) applyOutgoing(header *protocol.Header, block *protocol.Block
 		message := &block.Outgoing[index]
 		key := channel{block.Chain, message.Recipient}
 		counters, known := p.getOutgoing(key)
-		if !known && p.closing != nil {
+		if !known && p.lacksIdleChannels() {
 			counters = outgoingCounters{message.Sequence - 1, message.Sequence - 1}
 		}
 		if message.Sender != block.Chain || message.Sequence != counters.sent+1 && (known || p.hasFullModel) {

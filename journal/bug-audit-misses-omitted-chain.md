@@ -1,0 +1,15 @@
+# The audit passed a node that omits a funded chain
+
+**Found by** an independent model tester, from a documented limit.
+
+**Symptom.** A proxy removed a chain that held 900,000 from one validator's `ListChains`. The audit exited 0, because the chain was opened after genesis.
+
+**Cause.** Pages were compared only with the genesis accounts.
+
+**Fix.** The audit keeps each page's range, batch and chain IDs. After the replay, it requires every chain that existed at that batch, by genesis, the closing,
+a replayed block or another answer at the same or an earlier batch. Nodes after the first now list from chain 0, and not from the first node's lowest chain.
+No other attempt was made.
+
+**Test.** `TestDetectsAnOmittedChainThatIsNotInGenesis`, from genesis, from state and from two closings.
+
+**Cost.** 8 bytes for each compared chain state, at most about 100 MB (estimated).
