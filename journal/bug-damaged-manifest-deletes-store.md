@@ -8,5 +8,4 @@
 - **Cost.** One unpaced read of the MANIFEST per start and per scrub (estimated as negligible).
 - **Failed attempt.** The scrub first took `record.ErrUnexpectedEOF` for a write in progress. Pebble returns it for a wrong checksum too. The
   original script passed with that version, through the check at the start; the scrub's test did not.
-- **Left.** At a start, damage to the last record looks like an interrupted write, and rolls the store back by one flush. A MANIFEST that is cut
-  short is not detected either.
+- **Left.** Damage to the last record, which [a later fix](bug-damaged-manifest-tail-deletes-store.md) covers.

@@ -90,7 +90,7 @@ func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog
 	options.EnsureDefaults()
 	e.pacer = newCompactionPacer(e.failure, options)
 	err := e.runUntilFailure(func() (err error) {
-		if err := e.checkExistingFiles(); err != nil {
+		if err := e.checkExistingFiles(logger); err != nil {
 			return err
 		}
 		if !options.ReadOnly {
@@ -110,7 +110,7 @@ func openPebble(files vfs.FS, path string, options *pebble.Options, logger *slog
 }
 
 // checkExistingFiles returns an error for a store that pebble.Open must not see.
-func (e *pebbleEngine) checkExistingFiles() error {
+func (e *pebbleEngine) checkExistingFiles(logger *slog.Logger) error {
 	names, err := listIfExists(e.files, e.path)
 	if err != nil || len(names) == 0 {
 		return err
@@ -134,7 +134,7 @@ func (e *pebbleEngine) checkExistingFiles() error {
 	if err := e.checkUnreadableTables(names); err != nil {
 		return err
 	}
-	return e.checkClosedManifest()
+	return e.checkClosedManifest(names, logger)
 }
 
 func (e *pebbleEngine) Get(key []byte) (value []byte, err error) {
@@ -216,6 +216,8 @@ func (e *pebbleEngine) Close() error {
 		defer e.closeMutex.Unlock()
 		if err := e.database.Close(); err != nil {
 			e.fail(err)
+		} else if !e.options.ReadOnly {
+			_ = e.recordCleanClose() // Without the marker, the next open treats this close as a crash.
 		}
 		e.fail(fs.ErrClosed)
 	}()

@@ -5,6 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -17,6 +21,9 @@ import (
 
 // A chunk of a record has its type at chunkTypeOffset. Types 1 and 2 start a record.
 const chunkTypeOffset, fullChunkType, firstChunkType = 6, 1, 2
+
+// closedMarkerPrefix precedes, in the name of an empty file, the MANIFEST's name and size at the latest clean close.
+const closedMarkerPrefix = "CLOSED-"
 
 // verifyManifest checks each record of the current MANIFEST. isWriteIncomplete reports, from the
 // file's size, whether an invalid last record may be the result of an incomplete write.
@@ -59,13 +66,63 @@ func hasSecondRecord(tail []byte) bool {
 	return false
 }
 
-// checkClosedManifest accepts an invalid last record, which a crash can leave.
-func (e *pebbleEngine) checkClosedManifest() error {
-	isWriteIncomplete := func(int) bool { return true }
-	_, err := e.verifyManifest(isWriteIncomplete)
+// measureManifest returns the name and the size of the current MANIFEST. The name is empty if there is none.
+func (e *pebbleEngine) measureManifest() (name string, fileBytes int64, err error) {
+	if name, err = atomicfs.ReadMarker(e.files, e.path, "manifest"); err != nil || name == "" {
+		return "", 0, err
+	}
+	info, err := e.files.Stat(e.files.PathJoin(e.path, name))
+	if err != nil {
+		return "", 0, err
+	}
+	return name, info.Size(), nil
+}
+
+// recordCleanClose must follow a successful DB.Close. Each open writes a new MANIFEST, which outdates the marker.
+func (e *pebbleEngine) recordCleanClose() error {
+	name, fileBytes, err := e.measureManifest()
+	if err != nil {
+		return err
+	}
+	names, err := e.files.List(e.path)
+	for _, outdated := range names {
+		if strings.HasPrefix(outdated, closedMarkerPrefix) {
+			err = errors.Join(err, e.files.Remove(e.files.PathJoin(e.path, outdated)))
+		}
+	}
+	return errors.Join(err, writeFile(e.files, e.files.PathJoin(e.path, fmt.Sprintf("%s%s-%d", closedMarkerPrefix, name, fileBytes)), nil))
+}
+
+// verifyClosedManifest accepts an invalid last record, which a crash can leave, unless the engine was closed cleanly.
+// names lists the store's directory.
+func (e *pebbleEngine) verifyClosedManifest(names []string, logger *slog.Logger) error {
+	name, fileBytes, err := e.measureManifest()
+	if err != nil || name == "" {
+		return err
+	}
+	prefix := closedMarkerPrefix + name + "-"
+	index := slices.IndexFunc(names, func(candidate string) bool { return strings.HasPrefix(candidate, prefix) })
+	isClean := index >= 0
+	if isClean && names[index] != prefix+strconv.FormatInt(fileBytes, 10) {
+		return fmt.Errorf("%s has %d bytes, expected the %s that it had when the store was closed", name, fileBytes, names[index][len(prefix):])
+	}
+	hasInvalidTail := false
+	path, err := e.verifyManifest(func(int) bool {
+		hasInvalidTail = true
+		return !isClean
+	})
+	if err == nil && hasInvalidTail {
+		logger.Warn("the last record of the MANIFEST is incomplete or damaged after an unclean stop; opening the store without it", "path", path)
+	}
+	return err
+}
+
+// checkClosedManifest repeats verifyClosedManifest after a read error, and classifies the result.
+func (e *pebbleEngine) checkClosedManifest(names []string, logger *slog.Logger) error {
+	err := e.verifyClosedManifest(names, logger)
 	if errors.Is(err, syscall.EIO) {
 		time.Sleep(failedReadDelay)
-		_, err = e.verifyManifest(isWriteIncomplete)
+		err = e.verifyClosedManifest(names, logger)
 	}
 	if errors.Is(err, syscall.EIO) {
 		return errors.Join(ErrCorrupt, err)

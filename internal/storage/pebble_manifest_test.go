@@ -36,8 +36,9 @@ func TestScrubFindsADamagedManifest(t *testing.T) {
 
 func TestOpenTellsADamagedManifestFromAnInterruptedWrite(t *testing.T) {
 	for distance, expected := range map[int]error{-1: ErrCorrupt, 10: nil} {
-		files := vfs.NewMem()
+		files := vfs.NewCrashableMem()
 		engine, path, content, lastOffset := openEngineWithManifest(t, files)
+		files = files.CrashClone(vfs.CrashCloneCfg{})
 		require.NoError(t, engine.Close())
 		writeTestFile(t, files, path, flipBit(content, lastOffset+distance))
 		engine, err := openPebble(files, testStorePath, newPebbleOptions(), discardLogger)
@@ -47,5 +48,21 @@ func TestOpenTellsADamagedManifestFromAnInterruptedWrite(t *testing.T) {
 		} else {
 			require.Len(t, listTablePaths(t, files, testStorePath), 2)
 		}
+	}
+}
+
+func TestOpenFindsADamagedManifestTailAfterACleanClose(t *testing.T) {
+	for name, damage := range map[string]func(content []byte, lastOffset int) []byte{
+		"flipped bit":    func(content []byte, lastOffset int) []byte { return flipBit(content, lastOffset+10) },
+		"partial record": func(content []byte, _ int) []byte { return content[:len(content)-1] },
+		"absent record":  func(content []byte, lastOffset int) []byte { return content[:lastOffset] },
+	} {
+		files := vfs.NewMem()
+		engine, path, content, lastOffset := openEngineWithManifest(t, files)
+		require.NoError(t, engine.Close())
+		writeTestFile(t, files, path, damage(content, lastOffset))
+		_, err := openPebble(files, testStorePath, newPebbleOptions(), discardLogger)
+		require.ErrorIs(t, err, ErrCorrupt, name)
+		require.Len(t, listTablePaths(t, files, testStorePath), 2, name)
 	}
 }
