@@ -13,7 +13,7 @@ with the free space.
 
 **Test.** `TestStartOnAFullDiskAppendsNothingUntilSpaceIsFreed` and `TestReserveGrowsWithTheFreeSpaceAndNeverShrinks`.
 
-**Cost.** Availability: such a node does not vote while its archives are down, although up to 128 MiB are free.
+**Cost.** Availability: such a node does not vote while its archives are down, although up to 128 MiB are free, [unless the quorum needs it](bug-full-disk-restart-ignores-archives.md).
 
 **Attempts and limits.** A larger minimum reserve was rejected on paper: any space that a restart may fill is missing at the next
 one. If something other than unarchived batches fills the disk, repeated restarts still shrink the reserve.

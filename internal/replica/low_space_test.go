@@ -15,7 +15,7 @@ func TestStartOnAFullDiskAppendsNothingUntilSpaceIsFreed(t *testing.T) {
 			archive, isLow := protocol.PublicKey{1}, true
 			var archives []protocol.PublicKey
 			c := launchCluster(t, func(config *Config) {
-				config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+				config.CountRequiredArchives, config.ListArchives = func(int) int { return 1 }, func() []protocol.PublicKey { return archives }
 				config.Store.IsLowOnSpace = func() bool { return isLow }
 			})
 			archives = []protocol.PublicKey{archive}
@@ -34,4 +34,20 @@ func TestStartOnAFullDiskAppendsNothingUntilSpaceIsFreed(t *testing.T) {
 			require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
 		})
 	}
+}
+
+func TestWaitForArchivesEndsIfTheQuorumNeedsTheReplica(t *testing.T) {
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+		config.Store.IsLowOnSpace = func() bool { return true }
+	})
+	archives = []protocol.PublicKey{{1}}
+	c.RunFor(30 * time.Second)
+	for _, n := range c.nodes[:2] {
+		n.restartProcess()
+		c.RunFor(2 * time.Second)
+	}
+	c.RunFor(10 * time.Second)
+	require.NoError(t, c.nodes[2].submitOperation(c.newTransfer(0, 1, 0)).Err)
 }

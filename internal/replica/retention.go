@@ -79,13 +79,18 @@ func (r *Replica) expireArchiveReports() {
 	})
 }
 
+// countRequiredArchives returns the number of archives that must hold a batch before this replica deletes it.
+func (r *Replica) countRequiredArchives() int {
+	if r.config.CountRequiredArchives != nil {
+		return r.config.CountRequiredArchives(r.retention.archiveCount)
+	}
+	return r.config.ArchiveQuorum
+}
+
 // findArchivedHeight returns the height up to which this log is not needed as history:
 // each batch from its first to that height is intact on ArchiveQuorum other holders.
 func (r *Replica) findArchivedHeight() protocol.BatchHeight {
-	quorum := r.config.ArchiveQuorum
-	if r.config.CountRequiredArchives != nil {
-		quorum = r.config.CountRequiredArchives(r.retention.archiveCount)
-	}
+	quorum := r.countRequiredArchives()
 	switch {
 	case r.config.History != nil:
 		return r.config.History.GetReleasedHeight()
