@@ -34,6 +34,9 @@ const (
 // executableBytes is the resident part of the binary, with some margin.
 const executableBytes = 44 << 20
 
+// cAllocatorPercent is the resident memory of the C allocator, with what it retains, in percent of the block cache.
+const cAllocatorPercent = 150
+
 // fixedMemoryBytes is the part of memory_limit of which the page cache, which never shrinks, gets no share.
 const fixedMemoryBytes = 500 << 20
 
@@ -114,6 +117,11 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(blockCachePercent*percentBytes))
 	tuning.Storage.WriteBufferBytes = min(tuning.Storage.WriteBufferBytes, int(writeBufferPercent*percentBytes)/partitionCount)
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
+	if storage.IsBlockCacheOutsideGoHeap {
+		tuning.Runtime.GoMemoryBytes -= int64(tuning.Storage.BlockCacheBytes) * cAllocatorPercent / 100
+		tuning.Runtime.HugePageBytes = tuning.Runtime.GoMemoryBytes
+		tuning.Runtime.MaxLiveHeapBytes -= uint64(tuning.Storage.BlockCacheBytes)
+	}
 	if err := configuration.Testing.InternalOptions.ApplyToFields(&tuning); err != nil {
 		return Tuning{}, fmt.Errorf("testing.internal_options: %w", err)
 	}

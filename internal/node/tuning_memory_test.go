@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 func TestBuffersFitASmallMemoryLimit(t *testing.T) {
@@ -17,5 +18,19 @@ func TestBuffersFitASmallMemoryLimit(t *testing.T) {
 		require.NoError(t, err)
 		require.LessOrEqual(t, tuning.Runtime.GoMemoryBytes+executableBytes, int64(limit))
 		require.Less(t, tuning.Storage.BlockCacheBytes+partitionCount*tuning.Storage.WriteBufferBytes, int(limit)/2)
+	}
+}
+
+func TestMemoryOutsideTheGoHeapFitsTheMemoryLimit(t *testing.T) {
+	if !storage.IsBlockCacheOutsideGoHeap {
+		t.Skip("the block cache is in the Go heap without cgo")
+	}
+	for _, limit := range []config.ByteSize{128 << 20, 256 << 20, 1 << 30} {
+		configuration := config.DefaultNode()
+		configuration.MemoryLimit = limit
+		tuning, err := ResolveTuning(configuration, 4)
+		require.NoError(t, err)
+		require.LessOrEqual(t, tuning.Runtime.GoMemoryBytes+int64(tuning.Storage.BlockCacheBytes)+executableBytes, int64(limit))
+		require.LessOrEqual(t, tuning.Runtime.MaxLiveHeapBytes+uint64(tuning.Storage.BlockCacheBytes), uint64(limit)*liveHeapPercent/100)
 	}
 }
