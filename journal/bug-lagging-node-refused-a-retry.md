@@ -14,8 +14,7 @@ answered the repeated transfer with the non-retryable `UNKNOWN_RECIPIENT`.
 **Fix.** With `routing` unset, a refusal that depends on state waits for a survey. The node decides again once it has reached the highest
 reported height, and otherwise forwards the operation.
 
-One case remains: the retry arrives at a lagging node while no member of the surveyed quorum has applied the executing batch, which is
-already certified. The effect `NOT_APPLIED` is then still true of that request.
+[A later fix](bug-retry-refused-just-after-certification.md) covers a batch that no surveyed member has applied, and explicit `routing`.
 
 **Test.** `TestLaggingNodeDoesNotRefuseAnExecutedTransfer`.
 

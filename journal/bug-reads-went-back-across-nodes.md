@@ -16,8 +16,7 @@ answered at batch 5, directly or through the restarted node.
 answers once it has reached the height. If the connection is refused, no process runs, and the next one serves only above its signing fence.
 If the host is silent, the answer waits until a host without that batch would be stale.
 
-Two cases remain, both with the host lagging and cut off from its own validator's nodes, but not from the client: a read with `allow_stale`,
-which is marked as stale, and a firewall that refuses connections in the name of a running host.
+[Leases](bug-paused-node-blocked-its-validator.md) have since replaced that wait and the trust in a refused connection.
 
 **Tests.** `TestHostKeepsTheFloorOfItsValidator`, `TestForwardedResultWaitsUntilTheHostHasTheFloor`.
 

@@ -31,6 +31,11 @@ type View struct {
 // Certificate returns the certificate of the latest applied batch.
 func (v *View) Certificate() *protocol.Certificate { return v.replica.follower.applied }
 
+// MayHaveCommittedNext is false only if the replica has sent no commit vote for a batch after that of Certificate.
+func (v *View) MayHaveCommittedNext() bool {
+	return v.replica.machine.MayHaveCommittedAbove(v.Certificate().Header.Height)
+}
+
 // Read calls read with a view, or with ErrNotReady or ErrStopped.
 func (r *Replica) Read(read func(view *View, err error)) {
 	r.config.Loop.Post(func() {

@@ -21,7 +21,7 @@ import (
 // subjectChain is the chain that every call of listCalls asks about.
 const subjectChain = 2
 
-// nodeMethods describe the node and no chain.
+// nodeMethods describe the node and no chain. GetRecoveryLog, which is never forwarded, has its own check.
 var nodeMethods = []string{"GetNetwork", "ListEpochChanges", "GetStatus", "StoreReservations", "GetRecoveryLog"}
 
 // subject is a payment to subjectChain and a record that it wrote.
@@ -163,7 +163,11 @@ func TestStoppedChainIsRefusedByEveryMethod(t *testing.T) {
 	n := startNetwork(t, nil)
 	node := n.ListNodes()[0]
 	n.stopChain(node, subjectChain)
-	n.requireEveryMethodRefused(node, n.createSubject(), client.ErrStopped, "StreamBatches", "CheckpointPartition")
+	s := n.createSubject()
+	n.requireEveryMethodRefused(node, s, client.ErrStopped, "StreamBatches", "CheckpointPartition")
+	height := uint64(s.recordResult.BatchHeight)
+	_, err := n.connectNode(node).GetRecoveryLog(n.ctx, &cairnv1.GetRecoveryLogRequest{FirstBatchHeight: height, LastBatchHeight: height})
+	require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrStopped, "GetRecoveryLog of a batch with a block of the chain")
 }
 
 func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {

@@ -28,7 +28,7 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 		return nil, newRequestError("batch_height must be positive")
 	}
 	// A stopped or refused chain answers nothing, its history included (P2, P3).
-	if _, _, err := p.readChain(ctx, request.Chain, newHistoryOptions(request.BatchHeight)); err != nil {
+	if _, _, err := p.readChain(exemptFromLease(ctx, exemptIfStale), request.Chain, newHistoryOptions(request.BatchHeight)); err != nil {
 		return nil, err
 	}
 	if p.needsReadSlot(request.BatchHeight, request.Encoding) {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"connectrpc.com/connect"
+
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -76,6 +78,7 @@ func (s *Server) confirmChainKinds(lookups []*channelLookup) {
 		for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
 			request := s.buildChannelsRequest(id, chunk)
 			compare := func(ctx context.Context, endpoint *nodepool.Endpoint) (agreements []bool, err error) {
+				ctx, _ = newProbeContext(ctx)
 				response, err := endpoint.Service.GetChannels(ctx, request)
 				if err == nil {
 					err = checkItemResults(response.States, len(chunk))
@@ -99,6 +102,7 @@ func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, loo
 	request := s.buildChannelsRequest(id, lookups)
 	var hasIndirectAnswer atomic.Bool
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
+		ctx, _ = newProbeContext(ctx)
 		response, err := endpoint.Service.GetChannels(ctx, request)
 		if err != nil {
 			return nil, err
@@ -110,7 +114,7 @@ func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, loo
 	}
 	err = s.serveOrForward(destination{partition: id},
 		func(p *partition) (err error) {
-			if response, err = p.getChannels(ctx, request); err != nil {
+			if response, err = p.getChannels(exemptFromLease(ctx, exemptAlways), request); err != nil {
 				return err
 			}
 			return checkItemResults(response.States, len(lookups))
@@ -136,7 +140,17 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 		return nil, err
 	}
 	if s.acceptFloor(ctx, to.partition, request.Options.MinBatchHeight) {
-		return &cairnv1.GetChannelsResponse{}, nil
+		response := &cairnv1.GetChannelsResponse{}
+		if request.Options.MinBatchHeight == leaseRequestHeight {
+			response.Position = &cairnv1.Position{BatchHeight: s.getFloor(to.partition).grantLease()}
+		}
+		return response, nil
+	}
+	if info, isRemote := connect.CallInfoForHandlerContext(ctx); isRemote && info.RequestHeader().Get(probeHeader) != "" {
+		ctx = exemptFromLease(ctx, exemptAlways)
+		if p := s.partitions[to.partition]; p != nil && len(request.Queries) == 0 {
+			return p.answerHeightProbe(ctx, request.Options, info)
+		}
 	}
 	// A chain that this node cannot read fails only its own queries, unless another node can answer.
 	var local *cairnv1.GetChannelsResponse

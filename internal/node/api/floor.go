@@ -8,11 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -23,6 +25,31 @@ const (
 	// minSurveyInterval bounds the rate at which clients can make the server call a quorum.
 	minSurveyInterval = 100 * time.Millisecond
 )
+
+const (
+	// probeHeader marks a GetChannels call whose position only the calling node uses. It needs no lease.
+	probeHeader = "Cairn-Probe"
+	// noLaterCommitVote is the probeHeader of a response if the node has sent no commit vote above the position.
+	noLaterCommitVote = "no-later-commit-vote"
+)
+
+func newProbeContext(ctx context.Context) (context.Context, connect.CallInfo) {
+	ctx, info := connect.NewClientContext(ctx)
+	info.RequestHeader().Set(probeHeader, "1")
+	return ctx, info
+}
+
+// answerHeightProbe is getChannels for a call with a probeHeader and no queries.
+func (p *partition) answerHeightProbe(ctx context.Context, options *cairnv1.ReadOptions, info connect.CallInfo) (*cairnv1.GetChannelsResponse, error) {
+	mayHaveCommitted, position, err := readState(ctx, p, options, func(view *replica.View) (bool, error) { return view.MayHaveCommittedNext(), nil })
+	if err != nil {
+		return nil, err
+	}
+	if !mayHaveCommitted {
+		info.ResponseHeader().Set(probeHeader, noLaterCommitVote)
+	}
+	return &cairnv1.GetChannelsResponse{Position: position}, nil
+}
 
 // heightFloor holds the batch height below which the server must not answer for one
 // partition, neither from its own state nor from another node's (P5).
@@ -37,6 +64,10 @@ type heightFloor struct {
 	publicationMutex sync.Mutex
 	// publication, if not nil, is closed when the running call of sendFloor ends.
 	publication chan struct{}
+	// leaseGrantedAt is when the host last requested a lease. publicationMutex guards it.
+	leaseGrantedAt time.Time
+	// hasPublicationFailed reports the result of the latest call of sendFloor.
+	hasPublicationFailed atomic.Bool
 
 	epochSync epochSync
 
@@ -87,8 +118,9 @@ func (s *Server) findMinimumHeight(id protocol.PartitionID, endpoint *nodepool.E
 	}
 	if p := s.partitions[id]; p != nil {
 		// The signing fence is above every answer of an earlier process.
-		if status := p.replica.Status(); status.Consensus.Fence != consensus.FenceQuerying {
-			return max(minimum, uint64(status.AppliedHeight), uint64(status.Consensus.FencePosition.Height)), nil
+		leaseMinimum, hasLease := p.lease.getMinimum()
+		if status := p.replica.Status(); hasLease && status.Consensus.Fence != consensus.FenceQuerying {
+			return max(p.floor.acknowledged.Load(), leaseMinimum, uint64(status.AppliedHeight), uint64(status.Consensus.FencePosition.Height)), nil
 		}
 	}
 	// The server does not know what an earlier process or the validator's other node has answered.
@@ -101,7 +133,8 @@ func (s *Server) surveyHeight(id protocol.PartitionID, since time.Time) (uint64,
 	return s.getFloor(id).survey.getHeight(since, minSurveyInterval, func() (uint64, error) { return s.runSurvey(id) })
 }
 
-// runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has applied the batch before it.
+// runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has
+// applied the batch, or has applied the one before it and does not report that it has no later commit vote.
 func (s *Server) runSurvey(id protocol.PartitionID) (uint64, error) {
 	committee, err := s.fetchCommittee(id)
 	if err != nil {
@@ -111,7 +144,12 @@ func (s *Server) runSurvey(id protocol.PartitionID) (uint64, error) {
 	defer cancel()
 	members := slices.DeleteFunc(s.pool.ListCandidates(id), func(endpoint *nodepool.Endpoint) bool { return !s.isMember(endpoint.Key) })
 	fetchHeight := func(ctx context.Context, endpoint *nodepool.Endpoint) (uint64, error) {
-		return s.fetchCertifiedHeight(ctx, endpoint, id, 0)
+		ctx, info := newProbeContext(ctx)
+		height, err := s.fetchCertifiedHeight(ctx, endpoint, id, 0)
+		if err == nil && info.ResponseHeader().Get(probeHeader) != noLaterCommitVote {
+			height++
+		}
+		return height, err
 	}
 	highest, answerCount := uint64(0), 0
 	for answer := range nodepool.CallKeys(ctx, members, committee.Quorum(), nodepool.ReadHedgeDelay, fetchHeight) {
@@ -121,7 +159,7 @@ func (s *Server) runSurvey(id protocol.PartitionID) (uint64, error) {
 		highest = max(highest, answer.Value)
 		answerCount++
 		if answerCount == committee.Quorum() {
-			return highest + 1, nil
+			return highest, nil
 		}
 	}
 	return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY,
@@ -198,6 +236,7 @@ func (s *Server) acknowledgeLatestHeight(id protocol.PartitionID, endpoint *node
 func (s *Server) waitForRemoteHeight(id protocol.PartitionID, endpoint *nodepool.Endpoint, minimum uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
 	defer cancel()
+	ctx, _ = newProbeContext(ctx)
 	height, err := s.fetchCertifiedHeight(ctx, endpoint, id, minimum)
 	if err != nil {
 		return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the answer has no certificate of batch %d or later: %v", minimum, err)

@@ -4,9 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,7 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -45,24 +42,28 @@ func (s *Server) acceptFloor(ctx context.Context, id protocol.PartitionID, heigh
 }
 
 // publishFloor must succeed before the server passes on another node's answer. It returns once the validator's host of
-// partition id cannot answer below the server's floor: it has accepted that height or, if it is unreachable, would be stale below it.
+// partition id cannot answer below the server's floor: it has accepted that height, or holds no lease with a lower one.
 func (s *Server) publishFloor(ctx context.Context, id protocol.PartitionID) error {
 	floor := s.getFloor(id)
 	height := floor.acknowledged.Load()
 	if s.partitions[id] != nil || height <= floor.published.Load() {
 		return nil
 	}
-	// The timeout covers every batch that is certified by now, so a stream does not wait for each of them.
-	certified, staleTimeout := max(height, floor.certified.Load()), time.After(replica.ComputeStaleTimeout(s.network))
+	leaseExpiry := floor.getLeaseExpiry(s.startedAt)
 	for floor.published.Load() < height {
 		hosts := s.listCandidates(destination{partition: id, routing: cairnv1.Routing_ROUTING_VALIDATOR})
 		if len(hosts) == 0 {
 			return nil
 		}
+		// A host of an earlier release requests no lease, so only a failure lets the expiry count.
+		var expired <-chan time.Time
+		if floor.hasPublicationFailed.Load() {
+			expired = time.After(time.Until(leaseExpiry))
+		}
 		select {
 		case <-s.startPublication(id, hosts[0]):
-		case <-staleTimeout:
-			raiseHeight(&floor.published, certified)
+		case <-expired:
+			raiseHeight(&floor.published, height)
 		case <-ctx.Done():
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY,
 				"the host of partition %d at %s has not accepted batch height %d: %v", id, hosts[0].Address, height, ctx.Err())
@@ -82,8 +83,9 @@ func (s *Server) startPublication(id protocol.PartitionID, host *nodepool.Endpoi
 		floor.publication = make(chan struct{})
 		s.startTask(func() {
 			height := floor.acknowledged.Load()
-			// If no process listens, the next one answers only above its signing fence.
-			if err := s.sendFloor(id, host, height); err == nil || errors.Is(err, syscall.ECONNREFUSED) {
+			_, err := s.sendFloor(id, host, height)
+			floor.hasPublicationFailed.Store(err != nil)
+			if err == nil {
 				raiseHeight(&floor.published, height)
 			} else {
 				async.Sleep(s.ctx, heartbeatInterval)
@@ -97,13 +99,14 @@ func (s *Server) startPublication(id protocol.PartitionID, host *nodepool.Endpoi
 	return floor.publication
 }
 
-func (s *Server) sendFloor(id protocol.PartitionID, host *nodepool.Endpoint, height uint64) error {
+// sendFloor returns the height of the response.
+func (s *Server) sendFloor(id protocol.PartitionID, host *nodepool.Endpoint, height uint64) (uint64, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
 	defer cancel()
 	ctx, info := connect.NewClientContext(ctx)
 	signature := s.config.Signer.Sign(s.computeFloorDigest(id, height))
 	info.RequestHeader().Set(floorHeader, hex.EncodeToString(signature[:]))
 	options := &cairnv1.ReadOptions{MinBatchHeight: height, Routing: cairnv1.Routing_ROUTING_LOCAL, AllowStale: true}
-	_, err := host.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: options})
-	return err
+	response, err := host.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: options})
+	return response.GetPosition().GetBatchHeight(), err
 }

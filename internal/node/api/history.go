@@ -138,7 +138,7 @@ func (s *Server) resolveCursor(to destination, scope apiconv.CursorScope, height
 	// After a failed survey, the stream itself fails with a retryable error.
 	if limit, err := s.surveyHeight(to.partition, time.Now()); err == nil && *height > limit {
 		return nil, newRequestError("cursor %d is above batch %d, the latest of partition %d: it is from another network or partition, or from before a recovery",
-			*height, limit-1, to.partition)
+			*height, limit, to.partition)
 	}
 	return cursor, nil
 }
@@ -147,7 +147,7 @@ func (s *Server) resolveCursor(to destination, scope apiconv.CursorScope, height
 func (p *partition) waitForBatch(ctx context.Context, height uint64) (uint64, error) {
 	for {
 		nextBatch := p.watchNextBatch()
-		position, err := p.readPosition(ctx, nil)
+		position, err := p.readPosition(exemptFromLease(ctx, exemptAlways), nil)
 		if err != nil || position.BatchHeight > height {
 			return position.GetBatchHeight(), err
 		}
@@ -186,7 +186,7 @@ func (s *Server) StreamBatches(ctx context.Context, request *cairnv1.StreamBatch
 // streamBatches relies on send to advance request.AfterBatchHeight.
 func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBatchesRequest, cursor *streamCursor, send func(*cairnv1.StreamBatchesResponse) error) error {
 	// A range with an explicit end does not depend on the node being current.
-	position, err := p.readPosition(ctx, &cairnv1.ReadOptions{
+	position, err := p.readPosition(exemptFromLease(ctx, exemptIfStale), &cairnv1.ReadOptions{
 		MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight), AllowStale: request.LastBatchHeight > 0,
 	})
 	if err != nil {

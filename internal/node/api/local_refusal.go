@@ -25,9 +25,6 @@ func dependsOnState(failure *cairnv1.Error) bool {
 // deferRefusals makes such a refusal of submissions wait for recheckRefusals. A node that is not yet
 // stale can lack the batch that executed a repeated operation. The caller must own submissions.
 func (s *Server) deferRefusals(ctx context.Context, p *partition, to destination, submissions []*submission) {
-	if to.routing != cairnv1.Routing_ROUTING_UNSPECIFIED {
-		return // The caller asks for this validator's own answer, and compares it with others.
-	}
 	refused := &forwardQueue[*submission]{forward: func(entries []*submission, _ *cairnv1.Error) {
 		s.startTask(func() { s.recheckRefusals(ctx, p, to, entries) })
 	}}
@@ -45,8 +42,8 @@ func (s *Server) recheckRefusals(ctx context.Context, p *partition, to destinati
 	s.admitSubmissions(ctx, p, submissions, func(admitted []*submission) { s.submitLocally(ctx, p, to, admitted) })
 }
 
-// recheckHostRefusals is recheckRefusals for the results of host, another node of this validator, which defers
-// no refusal of a forwarded request. It replaces each such refusal with a second result or a retryable error.
+// recheckHostRefusals is recheckRefusals for the results of host, another node of this validator, whose release
+// may defer no refusal. It replaces each such refusal with a second result or a retryable error.
 func (s *Server) recheckHostRefusals(ctx context.Context, host *nodepool.Endpoint, submissions []*submission, results []*cairnv1.SubmitResult) {
 	request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
 	var refused []*submission
@@ -100,7 +97,7 @@ func (s *Server) waitForQuorumHeights(ctx context.Context, submissions []*submis
 	return waits.Wait()
 }
 
-// waitForQuorumHeight returns nil once this validator's host of partition id, if any, has the batches that a quorum reports.
+// waitForQuorumHeight returns nil once this validator's host of partition id, if any, has every batch that was certified before the call.
 func (s *Server) waitForQuorumHeight(ctx context.Context, id protocol.PartitionID) error {
 	if len(s.listOtherMembers(destination{partition: id}, s.config.Self.Key)) == 0 {
 		return nil
@@ -109,11 +106,10 @@ func (s *Server) waitForQuorumHeight(ctx context.Context, id protocol.PartitionI
 	if err != nil {
 		return err
 	}
-	// No member of that quorum had applied the batch at limit, and an idle partition would take a second to reach it.
 	if p := s.partitions[id]; p != nil {
-		_, err = p.readPosition(ctx, &cairnv1.ReadOptions{MinBatchHeight: limit - 1})
+		_, err = p.readPosition(exemptFromLease(ctx, exemptAlways), &cairnv1.ReadOptions{MinBatchHeight: limit})
 	} else if hosts := s.listCandidates(destination{partition: id, routing: cairnv1.Routing_ROUTING_VALIDATOR}); len(hosts) > 0 {
-		_, err = s.waitForRemoteHeight(id, hosts[0], limit-1)
+		_, err = s.waitForRemoteHeight(id, hosts[0], limit)
 	}
 	return err
 }

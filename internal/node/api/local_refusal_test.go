@@ -20,11 +20,21 @@ func TestLaggingNodeDoesNotRefuseAnExecutedTransfer(t *testing.T) {
 	f.addMembers(t, &submitStub{stubNode: stubNode{fixture: f}, answers: []submitAnswer{sentAnswer}})
 	server, _ := f.startForwarder(t, forwarderSigner)
 	server.partitions[0] = lagging.partition
-	response, err := server.Submit(t.Context(), &cairnv1.SubmitRequest{
-		Submissions: []*cairnv1.Submission{{EncodedOperation: codec.Encode(newTransfer(lagging.scheduler.Now(), 5000))}},
+	submitRetry := func(routing cairnv1.Routing) *cairnv1.SubmitResult {
+		response, err := server.Submit(t.Context(), &cairnv1.SubmitRequest{
+			Submissions: []*cairnv1.Submission{{EncodedOperation: codec.Encode(newTransfer(lagging.scheduler.Now(), 5000))}}, Routing: routing,
+		})
+		require.NoError(t, err)
+		return response.Results[0]
+	}
+	require.Equal(t, cairnv1.Status_STATUS_SENT, submitRetry(cairnv1.Routing_ROUTING_UNSPECIFIED).Status)
+	t.Run("explicit routing", func(t *testing.T) {
+		require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, submitRetry(cairnv1.Routing_ROUTING_LOCAL).Error.GetReason())
 	})
-	require.NoError(t, err)
-	require.Equal(t, cairnv1.Status_STATUS_SENT, response.Results[0].Status, "%v", response)
+	t.Run("no member has applied the certified batch", func(t *testing.T) {
+		f.height.Store(uint64(lagging.partition.replica.Status().AppliedHeight))
+		require.Equal(t, cairnv1.Status_STATUS_SENT, submitRetry(cairnv1.Routing_ROUTING_UNSPECIFIED).Status)
+	})
 }
 
 // laggingHost refuses every operation until a read has made it wait for the fixture's height.

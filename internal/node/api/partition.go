@@ -30,6 +30,9 @@ type partition struct {
 	index    atomic.Pointer[history.Index]
 	consumed fingerprintRing
 	floor    heightFloor
+	lease    heldLease
+	// surveyHeight is Server.surveyHeight for this partition.
+	surveyHeight func(since time.Time) (uint64, error)
 
 	mutex      sync.Mutex
 	recent     [recentBatchCount]*protocol.CertifiedBatch

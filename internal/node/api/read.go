@@ -18,9 +18,13 @@ import (
 // errBelowMinimum makes readState try again after the next batch.
 var errBelowMinimum = errors.New("below the requested minimum height")
 
-// getMinimumHeight returns the least batch height at which a read with options may be answered.
-func (p *partition) getMinimumHeight(options *cairnv1.ReadOptions) protocol.BatchHeight {
-	return protocol.BatchHeight(max(options.GetMinBatchHeight(), p.floor.acknowledged.Load()))
+// findReadMinimum returns the least batch height at which a read with options may be answered.
+func (p *partition) findReadMinimum(ctx context.Context, options *cairnv1.ReadOptions) (protocol.BatchHeight, error) {
+	if err := p.checkFreshness(options); err != nil {
+		return 0, err
+	}
+	leaseMinimum, err := p.findLeaseMinimum(ctx, options.GetAllowStale())
+	return protocol.BatchHeight(max(options.GetMinBatchHeight(), leaseMinimum, p.floor.acknowledged.Load())), err
 }
 
 // readState runs read on the replica's loop once the partition has reached the
@@ -35,12 +39,12 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 	}
 	var zero T
 	answers := make(chan answer, 1)
-	minimum := p.getMinimumHeight(options)
 	var interrupted <-chan struct{}
 	if !options.GetAllowStale() {
 		interrupted = p.watchInterruption().Done()
 	}
-	if err := p.checkFreshness(options); err != nil {
+	minimum, err := p.findReadMinimum(ctx, options)
+	if err != nil {
 		return zero, nil, err
 	}
 	for deadline := time.Now().Add(minHeightTimeout); ; {
@@ -85,16 +89,17 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 // readChainView returns a chain at block height minHeight or above. Only a refusal
 // or a wait for a minimum height goes through the replica's loop.
 func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, options *cairnv1.ReadOptions) (ledger.ChainView, *cairnv1.Position, error) {
-	if err := p.checkFreshness(options); err != nil {
+	minimum, err := p.findReadMinimum(ctx, options)
+	if err != nil {
 		return ledger.ChainView{}, nil, err
 	}
-	minimum := p.getMinimumHeight(options)
 	peeked, ok := p.replica.PeekChain(protocol.ChainID(id))
 	if ok && uint64(peeked.Chain.Height()) >= minHeight && peeked.Certificate.Header.Height >= minimum {
 		position, err := p.describePosition(peeked.Certificate, options)
 		return peeked, position, err
 	}
-	return readState(ctx, p, options, func(view *replica.View) (ledger.ChainView, error) {
+	options = &cairnv1.ReadOptions{MinBatchHeight: uint64(minimum), AllowStale: options.GetAllowStale(), IncludeProof: options.GetIncludeProof()}
+	return readState(exemptFromLease(ctx, exemptAlways), p, options, func(view *replica.View) (ledger.ChainView, error) {
 		handle := view.TakeChainHandle(protocol.ChainID(id))
 		read, err := handle.Load()
 		if err == nil && uint64(read.Chain.Height()) < minHeight {

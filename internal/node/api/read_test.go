@@ -30,9 +30,10 @@ type readFixture struct {
 	scheduler *eventloop.Scheduler
 	committee *protocoltest.Committee
 	replicas  map[protocol.PublicKey]*replica.Replica
-	// loop, engine and partition belong to the replica that was started last.
+	// loop, engine, faults and partition belong to the replica that was started last.
 	loop      *interceptedLoop
 	engine    *countingEngine
+	faults    *fault.Injector
 	partition *partition
 }
 
@@ -103,6 +104,7 @@ func newReadFixture(t *testing.T) *readFixture {
 func (f *readFixture) startReplica(t *testing.T, signer protocol.Signer, accounts []genesis.Account) {
 	document, faults := f.committee.Genesis, fault.NewInjector(1)
 	f.loop, f.engine = &interceptedLoop{Loop: f.scheduler.NewLoop()}, &countingEngine{Engine: storage.NewMemoryEngine(faults)}
+	f.faults = faults
 	store, err := storage.NewStore(f.engine, faults).OpenPartition(0)
 	require.NoError(t, err)
 	log, recovered, err := storage.OpenLog(vfs.NewMem(), "/log", 1<<20, faults)

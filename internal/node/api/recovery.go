@@ -2,9 +2,12 @@ package api
 
 import (
 	"context"
+	"errors"
 
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -23,6 +26,9 @@ func (s *Server) GetRecoveryLog(ctx context.Context, request *cairnv1.GetRecover
 	if request.FirstBatchHeight == 0 || request.FirstBatchHeight > request.LastBatchHeight {
 		return nil, newRequestError("first_batch_height is %d, expected 1 to %d", request.FirstBatchHeight, request.LastBatchHeight)
 	}
+	if status := p.replica.Status(); status.Phase == replica.PhaseStopped {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_STOPPED, "partition %d is %s", p.id, explainPhase(status))
+	}
 	release, err := acquireReadSlot(ctx)
 	if err != nil {
 		return nil, err
@@ -33,6 +39,12 @@ func (s *Server) GetRecoveryLog(ctx context.Context, request *cairnv1.GetRecover
 		batch, err := p.replica.ReadBatch(protocol.BatchHeight(height))
 		if err != nil {
 			return nil, err
+		}
+		for index := range batch.Body.Blocks {
+			// A stopped chain answers nothing until a restart (P3). A restart would not help a refused one.
+			if err := p.replica.CheckChain(batch.Body.Blocks[index].Chain); errors.Is(err, ledger.ErrChainStopped) {
+				return nil, err
+			}
 		}
 		certificate := codec.Encode(batch.Certificate)
 		response.Certificates, response.Bodies = append(response.Certificates, certificate), append(response.Bodies, batch.Summary.Encoded)

@@ -79,7 +79,7 @@ func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockR
 }
 
 func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.FindBlockRequest, minBatchHeight uint64) (*protocol.BlockProof, error) {
-	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.Chain), newHistoryOptions(minBatchHeight))
+	current, position, err := p.readChainOrPlaceholder(exemptFromLease(ctx, exemptIfStale), protocol.ChainID(request.Chain), newHistoryOptions(minBatchHeight))
 	if err != nil {
 		return nil, err
 	}

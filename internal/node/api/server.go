@@ -109,6 +109,7 @@ func NewServer(config Config) *Server {
 		s.partitions[id].loadEarlierVerifier = s.loadEarlierVerifier
 	}
 	for _, p := range s.partitions {
+		s.startLeaseRenewal(p)
 		unsubscribe := p.replica.Subscribe(p.handleBatch)
 		s.tasks.Go(func() {
 			defer unsubscribe()

@@ -97,7 +97,7 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 // readClosedPeriod returns the end of a statement's period, and the chain at a
 // position after which no batch can fall into the period.
 func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest) (*chain.Chain, *cairnv1.Position, int64, error) {
-	position, err := p.readPosition(ctx, newHistoryOptions(0)) // On a stale node, the wait below fails.
+	position, err := p.readPosition(exemptFromLease(ctx, exemptIfStale), newHistoryOptions(0)) // On a stale node, the wait below fails.
 	err = cmp.Or(err, p.replica.CheckChain(protocol.ChainID(request.Chain)))
 	now := max(position.GetTimestampMs(), time.Now().UnixMilli())
 	to := cmp.Or(request.ToMs, max(now+1, request.FromMs))
@@ -113,7 +113,8 @@ func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.Strea
 	if err != nil {
 		return nil, nil, 0, err
 	}
-	current, position, err := p.readChain(ctx, request.Chain, newHistoryOptions(position.BatchHeight)) // The period may include its opening.
+	// The period may include the opening of the chain.
+	current, position, err := p.readChain(exemptFromLease(ctx, exemptIfStale), request.Chain, newHistoryOptions(position.BatchHeight))
 	return current, position, to, err
 }
 

@@ -213,7 +213,7 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 				case len(response.GetResults()) != len(submissions):
 				case endpoint.Key != s.config.Self.Key:
 					err = s.confirmRefusals(ctx, to, endpoint, request.Submissions, response.Results)
-				case to.routing == cairnv1.Routing_ROUTING_UNSPECIFIED:
+				default:
 					s.recheckHostRefusals(ctx, endpoint, submissions, response.Results)
 				}
 				return response.GetResults(), err

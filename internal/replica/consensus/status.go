@@ -140,3 +140,8 @@ func (m *Machine) Status() Status {
 	}
 	return status
 }
+
+// MayHaveCommittedAbove is false only if the node knows no certificate above height, and has sent no commit vote above it.
+func (m *Machine) MayHaveCommittedAbove(height protocol.BatchHeight) bool {
+	return m.fence.state != FencePassed || m.locks.lock != nil || m.position.Height > height+1 || m.highest.Header.Height > height
+}
