@@ -34,7 +34,7 @@ func readAgreedState[Request, Response any, T interface {
 		} else if err == nil {
 			_, err = c.verifyPosition(ctx, answer.response.GetPosition(), partition, uint64(options.MinBatchHeight))
 		}
-		if attester.IsZero() && !c.LatestEpoch().HasVersion(protocol.Version3) {
+		if attester.IsZero() && !c.LatestEpoch().HasVersion(protocol.Version3) && c.isConfigured(endpoint.Key) {
 			answer.attester = endpoint.Key // Such a network may have nodes that do not attest these reads.
 		}
 		return answer, err
@@ -46,19 +46,41 @@ func readAgreedState[Request, Response any, T interface {
 			})
 		}
 		c.discoverMembers(ctx, partition)
-		for round := range maxAgreementRounds {
-			response, highest, err := collectAgreement(ctx, c, partition, round > 0,
-				func(ctx context.Context, endpoint *nodepool.Endpoint) (stateAnswer[T], error) {
-					return invoke(ctx, endpoint, options)
-				})
-			if !errors.Is(err, errNoAgreement) {
-				return response, err
-			}
-			// The state may change in every batch. Nodes that wait for a future batch all answer from that one.
-			options.MinBatchHeight = max(options.MinBatchHeight, highest) + 1<<(round/roundsPerLead)
-		}
-		return nil, newProofError("%v on the state of partition %d in %d rounds", errNoAgreement, partition, maxAgreementRounds)
+		return repeatUntilAgreement(partition, options.MinBatchHeight, func(minimum BatchHeight, asksAll bool) (T, BatchHeight, error) {
+			options.MinBatchHeight = minimum
+			return collectAgreement(ctx, c, partition, asksAll, func(ctx context.Context, endpoint *nodepool.Endpoint) (stateAnswer[T], error) {
+				return invoke(ctx, endpoint, options)
+			})
+		})
 	})
+}
+
+// repeatUntilAgreement calls collect, which is collectAgreement for a minimum height, while the answers differ.
+//
+// The state may change in every batch. Nodes that wait for a future batch all answer from that one. So each
+// round asks for a batch that leads the latest answer, and the lead grows by twice what a late node has exceeded it by.
+func repeatUntilAgreement[T any](partition PartitionID, minimum BatchHeight, collect func(minimum BatchHeight, asksAll bool) (T, BatchHeight, error),
+) (response T, err error) {
+	var lead BatchHeight
+	round, timelyCount := 0, 0
+	for ; round < maxAgreementRounds && timelyCount < maxTimelyAgreementRounds; round++ {
+		requested := minimum + lead
+		response, highest, err := collect(requested, round > 0)
+		switch {
+		case lead > 1 && errors.Is(err, ErrNotReady): // Batches have become rarer, and the nodes did not wait that long.
+			lead = 0
+		case !errors.Is(err, errNoAgreement):
+			return response, err
+		case lead == 0:
+			lead = 1
+		case highest > requested:
+			lead += 2 * (highest - requested)
+		default:
+			timelyCount++
+		}
+		minimum = max(minimum, highest)
+	}
+	return response, newProofError("%v on the state of partition %d in %d rounds", errNoAgreement, partition, round)
 }
 
 // collectAgreement returns the answer that enough members give. If their answers differ,

@@ -85,12 +85,24 @@ func callAttested[Request, Response any](ctx context.Context, c *Client, endpoin
 		return response, endpoint.Key, err
 	}
 	response, attestation, err := nodepool.CallAttested(ctx, c.network.ID, endpoint, request, method)
-	if endpoint.Key.IsZero() && !cairnv1.ConvertError(err).GetRetryable() {
-		attester = c.identifyAttester(ctx, attestation)
-	} else if attestation.IsSignedBy(endpoint.Key) {
-		attester = endpoint.Key
+	return response, c.findAttester(ctx, endpoint, attestation, err), err
+}
+
+// findAttester returns the attester of callAttested for a call that has ended with err.
+func (c *Client) findAttester(ctx context.Context, endpoint *nodepool.Endpoint, attestation nodepool.Attestation, err error) PublicKey {
+	switch {
+	case endpoint.Key.IsZero() && !cairnv1.ConvertError(err).GetRetryable():
+		return c.identifyAttester(ctx, attestation)
+	case attestation.IsSignedBy(endpoint.Key):
+		return endpoint.Key
+	default:
+		return PublicKey{}
 	}
-	return response, attester, err
+}
+
+// isConfigured reports whether the caller has configured the addresses of key. Discovery, which is not authenticated, adds none to them.
+func (c *Client) isConfigured(key PublicKey) bool {
+	return slices.ContainsFunc(c.config.Nodes, func(node Node) bool { return node.Key == key })
 }
 
 func (c *Client) identifyAttester(ctx context.Context, attestation nodepool.Attestation) PublicKey {
@@ -111,7 +123,7 @@ func (c *Client) identifyAttester(ctx context.Context, attestation nodepool.Atte
 // findVersion1Attester returns the key under which an unsigned chain state of endpoint counts, or zero. Nodes that know
 // only protocol version 1 attest nothing. Discovery is not authenticated, so the caller must have configured the key.
 func (c *Client) findVersion1Attester(endpoint *nodepool.Endpoint) PublicKey {
-	if c.LatestEpoch().HasVersion(protocol.Version2) || !slices.ContainsFunc(c.config.Nodes, func(node Node) bool { return node.Key == endpoint.Key }) {
+	if c.LatestEpoch().HasVersion(protocol.Version2) || !c.isConfigured(endpoint.Key) {
 		return PublicKey{}
 	}
 	return endpoint.Key

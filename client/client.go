@@ -69,6 +69,8 @@ type Client struct {
 	// prunedLookupFailedAt holds, for each partition, when a lookup of a pruned block last failed, in Unix nanoseconds.
 	prunedLookupFailedAt []atomic.Int64
 	openGroups           []partitionGroups
+	// confirmedArchives holds the keys of the discovered archives that f+1 members list.
+	confirmedArchives sync.Map
 	// fetches merges concurrent requests for one block proof or for new epochs.
 	fetches singleflight.Group
 

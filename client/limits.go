@@ -47,10 +47,12 @@ const (
 	maxCreditQueryRetries = 4
 	// maxCreditConfirmations bounds the retries of the confirmation of a credit whose block no node has.
 	maxCreditConfirmations = 4
-	// maxAgreementRounds bounds the attempts of a read whose answers differ. Each further
-	// one asks for a future batch, whose distance doubles after roundsPerLead attempts.
-	maxAgreementRounds = 16
-	roundsPerLead      = 4
+	// maxAgreementRounds bounds the attempts of a read whose answers differ, and
+	// maxTimelyAgreementRounds those of them in which no node was beyond the requested batch.
+	maxAgreementRounds       = 64
+	maxTimelyAgreementRounds = 8
+	// surveyGracePeriod is how long a survey without discovery waits for its last f nodes.
+	surveyGracePeriod = 500 * time.Millisecond
 	// minStatementSources is the number of nodes that must agree on a statement if one of them is an archive.
 	minStatementSources = 2
 	// statementPageRows is the number of a statement's rows under one hash.

@@ -59,19 +59,19 @@ type statementQuery struct {
 	// toMs is 0 until a node has chosen the end of an open period, which is at least minToMs.
 	toMs    atomic.Int64
 	minToMs int64
+	// hasReachableFailure reports a node that may have the period and has failed, for example for overload.
+	hasReachableFailure atomic.Bool
 }
 
-func (q *statementQuery) openStream(ctx context.Context, endpoint *nodepool.Endpoint, skipCount int) (*statementStream, error) {
-	return endpoint.Service.StreamStatement(ctx, &cairnv1.StreamStatementRequest{
-		Chain: uint64(q.chain), FromMs: q.fromMs, ToMs: q.toMs.Load(), SkipRows: uint64(skipCount), Routing: endpoint.SelectRouting(),
-	})
+func (q *statementQuery) buildRequest(routing cairnv1.Routing, skipCount int) *cairnv1.StreamStatementRequest {
+	return &cairnv1.StreamStatementRequest{Chain: uint64(q.chain), FromMs: q.fromMs, ToMs: q.toMs.Load(), SkipRows: uint64(skipCount), Routing: routing}
 }
 
 func (q *statementQuery) streamUnverified(ctx context.Context, visit func([]*cairnv1.StatementRow) error) (period *cairnv1.StatementPeriod, err error) {
 	rowCount := 0
 	err = receiveStream(ctx, q.client, q.partition, StreamOptions{PreferArchives: true}, visit,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*statementStream, error) {
-			return q.openStream(ctx, endpoint, rowCount)
+			return endpoint.Service.StreamStatement(ctx, q.buildRequest(endpoint.SelectRouting(), rowCount))
 		},
 		func(response *cairnv1.StreamStatementResponse) ([]*cairnv1.StatementRow, error) {
 			if period = cmp.Or(period, response.Period); response.Period != nil && !proto.Equal(period, response.Period) {
@@ -87,8 +87,12 @@ func (q *statementQuery) streamUnverified(ctx context.Context, visit func([]*cai
 // statementDigest identifies one node's statement. Every page but the last, which may be empty, has statementPageRows rows.
 type statementDigest struct {
 	source *nodepool.Endpoint
-	// pruned wraps ErrPruned if the node lacks the period.
-	pruned     error
+	// attester is the key that has signed the answer or, for a configured node, its key. Otherwise it is zero.
+	attester PublicKey
+	// isArchive reports a known archive, or an address that can forward to one.
+	isArchive bool
+	// refusal wraps ErrPruned if the node lacks the period, or is its answer to an invalid request.
+	refusal    error
 	period     *cairnv1.StatementPeriod
 	pageHashes []Hash
 	lastPage   []*cairnv1.StatementRow
@@ -107,15 +111,18 @@ func hashRows(rows []*cairnv1.StatementRow) Hash {
 	return Hash(hash.Sum(nil))
 }
 
-// readPages calls visit for each page of the statement of endpoint, from the one at firstIndex.
-func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpoint, firstIndex int, visit func([]*cairnv1.StatementRow) error,
-) (period *cairnv1.StatementPeriod, err error) {
+// readPages calls visit for each page that endpoint returns for request.
+func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.StreamStatementRequest, visit func([]*cairnv1.StatementRow) error,
+) (period *cairnv1.StatementPeriod, attestation nodepool.Attestation, err error) {
 	var rows []*cairnv1.StatementRow
+	var attested *nodepool.AttestedStream
 	err = nodepool.Stream[cairnv1.StreamStatementResponse]{
 		Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*statementStream, error) {
-			return q.openStream(ctx, endpoint, firstIndex*statementPageRows)
+			ctx, attested = nodepool.StartAttestedStream(ctx, q.client.network.ID, request)
+			return endpoint.Service.StreamStatement(ctx, request)
 		},
 		Handle: func(response *cairnv1.StreamStatementResponse) error {
+			attested.AddResponse(response)
 			if period = cmp.Or(period, response.Period); period != nil {
 				q.toMs.CompareAndSwap(0, max(period.ToMs, q.minToMs))
 				if expected := q.toMs.Load(); period.ToMs != expected {
@@ -130,44 +137,72 @@ func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpo
 			return nil
 		},
 	}.Receive(ctx, []*nodepool.Endpoint{endpoint})
+	attestation = attested.ReadAttestation(err)
 	if err == nil && period == nil {
 		err = endpoint.WrapError(newProofError("statement of chain %d has no period", q.chain))
 	}
 	if err != nil {
-		return period, err
+		return period, attestation, err
 	}
-	return period, visit(rows)
+	return period, attestation, visit(rows)
 }
 
-func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.Endpoint) (digest *statementDigest, err error) {
-	digest, isOpen := &statementDigest{source: endpoint}, q.toMs.Load() == 0
-	digest.period, err = q.readPages(ctx, endpoint, 0, func(page []*cairnv1.StatementRow) error {
+func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.Endpoint) (*statementDigest, error) {
+	c, digest := q.client, &statementDigest{source: endpoint}
+	request := q.buildRequest(cairnv1.Routing_ROUTING_LOCAL, 0) // A node must attest only its own history.
+	isProxy := endpoint.Key.IsZero() && c.config.DisableDiscovery
+	if isProxy {
+		request.Routing = endpoint.SelectRouting()
+	}
+	period, attestation, err := q.readPages(ctx, endpoint, request, func(page []*cairnv1.StatementRow) error {
 		digest.pageHashes, digest.lastPage = append(digest.pageHashes, hashRows(page)), page
 		return nil
 	})
-	if isOpen && digest.period != nil && digest.period.ToMs != q.toMs.Load() {
+	if request.ToMs == 0 && period != nil && period.ToMs != q.toMs.Load() {
 		return q.fetchDigest(ctx, endpoint) // Another node has chosen the end.
 	}
-	if errors.Is(err, ErrPruned) {
-		digest.pruned, err = err, nil
+	switch failure := cairnv1.ConvertError(err); {
+	case failure.Is(ErrPruned) || failure.Is(ErrUnknownChain) || failure.Is(ErrInvalidRequest) || failure.Is(ErrPermissionDenied):
+		digest.refusal = endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure))
+		if failure.Is(ErrPruned) {
+			digest.refusal = err // It names the first available batch.
+		}
+	case err != nil:
+		if !failure.Is(ErrUnavailable) && !failure.Is(ErrNotReady) && !failure.Is(ErrNotHosted) && !failure.Is(ErrStopped) {
+			q.hasReachableFailure.Store(true)
+		}
+		return nil, err
 	}
-	return digest, err
+	digest.period, digest.attester = period, endpoint.Key
+	if !isProxy && !c.isConfigured(endpoint.Key) {
+		digest.attester = c.findAttester(ctx, endpoint, attestation, err)
+	}
+	digest.isArchive = isProxy || err == nil && endpoint.Archive && !digest.attester.IsZero() && c.isKnownArchive(ctx, q.partition, digest.attester)
+	if !endpoint.Archive && !digest.attester.IsZero() && !c.isMember(digest.attester) {
+		_, _ = c.SyncEpochs(ctx, 0) // After a failure, the known members still count.
+	}
+	return digest, nil
 }
 
-// findAgreedStatement returns the statement that isConfirmed accepts or, if the
-// validators have pruned the period, that of all the reachable nodes that have it.
+// findAgreedStatement returns the statement that isConfirmed accepts or, if the validators have
+// pruned the period or are unreachable, that of all the reachable nodes that have it.
 func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDigest, error) {
 	c := q.client
 	c.discoverMembers(ctx, q.partition)
 	candidates := c.pool.ListCandidates(q.partition)
 	nodepool.PreferArchives(candidates)
 	// These archives have not answered.
-	archives := slices.DeleteFunc(slices.Clone(candidates), func(endpoint *nodepool.Endpoint) bool { return !q.mayBeArchive(endpoint) })
-	var digests []*statementDigest
-	var pruned, failure error
-	prunedCount := 0
+	archives := slices.DeleteFunc(slices.Clone(candidates), func(endpoint *nodepool.Endpoint) bool {
+		return !endpoint.Archive && (!endpoint.Key.IsZero() || !c.config.DisableDiscovery)
+	})
+	var digests, refusals []*statementDigest
+	var pruned, rejection, failure error
+	countRefusals := func(target error) int {
+		count, _ := c.countSources(refusals, func(other *statementDigest) bool { return errors.Is(other.refusal, target) })
+		return count
+	}
 	isUnanimous := func() bool {
-		return slices.ContainsFunc(digests, func(digest *statementDigest) bool { return q.mayBeArchive(digest.source) }) &&
+		return slices.ContainsFunc(digests, func(digest *statementDigest) bool { return digest.isArchive }) &&
 			!slices.ContainsFunc(digests, func(digest *statementDigest) bool { return !digest.isEqual(digests[0]) })
 	}
 	for answer := range nodepool.CallKeys(ctx, slices.Clone(candidates), minStatementSources, statementHedgeDelay, q.fetchDigest) {
@@ -176,55 +211,77 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 		}
 		digest := answer.Value
 		archives = slices.DeleteFunc(archives, func(other *nodepool.Endpoint) bool { return other.Identity() == digest.source.Identity() })
-		if !digest.source.Archive && !answer.Key.IsZero() && !c.isMember(answer.Key) {
-			_, _ = c.SyncEpochs(ctx, 0) // After a failure, the known members still count.
-		}
-		if digest.pruned == nil {
+		switch {
+		case digest.refusal == nil:
 			digests = append(digests, digest)
 			if q.isConfirmed(digest, digests) {
 				return digest, nil
 			}
-		} else if pruned = digest.pruned; c.isMember(answer.Key) {
-			prunedCount++
+		case errors.Is(digest.refusal, ErrPruned):
+			refusals, pruned = append(refusals, digest), digest.refusal
+		default:
+			refusals, rejection = append(refusals, digest), digest.refusal
+			// Each node has its own credentials file, so others may accept the token.
+			if !errors.Is(rejection, ErrPermissionDenied) && countRefusals(cairnv1.ConvertError(rejection)) > c.LatestEpoch().FaultLimit() {
+				return nil, rejection
+			}
 		}
-		if len(archives) == 0 && prunedCount > c.LatestEpoch().FaultLimit() && isUnanimous() {
+		if len(archives) == 0 && countRefusals(ErrPruned) > c.LatestEpoch().FaultLimit() && isUnanimous() {
 			return digests[0], nil
 		}
 	}
+	// A discovered list may omit the nodes that would contradict an archive. An address without a key may be a validator's.
+	areOthersUnreachable := len(digests) > 0 && digests[0].source.Archive && !q.hasReachableFailure.Load() && (c.config.DisableDiscovery || c.hasConfiguredQuorum())
+	hasEveryAnswer := failure == nil && c.config.DisableDiscovery
 	switch {
-	case ctx.Err() == nil && isUnanimous() && (prunedCount > c.LatestEpoch().FaultLimit() || failure == nil && c.config.DisableDiscovery):
+	case ctx.Err() == nil && isUnanimous() && (countRefusals(ErrPruned) > c.LatestEpoch().FaultLimit() || rejection == nil && (areOthersUnreachable || hasEveryAnswer)):
 		return digests[0], nil
-	case len(digests) > 1 || pruned == nil && failure == nil:
-		return nil, errors.Join(newProofError("the statements of chain %d from %d nodes differ, or are too few to confirm each other", q.chain, len(digests)), failure)
-	case pruned != nil && len(archives) == 0 && len(digests) == 0:
-		return nil, pruned
+	case len(digests) > 1 || cmp.Or(rejection, pruned, failure) == nil:
+		return nil, errors.Join(newProofError("the statements of chain %d from %d nodes differ, or too few of those nodes are in the client's configuration or have signed them",
+			q.chain, len(digests)), failure)
 	case len(digests) == 1:
-		return nil, fmt.Errorf("no other node confirms the statement of %s: %w", digests[0].source.Name, cmp.Or(failure, pruned))
+		return nil, fmt.Errorf("no other node confirms the statement of %s: %w", digests[0].source.Name, cmp.Or(rejection, failure, pruned))
+	case pruned != nil && len(archives) == 0:
+		return nil, cmp.Or(rejection, pruned)
 	default:
-		return nil, cmp.Or(failure, pruned)
+		return nil, cmp.Or(rejection, failure, pruned)
 	}
 }
 
-// mayBeArchive also reports true for an address that can forward to archives which the client does not know.
-func (q *statementQuery) mayBeArchive(endpoint *nodepool.Endpoint) bool {
-	return endpoint.Archive || endpoint.Key.IsZero() && q.client.config.DisableDiscovery
-}
-
-// isConfirmed reports whether the digests that equal candidate are from f+1 members, or from a configured archive
-// and another one or a member. Discovery is not authenticated, so one node could invent several archives.
-func (q *statementQuery) isConfirmed(candidate *statementDigest, digests []*statementDigest) bool {
-	c, archiveCount, memberCount := q.client, 0, 0
-	for _, digest := range digests {
-		source := digest.source
-		switch {
-		case !digest.isEqual(candidate):
-		case c.isMember(source.Key):
-			memberCount++
-		case q.mayBeArchive(source) && (source.Key.IsZero() || slices.ContainsFunc(c.config.Nodes, func(node Node) bool { return node.Key == source.Key })):
-			archiveCount++
+// hasConfiguredQuorum reports whether Config.Nodes has a quorum of the committee.
+func (c *Client) hasConfiguredQuorum() bool {
+	committee, count := c.LatestEpoch(), 0
+	for _, member := range committee.Members {
+		if c.isConfigured(member.Key) {
+			count++
 		}
 	}
-	return archiveCount > 0 && archiveCount+memberCount >= minStatementSources || memberCount >= max(c.newAttesterSet(q.partition).countRequired(), 1)
+	return count >= committee.Quorum()
+}
+
+// countSources returns the numbers of members and of archives with a digest that matches. Each key and each address counts once.
+func (c *Client) countSources(digests []*statementDigest, matches func(*statementDigest) bool) (memberCount, archiveCount int) {
+	keys, addresses := map[PublicKey]bool{}, map[string]bool{}
+	for _, digest := range digests {
+		switch {
+		case !matches(digest) || keys[digest.attester] || addresses[digest.source.Address]:
+			continue
+		case c.isMember(digest.attester):
+			memberCount++
+		case digest.isArchive:
+			archiveCount++
+		default:
+			continue
+		}
+		keys[digest.attester], addresses[digest.source.Address] = !digest.attester.IsZero(), true
+	}
+	return memberCount, archiveCount
+}
+
+// isConfirmed reports whether the digests that equal candidate are from f+1 members, or from a known archive and another one or a member.
+func (q *statementQuery) isConfirmed(candidate *statementDigest, digests []*statementDigest) bool {
+	memberCount, archiveCount := q.client.countSources(digests, candidate.isEqual)
+	return archiveCount > 0 && archiveCount+memberCount >= minStatementSources || memberCount >= max(q.client.newAttesterSet(q.partition).countRequired(), 1)
 }
 
 // streamAgreed reads the statement again, from any nodes, and calls visit for each page that has its hash.
@@ -234,7 +291,7 @@ func (q *statementQuery) streamAgreed(ctx context.Context, pageHashes []Hash, vi
 	index, err := 0, ErrNotHosted
 	for _, endpoint := range candidates {
 		var visitErr error
-		_, err = q.readPages(ctx, endpoint, index, func(page []*cairnv1.StatementRow) error {
+		_, _, err = q.readPages(ctx, endpoint, q.buildRequest(endpoint.SelectRouting(), index*statementPageRows), func(page []*cairnv1.StatementRow) error {
 			if hashRows(page) != pageHashes[index] {
 				return endpoint.WrapError(newProofError("page %d of the statement of chain %d differs from that of other nodes", index, q.chain))
 			}

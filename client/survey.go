@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -42,34 +44,54 @@ func (c *Client) findSurveyedHeight(ctx context.Context, partition PartitionID) 
 	return survey.height.Load(), nil
 }
 
-// runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has
-// applied the batch before it. With DisableDiscovery, the configured nodes that answer suffice.
+// runSurvey asks a quorum, which includes an honest voter of the latest batch. That voter has applied the batch
+// before it. With DisableDiscovery, the configured nodes that answer suffice, and f of them may be silent.
 func (c *Client) runSurvey(ctx context.Context, partition PartitionID) (height uint64, err error) {
-	fetchHeight := func(ctx context.Context, endpoint *nodepool.Endpoint) (uint64, error) {
-		response, err := endpoint.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{
-			Partition: uint32(partition), Options: c.buildReadOptions(endpoint, ReadOptions{}),
-		})
+	type report struct {
+		height   uint64
+		attester PublicKey
+	}
+	fetchHeight := func(ctx context.Context, endpoint *nodepool.Endpoint) (report, error) {
+		request := &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: c.buildReadOptions(endpoint, ReadOptions{})}
+		response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChannels)
 		if err == nil && !c.config.TrustNodes {
 			_, err = c.verifyPosition(ctx, response.Position, partition, 0)
 		}
-		return response.GetPosition().GetBatchHeight(), err
+		if attester.IsZero() && (c.isConfigured(endpoint.Key) || !c.LatestEpoch().HasVersion(protocol.Version3)) {
+			attester = endpoint.Key // Before version 3, a node may not attest its height.
+		}
+		return report{response.GetPosition().GetBatchHeight(), attester}, err
 	}
 	c.discoverMembers(ctx, partition)
-	candidates, memberCount := c.pool.ListCandidates(partition), 0
+	candidates, members := c.pool.ListCandidates(partition), map[PublicKey]bool{}
+	width, identities := c.LatestEpoch().Quorum(), map[nodepool.Identity]bool{}
+	for _, endpoint := range candidates {
+		identities[endpoint.Identity()] = true
+	}
+	silentCount := len(identities)
+	if c.config.DisableDiscovery {
+		width = len(candidates)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	syncEpochs := sync.OnceFunc(func() { _, _ = c.SyncEpochs(ctx, 0) }) // After a failure, the known members still count.
-	for answer := range nodepool.CallKeys(ctx, candidates, c.LatestEpoch().Quorum(), nodepool.ReadHedgeDelay, fetchHeight) {
+	for answer := range nodepool.CallKeys(ctx, candidates, width, nodepool.ReadHedgeDelay, fetchHeight) {
 		if err = answer.Err; err != nil {
 			break
 		}
-		height = max(height, answer.Value+1)
-		if c.config.TrustNodes && !c.isMember(answer.Key) {
+		height = max(height, answer.Value.height+1)
+		attester := answer.Value.attester
+		if c.config.TrustNodes && !attester.IsZero() && !c.isMember(attester) {
 			syncEpochs()
 		}
-		if c.isMember(answer.Key) {
-			memberCount++
+		if c.isMember(attester) {
+			members[attester] = true
 		}
-		if memberCount >= c.LatestEpoch().Quorum() {
+		if len(members) >= c.LatestEpoch().Quorum() {
 			return height, nil
+		}
+		if silentCount--; c.config.DisableDiscovery && silentCount <= c.LatestEpoch().FaultLimit() {
+			time.AfterFunc(surveyGracePeriod, cancel)
 		}
 	}
 	if c.config.DisableDiscovery && height > 0 {
@@ -78,7 +100,7 @@ func (c *Client) runSurvey(ctx context.Context, partition PartitionID) (height u
 	if err == nil {
 		err = ErrNotReady
 	}
-	return 0, fmt.Errorf("%d members reported their height in partition %d, expected %d: %w", memberCount, partition, c.LatestEpoch().Quorum(), err)
+	return 0, fmt.Errorf("%d members reported their height in partition %d, expected %d: %w", len(members), partition, c.LatestEpoch().Quorum(), err)
 }
 
 // raiseMinBatchHeights makes request include the surveyed heights of the partitions in

@@ -88,6 +88,12 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 		writeRead("ListOutbox", request.Options, "%d %d %d %d", request.Chain, request.Limit, request.StartRecipient, request.StartSequence)
 	case *cairnv1.ListChainsRequest:
 		writeRead("ListChains", request.Options, "%d %d %d", request.Partition, request.Limit, request.StartChain)
+	case *cairnv1.GetChannelsRequest: // Only the position is attested.
+		writeRead("GetChannels", request.Options, "%d", request.Partition)
+	case *cairnv1.GetNetworkRequest:
+		t.writeLine("GetNetwork")
+	case *cairnv1.StreamStatementRequest:
+		t.writeLine("StreamStatement %d %d %d %d %d", request.Routing, request.Chain, request.FromMs, request.ToMs, request.SkipRows)
 	default:
 		return t, false
 	}
@@ -99,6 +105,11 @@ func (t transcript) computeDigest(response any, err error) protocol.Hash {
 	if err != nil {
 		response = cairnv1.ConvertError(err)
 	}
+	t.writeResponse(response)
+	return protocol.Hash(t.hash.Sum(nil))
+}
+
+func (t transcript) writeResponse(response any) {
 	writeChain := func(chain *cairnv1.Chain) {
 		t.writeLine("chain %d %d %q", chain.GetId(), chain.GetHeight(), chain.GetBlockHash())
 	}
@@ -138,8 +149,21 @@ func (t transcript) computeDigest(response any, err error) protocol.Hash {
 				c.OutboxMessages, c.Subscribers, c.SubscriptionPolicy, c.ApprovedSubscribers)
 			t.writeLine("quota %d %d %d", c.Quota.GetRecordBytes(), c.Quota.GetUnpaidBytesPerHour(), c.Quota.GetPlaceholdersPerHour())
 		}
+	case *cairnv1.GetChannelsResponse:
+		t.writeLine("position %d", response.Position.GetBatchHeight())
+	case *cairnv1.GetNetworkResponse:
+		for _, node := range response.Nodes {
+			t.writeLine("node %q %t", node.Key, node.Archive)
+		}
+	case *cairnv1.StreamStatementResponse:
+		if period := response.Period; period != nil {
+			t.writeLine("period %d %d", period.ToMs, period.OpeningBalance)
+		}
+		for _, row := range response.Rows {
+			t.writeLine("row %d %d %d %d %t %d %d %d %q %d %x", row.TimestampMs, row.BlockHeight, row.Kind, row.Counterparty,
+				row.Via != nil, row.GetVia(), row.Amount, row.Balance, row.OperationId, row.Leg, row.Reference)
+		}
 	}
-	return protocol.Hash(t.hash.Sum(nil))
 }
 
 // HashAnswer returns a hash of the fields that an attestation covers, of err or else of response.
@@ -147,9 +171,7 @@ func HashAnswer(response any, err error) protocol.Hash {
 	return transcript{sha256.New()}.computeDigest(response, err)
 }
 
-// NewAttester returns the server's interceptor that attests each answer whose request has a nonce.
-// It must be the outermost one, so that it sees what the caller receives.
-func NewAttester(network protocol.Hash, signer protocol.Signer) connect.UnaryInterceptorFunc {
+func newUnaryAttester(network protocol.Hash, signer protocol.Signer) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 			nonce := request.Header().Get(nonceHeader)

@@ -102,6 +102,8 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 const (
 	priorityConnection = iota
 	priorityPruned
+	// priorityArchiveConnection is higher because that archive may have what is pruned.
+	priorityArchiveConnection
 	priorityRefusal
 )
 
@@ -120,7 +122,9 @@ func recordFailure(ctx context.Context, endpoint *Endpoint, err error, remaining
 	case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
 		priority = priorityPruned
 		PreferArchives(remaining)
-	case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE && !endpoint.Archive: // An archive may have what is pruned.
+	case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE && endpoint.Archive:
+		priority = priorityArchiveConnection
+	case cause.Reason == cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE:
 		priority = priorityConnection
 	}
 	if cause.Retryable && ctx.Err() == nil {

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const trueAmount, falseAmount = 250, 70_250
+
+// statementNode returns refusal or else one row with amount, and lists the nodes of network.
+type statementNode struct {
+	discoverableNode
+	amount  uint64
+	refusal cairnv1.ErrorReason
+}
+
+func (n *statementNode) StreamStatement(_ context.Context, request *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	if n.refusal != cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
+		return cairnv1.NewError(n.refusal, "scripted").BuildStatus()
+	}
+	return stream.Send(&cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: request.ToMs}, Rows: []*cairnv1.StatementRow{{Amount: n.amount}}})
+}
+
+func (n *discoverableNode) listNodes(config Config, nodes ...Node) {
+	n.network = &cairnv1.GetNetworkResponse{NetworkId: config.Genesis.Network().ID.String()}
+	for _, node := range nodes {
+		n.network.Nodes = append(n.network.Nodes, apiconv.DescribeNode(node))
+	}
+}
+
+// newStatementConfig has a dead member, two that serve honest, one that serves last, and an archive.
+func newStatementConfig(t *testing.T, honest, last, archive *statementNode) Config {
+	t.Helper()
+	config := newScriptedConfig(t, honest)
+	addScriptedMember(t, &config, last)
+	addScriptedMember(t, &config, archive)
+	committee := &config.Genesis.Committee
+	committee.Members, config.Nodes[4].Archive = committee.Members[:4], true
+	config.TrustNodes, config.DisableDiscovery = false, false
+	for _, node := range []*statementNode{honest, last, archive} {
+		node.listNodes(config, config.Nodes...)
+	}
+	return config
+}
+
+func readStatementAmount(t *testing.T, config Config) (amount uint64, err error) {
+	t.Helper()
+	_, err = newTestClient(t, config).StreamStatement(t.Context(), 1, time.Time{}, time.UnixMilli(5), func(rows []*cairnv1.StatementRow) error {
+		amount = rows[0].Amount
+		return nil
+	})
+	return amount, err
+}
+
+func TestOneValidatorCannotForgeAStatementThroughDiscovery(t *testing.T) {
+	faulty := &statementNode{amount: falseAmount}
+	config := newStatementConfig(t, &statementNode{amount: trueAmount}, faulty, &statementNode{amount: trueAmount})
+	own, alias := config.Nodes[3], config.Nodes[1]
+	alias.Address = strings.Replace(own.Address, "127.0.0.1", "localhost", 1)
+	faulty.listNodes(config, own, alias)
+	amount, err := readStatementAmount(t, Config{Genesis: config.Genesis, Addresses: []string{own.Address}})
+	require.ErrorIs(t, err, ErrInvalidProof, "amount %d", amount)
+
+	for range 8 { // Each client asks a random address for the nodes.
+		amount, err = readStatementAmount(t, Config{Genesis: config.Genesis, Addresses: []string{config.Nodes[1].Address, config.Nodes[2].Address, own.Address}})
+		require.NoError(t, err)
+		require.EqualValues(t, trueAmount, amount)
+	}
+}
+
+func TestDiscoveredArchiveCountsOnlyIfEnoughMembersListIt(t *testing.T) {
+	pruned, lister := &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}
+	config := newStatementConfig(t, pruned, lister, &statementNode{amount: trueAmount})
+	discovering := Config{Genesis: config.Genesis, Addresses: []string{config.Nodes[3].Address}}
+	amount, err := readStatementAmount(t, discovering)
+	require.NoError(t, err)
+	require.EqualValues(t, trueAmount, amount)
+
+	pruned.listNodes(config, config.Nodes[:4]...)
+	_, err = readStatementAmount(t, discovering)
+	require.Error(t, err)
+}
+
+func TestArchiveIsTrustedOnlyIfNoOtherNodeIsReachable(t *testing.T) {
+	for reason, isTrusted := range map[cairnv1.ErrorReason]bool{cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE: true, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED: false} {
+		validator := &statementNode{refusal: reason}
+		_, err := readStatementAmount(t, newStatementConfig(t, validator, validator, &statementNode{amount: trueAmount}))
+		require.Equal(t, isTrusted, err == nil, "%v: %v", reason, err)
+	}
+}
+
+func TestDeadArchiveDoesNotHideTheRefusalOfAStatement(t *testing.T) {
+	for _, reason := range []cairnv1.ErrorReason{
+		cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN, cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED,
+	} {
+		validator := &statementNode{refusal: reason}
+		config := newStatementConfig(t, validator, validator, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE})
+		config.Nodes = slices.Delete(config.Nodes, 0, 1)
+		for range 8 { // The order of the failures varies.
+			_, err := readStatementAmount(t, config)
+			require.Equal(t, reason, cairnv1.ConvertError(err).GetReason(), err)
+		}
+	}
+}
