@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -19,18 +18,10 @@ var (
 	ambiguousCodes = strings.Fields("ALL BAD BAM BAN BOB BOP COP CUP GEL MAD MOP PEN RON RUB SIT SOS TOP TRY")
 	// labelledCurrency matches the value in "Currency: X" and "Currency,X".
 	labelledCurrency = regexp.MustCompile(`(?i)(?:\bcurrency\s*[:=]|^\W*currency"?\s*[,;|\t])[\s",;|]*([^",;|\t\r\n]+)`)
-	// currencyName matches a common name of a currency, after the word that may name its country.
-	currencyName = regexp.MustCompile(`(?i)(?:([\pL.]+)\s+)?\b(dollar|euro|franc|pound|sterling|peso|rupee|yen|yuan|renminbi|krona|kronor|krone|kroner|zloty|forint|lira|ruble|rouble|dirham|dinar|shekel)s?(?:\PL|$)`)
-	// codesByName lists the currencies that each of those names, and each country, can mean.
-	codesByName = map[string]string{
-		"dollar": "USD CAD AUD NZD SGD HKD TWD BBD BMD BND BSD BZD FJD GYD JMD KYD LRD NAD SBD SRD TTD XCD", "euro": "EUR",
-		"franc": "CHF XAF XOF XPF BIF CDF DJF GNF KMF RWF", "pound": "GBP EGP FKP GIP LBP SDG SHP SSP SYP", "sterling": "GBP",
-		"peso": "ARS CLP COP CUP DOP MXN PHP UYU", "rupee": "INR LKR MUR NPR PKR SCR", "yen": "JPY", "yuan": "CNY", "renminbi": "CNY",
-		"krona": "SEK ISK", "kronor": "SEK", "krone": "DKK NOK", "kroner": "DKK NOK", "zloty": "PLN", "forint": "HUF", "lira": "TRY",
-		"ruble": "RUB BYN", "rouble": "RUB BYN", "dirham": "AED MAD", "dinar": "BHD DZD IQD JOD KWD LYD RSD TND", "shekel": "ILS",
-		"us": "USD", "u.s.": "USD", "american": "USD", "canadian": "CAD", "australian": "AUD", "zealand": "NZD", "singapore": "SGD", "kong": "HKD",
-		"swiss": "CHF", "british": "GBP", "egyptian": "EGP", "mexican": "MXN", "indian": "INR", "danish": "DKK", "norwegian": "NOK",
-	}
+	// qualifiedSymbol matches a symbol with the letters of its country, such as "US$" and "$US".
+	qualifiedSymbol = regexp.MustCompile(`\b([A-Za-z]{1,3})(\p{Sc})|(\p{Sc})([A-Za-z]{1,3})\b`)
+	// absentValues stand for an empty cell.
+	absentValues = []string{"", "na", "none", "null"}
 	// currencyHeaders name a column of currencies, whose cells may be empty.
 	currencyHeaders = []string{"ccy", "curr", "währung", "devise", "moneda"}
 	// headerCurrency matches the code or symbol in "Amount (USD)", "amount_usd" and "Amount $".
@@ -42,15 +33,43 @@ func isCurrencyCode(text string) bool {
 	return err == nil && unit.String() == text
 }
 
-// checkCurrency returns an error unless text is the code expected, or its symbol.
+// checkCurrency returns an error unless text is the code expected, its symbol or its name.
 func checkCurrency(text, expected string) error {
-	if strings.EqualFold(text, expected) {
-		return nil
-	}
-	if unit, err := currency.ParseISO(expected); err == nil && text == fmt.Sprint(currency.NarrowSymbol(unit)) {
+	if strings.EqualFold(text, expected) || isSymbolOf(text, expected) || slices.Contains(parseCurrencyName(text), expected) {
 		return nil
 	}
 	return fmt.Errorf("the currency is %.40q, expected the network's %s", text, expected)
+}
+
+func isSymbolOf(text, code string) bool {
+	unit, err := currency.ParseISO(code)
+	if err != nil {
+		return false
+	}
+	symbol := fmt.Sprint(currency.NarrowSymbol(unit))
+	if text == symbol || text == fmt.Sprint(currency.Symbol(unit)) {
+		return true
+	}
+	match := qualifiedSymbol.FindStringSubmatch(text)
+	return match != nil && match[0] == text && strings.HasPrefix(code, strings.ToUpper(match[1]+match[4])) && strings.HasSuffix(symbol, match[2]+match[3])
+}
+
+// parseCurrencyName returns the codes that text can mean. It returns nil unless all of text names a currency.
+func parseCurrencyName(text string) []string {
+	const maxWordCount = 4 // "Trinidad and Tobago dollars"
+	words, names := titleWord.FindAllString(text, -1), findCurrencyNames(text)
+	if len(words) == 1 && len(names) == 0 {
+		return findCodes(codesByAmbiguousName, words[0]) // A cell has no context.
+	}
+	if len(names) == 0 || len(words) > maxWordCount {
+		return nil
+	}
+	last := names[len(names)-1]
+	hasCountry := strings.Contains(last.text, " ")
+	if !strings.HasSuffix(last.text, words[len(words)-1]) || !hasCountry && len(names) < len(words) {
+		return nil
+	}
+	return last.codes
 }
 
 // checkTitleCurrency returns an error if a line above the header names a currency other than expected.
@@ -58,24 +77,22 @@ func checkTitleCurrency(title, expected string) error {
 	if expected == "" {
 		return nil
 	}
-	if unit, err := currency.ParseISO(expected); err == nil {
-		if symbol := fmt.Sprint(currency.NarrowSymbol(unit)); strings.ContainsAny(symbol, "$£") {
-			title = strings.ReplaceAll(title, symbol, " "+expected+" ") // "R$" is not "$".
-		}
-	}
-	stated := slices.DeleteFunc(titleToken.FindAllString(title, -1), func(token string) bool { return !isUnambiguousCurrency(token) })
+	var stated []string
+	title = qualifiedSymbol.ReplaceAllStringFunc(title, func(symbol string) string {
+		stated = append(stated, symbol)
+		return " " + expected + " "
+	})
+	stated = append(stated, slices.DeleteFunc(titleToken.FindAllString(title, -1), func(token string) bool { return !isUnambiguousCurrency(token) })...)
 	for _, match := range titleCurrency.FindAllStringSubmatch(title, -1) {
 		if isCurrencyCode(match[1]) {
 			stated = append(stated, match[1])
 		}
 	}
-	title = currencyName.ReplaceAllStringFunc(title, func(name string) string {
-		match := currencyName.FindStringSubmatch(strings.ToLower(name))
-		if match == nil || !slices.Contains(strings.Fields(cmp.Or(codesByName[match[1]], codesByName[match[2]])), expected) {
-			stated = append(stated, strings.TrimSpace(name))
+	for _, name := range findCurrencyNames(title) {
+		if !slices.Contains(name.codes, expected) {
+			stated = append(stated, name.text)
 		}
-		return " " + expected + " "
-	})
+	}
 	for _, match := range labelledCurrency.FindAllStringSubmatch(title, -1) {
 		tokens := titleToken.FindAllString(match[1], -1)
 		if len(tokens) > 0 && !slices.ContainsFunc(tokens, func(token string) bool { return checkCurrency(token, expected) == nil }) {
@@ -115,7 +132,7 @@ func splitHeaderCurrency(field, expected string) (name, unit string) {
 }
 
 // unknownColumn is a column that the caller does not read. It states the currency of each
-// row if its name says so or, whatever its name, if it holds only ISO 4217 codes and currency symbols.
+// row if its name says so or, whatever its name, if it holds only the codes, symbols and names of currencies.
 type unknownColumn struct {
 	index int
 	name  string
@@ -123,6 +140,18 @@ type unknownColumn struct {
 	hasOtherValues bool
 	// foreignCurrency is the error of the first row with another code than the expected one.
 	foreignCurrency error
+}
+
+// isCurrencyValue reports whether text is a code, symbol or name of a currency, or several, as in "USD ($)".
+func isCurrencyValue(text string) bool {
+	if isCurrencyCode(text) || parseCurrencyName(text) != nil {
+		return true
+	}
+	if strings.ContainsAny(text, "0123456789") {
+		return false
+	}
+	tokens := titleToken.FindAllString(qualifiedSymbol.ReplaceAllString(strings.ReplaceAll(text, " $", "$"), " $$ "), -1)
+	return len(tokens) > 0 && !slices.ContainsFunc(tokens, func(token string) bool { return !isUnambiguousCurrency(token) })
 }
 
 func (c *unknownColumn) isNamedCurrency() bool {
@@ -137,8 +166,8 @@ func (c *unknownColumn) checkRow(row *Row, expected string) error {
 	case text == "" || strings.EqualFold(text, expected):
 	case slices.Contains(currencyHeaders, normalizeName(c.name)):
 		return checkCurrency(text, expected)
-	case checkCurrency(text, expected) == nil:
-	case !isCurrencyCode(text) && !isUnambiguousCurrency(text):
+	case checkCurrency(text, expected) == nil || slices.Contains(absentValues, normalizeName(text)) && !currencySymbol.MatchString(text):
+	case !isCurrencyValue(text):
 		c.hasOtherValues, c.foreignCurrency = true, nil
 	case c.foreignCurrency == nil:
 		c.foreignCurrency = fmt.Errorf("line %d: %w; delete column %q if it is not a currency", row.Line, checkCurrency(text, expected), c.name)

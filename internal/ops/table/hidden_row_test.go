@@ -54,3 +54,28 @@ func TestTitlesWithCurrencyNamesAndRowsOfUnknownLayouts(t *testing.T) {
 	require.NoError(t, checkTitleCurrency("Currency: $, monthly", "USD"))
 	require.Error(t, checkTitleCurrency("Amounts in US dollars", "CAD"))
 }
+
+func TestExtraColumnWithAForeignSymbolOrNameIsRefused(t *testing.T) {
+	for _, value := range []string{"US$", "US $", "R$", "$US", "USD ($)", "US dollars", "Dollar", "South African rand", "Naira", "zł", "kr."} {
+		require.ErrorContains(t, readAmounts("to,amount,unit\n2,5,"+value+"\n3,5,n/a\n4,5,-\n", 2), "line 2: the currency is", value)
+	}
+	for _, values := range [][2]string{{"Euro", "€"}, {"Jane Sterling", "Jane Sterling"}, {"Sterling", "Smith"}, {"Mark", "Mark"}, {"$5 bonus", "$5 bonus"}} {
+		require.NoError(t, readAmounts("to,amount,note\n2,5,"+values[0]+"\n3,5,"+values[1]+"\n", 2), values)
+	}
+}
+
+func TestCurrencyNamesInTitlesAreToldFromOtherNames(t *testing.T) {
+	for _, title := range []string{
+		"Amounts in naira", "Kwanza payroll", "Payroll (rand)", "Salaries in Brazilian real", "Paid in won", "Sterling payroll", "Sterling March Payroll",
+		"Sterling Logistics payroll in sterling", "Payroll in Sterling Acme Ltd",
+	} {
+		require.ErrorContains(t, checkTitleCurrency(title, "EUR"), "the currency is", title)
+	}
+	for _, title := range []string{"Sterling Logistics payroll", "DOLLAR GENERAL PAYROLL", "Franc & Sons", "Prepared by Jane Sterling", "Real Madrid", "Paid in real time", "Mark", "Dong Li"} {
+		require.NoError(t, checkTitleCurrency(title, "EUR"), title)
+	}
+	for title, isAccepted := range map[string]bool{"In US$": true, "In $": true, "In U.S. dollars": true, "In A$": false, "In R$": false, "In Jamaican dollars": false} {
+		require.Equal(t, isAccepted, checkTitleCurrency(title, "USD") == nil, title)
+	}
+	require.NoError(t, checkTitleCurrency("Amounts in R$ (reais)", "BRL"))
+}
