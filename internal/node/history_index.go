@@ -19,7 +19,7 @@ func (n *node) openHistoryIndexes() map[protocol.PartitionID]*history.Index {
 	for index := 0; err == nil && index < len(n.partitionIDs); index++ {
 		id := n.partitionIDs[index]
 		config := history.Config{
-			Options: n.tuning.HistoryIndex, Partition: id, Verifier: n.verifier, Files: files, Directory: files.PathJoin(path, fmt.Sprintf("partition-%d", id)),
+			Options: n.tuning.HistoryIndex, Partition: id, Verifier: n.verifier, Files: files, Directory: files.PathJoin(path, formatIndexDirectory(id)),
 			Signer: n.signer, IsArchive: func(key protocol.PublicKey) bool {
 				return slices.Contains(listArchives(n.addresses.listNodes(), id), key)
 			},
@@ -40,6 +40,8 @@ func (n *node) openHistoryIndexes() map[protocol.PartitionID]*history.Index {
 	}
 	return indexes
 }
+
+func formatIndexDirectory(id protocol.PartitionID) string { return fmt.Sprintf("partition-%d", id) }
 
 func (n *node) uploadIndexParts() {
 	var failures error

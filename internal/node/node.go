@@ -70,6 +70,8 @@ type node struct {
 	// savedStatementCount is the number of the verifier's resume statements that are durable.
 	savedStatementCount int
 	hasDiscardedBatch   atomic.Bool
+	// forkHeights passes the result of findForks to the next start of the services.
+	forkHeights map[protocol.PartitionID]protocol.BatchHeight
 	// hasWithdrawn is the latest value of reservations.IsDraining that the replicas were told.
 	hasWithdrawn bool
 	// replicas is nil while the data directory is being opened, and if that failed.
@@ -101,6 +103,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 	// The clock outlasts a repair, which must not make the node accept a step of the wall clock.
 	var processClock *clock.Clock
 	submitted := &submittedStatements{lostDisk: map[protocol.PublicKey]*protocol.LostDiskStatement{}}
+	forkHeights := map[protocol.PartitionID]protocol.BatchHeight{}
 	for repairCount := 0; ; {
 		n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{}), repairCount: repairCount}
 		if err := n.loadFiles(); err != nil {
@@ -110,7 +113,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 			n.tuning.Runtime.configureGoRuntime()
 			processClock = clock.New(n.faults.Settings().WallClockOffset)
 		}
-		n.clock, n.submitted = processClock, submitted
+		n.clock, n.submitted, n.forkHeights = processClock, submitted, forkHeights
 		n.warnings.setWarning(warningStorage, storageFailure)
 		if err := n.runServices(ctx); errors.Is(err, errRepairNeeded) {
 			repairCount++
@@ -272,6 +275,9 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		}
 		if err := n.applyResumeStatements(); err != nil {
 			return err
+		}
+		if n.findForks() {
+			return errRollbackNeeded
 		}
 		if cause := n.findRepairableCorruption(); cause != nil {
 			n.logger.Error("restarting to rebuild a corrupt store", "error", cause, "repair", n.repairCount+1, "max_repairs", maxRepairs)

@@ -58,15 +58,19 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		PartitionCount: len(n.partitionIDs), CoreCount: coreCount, MemoryBytes: int64(n.config.MemoryLimit),
 		CountBulkBytes: set.transport.CountBulkBytes, GetSpareCores: n.cpuMeter.getSpareCores,
 	})
+	if err := n.removeForkedIndexes(directory); err != nil {
+		return nil, err
+	}
 	set.Host, err = host.Open(host.Config{
 		Genesis: n.genesis, Accounts: genesis.IterateFile(n.config.AccountsFile), Verifier: n.verifier, Partitions: n.partitionIDs,
-		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget,
+		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget, ForkHeights: n.forkHeights,
 		RecoveryConcurrency: int(n.config.MemoryLimit / memoryPerRecoveryBytes),
 		ConfigureReplica:    func(config *replica.Config) error { return n.configureReplica(set, config) },
 	})
 	if err != nil {
 		return nil, err
 	}
+	clear(n.forkHeights)
 	for index, opened := range set.ListReplicas() {
 		partition := n.partitionIDs[index]
 		set.partitions[partition] = hostedPartition{set.partitions[partition].loop, opened}

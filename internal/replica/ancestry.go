@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"
 )
@@ -92,4 +94,24 @@ func (r *Replica) fetchAncestors() {
 	if source, heights, isDue := r.ancestry.StartRequest(height, r.config.Loop.Now()); isDue {
 		peerSource{r, source}.requestRange(heights)
 	}
+}
+
+// selectLinkedBatches removes from certificates, the verified batches that follow the log, those below the pivot
+// that only a retired committee vouches for. It then starts to authenticate them by parent hashes.
+func (r *Replica) selectLinkedBatches(certificates []*protocol.Certificate) []*protocol.Certificate {
+	next, pivot := r.log.NextHeight(), r.startup.pivot
+	if len(certificates) == 0 || next > pivot.Header.Height ||
+		certificates[len(certificates)-1].Header.Epoch >= max(pivot.Header.Epoch, r.machine.HighestCertificate().Header.Epoch) {
+		return certificates
+	}
+	for index, certificate := range slices.Backward(certificates) {
+		if header := &certificate.Header; header.Height >= next && (*header == pivot.Header || r.ancestry.ContainsHeader(header)) {
+			return certificates[:index+1]
+		}
+	}
+	if anchor := r.ancestry.Anchor; anchor == nil || anchor.Height < next {
+		r.ancestry.SetAnchor(&pivot.Header)
+	}
+	r.ancestry.batchHeight = next
+	return nil
 }

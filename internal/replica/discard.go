@@ -38,13 +38,18 @@ func RemoveDiscardedBatches(config *Config) error {
 		}
 		config.Recovered.VotingState = nil
 	}
+	return removeSavepointsFrom(config.Store, firstDiscarded)
+}
+
+// removeSavepointsFrom returns store to the savepoint before index. It does nothing if index is negative.
+func removeSavepointsFrom(store *storage.PartitionStore, index int) error {
 	switch {
-	case firstDiscarded < 0:
+	case index < 0:
 		return nil
-	case firstDiscarded == 0:
-		return config.Store.DeleteAll()
+	case index == 0:
+		return store.DeleteAll()
 	}
-	return config.Store.CommitRestore(savepoints[firstDiscarded-1], nil)
+	return store.CommitRestore(store.ListSavepoints()[index-1], nil)
 }
 
 // findRetainedHeight returns the height at which the disk of config must end, if it has passed that in a discarded history.

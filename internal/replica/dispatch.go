@@ -44,6 +44,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.handleRangeRequest(from, content.heights)
 	case *rangeResponse:
 		r.ancestry.HandleResponse(from, content.last, content.batches, r.config.Loop.Now())
+		r.fork.HandleResponse(from, content.last, content.batches, r.config.Loop.Now())
 		r.refiller.handleResponse(peerSource{r, from}, content.last, content.batches)
 	case *archivedNotice:
 		r.handleArchivedNotice(from, content)

@@ -23,6 +23,7 @@ type catchUp struct {
 	fetcher  *catchup.Fetcher
 	server   *catchup.Server
 	ancestry ancestryState
+	fork     forkSearch
 }
 
 func (r *Replica) newCatchUp() catchUp {
@@ -36,7 +37,10 @@ func (r *Replica) newCatchUp() catchUp {
 		},
 		Send: func(to protocol.PublicKey, payload []byte) { r.sendMessage(to, peer.LaneBatches, payload) },
 	}
-	return catchUp{config, catchup.NewFetcher(config), catchup.NewServer(config), ancestryState{AncestryFetcher: catchup.NewAncestryFetcher(config)}}
+	return catchUp{
+		config, catchup.NewFetcher(config), catchup.NewServer(config),
+		ancestryState{AncestryFetcher: catchup.NewAncestryFetcher(config)}, forkSearch{AncestryFetcher: catchup.NewAncestryFetcher(config)},
+	}
 }
 
 func (r *Replica) getTargetCertificate() *protocol.Certificate {
@@ -45,9 +49,10 @@ func (r *Replica) getTargetCertificate() *protocol.Certificate {
 
 // fetchMissingBatches requests the batches between the log and the highest known certificate.
 func (r *Replica) fetchMissingBatches() {
+	r.continueForkSearch()
 	r.fetchAncestors()
 	fetcher, now := r.fetcher, r.config.Loop.Now()
-	if r.startup.pivot == nil || r.log.NextHeight() > r.getTargetCertificate().Header.Height {
+	if r.startup.pivot == nil || r.fork.isRefuted || r.log.NextHeight() > r.getTargetCertificate().Header.Height {
 		fetcher.RecordProgress()
 		if r.startup.isRestoring && r.ledger != nil {
 			r.stateSync.CancelRestore()
@@ -98,7 +103,7 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *catchup
 		if err != nil {
 			r.reportInvalidMessage(from, err)
 		}
-		appendedBytes := r.appendFetchedBatches(certificates, response.Batches)
+		appendedBytes := r.appendFetchedBatches(r.selectLinkedBatches(certificates), response.Batches)
 		// The log retains no body whose certificate it has.
 		r.log.RunWhenDurable(func() { peer.ReleasePayload(payload) })
 		if appendedBytes > 0 {

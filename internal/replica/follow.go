@@ -71,7 +71,7 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 	batch.RecordsProgress = r.config.RecordProgress != nil && r.machine.ShouldRecordBatch(height)
 	err := r.log.Append(batch, pivot)
 	switch executed := r.candidates.byHash[batch.HeaderHash]; {
-	case errors.Is(err, batchlog.ErrRetiredEpoch):
+	case err != nil && r.suspectFork(&batch.Certificate.Header), errors.Is(err, batchlog.ErrRetiredEpoch):
 	case err != nil && height <= pivot.Height:
 		r.discardLog(err)
 	case err != nil:

@@ -97,7 +97,9 @@ func (r *Replica) stopPartition(cause error) {
 func (r *Replica) isParticipating() bool { return r.stage == stageParticipating }
 
 // isServing reports whether the ledger has also reached the height of the signing fence (P5).
-func (r *Replica) isServing() bool { return r.isParticipating() && r.machine.CanServeReads() }
+func (r *Replica) isServing() bool {
+	return r.isParticipating() && r.machine.CanServeReads() && !r.fork.isRefuted
+}
 
 func (r *Replica) checkServing() error {
 	if r.failure == nil && !r.isServing() {

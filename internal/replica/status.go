@@ -42,7 +42,9 @@ type Status struct {
 	// StoredHeight is the last batch that is known to be in a history store. It is nil without a store.
 	StoredHeight *protocol.BatchHeight
 	// ArchivedHeight is the height up to which the log is not needed as history.
-	ArchivedHeight    protocol.BatchHeight
+	ArchivedHeight protocol.BatchHeight
+	// ForkHeight, if not nil, is the last batch before those that retired keys have certified. See RemoveForkedBatches.
+	ForkHeight        *protocol.BatchHeight
 	PendingOperations int
 	// Equivocations counts the conflicting proposals and votes received.
 	Equivocations     uint64
@@ -80,11 +82,12 @@ func (r *Replica) publishStatus() {
 	status := &Status{
 		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
 		PendingOperations: r.mempool.CountOperations(), Equivocations: r.equivocationCount, Traffic: r.traffic,
-		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.machine.Err(), r.checkNextBatchAvailable()),
+		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.checkFork(), r.machine.Err(), r.checkNextBatchAvailable()),
+		ForkHeight: r.getForkHeight(),
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()
 	status.IntactRanges, status.MissingRanges = r.listLogRanges()
-	if r.config.Archive && r.isTipInRetiredEpoch() {
+	if r.config.Archive && r.isTipInRetiredEpoch() || r.fork.isRefuted {
 		status.IntactRanges = nil
 	}
 	status.StoredHeight, status.ArchiveCount = r.findStoredHeight(), r.retention.archiveCount

@@ -32,6 +32,8 @@ type Config struct {
 	RestoreBudget *statesync.Budget
 	// RecoveryConcurrency is the number of partitions whose files are recovered at once. Up to 1, their order is deterministic.
 	RecoveryConcurrency int
+	// ForkHeights holds each replica.Status.ForkHeight that the previous replicas of the process have reported.
+	ForkHeights map[protocol.PartitionID]protocol.BatchHeight
 	// Faults may be nil.
 	Faults *fault.Injector
 	// ConfigureReplica sets the fields that the others do not determine: the loop, the signer,
@@ -109,6 +111,11 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 	}
 	if err := replica.RemoveDiscardedBatches(&config); err != nil {
 		return nil, err
+	}
+	if height, isForked := shared.ForkHeights[partition]; isForked {
+		if err := replica.RemoveForkedBatches(&config, height); err != nil {
+			return nil, err
+		}
 	}
 	if err := shared.ConfigureReplica(&config); err != nil {
 		return nil, err

@@ -16,7 +16,16 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 		return fmt.Errorf("certificate of height %d is for partition %d", header.Height, header.Partition)
 	}
 	received := hashCertificate(certificate)
-	conflicts := m.hasConflict(received)
+	refutesTip := header.RefutesEarlierEpoch(&m.tip.Header) && !m.isRetired(header.Epoch)
+	conflicts := !refutesTip && m.hasConflict(received)
+	if refutesTip && m.GetRefutation() == nil {
+		switch err := m.config.Verifier.VerifyCertificate(certificate); {
+		case errors.Is(err, protocol.ErrUnknownEpoch):
+			m.requestEpochs(from)
+		case err == nil:
+			m.refutation = new(*header)
+		}
+	}
 	if !conflicts && !m.supersedesHighest(header) {
 		if body := m.buffer.findOvertakenBody(received); body != nil && header.Epoch == m.highest.Header.Epoch && m.config.Verifier.VerifyCertificate(certificate) == nil {
 			m.outputCertified(Certified{Certificate: certificate, HeaderHash: received.hash, Body: body, Source: from})
@@ -38,6 +47,15 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 		m.raiseHighest(from, received)
 	}
 	return nil
+}
+
+// GetRefutation returns a certified header of the current committee that shows
+// that retired keys have certified the tip, or nil. The driver must then discard the tip.
+func (m *Machine) GetRefutation() *protocol.Header {
+	if m.refutation == nil || m.refutation.Epoch+1 < m.getLatestEpoch() {
+		return nil
+	}
+	return m.refutation
 }
 
 // isCommitSkippable limits the signature checks of a node that is still restoring

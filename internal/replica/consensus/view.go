@@ -29,8 +29,10 @@ type view struct {
 	// tip is the last applied batch, and highest the last known to be certified.
 	// The node signs only at the height above tip, and only while the two are equal.
 	tip, highest *hashedCertificate
-	position     Position
-	committee    *committee
+	// refutation is a certified header of a later epoch whose history does not contain tip, or nil.
+	refutation *protocol.Header
+	position   Position
+	committee  *committee
 	// leader leads the round, and proposalHash is the header hash that it proposed, or zero.
 	leader       protocol.MemberIndex
 	proposalHash protocol.Hash

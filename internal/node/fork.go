@@ -1,0 +1,38 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// findForks reports whether the services must restart, to remove batches that retired keys have certified.
+func (n *node) findForks() bool {
+	// After a failed write, a restart of the services would resume a stopped chain (P3).
+	if set := n.replicas.Load(); set == nil || set.directory.HasFailedWrite() {
+		return false
+	}
+	for _, hosted := range n.listPartitions() {
+		if status := hosted.replica.Status(); status.ForkHeight != nil {
+			n.logger.Error("restarting to set aside the batches that retired keys have certified",
+				"partition", status.Partition, "last_shared_height", *status.ForkHeight)
+			n.forkHeights[status.Partition] = *status.ForkHeight
+		}
+	}
+	return len(n.forkHeights) > 0
+}
+
+// removeForkedIndexes durably deletes the history index of each partition in forkHeights. The archive rebuilds it.
+func (n *node) removeForkedIndexes(directory *storage.Directory) error {
+	if !n.config.Archive || len(n.forkHeights) == 0 {
+		return nil
+	}
+	files, path, err := directory.PrepareHistoryIndex()
+	if err != nil {
+		return err
+	}
+	for id := range n.forkHeights {
+		err = errors.Join(err, files.RemoveAll(files.PathJoin(path, formatIndexDirectory(id))))
+	}
+	return errors.Join(err, syncPath(path))
+}

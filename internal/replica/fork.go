@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/batchlog"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// forkSearchIntervals is the number of maintenance intervals without a source after which a validator gives up its whole refuted log.
+const forkSearchIntervals = 20
+
+// forkSearch finds the last batch that the log shares with the history of the current committee, after retired keys may have
+// certified another. It follows parent hashes down from that committee's certificate. See docs/internals/bootstrap.md#forks.
+type forkSearch struct {
+	*catchup.AncestryFetcher
+	// isActive is set while the log is compared with the chain, from nextHeight downward.
+	isActive   bool
+	nextHeight protocol.BatchHeight
+	// isRefuted reports that the replica is known to hold a batch or a pivot of another history.
+	isRefuted bool
+	isReading bool
+	// progressTime is the last time at which a source was left to ask.
+	progressTime time.Time
+	// sharedHeight is the result for a refuted replica.
+	sharedHeight *protocol.BatchHeight
+}
+
+// findRefutation returns a header of the current committee whose history cannot contain the replica's, or nil.
+func (r *Replica) findRefutation() *protocol.Header {
+	if header := r.machine.GetRefutation(); header != nil {
+		return header
+	}
+	highest := &r.machine.HighestCertificate().Header
+	for _, known := range [...]*protocol.Certificate{r.log.Tip(), r.startup.pivot} {
+		if known != nil && highest.RefutesEarlierEpoch(&known.Header) && r.isCommitteeCurrent(highest) {
+			return highest
+		}
+	}
+	return nil
+}
+
+// suspectFork handles a certified batch that does not extend the log. It reports false
+// unless the log ends in a retired epoch, so that either of the two may be forged.
+func (r *Replica) suspectFork(header *protocol.Header) bool {
+	tip, highest, search := r.log.Tip(), &r.machine.HighestCertificate().Header, &r.fork
+	if tip == nil || header.Parent == tip.Header.ComputeHash() || tip.Header.Epoch >= highest.Epoch || !r.isCommitteeCurrent(highest) {
+		return false
+	}
+	if !search.isActive && header.Epoch >= tip.Header.NextEpoch() {
+		r.startForkSearch(highest)
+	}
+	return true
+}
+
+func (r *Replica) startForkSearch(anchor *protocol.Header) {
+	search, last := &r.fork, r.log.NextHeight()-1
+	if search.Anchor == nil || search.Anchor.Height < min(last, anchor.Height) || !r.isCommitteeCurrent(search.Anchor) {
+		search.SetAnchor(anchor)
+	}
+	search.isActive, search.nextHeight, search.progressTime = true, min(last, search.Anchor.Height), r.config.Loop.Now()
+}
+
+// continueForkSearch runs after each task.
+func (r *Replica) continueForkSearch() {
+	search := &r.fork
+	if search.sharedHeight != nil || search.isReading {
+		return
+	}
+	if search.Anchor != nil && (!r.isCommitteeCurrent(search.Anchor) || !search.isRefuted && r.log.NextHeight() > search.Anchor.Height+1) {
+		search.SetAnchor(nil)
+		*search = forkSearch{AncestryFetcher: search.AncestryFetcher}
+	}
+	if refutation := r.findRefutation(); refutation != nil && !search.isRefuted {
+		r.config.Logger.Error("retired keys have certified batches of this node; searching for the last shared batch",
+			"epoch", refutation.Epoch, "height", refutation.Height)
+		search.isRefuted = true
+		search.SetAnchor(refutation)
+		r.startForkSearch(refutation)
+	}
+	switch {
+	case !search.isActive || r.log.IsResetting() || r.log.DurableHeight() < search.nextHeight:
+	case search.nextHeight == 0 || !r.config.Archive && search.nextHeight < r.log.FirstHeight() || r.isForkSearchAbandoned():
+		r.finishForkSearch(0)
+	case search.HasHeight(search.nextHeight):
+		r.compareLoggedBatches()
+	default:
+		lowest := search.nextHeight - min(search.nextHeight, catchup.MaxBatches)
+		if source, heights, isDue := search.StartRequest(lowest, r.config.Loop.Now()); isDue {
+			peerSource{r, source}.requestRange(heights)
+		}
+	}
+}
+
+// compareLoggedBatches compares the readable batches from nextHeight downward, as far as the chain reaches.
+func (r *Replica) compareLoggedBatches() {
+	search := &r.fork
+	chain, height := search.HeaderChain, search.nextHeight
+	var isShared, isDifferent bool
+	var err error
+	search.isReading = true
+	r.offloadTask(func() {
+		for ; height > 0 && chain.HasHeight(height); height-- {
+			err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, _ []byte) error {
+				isShared = chain.ContainsHeader(&certificate.Header)
+				isDifferent = isDifferent || !isShared
+				return nil
+			})
+			if isShared || storage.IsTransient(err) {
+				return
+			}
+		}
+	}, func() {
+		search.nextHeight, search.isRefuted = height, search.isRefuted || isDifferent
+		if storage.IsTransient(err) {
+			r.config.Loop.Schedule(readRetryDelay, func() { search.isReading = false })
+			return
+		}
+		search.isReading = false
+		if isShared {
+			r.finishForkSearch(height)
+		}
+	})
+}
+
+// isForkSearchAbandoned reports that no peer has the batches that would link a refuted validator's
+// log, so that none of it can be trusted. An archive waits for them.
+func (r *Replica) isForkSearchAbandoned() bool {
+	search, now := &r.fork, r.config.Loop.Now()
+	if !search.isRefuted || !search.HasFailed() {
+		search.progressTime = now
+	}
+	return !r.config.Archive && now.Sub(search.progressTime) > forkSearchIntervals*r.options.MaintenanceInterval
+}
+
+func (r *Replica) finishForkSearch(sharedHeight protocol.BatchHeight) {
+	r.fork.isActive = false
+	if r.fork.isRefuted {
+		r.fork.sharedHeight = &sharedHeight
+		r.publishStatus()
+	}
+}
+
+// checkFork returns an error while the replica holds batches of another history.
+func (r *Replica) checkFork() error {
+	switch search := &r.fork; {
+	case !search.isRefuted:
+		return nil
+	case search.sharedHeight == nil:
+		return fmt.Errorf("partition %d holds batches that retired keys have certified, and needs batch %d from a peer to find the first",
+			r.config.Partition, search.nextHeight+1)
+	case r.config.History != nil:
+		return fmt.Errorf("retired keys have certified the batches of partition %d after %d, which this archive may have uploaded: "+
+			"remove them from its history stores, and replace its disk", r.config.Partition, *search.sharedHeight)
+	default:
+		return fmt.Errorf("retired keys have certified the batches of partition %d after %d", r.config.Partition, *search.sharedHeight)
+	}
+}
+
+// getForkHeight returns Status.ForkHeight. A history store would return the removed batches at the next start.
+func (r *Replica) getForkHeight() *protocol.BatchHeight {
+	if r.config.History != nil {
+		return nil
+	}
+	return r.fork.sharedHeight
+}
+
+// RemoveForkedBatches returns the log and the store of config to the batch that an earlier Replica has reported as Status.ForkHeight.
+// It must precede New, and any other use of them. The log changes last, so after a crash the next Replica finds the fork again.
+func RemoveForkedBatches(config *Config, forkHeight protocol.BatchHeight) error {
+	firstForked := slices.IndexFunc(config.Store.ListSavepoints(), func(savepoint *storage.Savepoint) bool { return savepoint.Height() > forkHeight })
+	if err := removeSavepointsFrom(config.Store, firstForked); err != nil {
+		return err
+	}
+	config.Recovered.VotingState = nil
+	return batchlog.DiscardBatchesAfter(config.Log, forkHeight)
+}

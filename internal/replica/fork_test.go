@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/catchup"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// receiveForgedBatch answers a fetch of n with an empty batch that the committee of epoch 0 has certified.
+func (n *testNode) receiveForgedBatch(header protocol.Header) {
+	c := n.cluster
+	batch := c.committee.CertifyBatch(header, &protocol.Body{})
+	response := &catchup.Response{From: header.Height, Batches: []catchup.Batch{{Certificate: codec.Encode(batch.Certificate), Body: batch.Summary.Encoded}}}
+	n.fetcher.StartRequest(header.Height, true, c.Now())
+	n.HandleMessage(n.fetcher.Source(), peer.LaneBatches, encodeMessage(kindBatchResponse, response))
+	c.RunFor(10 * time.Millisecond)
+}
+
+func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
+	for name, test := range map[string]struct {
+		isArchive, isPruned bool
+		forgedCount         int
+	}{
+		"validator with a short fork":       {forgedCount: 1},
+		"validator with a long fork":        {forgedCount: 300},
+		"validator whose peers have pruned": {forgedCount: 300, isPruned: true},
+		"archive with a short fork":         {forgedCount: 1, isArchive: true},
+		"archive with a long fork":          {forgedCount: 300, isArchive: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			signer := protocoltest.NewSigner("misled")
+			var forkHeight *protocol.BatchHeight
+			c := launchCluster(t, func(config *Config) {
+				isMisled := config.Signer.PublicKey() == signer.PublicKey()
+				config.Archive, config.PruneWithoutArchive = isMisled && test.isArchive, !isMisled && test.isPruned
+				if forkHeight != nil {
+					require.NoError(t, RemoveForkedBatches(config, *forkHeight))
+				}
+			})
+			members, misled := c.nodes, &testNode{cluster: c, signer: signer, files: vfs.NewMem(), engine: storage.NewMemoryEngine(nil)}
+			c.nodes = append(c.nodes, misled)
+			misled.restartProcess()
+			c.waitUntilReady()
+			for _, n := range members {
+				n.loop.Stop()
+			}
+			c.RunFor(time.Second)
+			sharedHeight := misled.follower.applied.Header.Height
+			for range test.forgedCount {
+				header := misled.follower.applied.Header
+				header.Height, header.ReplayFrom, header.Parent = header.Height+1, header.Height+2, header.ComputeHash()
+				misled.receiveForgedBatch(header)
+				require.NoError(t, misled.failure)
+			}
+			require.EqualValues(t, test.forgedCount, misled.follower.applied.Header.Height-sharedHeight)
+			misled.loop.Stop()
+			c.nodes = members
+			for _, n := range members {
+				n.restartProcess()
+			}
+			c.waitUntilReady()
+			members[0].startNextEpoch()
+			for _, n := range members {
+				for test.isPruned && n.Status().FirstLogHeight <= sharedHeight+1 {
+					c.RunFor(time.Second)
+				}
+			}
+
+			c.nodes = append(c.nodes, misled)
+			misled.restartProcess()
+			c.waitUntil("fork height", func() bool { return misled.Status().ForkHeight != nil })
+			require.False(t, misled.Status().Serving)
+			require.Empty(t, misled.Status().IntactRanges)
+			forkHeight = misled.Status().ForkHeight
+			misled.restartProcess()
+			c.waitUntilReady()
+
+			batch, err := misled.ReadBatch(sharedHeight + 1)
+			if test.isPruned {
+				require.ErrorIs(t, err, storage.ErrPruned)
+				return
+			}
+			require.Equal(t, sharedHeight, *forkHeight)
+			if test.isArchive || err == nil {
+				expected, err := members[0].ReadBatch(sharedHeight + 1)
+				require.NoError(t, err)
+				require.Equal(t, expected.Certificate.Header, batch.Certificate.Header)
+			}
+		})
+	}
+}
+
+func TestRetiredCommitteeCannotSupplyBatchesBelowThePivot(t *testing.T) {
+	c := launchCluster(t, nil)
+	joiner := c.nodes[3]
+	c.nodes[0].startNextEpoch()
+	c.RunFor(5 * time.Second)
+	for c.nodes[0].getLatestPivot().ReplayFrom >= c.nodes[0].getLatestPivot().Height {
+		require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+	}
+	for _, n := range c.nodes {
+		n.dropsBatches = true
+	}
+	joiner.eraseLogAndStore()
+	joiner.restartProcess()
+	c.waitUntil("pivot", func() bool { return joiner.startup.pivot != nil })
+	next := joiner.log.NextHeight()
+	require.Less(t, next, joiner.startup.pivot.Header.Height)
+
+	joiner.receiveForgedBatch(protocol.Header{Height: next, ReplayFrom: 1})
+
+	require.Equal(t, next, joiner.log.NextHeight())
+	for _, n := range c.nodes {
+		n.dropsBatches = false
+	}
+	c.waitUntilReady()
+}
