@@ -19,4 +19,4 @@ covers a batch that retired keys have forged.
 
 **Cost** (by reading). In this case only, the batches after the pivot are downloaded twice, and each takes 32 bytes of memory.
 
-`snapshot export` still refuses such a savepoint, because the file has no later batch to link it to.
+`snapshot export` was [fixed later](bug-export-refuses-savepoint-of-retired-committee.md).

@@ -36,6 +36,8 @@ type Verifier struct {
 	// outgoingRecord and outgoingChange are nil until AcceptOutgoingEpoch.
 	outgoingRecord *EpochRecord
 	outgoingChange *EpochChange
+	// earlierChanges holds consecutive changes that end at the trust root. They are only passed on.
+	earlierChanges []*EpochChange
 	// resumeStatements is replaced under mutex, and read without it.
 	resumeStatements atomic.Pointer[[]*ResumeStatement]
 }

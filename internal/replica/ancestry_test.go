@@ -169,7 +169,32 @@ func TestLessThanAQuorumCannotMakeAnEarlierCommitteeTrusted(t *testing.T) {
 
 	c.RunFor(virtualTimeout)
 
-	require.NotEmpty(t, joiner.earlierEpochs.changes)
+	require.NotEmpty(t, joiner.config.Verifier.ListEarlierChanges())
 	_, isKnown := joiner.config.Verifier.FindEpoch(0)
 	require.False(t, isKnown)
+}
+
+func TestNodesPassOnStoredChangesThatDoNotStartAtGenesis(t *testing.T) {
+	c := launchCluster(t, nil)
+	lagging, others := c.nodes[0], c.nodes[1:]
+	lagging.startNextEpoch()
+	firstRoot := lagging.config.Verifier.LatestEpoch()
+	c.RunFor(5 * time.Second)
+	lagging.loop.Stop()
+	others[0].startNextEpoch()
+	c.RunFor(time.Second)
+	secondRoot, secondChange := others[0].config.Verifier.LatestEpoch(), others[0].config.Verifier.ListEpochChanges(1)[0]
+	for _, n := range others {
+		n.loop.Stop()
+	}
+	// The others have never stored the first change.
+	for _, n := range others {
+		n.engine = storage.NewMemoryEngine(n.faults)
+		require.NoError(t, storage.NewStore(n.engine, n.faults).SaveEpochChange(secondChange))
+		n.restartWithTrustRoot(secondRoot)
+	}
+	lagging.engine = storage.NewMemoryEngine(lagging.faults)
+	lagging.restartWithTrustRoot(firstRoot)
+
+	c.waitUntil("the second change", func() bool { return lagging.config.Verifier.LatestEpoch().Epoch == secondRoot.Epoch })
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -11,35 +10,25 @@ import (
 // earlierEpochPollIntervals is the number of maintenance intervals between two requests for earlierEpochs.
 const earlierEpochPollIntervals = 4
 
-// earlierEpochs holds the committee changes from genesis to a later trust root. The replica of the
-// admin partition stores them, and passes them on to peers with an older root.
+// earlierEpochs collects the committee changes from genesis to a later trust root. The replica of the
+// admin partition stores them. Every replica passes those of its store on to peers with an older root.
 // A replica acts on them only in acceptOutgoingEpoch.
 type earlierEpochs struct {
 	// verifier starts at genesis. It is set only while the changes are being collected.
-	verifier *protocol.Verifier
-	// changes is empty until they lead to the trust root, because retired keys can sign other sequences.
-	changes       []*protocol.EpochChange
+	verifier      *protocol.Verifier
 	intervalCount int
 	// source is the peer of the latest request.
 	source protocol.PublicKey
 }
 
 func (r *Replica) loadEarlierEpochs() {
-	if r.config.Verifier.IsBeforeTrustRoot(0) && r.config.Partition == r.network.PartitionOf(protocol.AdminChain) {
-		r.collectEarlierEpochs()
+	verifier := r.config.Verifier
+	if verifier.IsBeforeTrustRoot(0) && len(verifier.ListEarlierChanges()) == 0 {
+		if err := r.config.Store.LoadEarlierChanges(verifier); err != nil {
+			r.config.Logger.Warn("cannot load the committee changes before the trust root", "error", err)
+		}
 	}
-}
-
-// collectEarlierEpochs reads the changes from the store, or else starts to fetch them. It runs at most once.
-func (r *Replica) collectEarlierEpochs() {
-	r.restartEarlierEpochs()
-	if r.earlierEpochs.verifier == nil {
-		return
-	}
-	if err := r.config.Store.LoadEpochChanges(r.earlierEpochs.verifier); err != nil {
-		r.config.Logger.Warn("cannot load the committee changes before the trust root; fetching them from peers", "error", err)
-	}
-	if !r.completeEarlierEpochs() {
+	if _, isComplete := verifier.ListChangesFrom(0); !isComplete && r.config.Partition == r.network.PartitionOf(protocol.AdminChain) {
 		r.restartEarlierEpochs()
 	}
 }
@@ -58,7 +47,8 @@ func (r *Replica) completeEarlierEpochs() bool {
 	if !known || record.ComputeDigest(r.network.ID) != root.ComputeDigest(r.network.ID) {
 		return false
 	}
-	r.earlierEpochs = earlierEpochs{changes: verifier.ListEpochChanges(0)[:root.Epoch]}
+	r.config.Verifier.RetainEarlierChanges(verifier.ListEpochChanges(0))
+	r.earlierEpochs = earlierEpochs{}
 	return true
 }
 
@@ -104,7 +94,7 @@ func (r *Replica) addEarlierEpochs(from protocol.PublicKey, changes []protocol.E
 }
 
 func (r *Replica) saveEarlierEpochs() {
-	changes := r.earlierEpochs.changes
+	changes := r.config.Verifier.ListEarlierChanges()
 	var err error
 	r.offloadTask(func() {
 		for _, change := range changes {
@@ -115,13 +105,4 @@ func (r *Replica) saveEarlierEpochs() {
 			r.stopPartition(err)
 		}
 	})
-}
-
-// listEpochChanges returns, in order, the known changes that start an epoch above after.
-func (r *Replica) listEpochChanges(after protocol.Epoch) []*protocol.EpochChange {
-	earlier, later := r.earlierEpochs.changes, r.config.Verifier.ListEpochChanges(after)
-	if after >= protocol.Epoch(len(earlier)) {
-		return later
-	}
-	return slices.Concat(earlier[after:], later)
 }

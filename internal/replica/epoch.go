@@ -101,7 +101,7 @@ func (r *Replica) saveEpochs() bool {
 
 func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequest) {
 	var response epochResponse
-	changes := r.listEpochChanges(request.after)
+	changes, _ := r.config.Verifier.ListChangesFrom(request.after)
 	for _, change := range protocol.LimitEpochChanges(changes, maxEpochChanges) {
 		response.changes = append(response.changes, *change)
 	}

@@ -60,11 +60,12 @@ func (r *Replica) acceptOutgoingEpoch() {
 		return
 	}
 	r.outgoingEpoch.intervalCount++
-	changes := r.earlierEpochs.changes
-	if len(changes) == 0 && r.earlierEpochs.verifier == nil {
-		r.collectEarlierEpochs()
+	changes := r.config.Verifier.ListEarlierChanges()
+	hasOutgoingRecord := len(changes) > 1 || len(changes) == 1 && changes[0].Certificate.Header.Epoch == 0
+	if !hasOutgoingRecord && r.earlierEpochs.verifier == nil {
+		r.restartEarlierEpochs()
 	}
-	if len(changes) == 0 || r.outgoingEpoch.intervalCount <= outgoingEpochIntervals {
+	if !hasOutgoingRecord || r.outgoingEpoch.intervalCount <= outgoingEpochIntervals {
 		return
 	}
 	record := &r.config.Genesis.Committee

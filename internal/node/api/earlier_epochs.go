@@ -19,13 +19,13 @@ type earlierEpochs struct {
 
 // encodeEpochChanges returns the committee changes that lead from epoch first to epoch last.
 func (s *Server) encodeEpochChanges(ctx context.Context, first, last protocol.Epoch) (encoded [][]byte, err error) {
-	changes := s.config.Verifier.ListEpochChanges(first)
-	if first < last && s.config.Verifier.IsBeforeTrustRoot(first) {
+	changes, isComplete := s.config.Verifier.ListChangesFrom(first)
+	if first < last && !isComplete {
 		earlier, err := s.earlierEpochs.loadVerifier(ctx, s)
 		if err != nil {
 			return nil, err
 		}
-		changes = append(earlier.ListEpochChanges(first), changes...)
+		changes = append(earlier.ListEpochChanges(first), s.config.Verifier.ListEpochChanges(first)...)
 	}
 	for _, change := range changes {
 		if change.Certificate.Header.Epoch < last {
@@ -43,10 +43,28 @@ func (s *Server) loadEarlierVerifier() (*protocol.Verifier, error) {
 	return s.earlierEpochs.loadVerifier(ctx, s)
 }
 
-// loadVerifier fetches the changes from another node, unless an earlier call has.
+// buildStoredVerifier returns a verifier of the epochs before the trust root, or nil if the node has not stored them all.
+func (s *Server) buildStoredVerifier() *protocol.Verifier {
+	verifier, err := protocol.NewVerifier(s.config.Genesis, s.config.Verifier.Scheme(), nil)
+	for _, change := range s.config.Verifier.ListEarlierChanges() {
+		if err == nil {
+			err = verifier.AddEpochChange(change)
+		}
+	}
+	if err != nil || s.config.Verifier.IsBeforeTrustRoot(verifier.LatestEpoch().Epoch) {
+		return nil
+	}
+	return verifier
+}
+
+// loadVerifier takes the changes from the store or from another node, unless an earlier call has.
 func (e *earlierEpochs) loadVerifier(ctx context.Context, s *Server) (*protocol.Verifier, error) {
 	if loaded := e.verifier.Load(); loaded != nil {
 		return loaded, nil
+	}
+	if stored := s.buildStoredVerifier(); stored != nil {
+		e.verifier.Store(stored)
+		return stored, nil
 	}
 	root := s.config.Verifier.GetTrustRoot()
 	candidates := s.listCandidates(s.locateChain(uint64(protocol.AdminChain), cairnv1.Routing_ROUTING_UNSPECIFIED))

@@ -39,7 +39,11 @@ func (s *Server) GetNetwork(context.Context, *cairnv1.GetNetworkRequest) (*cairn
 
 // ListEpochChanges implements cairnv1.CairnServiceHandler.
 func (s *Server) ListEpochChanges(_ context.Context, request *cairnv1.ListEpochChangesRequest) (*cairnv1.ListEpochChangesResponse, error) {
-	changes := s.config.Verifier.ListEpochChanges(protocol.Epoch(request.AfterEpoch))
+	changes, isComplete := s.config.Verifier.ListChangesFrom(protocol.Epoch(request.AfterEpoch))
+	if !isComplete {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED,
+			"this node trusts epoch %d, and lacks the committee change that ends epoch %d", s.config.Verifier.GetTrustRoot().Epoch, request.AfterEpoch)
+	}
 	response := &cairnv1.ListEpochChangesResponse{}
 	for _, change := range protocol.LimitEpochChanges(changes, maxEpochChanges) {
 		response.Changes = append(response.Changes,

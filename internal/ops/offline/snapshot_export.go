@@ -34,7 +34,7 @@ func (n *Node) writeSnapshot(ctx context.Context, output io.Writer, header *snap
 	exported := make([]SnapshotPartition, len(partitions))
 	for index := 0; err == nil && index < len(partitions); index++ {
 		source := &exportSource{partition: &partitions[index], output: writer}
-		walker := partitionWalker{n.Verifier, &header.pivots[index], source.partition.store, source}
+		walker := partitionWalker{n.Verifier, &header.pivots[index], header.listLinks(&header.pivots[index]), source.partition.store, source}
 		exported[index], err = walker.verifyPartition(ctx)
 	}
 	return exported, cmp.Or(err, writer.Flush())
@@ -51,6 +51,13 @@ func (n *Node) buildSnapshotHeader(partitions []storedPartition) (*snapshotHeade
 			return nil, err
 		}
 		header.pivots = append(header.pivots, *pivot)
+		if epoch := pivot.Header.Epoch; epoch+1 < n.Verifier.LatestEpoch().Epoch || n.Verifier.IsBeforeTrustRoot(epoch) {
+			links, err := partition.readLinks(pivot.Header.Height)
+			if err != nil {
+				return nil, fmt.Errorf("partition %d: link batch %d of epoch %d to a current committee: %w", partition.id, pivot.Header.Height, epoch, err)
+			}
+			header.links = append(header.links, links...)
+		}
 	}
 	return header, nil
 }
@@ -63,4 +70,24 @@ func (p *storedPartition) findCompleteSavepoint() (*protocol.Certificate, error)
 		}
 	}
 	return nil, fmt.Errorf("partition %d has no savepoint with every chain and its log tail; run the node until it is ready", p.id)
+}
+
+// readLinks returns snapshotHeader.links for the pivot at pivotHeight. They end at the last batch of the log.
+func (p *storedPartition) readLinks(pivotHeight protocol.BatchHeight) (links []protocol.Certificate, _ error) {
+	_, last := p.log.Bounds()
+	for height := pivotHeight + 1; height <= last; height++ {
+		batches, err := p.log.ReadBatches(height, 1, 0)
+		if err != nil {
+			return nil, err
+		}
+		link, err := codec.Decode[protocol.Certificate](slices.Clone(batches[0].Certificate))
+		if err != nil {
+			return nil, err
+		}
+		if height < last {
+			link.Votes = nil
+		}
+		links = append(links, *link)
+	}
+	return links, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -30,16 +31,31 @@ type snapshotHeader struct {
 	epochChanges []protocol.EpochChange
 	// pivots is in ascending order of partition.
 	pivots []protocol.Certificate
+	// links holds, for each pivot of a retired committee, its consecutive descendants up to one of a current committee. Only
+	// the last of each has votes. An empty list is not encoded, so earlier releases read every file that they could write.
+	links []protocol.Certificate
+}
+
+// listLinks returns the elements of links that belong to the partition of pivot.
+func (h *snapshotHeader) listLinks(pivot *protocol.Certificate) []protocol.Certificate {
+	return slices.DeleteFunc(slices.Clone(h.links), func(link protocol.Certificate) bool { return link.Header.Partition != pivot.Header.Partition })
 }
 
 func (h *snapshotHeader) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(codec.AppendList(append(buffer, h.network[:]...), h.epochChanges), h.pivots)
+	buffer = codec.AppendList(codec.AppendList(append(buffer, h.network[:]...), h.epochChanges), h.pivots)
+	if len(h.links) > 0 {
+		buffer = codec.AppendList(buffer, h.links)
+	}
+	return buffer
 }
 
 func (h *snapshotHeader) Decode(reader *codec.Reader) {
 	reader.ReadFixed(h.network[:])
 	h.epochChanges = codec.ReadList[protocol.EpochChange](reader, math.MaxInt32)
 	h.pivots = codec.ReadList[protocol.Certificate](reader, protocol.MaxPartitions)
+	if reader.Remaining() > 0 {
+		h.links = codec.ReadList[protocol.Certificate](reader, math.MaxInt32)
+	}
 	for index := 1; index < len(h.pivots); index++ {
 		if partition := h.pivots[index].Header.Partition; partition <= h.pivots[index-1].Header.Partition {
 			reader.Failf("partition %d is out of order", partition)

@@ -95,10 +95,10 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 	results := make([]SnapshotPartition, len(header.pivots))
 	for index := range header.pivots {
 		pivot := &header.pivots[index]
+		walker := partitionWalker{n.Verifier, pivot, header.listLinks(pivot), &storage.PartitionStore{}, source}
 		if target := targets[pivot.Header.Partition]; target != nil {
-			results[index], err = n.importPartition(ctx, target, pivot, source)
+			results[index], err = importPartition(ctx, target, walker, source)
 		} else {
-			walker := partitionWalker{n.Verifier, pivot, &storage.PartitionStore{}, source}
 			results[index], err = walker.verifyPartition(ctx)
 		}
 		if err != nil {
@@ -154,7 +154,8 @@ func (n *Node) checkEpochIsProven(certificate *protocol.Certificate) error {
 }
 
 // importPartition is verifyPartition that also replaces the data of target.
-func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot *protocol.Certificate, source fileSource) (result SnapshotPartition, err error) {
+func importPartition(ctx context.Context, target *importTarget, walker partitionWalker, source fileSource) (result SnapshotPartition, err error) {
+	pivot := walker.pivot
 	if err = target.store.DeleteAll(); err == nil && target.log != nil {
 		err = target.log.Reset(pivot.Header.ReplayFrom)
 	}
@@ -176,7 +177,7 @@ func (n *Node) importPartition(ctx context.Context, target *importTarget, pivot 
 		}
 		return certificate, body, err
 	}
-	walker := partitionWalker{n.Verifier, pivot, target.store, fileSource{copyItem, copyBatch}}
+	walker.store, walker.source = target.store, fileSource{copyItem, copyBatch}
 	if result, err = walker.verifyPartition(ctx); err == nil {
 		err = target.flushEntries()
 	}

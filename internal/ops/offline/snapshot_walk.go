@@ -32,6 +32,8 @@ type SnapshotPartition struct {
 type partitionWalker struct {
 	verifier *protocol.Verifier
 	pivot    *protocol.Certificate
+	// links is the result of snapshotHeader.listLinks.
+	links []protocol.Certificate
 	// store supplies only the keys.
 	store  *storage.PartitionStore
 	source frameSource
@@ -47,9 +49,7 @@ func (w *partitionWalker) verifyPartition(ctx context.Context) (result SnapshotP
 	header := &w.pivot.Header
 	result = SnapshotPartition{Partition: header.Partition, Epoch: header.Epoch, SavepointInspection: describeSavepoint(header)}
 	var chains []listedChain
-	if latest := w.verifier.LatestEpoch().Epoch; header.Epoch+1 < latest {
-		err = fmt.Errorf("the committee of epoch %d is retired; the latest epoch is %d", header.Epoch, latest)
-	} else if err = w.verifier.VerifyCertificate(w.pivot); err == nil {
+	if err = w.verifyPivot(); err == nil {
 		chains, err = w.readManifest(ctx)
 	}
 	if err == nil {
@@ -65,6 +65,27 @@ func (w *partitionWalker) verifyPartition(ctx context.Context) (result SnapshotP
 		result.UnfinishedMessages += listed.entry.UnfinishedMessages
 	}
 	return result, nil
+}
+
+// verifyPivot requires the votes of a current committee, for the pivot or for the last of its links.
+func (w *partitionWalker) verifyPivot() error {
+	last := w.pivot
+	for index := range w.links {
+		if link := &w.links[index].Header; link.Parent != last.Header.ComputeHash() {
+			return fmt.Errorf("batch %d does not extend batch %d", link.Height, last.Header.Height)
+		}
+		last = &w.links[index]
+	}
+	if latest := w.verifier.LatestEpoch().Epoch; last.Header.Epoch+1 < latest {
+		return fmt.Errorf("the committee of epoch %d is retired; the latest epoch is %d", last.Header.Epoch, latest)
+	}
+	// The pivot's own votes are stored, and served as a proof.
+	if last != w.pivot && !w.verifier.IsBeforeTrustRoot(w.pivot.Header.Epoch) {
+		if err := w.verifier.VerifyCertificate(w.pivot); err != nil {
+			return err
+		}
+	}
+	return w.verifier.VerifyCertificate(last)
 }
 
 type pagesByRef map[merkle.Ref][]byte
