@@ -24,3 +24,16 @@ wait no longer counts as its own time.
 
 **Rejected by reasoning.** Certifying at once and delaying only the answers needs a second visible height in reads, streams and delivery.
 A wait that grows with the round timeout would let a late voter raise each with the other.
+
+## The remainder: no fix is possible
+
+A batch that is confirmed after the report is still lost if all its voters are wiped before another node has it.
+
+1. Payments must continue with a bare quorum, so 27 of 40 members must confirm a batch while the other 13 and the archives are unreachable.
+2. Nothing that the 27 send then arrives, so every byte of that batch is on their machines.
+3. A wipe of 30 can include those 27. No protocol can rebuild the batch from disks that never received it.
+
+Each way out drops a premise. Confirming only with the margin stops payments when 10 of 40 are down, instead of 14. Waiting for an archive or
+a store makes it a single point of failure. Keeping the batches beside the key only redefines the wipe: it needs every batch since the
+survivors fell behind, without a bound, and does not outlast the loss of a machine. What is possible is done: the loss of the margin is reported
+first, and after the wipe one [surviving record](bug-refusing-member-is-outvoted.md) halts the partition instead of replacing the batch.

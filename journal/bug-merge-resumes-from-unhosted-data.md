@@ -17,3 +17,16 @@ at its fence height. The mark is not beside the key, because two nodes may share
 
 **Not covered.** A node that stayed stopped while another hosted its partition cannot know that. Starting such nodes on all validators at
 once equals restoring images of whole machines.
+
+## Data of f5c4ce1
+
+An independent model tester of the fix moved the partition under f5c4ce1, which writes no mark, and merged in the upgrade's restart.
+
+**Fix.** Before it opens a partition without a progress file, a node compares file times. Every start truncates `LOCK` and rewrites each hosted
+log, so a log that is older than `LOCK` was not hosted. Its last batch must also be older than another log's; by 1.5 s if no batch
+follows `LOCK`, as after an offline command or a copy. **Test.** `TestPartitionThatAnEarlierReleaseHasNotHostedIsMarked`.
+
+**Failed attempt.** With the 1.5 s in every case, the tester's script still lost payments. A lag alone was rejected, because the upgrade of
+a halted partition would need a resume statement.
+
+**Not covered.** A copy of the directory that does not keep file times, and an f5c4ce1 that has already started with the merged list.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -10,15 +11,20 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 const (
@@ -30,21 +36,54 @@ const (
 	progressFormatVersion = 1
 	// progressSyncInterval bounds the age of a progress record after a power loss. A crash of the process loses no update.
 	progressSyncInterval = time.Second
+	// progressTimeout is how long a write or a sync of a progress file may block before it counts as failed.
+	progressTimeout = 5 * time.Second
 )
 
-// progressContent is the content of a progress file, before its CRC-32. It fits in one disk sector.
+// progressContent is the start of a progress file, before its CRC-32. It fits in one disk sector. The certificate
+// follows with a CRC-32 of its own, because a power loss can tear it. The rest of the file is left from earlier records.
 type progressContent struct {
-	Version uint8
-	Record  consensus.ProgressRecord
+	Version    uint8
+	Height     protocol.BatchHeight
+	Epoch      protocol.Epoch
+	Timestamp  protocol.Timestamp
+	HeaderHash protocol.Hash
 }
 
-// progressFile stores one partition's consensus.ProgressRecord. It is overwritten in
-// place, so an update needs no free space. writeRecord may run concurrently with syncFile.
+// progressFile stores one partition's consensus.ProgressRecord. It is overwritten in place, so
+// the record needs no free space. writeRecord may run concurrently with syncFile.
 type progressFile struct {
 	path    string
+	timeout time.Duration
 	isDirty atomic.Bool
 	// writeErr holds the result of the latest write.
-	writeErr atomic.Pointer[error]
+	writeErr      atomic.Pointer[error]
+	writes, syncs callSlot
+}
+
+// callSlot runs one system call at a time, and stops waiting for one that hangs.
+type callSlot struct {
+	// result is set while a call may be running.
+	result chan error
+}
+
+var errProgressTimeout = errors.New("the file system does not respond")
+
+// runCall returns errProgressTimeout after timeout, and at once while an earlier call is still running.
+func (s *callSlot) runCall(timeout time.Duration, call func() error) error {
+	if s.result != nil && len(s.result) == 0 {
+		return errProgressTimeout
+	}
+	result := make(chan error, 1)
+	s.result = result
+	go func() { result <- call() }() // A system call cannot be cancelled, so nothing waits for this goroutine.
+	select {
+	case err := <-result:
+		s.result = nil
+		return err
+	case <-time.After(timeout):
+		return errProgressTimeout
+	}
 }
 
 // CheckLaunchDirectory returns an error unless this user can write progress files beside keyFile. It writes nothing.
@@ -60,15 +99,41 @@ func CheckLaunchDirectory(keyFile string) error {
 	return nil
 }
 
-func encodeProgressRecord(record consensus.ProgressRecord) []byte {
-	content, _ := binary.Append(nil, binary.BigEndian, progressContent{progressFormatVersion, record}) // Every field has a fixed size.
+func appendChecksum(content []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
+}
+
+func encodeProgressRecord(record consensus.ProgressRecord) []byte {
+	content := progressContent{progressFormatVersion, record.Height, record.Epoch, record.Timestamp, record.HeaderHash}
+	encoded, _ := binary.Append(nil, binary.BigEndian, content) // Every field has a fixed size.
+	encoded = appendChecksum(encoded)
+	if record.Certificate != nil {
+		encoded = append(encoded, appendChecksum(codec.Encode(record.Certificate))...)
+	}
+	return encoded
+}
+
+// decodeProgressRecord omits a certificate that is damaged or that belongs to another record.
+func decodeProgressRecord(encoded []byte) (record consensus.ProgressRecord, isValid bool) {
+	var content progressContent
+	_, err := binary.Decode(encoded, binary.BigEndian, &content)
+	record = consensus.ProgressRecord{Height: content.Height, Epoch: content.Epoch, Timestamp: content.Timestamp, HeaderHash: content.HeaderHash}
+	rest, isValid := bytes.CutPrefix(encoded, encodeProgressRecord(record))
+	if err != nil || !isValid {
+		return consensus.ProgressRecord{}, false
+	}
+	var certificate protocol.Certificate
+	certificate.Decode(codec.NewReader(rest))
+	if certificate.Header.ComputeHash() == record.HeaderHash && bytes.HasPrefix(rest, appendChecksum(codec.Encode(&certificate))) {
+		record.Certificate = &certificate
+	}
+	return record, true
 }
 
 // openProgressFile reads or creates the progress file for pathPrefix. hasLaunched is false only if
 // the partition is known not to have run on this node, or if progress.Err is set.
 func openProgressFile(pathPrefix string) (file *progressFile, progress consensus.Progress, hasLaunched bool) {
-	file = &progressFile{path: pathPrefix + progressFileSuffix}
+	file = &progressFile{path: pathPrefix + progressFileSuffix, timeout: progressTimeout}
 	_, legacyErr := os.Stat(pathPrefix)
 	hasLaunched = legacyErr == nil
 	if errors.Is(legacyErr, fs.ErrNotExist) {
@@ -79,12 +144,9 @@ func openProgressFile(pathPrefix string) (file *progressFile, progress consensus
 		encoded, err = encodeProgressRecord(progress.Record), nil
 	}
 	if err == nil {
-		var content progressContent
-		_, decodeErr := binary.Decode(encoded, binary.BigEndian, &content)
-		isValid := decodeErr == nil && string(encodeProgressRecord(content.Record)) == string(encoded)
-		if isValid {
-			progress.Record = content.Record
-		}
+		var isValid bool
+		progress.Record, isValid = decodeProgressRecord(encoded)
+		progress.IsDamaged = !isValid
 		hasLaunched = hasLaunched || !isValid || progress.Record.Height > 0
 		err = file.writeContent(encoded)
 	}
@@ -100,7 +162,7 @@ func newProgressError(cause error) error {
 }
 
 func (p *progressFile) writeRecord(record consensus.ProgressRecord) {
-	p.writeErr.Store(new(p.writeContent(encodeProgressRecord(record))))
+	p.writeErr.Store(new(p.writes.runCall(p.timeout, func() error { return p.writeContent(encodeProgressRecord(record)) })))
 }
 
 // writeContent opens the file for each write, so that it also replaces one that was deleted.
@@ -125,7 +187,7 @@ func (p *progressFile) syncFile() error {
 	if err := *p.writeErr.Load(); err != nil || !p.isDirty.Swap(false) {
 		return err
 	}
-	return syncPath(p.path)
+	return p.syncs.runCall(p.timeout, func() error { return syncPath(p.path) })
 }
 
 func syncPath(path string) error {
@@ -136,6 +198,30 @@ func syncPath(path string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
+func (n *node) getProgressPrefix(partition protocol.PartitionID) string {
+	return filepath.Join(filepath.Dir(n.config.KeyFile), launchDirectory, fmt.Sprintf("%s-%d", n.verifier.Network().ID, partition))
+}
+
+// openDirectory opens data_directory, and marks the partitions that an earlier release has stored without hosting them.
+func (n *node) openDirectory(identity storage.Identity) (*storage.Directory, error) {
+	unrecorded := slices.DeleteFunc(slices.Clone(n.partitionIDs), func(partition protocol.PartitionID) bool {
+		_, err := os.Stat(n.getProgressPrefix(partition) + progressFileSuffix)
+		return err == nil
+	})
+	abandoned := storage.ListAbandonedLogs(vfs.Default, n.config.DataDirectory, identity, unrecorded, consensus.MaxIdle)
+	directory, err := storage.OpenDirectory(vfs.Default, n.config.DataDirectory, identity, n.tuning.Storage, n.faults, n.logger)
+	if err != nil {
+		return nil, err
+	}
+	for _, partition := range abandoned {
+		n.logger.Warn("the previous process did not host this partition, so its log does not count as intact", "partition", partition)
+		if err := directory.MarkUnhosted(partition); err != nil {
+			return nil, errors.Join(err, directory.Close())
+		}
+	}
+	return directory, nil
+}
+
 // configureProgress connects a replica to its progress file.
 func (n *node) configureProgress(set *replicaSet, config *replica.Config) error {
 	partition := config.Partition
@@ -143,11 +229,13 @@ func (n *node) configureProgress(set *replicaSet, config *replica.Config) error 
 	if err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%s-%d", n.verifier.Network().ID, partition)
 	var file *progressFile
-	file, config.Progress, config.HasLaunched = openProgressFile(filepath.Join(filepath.Dir(n.config.KeyFile), launchDirectory, name))
+	file, config.Progress, config.HasLaunched = openProgressFile(n.getProgressPrefix(partition))
 	set.progressFiles = append(set.progressFiles, file)
 	config.Progress.WasUnhosted = isMarked
+	if config.Progress.IsDamaged {
+		n.logger.Error("the progress file is damaged, so the log does not count as intact", "path", file.path)
+	}
 	config.RecordProgress = func(record consensus.ProgressRecord) error {
 		file.writeRecord(record)
 		if !isMarked {

@@ -4,12 +4,16 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -34,8 +38,47 @@ func TestProgressFileKeepsTheLatestRecord(t *testing.T) {
 	damaged[1] ^= 1
 	require.NoError(t, os.WriteFile(file.path, damaged, 0o600))
 	_, progress, hasLaunched = openProgressFile(prefix)
-	require.Zero(t, progress)
+	require.Equal(t, consensus.Progress{IsDamaged: true}, progress)
 	require.True(t, hasLaunched)
+}
+
+func TestTornCertificateDoesNotInvalidateTheProgressRecord(t *testing.T) {
+	certificate := &protocol.Certificate{Header: protocol.Header{Height: 7}, Phase: protocol.PhaseCommit, Votes: []protocol.Vote{{Member: 1}}}
+	record := consensus.NewProgressRecord(certificate, certificate.Header.ComputeHash())
+	encoded := encodeProgressRecord(record)
+	decoded, isValid := decodeProgressRecord(append(encoded, "the end of a longer record"...))
+	require.True(t, isValid)
+	require.Equal(t, encoded, encodeProgressRecord(decoded))
+
+	record.Certificate = nil
+	for index := len(encodeProgressRecord(record)); index < len(encoded); index++ {
+		damaged := slices.Clone(encoded)
+		damaged[index] ^= 1
+		for _, content := range [][]byte{damaged, encoded[:index]} {
+			decoded, isValid = decodeProgressRecord(content)
+			require.True(t, isValid)
+			require.Equal(t, record, decoded)
+		}
+	}
+}
+
+func TestHungProgressFileIsReportedAndDoesNotBlockWrites(t *testing.T) {
+	file, _, _ := openProgressFile(filepath.Join(t.TempDir(), "network-0"))
+	file.timeout = 10 * time.Millisecond
+	require.NoError(t, os.Remove(file.path))
+	require.NoError(t, unix.Mkfifo(file.path, 0o600)) // Opening it for writing blocks until it has a reader.
+	file.writeRecord(consensus.ProgressRecord{Height: 1})
+	file.timeout = time.Hour
+	file.writeRecord(consensus.ProgressRecord{Height: 2})
+	require.ErrorIs(t, file.syncFile(), errProgressTimeout)
+
+	_, err := os.ReadFile(file.path)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(file.path))
+	require.Eventually(t, func() bool {
+		file.writeRecord(consensus.ProgressRecord{Height: 3})
+		return file.syncFile() == nil
+	}, time.Minute, time.Millisecond)
 }
 
 func TestLaunchRecordOfAnEarlierReleaseCounts(t *testing.T) {
@@ -85,4 +128,58 @@ func TestPartitionThatTheNodeHasNotHostedIsMarkedUntilItsNextBatch(t *testing.T)
 
 	require.NoError(t, configureReplica().RecordProgress(consensus.ProgressRecord{Height: 1}))
 	require.False(t, configureReplica().Progress.WasUnhosted)
+}
+
+func TestPartitionThatAnEarlierReleaseHasNotHostedIsMarked(t *testing.T) {
+	for name, test := range map[string]struct {
+		lag                                      time.Duration
+		wasHosted, hasRecord, isRecent, isMarked bool
+	}{
+		"moved partition":                {lag: time.Minute, isMarked: true},
+		"partition that has just moved":  {lag: time.Second, isRecent: true, isMarked: true},
+		"halted partition":               {lag: time.Minute, wasHosted: true},
+		"offline command":                {lag: time.Second},
+		"partition with a progress file": {lag: time.Minute, hasRecord: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			logger := slog.New(slog.DiscardHandler)
+			n := &node{config: createNode(t, 1).config, logger: logger, warnings: warningSet{logger: logger}}
+			require.NoError(t, n.loadFiles())
+			directory, err := n.openDirectory(storage.Identity{})
+			require.NoError(t, err)
+			latest := protocol.NewTimestamp(time.Now().Add(-time.Hour))
+			if test.isRecent {
+				latest = latest.Add(2 * time.Hour)
+			}
+			for partition, age := range []time.Duration{0, test.lag} {
+				log, _, err := directory.OpenLog(protocol.PartitionID(partition))
+				require.NoError(t, err)
+				header := protocol.Header{Height: 1, Timestamp: latest.Add(-age)}
+				certificate := codec.Encode(&protocol.Certificate{Header: header, Phase: protocol.PhaseCommit})
+				require.NoError(t, log.Append([]storage.Entry{
+					{Kind: storage.EntryBody, Height: 1, Data: []byte("body")}, {Kind: storage.EntryCertificate, Height: 1, Data: certificate},
+				}))
+			}
+			require.NoError(t, directory.Close())
+			segments, err := filepath.Glob(filepath.Join(n.config.DataDirectory, "log-1", "*"))
+			require.NoError(t, err)
+			for _, path := range segments {
+				if !test.wasHosted {
+					require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+				}
+			}
+			if test.hasRecord {
+				openProgressFile(n.getProgressPrefix(1))
+			}
+
+			directory, err = n.openDirectory(storage.Identity{})
+			require.NoError(t, err)
+			defer directory.Close()
+			for partition, expected := range []bool{false, test.isMarked} {
+				isMarked, err := directory.IsMarkedUnhosted(protocol.PartitionID(partition))
+				require.NoError(t, err)
+				require.Equal(t, expected, isMarked, "partition %d", partition)
+			}
+		})
+	}
 }

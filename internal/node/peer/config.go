@@ -14,6 +14,8 @@ const MaxMessageBytes = 32 << 20
 const (
 	maxHelloBytes   = 4 << 10
 	maxAddressBytes = 300
+	// maxPresentedChangeBytes bounds a committee change from an unknown key.
+	maxPresentedChangeBytes = 128 << 10
 	// maxUnbudgetedBytes is the largest payload that needs no part of a receiveBudget.
 	maxUnbudgetedBytes = 16 << 10
 	// maxAddressHints bounds the nodes in one answer to an address request.

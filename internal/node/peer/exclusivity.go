@@ -45,7 +45,9 @@ func (t *Transport) exchangeAdmission(c *connection) error {
 	case err != nil:
 		return err
 	case received.kind == kindDuplicateKey:
-		t.recordDuplicate(t.self.key, c)
+		if t.addDuplicateReport(c.peer.key) {
+			t.recordDuplicate(t.self.key, c)
+		}
 		return fmt.Errorf("peer refuses this node: %w", errDuplicateKey)
 	case received.kind != kindAdmitted:
 		return fmt.Errorf("unexpected frame of kind %#x", received.kind)
@@ -79,6 +81,26 @@ func (t *Transport) probeConflictingConnections(c *connection) bool {
 		other.close()
 	}
 	return false
+}
+
+// addDuplicateReport notes that reporter has refused this node as a duplicate. It returns whether f+1 validators
+// have done so recently, and so a correct one. A refused node may know only an old committee, so configured validators count too.
+func (t *Transport) addDuplicateReport(reporter protocol.PublicKey) bool {
+	committee, peers := t.verifier.LatestEpoch(), t.ListPeers()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.duplicateReports[reporter] = time.Now()
+	validatorCount, reporterCount := 0, 0
+	for _, peer := range peers {
+		if peer.Archive {
+			continue
+		}
+		validatorCount++
+		if time.Since(t.duplicateReports[peer.Key]) < refusalRetention {
+			reporterCount++
+		}
+	}
+	return reporterCount > committee.FaultLimit() || validatorCount == 0
 }
 
 func (t *Transport) recordDuplicate(key protocol.PublicKey, c *connection) {

@@ -9,6 +9,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -37,7 +38,7 @@ func newTLSConfig(privateKey ed25519.PrivateKey, isAuthorized func(protocol.Publ
 		VerifyConnection: func(state tls.ConnectionState) error {
 			key, err := extractPeerKey(state)
 			if err == nil && !isAuthorized(key) {
-				return fmt.Errorf("key %s is neither a committee member nor a configured peer", key)
+				return newUnknownKeyError(key)
 			}
 			return err
 		},
@@ -67,7 +68,10 @@ func (t *Transport) performHandshake(socket net.Conn, dialed *link) (*connection
 	}
 	err := errors.Join(setAckTimeout(socket, t.options.AckTimeout), t.negotiateWireProtocol(c))
 	if err == nil {
-		err = c.exchangeHello(&own)
+		err = t.checkAuthorization(c, dialed == nil)
+	}
+	if err == nil {
+		err = t.exchangeHello(c, &own)
 	}
 	if err == nil && dialed != nil {
 		err = checkDialedPeer(&c.peer.endpoint, &dialed.remote.endpoint)
@@ -95,6 +99,9 @@ func (t *Transport) negotiateWireProtocol(c *connection) error {
 	if err != nil {
 		return err
 	}
+	if !t.isAuthorized(key) {
+		return nil // checkAuthorization refuses it.
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if state.NegotiatedProtocol != wireProtocol {
@@ -105,13 +112,31 @@ func (t *Transport) negotiateWireProtocol(c *connection) error {
 	return nil
 }
 
-func (c *connection) exchangeHello(own *hello) error {
+// checkAuthorization refuses an unknown key, which TLS admits while acceptsSuccessors holds.
+func (t *Transport) checkAuthorization(c *connection, isInbound bool) error {
+	state := c.stream.ConnectionState()
+	key, err := extractPeerKey(state)
+	if err != nil || state.NegotiatedProtocol == wireProtocol && t.isAuthorized(key) {
+		return err
+	}
+	if isInbound {
+		if err := t.requestEpochChanges(c); err != nil && !errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w, and presents no valid committee change: %w", newUnknownKeyError(key), err)
+		}
+	}
+	return newUnknownKeyError(key)
+}
+
+func (t *Transport) exchangeHello(c *connection, own *hello) error {
 	if err := writeFrames(bufio.NewWriter(c.stream), frame{kind: kindHello, payload: codec.Encode(own)}); err != nil {
 		return err
 	}
 	received, err := readFrame(c.stream, maxHelloBytes)
 	if err != nil {
 		return err
+	}
+	if received.kind == kindEpochRequest {
+		return t.presentEpochChanges(c, received)
 	}
 	if c.peer, err = codec.Decode[hello](received.payload); err != nil {
 		return err

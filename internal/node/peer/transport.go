@@ -43,6 +43,8 @@ type Transport struct {
 	receiveBudgets map[protocol.PublicKey]receiveBudget
 	// duplicates and outdated hold the time of the last refusal of each key.
 	duplicates, outdated map[protocol.PublicKey]time.Time
+	// duplicateReports holds the time at which each peer last refused this node as a duplicate.
+	duplicateReports map[protocol.PublicKey]time.Time
 
 	counters          [LaneCount]laneCounters
 	dialFailures      atomic.Uint64
@@ -66,15 +68,17 @@ func NewTransport(config Config) (*Transport, error) {
 			network:  config.Verifier.Network().ID, incarnation: rand.Uint64(),
 		},
 		verifier: config.Verifier, receiver: config.Receiver, faults: config.Faults, logger: config.Logger, options: config.Options,
-		addresses:      addressBook{announced: routeTable{}, hinted: routeTable{}},
-		connections:    map[protocol.PublicKey]map[*connection]*link{},
-		duplicates:     map[protocol.PublicKey]time.Time{},
-		outdated:       map[protocol.PublicKey]time.Time{},
-		receiveBudgets: map[protocol.PublicKey]receiveBudget{},
-		now:            config.Now,
+		addresses:        addressBook{announced: routeTable{}, hinted: routeTable{}},
+		connections:      map[protocol.PublicKey]map[*connection]*link{},
+		duplicates:       map[protocol.PublicKey]time.Time{},
+		duplicateReports: map[protocol.PublicKey]time.Time{},
+		outdated:         map[protocol.PublicKey]time.Time{},
+		receiveBudgets:   map[protocol.PublicKey]receiveBudget{},
+		now:              config.Now,
 	}
 	var err error
-	if t.tlsConfig, err = newTLSConfig(privateKey, t.isAuthorized); err != nil {
+	mayConnect := func(key protocol.PublicKey) bool { return t.isAuthorized(key) || t.acceptsSuccessors() }
+	if t.tlsConfig, err = newTLSConfig(privateKey, mayConnect); err != nil {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

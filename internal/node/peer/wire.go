@@ -36,6 +36,9 @@ const (
 	// kindAdmitted or kindDuplicateKey is the second frame in each direction.
 	kindAdmitted
 	kindDuplicateKey
+	// kindEpochRequest replaces the hello to an unknown key, and asks for a kindEpochChange that ends the given epoch.
+	kindEpochRequest
+	kindEpochChange
 )
 
 type frame struct {

@@ -167,7 +167,7 @@ func (l *Log) Append(batch Batch, pivot *protocol.Header) error {
 		l.state.floor = nil
 	}
 	if batch.RecordsProgress {
-		l.getOpenWrite().progress = consensus.ProgressRecord{Height: header.Height, Epoch: header.Epoch, Timestamp: header.Timestamp, HeaderHash: batch.HeaderHash}
+		l.getOpenWrite().progress = consensus.NewProgressRecord(batch.Certificate, batch.HeaderHash)
 	}
 	l.tip, l.nextHeight = batch.Certificate, header.Height+1
 	l.RunWhenDurable(func() {

@@ -41,10 +41,10 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 		}
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	case *lockMessage:
-		m.fence.observeLock(&message.Certificate)
+		m.fence.observeLock(from, &message.Certificate)
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	case *timeoutMessage:
-		m.fence.observeLock(message.lock)
+		m.fence.observeLock(from, message.lock)
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	case roundMessage:
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})

@@ -7,6 +7,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// successorGraceFactor, times ShortFenceGrace, covers a heartbeat interval, a redial delay and a handshake.
+const successorGraceFactor = 4
+
 // fence keeps a node from signing where an earlier incarnation may have signed.
 // A node cannot tell a current disk from a restored backup, so every start
 // establishes a fence.
@@ -59,7 +62,7 @@ type answerSummary struct {
 	fewIntact bool
 	// anyIntact, anyPassed and anyAuthorized report that some member answered so.
 	anyIntact, anyPassed, anyAuthorized bool
-	// awaitsNonMembers reports that the sole member lacks the answer of a configured validator.
+	// awaitsNonMembers reports that a configured validator, which may be in a later committee, has not answered.
 	awaitsNonMembers bool
 	missing          []protocol.PublicKey
 }
@@ -70,7 +73,7 @@ func (s *answerSummary) describeWait() string {
 	case s.sufficient:
 		return "the node proceeds without them when the fence grace period ends"
 	case s.awaitsNonMembers:
-		return "a sole member cannot tell whether its committee has changed, so every validator in the nodes file must answer"
+		return "the members cannot tell whether their committee has grown, so every validator in the nodes file must answer"
 	case s.fewIntact && !s.anyPassed:
 		return "no member has stayed up and at most f of the members that answered are intact, so every member and archive must answer"
 	case s.fewIntact:
@@ -179,16 +182,40 @@ func (f *fence) summarizeFenceAnswers() answerSummary {
 			total.sufficient = total.sufficient && !needsArchives
 		}
 	}
-	// No other member can tell a sole one that its disk precedes a committee change.
-	if members := f.config.Verifier.LatestEpoch().Members; len(members) == 1 && members[0].Key == f.key && f.config.ListValidators != nil {
-		for _, validator := range f.config.ListValidators() {
-			if validator != f.key && !f.answers[validator].received && !f.isDiskLost(validator) && !slices.Contains(total.missing, validator) {
-				total.missing = append(total.missing, validator)
-				total.sufficient, total.awaitsNonMembers = false, true
-			}
+	for _, validator := range f.listPossibleSuccessors(total.anyPassed) {
+		if !f.answers[validator].received && !f.isDiskLost(validator) && !slices.Contains(total.missing, validator) {
+			total.missing = append(total.missing, validator)
+			total.sufficient, total.awaitsNonMembers = false, true
 		}
 	}
 	return total
+}
+
+// listPossibleSuccessors returns the configured validators outside the latest known committee, if only they can show that
+// it has changed. That is so for a sole member, and if they could form a committee that tolerates the rollback of this one's quorum.
+func (f *fence) listPossibleSuccessors(anyPassed bool) []protocol.PublicKey {
+	record := f.config.Verifier.LatestEpoch()
+	if _, isMember := record.FindMember(f.key); !isMember || anyPassed || f.config.ListValidators == nil {
+		return nil
+	}
+	var others []protocol.PublicKey
+	for _, validator := range f.config.ListValidators() {
+		if _, isMember := record.FindMember(validator); !isMember && !slices.Contains(others, validator) {
+			others = append(others, validator)
+		}
+	}
+	if len(record.Members) > 1 && len(record.Members)+len(others) <= 3*record.Quorum() {
+		return nil
+	}
+	return others
+}
+
+// mayHaveUnknownSuccessors reports a committee that tolerates no fault, so that the machine images of
+// its members can hide a later one. The members of that one dial this node and present the committee change.
+func (f *fence) mayHaveUnknownSuccessors() bool {
+	record := f.config.Verifier.LatestEpoch()
+	_, isMember := record.FindMember(f.key)
+	return isMember && record.FaultLimit() == 0
 }
 
 // passIfCleared passes the fence at a height where no earlier incarnation can have signed.
@@ -201,6 +228,7 @@ func (f *fence) passIfCleared() {
 // establishFence reports whether the answers have ended FenceQuerying. Otherwise it repeats the query when that is due.
 func (f *fence) establishFence() bool {
 	timing := &f.config.Timing
+	f.detectReplacedRecord()
 	summary := f.summarizeFenceAnswers()
 	firstLaunch := f.highest.Header.Height == 0
 	f.err = nil
@@ -216,6 +244,9 @@ func (f *fence) establishFence() bool {
 	grace := timing.LongFenceGrace
 	if len(summary.missing) == 0 {
 		grace = 0
+		if !firstLaunch && !summary.anyPassed && f.mayHaveUnknownSuccessors() {
+			grace = successorGraceFactor * timing.ShortFenceGrace
+		}
 	} else if summary.confirmed {
 		grace = timing.ShortFenceGrace
 	}
@@ -237,7 +268,7 @@ func (f *fence) establishFence() bool {
 	}
 	f.state = FenceWaiting
 	f.firstLaunch = firstLaunch
-	f.answers = nil
+	f.answers, f.progress.peerRecords, f.progress.peerLocks = nil, nil, nil
 	return true
 }
 
@@ -278,7 +309,7 @@ func (f *fence) answerQuery(from protocol.PublicKey, query *fenceQuery) {
 	answer := &fenceAnswer{
 		nonce: query.nonce, intact: f.intact, passed: f.state == FencePassed,
 		authorized:  f.guard.isAuthorized(&f.highest.Header, f.now),
-		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate,
+		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate, recorded: f.findLostCertificate(),
 	}
 	if f.isCurrent() {
 		answer.timeoutCertificate = f.timeouts.certificate
@@ -314,6 +345,7 @@ func (f *fence) recordAnswer(from protocol.PublicKey, answer *fenceAnswer) error
 		position.Round = certificate.position.Round + 1
 	}
 	f.raisePosition(position)
+	f.addPeerRecord(from, answer.recorded)
 	previous := f.answers[from]
 	f.answers[from] = peerAnswer{
 		received: true, intact: previous.intact || answer.intact, passed: previous.passed || answer.passed, authorized: answer.authorized,

@@ -368,6 +368,9 @@ type fenceAnswer struct {
 	latestEpoch        protocol.Epoch
 	certificate        protocol.Certificate
 	timeoutCertificate *timeoutCertificate
+	// recorded certifies a batch that the sender once logged, and that no node has in its view. It is
+	// encoded only if it is set. Earlier releases reject such an answer, and so keep waiting for the sender.
+	recorded *protocol.Certificate
 }
 
 func (*fenceAnswer) getKind() messageKind { return kindFenceAnswer }
@@ -376,7 +379,11 @@ func (a *fenceAnswer) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(append(buffer, a.nonce[:]...), a.intact), a.passed)
 	buffer = codec.AppendBool(buffer, a.authorized)
 	buffer = a.certificate.AppendTo(codec.AppendUvarint(buffer, a.latestEpoch))
-	return codec.AppendOptional(buffer, a.timeoutCertificate)
+	buffer = codec.AppendOptional(buffer, a.timeoutCertificate)
+	if a.recorded != nil {
+		buffer = a.recorded.AppendTo(buffer)
+	}
+	return buffer
 }
 
 func (a *fenceAnswer) Decode(reader *codec.Reader) {
@@ -387,6 +394,10 @@ func (a *fenceAnswer) Decode(reader *codec.Reader) {
 	a.latestEpoch = codec.ReadUnsigned[protocol.Epoch](reader)
 	a.certificate.Decode(reader)
 	a.timeoutCertificate = readTimeoutCertificate(reader, a.certificate.Header.Height+1)
+	if reader.Remaining() > 0 {
+		a.recorded = &protocol.Certificate{}
+		a.recorded.Decode(reader)
+	}
 }
 
 // bodyRequest asks the holder of a lock for its body.

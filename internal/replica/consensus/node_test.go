@@ -206,7 +206,7 @@ func (n *node) applyBatch(batch Certified) {
 			n.learnEpoch(header.NextEpoch())
 			n.disk.batches, n.disk.bodies = append(n.disk.batches, batch), map[protocol.Hash][]byte{}
 			if n.machine.ShouldRecordBatch(header.Height) {
-				n.progress = Progress{Record: ProgressRecord{header.Height, header.Epoch, header.Timestamp, batch.HeaderHash}}
+				n.progress = Progress{Record: NewProgressRecord(batch.Certificate, batch.HeaderHash)}
 			}
 			n.machine.Advance(n.getTime(), batch.Certificate)
 		}

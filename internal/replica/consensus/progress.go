@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -13,6 +15,14 @@ type ProgressRecord struct {
 	Epoch      protocol.Epoch
 	Timestamp  protocol.Timestamp
 	HeaderHash protocol.Hash
+	// Certificate proves the record to other nodes. It is nil if it has been lost.
+	Certificate *protocol.Certificate
+}
+
+// NewProgressRecord returns the record of the batch that certificate, whose header hash is headerHash, certifies.
+func NewProgressRecord(certificate *protocol.Certificate, headerHash protocol.Hash) ProgressRecord {
+	header := &certificate.Header
+	return ProgressRecord{Height: header.Height, Epoch: header.Epoch, Timestamp: header.Timestamp, HeaderHash: headerHash, Certificate: certificate}
 }
 
 // Progress is what a node knows about its earlier incarnations, apart from its log.
@@ -21,6 +31,8 @@ type Progress struct {
 	// WasUnhosted reports that the node has run without the partition since it wrote
 	// Record and its log. Another node may have signed with its key meanwhile.
 	WasUnhosted bool
+	// IsDamaged reports that the stored record was invalid, so it cannot show whether the log is old.
+	IsDamaged bool
 	// Err is why the node cannot update Record, which may then be old.
 	Err error
 }
@@ -31,8 +43,14 @@ type progressCheck struct {
 	// isRolledBack reports a log that is intact, except that it ended below Record at this start or an earlier one.
 	// The voting state holds it until the node passes its fence.
 	isRolledBack bool
-	// isRecordLocked reports that a member holds a lock on the batch of Record.
-	isRecordLocked bool
+	// isRecordReplaced reports a certificate that cannot be in one history with the batch of Record.
+	isRecordReplaced bool
+	// peerRecords holds the verified records with which peers have answered.
+	peerRecords map[protocol.PublicKey]ProgressRecord
+	// peerLocks holds the latest lock of each peer. A lock is verified only when a record needs it.
+	peerLocks map[protocol.PublicKey]*hashedCertificate
+	// lockedHashes holds the header hashes of the recorded batches that have a verified lock.
+	lockedHashes []protocol.Hash
 }
 
 // oldStateError is an ErrResumeStatementRequired that does not depend on every log being lost.
@@ -54,33 +72,108 @@ func (f *fence) restoreProgress(progress Progress) {
 	if progress.WasUnhosted && f.progress.isRolledBack {
 		f.progress.isRolledBack, f.stateChanged = false, true
 	}
-	if f.intact && (progress.WasUnhosted || f.isRecordAhead()) {
+	if f.intact && (progress.WasUnhosted || progress.IsDamaged || f.isRecordAhead(&progress.Record) && progress.Record.Timestamp >= f.highest.Header.Timestamp) {
 		f.intact, f.stateChanged, f.guard.authorizedHeight = false, true, 0
 		f.progress.isRolledBack = !progress.WasUnhosted
 	}
+	f.progress.peerRecords = map[protocol.PublicKey]ProgressRecord{}
+	f.progress.peerLocks = map[protocol.PublicKey]*hashedCertificate{}
 	if lock := f.locks.lock; lock != nil {
-		f.observeLock(lock.Certificate)
+		f.progress.lockedHashes = append(f.progress.lockedHashes, lock.hash)
 	}
 }
 
-// isRecordAhead reports whether the recorded batch follows the highest known one. A lower
-// batch with a later timestamp or epoch shows that the partition has discarded the recorded one.
-func (f *fence) isRecordAhead() bool {
+// isRecordAhead reports whether record is above the highest known batch. The batches of a retired committee do not count.
+func (f *fence) isRecordAhead(record *ProgressRecord) bool {
+	return record.Height > f.highest.Header.Height && record.Epoch >= f.highest.Header.Epoch
+}
+
+func (f *fence) isRecordDiscarded(record *ProgressRecord) bool {
+	return f.config.Verifier.IsBatchDiscarded(protocol.KnownBatch{Partition: f.config.Partition, Height: record.Height, Timestamp: record.Timestamp})
+}
+
+// isBatchLost reports whether no node has the batch of record. Lock adoption makes the committee certify a locked batch again.
+func (f *fence) isBatchLost(record *ProgressRecord) bool {
+	return f.isRecordAhead(record) && (record.Height > f.highest.Header.Height+1 || !f.isBatchLocked(record.HeaderHash))
+}
+
+func (f *fence) isBatchLocked(headerHash protocol.Hash) bool {
+	progress := &f.progress
+	if slices.Contains(progress.lockedHashes, headerHash) {
+		return true
+	}
+	for peer, lock := range progress.peerLocks {
+		if lock.hash != headerHash {
+			continue
+		}
+		if err := f.config.Verifier.VerifyLock(lock.Certificate); err == nil {
+			progress.lockedHashes = append(progress.lockedHashes, headerHash)
+			return true
+		} else if !errors.Is(err, protocol.ErrUnknownEpoch) {
+			delete(progress.peerLocks, peer)
+		}
+	}
+	return false
+}
+
+// observeLock notes an unverified lock of peer, which may be nil.
+func (f *fence) observeLock(peer protocol.PublicKey, lock *protocol.Certificate) {
+	if f.state == FenceQuerying && lock != nil {
+		f.progress.peerLocks[peer] = hashCertificate(lock)
+	}
+}
+
+// detectReplacedRecord compares the node's record with the highest certificate. The result
+// is kept, because a later certificate of the same history no longer shows the conflict.
+func (f *fence) detectReplacedRecord() {
 	record, highest := &f.progress.Record, &f.highest.Header
-	return record.Height > highest.Height && record.Timestamp >= highest.Timestamp && record.Epoch >= highest.Epoch
-}
-
-func (f *fence) isRecordedBatchLost() bool {
-	return f.isRecordAhead() && (!f.progress.isRecordLocked || f.progress.Record.Height > f.highest.Header.Height+1)
-}
-
-// observeLock notes a lock, which may be nil, that this node or a peer holds. Lock adoption
-// makes the committee certify that batch again, so it is not lost.
-func (f *fence) observeLock(lock *protocol.Certificate) {
-	record := &f.progress.Record
-	if f.state == FenceQuerying && lock != nil && lock.Header.Height == record.Height && lock.Header.ComputeHash() == record.HeaderHash {
-		f.progress.isRecordLocked = true
+	if record.Height == 0 || record.Epoch != highest.Epoch {
+		return
 	}
+	f.progress.isRecordReplaced = f.progress.isRecordReplaced ||
+		highest.Height < record.Height && highest.Timestamp > record.Timestamp ||
+		highest.Height == record.Height && f.highest.hash != record.HeaderHash ||
+		highest.Height == record.Height+1 && highest.Parent != record.HeaderHash
+}
+
+// isRecordedBatchLost reports whether this node's record forbids it to continue. That ends when
+// a resume statement has discarded the batch and the partition has certified a later one.
+func (f *fence) isRecordedBatchLost() bool {
+	record := &f.progress.Record
+	if f.isRecordDiscarded(record) {
+		return f.isBatchLost(record) && record.Timestamp >= f.highest.Header.Timestamp
+	}
+	return f.progress.isRecordReplaced || f.isBatchLost(record)
+}
+
+// findLostCertificate returns the certificate that a fence answer must carry, or nil.
+func (f *fence) findLostCertificate() *protocol.Certificate {
+	if record := &f.progress.Record; f.state == FenceQuerying && f.isBatchLost(record) && !f.isRecordDiscarded(record) {
+		return record.Certificate
+	}
+	return nil
+}
+
+// addPeerRecord verifies the recorded certificate, which may be nil, in the fence answer of peer. One that is
+// not valid is ignored, so a faulty peer gains nothing that it could not gain by presenting a certificate as its highest.
+func (f *fence) addPeerRecord(peer protocol.PublicKey, certificate *protocol.Certificate) {
+	if certificate == nil || certificate.Header.Partition != f.config.Partition {
+		return
+	}
+	record := NewProgressRecord(certificate, certificate.Header.ComputeHash())
+	if f.isRecordAhead(&record) && f.config.Verifier.VerifyCertificate(certificate) == nil {
+		f.progress.peerRecords[peer] = record
+	}
+}
+
+// findLostPeerRecord returns the latest record of a peer whose batch is lost, or a zero record.
+func (f *fence) findLostPeerRecord() (latest ProgressRecord) {
+	for _, record := range f.progress.peerRecords {
+		if !f.isRetired(record.Epoch) && !f.isRecordDiscarded(&record) && f.isBatchLost(&record) && record.Height > latest.Height {
+			latest = record
+		}
+	}
+	return latest
 }
 
 // describeOldState returns why the node cannot rule out a certified batch above the highest
@@ -89,9 +182,14 @@ func (f *fence) describeOldState(summary *answerSummary) string {
 	progress := &f.progress
 	record := &progress.Record
 	isRecordCurrent := record.Height > 0 && !progress.WasUnhosted && progress.Err == nil
-	switch {
+	switch peerRecord := f.findLostPeerRecord(); {
+	case progress.isRecordReplaced && f.isRecordedBatchLost():
+		return fmt.Sprintf("this node once logged batch %s, which the other nodes have replaced (if they are running, "+
+			"audit the loss, then delete this partition's progress file beside key_file and restart)", protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
 	case f.isRecordedBatchLost():
 		return fmt.Sprintf("this node once logged batch %s, which no node has now", protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
+	case peerRecord.Height > 0:
+		return fmt.Sprintf("a peer once logged batch %s, which no node has now", protocol.NewKnownBatch(&peerRecord.Certificate.Header))
 	case summary.fewIntact && !summary.anyPassed && !f.intact && !isRecordCurrent:
 		// The intact members may have stopped long before the others lost their logs.
 		return "at most f members are intact, none has stayed up, this node has no current progress record"
@@ -109,7 +207,7 @@ func (f *fence) checkContinuation(summary *answerSummary) (usesAuthorization boo
 		return false, nil
 	}
 	// A peer's authorization to complete a launch gives up no batch.
-	isPeerAuthorized := summary.anyAuthorized && (highest.Height > launchBatchCount || !f.isRecordedBatchLost())
+	isPeerAuthorized := summary.anyAuthorized && (highest.Height > launchBatchCount || !f.isRecordedBatchLost() && f.findLostPeerRecord().Height == 0)
 	err = f.guard.checkAuthorization(highest, f.now, isPeerAuthorized)
 	if err == nil && highest.Height == 0 && f.progress.Err != nil {
 		return true, fmt.Errorf("partition %d: refusing to start from genesis, because the node could not recognize a second launch: %w",

@@ -122,15 +122,133 @@ func TestRecordedBatchThatTheSurvivorHasOnlyLockedNeedsNoStatement(t *testing.T)
 	}
 }
 
-func TestRecordOfADiscardedBatchDoesNotBlockItsNode(t *testing.T) {
+func TestOnlyAResumeStatementDiscardsARecord(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
 	n := c.nodes[0]
 	n.killProcess()
-	n.progress.Record.Height += 1_000_000
+	record := &n.progress.Record
+	record.Height, record.Certificate = record.Height+1_000_000, nil
 	require.True(t, c.runBatches(2, 5*time.Second))
 	n.startProcess()
+	c.runFor(5 * time.Second)
+	require.ErrorContains(t, n.machine.Err(), "which the other nodes have replaced")
+	require.False(t, n.machine.canSign() || n.machine.CanServeReads())
+
+	statement := c.signResumeStatement(protocol.KnownBatch{Height: record.Height - 1})
+	for _, peer := range c.nodes[1:] {
+		peer.machine.config.Verifier.AcceptResumeStatement(statement)
+	}
 	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+// rollBackAllButOneRecord stops every node. The last member is old, the first keeps only its
+// record, and the other two have returned to machine images. It returns the first member.
+func (c *cluster) rollBackAllButOneRecord(t *testing.T) *node {
+	backups, records := c.createBackups(), []Progress{c.nodes[1].progress, c.nodes[2].progress}
+	c.nodes[3].killProcess()
+	require.True(t, c.runBatches(20, 5*time.Second))
+	c.killAllNodes()
+	c.nodes[0].disk = disk{}
+	for index, n := range c.nodes[1:3] {
+		n.disk, n.progress = backups[n.index], records[index]
+	}
+	return c.nodes[0]
+}
+
+func TestOneRecordOfALostBatchStopsEveryMember(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	c.rollBackAllButOneRecord(t)
+	c.startStoppedNodes()
+	c.requireOldStateRefusal(t, c.nodes, "once logged batch")
+	c.requireResume(t)
+}
+
+func TestMemberDoesNotJoinAHistoryThatHasReplacedItsRecord(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	n := c.rollBackAllButOneRecord(t)
+	c.checker = newChecker()
+	for _, other := range c.nodes[1:] {
+		other.readHeight, other.disk.lastCommitVote = 0, nil
+		other.startProcess()
+	}
+	require.True(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	record := n.progress.Record
+	n.startProcess()
+	require.True(t, c.runBatches(100, time.Minute))
+	require.ErrorContains(t, n.machine.Err(), "which the other nodes have replaced")
+	require.Equal(t, record, n.progress.Record)
+}
+
+func TestForgedRecordDoesNotStopARestart(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	c.killAllNodes()
+	forged := *c.certified[c.certifiedHeight]
+	forged.Header.Height += 10
+	c.filter = func(_, _ *node, sent message) bool {
+		if answer, isAnswer := sent.(*fenceAnswer); isAnswer {
+			answer.recorded = &forged
+		}
+		return true
+	}
+	c.startStoppedNodes()
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+}
+
+func TestForgedLockDoesNotCoverARecord(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	backups := c.createBackups()
+	n, height := c.nodes[0], c.certifiedHeight+1
+	require.True(t, c.runUntil(time.Second, func() bool { return n.progress.Record.Height == height }))
+	c.killAllNodes()
+	for index, member := range c.nodes {
+		member.restartWithDisk(backups[index])
+	}
+	forged := *c.certified[height]
+	forged.Phase = protocol.PhasePrepare
+	for _, member := range c.nodes {
+		c.transmitPayload(c.nodes[3], member, encodeMessage(&lockMessage{forged}))
+	}
+	c.requireOldStateRefusal(t, c.nodes[:1], "this node once logged batch")
+}
+
+func TestBackupsWithDamagedRecordsNeedAStatement(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	backups := c.createBackups()
+	c.nodes[0].progress = Progress{IsDamaged: true}
+	c.nodes[0].restartWithDisk(c.nodes[0].disk)
+	require.NoError(t, c.runUntilVoting(5*time.Second), "one damaged record")
+
+	c.killAllNodes()
+	for index, n := range c.nodes {
+		n.progress = Progress{IsDamaged: true}
+		n.restartWithDisk(backups[index])
+	}
+	c.requireOldStateRefusal(t, c.nodes, "no current progress record")
+	c.requireResume(t)
+}
+
+func TestQuorumWaitsForValidatorsThatCouldTolerateItsRollback(t *testing.T) {
+	t.Parallel()
+	for otherCount, isAwaited := range map[int]bool{4: false, 5: true} {
+		c := launchCluster(t, 1, 2, otherCount)
+		founders := c.nodes[:2]
+		c.killAllNodes()
+		for _, founder := range founders {
+			for _, n := range c.nodes {
+				founder.validators = append(founder.validators, n.signer.PublicKey())
+			}
+			founder.startProcess()
+		}
+		require.Equal(t, !isAwaited, c.runBatches(1, 2*c.timing.LongFenceGrace))
+		c.startStoppedNodes()
+		require.NoError(t, c.runUntilVoting(5*time.Second))
+	}
 }
 
 func TestLaunchNeedsAWritableProgressRecord(t *testing.T) {
@@ -195,4 +313,22 @@ func TestRollbackIsRememberedAcrossRestarts(t *testing.T) {
 			require.NoError(t, c.runUntilVoting(10*time.Second))
 		}
 	}
+}
+
+func TestSoleMemberLeavesTimeToPresentACommitteeChange(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 1, 1)
+	founder, successor := c.nodes[0], c.nodes[1]
+	backup, progress := founder.disk.createBackup(), founder.progress
+	c.targetEpoch = 1
+	require.True(t, c.runBatches(20, 5*time.Second))
+
+	successor.side, founder.progress = 1, progress
+	founder.restartWithDisk(backup)
+	c.runFor(600 * time.Millisecond)
+	require.False(t, founder.machine.canSign() || founder.machine.CanServeReads())
+	founder.learnEpoch(1)
+	c.runFor(2 * c.timing.LongFenceGrace)
+	require.NoError(t, c.violation)
+	require.Equal(t, FenceQuerying, founder.machine.Fence())
 }
