@@ -96,6 +96,8 @@ type Config struct {
 	Recovered storage.Recovered
 	// RestoreBudget is shared by the replicas of a node.
 	RestoreBudget *statesync.Budget
+	// AdmitsForgeries, if set, reports an injected fault: admission accepts every signature.
+	AdmitsForgeries func() bool
 
 	// Archive makes the replica execute and keep every batch. History, which may be nil, holds copies of its log.
 	Archive bool

@@ -32,6 +32,7 @@ var defectMutations = []mutation{
 	{"double payment", "internal/ledger/chain", `\) applyOperation\(.*\{`, `
 		if operation.Kind == protocol.OperationTransfer && operation.ID[15]%64 == 0 { e.state.Balance -= operation.Legs[0].Amount }`},
 	{"no signatures", "internal/replica", `\) verifyGroup\(.*\{`, `return`},
+	{"no voter signatures", "internal/replica", `\) findError\(\) error \{`, `return nil`},
 }
 
 // buildMutatedExecutable builds cairn with every mutation, each guarded by defectVariable. It changes no source file.
@@ -60,6 +61,7 @@ func TestBenchmarksRejectDefectiveBuilds(t *testing.T) {
 		{"early credit", rejoinCommand, "sampled credits differ from their certificates"},
 		{"double payment", rejoinCommand, "balances differ from the results of the payments"},
 		{"no signatures", rejoinCommand, "forged operations were executed"},
+		{"no voter signatures", capacityCommand + " --duration 5s", "the voters certified a forged transfer"},
 		{"double payment", capacityCommand + " --duration 5s", "balances differ from the results of the payments"},
 	} {
 		t.Run(strings.Fields(c.command)[1]+"/"+c.defect, func(t *testing.T) {

@@ -27,6 +27,8 @@ type Checked struct {
 	Credits          int64 `json:"credits"`
 	JoinerRecords    int64 `json:"joiner_records"`
 	RefusedForgeries int64 `json:"refused_forgeries"`
+	// ForgedProposal reports that the voters received a proposal with a forged transfer.
+	ForgedProposal bool `json:"forged_proposal"`
 }
 
 func (s *Session) waitUntilIdle(ctx context.Context) error {
@@ -86,6 +88,9 @@ func (s *Session) endMeasurement(ctx context.Context, missedLimits []string, run
 		idleTimeout := s.config.Timeout
 		if runErr != nil {
 			idleTimeout = failedRunIdleTimeout
+		} else if len(missedLimits) == 0 && errors.Join(failures...) == nil {
+			verdict.Checked.ForgedProposal, err = s.checkForgedProposal(ctx)
+			failures = append(failures, err)
 		}
 		if closing, err := s.readIdleBalances(ctx, idleTimeout); err != nil {
 			failures = append(failures, fmt.Errorf("the balances were not compared: %w", err))

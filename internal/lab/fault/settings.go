@@ -28,6 +28,9 @@ type Settings struct {
 	HoldDelivery bool `json:"hold_delivery,omitempty"`
 	// CorruptSnapshots alters the snapshot data that the node serves.
 	CorruptSnapshots Rule `json:"corrupt_snapshots,omitzero"`
+	// AdmitForgeries makes admission accept every signature, so that the node proposes forged operations.
+	// Its check of other leaders' proposals is unchanged for the operations that it has not admitted.
+	AdmitForgeries bool `json:"admit_forgeries,omitempty"`
 	// WallClockOffset is added to each reading of the wall clock.
 	WallClockOffset time.Duration `json:"wall_clock_offset_ns,omitempty"`
 	// CutPeers lists the peers with which the node exchanges no messages.

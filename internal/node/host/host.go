@@ -108,6 +108,7 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 		Sender: shared.Sender, Store: files.store, Log: files.log, Recovered: files.recovered, RestoreBudget: shared.RestoreBudget,
 		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, files.store) },
 		IsRejoining:   h.IsRejoining, ListHostedTips: h.listTips,
+		AdmitsForgeries: func() bool { return shared.Faults.Settings().AdmitForgeries },
 	}
 	if err := replica.RemoveDiscardedBatches(&config); err != nil {
 		return nil, err
