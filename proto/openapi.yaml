@@ -1261,6 +1261,13 @@ components:
           type: boolean
           title: has_withdrawn
           description: Whether the member does not lead and has told the committee to skip it.
+        inactiveMs:
+          type:
+            - integer
+            - string
+          title: inactive_ms
+          format: int64
+          description: How long the latest batches have not recorded a vote of this member, although it is voting; 0 if they do.
       title: ConsensusStatus
       additionalProperties: false
       description: ConsensusStatus describes a node's part in voting. Peers are named by key.
@@ -2435,6 +2442,12 @@ components:
           type: boolean
           title: draining
           description: Whether the node has left leadership and clients to others, before its own planned outage.
+        expiredReservations:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Reservation'
+          title: expired_reservations
+          description: The node's own granted outages that expired within the last day without a release, oldest first.
       title: NodeStatus
       additionalProperties: false
       description: NodeStatus is what one node reports about itself.

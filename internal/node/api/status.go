@@ -92,7 +92,7 @@ func describeConsensus(status *consensus.Status, equivocations uint64) *cairnv1.
 		Leader: status.Leader.String(), Member: status.Member, Voting: status.Voting, Intact: status.Intact,
 		Fence: string(status.Fence), FenceHeight: uint64(status.FencePosition.Height), WaitingFor: apiconv.FormatKeys(status.WaitingFor),
 		ActiveMembers: uint32(len(status.ActiveMembers)), MarginMissed: status.MarginMissed, Equivocations: equivocations,
-		HasWithdrawn: status.HasWithdrawn,
+		HasWithdrawn: status.HasWithdrawn, InactiveMs: status.Inactivity.Milliseconds(),
 	}
 }
 

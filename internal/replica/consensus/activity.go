@@ -16,6 +16,8 @@ type activity struct {
 	// silenceDeadline is when every running member should have sent a timeout for
 	// the height's first round change. It is zero in round 0.
 	silenceDeadline time.Time
+	// inactiveSince is when the first of the latest headers that do not record this member's votes was applied, or zero.
+	inactiveSince time.Time
 }
 
 type memberActivity struct {
@@ -98,6 +100,26 @@ func (a *activity) inheritActivity() {
 			a.recordActivity(member, header.Height)
 		}
 	}
+}
+
+// recordOwnActivity follows each new tip. isVoting is Status.Voting.
+func (a *activity) recordOwnActivity(isVoting bool) {
+	if !isVoting || isActive(&a.tip.Header, a.committee.self) {
+		a.inactiveSince = time.Time{}
+	} else if a.inactiveSince.IsZero() {
+		a.inactiveSince = a.now
+	}
+}
+
+// measureOwnInactivity is positive if the tip does not record this member as voting.
+func (a *activity) measureOwnInactivity() time.Duration {
+	switch {
+	case isActive(&a.tip.Header, a.committee.self):
+		return 0
+	case a.inactiveSince.IsZero():
+		return time.Millisecond
+	}
+	return max(a.now.Sub(a.inactiveSince), time.Millisecond)
 }
 
 // isActive reports whether header records member, of its next epoch, as voting.

@@ -224,6 +224,7 @@ func (m *Machine) enterHeight(tip *hashedCertificate) {
 	}
 	m.position.Height = tip.Header.Height + 1
 	m.activity.startHeight()
+	m.activity.recordOwnActivity(m.isVoting())
 	m.candidates.startHeight()
 	m.locks.startHeight()
 	m.timeouts.startHeight()

@@ -40,6 +40,8 @@ type Status struct {
 	// Voting reports a member that is ready and has passed its fence.
 	Voting bool
 	Intact bool
+	// Inactivity is how long the headers have not recorded the votes of a member that is Voting, or 0.
+	Inactivity time.Duration
 	// HasWithdrawn reports that the node is not ready to lead, does not lead, and has told the committee.
 	HasWithdrawn bool
 
@@ -105,6 +107,10 @@ func (m *Machine) Err() error {
 	return m.fence.err
 }
 
+func (m *Machine) isVoting() bool {
+	return m.committee.isMember && m.ready && m.fence.state == FencePassed && m.haltErr == nil
+}
+
 // Status returns a snapshot of the Machine.
 func (m *Machine) Status() Status {
 	active := listActiveKeys(&m.tip.Header, m.committee.record)
@@ -114,7 +120,7 @@ func (m *Machine) Status() Status {
 		CertifiedHeight: m.highest.Header.Height,
 		Leader:          m.Leader(),
 		Member:          m.committee.isMember,
-		Voting:          m.committee.isMember && m.ready && m.fence.state == FencePassed && m.haltErr == nil,
+		Voting:          m.isVoting(),
 		Intact:          m.fence.intact,
 		HasWithdrawn:    m.reports.own.withdrawn && (!m.committee.isMember || m.reports.isWithdrawalKnown() && m.Leader() != m.key),
 		Fence:           m.fence.state,
@@ -126,6 +132,9 @@ func (m *Machine) Status() Status {
 		TimeoutReason:   m.timeoutReason,
 		Counters:        m.counters,
 		Err:             m.Err(),
+	}
+	if status.Voting {
+		status.Inactivity = m.activity.measureOwnInactivity()
 	}
 	if !m.ready || m.now.Sub(m.highestTime) > maxActivityAge {
 		status.ActiveMembers = nil

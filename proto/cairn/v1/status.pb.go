@@ -125,9 +125,11 @@ type NodeStatus struct {
 	// The planned outages that the node has stored.
 	Reservations []*Reservation `protobuf:"bytes,34,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Whether the node has left leadership and clients to others, before its own planned outage.
-	Draining      bool `protobuf:"varint,35,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Draining bool `protobuf:"varint,35,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The node's own granted outages that expired within the last day without a release, oldest first.
+	ExpiredReservations []*Reservation `protobuf:"bytes,46,rep,name=expired_reservations,json=expiredReservations,proto3" json:"expired_reservations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -256,6 +258,13 @@ func (x *NodeStatus) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *NodeStatus) GetExpiredReservations() []*Reservation {
+	if x != nil {
+		return x.ExpiredReservations
+	}
+	return nil
 }
 
 // PartitionStatus is the state of one partition on one node.
@@ -681,7 +690,9 @@ type ConsensusStatus struct {
 	// The conflicting proposals and votes that the node has received.
 	Equivocations uint64 `protobuf:"varint,13,opt,name=equivocations,proto3" json:"equivocations,omitempty"`
 	// Whether the member does not lead and has told the committee to skip it.
-	HasWithdrawn  bool `protobuf:"varint,30,opt,name=has_withdrawn,json=hasWithdrawn,proto3" json:"has_withdrawn,omitempty"`
+	HasWithdrawn bool `protobuf:"varint,30,opt,name=has_withdrawn,json=hasWithdrawn,proto3" json:"has_withdrawn,omitempty"`
+	// How long the latest batches have not recorded a vote of this member, although it is voting; 0 if they do.
+	InactiveMs    int64 `protobuf:"varint,41,opt,name=inactive_ms,json=inactiveMs,proto3" json:"inactive_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -812,6 +823,13 @@ func (x *ConsensusStatus) GetHasWithdrawn() bool {
 		return x.HasWithdrawn
 	}
 	return false
+}
+
+func (x *ConsensusStatus) GetInactiveMs() int64 {
+	if x != nil {
+		return x.InactiveMs
+	}
+	return 0
 }
 
 // LedgerStatus describes a partition's chains and outboxes.
@@ -1108,7 +1126,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x15cairn/v1/status.proto\x12\bcairn.v1\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\"\x12\n" +
 	"\x10GetStatusRequest\"A\n" +
 	"\x11GetStatusResponse\x12,\n" +
-	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\"\xf8\x04\n" +
+	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\"\xc2\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x04node\x18\x01 \x01(\v2\x0e.cairn.v1.NodeR\x04node\x12\x1d\n" +
@@ -1127,7 +1145,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18  \x01(\x04R\rdiskFreeBytes\x12&\n" +
 	"\x0fdisk_size_bytes\x18! \x01(\x04R\rdiskSizeBytes\x129\n" +
 	"\freservations\x18\" \x03(\v2\x15.cairn.v1.ReservationR\freservations\x12\x1a\n" +
-	"\bdraining\x18# \x01(\bR\bdraining\x1aA\n" +
+	"\bdraining\x18# \x01(\bR\bdraining\x12H\n" +
+	"\x14expired_reservations\x18. \x03(\v2\x15.cairn.v1.ReservationR\x13expiredReservations\x1aA\n" +
 	"\x13WarningsByKindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x04\n" +
@@ -1168,7 +1187,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"BatchRange\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
-	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\"\xb9\x03\n" +
+	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\"\xda\x03\n" +
 	"\x0fConsensusStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\rR\x05round\x12)\n" +
@@ -1185,7 +1204,9 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x0eactive_members\x18\v \x01(\rR\ractiveMembers\x12#\n" +
 	"\rmargin_missed\x18\f \x01(\bR\fmarginMissed\x12$\n" +
 	"\requivocations\x18\r \x01(\x04R\requivocations\x12#\n" +
-	"\rhas_withdrawn\x18\x1e \x01(\bR\fhasWithdrawn\"\xd2\x03\n" +
+	"\rhas_withdrawn\x18\x1e \x01(\bR\fhasWithdrawn\x12\x1f\n" +
+	"\vinactive_ms\x18) \x01(\x03R\n" +
+	"inactiveMs\"\xd2\x03\n" +
 	"\fLedgerStatus\x12\x1f\n" +
 	"\vchain_count\x18\x01 \x01(\x04R\n" +
 	"chainCount\x12'\n" +
@@ -1253,21 +1274,22 @@ var file_cairn_v1_status_proto_depIdxs = []int32{
 	3,  // 2: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
 	11, // 3: cairn.v1.NodeStatus.warnings_by_kind:type_name -> cairn.v1.NodeStatus.WarningsByKindEntry
 	14, // 4: cairn.v1.NodeStatus.reservations:type_name -> cairn.v1.Reservation
-	5,  // 5: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
-	7,  // 6: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
-	8,  // 7: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
-	10, // 8: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
-	4,  // 9: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
-	6,  // 10: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
-	6,  // 11: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
-	6,  // 12: cairn.v1.LogStatus.confirmed_ranges:type_name -> cairn.v1.BatchRange
-	9,  // 13: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	12, // 14: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 5: cairn.v1.NodeStatus.expired_reservations:type_name -> cairn.v1.Reservation
+	5,  // 6: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
+	7,  // 7: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
+	8,  // 8: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
+	10, // 9: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
+	4,  // 10: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
+	6,  // 11: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
+	6,  // 12: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
+	6,  // 13: cairn.v1.LogStatus.confirmed_ranges:type_name -> cairn.v1.BatchRange
+	9,  // 14: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	12, // 15: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
