@@ -15,6 +15,9 @@ import (
 // scrubbedChainsPerSavepoint is the number of chains after which a scrub moves to the latest savepoint.
 const scrubbedChainsPerSavepoint = 256
 
+// ErrDamagedManifest reports a stored manifest page that is missing or disagrees with its certificate.
+var ErrDamagedManifest = errors.New("the stored manifest is damaged")
+
 // chainScrubber is the page source of a scrub. It bypasses the page cache.
 type chainScrubber struct {
 	pages       *chainStore
@@ -50,6 +53,8 @@ func (s *chainScrubber) scrubGroup(firstKey []byte) (nextKey []byte, err error) 
 	switch {
 	case errors.Is(err, storage.ErrNotFound) && store.HasCollectedAbove(savepoint.Height()):
 		return s.scrubGroup(firstKey)
+	case errors.Is(err, merkle.ErrInvalidPage) || errors.Is(err, storage.ErrNotFound):
+		return nil, fmt.Errorf("%w in partition %d at batch %d: %w", ErrDamagedManifest, s.pages.config.Partition, savepoint.Height(), err)
 	case err != nil:
 		return nil, fmt.Errorf("manifest of partition %d at batch %d: %w", s.pages.config.Partition, savepoint.Height(), err)
 	case len(entries) > scrubbedChainsPerSavepoint:

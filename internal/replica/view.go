@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -58,10 +59,15 @@ func (r *Replica) PeekChain(id protocol.ChainID) (view ledger.ChainView, ok bool
 
 // ScrubChains is ledger.Ledger.ScrubChains. It does nothing unless the replica serves reads.
 func (r *Replica) ScrubChains(waitForRead func(byteCount int) error) error {
-	if ledger := r.servingLedger.Load(); ledger != nil {
-		return ledger.ScrubChains(waitForRead)
+	scrubbed := r.servingLedger.Load()
+	if scrubbed == nil {
+		return nil
 	}
-	return nil
+	err := scrubbed.ScrubChains(waitForRead)
+	if errors.Is(err, ledger.ErrDamagedManifest) {
+		r.postTask(r.stateSync.RepairManifest)
+	}
+	return err
 }
 
 // publishLedger makes PeekChain agree with checkServing (P3, P5).

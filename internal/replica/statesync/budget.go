@@ -27,6 +27,7 @@ type Budget struct {
 	latestPivotBytes atomic.Uint64
 	// pendingBytes is the estimated size of the chunks whose requests are neither answered nor expired.
 	pendingBytes   atomic.Int64
+	queuedRequests requestBytes
 	flow           *peer.FlowController
 	pacer          servePacer
 	preliminary    preliminaryProgress
@@ -65,6 +66,32 @@ func NewNodeBudget(resources Resources) *Budget {
 
 // GetFlowController returns the controller that the node's other bulk transfers must share.
 func (b *Budget) GetFlowController() *peer.FlowController { return b.flow }
+
+// requestBytes counts the size of each peer's chunk requests that wait or are being served.
+type requestBytes struct {
+	mutex  sync.Mutex
+	byPeer map[protocol.PublicKey]int
+}
+
+// reserveBytes reports false, and counts nothing, if byteCount would take key above maxQueuedRequestBytes.
+func (r *requestBytes) reserveBytes(key protocol.PublicKey, byteCount int) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.byPeer[key]+byteCount > maxQueuedRequestBytes {
+		return false
+	}
+	if r.byPeer == nil {
+		r.byPeer = map[protocol.PublicKey]int{}
+	}
+	r.byPeer[key] += byteCount
+	return true
+}
+
+func (r *requestBytes) releaseBytes(key protocol.PublicKey, byteCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.byPeer[key] -= byteCount
+}
 
 // semaphore grants slots by callback, lowest rank first, then in order of arrival.
 type semaphore struct {

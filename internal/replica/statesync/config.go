@@ -20,6 +20,9 @@ const (
 	// maxQueuedRequests bounds the requests that a source holds for one peer. A
 	// restore, several repairs and expired requests can overlap.
 	maxQueuedRequests = 16 * maxSourceRequests
+	// maxQueuedRequestBytes bounds the encoded requests that a source holds for one peer, in all
+	// partitions together. It holds at least six requests of maxChunkItems items.
+	maxQueuedRequestBytes = 4 << 20
 	// maxInvalidItems is the source.invalidCount above which a source is penalized and its items are not logged one by one.
 	maxInvalidItems = 4
 	// A pivot is abandoned if more than maxRefusedChains, and most of its chains, are refused.
@@ -30,6 +33,10 @@ const (
 	// maxLeaseAge bounds the certified time between a leased savepoint and the
 	// latest one, and with it the disk space that joiners can pin.
 	maxLeaseAge = 10 * time.Minute
+	// manifestRetryInterval follows a failed repair of the manifest.
+	manifestRetryInterval = 10 * time.Second
+	// syncInterval bounds the time of a download whose items a restart or a crash loses.
+	syncInterval = time.Second
 	// minChunkTimeout is the shortest wait after which a chunk is also requested from another source.
 	minChunkTimeout = time.Second
 	// minRankedResponseTime is the response time below which sources rank alike.

@@ -17,11 +17,13 @@ var ErrNoSource = errors.New("no peer has a valid copy")
 type download struct {
 	service *Service
 	planner planner
-	// pivot is nil for the repair of one chain.
-	pivot *protocol.Header
-	// canRefuse lets the download continue without the chains that no source serves.
-	canRefuse     bool
-	isPreliminary bool
+	// pivot is nil for the repair of one chain or of the manifest.
+	pivot       *protocol.Header
+	repairLease leaseRequest
+	// canRefuse lets a download with minRefusalSources continue without the chains that no source serves.
+	canRefuse         bool
+	minRefusalSources int
+	isPreliminary     bool
 	// filterRoots, if set, replaces the items that the next round discovers. It runs outside the loop.
 	filterRoots func([]item) ([]item, error)
 	sources     []*source
@@ -34,6 +36,8 @@ type download struct {
 	isAwaitingSlot  bool
 	// stallStart is the send time of the first request that expired since the last valid answer.
 	stallStart time.Time
+	// syncTime is when the download started, or last began to make its items durable.
+	syncTime   time.Time
 	discovered [][]item
 	refused    []protocol.ChainID
 	// fetchedBytes is the part of Progress.DoneBytes that peers have served.
@@ -48,7 +52,7 @@ type chunk struct {
 }
 
 func (s *Service) newDownload(pivot *protocol.Header, sources []protocol.PublicKey) *download {
-	d := &download{service: s, pivot: pivot, planner: planner{
+	d := &download{service: s, pivot: pivot, syncTime: s.config.Loop.Now(), planner: planner{
 		store: s.config.Store, flow: s.config.Budget.flow, chunkBytes: min(s.config.Options.ChunkBytes, maxResponseBytes),
 	}}
 	for _, key := range sources {
@@ -97,7 +101,7 @@ func (d *download) retryItems(items []item, failedSources []*source) {
 		d.unfinishedCount++
 	case d.isPivotExpired():
 		d.finishFetch(fmt.Errorf("%w: most sources have dropped the pivot", ErrNoSource))
-	case items[0].kind == itemManifestPage || !d.canRefuse:
+	case items[0].kind == itemManifestPage || !d.canRefuse || len(d.sources) < d.minRefusalSources:
 		d.finishFetch(fmt.Errorf("%w: %s", ErrNoSource, &items[0]))
 	default:
 		for index := range items {

@@ -25,7 +25,7 @@ type planner struct {
 	// isReferenced marks those that the download needs.
 	localKeys    []storage.Key
 	isReferenced []bool
-	// isRepair fetches local keys again, which also cancels their pending deletion.
+	// isRepair cancels the pending deletion of each reused page. A restore cancels all when it commits.
 	isRepair bool
 	// areLocalKeysVerified reports that this process has verified their pages, which therefore need not be read.
 	areLocalKeysVerified bool
@@ -46,7 +46,7 @@ func (p *planner) loadLocalKeys() (err error) {
 	return err
 }
 
-// loadChainKeys lists the pages of chain id for a repair, which replaces them all.
+// loadChainKeys lists the pages of chain id for a repair, which reuses the valid ones.
 func (p *planner) loadChainKeys(id protocol.ChainID) (err error) {
 	p.localKeys, err = p.store.ListChainPages(id)
 	p.isReferenced, p.isRepair = make([]bool, len(p.localKeys)), true
@@ -150,7 +150,7 @@ func (p *planner) getSubtreeLimit(page *item, linkLimit int) uint64 {
 	limit := p.chunkBytes / 2
 	// A late pivot shares only records and cold channels with the preliminary one.
 	isShared := !p.areLocalKeysVerified || page.mapKind == chain.MapRecords || page.mapKind == chain.MapColdChannels
-	if len(p.localKeys) > 0 && !p.isRepair && isShared {
+	if len(p.localKeys) > 0 && isShared {
 		limit = p.chunkBytes / 64
 	}
 	return max(uint64(min(limit, linkLimit)), uint64(page.getLayout().PageBytes))
@@ -158,7 +158,11 @@ func (p *planner) getSubtreeLimit(page *item, linkLimit int) uint64 {
 
 // reuseItem reports whether the store has a valid copy of needed.
 func (p *planner) reuseItem(needed *item) (children []item, isLocal bool) {
-	if len(p.localKeys) == 0 || !p.markReferenced(needed.locateKey(p.store)) || p.isRepair {
+	if len(p.localKeys) == 0 || !p.markReferenced(needed.locateKey(p.store)) {
+		return nil, false
+	}
+	// The revival precedes the read, so that no collection can come between them. After a failed write, the import fails too.
+	if p.isRepair && p.store.RevivePage(needed.locateKey(p.store)) != nil {
 		return nil, false
 	}
 	children, err := p.readChildren(needed)

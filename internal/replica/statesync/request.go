@@ -2,6 +2,7 @@ package statesync
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -44,7 +45,12 @@ func (d *download) requestChunks() {
 
 // chooseSlotRank gives the last chunk of a round priority on a distant node. The short rounds
 // at the start of a partition then overlap the download of an earlier one, instead of idling the link after it.
+//
+// Repairs come last, because a restore keeps a whole partition from voting.
 func (d *download) chooseSlotRank() int {
+	if d.pivot == nil {
+		return math.MaxInt
+	}
 	if len(d.queue) == 1 && d.service.config.Budget.flow.ComputeRequestLimits().PrioritizesLastRequest {
 		return 0
 	}
@@ -73,7 +79,7 @@ func (d *download) sendRequest() bool {
 		}
 		s.requests = append(s.requests, request)
 		chosen.requestCount++
-		message := chunkRequest{id: request.id, lease: newLeaseRequest(d.pivot), items: queued.items}
+		message := chunkRequest{id: request.id, lease: d.getLease(), items: queued.items}
 		s.sendPayload(chosen.key, message.AppendTo([]byte{kindChunkRequest}))
 		request.cancelTimer = s.config.Loop.Schedule(budget.flow.ComputeTimeout(minChunkTimeout), func() { d.checkTimeout(request) })
 		return true

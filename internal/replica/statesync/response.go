@@ -51,7 +51,15 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 		answers = [][]byte{nil}
 	}
 	var result chunkResult
-	s.config.Loop.Offload(func() { result = d.storeAnswers(answered.items, answers) }, func() {
+	isSyncDue := arrivalTime.Sub(d.syncTime).Abs() >= syncInterval
+	if isSyncDue {
+		d.syncTime = arrivalTime
+	}
+	s.config.Loop.Offload(func() {
+		if result = d.storeAnswers(answered.items, answers); isSyncDue && result.err == nil {
+			result.err = s.config.Store.Sync()
+		}
+	}, func() {
 		peer.ReleasePayload(payload)
 		flow.RecordResponse(&request.transfer, arrivalTime, result.storedBytes)
 		flow.ResizeWindow(request.pendingBytes, result.storedBytes, arrivalTime.Sub(request.transfer.StartTime))

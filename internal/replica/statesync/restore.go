@@ -96,6 +96,8 @@ func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
 	}
 	if attempt.download == nil {
 		s.choosePivot(attempt)
+	} else if s.abandonMinorityPivot(attempt) {
+		return
 	}
 	var request leaseRequest
 	if attempt.download != nil {
@@ -115,9 +117,9 @@ func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
 	for index := range offered.pivots {
 		switch pivot, d := &offered.pivots[index], s.restore.download; {
 		case pivot.Header.Partition != s.config.Partition:
-		case d == nil:
+		case d == nil || pivot.Header != *d.pivot:
 			s.restore.addCandidate(from, pivot)
-		case pivot.Header == *d.pivot:
+		default:
 			d.addSource(from)
 			s.progress.SourceCount = len(d.sources)
 		}
@@ -149,8 +151,35 @@ func (r *restore) countOffers(source protocol.PublicKey) (count int) {
 	return count
 }
 
-// choosePivot takes the newest valid pivot that has more than half as many
-// sources as the most widely held one, so that a few peers cannot force theirs.
+// getFaultLimit returns the number of peers that may be faulty.
+func (s *Service) getFaultLimit() int { return len(s.config.Sender.ListPeers()) / 3 }
+
+// computeSourceThreshold returns the number of sources with which a pivot ranks like one that has mostSources:
+// more than half as many, and more than may be faulty if that one has. So a few peers cannot force theirs.
+func (s *Service) computeSourceThreshold(mostSources int) int {
+	return max(mostSources/2+1, min(mostSources, s.getFaultLimit()+1))
+}
+
+// abandonMinorityPivot starts another search, and reports so, if the offers since the previous poll would have outranked
+// the pivot. The first offers can all come from faulty peers, which could then serve as slowly as they like.
+func (s *Service) abandonMinorityPivot(attempt *restore) bool {
+	d, candidates := attempt.download, attempt.candidates
+	attempt.candidates = nil
+	if !d.isActive() || d.unfinishedCount == 0 {
+		return false // No peer delays the current step.
+	}
+	isAuthentic := func(pivot *protocol.Certificate) bool { return s.isPivotAuthentic(attempt, pivot) }
+	for _, offered := range candidates {
+		if count := len(offered.sources); count > s.getFaultLimit() && len(d.sources) < s.computeSourceThreshold(count) &&
+			attempt.callbacks.IsAcceptable(offered.certificates[0]) && slices.ContainsFunc(offered.certificates, isAuthentic) {
+			d.finishFetch(fmt.Errorf("%w: the pivot has %d sources, and batch %d has %d", ErrNoSource, len(d.sources), offered.header.Height, count))
+			return true
+		}
+	}
+	return false
+}
+
+// choosePivot takes the newest valid pivot that reaches computeSourceThreshold.
 func (s *Service) choosePivot(attempt *restore) {
 	var pivots []*protocol.Certificate
 	for _, offered := range attempt.candidates {
@@ -160,14 +189,14 @@ func (s *Service) choosePivot(attempt *restore) {
 		return !attempt.callbacks.IsAcceptable(offered.certificates[0])
 	})
 	// A third of the peers may be faulty, so their answers alone do not refuse a chain.
-	canRefuse := len(attempt.responders) > len(s.config.Sender.ListPeers())/3
+	canRefuse := len(attempt.responders) > s.getFaultLimit()
 	attempt.candidates, attempt.responders = nil, nil
 	mostSources := 0
 	for _, offered := range candidates {
 		mostSources = max(mostSources, len(offered.sources))
 	}
+	threshold := s.computeSourceThreshold(mostSources)
 	slices.SortStableFunc(candidates, func(a, b *candidate) int {
-		threshold := mostSources/2 + 1
 		return cmp.Or(min(len(b.sources), threshold)-min(len(a.sources), threshold), cmp.Compare(b.header.Height, a.header.Height))
 	})
 	for _, offered := range candidates {
@@ -175,6 +204,9 @@ func (s *Service) choosePivot(attempt *restore) {
 			if s.isPivotAuthentic(attempt, pivot) {
 				attempt.download = s.newDownload(&offered.header, offered.sources)
 				attempt.download.canRefuse, s.latestDownload = canRefuse, attempt.download
+				if !attempt.isRetry { // A full poll may find a pivot with more sources.
+					attempt.download.minRefusalSources = s.getFaultLimit() + 1
+				}
 				s.stopRepairs()
 				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)
 				s.downloadPivot(attempt, pivot, attempt.mayDefer && s.mayDeferPivot(&pivot.Header, mostSources))

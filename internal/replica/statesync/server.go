@@ -62,10 +62,18 @@ func (s *Service) renewLease(holder protocol.PublicKey, request leaseRequest) *s
 
 // handleChunkRequest serves requests in order of arrival, except that those of a
 // peer with more than maxSourceRequests come last, so that it cannot starve the others.
-func (s *Service) handleChunkRequest(from protocol.PublicKey, request *chunkRequest) {
-	if s.closed || s.servedChunks[from] >= maxQueuedRequests {
-		return
+// A request waits in its encoded form, which can be a sixtieth of the decoded one.
+func (s *Service) handleChunkRequest(from protocol.PublicKey, encoded []byte) error {
+	queued := &s.config.Budget.queuedRequests
+	if s.closed || s.servedChunks[from] >= maxQueuedRequests || !queued.reserveBytes(from, len(encoded)) {
+		return nil
 	}
+	request, err := codec.Decode[chunkRequest](encoded)
+	if err != nil {
+		queued.releaseBytes(from, len(encoded))
+		return err
+	}
+	encoded = slices.Clone(encoded) // The transport's buffer can be larger.
 	s.servedChunks[from]++
 	holdsPivot := s.renewLease(from, request.lease) != nil
 	loop, uploads := s.config.Loop, &s.config.Budget.uploads
@@ -73,13 +81,19 @@ func (s *Service) handleChunkRequest(from protocol.PublicKey, request *chunkRequ
 		loop.Post(func() {
 			start := loop.Now()
 			var payload []byte
-			loop.Offload(func() { payload = s.readChunk(request, holdsPivot) }, func() {
+			loop.Offload(func() {
+				var decoded chunkRequest
+				decoded.Decode(codec.NewReader(encoded))
+				payload = s.readChunk(&decoded, holdsPivot)
+			}, func() {
+				queued.releaseBytes(from, len(encoded))
 				s.servedChunks[from]--
 				s.sendPayload(from, payload)
 				loop.Schedule(start.Add(s.computeServeInterval(len(payload))).Sub(loop.Now()), uploads.releaseSlot)
 			})
 		})
 	})
+	return nil
 }
 
 // readChunk returns an encoded chunkResponse. It runs outside the loop.

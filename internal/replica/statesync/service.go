@@ -14,6 +14,9 @@ import (
 type Service struct {
 	config Config
 	closed bool
+	// isRenewalScheduled is set while the timer of scheduleLeaseRenewal runs.
+	isRenewalScheduled  bool
+	isRepairingManifest bool
 
 	leases       map[protocol.PublicKey]lease
 	servedChunks map[protocol.PublicKey]int
@@ -76,7 +79,7 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 	case kindOffer:
 		return dispatchMessage(from, payload, s.handleOffer)
 	case kindChunkRequest:
-		return dispatchMessage(from, payload, s.handleChunkRequest)
+		return s.handleChunkRequest(from, payload[1:])
 	case kindChunkResponse:
 		return dispatchMessage(from, payload, func(from protocol.PublicKey, response *chunkResponse) {
 			s.handleChunkResponse(from, response, payload)
