@@ -85,7 +85,8 @@ func (f *fence) restoreProgress(progress Progress) {
 
 // isRecordAhead reports whether record is above the highest known batch. The batches of a retired committee do not count.
 func (f *fence) isRecordAhead(record *ProgressRecord) bool {
-	return record.Height > f.highest.Header.Height && record.Epoch >= f.highest.Header.Epoch
+	highest := &f.highest.Header
+	return record.Epoch > highest.Epoch || record.Epoch == highest.Epoch && record.Height > highest.Height
 }
 
 func (f *fence) isRecordDiscarded(record *ProgressRecord) bool {
@@ -186,6 +187,9 @@ func (f *fence) describeOldState(summary *answerSummary) string {
 	case progress.isRecordReplaced && f.isRecordedBatchLost():
 		return fmt.Sprintf("this node once logged batch %s, which the other nodes have replaced (if they are running, "+
 			"audit the loss, then delete this partition's progress file beside key_file and restart)", protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
+	case f.isRecordedBatchLost() && record.Epoch > f.highest.Header.NextEpoch():
+		return fmt.Sprintf("this node once logged batch %s in epoch %d, but its peers are in epoch %d (check that the nodes file lists the current committee)",
+			protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp}, record.Epoch, f.highest.Header.NextEpoch())
 	case f.isRecordedBatchLost():
 		return fmt.Sprintf("this node once logged batch %s, which no node has now", protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
 	case peerRecord.Height > 0:
