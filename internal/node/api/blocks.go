@@ -2,8 +2,10 @@ package api
 
 import (
 	"context"
+	"errors"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -39,6 +41,9 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 		defer release()
 	}
 	proof, err := p.readBlock(protocol.BatchHeight(request.BatchHeight), protocol.ChainID(request.Chain), protocol.BlockHeight(request.Height))
+	if err == nil {
+		err = reserveResponseBytes(ctx, estimateBlockBytes(proof.Block))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -121,9 +126,19 @@ func (s *Server) attachProofs(ctx context.Context, request *cairnv1.SubmitReques
 			return nil
 		}
 		// A missing proof must not hide the result, so the error is dropped.
-		response, _ := s.GetBlock(ctx, &cairnv1.GetBlockRequest{
+		chargedBytes := getBlockBytes(ctx)
+		response, err := s.GetBlock(ctx, &cairnv1.GetBlockRequest{
 			Chain: uint64(id), Height: height, BatchHeight: batchHeight, Encoding: cairnv1.Encoding_ENCODING_CANONICAL,
 		})
+		if err == nil && getBlockBytes(ctx) == chargedBytes { // Another node has sent the block.
+			err = reserveResponseBytes(ctx, int64(len(response.Proof)))
+		}
+		if err != nil {
+			if errors.Is(err, budget.ErrExhausted) {
+				cancel() // Each further proof would wait for the budget too.
+			}
+			return nil
+		}
 		size += len(response.GetProof())
 		return response.GetProof()
 	}

@@ -38,6 +38,9 @@ type budgets struct {
 	calls, submitStreams, historyStreams, refusals *budget.Budget
 	requestBytes, responseBytes                    *budget.Budget
 	readSlots                                      *budget.TaskLimiter
+	creditWaiters                                  *budget.Budget
+	// These count the calls that wait on other nodes. Credits can wait without end, so they cannot displace submissions.
+	forwardedSubmissions, forwardedCreditWaits *budget.Budget
 }
 
 func newBudgets(limits Limits, isArchive bool) *budgets {
@@ -63,13 +66,20 @@ func newBudgets(limits Limits, isArchive bool) *budgets {
 		refusals:       budget.New("refusals", countSlots(connectionBytes)),
 		requestBytes:   budget.New("request_bytes", requestBytes),
 		responseBytes:  budget.New("response_bytes", limits.MemoryBytes/memoryDivisor),
+		// A leg is the smallest item of a request that becomes a waiter.
+		creditWaiters:        budget.New("credit_waiters", requestBytes/legBytes),
+		forwardedSubmissions: budget.New("forwarded_submissions", maxForwardedCalls),
+		// A host with as much memory then has room for this node's other calls.
+		forwardedCreditWaits: budget.New("forwarded_credit_waits", min(maxForwardedWaits, countSlots(callBytes)/2)),
 	}
 }
 
 // ListBudgetUsage returns the current use of each budget.
 func (s *Server) ListBudgetUsage() (usages []budget.Usage) {
 	b := s.budgets
-	for _, shared := range []*budget.Budget{b.calls, b.submitStreams, b.historyStreams, b.requestBytes, b.responseBytes} {
+	for _, shared := range []*budget.Budget{
+		b.calls, b.submitStreams, b.historyStreams, b.requestBytes, b.responseBytes, b.creditWaiters, b.forwardedSubmissions, b.forwardedCreditWaits,
+	} {
 		usages = append(usages, shared.GetUsage())
 	}
 	if listener := s.listener.Load(); listener != nil {

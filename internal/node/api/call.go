@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/node/access"
@@ -20,9 +21,11 @@ type call struct {
 	// client is charged for the call: the caller's name or, without one, its address.
 	client         string
 	slot, response *budget.Reservation
-	isHTTP1        bool
-	body           *requestBody
-	writer         *responseWriter
+	// pageBytes is what response holds at least, and blockBytes the cost of the blocks that a unary response has so far.
+	pageBytes, blockBytes atomic.Int64
+	isHTTP1               bool
+	body                  *requestBody
+	writer                *responseWriter
 
 	mutex sync.Mutex
 	// controller is nil once the handler has returned, after which net/http forbids its use.
@@ -43,6 +46,14 @@ func newCall(ctx context.Context, cancel context.CancelCauseFunc, shared *budget
 
 // getCall returns the call of a handler's context.
 func getCall(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// getClient returns who is charged for the work of ctx, or "" for the node itself.
+func getClient(ctx context.Context) string {
+	if c, isRemote := ctx.Value(callKey{}).(*call); isRemote {
+		return c.client
+	}
+	return ""
+}
 
 // abort ends the call with cause, even if its handler is waiting for the next message of a stream.
 func (c *call) abort(cause error) {

@@ -28,7 +28,9 @@ func (p *partition) getChain(ctx context.Context, request *cairnv1.GetChainReque
 	}
 	response := &cairnv1.GetChainResponse{Position: position, Chain: describeChain(view)}
 	if request.Options.IncludeProof {
-		response.Proof, err = p.proveChainState(view, p.readBlock)
+		slot := lazyReadSlot{}
+		defer slot.releaseSlot()
+		response.Proof, err = p.proveChainState(ctx, view, &slot, p.readBlock)
 	}
 	return response, err
 }
@@ -55,7 +57,8 @@ func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsReq
 		return nil, err
 	}
 	response, prover := &cairnv1.GetChainsResponse{Position: position}, &blockProver{partition: p}
-	proofBytes, start := 0, time.Now()
+	proofBytes, start, slot := 0, time.Now(), lazyReadSlot{}
+	defer slot.releaseSlot()
 	for index := range handles {
 		view, err := handles[index].Load()
 		if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -63,12 +66,12 @@ func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsReq
 		}
 		proven := &cairnv1.ProvenChain{Chain: describeChain(view)}
 		if request.Options.GetIncludeProof() {
-			if proven.Proof, err = p.proveChainState(view, prover.readBlock); err != nil {
+			if proven.Proof, err = p.proveChainState(ctx, view, &slot, prover.readBlock); err != nil {
 				return nil, err
 			}
 		}
 		response.Chains = append(response.Chains, proven)
-		if proofBytes += proto.Size(proven.Proof); proofBytes >= maxPageBytes || proofBytes > 0 && time.Since(start) > pageTimeout {
+		if proofBytes += proto.Size(proven.Proof); proofBytes >= maxPageBytes || proofBytes > 0 && time.Since(start) > pageTimeout+slot.waitTime {
 			break
 		}
 	}
@@ -88,7 +91,8 @@ func describeChain(view ledger.ChainView) *cairnv1.Chain {
 	return described
 }
 
-func (p *partition) proveChainState(view ledger.ChainView, readBlock blockReader) (*cairnv1.ChainProof, error) {
+// proveChainState acquires slot if it reads the log, and charges the response before it encodes a block.
+func (p *partition) proveChainState(ctx context.Context, view ledger.ChainView, slot *lazyReadSlot, readBlock blockReader) (*cairnv1.ChainProof, error) {
 	current := view.Chain
 	proof := &cairnv1.ChainProof{State: current.EncodeState()}
 	if view.Checkpoint != nil && view.Checkpoint.Height == current.Height() {
@@ -97,8 +101,16 @@ func (p *partition) proveChainState(view ledger.ChainView, readBlock blockReader
 		proof.CheckpointBlock, proof.ManifestProof = codec.Encode(view.Checkpoint), codec.Encode(pages)
 		return proof, err
 	}
+	if p.findRecentBatch(current.BatchHeight()) == nil {
+		if err := slot.acquireSlot(ctx); err != nil {
+			return nil, err
+		}
+	}
 	// No checkpoint covers an ordinary latest block, so the log still has its batch.
 	block, err := readBlock(current.BatchHeight(), current.ID(), current.Height())
+	if err == nil {
+		err = reserveResponseBytes(ctx, estimateBlockBytes(block.Block))
+	}
 	if err == nil {
 		proof.BlockProof, err = p.encodeBlockProof(block)
 	}

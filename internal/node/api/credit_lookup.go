@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -179,7 +181,7 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 	}
 	// An ID starts with its timestamp, so a pruned payment precedes those that it answers for.
 	slices.SortFunc(waiters, func(a, b *creditWaiter) int {
-		return cmp.Or(a.searchDueTime.Compare(b.searchDueTime), bytes.Compare(b.query.OperationId, a.query.OperationId))
+		return cmp.Or(a.searchDueTime.Compare(b.searchDueTime), bytes.Compare(b.query.OperationId, a.query.OperationId), cmp.Compare(a.query.Leg, b.query.Leg))
 	})
 	var (
 		previous *cairnv1.CreditQuery
@@ -195,7 +197,8 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 			continue
 		case pruned[partition].coversWaiter(waiter):
 			previous, payment, failure = query, nil, pruned[partition].failure
-		case previous != nil && previous.Payer == query.Payer && bytes.Equal(previous.OperationId, query.OperationId):
+		case previous != nil && previous.Payer == query.Payer && bytes.Equal(previous.OperationId, query.OperationId) &&
+			(previous.Leg == query.Leg || failure != nil):
 		case time.Since(start) > historyPassDuration:
 			return
 		default:
@@ -224,16 +227,20 @@ func (p prunedPayment) coversWaiter(other *creditWaiter) bool {
 	return p.waiter != nil && p.waiter.ctx == other.ctx && height > 0 && height <= p.waiter.query.SentBatchHeight
 }
 
-// fetchPayment fails with ERROR_REASON_PRUNED only if the payer's own block is pruned.
+// fetchPayment returns the payment with only the leg of query, or nil if it has no such leg.
+// It fails with ERROR_REASON_PRUNED only if the payer's own block is pruned.
 func (l creditLookup) fetchPayment(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
 	s := l.server
 	ctx, cancel := context.WithTimeout(s.ctx, historySearchTimeout)
 	defer cancel()
 	minimums := make([]uint64, s.network.PartitionCount)
 	minimums[s.network.PartitionOf(protocol.ChainID(query.Payer))] = query.SentBatchHeight
-	response, err := s.GetPayment(ctx, &cairnv1.GetPaymentRequest{
-		Sender: query.Payer, Id: protocol.OperationID(query.OperationId).String(), MinBatchHeights: minimums,
+	response, err := s.lookUpPayment(ctx, &cairnv1.GetPaymentRequest{
+		Sender: query.Payer, Id: protocol.OperationID(query.OperationId).String(), Leg: &query.Leg, MinBatchHeights: minimums,
 	})
+	if errors.Is(err, receipt.ErrNoLeg) {
+		return nil, nil
+	}
 	failure := convertError(err)
 	if failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
 		if origin, _, _ := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: query.Payer, OperationId: query.OperationId}, false); origin != nil {
@@ -243,15 +250,15 @@ func (l creditLookup) fetchPayment(query *cairnv1.CreditQuery) (*cairnv1.Payment
 	return response.GetPayment(), failure
 }
 
-// describeCredit returns the answer to query, given its payment or the failure to find that.
+// describeCredit returns the answer to query, given the result of fetchPayment.
 func describeCredit(query *cairnv1.CreditQuery, payment *cairnv1.Payment, failure *cairnv1.Error) *cairnv1.CreditResult {
 	refuse := func(reason cairnv1.ErrorReason, cause string) *cairnv1.CreditResult {
 		return &cairnv1.CreditResult{Error: cairnv1.NewError(reason, "leg %d of operation %v from chain %d to chain %d %s",
 			query.Leg, protocol.OperationID(query.OperationId), query.Payer, query.Recipient, cause)}
 	}
 	var leg *cairnv1.PaymentLeg
-	if legs := payment.GetLegs(); int(query.Leg) < len(legs) {
-		leg = legs[query.Leg]
+	if legs := payment.GetLegs(); len(legs) > 0 {
+		leg = legs[0]
 	}
 	switch reason := failure.GetReason(); {
 	case failure.GetRetryable():

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -70,7 +71,21 @@ func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, 
 	refused := &forwardQueue[*creditWaiter]{forward: func(group []*creditWaiter, failure *cairnv1.Error) {
 		s.startTask(func() { s.forwardCreditQueries(ctx, to, group, failure) })
 	}}
+	// The tracker keeps the waiters of a canceled call until its next pass, so they have their own budget.
+	reservation := s.budgets.creditWaiters.NewReservation(getClient(ctx))
+	if err := reservation.Resize(int64(len(waiters))); err != nil {
+		failure := convertError(err)
+		for _, waiter := range waiters {
+			waiter.resolve(&cairnv1.CreditResult{Error: failure})
+		}
+		return
+	}
+	var resultCount atomic.Int64
+	waiterCount := int64(len(waiters))
 	checkResult := func(index int, result *cairnv1.CreditResult) {
+		if resultCount.Add(1) == waiterCount {
+			reservation.Release()
+		}
 		if err := p.replica.CheckChain(protocol.ChainID(queries[index].Recipient)); err != nil {
 			result = &cairnv1.CreditResult{Tag: result.Tag, Error: convertError(err)}
 		}

@@ -2,6 +2,8 @@ package api
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -12,11 +14,30 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
+// errInvalidMessage reports a request message that cannot be parsed or is too large.
+var errInvalidMessage = errors.New("invalid request message")
+
+// wrapParseError returns the error of a codec, which can quote the whole request, as a short errInvalidMessage.
+func wrapParseError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", errInvalidMessage, truncateErrorMessage(err.Error()))
+}
+
+func truncateErrorMessage(message string) string {
+	if len(message) <= maxErrorBytes {
+		return message
+	}
+	return strings.ToValidUTF8(message[:maxErrorBytes], "") + "..."
+}
+
 // errorReasons maps the errors of lower layers to the API's reasons.
 var errorReasons = []struct {
 	cause  error
 	reason cairnv1.ErrorReason
 }{
+	{errInvalidMessage, cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST},
 	{replica.ErrOverloaded, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED},
 	{budget.ErrExhausted, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED},
 	{access.ErrUnauthenticated, cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED},

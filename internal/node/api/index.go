@@ -37,8 +37,14 @@ func (p *partition) maintainIndex(ctx context.Context, index *history.Index, log
 
 // newHistoryReader returns a reader of the batches up to position.
 func (p *partition) newHistoryReader(ctx context.Context, position *cairnv1.Position, reportProgress func() error) *history.Reader {
+	readTimestamp := func(height protocol.BatchHeight) (protocol.Timestamp, error) {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		}
+		return p.readTimestamp(height)
+	}
 	return &history.Reader{
 		Context: ctx, Index: p.index.Load(), Readable: p.replica.ListReadableRanges(), LastHeight: protocol.BatchHeight(position.BatchHeight),
-		ReadBatch: p.readBatch, ReadTimestamp: p.readTimestamp, ReportProgress: reportProgress,
+		ReadBatch: p.readBatch, ReadTimestamp: readTimestamp, ReportProgress: reportProgress,
 	}
 }

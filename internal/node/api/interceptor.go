@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -26,7 +27,8 @@ func runUnaryCall(ctx context.Context, request connect.AnyRequest, next connect.
 	if err := c.acceptRequest(request.Any()); err != nil {
 		return nil, err
 	}
-	if err := c.response.ResizeOrWait(ctx, estimatePageBytes(request.Any()), budgetTimeout); err != nil {
+	c.pageBytes.Store(estimatePageBytes(request.Any()))
+	if err := c.response.ResizeOrWait(ctx, c.pageBytes.Load(), budgetTimeout); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -105,7 +107,14 @@ func buildStatus(ctx context.Context, err error) error {
 	if cause, isAborted := errors.AsType[*cairnv1.Error](context.Cause(ctx)); isAborted {
 		return cause.AssumeEarlierAttempt().BuildStatus()
 	}
+	if status, ok := errors.AsType[*connect.Error](err); ok && errors.Is(err, errInvalidMessage) {
+		return status // A unary method fails in the same way, before the interceptor.
+	}
 	failure := convertError(err)
+	if len(failure.Message) > maxErrorBytes {
+		failure = proto.CloneOf(failure)
+		failure.Message = truncateErrorMessage(failure.Message)
+	}
 	// This node has authenticated the caller, so the refusal is of its own key.
 	if failure.Reason == cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED {
 		failure = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "another node's nodes_file does not list this node: %v", err)

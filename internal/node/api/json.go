@@ -18,7 +18,7 @@ func (jsonCodec) Marshal(message any) ([]byte, error) {
 
 func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if err := checkJSONElements(data); err != nil {
-		return err
+		return wrapParseError(err)
 	}
-	return protojson.Unmarshal(data, message.(proto.Message))
+	return wrapParseError(protojson.Unmarshal(data, message.(proto.Message)))
 }

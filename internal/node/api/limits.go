@@ -29,6 +29,8 @@ const (
 	maxEpochChanges       = 64
 	maxReportedChains     = 100
 	maxCallsPerConnection = 1000
+	// maxErrorBytes bounds the message of a call's error, which no budget covers and which can quote the request.
+	maxErrorBytes = 4 << 10
 )
 
 // Limits on the server's memory.
@@ -37,8 +39,9 @@ const (
 	maxFrameBytes    = 16 << 10
 	maxUnreadBytes   = 256 << 10
 	maxCreditWaiters = 1 << 20
-	// maxForwardedCalls bounds the submissions and credit queries, in groups, that wait on other nodes.
+	// maxForwardedCalls bounds the groups of submissions that wait on other nodes, and maxForwardedWaits those of credit queries.
 	maxForwardedCalls = 2048
+	maxForwardedWaits = 4096
 	maxCachedChains   = 1 << 20
 	maxTrackedClients = 1 << 16
 	// recentBatchCount is the number of decoded batches kept per partition, so that

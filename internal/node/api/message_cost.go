@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -91,6 +92,53 @@ func estimateResponseBytes(response any) int64 {
 	return int64(proto.Size(response.(proto.Message))) * responseBytesPerByte
 }
 
+// estimateBlockBytes returns about the size of the proof of block.
+func estimateBlockBytes(block *protocol.Block) int64 {
+	const proofBytes, operationBytes, entryBytes = 2 << 10, 128, 48
+	size := proofBytes
+	for _, messages := range [][]protocol.Message{block.Consumed, block.Outgoing} {
+		for index := range messages {
+			size += entryBytes + len(messages[index].Data)
+		}
+	}
+	for index := range block.Operations {
+		operation := &block.Operations[index].Operation
+		size += operationBytes + len(operation.Key) + len(operation.Value)
+		for _, leg := range operation.Legs {
+			size += entryBytes + len(leg.Reference)
+		}
+	}
+	return int64(size)
+}
+
+// reserveResponseBytes charges the unary call of ctx for wireBytes more of its response, before they are built or kept.
+func reserveResponseBytes(ctx context.Context, wireBytes int64) error {
+	c, isRemote := ctx.Value(callKey{}).(*call)
+	if !isRemote {
+		return nil
+	}
+	return c.response.ResizeOrWait(ctx, max(c.blockBytes.Add(wireBytes*responseBytesPerByte), c.pageBytes.Load()), budgetTimeout)
+}
+
+// getBlockBytes returns what reserveResponseBytes has charged to the call of ctx.
+func getBlockBytes(ctx context.Context) int64 {
+	if c, isRemote := ctx.Value(callKey{}).(*call); isRemote {
+		return c.blockBytes.Load()
+	}
+	return 0
+}
+
+// reserveForwardedBlock bounds the calls that receive a block from another node, whose size is known only afterwards.
+func reserveForwardedBlock(ctx context.Context, request any) error {
+	chainRequest, _ := request.(*cairnv1.GetChainRequest)
+	_, isBlockRequest := request.(*cairnv1.GetBlockRequest)
+	if c, isRemote := ctx.Value(callKey{}).(*call); isRemote && (isBlockRequest || chainRequest.GetOptions().GetIncludeProof()) {
+		c.pageBytes.Store(pageBytes)
+		return reserveResponseBytes(ctx, 0)
+	}
+	return nil
+}
+
 // binaryCodec is a connect.Codec that counts a request's elements before it allocates any.
 type binaryCodec struct{}
 
@@ -106,9 +154,9 @@ func (binaryCodec) MarshalAppend(buffer []byte, message any) ([]byte, error) {
 func (binaryCodec) Unmarshal(data []byte, message any) error {
 	target := message.(proto.Message)
 	if len(data) > maxRequestElements && countElements(data, target.ProtoReflect().Descriptor()) > maxRequestElements {
-		return errTooManyElements
+		return wrapParseError(errTooManyElements)
 	}
-	return proto.Unmarshal(data, target)
+	return wrapParseError(proto.Unmarshal(data, target))
 }
 
 // countElements returns an upper bound on the elements in data, up to the first malformed

@@ -137,6 +137,11 @@ func (p *partition) readTimestamp(height protocol.BatchHeight) (protocol.Timesta
 	if err != nil {
 		return 0, err
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if slot := &p.timestamps[height%recentTimestampCount]; slot.height < height {
+		*slot = batchTimestamp{height, batch.Certificate.Header.Timestamp}
+	}
 	return batch.Certificate.Header.Timestamp, nil
 }
 

@@ -25,6 +25,15 @@ const (
 
 // GetPayment implements cairnv1.CairnServiceHandler.
 func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
+	response, err := s.lookUpPayment(ctx, request)
+	if errors.Is(err, receipt.ErrNoLeg) {
+		return nil, newRequestError("%v", err)
+	}
+	return response, err
+}
+
+// lookUpPayment is GetPayment, except that it returns receipt.ErrNoLeg.
+func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
 	var id protocol.OperationID
 	if err := id.UnmarshalText([]byte(request.Id)); err != nil || !id.IsValid() {
 		return nil, newRequestError("id %.64q is not a UUIDv7", request.Id)
@@ -41,7 +50,7 @@ func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequ
 		}
 		payment, pending, err := collector.evidence.DerivePayment(request.Leg)
 		if errors.Is(err, receipt.ErrNoLeg) {
-			return nil, newRequestError("%v", err)
+			return nil, err
 		}
 		if err != nil {
 			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "%v yet; it can execute until %v", err, id.Timestamp().Add(s.network.OperationTTL).Time())
@@ -110,6 +119,9 @@ func (c *proofCollector) runSearches(ctx context.Context, s *Server, searches []
 }
 
 func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairnv1.FindBlockRequest) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	if partition := int(s.network.PartitionOf(protocol.ChainID(search.Chain))); partition < len(c.minBatchHeights) {
 		search.MinBatchHeight = c.minBatchHeights[partition]
 	}

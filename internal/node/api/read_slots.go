@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -15,6 +16,27 @@ func acquireReadSlot(ctx context.Context) (release func(), err error) {
 		return func() {}, ctx.Err()
 	}
 	return c.budgets.readSlots.Acquire(ctx, c.client)
+}
+
+// lazyReadSlot is a read slot that a call keeps from its first use until releaseSlot.
+type lazyReadSlot struct {
+	release  func()
+	waitTime time.Duration
+}
+
+func (s *lazyReadSlot) acquireSlot(ctx context.Context) (err error) {
+	if s.release == nil {
+		start := time.Now()
+		s.release, err = acquireReadSlot(ctx)
+		s.waitTime = time.Since(start)
+	}
+	return err
+}
+
+func (s *lazyReadSlot) releaseSlot() {
+	if s.release != nil {
+		s.release()
+	}
 }
 
 // renewStreamSlot is acquireReadSlot for the next step of a stream, which first lets the client's other calls run.

@@ -102,7 +102,7 @@ func (b *requestBody) reserveNextPart() error {
 
 func (b *requestBody) reserveBytes(wireBytes, limit int64) error {
 	if wireBytes > limit {
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("request message is larger than the limit of %d bytes", b.call.budgets.maxMessageBytes))
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%w: larger than the limit of %d bytes", errInvalidMessage, b.call.budgets.maxMessageBytes))
 	}
 	if err := b.reservation.ResizeOrWait(b.call.ctx, estimateDecodingBytes(wireBytes), b.waitTimeout); err != nil {
 		return convertError(err).BuildStatus()

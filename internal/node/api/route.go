@@ -154,6 +154,9 @@ func routeCall[Request, Response any](ctx context.Context, s *Server, to destina
 			return err
 		},
 		func(candidates []*nodepool.Endpoint) (err error) {
+			if err := reserveForwardedBlock(ctx, request); err != nil {
+				return err
+			}
 			response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(s, to, request, method))
 			return err
 		})
@@ -224,11 +227,15 @@ func forwardItems[T itemResult](ctx context.Context, s *Server, to destination, 
 	if len(candidates) == 0 {
 		return nil, localFailure
 	}
-	defer s.forwardCount.Add(-1)
-	if s.forwardCount.Add(1) > maxForwardedCalls {
-		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED,
-			"node is already forwarding %d calls; use a node that serves partition %d", maxForwardedCalls, to.partition)
+	slots := s.budgets.forwardedCreditWaits
+	if to.submission {
+		slots = s.budgets.forwardedSubmissions
 	}
+	slot := slots.NewReservation(getClient(ctx))
+	if err := slot.Resize(1); err != nil {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED, "%v; use a node that serves partition %d", err, to.partition)
+	}
+	defer slot.Release()
 	results, err := nodepool.Call(ctx, candidates, nodepool.WaitHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) ([]T, error) {
 		results, err := invoke(ctx, endpoint)
 		if err == nil {

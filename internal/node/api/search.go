@@ -44,7 +44,9 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 	case request.Entry != nil:
 		response.Proof, err = p.encodeEntryProof(proof, request.Entry)
 	default:
-		response.Proof, err = p.encodeBlockProof(proof)
+		if err = reserveResponseBytes(ctx, estimateBlockBytes(proof.Block)); err == nil {
+			response.Proof, err = p.encodeBlockProof(proof)
+		}
 	}
 	return response, err
 }

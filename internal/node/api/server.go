@@ -76,7 +76,6 @@ type Server struct {
 	recipients    *recipientCache
 	earlierEpochs earlierEpochs
 	httpServer    *http.Server
-	forwardCount  atomic.Int64
 
 	batchSummaries summaryCache
 

@@ -42,6 +42,8 @@ type creditWaiter struct {
 	resolved atomic.Bool
 	// isSent reports that the server built the query from an operation whose outcome it has seen.
 	isSent bool
+	// keyIndex is the index in creditTracker.waiters of the query's key. The tracker's mutex guards it.
+	keyIndex int
 
 	// The remaining fields belong to the goroutine that traces.
 	traceAt    time.Time
@@ -162,6 +164,7 @@ func (t *creditTracker) addWaiters(waiters []*creditWaiter, now time.Time) {
 				Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED, "partition has %d unanswered credit queries", maxCreditWaiters),
 			})
 		default:
+			waiter.keyIndex = len(t.waiters[key])
 			t.waiters[key] = append(t.waiters[key], waiter)
 			t.untraced = append(t.untraced, waiter)
 			if waiter.query.Retry {
@@ -228,10 +231,13 @@ func (t *creditTracker) selectOverdue(waiters []*creditWaiter, limit int, now ti
 func (t *creditTracker) resolveWaiter(waiter *creditWaiter, result *cairnv1.CreditResult) {
 	key := apiconv.GetCreditKey(waiter.query)
 	t.mutex.Lock()
-	if others := slices.DeleteFunc(t.waiters[key], func(other *creditWaiter) bool { return other == waiter }); len(others) > 0 {
-		t.waiters[key] = others
-	} else {
-		delete(t.waiters, key)
+	if shared, index := t.waiters[key], waiter.keyIndex; index < len(shared) && shared[index] == waiter {
+		last := len(shared) - 1
+		shared[last].keyIndex = index
+		shared[index], shared[last] = shared[last], nil
+		if t.waiters[key] = shared[:last]; last == 0 {
+			delete(t.waiters, key)
+		}
 	}
 	t.mutex.Unlock()
 	waiter.resolve(result)
