@@ -31,6 +31,7 @@ type markedBucket struct {
 	store *Store
 	// recordDirectories are the local directories for the marker record, in order of preference.
 	recordDirectories []string
+	mounts            mountTables
 
 	// createMutex is held during the I/O of createMarker, and mutex never during I/O on the store.
 	createMutex, mutex sync.Mutex
@@ -41,11 +42,15 @@ type markedBucket struct {
 // BindIdentity makes s refuse a location other than the one to which it first wrote. It keeps its record in the first
 // of recordDirectories that is writable. It does no I/O, and must precede every other use of s.
 func (s *Store) BindIdentity(recordDirectories ...string) {
-	s.bucket = &markedBucket{bucket: s.bucket, store: s, recordDirectories: recordDirectories}
+	s.bucket = &markedBucket{bucket: s.bucket, store: s, recordDirectories: recordDirectories, mounts: systemMountTables}
 }
 
 func (b *markedBucket) formatRecordName() string {
-	hash := sha256.Sum256([]byte(b.store.address + "\n" + b.store.getKey("")))
+	address := b.store.address
+	if directory, isDirectory := b.bucket.(directoryBucket); isDirectory {
+		address = "file://" + string(directory) // Each spelling of a path has the same record.
+	}
+	hash := sha256.Sum256([]byte(address + "\n" + b.store.getKey("")))
 	return fmt.Sprintf("history-stores/%x", hash[:16])
 }
 
@@ -90,6 +95,9 @@ func (b *markedBucket) createMarker(ctx context.Context) (string, error) {
 		return marker, err
 	}
 	if marker == "" {
+		if err := b.checkMarker(ctx); err != nil {
+			return "", err
+		}
 		marker = rand.Text()
 	}
 	if err := b.bucket.putObject(ctx, b.getMarkerKey(marker), strings.NewReader(""), 0); err != nil || recordPath != "" {
@@ -106,14 +114,19 @@ func (b *markedBucket) createMarker(ctx context.Context) (string, error) {
 	return "", fmt.Errorf("write the marker record: %w", err)
 }
 
-// checkMarker returns an error if the bucket is a directory that lacks the recorded marker. The error never wraps fs.ErrNotExist.
+// checkMarker returns an error if the bucket is a directory that lacks the recorded marker or,
+// before its first use, its configured mount. The error never wraps fs.ErrNotExist.
 func (b *markedBucket) checkMarker(ctx context.Context) error {
-	if !b.isDirectory() {
+	directory, isDirectory := b.bucket.(directoryBucket)
+	if !isDirectory {
 		return nil
 	}
 	marker, recordPath, err := b.loadRecord()
-	if err != nil || marker == "" {
+	if err != nil {
 		return err
+	}
+	if marker == "" {
+		return b.mounts.checkMounted(string(directory))
 	}
 	if _, err = b.readRange(ctx, b.getMarkerKey(marker), 0, 0); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the directory lacks %s, so it is not the store that this archive has used: mount that store; "+

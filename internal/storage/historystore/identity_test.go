@@ -1,6 +1,7 @@
 package historystore
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/test/s3server"
 )
@@ -85,4 +87,50 @@ func TestCopyOfAStoreIsADistinctStore(t *testing.T) {
 	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
 	p = h.startBoundPartition(h.createLog(1), records, "file://"+source, "file://"+target)
 	h.waitUntil(func() bool { return p.GetReleasedHeight() == 10 })
+}
+
+func TestRespelledDirectoryKeepsItsMarker(t *testing.T) {
+	t.Parallel()
+	h, records, mountPoint := newTestHistory(t, 0, 6), t.TempDir(), filepath.Join(t.TempDir(), "mount")
+	log := h.createLog(1)
+	p := h.startBoundPartition(log, records, "file://"+mountPoint)
+	h.waitUntilConfirmed(p)
+	p.Stop()
+	require.NoError(t, os.Rename(mountPoint, mountPoint+".volume"))
+
+	p = h.startBoundPartition(log, records, "file://"+mountPoint+"/./")
+	h.waitUntil(func() bool { return p.Err() != nil || p.GetConfirmedHeight() > 0 })
+	require.ErrorContains(t, p.Err(), "is not the store that this archive has used")
+}
+
+func TestFirstUseOfADirectoryNeedsItsConfiguredMount(t *testing.T) {
+	t.Parallel()
+	for name, format := range map[string]string{"fstab": "# comment\nserver:/history %s nfs defaults 0 0\n", "history.mount": "[Mount]\nWhere=%s\n"} {
+		tables, mountPoint := t.TempDir(), resolvePath(t.TempDir())
+		require.NoError(t, os.WriteFile(filepath.Join(tables, name), fmt.Appendf(nil, format, mountPoint), 0o600))
+		mounts := mountTables{filepath.Join(tables, "fstab"), filepath.Join(tables, "*.mount"), filepath.Join(tables, "mounts")}
+		require.NoError(t, os.WriteFile(mounts.mountedPath, []byte("/dev/vda / ext4 rw 0 0\n"), 0o600))
+		require.NoError(t, mounts.checkMounted(mountPoint+"-other"))
+		stores, err := OpenStores([]string{"file://" + mountPoint + "/history"}, protocoltest.NewCommittee(4, 1).NewVerifier(t))
+		require.NoError(t, err)
+		store := stores[0]
+		store.BindIdentity(t.TempDir())
+		store.bucket.(*markedBucket).mounts = mounts
+
+		require.ErrorContains(t, store.CheckAccess(t.Context(), time.Minute), "is not mounted")
+		require.ErrorContains(t, store.writeObject(t.Context(), "object", nil), "is not mounted")
+		require.NoDirExists(t, mountPoint+"/history")
+		require.NoError(t, os.WriteFile(mounts.mountedPath, fmt.Appendf(nil, "server:/history %s nfs rw 0 0\n", mountPoint), 0o600))
+		require.NoError(t, store.writeObject(t.Context(), "object", nil))
+	}
+}
+
+func TestBatchesOfOneStoreAreCopiedWhileTheOtherIsDown(t *testing.T) {
+	t.Parallel()
+	h, brokenPath := newTestHistory(t, 0, 6), filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(brokenPath, nil, 0o600))
+	p := h.startBoundPartition(h.createLog(1), t.TempDir(), "file://"+brokenPath, "file://"+t.TempDir())
+	h.waitUntil(func() bool { return p.ListCopiedRanges().Contains(5) })
+	require.Empty(t, p.ListConfirmedRanges())
+	require.Zero(t, p.GetReleasedHeight())
 }

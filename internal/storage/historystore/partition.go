@@ -118,6 +118,14 @@ func (p *Partition) ListConfirmedRanges() protocol.BatchRanges {
 	return confirmed
 }
 
+// ListCopiedRanges returns the batches that p has read back from at least one store and verified.
+func (p *Partition) ListCopiedRanges() (copied protocol.BatchRanges) {
+	for _, m := range p.mirrors {
+		copied = copied.Union(m.listConfirmedRanges())
+	}
+	return copied
+}
+
 // GetConfirmedHeight returns the last height of ListConfirmedRanges, or 0.
 func (p *Partition) GetConfirmedHeight() protocol.BatchHeight {
 	if confirmed := p.ListConfirmedRanges(); len(confirmed) > 0 {
