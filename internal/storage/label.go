@@ -85,11 +85,13 @@ func (d *Directory) checkLabels() error {
 	if err != nil {
 		return err
 	}
+	hasLabel := false
 	for _, part := range parts {
 		stored, err := d.readLabel(part)
 		if err != nil {
 			return err
 		}
+		hasLabel = hasLabel || stored != nil
 		for _, expected := range d.identity.listLabelFields(part) {
 			if stored != nil && stored[expected.key] != expected.value {
 				return fmt.Errorf("%w: the label of %s has %s %s, expected %s",
@@ -101,7 +103,40 @@ func (d *Directory) checkLabels() error {
 	if !d.identity.Archive && slices.Contains(parts, historyIndexName) {
 		return fmt.Errorf("%w: %s holds a history index, so it belongs to an archive, but archive is false", ErrIncompatible, d.path)
 	}
+	if !d.identity.Archive && !hasLabel && d.hasOnlyArchiveLogs(parts) {
+		return fmt.Errorf("%w: %s holds every batch since genesis and no vote, so it belongs to an archive, but archive is false; "+
+			"a validator that has never voted can start on an empty directory instead", ErrIncompatible, d.path)
+	}
 	return nil
+}
+
+// maxRoleSegments is the number of segments at each end of a log that are searched for a vote.
+const maxRoleSegments = 4
+
+// hasOnlyArchiveLogs reports whether parts has a log with batches, and no log that was pruned or shows a vote.
+// A log that cannot be read proves nothing. Its recovery reports the cause.
+func (d *Directory) hasOnlyArchiveLogs(parts []string) (hasBatch bool) {
+	for _, part := range parts {
+		if _, isLog := parseLogName(part); !isLog {
+			continue
+		}
+		log := &Log{files: d.files, directory: d.files.PathJoin(d.path, part)}
+		view, _, err := log.listSegments()
+		if err != nil || len(view.firsts) > 0 && view.firsts[0] > 1 {
+			return false
+		}
+		for index, first := range view.firsts {
+			if index >= maxRoleSegments && index < len(view.firsts)-maxRoleSegments {
+				continue
+			}
+			_, scan, err := log.loadSegment(segmentID{view.generation, first})
+			if err != nil || scan.hasVote {
+				return false
+			}
+			hasBatch = hasBatch || len(scan.batches) > 0
+		}
+	}
+	return hasBatch
 }
 
 // preparePart creates part and its label if they are missing, and returns its

@@ -67,3 +67,28 @@ func TestLabellingRecoversFromFailureOfEachCall(t *testing.T) {
 		}
 	})
 }
+
+func TestUnlabelledLogWithoutVotesIsRefusedAsAValidator(t *testing.T) {
+	for name, test := range map[string]struct{ hasVotes, isPruned, isRefused bool }{
+		"archive": {isRefused: true}, "voter": {hasVotes: true}, "follower": {isPruned: true},
+	} {
+		files := vfs.NewMem()
+		log, _, err := OpenLog(files, "/data/log-0", testSegmentBytes, nil)
+		require.NoError(t, err)
+		for height := range protocol.BatchHeight(50) {
+			entries := newBatchEntries(height + 1)
+			if !test.hasVotes {
+				entries[1], entries[2] = entries[2], entries[1]
+			}
+			require.NoError(t, log.Append(entries))
+		}
+		if test.isPruned {
+			require.NoError(t, log.Prune(40))
+		}
+		require.NoError(t, log.Close())
+
+		require.NoError(t, CheckIdentity(files, "/data", archiveIdentity), name)
+		err = CheckIdentity(files, "/data", Identity{Network: archiveIdentity.Network})
+		require.Equal(t, test.isRefused, errors.Is(err, ErrIncompatible), name)
+	}
+}

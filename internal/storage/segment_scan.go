@@ -33,6 +33,9 @@ type segmentScan struct {
 	hasUnreadableBlock bool
 	// maxHeight is the highest height of a valid body or certificate.
 	maxHeight protocol.BatchHeight
+	// hasVote reports a voting state that directly follows a body. Only a voter logs a body before it has the certificate.
+	hasVote      bool
+	previousKind EntryKind
 }
 
 // scanSegment verifies the checksums of a segment whose first batch is first. It continues after invalid records.
@@ -56,6 +59,10 @@ func scanSegment(first protocol.BatchHeight, file io.ReaderAt, fileBytes int) (s
 func (s *segmentScan) addValidRecord(entry Entry, position extent) {
 	isInPrefix, batchCount := position.offset == s.validBytes, len(s.batches)
 	s.isDamaged = s.isDamaged || !isInPrefix && entry.Kind == entryMarker
+	if entry.Kind != entryMarker {
+		s.hasVote = s.hasVote || s.previousKind == EntryBody && entry.Kind == EntryVotingState
+		s.previousKind = entry.Kind
+	}
 	if entry.Kind == EntryBody || entry.Kind == EntryCertificate {
 		s.maxHeight = max(s.maxHeight, entry.Height)
 	}
