@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -15,15 +16,20 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
-// storeProbeTimeout is what a store that does not answer adds to a start.
-const storeProbeTimeout = 5 * time.Second
+const (
+	// storeProbeTimeout is what a store that does not answer adds to a start.
+	storeProbeTimeout = 5 * time.Second
+	// storeRetryDelay separates two attempts to import a snapshot.
+	storeRetryDelay = 2 * time.Second
+)
 
 // historyService connects the partitions of an archive to its history stores.
 type historyService struct {
 	ctx    context.Context
 	stores []*historystore.Store
-	// startStores holds the stores that answered when the node started.
+	// startStores holds the stores that answered when the node started, and probeErr the failures of the others.
 	startStores []*historystore.Store
+	probeErr    error
 	files       *offline.Node
 	// partitions is complete once the replicas have started.
 	partitions map[protocol.PartitionID]*historyPartition
@@ -47,11 +53,10 @@ func (n *node) openHistoryStores(ctx context.Context) error {
 	}
 	for _, store := range stores {
 		store.BindIdentity(n.config.ListMarkerRecordDirectories()...)
-		if err := store.CheckAccess(ctx, storeProbeTimeout); err != nil {
-			n.logger.Warn("starting without a history store", "error", err)
-		} else {
-			n.history.startStores = append(n.history.startStores, store)
-		}
+	}
+	n.history.probeStores()
+	if n.history.probeErr != nil {
+		n.logger.Warn("starting without a history store", "error", n.history.probeErr)
 	}
 	return errors.Join(err, historystore.LoadResumeStatements(ctx, n.history.startStores, n.genesis))
 }
@@ -62,16 +67,7 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 	if h == nil {
 		return nil, nil
 	}
-	savedEpoch := n.verifier.LatestEpoch().Epoch
-	if err := historystore.LoadEpochChanges(h.ctx, h.startStores); err != nil {
-		logger.Warn("cannot read the committee changes of the history store", "error", err)
-	}
-	for _, change := range n.verifier.ListEpochChanges(savedEpoch) {
-		if err := store.SaveEpochChange(change); err != nil {
-			return nil, err
-		}
-	}
-	if err := h.files.LoadHistory(h.ctx, h.startStores, id, store, log, logger); err != nil {
+	if err := n.loadHistoryWithRetries(id, store, log, logger); err != nil {
 		return nil, err
 	}
 	options := &n.tuning.Replica
@@ -83,6 +79,60 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 	n.addStopper(partition.Stop)
 	h.partitions[id] = &historyPartition{Partition: partition, store: store, log: log}
 	return partition, nil
+}
+
+// loadHistoryWithRetries waits for a failed store if the partition has no state. An execution from genesis
+// instead would take days, and no later start would import a snapshot. It is short only in the launch window.
+func (n *node) loadHistoryWithRetries(id protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger) error {
+	h := n.history
+	canUseGenesis := n.config.AccountsFile != "" && protocol.NewTimestamp(n.clock.Now()) <= n.genesis.LaunchDeadline
+	for {
+		err := n.loadHistory(id, store, log, logger)
+		if !errors.Is(err, offline.ErrSnapshotUnavailable) {
+			return err
+		}
+		if canUseGenesis {
+			return nil
+		}
+		n.warnings.setWarning(warningHistoryStore, fmt.Errorf("partition %d has no state, and waits until the store answers or is removed from history.store_urls: %w", id, err))
+		if err := async.Sleep(h.ctx, storeRetryDelay); err != nil {
+			return err
+		}
+		h.probeStores()
+	}
+}
+
+func (n *node) loadHistory(id protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger) error {
+	h, savedEpoch := n.history, n.verifier.LatestEpoch().Epoch
+	outages := h.probeErr
+	if err := historystore.LoadEpochChanges(h.ctx, h.startStores); err != nil {
+		logger.Warn("cannot read the committee changes of the history store", "error", err)
+		if offline.IsStoreOutage(err) {
+			outages = errors.Join(outages, err)
+		}
+	}
+	for _, change := range n.verifier.ListEpochChanges(savedEpoch) {
+		if err := store.SaveEpochChange(change); err != nil {
+			return err
+		}
+	}
+	err := h.files.LoadHistory(h.ctx, h.startStores, id, store, log, logger)
+	if err == nil && outages != nil && len(store.ListSavepoints()) == 0 {
+		return fmt.Errorf("%w: %w", offline.ErrSnapshotUnavailable, outages)
+	}
+	return err
+}
+
+// probeStores sets startStores and probeErr.
+func (h *historyService) probeStores() {
+	h.startStores, h.probeErr = nil, nil
+	for _, store := range h.stores {
+		if err := store.CheckAccess(h.ctx, storeProbeTimeout); err != nil {
+			h.probeErr = errors.Join(h.probeErr, err)
+		} else {
+			h.startStores = append(h.startStores, store)
+		}
+	}
 }
 
 // getLogCacheBytes returns one log's share of history.cache_size.

@@ -251,6 +251,35 @@ func TestExistingArchiveMigratesAndItsReplacementBackfills(t *testing.T) {
 	require.Equal(t, expected, n.readPastPeriod(period))
 }
 
+func TestEmptyArchiveWaitsForAStoreThatIsDownAtItsStart(t *testing.T) {
+	directory := filepath.Join(harness.CreateDirectory(t), "store")
+	n := launchNetwork(t, func(spec *testnet.Spec) {
+		useHistoryStores(spec, "file://"+directory)
+		spec.Config.History.SnapshotInterval = config.Duration(time.Second)
+	})
+	n.waitUntil(func() bool {
+		for partition := range n.Spec.CountPartitions() {
+			if paths, _ := filepath.Glob(filepath.Join(directory, "*", fmt.Sprint("partition-", partition), "snapshots", "*.snapshot.zst")); len(paths) < 2 {
+				return false
+			}
+		}
+		return true
+	})
+	archive := n.ListArchiveNodes(0)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes()))
+	require.NoError(t, n.EraseData(n.NewContext(), archive))
+	n.updateConfig(archive[0], func(node *config.Node) { node.AccountsFile = "" })
+	require.NoError(t, os.Rename(directory, directory+".down"))
+	require.NoError(t, n.Start(n.NewContext(), archive))
+	n.waitUntil(func() bool {
+		output, _ := os.ReadFile(archive[0].GetPath("node.log"))
+		return strings.Contains(string(output), "starting without a history store")
+	})
+
+	require.NoError(t, os.Rename(directory+".down", directory))
+	n.WaitUntilReady(archive)
+}
+
 func TestArchiveWithoutAStoreContinuesAfterAGapAndBackfills(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) { spec.Archives, spec.Config.History.ArchiveQuorum = 2, 1 })
 	replaced, other := n.ListArchiveNodes(0), n.ListArchiveNodes(1)

@@ -98,13 +98,25 @@ func FindContinuation(ctx context.Context, stores []*historystore.Store, partiti
 	return segment, err
 }
 
+// ErrSnapshotUnavailable reports that LoadHistory has imported no snapshot, and that a store which failed may have one.
+var ErrSnapshotUnavailable = errors.New("a history store that may have a snapshot is unavailable")
+
+// IsStoreOutage reports whether err, from a read of history stores, may end without a repair of their objects.
+func IsStoreOutage(err error) bool {
+	return err != nil && !errors.Is(err, historystore.ErrDamaged) && !errors.Is(err, protocol.ErrUnknownEpoch)
+}
+
 // LoadHistory prepares a partition of a starting archive. It continues a log that is behind with the last
 // segment of stores, and imports the latest valid snapshot if store has no savepoint. The replica
-// reads the batches between the two from stores. It fails only if the local disk does.
+// reads the batches between the two from stores. It fails with ErrSnapshotUnavailable, or if the local disk does.
 func (n *Node) LoadHistory(
 	ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger,
 ) error {
 	segment, err := FindContinuation(ctx, stores, partition, log)
+	var outages error
+	if IsStoreOutage(err) {
+		outages = err
+	}
 	if err != nil {
 		logger.Warn("cannot read the end of the history store", "error", err)
 	}
@@ -120,6 +132,7 @@ func (n *Node) LoadHistory(
 	snapshots, err := ListStoredSnapshots(ctx, stores, partition)
 	if err != nil {
 		logger.Warn("cannot list the snapshots of the history store", "error", err)
+		outages = errors.Join(outages, err)
 	}
 	_, last := log.Bounds()
 	for _, snapshot := range slices.Backward(snapshots) {
@@ -130,9 +143,15 @@ func (n *Node) LoadHistory(
 		// Without that batch no snapshot helps: the replay waits for it, and then compares it.
 		pivot, _ := historystore.NewReader(stores, partition).ReadLoggedHeader(ctx, log, snapshot.Height)
 		if _, err = n.readStoredSnapshot(ctx, snapshot, pivot, store); err == nil {
-			break
+			return store.Err()
 		}
 		logger.Error("cannot import a snapshot; trying an earlier one", "error", err)
+		if errors.Is(err, historystore.ErrDownloadFailed) {
+			outages = errors.Join(outages, err)
+		}
+	}
+	if outages != nil && store.Err() == nil {
+		return fmt.Errorf("%w: %w", ErrSnapshotUnavailable, outages)
 	}
 	return store.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path"
 	"slices"
 
@@ -68,17 +69,39 @@ func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error)
 	return s.Store.wrapError("write", s.getName(), err)
 }
 
+// ErrDownloadFailed reports a snapshot that exists and may be valid, but that its store has not delivered.
+var ErrDownloadFailed = errors.New("the download failed")
+
+// failureRecorder remembers a failed read, whose error a decoder may replace.
+type failureRecorder struct {
+	io.Reader
+	hasFailed bool
+}
+
+func (r *failureRecorder) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	r.hasFailed = r.hasFailed || err != nil && !errors.Is(err, io.EOF)
+	return count, err
+}
+
 // ReadContent passes the snapshot file to read, which must verify it.
 func (s Snapshot) ReadContent(ctx context.Context, read func(io.Reader) error) error {
 	object, err := s.Store.startDownload(ctx, s.Store.getKey(s.getName()))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", ErrDownloadFailed, err)
+	}
 	if err != nil {
 		return s.Store.wrapError("read", s.getName(), err)
 	}
 	defer object.Close()
-	decoder, err := zstd.NewReader(object, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxSnapshotWindowBytes))
+	source := &failureRecorder{Reader: object}
+	decoder, err := zstd.NewReader(source, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxSnapshotWindowBytes))
 	if err != nil {
 		return err
 	}
 	defer decoder.Close()
-	return s.Store.wrapError("read", s.getName(), read(decoder))
+	if err = read(decoder); err != nil && source.hasFailed {
+		err = fmt.Errorf("%w: %w", ErrDownloadFailed, err)
+	}
+	return s.Store.wrapError("read", s.getName(), err)
 }
