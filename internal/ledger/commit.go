@@ -21,6 +21,7 @@ func (l *Ledger) Commit(execution *Execution, certificate *protocol.Certificate)
 	}
 	committed := l.committed
 	isSavepoint := l.config.Network.IsSavepoint(header, committed.timestamp)
+	l.saver.committedBytes += uint64(len(execution.Summary.Encoded))
 	committed.peekLock.beginWrite()
 	l.commitChanges(execution)
 	committed.height, committed.timestamp, committed.manifest, committed.certificate = header.Height, header.Timestamp, execution.manifest, certificate

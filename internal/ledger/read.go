@@ -140,6 +140,8 @@ type Status struct {
 	ResidentBytes   int
 	// QueuedSaves counts the checkpoints and savepoints that wait for the store.
 	QueuedSaves int
+	// SaveBacklogBytes is the size of the batches that were committed since the oldest unfinished save.
+	SaveBacklogBytes uint64
 	// SavepointHeight is the height of the latest durable savepoint.
 	SavepointHeight protocol.BatchHeight
 }
@@ -152,6 +154,6 @@ func (l *Ledger) Status() Status {
 		OutboxMessages: l.cache.outboxMessages, RebuiltOutboxMessages: l.rebuiltOutboxMessages,
 		UncoveredChains: l.schedule.uncoveredCount, OldestUncovered: oldestUncovered,
 		LoadedChains: l.cache.slots.count, ResidentBytes: l.cache.residentBytes,
-		QueuedSaves: len(l.saver.queue), SavepointHeight: l.saver.durable.Certificate.Header.Height,
+		QueuedSaves: len(l.saver.queue), SaveBacklogBytes: l.saver.countBacklogBytes(), SavepointHeight: l.saver.durable.Certificate.Header.Height,
 	}
 }

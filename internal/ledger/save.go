@@ -34,11 +34,15 @@ type saver struct {
 	isWriting       bool
 	durable         *storage.Savepoint
 	durableManifest merkle.Map
+	// committedBytes is the total size of the committed batches. writeOffset is the queueOffset of the write in progress.
+	committedBytes, writeOffset uint64
 }
 
 // queuedSave is a savepoint, or else a checkpoint of one chain.
 type queuedSave struct {
 	savepoint *queuedSavepoint
+	// queueOffset is the saver's committedBytes when the save was queued.
+	queueOffset uint64
 
 	slot                 *chainSlot
 	generation           uint32
@@ -59,11 +63,20 @@ type queuedSavepoint struct {
 
 func (s *saver) queueSave(slot *chainSlot, saved checkpoint) {
 	slot.queuedSaves++
-	s.queue = append(s.queue, queuedSave{slot: slot, generation: slot.generation, checkpoint: saved})
+	s.queue = append(s.queue, queuedSave{slot: slot, generation: slot.generation, checkpoint: saved, queueOffset: s.committedBytes})
 }
 
 func (s *saver) queueSavepoint(certificate *protocol.Certificate, manifest merkle.Map) {
-	s.queue = append(s.queue, queuedSave{savepoint: &queuedSavepoint{certificate, manifest}})
+	s.queue = append(s.queue, queuedSave{savepoint: &queuedSavepoint{certificate, manifest}, queueOffset: s.committedBytes})
+}
+
+// countBacklogBytes returns the size of the batches since the oldest save that has not ended.
+// It bounds the content that only the queued chain versions retain.
+func (s *saver) countBacklogBytes() uint64 {
+	if !s.isWriting {
+		return 0
+	}
+	return s.committedBytes - s.writeOffset
 }
 
 func (s *saver) popSave() queuedSave {
@@ -76,6 +89,9 @@ func (s *saver) popSave() queuedSave {
 func (s *saver) startSave() {
 	if s.isWriting || !s.states.isActive() {
 		return
+	}
+	if len(s.queue) > 0 {
+		s.writeOffset = s.queue[0].queueOffset
 	}
 	saves := make([]queuedSave, 0, min(len(s.queue), maxSavesPerWrite))
 	for len(s.queue) > 0 && len(saves) < maxSavesPerWrite && s.queue[0].savepoint == nil && !s.queue[0].slot.isSaving {

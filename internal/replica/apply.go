@@ -10,8 +10,12 @@ import (
 
 const (
 	// maxQueuedSaves is the backlog of checkpoint saves at which the ledger waits for the store.
-	maxQueuedSaves   = 1 << 16
-	saveBacklogDelay = 10 * time.Millisecond
+	maxQueuedSaves = 1 << 16
+	// It also waits at a backlog of half of its cache size, but at least minSaveBacklogBytes.
+	minSaveBacklogBytes = 4 << 20
+	saveBacklogDelay    = 10 * time.Millisecond
+	// saveBacklogTimeout is the wait for the store that is reported as a failure.
+	saveBacklogTimeout = 5 * time.Second
 	// readRetryDelay follows a failed read of the log.
 	readRetryDelay = time.Second
 )
@@ -27,7 +31,7 @@ func (r *Replica) applyNextBatch() {
 		r.continueReplay()
 		return
 	}
-	if r.ledger.Status().QueuedSaves > maxQueuedSaves {
+	if r.isSaveBacklogFull() {
 		r.scheduleApply(saveBacklogDelay)
 		return
 	}
@@ -56,6 +60,21 @@ func (r *Replica) applyNextBatch() {
 			r.finishApply(batch, executed, err)
 		}
 	})
+}
+
+func (r *Replica) isSaveBacklogFull() bool {
+	status := r.ledger.Status()
+	return status.QueuedSaves > maxQueuedSaves || status.SaveBacklogBytes > uint64(max(r.options.Ledger.CacheBytes/2, minSaveBacklogBytes))
+}
+
+// checkSaveBacklog returns an error if the ledger has applied no batch for saveBacklogTimeout, and waits for the store.
+func (r *Replica) checkSaveBacklog() error {
+	previous := r.status.Load()
+	if r.ledger == nil || previous == nil || previous.Applied == nil || previous.Applied != r.follower.applied ||
+		r.config.Loop.Now().Sub(previous.appliedTime) < saveBacklogTimeout || !r.isSaveBacklogFull() {
+		return nil
+	}
+	return fmt.Errorf("partition %d applies no batches, because the writes to store/ in data_directory do not complete: check that disk", r.config.Partition)
 }
 
 // executeCertified runs outside the loop, for a batch that the node has not validated.

@@ -1,12 +1,14 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // holdingLoop keeps offloaded work instead of running it.
@@ -36,4 +38,51 @@ func TestHungLogWriteBoundsTheQueueAndReplicaCatchesUpAfterwards(t *testing.T) {
 	n.loop.Offload(hung.work, hung.done)
 	c.waitUntil("current ledger", func() bool { return n.Status().AppliedHeight > certifiedHeight })
 	c.waitUntilReady()
+}
+
+// hungStoreLoop keeps the ledger's writes while isHung is set.
+type hungStoreLoop struct {
+	eventloop.Loop
+	isHung bool
+	held   []func()
+}
+
+func (l *hungStoreLoop) Offload(work, done func()) {
+	if l.isHung {
+		l.held = append(l.held, func() { l.Loop.Offload(work, done) })
+	} else {
+		l.Loop.Offload(work, done)
+	}
+}
+
+func TestHungStoreBoundsTheBytesOfQueuedSavesAndIsReported(t *testing.T) {
+	const recordBytes = 60_000
+	c := launchCluster(t, func(config *Config) { config.Options.Ledger.CacheBytes = 1 << 20 })
+	n := c.nodes[0]
+	hung := &hungStoreLoop{Loop: n.startup.storeLoop.Loop, isHung: true}
+	n.startup.storeLoop.Loop = hung
+	c.waitUntil("hung write", func() bool { return n.ledger.Status().QueuedSaves > 0 })
+	height := n.Status().AppliedHeight
+	for index := range 2 * minSaveBacklogBytes / recordBytes {
+		operation := c.newTransfer(0, 1, 0)
+		operation.Kind, operation.Legs = protocol.OperationSetRecord, nil
+		operation.Key, operation.Value = []byte("key"), bytes.Repeat([]byte{byte(index)}, recordBytes)
+		require.NoError(t, c.nodes[1].submitOperation(c.signOperation(*operation)).Err)
+	}
+	appliedBytes := 0
+	for ; height <= n.Status().AppliedHeight; height++ {
+		batch, err := n.ReadBatch(height)
+		require.NoError(t, err)
+		appliedBytes += len(batch.Summary.Encoded)
+	}
+	require.Less(t, appliedBytes, minSaveBacklogBytes+2*recordBytes)
+	c.waitUntil("report", func() bool { return n.Status().Err != nil })
+	require.ErrorContains(t, n.Status().Err, "writes to store/")
+
+	hung.isHung = false
+	for _, resumeWrite := range hung.held {
+		resumeWrite()
+	}
+	c.waitUntilReady()
+	require.NoError(t, n.Status().Err)
 }
