@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	"github.com/corvane-pay/cairn/internal/node/trace"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -51,6 +52,12 @@ func TestPruningDuringTheAuditFallsBackToState(t *testing.T) {
 	report := f.requireCleanAudit(t)
 	require.False(t, report.FromGenesis)
 	require.Equal(t, StatusPartial, findStatus(report, CheckExactlyOnce))
+}
+
+func TestGapInEveryArchiveFallsBackToState(t *testing.T) {
+	f := newFixture()
+	f.missingRanges = apiconv.DescribeBatchRanges(protocol.NewBatchRanges(2, 2))
+	require.False(t, f.requireCleanAudit(t).FromGenesis)
 }
 
 func TestLedgerAtAPastTime(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -23,6 +24,7 @@ type fakeNetwork struct {
 	nodes    []*fakeNode
 	// firstBatch is the oldest batch that can be streamed, and reportedFirstBatch the one in a status.
 	firstBatch, reportedFirstBatch uint64
+	missingRanges                  []*cairnv1.BatchRange
 	// lastStreamedBatch, if positive, is followed by an error.
 	lastStreamedBatch protocol.BatchHeight
 }
@@ -95,6 +97,9 @@ func (n *fakeNetwork) StreamBatches(_ context.Context, _ protocol.PartitionID, o
 		return client.ErrPruned
 	}
 	for _, batch := range n.batches[options.After:] {
+		if apiconv.ParseBatchRanges(n.missingRanges).Contains(batch.Certificate.Header.Height) {
+			return errors.New("this archive lacks the batch")
+		}
 		if err := visit(batch); err != nil {
 			return err
 		}
@@ -113,7 +118,8 @@ func (n *fakeNode) GetStatus(context.Context, *cairnv1.GetStatusRequest) (*cairn
 		NetworkId: n.network.genesis.Network().ID.String(),
 		Partitions: []*cairnv1.PartitionStatus{{
 			BatchHeight: uint64(n.statusHeight), BatchTimestampMs: int64(n.statusHeight) * 1000,
-			Log: &cairnv1.LogStatus{FirstBatchHeight: n.network.reportedFirstBatch}, Consensus: &cairnv1.ConsensusStatus{Equivocations: n.equivocations},
+			Log:       &cairnv1.LogStatus{FirstBatchHeight: n.network.reportedFirstBatch, MissingRanges: n.network.missingRanges},
+			Consensus: &cairnv1.ConsensusStatus{Equivocations: n.equivocations},
 		}},
 	}}, nil
 }

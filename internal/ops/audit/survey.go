@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -59,7 +61,7 @@ func (a *auditor) surveyNodes(ctx context.Context) error {
 		if height := protocol.BatchHeight(p.hosts[0].status.BatchHeight); height < p.start.height {
 			return fmt.Errorf("closing %s has batch %d of partition %d, but the network ends at batch %d", a.closing.path, p.start.height, p.id, height)
 		}
-		a.hasFullModel = a.hasFullModel && slices.ContainsFunc(p.hosts, func(h host) bool { return h.status.Log.GetFirstBatchHeight() <= uint64(p.start.height)+1 })
+		a.hasFullModel = a.hasFullModel && p.hasEveryBatch()
 	}
 	if !a.hasFullModel && a.closing != nil {
 		return fmt.Errorf("the audit needs every batch since closing %s, and no reachable node has them: start an archive", a.closing.path)
@@ -68,6 +70,16 @@ func (a *auditor) surveyNodes(ctx context.Context) error {
 		return errors.New("a closing or an audit at a past time needs every batch since genesis, and no reachable node has them: start an archive")
 	}
 	return nil
+}
+
+// hasEveryBatch reports whether each batch after the start of p is on some host.
+func (p *partition) hasEveryBatch() bool {
+	absent := protocol.NewBatchRanges(p.start.height+1, max(p.start.height+1, protocol.BatchHeight(p.hosts[0].status.BatchHeight)))
+	for _, h := range p.hosts {
+		held := protocol.NewBatchRanges(protocol.BatchHeight(max(h.status.Log.GetFirstBatchHeight(), 1)), math.MaxInt64)
+		absent = absent.Subtract(held.Subtract(apiconv.ParseBatchRanges(h.status.Log.GetMissingRanges())))
+	}
+	return len(absent) == 0
 }
 
 func (a *auditor) surveyNode(ctx context.Context, target *node) {

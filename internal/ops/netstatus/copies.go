@@ -38,17 +38,17 @@ func (s *Survey) CountConfiguredArchives(partition protocol.PartitionID) int {
 }
 
 // FindArchivedHeight returns the last batch of partition that archiveQuorum archives, and
-// at least one, have verified together with all earlier batches, in each of their history stores too.
+// at least one, have verified together with all batches from first, in a history store too if they have one.
 // It fails if too few answered.
-func (s *Survey) FindArchivedHeight(partition protocol.PartitionID, archiveQuorum int) (protocol.BatchHeight, error) {
+func (s *Survey) FindArchivedHeight(partition protocol.PartitionID, first protocol.BatchHeight, archiveQuorum int) (protocol.BatchHeight, error) {
 	heights := map[protocol.PublicKey]protocol.BatchHeight{}
 	for report, status := range s.iterateReplicas(int(partition)) {
 		intact := s.listVerifiedRanges(status)
 		if status.Log != nil && status.Log.StoredBatchHeight != nil {
 			intact = intact.Intersect(apiconv.ParseBatchRanges(status.Log.ConfirmedRanges))
 		}
-		if report.Node.Archive && intact.Contains(1) {
-			heights[report.Node.Key] = intact.FindFirstAbsent(1) - 1
+		if report.Node.Archive && len(intact) > 0 {
+			heights[report.Node.Key] = intact.FindFirstAbsent(max(first, 1)) - 1
 		}
 	}
 	if archiveQuorum = max(archiveQuorum, 1); len(heights) >= archiveQuorum {

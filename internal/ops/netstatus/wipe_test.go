@@ -77,12 +77,12 @@ func TestArchivedHeightEndsAtTheLastBatchOfEveryStore(t *testing.T) {
 	survey := newHealthySurvey(4)
 	log := getPartition(survey, 4).Log
 	log.StoredBatchHeight, log.ConfirmedRanges = new(uint64(90)), newIntactLog(1, 30).IntactRanges
-	height, err := survey.FindArchivedHeight(0, 1)
+	height, err := survey.FindArchivedHeight(0, 1, 1)
 	require.NoError(t, err)
 	require.EqualValues(t, 30, height)
 
 	survey.Committee.Epoch++
-	_, err = survey.FindArchivedHeight(0, 1)
+	_, err = survey.FindArchivedHeight(0, 1, 1)
 	require.ErrorContains(t, err, "0 archives reported history")
 }
 
@@ -204,9 +204,19 @@ func TestWipeIsRefusedIfNoNodeReportsALog(t *testing.T) {
 func TestArchivedHeightEndsAtTheFirstUnverifiedBatch(t *testing.T) {
 	survey := newHealthySurvey(4)
 	getPartition(survey, 4).Log.IntactRanges = slices.Concat(newIntactLog(1, 30).IntactRanges, newIntactLog(40, 100).IntactRanges)
-	height, err := survey.FindArchivedHeight(0, 1)
+	height, err := survey.FindArchivedHeight(0, 1, 1)
 	require.NoError(t, err)
 	require.EqualValues(t, 30, height)
+}
+
+func TestArchivedHeightIgnoresBatchesBelowTheLog(t *testing.T) {
+	survey := newHealthySurvey(4)
+	getPartition(survey, 4).Log.IntactRanges = newIntactLog(40, 100).IntactRanges
+	for first, expected := range map[protocol.BatchHeight]protocol.BatchHeight{39: 38, 40: 100, 70: 100} {
+		height, err := survey.FindArchivedHeight(0, first, 1)
+		require.NoError(t, err)
+		require.Equal(t, expected, height)
+	}
 }
 
 func TestOneOfFourCanBeWipedButNotTwo(t *testing.T) {

@@ -33,24 +33,24 @@ func (n *Node) DropPartition(ctx context.Context, partition protocol.PartitionID
 	} else if !slices.Contains(stored, partition) {
 		return fmt.Errorf("data_directory holds partitions %v, not partition %d", stored, partition)
 	}
-	var lastHeight protocol.BatchHeight
+	var firstHeight, lastHeight protocol.BatchHeight
 	// An interrupted call can leave a log directory without segments.
 	if log, _, err := reader.OpenLog(partition); err == nil {
-		_, lastHeight = log.Bounds()
+		firstHeight, lastHeight = log.Bounds()
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := directory.Store.LoadEpochChanges(n.Verifier); err != nil {
 		return err
 	}
-	if err := n.checkOtherCopies(ctx, partition, lastHeight); err != nil {
+	if err := n.checkOtherCopies(ctx, partition, firstHeight, lastHeight); err != nil {
 		return fmt.Errorf("dropping partition %d now is not safe: %w", partition, err)
 	}
 	return directory.DropPartition(partition)
 }
 
-// checkOtherCopies returns an error unless other nodes hold the state and the history of partition up to lastHeight.
-func (n *Node) checkOtherCopies(ctx context.Context, partition protocol.PartitionID, lastHeight protocol.BatchHeight) error {
+// checkOtherCopies returns an error unless other nodes hold the state and the history of partition from firstHeight to lastHeight.
+func (n *Node) checkOtherCopies(ctx context.Context, partition protocol.PartitionID, firstHeight, lastHeight protocol.BatchHeight) error {
 	survey, err := n.collectSurvey(ctx)
 	if err != nil {
 		return err
@@ -61,7 +61,7 @@ func (n *Node) checkOtherCopies(ctx context.Context, partition protocol.Partitio
 	if n.Config.History.PruneWithoutArchive && !n.Config.Archive {
 		return nil
 	}
-	archivedHeight, err := survey.FindArchivedHeight(partition, n.Config.History.CountRequiredArchives(survey.CountConfiguredArchives(partition)))
+	archivedHeight, err := survey.FindArchivedHeight(partition, firstHeight, n.Config.History.CountRequiredArchives(survey.CountConfiguredArchives(partition)))
 	if err == nil && archivedHeight < lastHeight {
 		err = fmt.Errorf("the archives hold the batches up to %d, expected %d", archivedHeight, lastHeight)
 	}

@@ -24,7 +24,7 @@ func (n *Node) PruneLogs(ctx context.Context) (pruned []PrunedLog, err error) {
 	err = n.readPartitions(func(partitions []storedPartition) (err error) {
 		var archivedHeights map[protocol.PartitionID]protocol.BatchHeight
 		if !n.Config.History.PruneWithoutArchive {
-			if archivedHeights, err = n.queryArchivedHeights(ctx); err != nil {
+			if archivedHeights, err = n.queryArchivedHeights(ctx, partitions); err != nil {
 				return err
 			}
 		}
@@ -55,15 +55,17 @@ func (p *storedPartition) pruneLog(height protocol.BatchHeight) (PrunedLog, erro
 }
 
 // queryArchivedHeights returns, for each hosted partition, the last batch that
-// archive_quorum archives hold together with all earlier ones.
-func (n *Node) queryArchivedHeights(ctx context.Context) (map[protocol.PartitionID]protocol.BatchHeight, error) {
+// archive_quorum archives hold together with all earlier ones of its log.
+func (n *Node) queryArchivedHeights(ctx context.Context, partitions []storedPartition) (map[protocol.PartitionID]protocol.BatchHeight, error) {
 	survey, err := n.collectSurvey(ctx)
 	if err != nil {
 		return nil, err
 	}
 	heights := map[protocol.PartitionID]protocol.BatchHeight{}
-	for _, id := range n.Partitions {
-		if heights[id], err = survey.FindArchivedHeight(id, n.Config.History.CountRequiredArchives(survey.CountConfiguredArchives(id))); err != nil {
+	for _, partition := range partitions {
+		id := partition.id
+		first, _ := partition.log.Bounds()
+		if heights[id], err = survey.FindArchivedHeight(id, first, n.Config.History.CountRequiredArchives(survey.CountConfiguredArchives(id))); err != nil {
 			return nil, err
 		}
 	}
