@@ -55,6 +55,11 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 			firstNeeded = min(firstNeeded, r.ledger.RetentionFloor()) // A chain that a restore has refused is replayed across its gap.
 		}
 		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), firstNeeded-1)))
+		released := r.config.Log.ListReleasedRanges()
+		if r.ledger != nil {
+			released = released.Intersect(protocol.NewBatchRanges(1, r.ledger.RetentionFloor()-1))
+		}
+		missing = missing.Subtract(released)
 	}
 	return integrity.Intact, missing
 }
@@ -87,10 +92,10 @@ func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause erro
 // isGapAbandoned reports that an archive has waited long enough for a batch, and continues from the state of its peers.
 func (r *Replica) isGapAbandoned() bool { return r.refiller.blockedReadCount >= maxFailedPasses }
 
-// checkNextBatchAvailable returns an error if the ledger waits for a missing batch that no source has supplied.
+// checkNextBatchAvailable returns an error if the ledger waits for a missing batch that no source has supplied, or for its store.
 func (r *Replica) checkNextBatchAvailable() error {
 	if r.ledger == nil || !r.refiller.unavailable.Contains(r.ledger.NextHeight()) {
-		return nil
+		return r.checkSaveBacklog()
 	}
 	return fmt.Errorf("partition %d is halted: batches %s are missing from the log, and no reachable peer has them", r.config.Partition, r.refiller.unavailable)
 }

@@ -15,9 +15,10 @@ type HistoryStore interface {
 	// ReadBatches is storage.Log.ReadBatches for batches whose headers and bodies it has
 	// authenticated. Its errors wrap storage.ErrCorrupt.
 	ReadBatches(height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error)
-	// ListConfirmedRanges returns the batches that were read back and verified, and
-	// ListStoredRanges those that are not known to be absent.
+	// ListConfirmedRanges returns the batches that were read back from every store and verified,
+	// ListCopiedRanges those of at least one store, and ListStoredRanges those that are not known to be absent.
 	ListConfirmedRanges() protocol.BatchRanges
+	ListCopiedRanges() protocol.BatchRanges
 	ListStoredRanges() protocol.BatchRanges
 	// IsLogCache reports whether the log may lack stored batches. It deletes those up to GetReleasedHeight.
 	IsLogCache() bool

@@ -51,7 +51,7 @@ func (r *Replica) announceIntactRanges() {
 	}
 	intact, _ := r.listLogRanges()
 	if r.config.History != nil {
-		intact = intact.Intersect(r.config.History.ListConfirmedRanges()) // Every archive may lose its disk.
+		intact = intact.Intersect(r.config.History.ListCopiedRanges()) // Every archive may lose its disk.
 	}
 	if r.machine.Status().Fence == consensus.FenceQuerying {
 		intact = nil // The latest epoch is unknown. The notice withdraws that of an earlier process.
@@ -87,10 +87,22 @@ func (r *Replica) countRequiredArchives() int {
 	return r.config.ArchiveQuorum
 }
 
-// findArchivedHeight returns the height up to which this log is not needed as history:
-// each batch from its first to that height is intact on ArchiveQuorum other holders.
-func (r *Replica) findArchivedHeight() protocol.BatchHeight {
+// listArchivedRanges returns the batches that are intact on ArchiveQuorum other holders.
+func (r *Replica) listArchivedRanges() protocol.BatchRanges {
 	quorum := r.countRequiredArchives()
+	if r.config.Archive || quorum < 1 || quorum > len(r.retention.reports) {
+		return nil
+	}
+	holders := make([]protocol.BatchRanges, 0, len(r.retention.reports))
+	for _, report := range r.retention.reports {
+		holders = append(holders, report.ranges)
+	}
+	return protocol.FindCopiedRanges(holders, quorum)
+}
+
+// findArchivedHeight returns the height up to which this log is not needed as history:
+// each batch from its first to that height is in listArchivedRanges.
+func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 	switch {
 	case r.config.History != nil:
 		return r.config.History.GetReleasedHeight()
@@ -98,15 +110,9 @@ func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 		return 0
 	case r.config.PruneWithoutArchive:
 		return math.MaxInt64
-	case quorum < 1 || quorum > len(r.retention.reports):
-		return 0
-	}
-	holders := make([]protocol.BatchRanges, 0, len(r.retention.reports))
-	for _, report := range r.retention.reports {
-		holders = append(holders, report.ranges)
 	}
 	first, _ := r.config.Log.Bounds()
-	copied := protocol.FindCopiedRanges(holders, quorum)
+	copied := r.listArchivedRanges()
 	if height := copied.FindFirstAbsent(first) - 1; copied.Contains(height) {
 		return height
 	}
@@ -133,18 +139,28 @@ func (r *Replica) pruneStorage() {
 	}
 	oldest := r.findOldestRetainedSavepoint()
 	garbageHeight := min(oldest.Height(), r.ledger.Status().SavepointHeight)
-	logHeight := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.findArchivedHeight()+1, r.log.DurableHeight())
+	firstNeeded := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.log.DurableHeight())
 	if r.isParticipating() {
-		logHeight = min(logHeight, r.delivery.FindRetentionFloor())
+		firstNeeded = min(firstNeeded, r.delivery.FindRetentionFloor())
 	}
+	logHeight := min(firstNeeded, r.findArchivedHeight()+1)
 	if garbageHeight <= retention.collectedHeight && logHeight <= r.log.FirstHeight() {
 		return
 	}
 	retention.isPruning, retention.collectedHeight = true, garbageHeight
 	r.log.RecordPruning(logHeight)
+	// A batch that the archives cannot get must not keep the later ones.
+	first, _ := r.config.Log.Bounds()
+	released := r.listArchivedRanges().Intersect(protocol.NewBatchRanges(max(first, logHeight), max(firstNeeded, 1)-1))
+	if len(released) > 0 {
+		r.log.RecordPruning(released[len(released)-1].Last + 1)
+	}
 	var err error
 	r.startup.storeLoop.Offload(func() {
 		err = errors.Join(r.config.Store.CollectGarbage(garbageHeight), r.config.Log.Prune(logHeight))
+		if err == nil && len(released) > 0 {
+			err = r.config.Log.ReleaseSegments(released)
+		}
 	}, func() {
 		retention.isPruning = false
 		if err != nil {

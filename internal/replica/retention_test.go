@@ -128,3 +128,29 @@ func TestQuorumOfOneKeepsTwoCopiesUnlessASingleCopyIsAllowed(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchThatNoArchiveHasDoesNotKeepLaterOnes(t *testing.T) {
+	archive := protocol.PublicKey{1}
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+	})
+	archives = []protocol.PublicKey{archive}
+	c.RunFor(time.Minute)
+	n := c.nodes[0]
+	for range 20 {
+		n.HandleMessage(archive, peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(3, 1000)}))
+		c.RunFor(n.options.MaintenanceInterval)
+	}
+	archives = nil
+	for range 2 {
+		_, err := n.ReadBatch(2)
+		require.NoError(t, err)
+		_, err = n.ReadBatch(40)
+		require.Error(t, err, "the batch is still in the log")
+		require.Empty(t, n.Status().MissingRanges)
+		n.restartProcess()
+		c.waitUntilReady()
+		c.RunFor(10 * time.Second)
+	}
+}

@@ -24,6 +24,8 @@ type Integrity struct {
 type integrityState struct {
 	mutex               sync.Mutex
 	missing, unverified protocol.BatchRanges
+	// released is the result of ListReleasedRanges.
+	released protocol.BatchRanges
 }
 
 // recordResult records that of the heights in verified, exactly those in intact are readable.

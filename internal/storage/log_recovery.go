@@ -41,7 +41,9 @@ func OpenLog(files vfs.FS, directory string, segmentBytes int, faults *fault.Inj
 
 func newLog(files vfs.FS, directory string) (*Log, error) {
 	indexes, err := lru.New[segmentID, []batchExtents](cachedIndexCount)
-	return &Log{files: files, directory: directory, indexes: indexes}, err
+	log := &Log{files: files, directory: directory, indexes: indexes}
+	log.loadReleasedRanges()
+	return log, err
 }
 
 func (l *Log) recoverSegments() (Recovered, error) {

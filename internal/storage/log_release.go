@@ -1,0 +1,73 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+const (
+	// releasedName is the file of a log that lists the batches which ReleaseSegments has deleted.
+	releasedName      = "RELEASED"
+	maxReleasedRanges = 1 << 16
+)
+
+// ListReleasedRanges returns the batches that ReleaseSegments has deleted. They are missing on purpose. It does no I/O.
+func (l *Log) ListReleasedRanges() protocol.BatchRanges {
+	l.integrity.mutex.Lock()
+	defer l.integrity.mutex.Unlock()
+	return l.integrity.released
+}
+
+// loadReleasedRanges ignores a file that is absent or damaged. Its batches then count as lost, and are refilled.
+func (l *Log) loadReleasedRanges() {
+	content, _ := readFile(l.files, l.files.PathJoin(l.directory, releasedName))
+	if entry, isValid := parseRecord(content); isValid {
+		reader := codec.NewReader(entry.Data)
+		if ranges := codec.ReadList[protocol.BatchRange](reader, maxReleasedRanges); reader.Finish() == nil {
+			l.integrity.released = protocol.MergeBatchRanges(ranges...)
+		}
+	}
+}
+
+// ReleaseSegments is Prune for batches that follow one which the log must keep. It deletes each segment,
+// except the first, that holds only batches of heights. Those become missing.
+func (l *Log) ReleaseSegments(heights protocol.BatchRanges) error {
+	l.layoutMutex.Lock()
+	defer l.layoutMutex.Unlock()
+	var obsolete []segmentID
+	err := l.runWrite(func() error {
+		heights = heights.Intersect(protocol.NewBatchRanges(1, max(l.active.getNextHeight(), 2)-2))
+		if len(heights) > 0 && l.active.first <= heights[len(heights)-1].Last {
+			if err := l.rotateSegment(); err != nil {
+				return err
+			}
+		}
+		view, released := *l.view.Load(), l.ListReleasedRanges()
+		var deleted protocol.BatchRanges
+		for index := 1; index+1 < len(view.firsts); index++ {
+			if held := protocol.NewBatchRanges(view.firsts[index], view.firsts[index+1]-1); len(held.Subtract(heights)) == 0 {
+				obsolete, deleted = append(obsolete, segmentID{view.generation, view.firsts[index]}), deleted.Union(held)
+			}
+		}
+		if len(obsolete) == 0 {
+			return nil
+		}
+		released = released.Union(deleted).Subtract(protocol.NewBatchRanges(1, view.firsts[0]-1))
+		record := appendRecord(nil, Entry{Kind: entryMarker, Data: codec.AppendList(nil, released)})
+		if err := writeFile(l.files, l.files.PathJoin(l.directory, releasedName), record); err != nil {
+			obsolete = nil
+			return err
+		}
+		l.integrity.mutex.Lock()
+		l.integrity.released = released
+		l.integrity.mutex.Unlock()
+		l.integrity.recordResult(deleted, nil)
+		view.firsts = slices.DeleteFunc(slices.Clone(view.firsts), deleted.Contains)
+		l.view.Store(&view)
+		return nil
+	})
+	return errors.Join(err, l.removeSegments(obsolete))
+}
