@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -41,10 +42,14 @@ func (c *Client) DecodeResumeStatement(encoded []byte) (*protocol.ResumeStatemen
 	return statement, c.verifier.VerifyPastResumeStatement(statement)
 }
 
-// GetCommitteeChangeHeight returns the height of the batch with the latest committee change that the client has verified, or 0.
-func (c *Client) GetCommitteeChangeHeight() (height BatchHeight) {
+// GetGovernanceChangeHeight returns the batch with the latest known change of the governance keys or of their threshold, or 0.
+func (c *Client) GetGovernanceChangeHeight() (height BatchHeight) {
 	for _, change := range c.verifier.ListEpochChanges(0) {
-		height = change.Certificate.Header.Height
+		next := &change.Block.FindCommitteeChange().Record
+		previous, _ := c.verifier.FindEpoch(next.Epoch - 1)
+		if previous.GovernanceThreshold != next.GovernanceThreshold || !slices.Equal(previous.GovernanceKeys, next.GovernanceKeys) {
+			height = change.Certificate.Header.Height
+		}
 	}
 	return height
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// surveyTimeout is the wait for another node's status.
 	surveyTimeout = 5 * time.Second
-	// submissionGrace delays a rollback, so that the admin listener can answer the submission that has caused it.
+	// submissionGrace delays a rollback, so that the admin listener can answer the submissions to all nodes of a validator.
 	submissionGrace = time.Second
 )
 
@@ -55,6 +55,13 @@ func (s *submittedStatements) setResume(statement *protocol.ResumeStatement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.resume, s.resumeTime = statement, time.Now()
+}
+
+// restartGrace restarts the submissionGrace for a statement that another node has supplied.
+func (s *submittedStatements) restartGrace() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.resumeTime = time.Now()
 }
 
 func (s *submittedStatements) getResume() (statement *protocol.ResumeStatement, age time.Duration) {
@@ -115,7 +122,7 @@ func (n *node) repeatSubmissions() {
 }
 
 // applyResumeStatements saves the statements that peers and history stores have supplied. It
-// returns errRollbackNeeded if one of them discards a batch that a replica knows.
+// returns errRollbackNeeded if one of them discards something that a replica knows.
 func (n *node) applyResumeStatements() error {
 	set := n.replicas.Load()
 	// After a failed write, a restart of the services would resume a stopped chain (P3).
@@ -125,14 +132,15 @@ func (n *node) applyResumeStatements() error {
 	// The flag is read first, so that the statement which has set it is among those saved.
 	isNeeded := n.hasDiscardedBatch.Load()
 	for _, statement := range n.verifier.ListResumeStatements()[n.savedStatementCount:] {
-		if err := set.directory.SaveResumeStatement(statement); err != nil {
+		if err := errors.Join(set.directory.SaveResumeStatement(statement), set.directory.Store.DeleteDiscardedEpochChanges(n.verifier)); err != nil {
 			n.logger.Error("cannot save a resume statement", "error", err)
 			return nil
 		}
 		n.savedStatementCount++
+		n.submitted.restartGrace()
 	}
 	for _, hosted := range n.listPartitions() {
-		hosted.replica.ReportDiscardedBatch(func() { n.hasDiscardedBatch.Store(true) })
+		hosted.replica.ReportDiscardedState(n.savedStatementCount, func() { n.hasDiscardedBatch.Store(true) })
 	}
 	if _, age := n.submitted.getResume(); !isNeeded || age < submissionGrace {
 		return nil

@@ -81,19 +81,6 @@ func findRetainedHeight(config *Config) (height protocol.BatchHeight, isShortene
 	return height, isShortened
 }
 
-// ReportDiscardedBatch calls report, on the replica's loop, if an accepted resume statement discards a batch
-// that the replica knows. Only RemoveDiscardedBatches and a new Replica end that. It also works after a failure.
-func (r *Replica) ReportDiscardedBatch(report func()) {
-	r.config.Loop.Post(func() {
-		known := []*protocol.Certificate{r.machine.HighestCertificate(), r.follower.machineTip, r.log.Tip(), r.startup.pivot}
-		if slices.ContainsFunc(known, func(certificate *protocol.Certificate) bool {
-			return certificate != nil && r.config.Verifier.CheckBatchRetained(&certificate.Header) != nil
-		}) {
-			report()
-		}
-	})
-}
-
 // findResumeTimestamp returns the lowest timestamp with which a child of parent is not a discarded batch.
 func (r *Replica) findResumeTimestamp(parent *protocol.Header) (timestamp protocol.Timestamp) {
 	for _, statement := range r.config.Verifier.ListResumeStatements() {

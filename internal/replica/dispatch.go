@@ -30,6 +30,8 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.handleForwardedOperations(from, content)
 	case *checkpointRequest:
 		r.handleCheckpointRequest(from, content)
+	case *siblingReport:
+		r.handleSiblingReport(from, content)
 	case *pauseRequest:
 		r.pauses.handleRequest(from, content, r.config.Loop.Now())
 	case *catchup.Request:

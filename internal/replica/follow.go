@@ -50,7 +50,7 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 // isLogQueueFull reports that no more certified batches may wait for the disk.
 // The replica fetches those that it misses meanwhile once the queue has drained.
 func (r *Replica) isLogQueueFull() bool {
-	return r.space.isAwaitingPruning || r.log.QueuedBytes() > maxUnwrittenResponses*r.options.FetchBytes
+	return r.space.isAwaitingPruning || r.log.QueuedBytes() > maxUnwrittenResponses*r.options.FetchBytes || r.machine.IsConflictDeferred(r.config.Loop.Now())
 }
 
 // appendBufferedBatches reports whether it has extended the log.
@@ -74,6 +74,7 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 	case err != nil && r.suspectFork(&batch.Certificate.Header), errors.Is(err, batchlog.ErrRetiredEpoch):
 	case err != nil && height <= pivot.Height:
 		r.discardLog(err)
+	case err != nil && r.machine.DeferConflict(r.config.Loop.Now()):
 	case err != nil:
 		r.stopPartition(err)
 	case executed != nil:

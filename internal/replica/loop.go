@@ -52,6 +52,7 @@ func (r *Replica) runTask(task func()) {
 		}
 		r.continueStartup()
 		r.reportFence()
+		r.updateSiblings()
 		r.fetchMissingBatches()
 		r.updateProposalPause()
 		r.log.Flush()

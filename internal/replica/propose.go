@@ -47,7 +47,7 @@ func (r *Replica) newPolicy() *proposer.Policy {
 func (r *Replica) proposeIfDue() {
 	r.proposal.deadline = time.Time{}
 	round, canPropose := r.machine.CanPropose()
-	if !canPropose || !r.isParticipating() || r.proposal.isBuilding {
+	if !canPropose || !r.isParticipating() || r.proposal.isBuilding || r.checkSiblings() != nil {
 		return
 	}
 	now := r.config.Loop.Now()

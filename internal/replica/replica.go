@@ -56,6 +56,7 @@ type Replica struct {
 	checkpoints checkpointRequests
 	retention   retentionState
 	space       spaceState
+	siblings    siblingState
 	traffic     Traffic
 	subscribers []*subscriber
 	// savedEpoch is the latest epoch whose change is durable in the store.
@@ -87,6 +88,7 @@ func New(config Config) (*Replica, error) {
 	r.registry = delivery.NewRegistry(config.Verifier, r.self, r.sendDeliveryMessage)
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
+	r.siblings = siblingState{reports: make([]receivedSiblingReport, r.network.PartitionCount), startTime: config.Loop.Now()}
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.catchUp = r.newCatchUp()
@@ -122,6 +124,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.acceptOutgoingEpoch()
 	r.pollEpochs()
+	r.pollSiblings()
 	r.announceIntactRanges()
 	r.expireArchiveReports()
 	r.refiller.continueRefill()

@@ -35,7 +35,7 @@ type Status struct {
 	// IntactRanges holds the batches that count as a copy of history. MissingRanges
 	// holds those that the log must have and cannot read. The rest are not verified yet.
 	IntactRanges, MissingRanges protocol.BatchRanges
-	// ConfirmedRanges holds the batches that were read back from every history store.
+	// ConfirmedRanges holds the batches that were read back from a history store.
 	ConfirmedRanges protocol.BatchRanges
 	// ArchiveCount is the number of configured archives.
 	ArchiveCount int
@@ -92,7 +92,7 @@ func (r *Replica) publishStatus() {
 	}
 	status.StoredHeight, status.ArchiveCount = r.findStoredHeight(), r.retention.archiveCount
 	if r.config.History != nil {
-		status.ConfirmedRanges = r.config.History.ListConfirmedRanges()
+		status.ConfirmedRanges = r.config.History.ListCopiedRanges()
 	}
 	status.ArchivedHeight = min(r.findArchivedHeight(), status.LastLogHeight)
 	if r.ledger != nil {
@@ -104,6 +104,7 @@ func (r *Replica) publishStatus() {
 	if status.Err == nil && r.fetcher.FailedPasses() >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())
 	}
+	r.describeSuspension(status)
 	r.recordProgress(status, r.status.Load())
 	r.status.Store(status)
 }

@@ -31,6 +31,7 @@ const (
 	kindRangeRequest
 	kindRangeResponse
 	kindPauseRequest
+	kindSiblingReport
 )
 
 type message interface {
@@ -50,6 +51,8 @@ func decodeMessage(payload []byte) (message, error) {
 		content = &forwardedOperations{}
 	case kindPauseRequest:
 		content = &pauseRequest{}
+	case kindSiblingReport:
+		content = &siblingReport{}
 	case kindCheckpointRequest:
 		content = &checkpointRequest{}
 	case kindBatchRequest:

@@ -58,14 +58,32 @@ func (s *Store) SaveEpochChange(change *protocol.EpochChange) error {
 	return nil
 }
 
-// LoadEpochChanges adds to verifier the stored changes that follow its latest epoch.
+// LoadEpochChanges adds to verifier the stored changes that follow its latest epoch, and that no resume statement discards.
 func (s *Store) LoadEpochChanges(verifier *protocol.Verifier) error {
 	return scanValues(s.engine, []byte{byte(spaceEpochChange)}, func(_ []byte, change *protocol.EpochChange) error {
-		if change.Certificate.Header.Epoch != verifier.LatestEpoch().Epoch {
+		if header := &change.Certificate.Header; header.Epoch != verifier.LatestEpoch().Epoch || verifier.CheckBatchRetained(header) != nil {
 			return nil
 		}
 		return verifier.AddEpochChange(change)
 	})
+}
+
+// DeleteDiscardedEpochChanges durably deletes the stored changes whose batch a resume statement of verifier discards.
+func (s *Store) DeleteDiscardedEpochChanges(verifier *protocol.Verifier) error {
+	var deletions []Mutation
+	err := scanValues(s.engine, []byte{byte(spaceEpochChange)}, func(key []byte, change *protocol.EpochChange) error {
+		if verifier.CheckBatchRetained(&change.Certificate.Header) != nil {
+			deletions = append(deletions, Mutation{Key: slices.Clone(key)})
+		}
+		return nil
+	})
+	if err != nil || len(deletions) == 0 {
+		return err
+	}
+	if err := s.engine.Write(deletions); err != nil {
+		return err
+	}
+	return s.engine.Sync()
 }
 
 func scanValues[T any, P codec.DecoderPointer[T]](engine Engine, prefix []byte, visit func(key []byte, value *T) error) error {

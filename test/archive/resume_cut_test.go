@@ -37,14 +37,19 @@ func (n *testNetwork) waitUntilCommandEnds(expectedMessage string, arguments ...
 	require.Contains(n.t, loggedMessage, expectedMessage)
 }
 
-// submitStatement signs the proposal at path, and gives it to nodes with the command of kind.
-func (n *testNetwork) submitStatement(kind, path, expectedMessage string, nodes ...localnet.Node) {
+func (n *testNetwork) signProposal(kind, path string) {
 	n.t.Helper()
 	for _, key := range n.Keyring.GovernanceKeys[:2] {
 		keyPath := filepath.Join(n.t.TempDir(), "governance.key")
 		require.NoError(n.t, netdir.WriteKeyFile(keyPath, key))
 		n.runCommand(0, nil, kind, "sign", path, "--key", keyPath)
 	}
+}
+
+// submitStatement signs the proposal at path, and gives it to nodes with the command of kind.
+func (n *testNetwork) submitStatement(kind, path, expectedMessage string, nodes ...localnet.Node) {
+	n.t.Helper()
+	n.signProposal(kind, path)
 	for _, node := range nodes {
 		n.waitUntilCommandEnds(expectedMessage, kind, "submit", path, "--admin", node.Addresses.Admin)
 	}

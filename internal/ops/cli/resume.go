@@ -29,10 +29,10 @@ func newResumeCommand() *cobra.Command {
 	}, netstatus.ResumeTimeout, func(ctx context.Context, network *connection, survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
 		logs := netstatus.CollectResumeSurvey(ctx, network.Client, survey)
 		batches, err := selectResumeBatches(survey, recoveryID, logs.Accepted...)
-		if err := cmp.Or(err, netstatus.CheckStatementTime(notBefore, batches)); err != nil {
+		if err != nil {
 			return nil, err
 		}
-		batches, err = logs.FindCut(ctx, batches)
+		batches, err = logs.FindCut(ctx, batches, notBefore)
 		return &governance.Proposal{Resume: &governance.Resume{Batches: batches, NotBefore: notBefore, NotAfter: notAfter}}, err
 	})
 	propose.Flags().StringVar(&recoveryID, "recovery-id", "", "the `ID` that \"cairn archive recover --apply\" printed; required after a rebuild from a history store")

@@ -1,10 +1,12 @@
 package netstatus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,7 +25,9 @@ const (
 	recoveryLogBatchCount     = 16
 	maxConcurrentDescriptions = 64
 
-	rollbackRemedy = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
+	// suspendedFailure is the text of replica.ErrPartitionSuspended.
+	suspendedFailure = "voting is suspended until another partition can resume"
+	rollbackRemedy   = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
 )
 
 // recoveryLog is what one reachable node holds of one partition.
@@ -42,15 +46,15 @@ type ResumeSurvey struct {
 	logs [][]*recoveryLog
 	// Accepted holds the signed resume statements that some node has accepted.
 	Accepted []*protocol.ResumeStatement
-	// committeeChangeHeight is the batch with the latest known committee change, or 0.
-	committeeChangeHeight protocol.BatchHeight
+	// governanceChangeHeight is the batch with the latest known change of the governance keys, or 0.
+	governanceChangeHeight protocol.BatchHeight
 }
 
 // CollectResumeSurvey asks each reachable node of survey about each partition that it hosts.
 // It updates the stored heights of survey, because a status can precede the archive's first listing.
 func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Survey) *ResumeSurvey {
 	s := &ResumeSurvey{Survey: survey, network: network, logs: make([][]*recoveryLog, survey.PartitionCount)}
-	s.committeeChangeHeight = network.GetCommitteeChangeHeight()
+	s.governanceChangeHeight = network.GetGovernanceChangeHeight()
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentDescriptions)
 	for partition := range s.logs {
@@ -82,9 +86,47 @@ func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Su
 	return s
 }
 
-// FindCut returns the batches that a resume statement must name: the latest consistent cut of lastBatches, which are
-// the result of ListResumeBatches. It fails if a disk or a history store may hold a later batch than those.
-func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.KnownBatch) ([]protocol.KnownBatch, error) {
+// FindCut returns the batches that a resume statement with notBefore must name: the latest consistent cut of lastBatches, which
+// are the result of ListResumeBatches. It adds each suspended partition that has used a batch beyond that cut.
+// It fails if a disk or a history store may hold a later batch than those.
+func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.KnownBatch, notBefore protocol.Timestamp) ([]protocol.KnownBatch, error) {
+	if err := checkStatementTime(notBefore, lastBatches); err != nil {
+		return nil, err
+	}
+	sources, err := s.listCutSources(ctx, lastBatches)
+	if err != nil {
+		return nil, err
+	}
+	cut, err := protocol.FindCut(s.network.Network(), sources)
+	adminPartition := s.network.Network().PartitionOf(protocol.AdminChain)
+	if running, isRunning := errors.AsType[*protocol.RunningPartitionError](err); isRunning {
+		if last, isSuspended := s.findSuspendedBatch(running.Partition); isSuspended {
+			lastBatches = append(slices.Clone(lastBatches), last)
+			slices.SortFunc(lastBatches, func(a, b protocol.KnownBatch) int { return cmp.Compare(a.Partition, b.Partition) })
+			return s.FindCut(ctx, lastBatches, notBefore)
+		}
+		err = s.addWipeAdvice(running, running.Heights[adminPartition])
+	}
+	if err != nil {
+		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
+	}
+	if err := s.checkGovernanceKept(cut.Headers[adminPartition].Height); err != nil {
+		return nil, err
+	}
+	batches := make([]protocol.KnownBatch, len(lastBatches))
+	for index, last := range lastBatches {
+		batches[index] = protocol.NewKnownBatch(&cut.Headers[last.Partition])
+		end := batches[index].Height
+		if end < sources[last.Partition].LastHeight && !slices.ContainsFunc(s.logs[last.Partition], func(log *recoveryLog) bool { return log.canRebuildState(end) }) {
+			return nil, fmt.Errorf("partition %d must end at batch %s, because it has used a batch that another partition has lost, "+
+				"but no node can rebuild that state: %s", last.Partition, batches[index], rollbackRemedy)
+		}
+	}
+	return batches, nil
+}
+
+// listCutSources returns what remains of each partition. Those without an entry in lastBatches count as running.
+func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protocol.KnownBatch) ([]protocol.CutSource, error) {
 	sources := make([]protocol.CutSource, s.PartitionCount)
 	for partition, logs := range s.logs {
 		sources[partition].IsRunning = true
@@ -107,26 +149,21 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 	for partition := range sources {
 		sources[partition].ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
 	}
-	cut, err := protocol.FindCut(s.network.Network(), sources)
-	adminPartition := s.network.Network().PartitionOf(protocol.AdminChain)
-	if running, isRunning := errors.AsType[*protocol.RunningPartitionError](err); isRunning {
-		err = s.addWipeAdvice(running, running.Heights[adminPartition])
-	}
-	if err != nil {
-		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
-	}
-	if err := s.checkCommitteeKept(cut.Headers[adminPartition].Height); err != nil {
-		return nil, err
-	}
-	batches := make([]protocol.KnownBatch, len(lastBatches))
-	for index, last := range lastBatches {
-		batches[index] = protocol.NewKnownBatch(&cut.Headers[last.Partition])
-		if err := s.checkRollback(batches[index], sources[last.Partition]); err != nil {
-			return nil, fmt.Errorf("partition %d must end at batch %s, because it has used a batch that another partition has lost, but %w",
-				last.Partition, batches[index], err)
+	return sources, nil
+}
+
+// findSuspendedBatch returns the last batch of partition, if so many members have suspended their votes that it can certify no other.
+func (s *ResumeSurvey) findSuspendedBatch(partition protocol.PartitionID) (last protocol.KnownBatch, isSuspended bool) {
+	suspendedCount := 0
+	for _, log := range s.logs[partition] {
+		if _, isMember := s.Committee.FindMember(log.node.Key); isMember && strings.Contains(log.status.Failure, suspendedFailure) {
+			suspendedCount++
+		}
+		if height := protocol.BatchHeight(log.status.BatchHeight); height > last.Height && log.status.BatchTimestampMs != 0 {
+			last = protocol.KnownBatch{Partition: partition, Height: height, Timestamp: protocol.Timestamp(log.status.BatchTimestampMs)}
 		}
 	}
-	return batches, nil
+	return last, last.Height > 0 && len(s.Committee.Members)-suspendedCount < s.Committee.Quorum()
 }
 
 // checkNoLaterBatch returns an error if a history store, or a node that has not answered, can hold a batch after last.
@@ -164,36 +201,17 @@ func (s *ResumeSurvey) addWipeAdvice(running *protocol.RunningPartitionError, ad
 	isCopy := func(log *recoveryLog) bool {
 		return log.node.Archive && log.canRebuildState(running.Heights[running.Partition])
 	}
-	if !slices.ContainsFunc(s.logs[running.Partition], isCopy) || s.checkCommitteeKept(adminHeight) != nil {
+	if !slices.ContainsFunc(s.logs[running.Partition], isCopy) || s.checkGovernanceKept(adminHeight) != nil {
 		return fmt.Errorf("%w: bring back a disk with that batch, and wipe nothing, because no archive could resume partition %d", running, running.Partition)
 	}
 	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", running, running.Partition)
 }
 
-// checkCommitteeKept returns an error if ending the admin chain's partition at adminHeight gives up a change that a node follows.
-func (s *ResumeSurvey) checkCommitteeKept(adminHeight protocol.BatchHeight) error {
-	if s.committeeChangeHeight > adminHeight {
-		return fmt.Errorf("running nodes cannot undo the committee change in batch %d: %s", s.committeeChangeHeight, rollbackRemedy)
-	}
-	return nil
-}
-
-// checkRollback returns an error unless the nodes can return from the last batch of source to end.
-func (s *ResumeSurvey) checkRollback(end protocol.KnownBatch, source protocol.CutSource) error {
-	if end.Height == source.LastHeight {
-		return nil
-	}
-	if !slices.ContainsFunc(s.logs[end.Partition], func(log *recoveryLog) bool { return log.canRebuildState(end.Height) }) {
-		return errors.New("no node can rebuild that state: " + rollbackRemedy)
-	}
-	for height := end.Height + 1; height <= source.LastHeight && end.Partition == s.network.Network().PartitionOf(protocol.AdminChain); height++ {
-		batch, err := source.ReadBatch(height)
-		if err != nil {
-			return err
-		}
-		if index, found := protocol.FindChainBlock(batch.Body.Blocks, protocol.AdminChain); found && batch.Body.Blocks[index].FindCommitteeChange() != nil {
-			return fmt.Errorf("running nodes cannot undo the committee change in batch %d: %s", height, rollbackRemedy)
-		}
+// checkGovernanceKept returns an error if ending the admin chain's partition at adminHeight gives up a change of the governance
+// keys. The nodes that know that change and those that do not could then accept no common statement.
+func (s *ResumeSurvey) checkGovernanceKept(adminHeight protocol.BatchHeight) error {
+	if s.governanceChangeHeight > adminHeight {
+		return fmt.Errorf("running nodes cannot undo the committee change in batch %d, which changed the governance keys: %s", s.governanceChangeHeight, rollbackRemedy)
 	}
 	return nil
 }
@@ -238,18 +256,18 @@ func (s *ResumeSurvey) CheckStatement(ctx context.Context, statement *protocol.R
 	if err != nil {
 		return err
 	}
-	expected, err := s.FindCut(ctx, lastBatches)
+	expected, err := s.FindCut(ctx, lastBatches, statement.NotBefore)
 	if err != nil {
 		return err
 	}
 	if !slices.Equal(statement.Batches, expected) {
 		return fmt.Errorf(`it names batches %v, but the latest consistent end is %v: run "cairn resume propose" again`, statement.Batches, expected)
 	}
-	return CheckStatementTime(statement.NotBefore, lastBatches)
+	return nil
 }
 
-// CheckStatementTime returns an error unless notBefore follows lastBatches, so that it separates the two histories.
-func CheckStatementTime(notBefore protocol.Timestamp, lastBatches []protocol.KnownBatch) error {
+// checkStatementTime returns an error unless notBefore follows lastBatches, so that it separates the two histories.
+func checkStatementTime(notBefore protocol.Timestamp, lastBatches []protocol.KnownBatch) error {
 	for _, last := range lastBatches {
 		if last.Timestamp >= notBefore {
 			return fmt.Errorf(`batch %s of partition %d is not older than the statement: check the clock, and run "cairn resume propose" again`, last, last.Partition)

@@ -22,8 +22,8 @@ func TestWipeIsAdvisedOnlyIfAnArchiveCanResumeThePartition(t *testing.T) {
 	log.node.Archive = true
 	require.Contains(t, getAdvice(10), "wipe every member")
 	require.Contains(t, getAdvice(21), "wipe nothing", "the archive is behind")
-	survey.committeeChangeHeight = 11
-	require.Contains(t, getAdvice(10), "wipe nothing", "the cut gives up a committee change")
-	require.ErrorContains(t, survey.checkCommitteeKept(10), "cannot undo the committee change in batch 11")
-	require.NoError(t, survey.checkCommitteeKept(11))
+	survey.governanceChangeHeight = 11
+	require.Contains(t, getAdvice(10), "wipe nothing", "the cut gives up a change of the governance keys")
+	require.ErrorContains(t, survey.checkGovernanceKept(10), "cannot undo the committee change in batch 11")
+	require.NoError(t, survey.checkGovernanceKept(11))
 }

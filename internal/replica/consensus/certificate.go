@@ -37,6 +37,8 @@ func (m *Machine) handleCertificate(from protocol.PublicKey, certificate *protoc
 		m.requestEpochs(from)
 	case err != nil:
 		return fmt.Errorf("certificate of height %d: %w", header.Height, err)
+	case conflicts && m.DeferConflict(m.now):
+		return fmt.Errorf("certificate of height %d conflicts with a batch that a recovery may have discarded", header.Height)
 	case conflicts:
 		m.haltOnConflict(received, from)
 	default:

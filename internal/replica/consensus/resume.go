@@ -37,6 +37,12 @@ type resumeGuard struct {
 	// senders holds, by digest, the members that have sent a signed statement which this node has not accepted.
 	senders      map[protocol.Hash][]protocol.PublicKey
 	announceTime time.Time
+	// isTipDisputed reports that a peer has sent a signed statement that discards the tip.
+	isTipDisputed bool
+	// conflictTime is when the node first deferred a conflict, or zero.
+	conflictTime time.Time
+	// hasRunningMembers reports that more than f members had passed their fence when they answered this node.
+	hasRunningMembers bool
 }
 
 func newResumeGuard(config *Config, recovered *Recovered) resumeGuard {
@@ -111,6 +117,79 @@ func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeSt
 	return nil
 }
 
+// Continuation says whether a partition can continue after its highest known batch.
+type Continuation uint8
+
+// The values of Continuation. They are sent between a validator's nodes.
+const (
+	// ContinuationUnknown means that the fence has no result.
+	ContinuationUnknown Continuation = iota
+	// ContinuationInDoubt means that the fence lacks answers, and that this node has lost its log.
+	ContinuationInDoubt
+	// ContinuationRefused means that the partition may have lost batches, and that no resume statement gives them up.
+	ContinuationRefused
+	// ContinuationAllowed means that the partition runs or has lost no batch, or that an accepted statement names its last one.
+	ContinuationAllowed
+)
+
+// GetContinuation returns what the other partitions must know of the fence.
+func (m *Machine) GetContinuation() Continuation {
+	switch fence := &m.fence; {
+	case fence.state != FenceQuerying || !fence.sufficientTime.IsZero() || fence.guard.hasRunningMembers:
+		return ContinuationAllowed
+	case errors.Is(fence.err, ErrResumeStatementRequired):
+		for _, statement := range m.config.Verifier.ListResumeStatements() {
+			if named, _ := statement.FindBatch(m.config.Partition); named == protocol.NewKnownBatch(&m.highest.Header) {
+				return ContinuationAllowed
+			}
+		}
+		return ContinuationRefused
+	case fence.err == nil && !fence.intact:
+		return ContinuationInDoubt
+	}
+	return ContinuationUnknown
+}
+
+// IsPartitionRunning reports whether the partition has stayed up while this node restarted, or has certified batches since.
+func (m *Machine) IsPartitionRunning() bool {
+	return m.fence.state == FencePassed || m.fence.guard.hasRunningMembers
+}
+
+func (m *Machine) recordRunningMembers() {
+	if m.fence.state != FenceQuerying {
+		return
+	}
+	committee, passedCount := m.config.Verifier.LatestEpoch(), 0
+	for _, member := range committee.Members {
+		if m.fence.answers[member.Key].passed {
+			passedCount++
+		}
+	}
+	m.fence.guard.hasRunningMembers = passedCount > committee.FaultLimit()
+}
+
+// conflictDelayIntervals is the number of report intervals for which a starting node waits for a statement that explains a conflict.
+const conflictDelayIntervals = 3
+
+// DeferConflict reports whether the node must ignore a certified batch that conflicts with its own. Its disk may be from
+// before a recovery, and one peer's batches can precede the statements of f+1. Meanwhile it signs and serves nothing.
+func (m *Machine) DeferConflict(now time.Time) bool {
+	if m.fence.guard.conflictTime.IsZero() {
+		m.fence.guard.conflictTime = now
+	}
+	return m.IsConflictDeferred(now)
+}
+
+// IsConflictDeferred reports whether the result of an earlier DeferConflict still holds.
+func (m *Machine) IsConflictDeferred(now time.Time) bool {
+	guard := &m.fence.guard
+	if guard.conflictTime.IsZero() {
+		return false
+	}
+	return m.config.Verifier.IsBatchDiscarded(protocol.NewKnownBatch(&m.tip.Header)) ||
+		m.fence.state == FenceQuerying && (guard.isTipDisputed || now.Sub(guard.conflictTime) < conflictDelayIntervals*m.config.Timing.ReportInterval)
+}
+
 // resumeMessage is a statement that its sender has accepted.
 type resumeMessage struct{ protocol.ResumeStatement }
 
@@ -121,11 +200,17 @@ func (*resumeMessage) getKind() messageKind { return kindResume }
 func (m *Machine) handleResumeMessage(from protocol.PublicKey, statement *protocol.ResumeStatement) {
 	verifier, senders := m.config.Verifier, m.fence.guard.senders
 	committee := verifier.LatestEpoch()
-	if _, isMember := committee.FindMember(from); !isMember || verifier.HasResumeStatement(statement) {
+	_, isMember := committee.FindMember(from)
+	discardsTip := statement.DiscardsBatch(protocol.NewKnownBatch(&m.tip.Header))
+	if !isMember && !discardsTip || verifier.HasResumeStatement(statement) {
 		return
 	}
 	if verifier.VerifyPastResumeStatement(statement) != nil {
 		return // The node may not know the epoch of its signers. The sender repeats it.
+	}
+	m.fence.guard.isTipDisputed = m.fence.guard.isTipDisputed || discardsTip
+	if !isMember {
+		return
 	}
 	digest := statement.ComputeDigest(m.network.ID)
 	if !slices.Contains(senders[digest], from) {
@@ -150,6 +235,7 @@ func (m *Machine) sendResumeStatements(peer protocol.PublicKey) {
 
 // applyResumeStatements drops a lock on a discarded batch, and repeats the statements that are still valid.
 func (m *Machine) applyResumeStatements() {
+	m.recordRunningMembers()
 	statements := m.config.Verifier.ListResumeStatements()
 	if len(statements) == 0 {
 		return

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -36,5 +37,29 @@ func TestRunningNodeAcceptsAStatementOnlyFromMoreThanFMembers(t *testing.T) {
 	for index, sender := range []*node{members[0], members[0], archive, members[1]} {
 		require.NoError(t, machine.HandleMessage(c.now, sender.signer.PublicKey(), encodeMessage(&resumeMessage{*statement})))
 		require.Equal(t, index == 3, machine.config.Verifier.HasResumeStatement(statement))
+	}
+}
+
+func TestStartingNodeDefersAConflictThatAStatementCanExplain(t *testing.T) {
+	t.Parallel()
+	for _, hasStatement := range []bool{true, false} {
+		c, members, _ := launchClusterWithArchive(t)
+		require.True(t, c.runBatches(5, time.Second))
+		c.killAllNodes()
+		members[0].startProcess()
+		machine, sender := members[0].machine, members[1].signer.PublicKey()
+		header := machine.tip.Header
+		header.Timestamp = header.Timestamp.Add(time.Hour)
+		conflict := encodeMessage(&commitMessage{*c.signCertificate(header, protocol.PhaseCommit)})
+
+		require.Error(t, machine.HandleMessage(c.now, sender, conflict), "the certificate precedes the statement")
+		require.NoError(t, machine.Err())
+		if hasStatement {
+			c.now = c.now.Add(time.Second)
+			statement := c.signResumeStatement(protocol.KnownBatch{Height: 1})
+			require.NoError(t, machine.HandleMessage(c.now, sender, encodeMessage(&resumeMessage{*statement})))
+		}
+		_ = machine.HandleMessage(c.now.Add(time.Minute), sender, conflict)
+		require.Equal(t, !hasStatement, errors.Is(machine.Err(), ErrConflictingCertificates))
 	}
 }

@@ -1,0 +1,154 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
+)
+
+// launchSplitNetwork returns a network with one archive, in which each validator has one node for each of two partitions.
+func launchSplitNetwork(t *testing.T) *testNetwork {
+	return launchNetwork(t, func(spec *testnet.Spec) {
+		spec.Archives, spec.NodesPerValidator, spec.Config.Testing.TraceFile = 1, 2, ""
+	})
+}
+
+// splitNodes returns the validators' nodes that host the partition of chain, and the others.
+func (n *testNetwork) splitNodes(chain protocol.ChainID) (hosts, others []localnet.Node) {
+	for _, node := range n.ListValidatorNodes() {
+		if slices.Contains(n.loadFiles(node).Partitions, n.client.Network().PartitionOf(chain)) {
+			hosts = append(hosts, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return hosts, others
+}
+
+// payWithoutArchive makes one payment that the archive has, and one that it lacks. It returns the balance after the first.
+func (n *testNetwork) payWithoutArchive() protocol.Amount {
+	keptBalance := n.payAcrossPartitions()
+	n.WaitUntilDrained(n.ListNodes())
+	require.NoError(n.t, n.Kill(n.NewContext(), n.ListArchiveNodes()))
+	n.payAcrossPartitions()
+	return keptBalance
+}
+
+func (n *testNetwork) requireConsistentLedger(keptBalance protocol.Amount) {
+	n.WaitUntilReady(n.ListNodes())
+	require.Equal(n.t, keptBalance+1, n.payAcrossPartitions())
+	n.WaitUntilDrained(n.ListNodes())
+	require.True(n.t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
+}
+
+func TestIntactPartitionIsCutIfItHasUsedALostBatch(t *testing.T) {
+	t.Parallel()
+	for name, staysUp := range map[string]bool{"it restarts": false, "it stays up": true} {
+		t.Run(name, func(t *testing.T) {
+			n := launchSplitNetwork(t)
+			keptBalance := n.payWithoutArchive()
+			lost, intact := n.splitNodes(1)
+			require.NoError(t, n.Kill(n.NewContext(), lost))
+			require.NoError(t, n.EraseData(n.NewContext(), lost))
+			if !staysUp {
+				require.NoError(t, n.Kill(n.NewContext(), intact))
+			}
+			require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+
+			for _, node := range intact {
+				n.waitUntil(func() bool {
+					status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+					return err == nil && strings.Contains(status.Partitions[0].Failure, replica.ErrPartitionSuspended.Error())
+				})
+			}
+			n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
+			n.requireConsistentLedger(keptBalance)
+		})
+	}
+}
+
+func TestDiskThatReturnsAfterOnePartitionHasResumedIsCut(t *testing.T) {
+	n := launchSplitNetwork(t)
+	keptBalance := n.payWithoutArchive()
+	payerNodes, recipientNodes := n.splitNodes(1)
+	returning := recipientNodes[3:]
+	dataPath, detachedPath := n.loadFiles(returning[0]).Config.DataDirectory, filepath.Join(t.TempDir(), "data")
+	n.WaitUntilDrained(n.ListValidatorNodes())
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	require.NoError(t, os.CopyFS(detachedPath, os.DirFS(dataPath)))
+	require.NoError(t, n.EraseData(n.NewContext(), n.ListValidatorNodes()))
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+	path := n.proposeStatement("resume", "")
+	n.submitStatement("resume", path, "", payerNodes[0])
+	n.WaitUntilReady(payerNodes)
+
+	// No process remembers the statement, and only the first partition was given it.
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	require.NoError(t, n.EraseData(n.NewContext(), returning))
+	require.NoError(t, os.CopyFS(dataPath, os.DirFS(detachedPath)))
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+	n.waitUntil(func() bool {
+		status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(recipientNodes[0].BuildEntry()))
+		return err == nil && (status.Partitions[0].Ready || status.Partitions[0].Failure != "")
+	})
+	n.submitStatement("resume", path, "", recipientNodes[0])
+	n.requireConsistentLedger(keptBalance)
+}
+
+func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
+	n := launchSplitNetwork(t)
+	keptBalance := n.payWithoutArchive()
+	path := filepath.Join(t.TempDir(), "change.json")
+	n.runCommand(0, nil, "committee", "propose", "--network", n.Path, "--leader-term", "20s", "--output", path)
+	n.signProposal("committee", path)
+	n.runCommand(0, nil, "committee", "submit", path, "--network", n.Path)
+	n.payAcrossPartitions()
+	lost, _ := n.splitNodes(protocol.AdminChain)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	require.NoError(t, n.EraseData(n.NewContext(), lost))
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+
+	n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
+	for range 2 { // The second start reads the stores.
+		n.WaitUntilReady(n.ListNodes())
+		for _, node := range n.ListNodes() {
+			n.waitUntil(func() bool {
+				status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+				return err == nil && status.Partitions[0].Ready && status.Partitions[0].Consensus.GetEpoch() == 0
+			})
+		}
+		require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+		require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+	}
+	n.WaitUntilReady(n.ListNodes())
+	require.LessOrEqual(t, keptBalance+1, n.payAcrossPartitions())
+	n.WaitUntilDrained(n.ListNodes())
+	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
+}
+
+func TestResumeRefusesToUndoAChangeOfTheGovernanceKeys(t *testing.T) {
+	n := launchSplitNetwork(t)
+	n.payWithoutArchive()
+	path := filepath.Join(t.TempDir(), "change.json")
+	n.runCommand(0, nil, "committee", "propose", "--network", n.Path, "--governance-threshold", "3", "--output", path)
+	n.signProposal("committee", path)
+	n.runCommand(0, nil, "committee", "submit", path, "--network", n.Path)
+	n.payAcrossPartitions()
+	lost, _ := n.splitNodes(protocol.AdminChain)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	require.NoError(t, n.EraseData(n.NewContext(), lost))
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+
+	n.proposeStatement("resume", "which changed the governance keys")
+}
