@@ -61,7 +61,7 @@ func (s *Store) SaveEpochChange(change *protocol.EpochChange) error {
 // LoadEpochChanges adds to verifier the stored changes that follow its latest epoch, and that no resume statement discards.
 func (s *Store) LoadEpochChanges(verifier *protocol.Verifier) error {
 	return scanValues(s.engine, []byte{byte(spaceEpochChange)}, func(_ []byte, change *protocol.EpochChange) error {
-		if header := &change.Certificate.Header; header.Epoch != verifier.LatestEpoch().Epoch || verifier.CheckBatchRetained(header) != nil {
+		if header := &change.Certificate.Header; header.Epoch != verifier.LatestEpoch().Epoch || verifier.IsBatchDiscarded(protocol.NewKnownBatch(header)) {
 			return nil
 		}
 		return verifier.AddEpochChange(change)

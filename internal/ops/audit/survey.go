@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -77,7 +76,10 @@ func (p *partition) hasEveryBatch() bool {
 	absent := protocol.NewBatchRanges(p.start.height+1, max(p.start.height+1, protocol.BatchHeight(p.hosts[0].status.BatchHeight)))
 	for _, h := range p.hosts {
 		held := protocol.NewBatchRanges(protocol.BatchHeight(max(h.status.Log.GetFirstBatchHeight(), 1)), math.MaxInt64)
-		absent = absent.Subtract(held.Subtract(apiconv.ParseBatchRanges(h.status.Log.GetMissingRanges())))
+		for _, missing := range h.status.Log.GetMissingRanges() {
+			held = held.Subtract(protocol.NewBatchRanges(protocol.BatchHeight(missing.FirstBatchHeight), protocol.BatchHeight(missing.LastBatchHeight)))
+		}
+		absent = absent.Subtract(held)
 	}
 	return len(absent) == 0
 }

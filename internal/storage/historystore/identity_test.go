@@ -103,6 +103,22 @@ func TestRespelledDirectoryKeepsItsMarker(t *testing.T) {
 	require.ErrorContains(t, p.Err(), "is not the store that this archive has used")
 }
 
+func TestArchiveThatHasUploadedNothingRecognizesItsStore(t *testing.T) {
+	t.Parallel()
+	h, records, mountPoint := newTestHistory(t, 0, 6), t.TempDir(), filepath.Join(t.TempDir(), "mount")
+	log := h.createLog(1)
+	for _, directory := range []string{t.TempDir(), records} { // The first archive uploads everything.
+		p := h.startBoundPartition(log, directory, "file://"+mountPoint)
+		h.waitUntilConfirmed(p)
+		p.Stop()
+	}
+	require.NoError(t, os.Rename(mountPoint, mountPoint+".volume"))
+
+	p := h.startBoundPartition(log, records, "file://"+mountPoint)
+	h.waitUntil(func() bool { return p.Err() != nil || p.GetConfirmedHeight() > 0 })
+	require.ErrorContains(t, p.Err(), "is not the store that this archive has used")
+}
+
 func TestFirstUseOfADirectoryNeedsItsConfiguredMount(t *testing.T) {
 	t.Parallel()
 	for name, format := range map[string]string{"fstab": "# comment\nserver:/history %s nfs defaults 0 0\n", "history.mount": "[Mount]\nWhere=%s\n"} {

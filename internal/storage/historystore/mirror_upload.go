@@ -102,6 +102,12 @@ func (m *mirror) runUploads() {
 // findFirstUpload continues after the store's last segment. An empty store gets the
 // latest batches first, so that validators can prune while a scrub uploads the rest.
 func (m *mirror) findFirstUpload() (next protocol.BatchHeight, err error) {
+	// Another archive may upload every object first, and this one must still recognize the store later.
+	if marked, isMarked := m.store.bucket.(*markedBucket); isMarked && marked.isDirectory() {
+		if _, err := m.store.createMarker(m.ctx); err != nil {
+			return 0, err
+		}
+	}
 	_, last := m.config.Log.Bounds()
 	next = findGroup(last).First
 	err = m.store.visitSegmentsBackward(m.ctx, m.config.Partition, func(heights protocol.BatchRange) bool {

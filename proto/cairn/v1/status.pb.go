@@ -520,7 +520,7 @@ type LogStatus struct {
 	MissingRanges []*BatchRange `protobuf:"bytes,5,rep,name=missing_ranges,json=missingRanges,proto3" json:"missing_ranges,omitempty"`
 	// The last batch that an archive knows to be in a history store. Absent without a store.
 	StoredBatchHeight *uint64 `protobuf:"varint,6,opt,name=stored_batch_height,json=storedBatchHeight,proto3,oneof" json:"stored_batch_height,omitempty"`
-	// The batches that an archive has read back from every history store. With a store,
+	// The batches that an archive has read back from a history store. With a store,
 	// only the intact batches in these ranges let another node delete its copy.
 	ConfirmedRanges []*BatchRange `protobuf:"bytes,7,rep,name=confirmed_ranges,json=confirmedRanges,proto3" json:"confirmed_ranges,omitempty"`
 	// The archives of this partition in the node's nodes file.
