@@ -85,11 +85,11 @@ func (n *node) startAdmin() error {
 		return fmt.Errorf("admin.listen: %w", err)
 	}
 	listener = budget.NewListener(listener, min(maxAdminConnections, GetOpenFileLimit()/adminOpenFileDivisor))
-	authenticate := access.AdmitEveryone
+	authenticate := access.SelectOpenAuthenticator(settings.Authentication)
 	if settings.Authentication.IsRequired(settings.Listen) {
 		listener, authenticate = n.guard.OfferTLS(listener), n.authenticateOperator
 	}
-	server := access.NewHTTPServer(admin.ProtectHandler(admin.NewHandler(n, n.newMetricsHandler(), n.newWebHandler()), authenticate))
+	server := access.NewHTTPServer(admin.ProtectHandler(admin.NewHandler(n, n.newMetricsHandler(), n.newWebHandler()), authenticate, n.signer.PublicKey()))
 	n.addCloser(server.Close)
 	n.tasks.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -51,3 +51,11 @@ func TestUnlistedMemberOfTheTrustRootIsRefusedAtTheStart(t *testing.T) {
 	_, err := authenticateKey(n, retired.Members[0].PublicKey())
 	require.ErrorIs(t, err, access.ErrUnauthenticated)
 }
+
+func TestNodesFileIsRereadAfterAFailureToReadIt(t *testing.T) {
+	n := loadNode(t)
+	// A directory, unlike a file without permissions, is unreadable for root too.
+	n.config.NodesFile = t.TempDir()
+	require.Error(t, n.ReloadNodes())
+	require.True(t, n.addresses.hasFileChanged(n.config.NodesFile))
+}

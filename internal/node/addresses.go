@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"sync"
@@ -14,7 +16,7 @@ import (
 type addressBook struct {
 	mutex sync.Mutex
 	nodes []netdir.Node
-	// fileInfo describes the file that was last read, whether or not it was valid.
+	// fileInfo describes the file that was last read, whether or not it was valid. It is nil after a failure to read.
 	fileInfo  os.FileInfo
 	transport *peer.Transport
 }
@@ -59,6 +61,9 @@ func (n *node) ReloadNodes() error {
 	defer book.mutex.Unlock()
 	book.fileInfo, _ = os.Stat(n.config.NodesFile) // ReadNodes reports the same failure.
 	nodes, err := netdir.ReadNodes(n.config.NodesFile, n.genesis.PartitionCount)
+	if _, hasFailedToRead := errors.AsType[*fs.PathError](err); hasFailedToRead {
+		book.fileInfo = nil // That can end without a change to the file.
+	}
 	if book.nodes != nil {
 		n.warnings.setWarning(warningNodesFile, err)
 	}

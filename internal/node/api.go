@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/api"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -33,6 +35,7 @@ func (n *node) startAPI() error {
 	if n.servesAPIWithTLS() {
 		serverConfig.TLS = n.guard.NewTLSConfig("h2", "http/1.1")
 	}
+	serverConfig.Authenticate = access.SelectOpenAuthenticator(settings.Authentication, apitls.ExtractHost(serverConfig.Self.Address))
 	if settings.Authentication.IsRequired(settings.Listen) {
 		serverConfig.Authenticate = n.guard.AuthenticateClientOrNode
 	}

@@ -215,6 +215,8 @@ func (n *node) startServices(ctx context.Context) error {
 	n.startHistoryTasks()
 	n.repeatSubmissions()
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
+	n.tasks.Go(func() error { return n.watchAccessFiles(ctx) })
+	n.tasks.Go(func() error { return n.watchWarnings(ctx) })
 	n.tasks.Go(func() error { return n.scrubStore(ctx) })
 	n.tasks.Go(func() error { return n.watchSetAside(ctx) })
 	n.tasks.Go(func() error { return n.watchClock(ctx) })
@@ -270,9 +272,6 @@ func (n *node) addStopper(stopService func()) {
 func (n *node) runMaintenance(ctx context.Context) error {
 	var heap heapGrowth
 	for async.Sleep(ctx, maintenanceInterval) == nil {
-		if err := n.reloadNodesIfChanged(); err != nil {
-			return err
-		}
 		if err := n.applyResumeStatements(); err != nil {
 			return err
 		}
@@ -289,9 +288,26 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		}
 		n.cpuMeter.recordSample(readCPUSample(), float64(coreCount))
 		n.gcForecaster.recordSample(readGCSample())
-		n.refreshAccess()
-		n.updateWarnings()
 		n.updateLeadership()
+	}
+	return nil
+}
+
+// watchAccessFiles has its own goroutine, so that a hung data directory delays no revocation.
+func (n *node) watchAccessFiles(ctx context.Context) error {
+	for async.Sleep(ctx, maintenanceInterval) == nil {
+		if err := n.reloadNodesIfChanged(); err != nil {
+			return err
+		}
+		n.refreshAccess()
+	}
+	return nil
+}
+
+// watchWarnings has its own goroutine, because it probes the disk.
+func (n *node) watchWarnings(ctx context.Context) error {
+	for async.Sleep(ctx, maintenanceInterval) == nil {
+		n.updateWarnings()
 	}
 	return nil
 }

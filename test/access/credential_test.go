@@ -48,7 +48,10 @@ func TestRevocationEndsOpenStreams(t *testing.T) {
 	_, err = revoked.GetNetwork(n.ctx, &cairnv1.GetNetworkRequest{})
 	require.Equal(t, connect.CodeUnauthenticated, connect.CodeOf(err))
 
-	require.NoError(t, config.WriteFile(filepath.Join(n.Path, netdir.CredentialsFile), []byte("[[credential"), config.PublicFileMode))
+	path := filepath.Join(n.Path, netdir.CredentialsFile)
+	text, err := config.ReadText(path)
+	require.NoError(t, err)
+	require.NoError(t, config.WriteFile(path, append(text, "\n[[credential"...), config.PublicFileMode))
 	n.waitUntil(func() bool { return n.readMetric(n.ListNodes()[0], `cairn_warning{kind="credentials_file"}`) == 1 })
 	requireAnswer(keptStream)
 }
@@ -95,10 +98,12 @@ func TestAdminListenerRequiresCredentialsExceptForHealthAndMetrics(t *testing.T)
 	for scope := range strings.FieldsSeq(anyScope) {
 		tokens[scope] = n.issueToken(strings.ReplaceAll(scope, ":", "-"), scope)
 	}
+	tokens["admin"] = n.issueToken("admin", "admin:"+n.directory.Nodes[0].Key.String())
+	tokens["other-admin"] = n.issueToken("other-admin", "admin:"+netdir.GenerateKey().NewSigner().PublicKey().String())
 	for route, scopes := range map[string]string{
-		"GET /": anyScope, "GET /data/overview": "read-all operate", "GET /data/chains/1": chainReaders, "GET /data/chains/1/delivery": "read-all",
-		"GET /status": "operate", "GET /faults": "operate", "POST /reload": "operate", "GET /debug/pprof/heap": "operate",
-		"GET /data/../status": "operate",
+		"GET /": anyScope + " admin other-admin", "GET /data/overview": "read-all operate", "GET /data/chains/1": chainReaders, "GET /data/chains/1/delivery": "read-all",
+		"GET /status": "admin", "GET /faults": "admin", "POST /reload": "admin", "GET /debug/pprof/heap": "admin",
+		"GET /data/../status": "admin",
 	} {
 		method, path, _ := strings.Cut(route, " ")
 		code, _ := n.fetchPage(httpClient, method, "https://"+address+path, "")

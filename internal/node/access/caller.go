@@ -21,6 +21,8 @@ type Caller struct {
 	Scope Scope
 	// isNode reports the key of another validator or archive.
 	isNode bool
+	// isOwner reports the node's own key, or a listener without authentication.
+	isOwner bool
 
 	// validity ends when the credential is revoked or its scope changes. It may be nil.
 	validity context.Context
@@ -60,9 +62,14 @@ func (c *Caller) RequireReadAll() error {
 	return c.requirePermission(c.Scope.ReadAll, PermissionReadAll)
 }
 
-// RequireOperate refuses a caller that may not operate the node.
+// RequireOperate refuses a caller that may not call the API's methods for operators.
 func (c *Caller) RequireOperate() error {
 	return c.requirePermission(c.Scope.Operate, PermissionOperate)
+}
+
+// RequireAdmin refuses a caller that may not control, through its admin listener, a node with key.
+func (c *Caller) RequireAdmin(key protocol.PublicKey) error {
+	return c.requirePermission(c.isOwner || !key.IsZero() && c.Scope.Admin == key, adminPrefix+key.String())
 }
 
 // RequireCheckpoint refuses a caller that may neither request a checkpoint nor forward such a request.

@@ -10,7 +10,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
+	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane-pay/cairn/internal/node/config"
@@ -20,7 +22,10 @@ import (
 // tokenPrefix lets secret scanners recognize a token.
 const tokenPrefix = "cairn_"
 
-var namePattern = regexp.MustCompile(`^[\w.@-]{1,64}$`)
+var (
+	namePattern       = regexp.MustCompile(`^[\w.@-]{1,64}$`)
+	tableStartPattern = regexp.MustCompile(`(?m)^[ \t]*\[`)
+)
 
 // Credential is one entry of a credentials file. It holds no secret.
 type Credential struct {
@@ -49,6 +54,18 @@ func ReadCredentials(path string) ([]Credential, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return document.Credentials, nil
+}
+
+// readIntactEntries returns the entries of an invalid credentials file that are valid by themselves. An unreadable file has none.
+func readIntactEntries(path string) (credentials []Credential) {
+	text, _ := config.ReadText(path)
+	for _, table := range tableStartPattern.Split(string(text), -1) {
+		var document credentialsDocument
+		if toml.NewDecoder(strings.NewReader("["+table)).DisallowUnknownFields().Decode(&document) == nil {
+			credentials = append(credentials, document.Credentials...)
+		}
+	}
+	return credentials
 }
 
 func validateCredentials(credentials []Credential) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 
@@ -30,7 +31,30 @@ func ListNodeFiles(node *config.Node) Files {
 type Authenticator func(*http.Request) (*Caller, error)
 
 // AdmitEveryone is the Authenticator of a listener without authentication.
-func AdmitEveryone(*http.Request) (*Caller, error) { return &Caller{Scope: FullScope()}, nil }
+func AdmitEveryone(*http.Request) (*Caller, error) {
+	return &Caller{Scope: FullScope(), isOwner: true}, nil
+}
+
+// AdmitLoopbackHosts returns AdmitEveryone for requests whose Host is a loopback address or one of otherHosts. After
+// DNS rebinding, a browser sends another site's requests to a loopback listener, but with that site's name and without TLS.
+func AdmitLoopbackHosts(otherHosts ...string) Authenticator {
+	return func(request *http.Request) (*Caller, error) {
+		host := strings.ToLower(apitls.ExtractHost(request.Host))
+		isListed := slices.ContainsFunc(otherHosts, func(other string) bool { return strings.EqualFold(other, host) })
+		if request.TLS == nil && request.Host != "" && !isListed && !apitls.IsLoopback(strings.ToLower(request.Host)) {
+			return nil, fmt.Errorf("%w: the Host header is %.100q, expected localhost or a loopback IP address", ErrUnauthenticated, request.Host)
+		}
+		return AdmitEveryone(request)
+	}
+}
+
+// SelectOpenAuthenticator returns the Authenticator of a listener for which setting requires no credentials.
+func SelectOpenAuthenticator(setting config.Authentication, otherHosts ...string) Authenticator {
+	if setting == config.AuthenticationNone {
+		return AdmitEveryone
+	}
+	return AdmitLoopbackHosts(otherHosts...)
+}
 
 // Guard holds the credentials and the certificates of a process's listeners, and
 // follows changes to their files. It is safe for concurrent use.
@@ -57,10 +81,10 @@ func NewGuard(files Files, nodeCertificate *tls.Certificate) (*Guard, error) {
 }
 
 // ReloadCredentials rereads the credentials file if it has changed. While the file is
-// invalid, it returns the cause, and the previous credentials stay in use.
+// invalid, it returns the cause, and only the previous credentials that it still has unchanged stay in use.
 func (g *Guard) ReloadCredentials() error {
 	if err := g.credentialsWatch.reloadIfChanged(); err != nil {
-		return fmt.Errorf("the previous credentials stay in use: %w", err)
+		return fmt.Errorf("only the previous credentials whose entries are unchanged stay in use: %w", err)
 	}
 	return nil
 }
@@ -68,20 +92,30 @@ func (g *Guard) ReloadCredentials() error {
 func (g *Guard) loadCredentials() error {
 	credentials, err := ReadCredentials(g.files.Credentials)
 	if err != nil {
-		return fmt.Errorf("read the credentials file: %w", err)
+		err = fmt.Errorf("read the credentials file: %w", err)
+		credentials = slices.DeleteFunc(readIntactEntries(g.files.Credentials), func(credential Credential) bool { return !g.isAccepted(credential) })
 	}
 	callers := make(map[protocol.Hash]*Caller, len(credentials))
 	for _, credential := range credentials {
 		callers[credential.TokenHash] = newRevocableCaller(credential.Name, credential.Scope)
 	}
 	replaceCallers(&g.mutex, &g.tokenCallers, callers)
-	return nil
+	return err
+}
+
+// isAccepted reports whether credential is in use, with the same name and scope.
+func (g *Guard) isAccepted(credential Credential) bool {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	caller := g.tokenCallers[credential.TokenHash]
+	return caller != nil && caller.Name == credential.Name && reflect.DeepEqual(caller.Scope, credential.Scope)
 }
 
 // SetNodeKeys replaces the keys that AuthenticateClientOrNode accepts. Only self has the full scope. Each of
 // keys may call what nodes forward: a node stores every chain anyway, and checks its own callers first.
 func (g *Guard) SetNodeKeys(self protocol.PublicKey, keys []protocol.PublicKey) {
 	callers := map[protocol.PublicKey]*Caller{self: newRevocableCaller("node "+self.String(), FullScope())}
+	callers[self].isOwner = true
 	for _, key := range keys {
 		if callers[key] == nil {
 			callers[key] = newRevocableCaller("node "+key.String(), Scope{Submit: true, ReadAll: true})

@@ -23,13 +23,23 @@ const (
 const tlsHandshakeRecord = 0x16
 
 // RequireCaller returns a handler that passes authenticated requests to next, with the
-// caller in their context. It makes a browser ask for the token as a password.
+// caller in their context. It makes a browser ask for the token as a password, and ends a request whose credential is revoked.
 func RequireCaller(authenticate Authenticator, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		caller, err := authenticate(request)
 		switch {
 		case err == nil:
-			next.ServeHTTP(writer, request.WithContext(WithCaller(request.Context(), caller)))
+			ctx, cancel := context.WithCancelCause(WithCaller(request.Context(), caller))
+			defer cancel(nil)
+			stopWatching := caller.WatchRevocation(func(cause error) {
+				// A canceled profile would still send what it has collected.
+				if connection, ok := ctx.Value(connectionKey{}).(net.Conn); ok {
+					_ = connection.Close() // Fails only if it is closed already.
+				}
+				cancel(cause)
+			})
+			defer stopWatching()
+			next.ServeHTTP(writer, request.WithContext(ctx))
 		case request.TLS == nil: // A challenge would make the browser send the token unencrypted.
 			http.Error(writer, err.Error(), http.StatusForbidden)
 		default:

@@ -53,7 +53,7 @@ func newWebCommand() *cobra.Command {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		defer listener.Close()
-		scheme, authenticate := "http", access.AdmitEveryone
+		scheme, authenticate := "http", access.AdmitLoopbackHosts()
 		if files.Certificate != "" {
 			files.Credentials = filepath.Join(*path, netdir.CredentialsFile)
 			guard, err := access.NewGuard(files, nil)
@@ -64,7 +64,13 @@ func newWebCommand() *cobra.Command {
 			scheme, authenticate, listener = "https", guard.AuthenticateClient, guard.OfferTLS(listener)
 		}
 		defer handleHangups(func() { printProgress(command, hangupMessage) })()
-		page := web.NewServer(func() client.Config { return netclient.BuildConfig(directory) })
+		page := web.NewServer(func() client.Config {
+			// An invalid file leaves the previous nodes in use.
+			if nodes, err := netdir.ReadNodes(filepath.Join(*path, netdir.NodesFile), directory.Genesis.PartitionCount); err == nil {
+				directory.Nodes = nodes
+			}
+			return netclient.BuildConfig(directory)
+		})
 		defer page.Close()
 		server := access.NewHTTPServer(access.RequireCaller(authenticate, page))
 		defer context.AfterFunc(command.Context(), func() { _ = server.Close() })()

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"reflect"
 	"strconv"
 	"sync"
 	"time"
@@ -48,13 +49,15 @@ type Server struct {
 
 	clientMutex sync.Mutex
 	network     *client.Client
-	isClosed    bool
+	// nodes is the configuration of network.
+	nodes    []client.Node
+	isClosed bool
 
 	observer observer
 }
 
-// NewServer returns a Server, which the caller must close. It calls getConfig and
-// connects to the network at the first request for data.
+// NewServer returns a Server, which the caller must close. It calls getConfig, never concurrently,
+// for each request for data, and connects to the network at the first one and whenever the nodes have changed.
 func NewServer(getConfig func() client.Config) *Server {
 	s := &Server{getConfig: getConfig, mux: http.NewServeMux(), activeRequests: make(chan struct{}, maxConcurrentRequests)}
 	s.mux.HandleFunc("GET /{$}", func(writer http.ResponseWriter, request *http.Request) {
@@ -85,16 +88,25 @@ func (s *Server) Close() {
 	}
 }
 
-func (s *Server) connectNetwork(ctx context.Context) (_ *client.Client, err error) {
+func (s *Server) connectNetwork(ctx context.Context) (*client.Client, error) {
 	s.clientMutex.Lock()
 	defer s.clientMutex.Unlock()
 	if s.isClosed {
 		return nil, http.ErrServerClosed
 	}
-	if s.network == nil {
-		s.network, err = client.New(ctx, s.getConfig())
+	config := s.getConfig()
+	if s.network != nil && reflect.DeepEqual(config.Nodes, s.nodes) {
+		return s.network, nil
 	}
-	return s.network, err
+	network, err := client.New(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if s.network != nil {
+		s.network.Close()
+	}
+	s.network, s.nodes = network, config.Nodes
+	return network, nil
 }
 
 func authorizeStatus(request *http.Request) error {

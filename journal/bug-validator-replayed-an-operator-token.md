@@ -1,0 +1,17 @@
+# A validator could use the launch guide's token on another's admin listener
+
+This was a stated limit. An independent model tester captured the token of `cairn status` at one validator's API, and reloaded and profiled another validator with it.
+
+**Cause.** One bearer token went to every node's API, and its permission `operate` also opened every admin listener.
+
+| Option | Result |
+|---|---|
+| Tokens are keys that sign the recipient and a time | Also protects the API's methods, but changes every client and credentials file. Not built. |
+| One `admin` permission | A node whose admin listener receives the token could use it on the others. |
+| `admin:KEY`, for one validator and without other permissions | Chosen |
+
+A validator can still present an `operate` token to another's API, and so request checkpoints or reserve an outage there.
+
+**Tests.** `TestAdminPermissionCoversOneKeyAndNothingElse`, `TestAdminListenerRequiresCredentialsExceptForHealthAndMetrics`.
+
+**Cost.** An admin listener beyond loopback needs a new token. Earlier releases refuse a credentials file that has one, so upgrade its nodes first.
