@@ -36,7 +36,7 @@ func newLostDiskProposeCommand() *cobra.Command {
 		Long: "Write an unsigned statement that a validator or archive has lost its disk and will not run while the statement\n" +
 			"is valid. A false statement can lose confirmed payments. The network needs no quorum for this command.",
 	}
-	memberName := command.Flags().String("validator", "", "`name` of the member")
+	memberName := command.Flags().String("validator", "", "`name` or key of the validator, which may be an outgoing member")
 	archiveName := command.Flags().String("archive", "", "`name` of the archive")
 	command.MarkFlagsOneRequired("validator", "archive")
 	command.MarkFlagsMutuallyExclusive("validator", "archive")
@@ -46,7 +46,7 @@ func newLostDiskProposeCommand() *cobra.Command {
 		if command.Flags().Changed("archive") {
 			lost.Key, err = survey.FindArchiveKey(*archiveName)
 		} else {
-			lost, err = governance.FindMember(survey.Committee, *memberName)
+			lost.Key, err = survey.FindValidatorKey(*memberName)
 		}
 		return &governance.Proposal{LostDisk: &governance.LostDisk{Member: lost.Key, NotBefore: notBefore, NotAfter: notAfter}}, err
 	})

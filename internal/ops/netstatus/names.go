@@ -17,6 +17,18 @@ func (s *Survey) FindArchiveKey(name string) (protocol.PublicKey, error) {
 	return key, err
 }
 
+// FindValidatorKey returns the key of the validator that text identifies. A fence can wait for a validator outside the
+// latest committee, such as an outgoing member, which the nodes file may no longer list. So any key but an archive's is accepted.
+func (s *Survey) FindValidatorKey(text string) (key protocol.PublicKey, err error) {
+	if key.UnmarshalText([]byte(text)) != nil {
+		key, err = s.ResolveKey(text)
+	}
+	if err == nil && s.IsArchive(key) {
+		err = fmt.Errorf("%q is an archive, not a validator", text)
+	}
+	return key, err
+}
+
 // ResolveKey returns the key of the validator or archive that text identifies by key,
 // by name or by index among the validators. It fails if text could mean two keys, as
 // the name or index of a replaced member does while its successor has the same name.
