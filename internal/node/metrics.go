@@ -73,6 +73,9 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		sink.add("loop_busy_seconds_total", "Time that the partition spent in its event loop and executing batches.",
 			(hosted.loop.BusyTime() + hosted.replica.ExecutionTime()).Seconds())
 		collectReplica(sink, status)
+		if status.Applied != nil {
+			sink.add("batch_age_seconds", "Age of the latest applied batch.", hosted.replica.MeasureAge(status.Applied).Seconds())
+		}
 		collectLedger(sink, status)
 		collectConsensus(sink, &status.Consensus)
 		collectRestore(sink, &status.Restore)
@@ -117,9 +120,6 @@ func collectReplica(sink metricSink, status *replica.Status) {
 	sink.add("log_first_height", "Height of the first batch on disk.", float64(status.FirstLogHeight))
 	sink.add("pending_operations", "Admitted operations that are not yet certified.", float64(status.PendingOperations))
 	sink.add("equivocations_total", "Conflicting proposals and votes received.", float64(status.Equivocations))
-	if status.Applied != nil {
-		sink.addAge("batch_age_seconds", "Age of the latest applied batch.", status.Applied.Header.Timestamp)
-	}
 }
 
 func collectLedger(sink metricSink, status *replica.Status) {

@@ -39,7 +39,7 @@ const (
 )
 
 var warningNames = [warningKindCount]string{
-	health.WarningStorage, health.WarningResources, health.WarningDuplicateKey, health.WarningOutdatedPeers, "clock_step", "certified_time", "nodes_file",
+	health.WarningStorage, health.WarningResources, health.WarningDuplicateKey, health.WarningOutdatedPeers, "clock_step", health.WarningCertifiedTime, "nodes_file",
 	"credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside", "open_files", "progress_record",
 }
 

@@ -29,6 +29,7 @@ const (
 	WarningResources     = "resources"
 	WarningDuplicateKey  = "duplicate_key"
 	WarningOutdatedPeers = "outdated_peers"
+	WarningCertifiedTime = "certified_time"
 	WarningUnhostedData  = "unhosted_data"
 )
 

@@ -33,6 +33,8 @@ type Kind struct {
 var (
 	PartitionStalled = Kind{"CairnPartitionStalled", SeverityCritical, "No quorum",
 		"Start or reconnect the named validators. If a quorum is running, compare their clocks. Wipe nothing."}
+	CertifiedTimeAhead = Kind{"CairnNodeWarning", SeverityCritical, "Certified time is ahead",
+		"Compare the clocks. Payments expire while certified time is ahead of their clients by more than operation_ttl."}
 	DeliveryStalled = Kind{"CairnDeliveryStalled", SeverityCritical, "Payments are overdue",
 		`Run "cairn delivery explain --chain ID" for the named sender. Nothing is lost, so do not pay again.`}
 	MarginLost = Kind{"CairnDurabilityMarginLost", SeverityWarning, "No durability margin",
@@ -76,7 +78,7 @@ var (
 
 // kindsByUrgency descends in severity, and has a cause before its effects.
 var kindsByUrgency = []Kind{
-	PartitionStalled, DeliveryStalled, Equivocation, DuplicateKey, DiskFull, StorageFailed, PartitionStopped, ChainsStopped, ChainsRefused,
+	PartitionStalled, CertifiedTimeAhead, DeliveryStalled, Equivocation, DuplicateKey, DiskFull, StorageFailed, PartitionStopped, ChainsStopped, ChainsRefused,
 	HistoryMissing, NodeDown, AdmissionThrottled, JoinStalled, NodeBehind, MarginLost, ArchiveLag, CheckpointsOverdue, NodeWarning,
 	PlannedOutage, Draining, Joining,
 }

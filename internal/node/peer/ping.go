@@ -43,29 +43,35 @@ func (c *connection) handlePong(payload []byte) {
 	}
 }
 
-// MeasureClockOffsets returns how far the clock of each connected peer is ahead of
-// Config.Now. It omits the peers that do not answer before ctx ends.
-func (t *Transport) MeasureClockOffsets(ctx context.Context) map[protocol.PublicKey]time.Duration {
-	selected := map[protocol.PublicKey]*connection{}
+// Process identifies one start of a peer's node.
+type Process struct {
+	Key         protocol.PublicKey
+	Incarnation uint64
+}
+
+// MeasureClockOffsets returns how far the clock of each connected process that isSelected accepts is
+// ahead of Config.Now. It omits the processes that do not answer before ctx ends.
+func (t *Transport) MeasureClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
+	selected := map[Process]*connection{}
 	t.mutex.RLock()
 	for key, connections := range t.connections {
 		for c, owner := range connections {
-			if key != t.self.key && !owner.bulk {
-				selected[key] = c
+			if process := (Process{key, c.peer.incarnation}); key != t.self.key && !owner.bulk && isSelected(process) {
+				selected[process] = c
 			}
 		}
 	}
 	t.mutex.RUnlock()
 
-	offsets := map[protocol.PublicKey]time.Duration{}
+	offsets := map[Process]time.Duration{}
 	var mutex sync.Mutex
 	var pings sync.WaitGroup
-	for key, c := range selected {
+	for process, c := range selected {
 		pings.Go(func() {
 			if peerTime, err := c.exchangePing(ctx); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				offsets[key] = peerTime.Sub(t.now())
+				offsets[process] = peerTime.Sub(t.now())
 			}
 		})
 	}

@@ -195,9 +195,9 @@ func TestClockOffsetsOfConnectedPeersAreMeasured(t *testing.T) {
 	ahead := startNode(t, "test", 'b', 0, func(config *Config) { config.Now = func() time.Time { return time.Now().Add(time.Hour) } })
 	ahead.SetNodes([]Node{observer.entry})
 	sendUntilReceived(t, ahead, observer)
-	offsets := observer.MeasureClockOffsets(t.Context())
+	offsets := observer.MeasureClockOffsets(t.Context(), func(Process) bool { return true })
 	require.Len(t, offsets, 1)
-	require.InDelta(t, time.Hour, offsets[ahead.entry.Key], float64(testTimeout))
+	require.InDelta(t, time.Hour, offsets[Process{ahead.entry.Key, ahead.self.incarnation}], float64(testTimeout))
 }
 
 func TestNodeWithOneAddressLearnsTheOthers(t *testing.T) {

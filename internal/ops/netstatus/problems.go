@@ -50,6 +50,7 @@ func (s *Survey) ListProblems() health.Problems {
 			problems.AddCause(health.PartitionStalled, "", "%s", s.explainNoQuorum(summary.Partition))
 		}
 	}
+	s.addCertifiedTimeProblem(&problems)
 	for _, summary := range summaries {
 		s.addPartitionProblems(&problems, &summary)
 	}
@@ -64,14 +65,28 @@ func (s *Survey) ListProblems() health.Problems {
 	return problems
 }
 
-// CheckSettlement returns an error unless problems show that every partition has a quorum and no payment is overdue.
+// CheckSettlement returns an error unless problems show that every partition has a quorum,
+// that certified time is not ahead, and that no payment is overdue.
 func CheckSettlement(problems health.Problems) (err error) {
 	for _, problem := range problems {
-		if problem.Kind == health.PartitionStalled || problem.Kind == health.DeliveryStalled {
+		if problem.Kind == health.PartitionStalled || problem.Kind == health.CertifiedTimeAhead || problem.Kind == health.DeliveryStalled {
 			err = errors.Join(err, errors.New(problem.Causes[0]))
 		}
 	}
 	return err
+}
+
+// addCertifiedTimeProblem needs the warnings of f+1 members, because fewer may only have wrong clocks.
+func (s *Survey) addCertifiedTimeProblem(problems *health.Problems) {
+	members, message := map[protocol.PublicKey]bool{}, ""
+	for _, report := range s.Nodes {
+		if warning := report.Status.GetWarningsByKind()[health.WarningCertifiedTime]; warning != "" && s.isMember(report.Node.Key) {
+			members[report.Node.Key], message = true, warning
+		}
+	}
+	if len(members) > s.Committee.FaultLimit() {
+		problems.AddCause(health.CertifiedTimeAhead, "", "%d members report: %s", len(members), message)
+	}
 }
 
 func (s *Survey) addNodeProblems(problems *health.Problems, report *NodeReport, reservations []Reservation) {

@@ -100,3 +100,14 @@ func TestWipeIsJudgedTogetherWithReservedOutages(t *testing.T) {
 	require.True(t, survey.AssessWipeDuring(survey.ListReservations(), survey.Nodes[0].Node.Key).Safe)
 	require.Contains(t, survey.AssessWipeDuring(survey.ListReservations(), survey.Nodes[1].Node.Key).Reasons, "node-0 is reserved for another 1m0s")
 }
+
+func TestCertifiedTimeThatIsAheadOfMoreThanFMembersFailsTheCheck(t *testing.T) {
+	survey := newHealthySurvey(7)
+	for index := range survey.Committee.FaultLimit() + 1 {
+		require.NoError(t, CheckSettlement(survey.ListProblems()))
+		survey.Nodes[index].Status.WarningsByKind = map[string]string{health.WarningCertifiedTime: "1h0m0s ahead"}
+	}
+	problems := survey.ListProblems()
+	require.ErrorContains(t, CheckSettlement(problems), "1h0m0s ahead")
+	require.Equal(t, health.SeverityCritical, problems[0].Severity)
+}
