@@ -114,7 +114,15 @@ func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochRe
 	r.addEarlierEpochs(from, response.changes)
 	isNew := false
 	for index := range response.changes {
-		isNew = r.addEpochChange(&response.changes[index]) || isNew
+		change := &response.changes[index]
+		if change.Certificate.Header.Epoch < r.config.Verifier.LatestEpoch().Epoch {
+			continue
+		}
+		if r.addEpochChange(change) {
+			isNew = true
+		} else if change.Certificate.Header.Epoch >= r.config.Verifier.LatestEpoch().Epoch {
+			break // No later change can verify, and each attempt costs signature checks.
+		}
 	}
 	if isNew {
 		r.requestEpochs(from, r.config.Partition)

@@ -20,6 +20,9 @@ const (
 	minDeliveryBytes       = 256
 	// messageOverheadBytes is what a message counts for beside its payload.
 	messageOverheadBytes = 256
+	// maxPostedPeerMessages bounds how many of one peer's consensus messages, or of its epoch responses,
+	// can precede another peer's in the loop's queue. Each can cost the signature checks of a certificate.
+	maxPostedPeerMessages = 8
 )
 
 // messageQueue counts the bytes that wait for the loop. It is safe for concurrent use.
@@ -27,6 +30,54 @@ type messageQueue struct {
 	mutex      sync.Mutex
 	totalBytes int
 	peerBytes  map[protocol.PublicKey]int
+	backlogs   map[peerLane]*peerBacklog
+}
+
+type peerLane struct {
+	peer protocol.PublicKey
+	lane peer.Lane
+}
+
+// peerBacklog holds the tasks of one peerLane that wait for their turn to be posted.
+type peerBacklog struct {
+	postedCount int
+	tasks       []func()
+}
+
+// postInTurn passes task to post once fewer than maxPostedPeerMessages of the tasks of from
+// wait there. It keeps their order. post must not run a task before it returns.
+func (q *messageQueue) postInTurn(from peerLane, post func(func()), task func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	backlog := q.backlogs[from]
+	if backlog == nil {
+		if q.backlogs == nil {
+			q.backlogs = map[peerLane]*peerBacklog{}
+		}
+		backlog = &peerBacklog{}
+		q.backlogs[from] = backlog
+	}
+	runTask := func() {
+		q.postNextTask(backlog, post)
+		task()
+	}
+	if backlog.postedCount == maxPostedPeerMessages {
+		backlog.tasks = append(backlog.tasks, runTask)
+		return
+	}
+	backlog.postedCount++
+	post(runTask)
+}
+
+func (q *messageQueue) postNextTask(backlog *peerBacklog, post func(func())) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(backlog.tasks) == 0 {
+		backlog.postedCount, backlog.tasks = backlog.postedCount-1, nil
+		return
+	}
+	post(backlog.tasks[0])
+	backlog.tasks[0], backlog.tasks = nil, backlog.tasks[1:]
 }
 
 // reserveBytes reports whether size more bytes from a peer fit within totalLimit, or within its reserve.
@@ -57,6 +108,10 @@ func (q *messageQueue) countBytes() int {
 	return q.totalBytes
 }
 
+func isEpochResponse(lane peer.Lane, payload []byte) bool {
+	return lane != peer.LaneSnapshots && lane != peer.LaneDelivery && len(payload) > 0 && messageKind(payload[0]) == kindEpochResponse
+}
+
 // HandleMessage processes a payload from an authenticated peer and retains it.
 func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload []byte) {
 	size, limit := len(payload)+messageOverheadBytes, maxQueuedMessageBytes
@@ -73,12 +128,17 @@ func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload
 	if lane == peer.LaneConsensus {
 		loop, runTask = r.gate.Loop, r.runVotingTask
 	}
-	loop.Post(func() {
+	task := func() {
 		r.queue.releaseBytes(from, size)
 		runTask(func() {
 			if err := r.dispatchMessage(from, lane, payload); err != nil {
 				r.reportInvalidMessage(from, err)
 			}
 		})
-	})
+	}
+	if lane == peer.LaneConsensus || isEpochResponse(lane, payload) {
+		r.queue.postInTurn(peerLane{from, lane}, loop.Post, task)
+	} else {
+		loop.Post(task)
+	}
 }

@@ -61,3 +61,36 @@ func TestPeerThatForwardsForgedOperationsLeavesMempoolCapacityForClients(t *test
 		require.NoError(t, flooded.submitOperation(c.newTransfer(2, 3, 0)).Err)
 	}
 }
+
+func TestConsensusMessagesOfOnePeerDoNotDelayThoseOfOthers(t *testing.T) {
+	const floodCount = 1000
+	c := launchCluster(t, nil)
+	flooded, faulty, correct := c.nodes[0], c.nodes[1], c.nodes[2]
+	for range floodCount {
+		flooded.HandleMessage(faulty.self, peer.LaneConsensus, nil)
+	}
+	flooded.HandleMessage(correct.self, peer.LaneConsensus, nil)
+	handledCount := uint64(floodCount)
+	flooded.loop.Post(func() {
+		handledCount = flooded.machine.Status().Counters.InvalidMessages
+		require.Zero(t, flooded.queue.peerBytes[correct.self])
+	})
+	c.RunFor(time.Second)
+	require.LessOrEqual(t, handledCount, uint64(maxPostedPeerMessages+1))
+	require.EqualValues(t, floodCount+1, flooded.machine.Status().Counters.InvalidMessages)
+}
+
+func TestEpochResponsesOfOnePeerDoNotDelayOtherTasks(t *testing.T) {
+	const floodCount = 1000
+	c := launchCluster(t, nil)
+	flooded, faulty := c.nodes[0], c.nodes[1]
+	payload := encodeMessage(kindEpochResponse, &epochResponse{})
+	for range floodCount {
+		flooded.HandleMessage(faulty.self, peer.LaneReplica, payload)
+	}
+	waitingCount := 0
+	flooded.loop.Post(func() { waitingCount = flooded.queue.countBytes() / (len(payload) + messageOverheadBytes) })
+	c.RunFor(time.Second)
+	require.GreaterOrEqual(t, waitingCount, floodCount-maxPostedPeerMessages)
+	require.Zero(t, flooded.queue.countBytes())
+}

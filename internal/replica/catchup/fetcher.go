@@ -29,8 +29,8 @@ type Fetcher struct {
 	requested    map[protocol.PublicKey]*peer.Transfer
 	requestBytes int
 	isVerifying  bool
-	// passBytes is the count of bulk bytes from all peers at the end of the last pass.
-	passBytes uint64
+	// passBytes is the count of bulk bytes from each peer at the end of the last pass.
+	passBytes map[protocol.PublicKey]uint64
 	fetchAttempt
 }
 
@@ -44,14 +44,21 @@ type fetchAttempt struct {
 	hint protocol.PublicKey
 	// deadline is when the request, or the pause after a pass over all peers,
 	// ends. It is zero if neither is under way.
-	deadline     time.Time
-	sawPruned    bool
+	deadline time.Time
+	// isLastBatch reports that no batch above the missing one was known at the latest request.
+	isLastBatch bool
+	// prunedSources lists the peers that have answered that they have pruned the batch.
+	prunedSources []protocol.PublicKey
+	// denialCount counts the peers that have answered without the batch in this pass.
+	denialCount  int
 	failedPasses int
 }
 
 // NewFetcher returns an idle Fetcher.
 func NewFetcher(config *Config) *Fetcher {
-	return &Fetcher{config: config, requested: map[protocol.PublicKey]*peer.Transfer{}, requestBytes: initialFetchBytes}
+	return &Fetcher{
+		config: config, requested: map[protocol.PublicKey]*peer.Transfer{}, requestBytes: initialFetchBytes, passBytes: map[protocol.PublicKey]uint64{},
+	}
 }
 
 // SetHint names a peer that has the highest known batch.
@@ -63,8 +70,19 @@ func (f *Fetcher) Source() protocol.PublicKey { return f.source }
 // Deadline returns when IsRequestDue must be called again, or the zero time.
 func (f *Fetcher) Deadline() time.Time { return f.deadline }
 
-// SawPruned reports that a peer has pruned the next batch.
-func (f *Fetcher) SawPruned() bool { return f.sawPruned }
+// SawPruned reports that the next batch is pruned. A faulty peer can claim that, so it needs f+1
+// peers, or a pass in which no peer had the batch. A correct peer prunes a batch only after later ones.
+func (f *Fetcher) SawPruned() bool {
+	return !f.isLastBatch && (len(f.prunedSources) > f.getFaultLimit() || len(f.prunedSources) > 0 && f.failedPasses > 0)
+}
+
+func (f *Fetcher) getFaultLimit() int { return f.config.Verifier.LatestEpoch().FaultLimit() }
+
+func (f *Fetcher) recordPruned(source protocol.PublicKey) {
+	if source == f.source && !slices.Contains(f.prunedSources, source) {
+		f.prunedSources = append(f.prunedSources, source)
+	}
+}
 
 // FailedPasses counts the passes over all peers that did not yield the next batch.
 func (f *Fetcher) FailedPasses() int { return f.failedPasses }
@@ -102,6 +120,11 @@ func (f *Fetcher) handleTimeout(now time.Time) {
 
 // StartRequest returns the request to send to Source. isLastBatch reports that no batch above next is known.
 func (f *Fetcher) StartRequest(next protocol.BatchHeight, isLastBatch bool, now time.Time) *Request {
+	if f.isLastBatch && !isLastBatch {
+		// A later certificate shows that correct members have the batch by now, whatever they have answered.
+		f.fetchAttempt = fetchAttempt{source: f.source, hint: f.hint}
+	}
+	f.isLastBatch = isLastBatch
 	if f.source.IsZero() {
 		f.source = f.chooseSource(isLastBatch, now)
 	}
@@ -149,12 +172,20 @@ func (f *Fetcher) AbandonSource(source protocol.PublicKey, now time.Time) {
 	if f.untried == nil || len(f.untried) > 0 {
 		return
 	}
-	// While data arrives, the peers may only be slow.
-	receivedBytes := f.config.Flow.CountBulkBytes(f.config.ListPeers())
-	if !f.config.IsRestoreQueued() && (receivedBytes == f.passBytes || f.sawPruned) {
+	// While data arrives, the peers may only be slow. Faulty peers can send data at will,
+	// so that of at most f does not outweigh the answers of f+1.
+	senderCount, faultLimit := 0, f.getFaultLimit()
+	for _, key := range f.config.ListPeers() {
+		if receivedBytes := f.config.Flow.CountBulkBytes([]protocol.PublicKey{key}); receivedBytes != f.passBytes[key] {
+			f.passBytes[key] = receivedBytes
+			senderCount++
+		}
+	}
+	isConclusive := senderCount == 0 || len(f.prunedSources) > 0 || senderCount <= faultLimit && f.denialCount > faultLimit
+	if isConclusive && !f.config.IsRestoreQueued() {
 		f.failedPasses++
 	}
-	f.untried, f.passBytes, f.deadline = nil, receivedBytes, now.Add(f.config.MinTimeout/10)
+	f.untried, f.denialCount, f.deadline = nil, 0, now.Add(f.config.MinTimeout/10)
 }
 
 // AcceptResponse returns the transfer of a response that has the batch at next, or nil. The caller must
@@ -165,7 +196,12 @@ func (f *Fetcher) AcceptResponse(from protocol.PublicKey, response *Response, ne
 	case transfer == nil || f.isVerifying:
 		return nil
 	case response.From == next && end == next:
-		f.sawPruned = f.sawPruned || response.Pruned && from == f.source
+		if response.Pruned {
+			f.recordPruned(from)
+		}
+		if from == f.source {
+			f.denialCount++
+		}
 		f.AbandonSource(from, now)
 		return nil
 	case response.From > next || end <= next:
@@ -193,7 +229,9 @@ type Outcome struct {
 // FinishResponse ends the verification that AcceptResponse has started.
 func (f *Fetcher) FinishResponse(transfer *peer.Transfer, outcome Outcome, now time.Time) {
 	arrivalTime, verifiedBytes := outcome.ArrivalTime, outcome.AppendedBytes
-	f.sawPruned = f.sawPruned || errors.Is(outcome.Err, ErrBeforeTrustRoot) && transfer.Source == f.source
+	if errors.Is(outcome.Err, ErrBeforeTrustRoot) {
+		f.recordPruned(transfer.Source)
+	}
 	f.isVerifying = false
 	if verifiedBytes == 0 {
 		f.AbandonSource(transfer.Source, now)

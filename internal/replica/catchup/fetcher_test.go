@@ -1,0 +1,88 @@
+package catchup
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+)
+
+// fetcherFixture is a member of four that lacks batch 1. The first byte of a peer's key is 1, 2 or 3.
+type fetcherFixture struct {
+	*Fetcher
+	now       time.Time
+	bulkBytes [4]uint64
+}
+
+func newFetcherFixture(t *testing.T) *fetcherFixture {
+	f := &fetcherFixture{now: protocoltest.GenesisTime.Time()}
+	f.Fetcher = NewFetcher(&Config{
+		Verifier: protocoltest.NewCommittee(4, 1).NewVerifier(t), Rand: rand.New(rand.NewPCG(1, 1)), MinTimeout: time.Second, MaxBytes: 1 << 20,
+		Flow:      peer.NewFlowController(func(key protocol.PublicKey) uint64 { return f.bulkBytes[key[0]] }),
+		ListPeers: func() []protocol.PublicKey { return []protocol.PublicKey{{1}, {2}, {3}} }, IsRestoreQueued: func() bool { return false },
+	})
+	return f
+}
+
+// sendRequest lets the source answer without the batch, or time out if getResponse returns nil.
+func (f *fetcherFixture) sendRequest(isLastBatch bool, getResponse func(source byte) *Response) {
+	for !f.IsRequestDue(f.now) {
+		f.now = f.Deadline()
+	}
+	f.StartRequest(1, isLastBatch, f.now)
+	if response := getResponse(f.Source()[0]); response != nil {
+		f.AcceptResponse(f.Source(), response, 1, f.now)
+	}
+}
+
+func TestOnePeerCannotClaimThatABatchIsPruned(t *testing.T) {
+	f := newFetcherFixture(t)
+	claimAsFirstPeer := func(source byte) *Response { return &Response{From: 1, Pruned: source == 1} }
+	for range 30 {
+		f.sendRequest(true, claimAsFirstPeer)
+		require.False(t, f.SawPruned(), "the other members may not have the certificate yet")
+	}
+	for range 2 {
+		f.sendRequest(false, claimAsFirstPeer)
+		require.False(t, f.SawPruned(), "a peer has not been asked since a later batch is known")
+	}
+	f.sendRequest(false, claimAsFirstPeer)
+	require.True(t, f.SawPruned(), "no peer has the batch")
+
+	f.Reset()
+	for _, expected := range []bool{false, true} {
+		f.sendRequest(false, func(byte) *Response { return &Response{From: 1, Pruned: true} })
+		require.Equal(t, expected, f.SawPruned())
+	}
+}
+
+func TestDataFromOnePeerDoesNotHideThatNoPeerHasABatch(t *testing.T) {
+	for name, test := range map[string]struct {
+		senderCount       int
+		areOthersSilent   bool
+		expectedPassCount int
+	}{
+		"one faulty sender":      {1, false, 5},
+		"a link that is shared":  {2, false, 0},
+		"answers that are stuck": {1, true, 0},
+	} {
+		f := newFetcherFixture(t)
+		for range 3*5 + 1 {
+			f.sendRequest(true, func(source byte) *Response {
+				for index := range test.senderCount {
+					f.bulkBytes[1+index]++
+				}
+				if source == 1 || test.areOthersSilent {
+					return nil
+				}
+				return &Response{From: 1}
+			})
+		}
+		require.Equal(t, test.expectedPassCount, f.FailedPasses(), name)
+	}
+}
