@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 func TestBatchIsRecordedBeforeAClientHearsOfIt(t *testing.T) {
@@ -40,4 +42,49 @@ func TestStatusShowsTheLostMarginBeforeAClientHearsOfABatchWithoutIt(t *testing.
 	}
 	require.NoError(t, leader.submitOperation(c.newTransfer(0, 1, 0)).Err)
 	c.waitUntil("batch on a quorum", func() bool { return batchCount >= 3 })
+}
+
+func TestWipedMembersWithoutRecordsContinueOnlyBesideASurvivorThatHasStayedUp(t *testing.T) {
+	c := launchCluster(t, nil)
+	survivor, wiped := c.nodes[0], c.nodes[1:]
+	replaceMachines := func() {
+		for _, n := range wiped {
+			n.progress = consensus.Progress{}
+		}
+		restartWithEmptyDisks(wiped)
+	}
+	require.NoError(t, survivor.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	certified := survivor.log.Tip().Header
+	replaceMachines()
+	c.waitUntilReady()
+	require.NoError(t, wiped[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+	header, err := survivor.config.Log.ReadHeader(certified.Height)
+	require.NoError(t, err)
+	require.Equal(t, certified, *header)
+
+	survivor.restartProcess()
+	replaceMachines()
+	c.RunFor(2 * survivor.options.Consensus.LongFenceGrace)
+	for _, n := range wiped {
+		require.ErrorContains(t, n.Status().Err, "no current progress record")
+		require.False(t, n.Status().Serving)
+	}
+}
+
+func TestMemberOnAMachineImageServesNothingBelowItsEarlierHeight(t *testing.T) {
+	c := launchCluster(t, nil)
+	n := c.nodes[0]
+	files, engine, progress := vfs.NewMem(), n.engine.CloneAfterCrash(1), n.progress
+	_, err := vfs.Clone(n.files, files, "/", "/")
+	require.NoError(t, err)
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	height := n.ledger.NextHeight() - 1
+
+	n.files, n.engine, n.progress = files, engine, progress
+	n.restartProcess()
+	require.True(t, n.machine.Status().Intact, "nothing on the node shows the rollback")
+	require.Less(t, n.log.Tip().Header.Height, height)
+	c.waitUntil("service", func() bool { return n.Status().Serving })
+	require.GreaterOrEqual(t, n.Status().AppliedHeight, height)
+	c.waitUntilReady()
 }

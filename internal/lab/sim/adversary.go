@@ -50,6 +50,16 @@ type adversary struct {
 	colludes, restartsCycles bool
 	// sendsMalformed signs votes, certificates and proposals whose fields are out of range.
 	sendsMalformed bool
+	// misroutesOperations forwards the clients' operations to the partitions that do not own their chains.
+	misroutesOperations bool
+	// claimsPruned shows one member only the certificates of its batches, and the others only the proposals.
+	// It answers that it has pruned every batch, and offers its latest certificate as a pivot, which it never serves.
+	claimsPruned bool
+
+	// misroutedCount is the number of the simulation's operations that misroutesOperations has handled.
+	misroutedCount int
+	// latestCommits holds the latest commit certificate that the member has sent, encoded.
+	latestCommits map[protocol.PartitionID][]byte
 
 	// twin, if set, is a second process with the same key. It talks to one side of
 	// the nodes, and the node's own process to the other.
@@ -78,6 +88,9 @@ func (s *simulation) makeByzantine(n *node) {
 		withholdsVotes:   isEnabled("withheld votes"), withholdsProposals: isEnabled("withheld proposals"),
 		colludes: isEnabled("collusion"), restartsCycles: s.drawBool(0.5), sendsMalformed: isEnabled("malformed messages"),
 	}
+	if s.scenario.misleadsPeers {
+		a.misroutesOperations, a.claimsPruned = true, s.drawBool(0.7)
+	}
 	n.adversary = a
 	if isEnabled("snapshots") {
 		n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: drawElement(s.random, 0.3, 1)}})
@@ -104,6 +117,9 @@ func (a *adversary) isOnSecondSide(n *node) bool { return a.sides>>n.index&1 == 
 func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 	s, kind, isSecondSide := a.simulation, message.getConsensusKind(), a.isOnSecondSide(message.to)
 	switch {
+	case a.claimsPruned && a.isWithheldForPruningClaim(message):
+		s.checker.observeMessage(message)
+		return
 	case kind == wireProposal && a.twin != nil && (sender == a.twin) != isSecondSide,
 		kind == wireCommit && a.withholdsCommits && isSecondSide:
 		s.checker.observeMessage(message)
@@ -138,7 +154,12 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 			a.sendMalformedMessages(p)
 		}
 	}
+	if a.misroutesOperations {
+		a.misrouteNewOperations()
+	}
 	switch {
+	case a.claimsPruned && a.answerAsPruned(message):
+		return false
 	case a.censors && (message.lane == peer.LaneDelivery || message.lane == peer.LaneReplica):
 		return false
 	case a.liesAtFence && kind == wireFenceQuery:

@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
+
+const eventProgressLost = "lost or old progress records"
 
 // faultKind injects one fault that concerns the running node n, and reports
 // whether the fault model allowed it.
@@ -76,6 +81,7 @@ func (s *simulation) wipeNode(n *node) {
 		s.recordEvent("wipe during a committee change", "node", n.Name)
 	}
 	s.replaceDisk(n, newDisk(n.faults))
+	s.replaceProgress(n, nil)
 	n.isCorrupt = false
 }
 
@@ -83,6 +89,14 @@ func (s *simulation) replaceDisk(n *node, replacement *disk) {
 	s.injectCrash(n)
 	s.checker.forgetLocks(n)
 	n.disk, n.isRecovering = replacement, true
+}
+
+// replaceProgress may replace the progress records of n, which is down.
+func (s *simulation) replaceProgress(n *node, replacement map[protocol.PartitionID]consensus.ProgressRecord) {
+	if s.scenario.losesProgressRecords && s.drawBool(0.75) {
+		s.recordEvent(eventProgressLost, "node", n.Name)
+		n.progress = replacement
+	}
 }
 
 func (s *simulation) injectWipe(n *node) bool {
@@ -113,11 +127,12 @@ func (s *simulation) injectMassWipe(*node) bool {
 }
 
 func (s *simulation) injectBackupAndRollback(n *node) bool {
-	backup, isCorrupt := n.disk.cloneAfterCrash(s.random), n.isCorrupt
+	backup, progress, isCorrupt := n.disk.cloneAfterCrash(s.random), maps.Clone(n.progress), n.isCorrupt
 	s.scheduleFaultEnd(func() {
 		if !n.isRetired && s.canLoseState(n) {
 			s.recordEvent("rollback", "node", n.Name)
 			s.replaceDisk(n, backup)
+			s.replaceProgress(n, progress)
 			n.isCorrupt = isCorrupt
 		}
 	})

@@ -19,6 +19,10 @@ type scenario struct {
 	parameters *protocol.Parameters
 	// switchesVersion starts the network at protocol version 1, or at 2 with startsAtVersion2.
 	switchesVersion, startsAtVersion2 bool
+	// losesProgressRecords makes a wipe or a rollback affect the progress records too, as that of a whole machine does.
+	losesProgressRecords bool
+	// misleadsPeers adds misroutesOperations and claimsPruned to the random behaviors of the Byzantine members.
+	misleadsPeers bool
 	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.
 	onlyForgesSignatures bool
 	// forgesWithoutSplit clears SplitsChecks in a batch with a forged owner signature, instead of setting it.
