@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
@@ -41,7 +40,7 @@ type hostedPartition struct {
 
 func (n *node) openReplicas() (*replicaSet, error) {
 	identity := storage.Identity{Network: n.verifier.Network().ID, Archive: n.config.Archive}
-	directory, err := storage.OpenDirectory(vfs.Default, n.config.DataDirectory, identity, n.tuning.Storage, n.faults, n.logger)
+	directory, err := n.openDirectory(identity)
 	if err != nil {
 		return nil, err
 	}
