@@ -43,6 +43,7 @@ func newNodeCommand() *cobra.Command {
 				cancel()
 			}()
 		}
+		protectErrorOutput(command)
 		handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: configuration.LogLevel})
 		logger := slog.New(handler)
 		defer handleHangups(func() { logger.Info(hangupMessage) })()

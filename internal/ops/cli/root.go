@@ -26,7 +26,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	if command, err := root.ExecuteContextC(ctx); err != nil {
-		fmt.Fprintf(stderr, "%s: %v\n", command.CommandPath(), err)
+		fmt.Fprintf(command.ErrOrStderr(), "%s: %v\n", command.CommandPath(), err)
 		if errors.As(err, new(*maintenance.UnsafeError)) {
 			return exitCodeUnsafe
 		}

@@ -53,6 +53,7 @@ func newWebCommand() *cobra.Command {
 			return fmt.Errorf("--listen: %w", err)
 		}
 		defer listener.Close()
+		protectErrorOutput(command)
 		scheme, authenticate := "http", access.AdmitLoopbackHosts()
 		if files.Certificate != "" {
 			files.Credentials = filepath.Join(*path, netdir.CredentialsFile)
