@@ -35,7 +35,7 @@ const (
 )
 
 // Supervise runs the nodes that the layout in directory assigns to host, and
-// restarts each one that exits, until ctx ends. On a test network it also serves
+// restarts each one that exits or fails to start, until ctx ends. On a test network it also serves
 // the requests of a Controller.
 func Supervise(ctx context.Context, executable, directory, host string, logger *slog.Logger) error {
 	layout, err := readLayout(directory)
@@ -104,6 +104,10 @@ func (p *nodeProcess) superviseNode(ctx context.Context) error {
 	var run *nodeRun
 	defer func() { p.waitForExit(run) }()
 	restartTimer, delay := time.NewTimer(0), minRestartDelay
+	scheduleRestart := func() {
+		restartTimer.Reset(delay)
+		run, delay = nil, min(2*delay, maxRestartDelay)
+	}
 	for {
 		var exited <-chan struct{}
 		if run != nil {
@@ -115,15 +119,15 @@ func (p *nodeProcess) superviseNode(ctx context.Context) error {
 			return nil
 		case <-restartTimer.C:
 			if run, err = p.startNode(ctx); err != nil && ctx.Err() == nil {
-				return fmt.Errorf("start the node in %s: %w", p.directory, err)
+				p.logger.Error("the start failed, and is repeated", "delay", delay, "error", err)
+				scheduleRestart()
 			}
 		case <-exited:
 			p.waitForExit(run)
 			if time.Since(run.startTime) > maxRestartDelay {
 				delay = minRestartDelay
 			}
-			restartTimer.Reset(delay)
-			run, delay = nil, min(2*delay, maxRestartDelay)
+			scheduleRestart()
 		case request := <-p.requests:
 			restartTimer.Stop()
 			run, err = p.applyRequest(ctx, run, request)
