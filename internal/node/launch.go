@@ -99,6 +99,23 @@ func CheckLaunchDirectory(keyFile string) error {
 	return nil
 }
 
+// HasLaunchRecord reports whether a file beside keyFile shows that a partition of network has certified a batch. It writes nothing.
+func HasLaunchRecord(keyFile string, network *protocol.Network) bool {
+	for partition := range protocol.PartitionID(network.PartitionCount) {
+		prefix := buildProgressPathPrefix(keyFile, network, partition)
+		encoded, _ := os.ReadFile(prefix + progressFileSuffix)
+		record, _ := decodeProgressRecord(encoded)
+		if _, legacyErr := os.Stat(prefix); legacyErr == nil || record.Height > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func buildProgressPathPrefix(keyFile string, network *protocol.Network, partition protocol.PartitionID) string {
+	return filepath.Join(filepath.Dir(keyFile), launchDirectory, fmt.Sprintf("%s-%d", network.ID, partition))
+}
+
 func appendChecksum(content []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
@@ -199,7 +216,7 @@ func syncPath(path string) error {
 }
 
 func (n *node) getProgressPrefix(partition protocol.PartitionID) string {
-	return filepath.Join(filepath.Dir(n.config.KeyFile), launchDirectory, fmt.Sprintf("%s-%d", n.verifier.Network().ID, partition))
+	return buildProgressPathPrefix(n.config.KeyFile, n.verifier.Network(), partition)
 }
 
 // openDirectory opens data_directory, and marks the partitions that an earlier release has stored without hosting them.

@@ -172,7 +172,7 @@ func TestMaintenanceNeedsThePermissionOperate(t *testing.T) {
 	operator := newOperator("cron", "operate")
 	_, err = operator.Begin(n.ctx, "validator-1", time.Minute, time.Minute)
 	require.NoError(t, err)
-	wasReserved, err := operator.End(n.ctx, "validator-1", true)
+	result, err := operator.End(n.ctx, "validator-1", true)
 	require.NoError(t, err)
-	require.True(t, wasReserved)
+	require.Equal(t, maintenance.ReleasedReservation, result)
 }

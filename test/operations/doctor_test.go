@@ -6,8 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/test/harness"
 )
@@ -28,7 +30,6 @@ func TestDoctorAndPruneUseTheCurrentCommittee(t *testing.T) {
 	require.NoError(t, network.Start(network.NewContext(), validators))
 	network.WaitUntilReady(network.ListNodes())
 
-	// Only the archive still proves the change to a client that trusts genesis.
 	for range 5 {
 		require.Contains(t, requireSuccess(t, "doctor --network", network.Path), "members of epoch 1")
 		requireSuccess(t, "lost-disk propose --network", network.Path, "--validator", validators[3].Name, "--output", filepath.Join(t.TempDir(), "lost.json"))
@@ -36,9 +37,11 @@ func TestDoctorAndPruneUseTheCurrentCommittee(t *testing.T) {
 	require.NoError(t, network.Kill(network.NewContext(), validators[3:]))
 	requireSuccess(t, "prune --config", configPath)
 	require.NoError(t, network.Kill(network.NewContext(), network.ListArchiveNodes()))
-	requireFailure(t, "use a current trust root", "doctor --network", network.Path)
+	// The validators pass on the changes that they stored before their trust root.
+	require.Contains(t, requireSuccess(t, "doctor --network", network.Path), "members of epoch 1")
 	require.NoError(t, network.Kill(network.NewContext(), validators))
-	require.Contains(t, requireSuccess(t, "doctor --config", configPath), "members of epoch 1")
+	output := requireFailure(t, "has no quorum", "doctor --config", configPath)
+	require.Contains(t, output, "members of epoch 1")
 }
 
 func TestDoctorRequiresTheGenesisMembersOnlyWithinTheLaunchWindow(t *testing.T) {
@@ -52,5 +55,26 @@ func TestDoctorRequiresTheGenesisMembersOnlyWithinTheLaunchWindow(t *testing.T) 
 	}
 	requireFailure(t, "add the missing entries", "doctor --network", createWithoutFirstMember())
 	f.arguments = append(f.arguments, "--launch-window", "1ms")
-	require.Contains(t, requireSuccess(t, "doctor --network", createWithoutFirstMember()), "may have been replaced")
+	output := requireFailure(t, "has no quorum", "doctor --network", createWithoutFirstMember())
+	require.Contains(t, output, "may have been replaced")
+	require.NotContains(t, output, "add the missing entries")
+}
+
+func TestWipedNodeAloneDoesNotDefineTheCommittee(t *testing.T) {
+	network := harness.Launch(t, harness.DefaultSpec())
+	require.NoError(t, network.Replace(network.NewContext(), network.ListValidatorNodes(3)))
+	wiped := network.ListValidatorNodes(0)
+	require.NoError(t, network.Kill(network.NewContext(), network.ListNodes()))
+	require.NoError(t, network.EraseData(network.NewContext(), wiped))
+	require.NoError(t, network.Start(network.NewContext(), wiped))
+	waitUntil(t, func() bool {
+		stdout, _, _ := runCommand(t, "committee show --network", network.Path)
+		return stdout != ""
+	})
+
+	trustRoot := filepath.Join(t.TempDir(), netdir.TrustedEpochFile)
+	requireFailure(t, "a later committee may exist", "committee show --network", network.Path, "--output", trustRoot)
+	require.NoFileExists(t, trustRoot)
+	_, err := governance.ConfirmCommittee(network.NewContext(), network.NewClient(), client.ReadOptions{})
+	require.ErrorIs(t, err, governance.ErrUnconfirmed)
 }

@@ -39,11 +39,12 @@ func requireSuccess(t *testing.T, words string, arguments ...string) string {
 	return stdout
 }
 
-func requireFailure(t *testing.T, expectedText, words string, arguments ...string) {
+func requireFailure(t *testing.T, expectedText, words string, arguments ...string) (output string) {
 	t.Helper()
 	stdout, stderr, exitCode := runCommand(t, words, arguments...)
 	require.NotZero(t, exitCode, stdout)
 	require.Contains(t, stdout+stderr, expectedText)
+	return stdout + stderr
 }
 
 func waitUntil(t *testing.T, isDone func() bool) {

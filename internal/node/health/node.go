@@ -17,6 +17,8 @@ import (
 const (
 	// stallTimeout is the time without progress after which a start needs an operator.
 	stallTimeout = 10 * time.Second
+	// maxInactivity exceeds the default leader term, so that one faulty leader cannot make a member unready by omitting its votes.
+	maxInactivity = 11 * time.Second
 	// minEstimateTime is the time after which a restore's average rate is no longer dominated by its start.
 	minEstimateTime = 3 * time.Second
 	// MinOpenFiles is the open-files limit below which a node refuses clients that it could serve.
@@ -101,6 +103,9 @@ func (p *Problems) AddNode(subject string, status *cairnv1.NodeStatus, findName 
 			addCause(PartitionStopped, "%s", cmp.Or(reason, partition.Failure))
 		case partition.Phase == "stale":
 			addCause(NodeBehind, "%s", reason)
+		case partition.Consensus.GetInactiveMs() > maxInactivity.Milliseconds():
+			addCause(NodeBehind, "no batch has recorded this member's votes for %v: check its clock and its links to the other validators",
+				formatMilliseconds(partition.Consensus.InactiveMs))
 		case !partition.Ready && IsStalled(partition):
 			addCause(JoinStalled, "no progress for %v: %s", formatMilliseconds(partition.StalledMs), describeJoin(status, partition, findName))
 		case !partition.Ready:

@@ -54,3 +54,11 @@ func TestStoppedChainCauseNamesBothEndsOfTheLogRetention(t *testing.T) {
 	require.Contains(t, problems[0].Causes,
 		"partition 0: the log holds batches 5 to 9, and is not pruned past a stopped chain until a quorum has run that chain for 2 minutes or the node restarts")
 }
+
+func TestMemberWhoseVotesAreNotRecordedIsNotReady(t *testing.T) {
+	for inactiveMs, expected := range map[int64]bool{0: true, 10_000: true, 12_000: false} {
+		var problems Problems
+		problems.AddNode("", &cairnv1.NodeStatus{Partitions: []*cairnv1.PartitionStatus{{Ready: true, Consensus: &cairnv1.ConsensusStatus{InactiveMs: inactiveMs}}}}, nil)
+		require.Equal(t, expected, problems.IsReady(), inactiveMs)
+	}
+}

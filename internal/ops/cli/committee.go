@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -31,7 +32,7 @@ func newCommitteeShowCommand() *cobra.Command {
 	}
 	outputPath := command.Flags().String("output", "", "also write the current epoch record to this `file`, for use as a trust root")
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, paths []string) error {
-		current, err := governance.SyncCommittee(ctx, network.Client)
+		current, err := findShownCommittee(ctx, network, *outputPath != "")
 		if err == nil && *outputPath != "" {
 			err = config.WriteJSON(*outputPath, current, config.PublicFileMode)
 		}
@@ -50,6 +51,21 @@ func newCommitteeShowCommand() *cobra.Command {
 		}
 		return printProposal(command, proposal, current)
 	})
+}
+
+// findShownCommittee also works during an outage. A trust root then needs a node that has the admin chain's state, however old.
+func findShownCommittee(ctx context.Context, network *connection, isTrustRoot bool) (*protocol.EpochRecord, error) {
+	current, err := governance.ConfirmCommittee(ctx, network.Client, client.ReadOptions{})
+	if !errors.Is(err, governance.ErrUnconfirmed) {
+		return current, err
+	}
+	if current, err = network.SyncEpochs(ctx, 0); err == nil && isTrustRoot && current.Epoch == 0 {
+		current, err = governance.ConfirmCommittee(ctx, network.Client, client.ReadOptions{AllowStale: true})
+	}
+	if err == nil {
+		printProgress(network.command, "warning: %v", governance.ErrUnconfirmed)
+	}
+	return current, err
 }
 
 func newCommitteeProposeCommand() *cobra.Command {

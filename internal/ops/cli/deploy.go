@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/deploy"
@@ -75,7 +76,7 @@ func newDeployGenerateCommand() *cobra.Command {
 	return command
 }
 
-// findCurrentCommittee returns nil if the network directory at path lists no node that answers, as before a launch.
+// findCurrentCommittee returns nil if the network directory at path lists no node that serves the admin chain, as before a launch.
 func findCurrentCommittee(ctx context.Context, path string) *protocol.EpochRecord {
 	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
 	defer cancel()
@@ -88,7 +89,7 @@ func findCurrentCommittee(ctx context.Context, path string) *protocol.EpochRecor
 		return nil
 	}
 	defer network.Close()
-	committee, _ := governance.SyncCommittee(ctx, network)
+	committee, _ := governance.ConfirmCommittee(ctx, network, client.ReadOptions{})
 	return committee
 }
 
@@ -108,6 +109,7 @@ func newDeployRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		protectErrorOutput(command)
 		return deploy.Supervise(command.Context(), executable, *path, *host, slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
 	}
 	return command

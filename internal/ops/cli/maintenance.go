@@ -68,17 +68,21 @@ func newMaintenanceEndCommand() *cobra.Command {
 	skipsWait := command.Flags().Bool("no-wait", false, "release the reservation of one that will not return")
 	return withConnection(command, 0, func(ctx context.Context, network *connection, arguments []string) error {
 		name := arguments[0]
-		wasReserved, err := newMaintenanceOperator(network).End(ctx, name, !*skipsWait)
+		result, err := newMaintenanceOperator(network).End(ctx, name, !*skipsWait)
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"name": name, "released": wasReserved}, func(output io.Writer) {
+		return printResult(command, map[string]any{"name": name, "released": result == maintenance.ReleasedReservation}, func(output io.Writer) {
 			if !*skipsWait {
 				fmt.Fprintf(output, "%s is ready.\n", name)
 			}
-			if wasReserved {
+			switch result {
+			case maintenance.ReleasedReservation:
 				fmt.Fprintf(output, "The reservation of %s is released.\n", name)
-			} else {
+			case maintenance.EndedExpiredOutage:
+				fmt.Fprintf(output, "An outage of %s has ended after its reservation expired. A later reservation stays, because no node has restarted in it; "+
+					"the next \"cairn maintenance end\" releases it.\n", name)
+			case maintenance.NoReservation:
 				fmt.Fprintf(output, "%s has no reservation.\n", name)
 			}
 		})

@@ -37,11 +37,12 @@ type probe struct {
 // CheckNetwork checks the nodes that directory lists, from this machine.
 func CheckNetwork(ctx context.Context, directory *netdir.Directory) *Report {
 	report := &Report{}
-	report.checkNetwork(ctx, directory)
+	report.checkNetwork(ctx, directory, false)
 	return report
 }
 
-func (r *Report) checkNetwork(ctx context.Context, directory *netdir.Directory) {
+// checkNetwork takes in hasRunHere whether this machine has a record of a certified batch.
+func (r *Report) checkNetwork(ctx context.Context, directory *netdir.Directory, hasRunHere bool) {
 	network, err := netclient.Connect(ctx, directory)
 	if r.addProblem("genesis", LevelError, err, "copy the network's genesis.json again") {
 		return
@@ -80,12 +81,14 @@ func (r *Report) checkNetwork(ctx context.Context, directory *netdir.Directory) 
 		r.addSuccess("clock", "%d nodes agree with this machine", answeredCount)
 	}
 	r.checkCoverage(directory, network.LatestEpoch(), isCommitteeCurrent)
-	if answeredCount > 0 {
+	// Before the launch, nodes may be down. After the launch window, a network that never ran cannot start.
+	mustRun := hasLaunched || hasRunHere || network.LatestEpoch().Epoch > 0 || time.Now().After(directory.Genesis.LaunchDeadline.Time())
+	if answeredCount > 0 || mustRun {
 		survey := netstatus.NewSurvey(network)
 		for index, result := range probes {
 			survey.Nodes = append(survey.Nodes, netstatus.NodeReport{Node: netclient.ConvertNode(directory.Nodes[index]), Status: result.status, Err: result.statusErr})
 		}
-		r.checkHealth(survey, hasLaunched)
+		r.checkHealth(survey, mustRun)
 		r.checkLogGrowth(survey)
 	}
 }

@@ -82,7 +82,7 @@ func CheckNode(ctx context.Context, path string) *Report {
 	r.checkListeners(ctx, &configuration, admin.Client{Address: configuration.Admin.Listen, Key: key, Credentials: directory.Credentials})
 	r.checkAccess(&configuration)
 	r.addProblem("limits", LevelWarning, health.CheckOpenFileLimit(node.GetOpenFileLimit()), "this is the limit of the current shell; a node that starts from it inherits it")
-	r.checkNetwork(ctx, directory)
+	r.checkNetwork(ctx, directory, node.HasLaunchRecord(configuration.KeyFile, verifier.Network()))
 	return r
 }
 

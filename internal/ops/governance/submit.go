@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
@@ -30,24 +28,7 @@ func CheckSuccessor(ctx context.Context, network *client.Client, next *protocol.
 	if err != nil {
 		return err
 	}
-	summaries := survey.SummarizeValidators()
-	var unreadyNames []string
-	for _, member := range next.Members {
-		isReady := slices.ContainsFunc(summaries, func(summary *netstatus.ValidatorSummary) bool {
-			return summary.Key == member.Key && summary.Ready && !summary.Archive
-		})
-		if isReady {
-			continue
-		}
-		if _, isCurrent := survey.Committee.FindMember(member.Key); !isCurrent {
-			return fmt.Errorf("new member %q is not ready in every partition: list its nodes in the nodes file and start them first", member.Name)
-		}
-		unreadyNames = append(unreadyNames, member.Name)
-	}
-	if len(unreadyNames) > next.FaultLimit() {
-		return fmt.Errorf("epoch %d would have no quorum, because %s are not ready", next.Epoch, strings.Join(unreadyNames, ", "))
-	}
-	return nil
+	return survey.CheckSuccessor(next)
 }
 
 // SubmitChange submits a committee proposal. It returns when the new committee has
@@ -76,15 +57,25 @@ func SubmitChange(ctx context.Context, network *client.Client, proposal *Proposa
 	return nil
 }
 
-// SyncCommittee returns the latest epoch record. Unlike a node that is still
-// starting, a node that serves the admin chain knows every change.
+// SyncCommittee returns the result of ConfirmCommittee or, without a serving node, any node's knowledge.
 func SyncCommittee(ctx context.Context, network *client.Client) (*protocol.EpochRecord, error) {
-	var minimum protocol.Epoch
-	// Without a serving node, any node's knowledge is the best that exists.
-	if certificate, err := network.GetCertificate(ctx, network.Network().PartitionOf(protocol.AdminChain), client.ReadOptions{}); err == nil {
-		minimum = certificate.Header.NextEpoch()
+	if current, err := ConfirmCommittee(ctx, network, client.ReadOptions{}); !errors.Is(err, ErrUnconfirmed) {
+		return current, err
 	}
-	return network.SyncEpochs(ctx, uint64(minimum))
+	return network.SyncEpochs(ctx, 0)
+}
+
+// ErrUnconfirmed reports that no certificate shows which committee is the latest.
+var ErrUnconfirmed = errors.New("no node serves the admin chain, so a later committee may exist")
+
+// ConfirmCommittee returns the latest epoch record. Unlike a node that is still
+// starting, a node that serves the admin chain knows every change.
+func ConfirmCommittee(ctx context.Context, network *client.Client, options client.ReadOptions) (*protocol.EpochRecord, error) {
+	certificate, err := network.GetCertificate(ctx, network.Network().PartitionOf(protocol.AdminChain), options)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+	}
+	return network.SyncEpochs(ctx, uint64(certificate.Header.NextEpoch()))
 }
 
 func submitOperation(ctx context.Context, network *client.Client, current *protocol.EpochRecord, proposal *Proposal) error {

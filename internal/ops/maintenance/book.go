@@ -77,12 +77,26 @@ func OpenBook(path string, self protocol.PublicKey) (*Book, error) {
 }
 
 // ListReservations returns the reservations that are neither released nor expired, by ID.
-func (b *Book) ListReservations() (reservations []*cairnv1.Reservation) {
+func (b *Book) ListReservations() []*cairnv1.Reservation {
+	return b.listEntries(func(entry bookEntry, remainingMs int64) bool { return entry.State != stateReleased && remainingMs > 0 })
+}
+
+// ListExpiredReservations returns the node's own granted reservations that have expired without a release, oldest first.
+func (b *Book) ListExpiredReservations() []*cairnv1.Reservation {
+	return b.listEntries(func(entry bookEntry, remainingMs int64) bool { return remainingMs <= 0 && b.isAwaitingEnd(entry) })
+}
+
+// isAwaitingEnd reports that the job that was granted entry for this node may still call End.
+func (b *Book) isAwaitingEnd(entry bookEntry) bool {
+	return entry.Key == b.self && entry.State == stateGranted && time.Since(entry.Expiry) < MaxDuration
+}
+
+func (b *Book) listEntries(isListed func(entry bookEntry, remainingMs int64) bool) (reservations []*cairnv1.Reservation) {
 	entries := *b.entries.Load()
 	for _, id := range slices.Sorted(maps.Keys(entries)) {
 		entry := entries[id]
-		if remainingMs := time.Until(entry.Expiry).Milliseconds(); entry.State != stateReleased && remainingMs > 0 {
-			reservations = append(reservations, &cairnv1.Reservation{Id: entry.ID, Key: entry.Key.String(), State: entry.State, RemainingMs: remainingMs})
+		if remainingMs := time.Until(entry.Expiry).Milliseconds(); isListed(entry, remainingMs) {
+			reservations = append(reservations, &cairnv1.Reservation{Id: entry.ID, Key: entry.Key.String(), State: entry.State, RemainingMs: max(remainingMs, 0)})
 		}
 	}
 	return reservations
@@ -106,7 +120,7 @@ func (b *Book) StoreReservations(reservations []*cairnv1.Reservation) error {
 	defer b.writeMutex.Unlock()
 	now, entries, drainID := time.Now(), map[string]bookEntry{}, b.drainID.Load()
 	for id, entry := range *b.entries.Load() {
-		if entry.Expiry.After(now) {
+		if entry.Expiry.After(now) || b.isAwaitingEnd(entry) {
 			entries[id] = entry
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -12,27 +13,126 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// End releases the reservation of the validator or archive called name, and reports whether it had one.
-// With waitsForRejoin set, it first waits until the subject is ready, and gives it the reservations of others.
-func (o *Operator) End(ctx context.Context, name string, waitsForRejoin bool) (wasReserved bool, err error) {
+// EndResult says which outage End has ended.
+type EndResult int
+
+// The values of EndResult.
+const (
+	NoReservation EndResult = iota
+	ReleasedReservation
+	// EndedExpiredOutage means that the subject's current reservation belongs to a later job, and stays.
+	EndedExpiredOutage
+)
+
+// End ends one outage of the validator or archive called name. With waitsForRejoin set, it first waits
+// until the subject is ready and gives it the reservations of others, and returns once it is not drained.
+func (o *Operator) End(ctx context.Context, name string, waitsForRejoin bool) (EndResult, error) {
 	survey, key, err := o.resolveName(ctx, name)
 	if err != nil {
-		return false, err
+		return NoReservation, err
 	}
 	// A reservation that is granted during the wait belongs to another job.
 	own := slices.DeleteFunc(survey.ListReservations(), func(each netstatus.Reservation) bool { return each.Key != key || !each.Granted })
 	if waitsForRejoin {
 		if survey, err = o.waitForRejoin(ctx, survey, key); err != nil {
-			return false, err
+			return NoReservation, err
 		}
 		o.copyReservations(ctx, survey, key)
 	}
-	for _, reservation := range own {
-		if err := o.storeOnQuorum(ctx, survey, buildMessage(reservation, stateReleased)); err != nil {
-			return true, fmt.Errorf("release the reservation: %w", err)
+	result := NoReservation
+	if expired := findExpiredReservation(survey, key); expired != nil && (len(own) == 0 || waitsForRejoin && !hasRestarted(survey, own)) {
+		// The caller may be the job whose reservation has expired, and the outage of the next job is still to come.
+		o.releaseOnSubject(ctx, survey, *expired)
+		if len(own) > 0 {
+			return EndedExpiredOutage, nil
 		}
 	}
-	return len(own) > 0, nil
+	for _, reservation := range own {
+		if err := o.storeOnQuorum(ctx, survey, buildMessage(reservation, stateReleased)); err != nil {
+			return NoReservation, fmt.Errorf("release the reservation: %w", err)
+		}
+		result = ReleasedReservation
+	}
+	if waitsForRejoin {
+		err = o.endDrain(ctx, survey, key, own)
+	}
+	return result, err
+}
+
+// findExpiredReservation returns the oldest reservation of key that has expired without a release, or nil.
+func findExpiredReservation(survey *netstatus.Survey, key protocol.PublicKey) (oldest *netstatus.Reservation) {
+	for _, report := range survey.Nodes {
+		if expired := report.Status.GetExpiredReservations(); report.Node.Key == key && len(expired) > 0 && (oldest == nil || expired[0].Id < oldest.ID) {
+			oldest = &netstatus.Reservation{ID: expired[0].Id, Key: key}
+		}
+	}
+	return oldest
+}
+
+// isListed reports whether reservations has held.
+func isListed(reservations []netstatus.Reservation, held *cairnv1.Reservation) bool {
+	return slices.ContainsFunc(reservations, func(each netstatus.Reservation) bool { return each.ID == held.Id && each.Key.String() == held.Key })
+}
+
+// hasRestarted reports whether a node has stored one of own, which are its grants, and is no longer drained by it.
+func hasRestarted(survey *netstatus.Survey, own []netstatus.Reservation) bool {
+	return slices.ContainsFunc(survey.Nodes, func(report netstatus.NodeReport) bool {
+		return report.Node.Key == own[0].Key && !report.Status.GetDraining() &&
+			slices.ContainsFunc(report.Status.GetReservations(), func(held *cairnv1.Reservation) bool { return held.State == stateGranted && isListed(own, held) })
+	})
+}
+
+// releaseOnSubject sends the release of reservation to the nodes of its subject. It ignores failures.
+func (o *Operator) releaseOnSubject(ctx context.Context, survey *netstatus.Survey, reservation netstatus.Reservation) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, report := range survey.Nodes {
+		if report.Node.Key == reservation.Key {
+			calls.Go(func() { _ = o.storeOnNode(ctx, report.Node, buildMessage(reservation, stateReleased)) })
+		}
+	}
+	calls.Wait()
+}
+
+// listEndedDrains returns the reservations that drain a node of key, although they are in released or the committee has refuted them.
+// isComplete reports that every node of key has answered.
+func listEndedDrains(survey *netstatus.Survey, key protocol.PublicKey, released []netstatus.Reservation) (ended []netstatus.Reservation, isComplete bool) {
+	current, isComplete := survey.ListReservations(), true
+	for _, report := range survey.Nodes {
+		if report.Node.Key != key {
+			continue
+		}
+		isComplete = isComplete && report.Status != nil
+		for _, held := range report.Status.GetReservations() {
+			if report.Status.Draining && held.Key == key.String() && held.State == stateGranted && (isListed(released, held) || !isListed(current, held)) {
+				ended = append(ended, netstatus.Reservation{ID: held.Id, Key: key, RemainingMs: held.RemainingMs})
+			}
+		}
+	}
+	return ended, isComplete
+}
+
+// endDrain repeats the releases that the nodes of key have missed, until a survey shows none.
+func (o *Operator) endDrain(ctx context.Context, survey *netstatus.Survey, key protocol.PublicKey, released []netstatus.Reservation) error {
+	for attempt := 0; ; attempt++ {
+		ended, isComplete := listEndedDrains(survey, key, released)
+		if len(ended) == 0 && isComplete {
+			return nil
+		}
+		for _, reservation := range ended {
+			o.releaseOnSubject(ctx, survey, reservation)
+		}
+		if attempt > 0 {
+			o.reportProgress("waiting for a node to store the release and end its drain")
+			if err := async.Sleep(ctx, pollInterval); err != nil {
+				return fmt.Errorf("the reservation is released, but a node may still be drained: %w", err)
+			}
+		}
+		if next, err := o.collectSurvey(ctx); err == nil && ctx.Err() == nil {
+			survey = next
+		}
+	}
 }
 
 // waitForRejoin returns the first survey in which the subject is ready.

@@ -28,6 +28,8 @@ type mockMember struct {
 	// isFaulty members acknowledge every reservation, and report only claims.
 	isFaulty bool
 	claims   []*cairnv1.Reservation
+	// isDeaf members receive no reservation.
+	isDeaf bool
 }
 
 // mockNetwork delays each call at random, and loses a fraction of the writes.
@@ -77,11 +79,13 @@ func (n *mockNetwork) describeMember(member *mockMember) *cairnv1.NodeStatus {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := time.Now().UnixMilli()
-	status := &cairnv1.NodeStatus{TimeMs: now, Reservations: member.book.ListReservations(), Draining: true, Partitions: []*cairnv1.PartitionStatus{{
+	status := &cairnv1.NodeStatus{TimeMs: now, Reservations: member.book.ListReservations(), Draining: member.book.IsDraining(), Partitions: []*cairnv1.PartitionStatus{{
 		Ready: true, BatchTimestampMs: now, Consensus: &cairnv1.ConsensusStatus{Voting: true, Intact: true, HasWithdrawn: true},
 		Log: &cairnv1.LogStatus{FirstBatchHeight: 1, LastBatchHeight: 1, IntactRanges: []*cairnv1.BatchRange{{FirstBatchHeight: 1, LastBatchHeight: 1}}},
 	}}}
+	status.ExpiredReservations = member.book.ListExpiredReservations()
 	if member.isFaulty {
+		status.Draining = true
 		status.Reservations = member.claims
 	}
 	return status
@@ -110,6 +114,9 @@ func (n *mockNetwork) newOperator() *Operator {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
 			member := n.members[node.Key[0]-1]
+			if member.isDeaf {
+				return nil, errors.New("deadline exceeded")
+			}
 			if member.isFaulty {
 				return reservations, nil
 			}

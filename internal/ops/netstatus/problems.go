@@ -188,7 +188,7 @@ func (s *Survey) ExplainAbsence(key protocol.PublicKey) string {
 			s.addNodeProblems(&problems, report, nil)
 			restore.AddNode(report.Status)
 			for _, status := range report.Status.GetPartitions() {
-				if s.IsVoter(report, status) || !s.isMember(key) && status.Ready {
+				if s.IsVoter(report, status) && status.Consensus.GetInactiveMs() == 0 || !s.isMember(key) && status.Ready {
 					readyPartitions[status.Partition] = true
 				}
 			}

@@ -1,6 +1,8 @@
 package netstatus
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/node/health"
@@ -34,11 +36,8 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 	summaries := make([]PartitionSummary, s.PartitionCount)
 	for partition := range summaries {
 		var latest *cairnv1.PartitionStatus
-		voterCount := 0
-		for report, status := range s.iterateReplicas(partition) {
-			if s.IsVoter(report, status) {
-				voterCount++
-			}
+		voterCount := s.CountVotersAtHeight(protocol.PartitionID(partition), 0)
+		for _, status := range s.iterateReplicas(partition) {
 			if status.Ready == latest.GetReady() && status.BatchHeight >= latest.GetBatchHeight() || status.Ready && !latest.GetReady() {
 				latest = status
 			}
@@ -57,13 +56,21 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 }
 
 // selectLedger returns the ledger of latest, unless a ready replica runs more of the chains.
-// A replica does not count the outbox of a chain that it has stopped.
+// A replica does not count the outbox of a chain that it has stopped. An overdue
+// message that more than f members report counts whatever latest says.
 func (s *Survey) selectLedger(partition int, latest *cairnv1.PartitionStatus) *cairnv1.LedgerStatus {
-	ledger := latest.GetLedger()
-	for _, status := range s.iterateReplicas(partition) {
+	ledger, overdue := latest.GetLedger(), map[protocol.PublicKey]*cairnv1.LedgerStatus{}
+	for report, status := range s.iterateReplicas(partition) {
 		if status.Ready && status.Ledger.GetUnavailableChainCount() < ledger.GetUnavailableChainCount() {
 			ledger = status.Ledger
 		}
+		if s.IsVoter(report, status) && status.Ledger.GetOldestUndeliveredMs() >= stallAge.Milliseconds() {
+			overdue[report.Node.Key] = status.Ledger
+		}
+	}
+	if faultLimit := s.Committee.FaultLimit(); len(overdue) > faultLimit && ledger.GetOldestUndeliveredMs() < stallAge.Milliseconds() {
+		oldestFirst := func(a, b *cairnv1.LedgerStatus) int { return cmp.Compare(b.OldestUndeliveredMs, a.OldestUndeliveredMs) }
+		return slices.SortedFunc(maps.Values(overdue), oldestFirst)[faultLimit]
 	}
 	return ledger
 }
@@ -107,6 +114,12 @@ func (s *Survey) SummarizeValidators() []*ValidatorSummary {
 	var summaries []*ValidatorSummary
 	byKey := map[protocol.PublicKey]*ValidatorSummary{}
 	reservations := s.ListReservations()
+	type replicaID struct {
+		key       protocol.PublicKey
+		partition uint32
+	}
+	// One process can answer for two entries of the nodes file.
+	isCounted := map[replicaID]bool{}
 	for _, report := range s.Nodes {
 		node := report.Node
 		summary := byKey[node.Key]
@@ -121,7 +134,10 @@ func (s *Survey) SummarizeValidators() []*ValidatorSummary {
 			summary.Problems = append(summary.Problems, problem.Causes...)
 		}
 		for _, status := range report.Status.GetPartitions() {
-			s.addPartition(summary, &report, status)
+			if id := (replicaID{node.Key, status.Partition}); !isCounted[id] {
+				isCounted[id] = status.Ready
+				s.addPartition(summary, &report, status)
+			}
 		}
 		summary.Ready = summary.ReadyPartitions >= s.PartitionCount
 	}

@@ -17,6 +17,9 @@ import (
 // that it is cut off or has no quorum. Idle partitions certify one batch per second.
 const maxBatchAge = 5 * time.Second
 
+// maxInactivity is the time for which a voter may be missing from the active members of the batches, as it is after its start.
+const maxInactivity = 3 * time.Second
+
 // NodeReport is one node's status, or the error of asking for it.
 type NodeReport struct {
 	Node   client.Node
@@ -52,21 +55,54 @@ func CollectSurvey(ctx context.Context, network *client.Client, timeout time.Dur
 		})
 	}
 	calls.Wait()
-
-	var epoch uint64
-	for _, report := range survey.Nodes {
-		for _, partition := range report.Status.GetPartitions() {
-			epoch = max(epoch, partition.Consensus.GetEpoch())
-		}
-	}
-	if epoch > uint64(survey.Committee.Epoch) {
-		committee, err := network.SyncEpochs(ctx, epoch)
-		if err != nil {
-			return nil, fmt.Errorf("verify the committee of epoch %d: %w", epoch, err)
-		}
-		survey.Committee = committee
+	if err := survey.verifyReportedEpochs(func(epoch uint64) (*protocol.EpochRecord, error) { return network.SyncEpochs(ctx, epoch) }); err != nil {
+		return nil, err
 	}
 	return survey, nil
+}
+
+func (r *NodeReport) findHighestEpoch() (epoch uint64) {
+	for _, partition := range r.Status.GetPartitions() {
+		epoch = max(epoch, partition.Consensus.GetEpoch())
+	}
+	return epoch
+}
+
+// verifyReportedEpochs advances Committee to the highest reported epoch that syncEpochs proves. It replaces the status of
+// each node that reports a later one with an error, and fails if those are more than f members, or all that answered.
+func (s *Survey) verifyReportedEpochs(syncEpochs func(minimum uint64) (*protocol.EpochRecord, error)) error {
+	var epochs []uint64
+	for index := range s.Nodes {
+		epochs = append(epochs, s.Nodes[index].findHighestEpoch())
+	}
+	for _, epoch := range slices.Sorted(slices.Values(epochs)) {
+		if epoch <= uint64(s.Committee.Epoch) {
+			continue
+		}
+		committee, err := syncEpochs(epoch)
+		if err != nil {
+			return s.discardLaterEpochs(epochs, fmt.Errorf("verify the committee of epoch %d: %w", epoch, err))
+		}
+		s.Committee = committee
+	}
+	return nil
+}
+
+// discardLaterEpochs takes the epoch that each node reports.
+func (s *Survey) discardLaterEpochs(epochs []uint64, cause error) error {
+	members := map[protocol.PublicKey]bool{}
+	for index, epoch := range epochs {
+		if report := &s.Nodes[index]; epoch > uint64(s.Committee.Epoch) {
+			report.Status, report.Err = nil, fmt.Errorf("it reports epoch %d: %w", epoch, cause)
+			if s.isMember(report.Node.Key) {
+				members[report.Node.Key] = true
+			}
+		}
+	}
+	if len(members) > s.Committee.FaultLimit() || s.CountAnswers() == 0 {
+		return cause
+	}
+	return nil
 }
 
 // iterateReplicas yields each reachable node that hosts partition, with its status there.
@@ -86,7 +122,7 @@ func (s *Survey) iterateReplicas(partition int) iter.Seq2[*NodeReport, *cairnv1.
 func (s *Survey) IsVoter(report *NodeReport, status *cairnv1.PartitionStatus) bool {
 	_, isMember := s.Committee.FindMember(report.Node.Key)
 	return isMember && status.Ready && status.Consensus.GetVoting() && status.Consensus.GetIntact() &&
-		measureBatchAge(report, status) <= maxBatchAge
+		measureBatchAge(report, status) <= maxBatchAge && status.Consensus.GetInactiveMs() < maxInactivity.Milliseconds()
 }
 
 func measureBatchAge(report *NodeReport, status *cairnv1.PartitionStatus) time.Duration {

@@ -68,12 +68,19 @@ func (s *Survey) AssessWipe(wiped ...protocol.PublicKey) WipeAssessment {
 
 // countRemainingVoters returns the number of voters left for the worst-off chain of partition.
 func (s *Survey) countRemainingVoters(partition int, wiped []protocol.PublicKey) int {
+	return s.countChainVoters(partition, func(report *NodeReport, status *cairnv1.PartitionStatus) bool {
+		return !slices.Contains(wiped, report.Node.Key) && s.IsVoter(report, status)
+	})
+}
+
+// countChainVoters returns the number of keys that run the worst-off chain of partition on a replica for which isCounted holds.
+func (s *Survey) countChainVoters(partition int, isCounted func(*NodeReport, *cairnv1.PartitionStatus) bool) int {
 	voters := map[protocol.PublicKey]bool{}
 	exclusions, mostExclusions := map[uint64]int{}, 0
 	for report, status := range s.iterateReplicas(partition) {
 		unavailable := status.Ledger.GetUnavailableChains()
 		listIsComplete := uint64(len(unavailable)) == status.Ledger.GetUnavailableChainCount()
-		if slices.Contains(wiped, report.Node.Key) || !s.IsVoter(report, status) || !listIsComplete {
+		if voters[report.Node.Key] || !isCounted(report, status) || !listIsComplete {
 			continue
 		}
 		voters[report.Node.Key] = true

@@ -1,0 +1,65 @@
+package maintenance
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (n *mockNetwork) requireEnd(name string, waitsForRejoin bool, expected EndResult) {
+	n.t.Helper()
+	result, err := n.newOperator().End(n.t.Context(), name, waitsForRejoin)
+	require.NoError(n.t, err)
+	require.Equal(n.t, expected, result)
+}
+
+func TestLateEndKeepsTheReservationOfTheNextJob(t *testing.T) {
+	for _, missesGrant := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newMockNetwork(t, 7, 1)
+			require.NoError(t, n.beginOutage("member-0"))
+			time.Sleep(2 * time.Hour)
+			n.restartMember(0, false)
+			n.members[0].isDeaf = missesGrant
+			require.NoError(t, n.beginOutage("member-0"))
+			n.members[0].isDeaf = false
+
+			n.requireEnd("member-0", true, EndedExpiredOutage)
+			requireUnsafe(t, n.beginOutage("member-1"), "member-0 is reserved")
+			n.requireEnd("member-0", true, ReleasedReservation)
+			require.NoError(t, n.beginOutage("member-1"))
+		})
+	}
+}
+
+func TestEndReleasesAnOutageThatFollowedThatOfADeadJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newMockNetwork(t, 7, 1)
+		require.NoError(t, n.beginOutage("member-0"))
+		time.Sleep(2 * time.Hour)
+		require.NoError(t, n.beginOutage("member-0"))
+		n.restartMember(0, false)
+		n.requireEnd("member-0", true, ReleasedReservation)
+		require.NoError(t, n.beginOutage("member-1"))
+	})
+}
+
+func TestEndEndsTheDrainOfANodeThatMissedItsRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newMockNetwork(t, 7, 1)
+		require.NoError(t, n.beginOutage("member-0"))
+		n.members[0].isDeaf = true
+		n.requireEnd("member-0", false, ReleasedReservation)
+		require.True(t, n.members[0].book.IsDraining())
+
+		time.AfterFunc(10*time.Second, func() {
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			n.members[0].isDeaf = false
+		})
+		n.requireEnd("member-0", true, NoReservation)
+		require.False(t, n.members[0].book.IsDraining())
+	})
+}
