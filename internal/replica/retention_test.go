@@ -154,3 +154,31 @@ func TestBatchThatNoArchiveHasDoesNotKeepLaterOnes(t *testing.T) {
 		c.RunFor(10 * time.Second)
 	}
 }
+
+// halfAvailableHistory is two history stores, of which one has every batch and the other is down.
+type halfAvailableHistory struct{ HistoryStore }
+
+func (halfAvailableHistory) ListConfirmedRanges() protocol.BatchRanges { return nil }
+func (halfAvailableHistory) ListCopiedRanges() protocol.BatchRanges {
+	return protocol.NewBatchRanges(1, 1000)
+}
+func (h halfAvailableHistory) ListStoredRanges() protocol.BatchRanges { return h.ListCopiedRanges() }
+func (halfAvailableHistory) IsLogCache() bool                         { return false }
+func (halfAvailableHistory) GetReleasedHeight() protocol.BatchHeight  { return 0 }
+func (halfAvailableHistory) GetPinnedHeight() protocol.BatchHeight    { return 0 }
+
+func TestArchiveCountsAsACopyWhileOneOfItsStoresIsDown(t *testing.T) {
+	signer := protocoltest.NewSigner("archive")
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		if config.Archive = config.Signer.PublicKey() == signer.PublicKey(); config.Archive {
+			config.History = halfAvailableHistory{}
+		}
+		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+	})
+	archive := &testNode{cluster: c, signer: signer, files: vfs.NewMem(), engine: storage.NewMemoryEngine(nil)}
+	c.nodes, archives = append(c.nodes, archive), append(archives, signer.PublicKey())
+	archive.restartProcess()
+	c.waitUntil("an archived batch", func() bool { return c.nodes[0].Status().ArchivedHeight > 0 })
+	require.NotEmpty(t, archive.Status().ConfirmedRanges)
+}
