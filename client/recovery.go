@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -42,14 +41,20 @@ func (c *Client) DecodeResumeStatement(encoded []byte) (*protocol.ResumeStatemen
 	return statement, c.verifier.VerifyPastResumeStatement(statement)
 }
 
-// GetGovernanceChangeHeight returns the batch with the latest known change of the governance keys or of their threshold, or 0.
-func (c *Client) GetGovernanceChangeHeight() (height BatchHeight) {
+// VerifyResumeSigners returns an error unless the governance of the latest known epoch has signed statement, and that of
+// each epoch whose end statement discards. A node can be in any of those epochs, and verifies only with its own.
+func (c *Client) VerifyResumeSigners(statement *protocol.ResumeStatement) error {
+	records := []*protocol.EpochRecord{c.verifier.LatestEpoch()}
 	for _, change := range c.verifier.ListEpochChanges(0) {
-		next := &change.Block.FindCommitteeChange().Record
-		previous, _ := c.verifier.FindEpoch(next.Epoch - 1)
-		if previous.GovernanceThreshold != next.GovernanceThreshold || !slices.Equal(previous.GovernanceKeys, next.GovernanceKeys) {
-			height = change.Certificate.Header.Height
+		if header := &change.Certificate.Header; statement.DiscardsBatch(protocol.NewKnownBatch(header)) {
+			record, _ := c.verifier.FindEpoch(header.Epoch)
+			records = append(records, record)
 		}
 	}
-	return height
+	for _, record := range records {
+		if err := record.VerifyGovernanceSignatures(c.verifier.Scheme(), statement.ComputeDigest(c.verifier.Network().ID), statement.Signatures); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
+	"github.com/corvane-pay/cairn/test/harness"
 )
 
 // launchSplitNetwork returns a network with one archive, in which each validator has one node for each of two partitions.
@@ -110,7 +111,11 @@ func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
 	n := launchSplitNetwork(t)
 	keptBalance := n.payWithoutArchive()
 	path := filepath.Join(t.TempDir(), "change.json")
-	n.runCommand(0, nil, "committee", "propose", "--network", n.Path, "--leader-term", "20s", "--output", path)
+	newKeyPath := filepath.Join(t.TempDir(), "governance.key")
+	publicKey, stderr, exitCode := harness.RunCommand(n.NewContext(), "keygen", newKeyPath)
+	require.Zero(t, exitCode, stderr)
+	n.runCommand(0, nil, "committee", "propose", "--network", n.Path, "--output", path,
+		"--governance-keys", strings.TrimSpace(publicKey), "--governance-threshold", "1")
 	n.signProposal("committee", path)
 	n.runCommand(0, nil, "committee", "submit", path, "--network", n.Path)
 	n.payAcrossPartitions()
@@ -119,7 +124,11 @@ func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
 	require.NoError(t, n.EraseData(n.NewContext(), lost))
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
 
-	n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
+	path = n.proposeStatement("resume", "")
+	n.runCommand(0, nil, "resume", "sign", path, "--key", newKeyPath)
+	_, others := n.splitNodes(protocol.AdminChain)
+	n.waitUntilCommandEnds("the governance before and after", "resume", "submit", path, "--admin", others[0].Addresses.Admin)
+	n.submitStatement("resume", path, "", n.ListValidatorNodes(0)...)
 	for range 2 { // The second start reads the stores.
 		n.WaitUntilReady(n.ListNodes())
 		for _, node := range n.ListNodes() {
@@ -135,20 +144,4 @@ func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
 	require.LessOrEqual(t, keptBalance+1, n.payAcrossPartitions())
 	n.WaitUntilDrained(n.ListNodes())
 	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
-}
-
-func TestResumeRefusesToUndoAChangeOfTheGovernanceKeys(t *testing.T) {
-	n := launchSplitNetwork(t)
-	n.payWithoutArchive()
-	path := filepath.Join(t.TempDir(), "change.json")
-	n.runCommand(0, nil, "committee", "propose", "--network", n.Path, "--governance-threshold", "3", "--output", path)
-	n.signProposal("committee", path)
-	n.runCommand(0, nil, "committee", "submit", path, "--network", n.Path)
-	n.payAcrossPartitions()
-	lost, _ := n.splitNodes(protocol.AdminChain)
-	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
-	require.NoError(t, n.EraseData(n.NewContext(), lost))
-	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
-
-	n.proposeStatement("resume", "which changed the governance keys")
 }

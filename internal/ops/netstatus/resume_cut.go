@@ -46,15 +46,12 @@ type ResumeSurvey struct {
 	logs [][]*recoveryLog
 	// Accepted holds the signed resume statements that some node has accepted.
 	Accepted []*protocol.ResumeStatement
-	// governanceChangeHeight is the batch with the latest known change of the governance keys, or 0.
-	governanceChangeHeight protocol.BatchHeight
 }
 
 // CollectResumeSurvey asks each reachable node of survey about each partition that it hosts.
 // It updates the stored heights of survey, because a status can precede the archive's first listing.
 func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Survey) *ResumeSurvey {
 	s := &ResumeSurvey{Survey: survey, network: network, logs: make([][]*recoveryLog, survey.PartitionCount)}
-	s.governanceChangeHeight = network.GetGovernanceChangeHeight()
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentDescriptions)
 	for partition := range s.logs {
@@ -98,20 +95,16 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 		return nil, err
 	}
 	cut, err := protocol.FindCut(s.network.Network(), sources)
-	adminPartition := s.network.Network().PartitionOf(protocol.AdminChain)
 	if running, isRunning := errors.AsType[*protocol.RunningPartitionError](err); isRunning {
 		if last, isSuspended := s.findSuspendedBatch(running.Partition); isSuspended {
 			lastBatches = append(slices.Clone(lastBatches), last)
 			slices.SortFunc(lastBatches, func(a, b protocol.KnownBatch) int { return cmp.Compare(a.Partition, b.Partition) })
 			return s.FindCut(ctx, lastBatches, notBefore)
 		}
-		err = s.addWipeAdvice(running, running.Heights[adminPartition])
+		err = s.addWipeAdvice(running)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
-	}
-	if err := s.checkGovernanceKept(cut.Headers[adminPartition].Height); err != nil {
-		return nil, err
 	}
 	batches := make([]protocol.KnownBatch, len(lastBatches))
 	for index, last := range lastBatches {
@@ -197,23 +190,14 @@ func (l *recoveryLog) canRebuildState(height protocol.BatchHeight) bool {
 }
 
 // addWipeAdvice names a wipe of the running partition as a remedy only if the network could resume after it.
-func (s *ResumeSurvey) addWipeAdvice(running *protocol.RunningPartitionError, adminHeight protocol.BatchHeight) error {
+func (s *ResumeSurvey) addWipeAdvice(running *protocol.RunningPartitionError) error {
 	isCopy := func(log *recoveryLog) bool {
 		return log.node.Archive && log.canRebuildState(running.Heights[running.Partition])
 	}
-	if !slices.ContainsFunc(s.logs[running.Partition], isCopy) || s.checkGovernanceKept(adminHeight) != nil {
+	if !slices.ContainsFunc(s.logs[running.Partition], isCopy) {
 		return fmt.Errorf("%w: bring back a disk with that batch, and wipe nothing, because no archive could resume partition %d", running, running.Partition)
 	}
 	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", running, running.Partition)
-}
-
-// checkGovernanceKept returns an error if ending the admin chain's partition at adminHeight gives up a change of the governance
-// keys. The nodes that know that change and those that do not could then accept no common statement.
-func (s *ResumeSurvey) checkGovernanceKept(adminHeight protocol.BatchHeight) error {
-	if s.governanceChangeHeight > adminHeight {
-		return fmt.Errorf("running nodes cannot undo the committee change in batch %d, which changed the governance keys: %s", s.governanceChangeHeight, rollbackRemedy)
-	}
-	return nil
 }
 
 // newBatchReader returns a protocol.CutSource.ReadBatch that tries each node whose log covers the batch.
@@ -262,6 +246,9 @@ func (s *ResumeSurvey) CheckStatement(ctx context.Context, statement *protocol.R
 	}
 	if !slices.Equal(statement.Batches, expected) {
 		return fmt.Errorf(`it names batches %v, but the latest consistent end is %v: run "cairn resume propose" again`, statement.Batches, expected)
+	}
+	if err := s.network.VerifyResumeSigners(statement); err != nil {
+		return fmt.Errorf("it needs the signatures of the governance before and after a committee change that it undoes, or else of the latest: %w", err)
 	}
 	return nil
 }
