@@ -54,7 +54,7 @@ func (w *statementWriter) flushRows() error {
 }
 
 func (w *statementWriter) writeStatement(ctx context.Context, p *partition) error {
-	current, position, to, err := p.readClosedPeriod(ctx, w.request)
+	current, position, to, err := p.readClosedPeriod(ctx, w.request, w.flushRows)
 	if err != nil {
 		return err
 	}
@@ -95,8 +95,9 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 }
 
 // readClosedPeriod returns the end of a statement's period, and the chain at a
-// position after which no batch can fall into the period.
-func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest) (*chain.Chain, *cairnv1.Position, int64, error) {
+// position after which no batch can fall into the period. It calls sendHeartbeat during a long wait.
+func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest, sendHeartbeat func() error,
+) (*chain.Chain, *cairnv1.Position, int64, error) {
 	position, err := p.readPosition(exemptFromLease(ctx, exemptIfStale), newHistoryOptions(0)) // On a stale node, the wait below fails.
 	err = cmp.Or(err, p.replica.CheckChain(protocol.ChainID(request.Chain)))
 	now := max(position.GetTimestampMs(), time.Now().UnixMilli())
@@ -105,7 +106,13 @@ func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.Strea
 		err = newRequestError("the period has not ended: it extends to %s, and the node's time is %s; for a statement until now, omit its end",
 			protocol.Timestamp(to).Time().Format(time.RFC3339), protocol.Timestamp(now).Time().Format(time.RFC3339))
 	}
-	for err == nil && position.TimestampMs < to {
+	for sentAt := time.Now(); err == nil && position.TimestampMs < to; {
+		if time.Since(sentAt) > cursorInterval {
+			if err = sendHeartbeat(); err != nil {
+				break
+			}
+			sentAt = time.Now()
+		}
 		if _, err = p.waitForBatch(ctx, position.BatchHeight); err == nil {
 			position, err = p.readPosition(ctx, nil)
 		}
