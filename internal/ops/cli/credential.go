@@ -48,7 +48,7 @@ func newCredentialIssueCommand() *cobra.Command {
 			"  cairn credential issue operator --scope submit,read-all,operate --output net/" + netdir.TokenFile + " --network net",
 		Args: cobra.ExactArgs(1),
 	}
-	permissions := command.Flags().StringSlice("scope", nil, "`permissions`: any of submit, read:CHAIN, read-all and operate")
+	permissions := command.Flags().StringSlice("scope", nil, "`permissions`: any of submit, read:CHAIN, read-all and operate, or only admin:KEY")
 	tokenPath := command.Flags().String("output", "", "new `file` for the secret token")
 	requireFlags(command, "scope", "output")
 	return withCredentialsFile(command, func(path string, arguments []string) error {

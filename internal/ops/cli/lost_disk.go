@@ -87,7 +87,7 @@ func withStatementSubmission(command *cobra.Command, kind governance.Kind, timeo
 ) *cobra.Command {
 	command.Args = cobra.MinimumNArgs(1)
 	addresses := command.Flags().StringSlice("admin", []string{config.FormatLoopbackAddress(config.DefaultAdminPort)},
-		"`addresses` of the admin listeners; beyond loopback, set "+netdir.TokenVariable+" to a token that may operate")
+		"`addresses` of the admin listeners; beyond loopback, set "+netdir.TokenVariable+" to a token with the permission admin:KEY")
 	rootsPath := command.Flags().String("ca-file", "", "PEM `file` with the certificates of listeners beyond loopback (default: the system roots)")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, paths []string) error {
