@@ -7,5 +7,6 @@
 - **Fix.** A download keeps collecting offers, and chooses again if they would have outranked its pivot. Such a rival needs more than a third of the
   peers. A pivot with fewer sources refuses no chain until a full poll has confirmed it.
 - **Test.** `TestJoinerLeavesAPivotThatOnlyASlowPeerOffers` and `TestSoleSourceCannotMakeAJoinerRefuseAChainBeforeAFullPoll`.
+  The simulator's Byzantine members now do the same, and `TestPrivatePivotDoesNotStallARestore` takes 1.4 simulated seconds instead of 11.5.
 - **Cost** (estimated). Another search takes 1 s, and reuses what was downloaded.
 - **Rejected.** Waiting for a third of the peers before any choice would stop a restore from the one reachable holder.

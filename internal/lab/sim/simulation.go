@@ -116,6 +116,7 @@ func (s *simulation) runScenario() (report Report, err error) {
 		s.makeByzantine(s.nodes[index])
 	}
 	s.drawDeliveryAdversary()
+	s.drawPivotAdversary()
 	s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)
 	s.repeatUntilHealed(maxReadGap, s.readRandomChain)
 	if s.scenario.switchesVersion {
