@@ -34,6 +34,16 @@ const (
 // executableBytes is the resident part of the binary, with some margin.
 const executableBytes = 44 << 20
 
+// Under a small limit, chain caches get spareHeapCachePercent of the Go heap that the buffers of the node and of each
+// partition leave, and at least minChainCachePercent of the limit. The rest is for a restore's plan and for garbage.
+const (
+	baseHeapBytes, partitionHeapBytes           = 44 << 20, 3 << 19
+	spareHeapCachePercent, minChainCachePercent = 60, 5
+)
+
+// chunkMemoryDivisor bounds a snapshot chunk, of which a restore holds several with the tables that it builds from them.
+const chunkMemoryDivisor = 128
+
 // cAllocatorPercent is the resident memory of the C allocator, with what it retains, in percent of the block cache.
 const cAllocatorPercent = 150
 
@@ -113,15 +123,21 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 		Replica:      replica.DefaultOptions(),
 		HistoryIndex: history.DefaultOptions(),
 	}
-	tuning.Replica.Ledger.CacheBytes = int(chainCachePercent*percentBytes) / partitionCount
-	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(blockCachePercent*percentBytes))
+	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(blockCachePercent*(percentBytes-executableBytes/100)))
 	tuning.Storage.WriteBufferBytes = min(tuning.Storage.WriteBufferBytes, int(writeBufferPercent*percentBytes)/partitionCount)
+	tuning.Replica.StateSync.ChunkBytes = min(tuning.Replica.StateSync.ChunkBytes, int(configuration.MemoryLimit/chunkMemoryDivisor))
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
 	if storage.IsBlockCacheOutsideGoHeap {
 		tuning.Runtime.GoMemoryBytes -= int64(tuning.Storage.BlockCacheBytes) * cAllocatorPercent / 100
 		tuning.Runtime.HugePageBytes = tuning.Runtime.GoMemoryBytes
 		tuning.Runtime.MaxLiveHeapBytes -= uint64(tuning.Storage.BlockCacheBytes)
 	}
+	spareHeapBytes := tuning.Runtime.GoMemoryBytes - baseHeapBytes - int64(partitionCount)*partitionHeapBytes
+	if !storage.IsBlockCacheOutsideGoHeap {
+		spareHeapBytes -= int64(tuning.Storage.BlockCacheBytes)
+	}
+	chainCacheBytes := min(chainCachePercent*percentBytes, max(spareHeapBytes/100*spareHeapCachePercent, minChainCachePercent*percentBytes))
+	tuning.Replica.Ledger.CacheBytes = int(chainCacheBytes) / partitionCount
 	if err := configuration.Testing.InternalOptions.ApplyToFields(&tuning); err != nil {
 		return Tuning{}, fmt.Errorf("testing.internal_options: %w", err)
 	}

@@ -34,3 +34,18 @@ func TestMemoryOutsideTheGoHeapFitsTheMemoryLimit(t *testing.T) {
 		require.LessOrEqual(t, tuning.Runtime.MaxLiveHeapBytes+uint64(tuning.Storage.BlockCacheBytes), uint64(limit)*liveHeapPercent/100)
 	}
 }
+
+func TestChainCachesAndBuffersFitTheGoHeap(t *testing.T) {
+	const partitionCount = 8
+	for _, limit := range []config.ByteSize{128 << 20, 256 << 20, 1 << 30} {
+		configuration := config.DefaultNode()
+		configuration.MemoryLimit = limit
+		tuning, err := ResolveTuning(configuration, partitionCount)
+		require.NoError(t, err)
+		liveBytes := int64(baseHeapBytes + partitionCount*(partitionHeapBytes+tuning.Replica.Ledger.CacheBytes))
+		if !storage.IsBlockCacheOutsideGoHeap {
+			liveBytes += int64(tuning.Storage.BlockCacheBytes)
+		}
+		require.Less(t, liveBytes, tuning.Runtime.GoMemoryBytes)
+	}
+}

@@ -31,6 +31,7 @@ type Config struct {
 	Sender        peer.Sender
 	RestoreBudget *statesync.Budget
 	// RecoveryConcurrency is the number of partitions whose files are recovered at once. Up to 1, their order is deterministic.
+	// Twice as many, and at least one, import the genesis accounts at once.
 	RecoveryConcurrency int
 	// ForkHeights holds each replica.Status.ForkHeight that the previous replicas of the process have reported.
 	ForkHeights map[protocol.PartitionID]protocol.BatchHeight
@@ -48,6 +49,8 @@ type Host struct {
 	// faults is nil without Config.Faults.
 	faults      *faultySender
 	hasRejoined atomic.Bool
+	// importSlots has one element for each running import.
+	importSlots chan struct{}
 }
 
 // Open recovers the stored epochs and one replica per partition. They do nothing until Start.
@@ -58,7 +61,7 @@ func Open(config Config) (*Host, error) {
 	if err := config.Directory.LoadResumeStatements(config.Verifier); err != nil {
 		return nil, err
 	}
-	h := &Host{partitions: config.Partitions}
+	h := &Host{partitions: config.Partitions, importSlots: make(chan struct{}, max(2*config.RecoveryConcurrency, 1))}
 	if config.Faults != nil {
 		h.faults = newFaultySender(config.Sender, config.Faults)
 		config.Sender = h.faults
@@ -106,8 +109,12 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 	config := replica.Config{
 		Genesis: shared.Genesis, Verifier: shared.Verifier, Partition: partition, HostedPartitionCount: len(shared.Partitions),
 		Sender: shared.Sender, Store: files.store, Log: files.log, Recovered: files.recovered, RestoreBudget: shared.RestoreBudget,
-		ImportGenesis: func() error { return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, files.store) },
-		IsRejoining:   h.IsRejoining, ListHostedTips: h.listTips,
+		ImportGenesis: func() error {
+			h.importSlots <- struct{}{}
+			defer func() { <-h.importSlots }()
+			return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, files.store)
+		},
+		IsRejoining: h.IsRejoining, ListHostedTips: h.listTips,
 		AdmitsForgeries: func() bool { return shared.Faults.Settings().AdmitForgeries },
 	}
 	if err := replica.RemoveDiscardedBatches(&config); err != nil {
