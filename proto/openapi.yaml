@@ -2249,7 +2249,7 @@ components:
             $ref: '#/components/schemas/cairn.v1.BatchRange'
           title: confirmed_ranges
           description: |-
-            The batches that an archive has read back from every history store. With a store,
+            The batches that an archive has read back from a history store. With a store,
              only the intact batches in these ranges let another node delete its copy.
         archiveCount:
           type: integer
@@ -2653,6 +2653,12 @@ components:
           type: boolean
           title: has_recent_equivocation
           description: Whether the node has received conflicting proposals or votes in the last ten minutes.
+        committeeFingerprint:
+          type: string
+          title: committee_fingerprint
+          description: |-
+            Identifies the committee of consensus.epoch. Nodes with equal epochs and different values follow different histories.
+             It is empty if the node does not know that committee, and from earlier releases.
       title: PartitionStatus
       additionalProperties: false
       description: PartitionStatus is the state of one partition on one node.

@@ -48,6 +48,8 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.ancestry.HandleResponse(from, content.last, content.batches, r.config.Loop.Now())
 		r.fork.HandleResponse(from, content.last, content.batches, r.config.Loop.Now())
 		r.refiller.handleResponse(peerSource{r, from}, content.last, content.batches)
+	case *committeeNotice:
+		r.handleCommitteeNotice(from, content)
 	case *archivedNotice:
 		r.handleArchivedNotice(from, content)
 	}

@@ -124,3 +124,25 @@ func TestRetiredCommitteeCannotSupplyBatchesBelowThePivot(t *testing.T) {
 	}
 	c.waitUntilReady()
 }
+
+func TestArchiveThatFollowsAForgedCommitteeCountsAsNoCopy(t *testing.T) {
+	signer := protocoltest.NewSigner("archive")
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		config.Archive = config.Signer.PublicKey() == signer.PublicKey()
+		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+	})
+	archive := &testNode{cluster: c, signer: signer, files: vfs.NewMem(), engine: storage.NewMemoryEngine(nil)}
+	c.nodes, archives = append(c.nodes, archive), append(archives, signer.PublicKey())
+	archive.restartProcess()
+	c.nodes[0].startNextEpoch()
+	c.RunFor(5 * time.Second)
+	require.Positive(t, c.nodes[0].Status().ArchivedHeight)
+
+	forged := *archive.config.Verifier.LatestEpoch()
+	forged.LeaderTerm++
+	*archive.config.Verifier.LatestEpoch() = forged
+	c.RunFor(2 * time.Second)
+
+	require.Zero(t, c.nodes[0].Status().ArchivedHeight)
+}

@@ -31,6 +31,8 @@ type archiveReport struct {
 type retentionState struct {
 	// reports holds the latest report of each configured archive.
 	reports map[protocol.PublicKey]archiveReport
+	// exclusions holds, for each archive that has named another committee than the latest, the time until which its reports are ignored.
+	exclusions map[protocol.PublicKey]time.Time
 	// archiveCount is the number of configured archives at the latest report or maintenance.
 	archiveCount int
 	// collectedHeight is the argument of the latest garbage collection.
@@ -58,12 +60,27 @@ func (r *Replica) announceIntactRanges() {
 	} else if r.isTipInRetiredEpoch() {
 		return
 	}
+	r.broadcastMessage(peer.LaneReplica, encodeMessage(kindCommitteeNotice, &committeeNotice{r.config.Verifier.LatestEpoch().ComputeFingerprint()}))
 	r.broadcastMessage(peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{intact[max(0, len(intact)-maxReportedRanges):]}))
+}
+
+// handleCommitteeNotice excludes an archive that retired keys may have misled. They can forge committee changes up to any epoch number.
+func (r *Replica) handleCommitteeNotice(from protocol.PublicKey, notice *committeeNotice) {
+	retention := &r.retention
+	if notice.fingerprint == r.config.Verifier.LatestEpoch().ComputeFingerprint() || !slices.Contains(r.config.ListArchives(), from) {
+		delete(retention.exclusions, from)
+		return
+	}
+	if retention.exclusions == nil {
+		retention.exclusions = map[protocol.PublicKey]time.Time{}
+	}
+	retention.exclusions[from] = r.config.Loop.Now().Add(archiveReportIntervals * r.options.MaintenanceInterval)
+	delete(retention.reports, from)
 }
 
 func (r *Replica) handleArchivedNotice(from protocol.PublicKey, notice *archivedNotice) {
 	r.expireArchiveReports()
-	if slices.Contains(r.config.ListArchives(), from) {
+	if slices.Contains(r.config.ListArchives(), from) && r.config.Loop.Now().After(r.retention.exclusions[from]) {
 		r.retention.reports[from] = archiveReport{notice.ranges, r.config.Loop.Now().Add(archiveReportIntervals * r.options.MaintenanceInterval)}
 	}
 }

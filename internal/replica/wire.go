@@ -32,6 +32,7 @@ const (
 	kindRangeResponse
 	kindPauseRequest
 	kindSiblingReport
+	kindCommitteeNotice
 )
 
 type message interface {
@@ -65,6 +66,8 @@ func decodeMessage(payload []byte) (message, error) {
 		content = &epochResponse{}
 	case kindArchived:
 		content = &archivedNotice{}
+	case kindCommitteeNotice:
+		content = &committeeNotice{}
 	case kindRangeRequest:
 		content = &rangeRequest{}
 	case kindRangeResponse:
@@ -147,3 +150,12 @@ func (m *archivedNotice) Decode(reader *codec.Reader) {
 		reader.Failf("the archived ranges are not ascending and disjoint")
 	}
 }
+
+// committeeNotice precedes each archivedNotice, except from earlier releases. It names the archive's latest committee.
+type committeeNotice struct {
+	fingerprint protocol.Hash
+}
+
+func (m *committeeNotice) AppendTo(buffer []byte) []byte { return append(buffer, m.fingerprint[:]...) }
+
+func (m *committeeNotice) Decode(reader *codec.Reader) { reader.ReadFixed(m.fingerprint[:]) }

@@ -29,6 +29,9 @@ func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.partitions)) {
 		described := describeReplica(s.partitions[id].replica.Status(), now)
+		if record, isKnown := s.config.Verifier.FindEpoch(protocol.Epoch(described.Consensus.GetEpoch())); isKnown {
+			described.CommitteeFingerprint = record.ComputeFingerprint().String()
+		}
 		if readable := s.partitions[id].replica.ListReadableRanges(); len(readable) > 0 {
 			described.Log.FirstBatchHeight = min(described.Log.FirstBatchHeight, uint64(readable[0].First)) // The history store extends the log.
 		}

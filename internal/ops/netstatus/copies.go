@@ -23,9 +23,10 @@ func (s *Survey) CountVotersAtHeight(partition protocol.PartitionID, height prot
 }
 
 // listVerifiedRanges returns the intact batches of a replica whose log the current committee
-// continues. A log that ends in an earlier epoch can hold batches that retired keys have certified.
+// continues. A log that ends in an earlier epoch, or in a forged one, can hold batches that retired keys have certified.
 func (s *Survey) listVerifiedRanges(status *cairnv1.PartitionStatus) protocol.BatchRanges {
-	if status.Consensus.GetEpoch() < uint64(s.Committee.Epoch) {
+	isForged := status.CommitteeFingerprint != "" && status.CommitteeFingerprint != s.Committee.ComputeFingerprint().String()
+	if isForged || status.Consensus.GetEpoch() < uint64(s.Committee.Epoch) {
 		return nil
 	}
 	return apiconv.ParseBatchRanges(status.Log.GetIntactRanges())

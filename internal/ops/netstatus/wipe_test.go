@@ -160,6 +160,12 @@ func TestWipeOfAnArchiveCountsNoCopyThatValidatorsMayPrune(t *testing.T) {
 				getPartition(s, index).Consensus.Epoch = 1
 			}
 		}, []int{first}, "node-4 holds batches 1-100"},
+		"the other archive follows a forged committee of the current epoch": {func(s *Survey) {
+			getPartition(s, second).CommitteeFingerprint = new(protocol.EpochRecord).ComputeFingerprint().String()
+		}, []int{first}, "node-4 holds batches 1-100"},
+		"the other archive names the current committee": {func(s *Survey) {
+			getPartition(s, second).CommitteeFingerprint = s.Committee.ComputeFingerprint().String()
+		}, []int{first}, ""},
 		"the other archive has unverified batches": {func(s *Survey) {
 			getPartition(s, second).Log.IntactRanges[0].FirstBatchHeight = 21
 		}, []int{first}, "node-4 holds batches 1-20"},

@@ -294,8 +294,11 @@ type PartitionStatus struct {
 	StalledMs int64 `protobuf:"varint,30,opt,name=stalled_ms,json=stalledMs,proto3" json:"stalled_ms,omitempty"`
 	// Whether the node has received conflicting proposals or votes in the last ten minutes.
 	HasRecentEquivocation bool `protobuf:"varint,31,opt,name=has_recent_equivocation,json=hasRecentEquivocation,proto3" json:"has_recent_equivocation,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Identifies the committee of consensus.epoch. Nodes with equal epochs and different values follow different histories.
+	// It is empty if the node does not know that committee, and from earlier releases.
+	CommitteeFingerprint string `protobuf:"bytes,47,opt,name=committee_fingerprint,json=committeeFingerprint,proto3" json:"committee_fingerprint,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
@@ -438,6 +441,13 @@ func (x *PartitionStatus) GetHasRecentEquivocation() bool {
 		return x.HasRecentEquivocation
 	}
 	return false
+}
+
+func (x *PartitionStatus) GetCommitteeFingerprint() string {
+	if x != nil {
+		return x.CommitteeFingerprint
+	}
+	return ""
 }
 
 // TrafficStatus counts the payments that a node has seen credited since it started.
@@ -1149,7 +1159,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x14expired_reservations\x18. \x03(\v2\x15.cairn.v1.ReservationR\x13expiredReservations\x1aA\n" +
 	"\x13WarningsByKindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x05\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x14\n" +
@@ -1169,7 +1179,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\atraffic\x18\x14 \x01(\v2\x17.cairn.v1.TrafficStatusR\atraffic\x12\x1d\n" +
 	"\n" +
 	"stalled_ms\x18\x1e \x01(\x03R\tstalledMs\x126\n" +
-	"\x17has_recent_equivocation\x18\x1f \x01(\bR\x15hasRecentEquivocation\"|\n" +
+	"\x17has_recent_equivocation\x18\x1f \x01(\bR\x15hasRecentEquivocation\x123\n" +
+	"\x15committee_fingerprint\x18/ \x01(\tR\x14committeeFingerprint\"|\n" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
