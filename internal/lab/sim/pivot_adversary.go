@@ -11,8 +11,6 @@ import (
 const (
 	eventPrivatePivot = "Byzantine offer of a private pivot"
 
-	// The first bytes of payloads on the snapshot lane.
-	wireOffer, wireChunkResponse = 2, 4
 	// correctOfferDelay exceeds a joiner's first poll, and chunkResponseDelay stays below its timeout.
 	correctOfferDelay, chunkResponseDelay = 150 * time.Millisecond, 800 * time.Millisecond
 )
