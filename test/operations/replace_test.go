@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -106,12 +107,23 @@ func TestHistorySignedByRetiredKeysIsRefused(t *testing.T) {
 	requireSuccess(t, "committee show --network", network.Path, "--output", trustRoot)
 	requireFailure(t, "unknown epoch", "chain show 2 --network", fork)
 
-	// A joiner that reaches only the fork follows it from genesis, and not from a current trust root.
+	// A joiner that reaches only the fork follows it only without both its progress record and a current trust root.
 	// It stops before the fork gets its address, or it would send the fork the committee changes.
 	require.NoError(t, network.Isolate(network.NewContext(), joiner))
 	require.NoError(t, network.Kill(network.NewContext(), joiner))
 	writeDirectory(t, network, fork, slices.Concat(retired, joiner)...)
 	editConfiguration(t, joiner[0], func(configuration *config.Node) { configuration.NodesFile = forkNodesFile })
+	require.NoError(t, network.Wipe(network.NewContext(), joiner))
+	waitUntil(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err := localnet.WaitUntilReady(ctx, joiner)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "but its peers are in epoch 0")
+	})
+	requireFailure(t, "not ready", "chain show 2 --validator 3 --network", network.Path)
+	require.NoError(t, network.Kill(network.NewContext(), joiner))
+	require.NoError(t, os.RemoveAll(joiner[0].GetPath("launched")))
 	require.NoError(t, network.Wipe(network.NewContext(), joiner))
 	network.WaitUntilReady(joiner)
 	editConfiguration(t, joiner[0], func(configuration *config.Node) { configuration.TrustedEpochFile = trustRoot })
