@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/host"
@@ -40,6 +39,9 @@ type hostedPartition struct {
 
 func (n *node) openReplicas() (*replicaSet, error) {
 	identity := storage.Identity{Network: n.verifier.Network().ID, Archive: n.config.Archive}
+	if !n.config.Archive {
+		identity.Validator = n.signer.PublicKey()
+	}
 	directory, err := n.openDirectory(identity)
 	if err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ const (
 	// labelName is the file that says what a part of a data directory is. Each part has
 	// its own, because operators mount, link and copy parts separately.
 	labelName          = "LABEL"
+	validatorField     = "validator"
 	checksumLineFormat = "checksum %08x\n"
 	checksumLineBytes  = len("checksum 00000000\n")
 )
@@ -25,6 +26,8 @@ type Identity struct {
 	Network protocol.Hash
 	// Archive selects the role of an archive instead of that of a validator.
 	Archive bool
+	// Validator is the key whose votes the logs hold. It is zero for an archive, and for a tool that does not vote.
+	Validator protocol.PublicKey
 }
 
 type labelField struct{ key, value string }
@@ -38,7 +41,17 @@ func (i Identity) listLabelFields(part string) []labelField {
 	if part == historyIndexName {
 		version = HistoryIndexVersion
 	}
-	return []labelField{{"part", part}, {"format", strconv.Itoa(version)}, {"network", i.Network.String()}, {"role", role}}
+	fields := []labelField{{"part", part}, {"format", strconv.Itoa(version)}, {"network", i.Network.String()}, {"role", role}}
+	if i.bindsValidator(part) {
+		fields = append(fields, labelField{validatorField, i.Validator.String()})
+	}
+	return fields
+}
+
+// bindsValidator reports whether the label of part must have validatorField.
+func (i Identity) bindsValidator(part string) bool {
+	_, isLog := parseLogName(part)
+	return isLog && !i.Validator.IsZero()
 }
 
 func formatChecksum(text string) string {
@@ -93,7 +106,8 @@ func (d *Directory) checkLabels() error {
 		}
 		hasLabel = hasLabel || stored != nil
 		for _, expected := range d.identity.listLabelFields(part) {
-			if stored != nil && stored[expected.key] != expected.value {
+			// Earlier releases and snapshot imports record no validator.
+			if value, found := stored[expected.key]; stored != nil && value != expected.value && (found || expected.key != validatorField) {
 				return fmt.Errorf("%w: the label of %s has %s %s, expected %s",
 					ErrIncompatible, d.files.PathJoin(d.path, part), expected.key, stored[expected.key], expected.value)
 			}
@@ -139,11 +153,11 @@ func (d *Directory) hasOnlyArchiveLogs(parts []string) (hasBatch bool) {
 	return hasBatch
 }
 
-// preparePart creates part and its label if they are missing, and returns its
+// preparePart creates part, its label and its validatorField if they are missing, and returns its
 // path. OpenDirectory has already compared every valid label.
 func (d *Directory) preparePart(part string) (string, error) {
 	path := d.files.PathJoin(d.path, part)
-	if stored, err := d.readLabel(part); err != nil || stored != nil {
+	if stored, err := d.readLabel(part); err != nil || stored != nil && (stored[validatorField] != "" || !d.identity.bindsValidator(part)) {
 		return path, err
 	}
 	if err := createDirectory(d.files, path); err != nil {

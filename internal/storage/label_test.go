@@ -92,3 +92,22 @@ func TestUnlabelledLogWithoutVotesIsRefusedAsAValidator(t *testing.T) {
 		require.Equal(t, test.isRefused, errors.Is(err, ErrIncompatible), name)
 	}
 }
+
+func TestLogOfAnotherValidatorIsRefused(t *testing.T) {
+	files := vfs.NewMem()
+	openLog := func(key protocol.PublicKey) error {
+		directory, err := OpenDirectory(files, "/data", Identity{Network: protocol.Hash{1}, Validator: key}, DefaultOptions(), nil, discardLogger)
+		if err != nil {
+			return err
+		}
+		_, _, err = directory.OpenLog(0)
+		return errors.Join(err, directory.Close())
+	}
+	require.NoError(t, openLog(protocol.PublicKey{}), "an earlier release records no key")
+	require.NoError(t, openLog(protocol.PublicKey{1}))
+	require.NoError(t, openLog(protocol.PublicKey{}), "a tool accepts any key")
+	err := openLog(protocol.PublicKey{2})
+	require.ErrorIs(t, err, ErrIncompatible)
+	require.ErrorContains(t, err, protocol.PublicKey{1}.String())
+	require.NoError(t, openLog(protocol.PublicKey{1}))
+}

@@ -160,6 +160,22 @@ func TestInterruptedClosingResumes(t *testing.T) {
 	require.NoFileExists(t, options.SavePath+PartialSuffix)
 }
 
+func TestClosingOfADiscardedHistoryFailsAlthoughNoBatchIsReplayed(t *testing.T) {
+	for _, isPartial := range []bool{false, true} {
+		path, f := newFixture().saveClosing(t, "", 3500), newFixture()
+		f.certifyBodies()
+		f.batches[3].Certificate.Header.Parent[0]++
+		options := Options{SincePath: path, At: time.UnixMilli(3600)}
+		if isPartial {
+			options.SincePath, options.SavePath = newFixture().saveClosing(t, "", 1500), filepath.Join(t.TempDir(), "day.closing")
+			require.NoError(t, os.Rename(path, options.SavePath+PartialSuffix))
+		}
+		report, err := auditSource(t.Context(), f.fakeNetwork, genesis.IterateSlice(f.accounts), options)
+		require.NoError(t, err)
+		require.ErrorContains(t, report.Err(), "is not on the network's history")
+	}
+}
+
 func TestUnusableClosingIsRefused(t *testing.T) {
 	validPath := newFixture().saveClosing(t, "", 2500)
 	valid := readFile(t, validPath)

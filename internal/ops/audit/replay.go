@@ -41,7 +41,7 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 			p.startFeed(ctx, client.StreamOptions{After: p.start.height, Last: p.end.height, PreferArchives: true}, prefetchBatchCount)
 			p.compareWithReplay(p.start.height)
 		}
-		return nil
+		return p.checkClosingIsContinued()
 	})
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -106,4 +107,17 @@ func (a *auditor) recordProgress(timestamp protocol.Timestamp, isClosing bool) e
 		return nil // A resumed audit must find them again.
 	}
 	return writeClosing(a.options.SavePath+PartialSuffix, a.encodeClosing(timestamp))
+}
+
+// checkClosingIsContinued compares the closing's last header with the network's next one, which the replay may not reach.
+func (p *partition) checkClosingIsContinued() error {
+	if p.closing == nil || p.header == nil {
+		return nil
+	}
+	next, err := p.feed.peekBatch(cut{math.MaxInt64, p.end.height})
+	if next != nil && next.Certificate.Header.Parent != p.header.ComputeHash() {
+		p.addViolation(CheckOrder, "batch %d of partition %d in closing %s is not on the network's history; if a disaster recovery has discarded it, delete that file",
+			p.header.Height, p.id, p.closing.path)
+	}
+	return err
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -46,6 +47,9 @@ func newDeployGenerateCommand() *cobra.Command {
 	buildSpec := addSpecFlags(command, defaults)
 	requireFlags(command, "hosts")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *dataRoot != "" && !filepath.IsAbs(*dataRoot) {
+			return fmt.Errorf("--data-root is %q, expected an absolute path, because each host resolves it", *dataRoot)
+		}
 		hosts, err := os.ReadFile(*hostsPath)
 		if err != nil {
 			return err

@@ -70,8 +70,11 @@ func CheckNode(ctx context.Context, path string) *Report {
 	r.addProblem("coverage", LevelError, node.CheckOwnRole(directory.Nodes, key, configuration.Archive),
 		"give the node the same archive setting in its configuration and in nodes_file")
 	identity := storage.Identity{Network: verifier.Network().ID, Archive: configuration.Archive}
+	if !configuration.Archive {
+		identity.Validator = key
+	}
 	r.addProblem("disk", LevelError, storage.CheckIdentity(vfs.Default, configuration.DataDirectory, identity),
-		"correct archive, genesis_file or data_directory")
+		"correct archive, genesis_file, key_file or data_directory")
 	r.checkAccounts(&configuration, directory.Genesis)
 	if !configuration.Archive {
 		r.checkHistory(configuration.History, directory, partitions)
