@@ -39,7 +39,7 @@ func readAgreedState[Request, Response any, T interface {
 		}
 		return answer, err
 	}
-	return runRead(ctx, c, partition, options, func(options ReadOptions) (T, error) {
+	return runRead(ctx, c, partition, options, func(ctx context.Context, options ReadOptions) (T, error) {
 		if options.Validator != nil || options.AllowStale || c.newAttesterSet(partition).countRequired() == 0 {
 			return readOneNode(ctx, c, partition, options, func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (T, error) {
 				return method(service, ctx, buildRequest(common))

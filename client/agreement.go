@@ -146,7 +146,7 @@ type chainQuery func(context.Context, *nodepool.Endpoint, *cairnv1.ReadOptions) 
 // readChains returns the states of a prefix of ids that is not empty.
 func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []ChainID, options ReadOptions, query chainQuery,
 ) (*cairnv1.GetChainsResponse, error) {
-	return runRead(ctx, c, partition, options, func(options ReadOptions) (*cairnv1.GetChainsResponse, error) {
+	return runRead(ctx, c, partition, options, func(ctx context.Context, options ReadOptions) (*cairnv1.GetChainsResponse, error) {
 		attesters := c.newAttesterSet(partition)
 		requiredCount := attesters.countRequired()
 		if options.Validator != nil || options.AllowStale {

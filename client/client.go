@@ -71,6 +71,8 @@ type Client struct {
 	openGroups           []partitionGroups
 	// confirmedArchives holds the keys of the discovered archives that f+1 members list.
 	confirmedArchives sync.Map
+	// refreshedAt is when refreshNodes last ran discovery, in Unix nanoseconds.
+	refreshedAt atomic.Int64
 	// fetches merges concurrent requests for one block proof or for new epochs.
 	fetches singleflight.Group
 
@@ -104,13 +106,16 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	sessionFailed := make(chan struct{}, 1)
 	for partition := range c.heights {
-		p := &pipeline{
-			pool: c.pool, partition: PartitionID(partition), flushInterval: config.FlushInterval,
-			notify: make(chan struct{}, 1), inFlight: map[uint64]*request{}, window: maxWindow,
-			reportFailure: func() { async.SendSignal(sessionFailed) },
+		newPipeline := func(overflow *pipeline) *pipeline {
+			p := &pipeline{
+				pool: c.pool, partition: PartitionID(partition), flushInterval: config.FlushInterval, overflow: overflow, isOverflow: overflow == nil,
+				notify: make(chan struct{}, 1), inFlight: map[uint64]*request{}, window: maxWindow,
+				reportFailure: func() { async.SendSignal(sessionFailed) },
+			}
+			c.tasks.Go(func() { p.runSessions(c.ctx) })
+			return p
 		}
-		c.pipelines = append(c.pipelines, p)
-		c.tasks.Go(func() { p.runSessions(c.ctx) })
+		c.pipelines = append(c.pipelines, newPipeline(newPipeline(nil)))
 	}
 	c.startTicker(timerInterval, (*pipeline).checkTimers)
 	c.startTicker(deadlineInterval, (*pipeline).checkDeadlines)
@@ -125,6 +130,7 @@ func (c *Client) startTicker(interval time.Duration, visit func(*pipeline, time.
 		for async.Sleep(c.ctx, interval) == nil {
 			for _, p := range c.pipelines {
 				visit(p, time.Now())
+				visit(p.overflow, time.Now())
 			}
 		}
 	})

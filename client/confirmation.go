@@ -140,7 +140,19 @@ func (c *Client) confirmInGroup(ctx context.Context, partition PartitionID, adde
 
 // confirmSubmissions is collectConfirmations in a slot.
 func (c *Client) confirmSubmissions(ctx context.Context, partition PartitionID, confirmations ...*confirmation) error {
-	return c.runInSlot(ctx, c.confirmationSlots, func(ctx context.Context) error { return c.collectConfirmations(ctx, partition, confirmations) })
+	byteCount := 0
+	for _, each := range confirmations {
+		byteCount += len(each.submission.EncodedOperation)
+	}
+	return c.runInSlot(ctx, c.confirmationSlots, byteCount, func(ctx context.Context) error {
+		_, err := callWithDiscovery(ctx, c, func(ctx context.Context) (struct{}, error) {
+			for _, each := range confirmations {
+				clear(each.counts) // A member must not count once for each attempt.
+			}
+			return struct{}{}, c.collectConfirmations(ctx, partition, confirmations)
+		})
+		return err
+	})
 }
 
 // collectConfirmations repeats the submissions of confirmations on f+1 committee

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -70,7 +71,7 @@ func callAnyNode[T any](ctx context.Context, c *Client, invoke func(context.Cont
 			discovered = append(discovered, endpoint)
 		}
 	}
-	return nodepool.Call(ctx, append(configured, discovered...), nodepool.ReadHedgeDelay, invoke)
+	return nodepool.CallWidely(ctx, append(configured, discovered...), nodepool.ReadHedgeDelay, invoke)
 }
 
 // DiscoverNodes replaces the discovered nodes with those that a random node lists.
@@ -99,6 +100,41 @@ func (c *Client) DiscoverNodes(ctx context.Context) error {
 	return nil
 }
 
+// refreshNodes runs discovery unless it has just done so, and reports whether the nodes differ from those at changeCount.
+func (c *Client) refreshNodes(ctx context.Context, changeCount uint64) bool {
+	if !c.config.DisableDiscovery && c.pool.CountChanges() == changeCount && time.Since(time.Unix(0, c.refreshedAt.Load())) >= minDiscoveryInterval {
+		_, _ = shareFetch(ctx, c, "nodes", func(ctx context.Context) (struct{}, error) { // After a failure, the known nodes stay in use.
+			defer func() { c.refreshedAt.Store(time.Now().UnixNano()) }()
+			return struct{}{}, c.DiscoverNodes(ctx)
+		})
+	}
+	return c.pool.CountChanges() != changeCount
+}
+
+// mayNeedOtherNodes reports whether a node that the client does not know could answer a call that has failed with err.
+func mayNeedOtherNodes(err error) bool {
+	return cairnv1.ConvertError(err).GetRetryable() || errors.Is(err, ErrPruned)
+}
+
+// callWithDiscovery runs discovery if call fails or is slow, as it is with nodes that have
+// been replaced. If that changes the known nodes, it starts call again, once.
+func callWithDiscovery[T any](ctx context.Context, c *Client, call func(context.Context) (T, error)) (T, error) {
+	changeCount := c.pool.CountChanges()
+	attemptContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(discoveryDelay, func() {
+		if c.refreshNodes(attemptContext, changeCount) {
+			cancel()
+		}
+	})
+	value, err := call(attemptContext)
+	timer.Stop()
+	if err == nil || ctx.Err() != nil || attemptContext.Err() == nil && (!mayNeedOtherNodes(err) || !c.refreshNodes(ctx, changeCount)) {
+		return value, err
+	}
+	return call(ctx)
+}
+
 // repeatDiscovery calls DiscoverNodes periodically and after a failed session, until Close.
 func (c *Client) repeatDiscovery(sessionFailed <-chan struct{}) {
 	for ; ; async.Sleep(c.ctx, minDiscoveryInterval) {
@@ -114,16 +150,17 @@ func (c *Client) repeatDiscovery(sessionFailed <-chan struct{}) {
 
 // mergeNodes sets the pool to the configured nodes, the discovered nodes of other
 // validators, and the configured addresses that neither list has. Discovery is not
-// authenticated, so it never adds an address for a configured validator.
+// authenticated, so it never adds an address for a configured validator. It can add
+// a validator that has taken over a configured address.
 func (c *Client) mergeNodes(discovered []Node) {
 	nodes := slices.Clone(c.config.Nodes)
-	configuredKeys, addresses := map[PublicKey]bool{}, map[string]bool{}
+	configuredKeys, addresses, discoveredAddresses := map[PublicKey]bool{}, map[string]bool{}, map[string]bool{}
 	for _, node := range nodes {
 		configuredKeys[node.Key], addresses[node.Address] = true, true
 	}
 	for _, node := range discovered {
-		if !configuredKeys[node.Key] && !addresses[node.Address] {
-			nodes, addresses[node.Address] = append(nodes, node), true
+		if !configuredKeys[node.Key] && !discoveredAddresses[node.Address] {
+			nodes, addresses[node.Address], discoveredAddresses[node.Address] = append(nodes, node), true, true
 		}
 	}
 	for _, address := range c.config.Addresses {

@@ -51,6 +51,10 @@ func (c *Client) verifyWithEpochs(ctx context.Context, certificate *protocol.Cer
 			return err
 		}
 	}
+	if header := &certificate.Header; c.verifier.IsBeforeTrustRoot(header.Epoch) {
+		return fmt.Errorf("%w: %w", errBeforeTrustRoot, newProofError("batch %d of partition %d is of epoch %d, before the trusted epoch %d; reading it needs an earlier trust root",
+			header.Height, header.Partition, header.Epoch, c.verifier.GetTrustRoot().Epoch))
+	}
 	if err := verify(); err != nil {
 		return newProofError("batch %d of partition %d: %v", certificate.Header.Height, certificate.Header.Partition, err)
 	}

@@ -26,7 +26,7 @@ func (c *Client) GetBlock(ctx context.Context, id ChainID, height BlockHeight, b
 		})
 		if err != nil {
 			endpoint.RecordPruning(c.network.PartitionOf(id), err)
-			if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
 				endpoint.MarkFailed() // A paused node would otherwise be awaited for every pruned block.
 			}
 			return nil, err
@@ -37,7 +37,13 @@ func (c *Client) GetBlock(ctx context.Context, id ChainID, height BlockHeight, b
 		}
 		return proof, err
 	}
-	return shareFetch(ctx, c, fmt.Sprintln("block", id, height, batchHeight), func(ctx context.Context) (*BlockProof, error) {
+	return shareFetch(ctx, c, fmt.Sprintln("block", id, height, batchHeight), func(context.Context) (*BlockProof, error) {
+		// On a slow link, a large block takes longer than metadataTimeout.
+		ctx, cancel := context.WithCancelCause(c.ctx)
+		defer cancel(nil)
+		watchdog := time.AfterFunc(metadataTimeout, func() { cancel(context.DeadlineExceeded) })
+		defer watchdog.Stop()
+		ctx = nodepool.WithProgress(ctx, func() { watchdog.Reset(metadataTimeout) })
 		return nodepool.Call(ctx, c.pool.ListCandidates(c.network.PartitionOf(id)), nodepool.ReadHedgeDelay, invoke)
 	})
 }
@@ -74,6 +80,8 @@ type StreamOptions struct {
 	Validator *PublicKey
 	// PreferArchives asks archives before validators, which suits long ranges.
 	PreferArchives bool
+	// OnRetry, if not nil, receives the cause whenever a stream with Follow has failed on every node and waits for one.
+	OnRetry func(error)
 }
 
 func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) (apiconv.Cursor, error) {
@@ -103,7 +111,8 @@ func newBatchCursor(batch *CertifiedBatch) apiconv.Cursor {
 }
 
 // StreamBatches calls visit for each batch of partition, in order and without gaps,
-// changing nodes as needed. It returns ErrPruned if no node has the next batch, and
+// changing nodes as needed. It returns ErrPruned if no node has the next batch,
+// ErrInvalidProof if that batch precedes Config.TrustedEpoch, and
 // the error of visit if that fails.
 func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, options StreamOptions, visit func(*CertifiedBatch) error) error {
 	if err := c.checkPartition(partition); err != nil {
@@ -119,7 +128,7 @@ func (c *Client) StreamBatches(ctx context.Context, partition PartitionID, optio
 			return err
 		}
 	}
-	err = receiveStream(ctx, c, partition, options, visit,
+	err = receiveStream(ctx, c, partition, options, visit, func() uint64 { return cursor.Height },
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*batchStream, error) {
 			return openBatchStream(ctx, endpoint, partition, options, minHeight)
 		},
@@ -193,7 +202,7 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 	}
 	// unchecked is the current node, until its history is known to continue that of cursor.
 	var unchecked *nodepool.Endpoint
-	return receiveStream(ctx, c, partition, options, visit,
+	return receiveStream(ctx, c, partition, options, visit, func() uint64 { return cursor.Height },
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[cairnv1.WatchChainResponse], error) {
 			unchecked = endpoint
 			return endpoint.Service.WatchChain(ctx, &cairnv1.WatchChainRequest{
@@ -277,8 +286,8 @@ func (c *Client) checkIdleChain(ctx context.Context, endpoint *nodepool.Endpoint
 }
 
 // receiveStream passes each response through decode to visit. open must resume after
-// the last response that decode accepted.
-func receiveStream[Response, T any](ctx context.Context, c *Client, partition PartitionID, options StreamOptions, visit func(T) error,
+// the last response that decode accepted. getCursor returns a value that grows with the data received.
+func receiveStream[Response, T any](ctx context.Context, c *Client, partition PartitionID, options StreamOptions, visit func(T) error, getCursor func() uint64,
 	open func(context.Context, *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error), decode func(*Response) (T, error),
 ) error {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -293,17 +302,35 @@ func receiveStream[Response, T any](ctx context.Context, c *Client, partition Pa
 		}
 		return err
 	}}
-	for {
+	failures := map[*nodepool.Endpoint]error{}
+	stream.CheckError = func(endpoint *nodepool.Endpoint, err error) error {
+		failures[endpoint] = err
+		return err
+	}
+	for hasNewNodes := false; ; clear(failures) {
+		changeCount, cursor := c.pool.CountChanges(), getCursor()
 		candidates := c.listCandidates(partition, options.Validator)
 		if options.PreferArchives {
 			nodepool.PreferArchives(candidates)
 		}
 		err := stream.Receive(ctx, candidates)
-		if err != nil && ctx.Err() != nil {
+		switch {
+		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
-		}
-		if !options.Follow || !cairnv1.ConvertError(err).GetRetryable() {
+		case !mayNeedOtherNodes(err):
 			return err
+		case getCursor() != cursor: // The failures may be older than that progress.
+			hasNewNodes = false
+			continue
+		}
+		if hasNewNodes = !hasNewNodes && c.refreshNodes(ctx, changeCount); hasNewNodes {
+			continue
+		}
+		if err = c.explainStreamFailures(ctx, failures, err); !options.Follow || !cairnv1.ConvertError(err).GetRetryable() {
+			return err
+		}
+		if options.OnRetry != nil && ctx.Err() == nil {
+			options.OnRetry(err)
 		}
 		async.Sleep(ctx, reconnectDelay)
 	}

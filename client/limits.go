@@ -27,6 +27,18 @@ const (
 	windowIncrement = 1.0 / 4
 )
 
+// The windows of unanswered credit queries in one partition. See overflow.go.
+const (
+	// maxMainQueries is below the 10,000 items that every node reads from a stream, and maxOverflowQueries below the limit of a node with 1 GiB.
+	maxMainQueries     = 1 << 13
+	maxOverflowQueries = 1 << 15
+	// Queries are stalled if they have waited for stalledQueryAge, and fewer than one in minDrainDivisor of them was answered in that time.
+	stalledQueryAge = 500 * time.Millisecond
+	minDrainDivisor = 32
+	// deferredQueryTurn is how long deferred queries keep their part of the window from other deferred ones.
+	deferredQueryTurn = 5 * time.Second
+)
+
 // Verification.
 const (
 	// These are verified at a time: results by their blocks, results by a receipt, and groups by f+1 validators.
@@ -43,8 +55,13 @@ const (
 	prunedLookupInterval = 10 * time.Second
 	// deniedProofInterval is how long a refusal of the credential suspends the requests for a partition's blocks.
 	deniedProofInterval = 10 * time.Second
+	// overloadedProofInterval is how long, after a download of proofs has timed out, a partition's results are first confirmed in groups.
+	overloadedProofInterval = 10 * time.Second
 	// maxCreditQueryRetries bounds the retries of a credit query whose blocks are unavailable, before f+1 validators are asked.
 	maxCreditQueryRetries = 4
+	// maxWholeLookupLegs is the number of legs above which a transfer is looked up one leg at a time, maxConcurrentLegLookups at once.
+	maxWholeLookupLegs      = 100
+	maxConcurrentLegLookups = 4
 	// maxCreditConfirmations bounds the retries of the confirmation of a credit whose block no node has.
 	maxCreditConfirmations = 4
 	// maxAgreementRounds bounds the attempts of a read whose answers differ, and
@@ -93,6 +110,17 @@ const (
 	metadataTimeout = 10 * time.Second
 )
 
+// Slow links.
+const (
+	// A session assumes an upload rate of maxUploadRate bytes per second, and a quarter of it after each silent session.
+	maxUploadRate   = 4 << 20
+	minTransferRate = 32 << 10
+	// creditQueryBytes is the approximate size of a credit query.
+	creditQueryBytes = 48
+	// proofBytesPerOperationByte is about the size of a transfer's blocks, relative to its own.
+	proofBytesPerOperationByte = 4
+)
+
 // Background work.
 const (
 	timerInterval = 25 * time.Millisecond
@@ -102,4 +130,6 @@ const (
 	discoveryInterval = 30 * time.Second
 	// minDiscoveryInterval applies while sessions fail.
 	minDiscoveryInterval = time.Second
+	// discoveryDelay is the duration of a read after which the client looks for other nodes.
+	discoveryDelay = time.Second
 )

@@ -31,6 +31,9 @@ func (c *Client) GetPayment(ctx context.Context, sender ChainID, id OperationID)
 // GetReceipt is GetPayment with the receipt that options select. It returns
 // ErrInvalidRequest if the payment has no such receipt.
 func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID, options ReceiptOptions) (*cairnv1.GetPaymentResponse, error) {
+	if options.FirstEpoch > uint64(c.LatestEpoch().Epoch) {
+		_, _ = c.SyncEpochs(ctx, options.FirstEpoch) // The receipt omits those changes. After a failure, it may not need them.
+	}
 	request := &cairnv1.GetPaymentRequest{
 		Sender: uint64(sender), Id: id.String(), IncludeReceipt: true,
 		Leg: options.Leg, DiscloseBlocks: options.DiscloseBlocks, FirstEpoch: options.FirstEpoch,
@@ -38,7 +41,7 @@ func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID,
 	for partition := range c.heights {
 		request.MinBatchHeights = append(request.MinBatchHeights, c.heights[partition].Load())
 	}
-	response, err := c.findPayment(ctx, request)
+	response, err := callWithDiscovery(ctx, c, func(ctx context.Context) (*cairnv1.GetPaymentResponse, error) { return c.findPayment(ctx, request) })
 	if err != nil {
 		return nil, err
 	}
@@ -166,26 +169,38 @@ func (s *submission) convertPayment(payment *cairnv1.Payment) *cairnv1.SubmitRes
 	if payment.Digest != s.operation.ComputeDigest(s.client.network.ID).String() {
 		return s.describeConflict(payment.BlockHeight)
 	}
-	answer := &cairnv1.SubmitResult{
-		Status: payment.Status, DeclineReason: payment.DeclineReason, BlockHeight: payment.BlockHeight, BatchHeight: payment.BatchHeight,
-		Repeated: s.answer.Repeated || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED,
-	}
+	answer := s.describeOutcome(payment)
 	switch {
-	case payment.Status == cairnv1.Status_STATUS_DECLINED:
-	case !s.waitsForCredits():
-		answer.Status = cairnv1.Status_STATUS_SENT
+	case payment.Status == cairnv1.Status_STATUS_DECLINED || !s.waitsForCredits():
 	case payment.Status == cairnv1.Status_STATUS_SENT || len(payment.Legs) != len(s.operation.Legs):
 		return nil
 	default:
+		answer.Status = payment.Status
 		for _, leg := range payment.Legs {
-			credit := &cairnv1.CreditResult{Status: leg.Status}
-			for _, step := range leg.Steps {
-				if step.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
-					credit.BlockHeight, credit.BatchHeight = step.BlockHeight, step.BatchHeight
-				}
-			}
-			answer.Credits = append(answer.Credits, credit)
+			answer.Credits = append(answer.Credits, describeCredit(leg))
 		}
 	}
 	return answer
+}
+
+// describeOutcome returns the answer for WaitSent that payment implies.
+func (s *submission) describeOutcome(payment *cairnv1.Payment) *cairnv1.SubmitResult {
+	answer := &cairnv1.SubmitResult{
+		Status: cairnv1.Status_STATUS_SENT, DeclineReason: payment.DeclineReason, BlockHeight: payment.BlockHeight, BatchHeight: payment.BatchHeight,
+		Repeated: s.answer.Repeated || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED,
+	}
+	if payment.Status == cairnv1.Status_STATUS_DECLINED {
+		answer.Status = payment.Status
+	}
+	return answer
+}
+
+func describeCredit(leg *cairnv1.PaymentLeg) *cairnv1.CreditResult {
+	credit := &cairnv1.CreditResult{Status: leg.Status}
+	for _, step := range leg.Steps {
+		if step.Kind == cairnv1.EntryKind_ENTRY_KIND_RECEIVED {
+			credit.BlockHeight, credit.BatchHeight = step.BlockHeight, step.BatchHeight
+		}
+	}
+	return credit
 }

@@ -15,7 +15,7 @@ import (
 
 // pipeline carries one partition's submissions and credit queries over one stream
 // at a time, and moves the unanswered ones to another node when that stream fails.
-// A request is in exactly one of the three queues, inFlight and delayed, and whoever
+// A request is in exactly one of the queues, inFlight and delayed, and whoever
 // removes it from all completes it.
 type pipeline struct {
 	pool          *nodepool.Pool
@@ -23,6 +23,9 @@ type pipeline struct {
 	flushInterval time.Duration
 	// reportFailure is called when a session ends.
 	reportFailure func()
+	// overflow takes the credit queries that exceed maxMainQueries. It has isOverflow set. See overflow.go.
+	overflow   *pipeline
+	isOverflow bool
 	// notify signals that there may be something to send.
 	notify chan struct{}
 
@@ -31,6 +34,9 @@ type pipeline struct {
 	// Credit queries have their own queue, because window does not limit them.
 	// resubmissions have been sent before. They go first, so that they do not expire behind a backlog.
 	resubmissions, submissions, queries []*request
+	// deferredQueries were stalled on an earlier stream. deferredCount is the number of such queries in inFlight.
+	deferredQueries []*request
+	deferredCount   int
 	// window limits submissionCount, the submissions in inFlight. See takeAnswered.
 	window          float64
 	submissionCount int
@@ -43,6 +49,8 @@ type pipeline struct {
 	failedSessions int
 	// sessionError is why the latest of them ended.
 	sessionError error
+	// silentSessions counts those since the latest prompt result whose node fell silent, as it does on a slow link.
+	silentSessions int
 	// slowNodeCount counts the consecutive sessions that leaveSlowNode ended, the latest at lastSlowNodeAt.
 	slowNodeCount  int
 	lastSlowNodeAt time.Time
@@ -67,6 +75,8 @@ func (p *pipeline) enqueue(request *request) {
 
 func (p *pipeline) appendToQueue(request *request) {
 	switch {
+	case request.deferralCount > 0:
+		p.deferredQueries = append(p.deferredQueries, request)
 	case request.leg != wholeOperation:
 		p.queries = append(p.queries, request)
 	case request.sentAt.IsZero():
@@ -80,9 +90,11 @@ func (p *pipeline) removeInFlight(request *request) {
 	delete(p.inFlight, request.tag)
 	if request.leg == wholeOperation {
 		p.submissionCount--
-		if len(p.resubmissions)+len(p.submissions) > 0 {
-			async.SendSignal(p.notify)
-		}
+	} else if request.deferralCount > 0 {
+		p.deferredCount--
+	}
+	if len(p.resubmissions)+len(p.submissions)+len(p.queries)+len(p.deferredQueries) > 0 {
+		async.SendSignal(p.notify)
 	}
 }
 
@@ -103,7 +115,9 @@ func (p *pipeline) runSessions(ctx context.Context) {
 		if len(candidates) > 0 {
 			err = p.runSession(ctx, candidates)
 		}
-		p.reportFailure()
+		if !errors.Is(err, errRotation) {
+			p.reportFailure()
+		}
 		failedSessions := p.endSession(err)
 		if isCredentialRefused(err, candidates) {
 			p.abandonRequests(func(*request) error { return err })
@@ -125,16 +139,24 @@ func (p *pipeline) endSession(cause error) int {
 		unanswered = append(unanswered, request)
 	}
 	slices.SortFunc(unanswered, compareTags)
+	p.deferStalledQueries(unanswered)
 	unanswered = slices.Concat(unanswered, p.resubmissions, p.queries)
-	p.resubmissions, p.queries, p.submissionCount = nil, nil, 0
+	p.resubmissions, p.queries, p.submissionCount, p.deferredCount = nil, nil, 0, 0
 	for _, request := range unanswered {
 		p.appendToQueue(request)
 	}
+	p.sortDeferredQueries()
+	if len(p.inFlight) > 0 && time.Since(p.session.responseAt) > silenceTimeout {
+		p.silentSessions++
+	}
 	clear(p.inFlight)
 	p.window = min(p.window, restartWindow)
-	p.session, p.sessionError = nil, cause
-	p.failedSessions++
-	if len(unanswered)+len(p.submissions) > 0 {
+	p.session = nil
+	if !errors.Is(cause, errRotation) {
+		p.sessionError = cause
+		p.failedSessions++
+	}
+	if len(unanswered)+len(p.submissions)+len(p.deferredQueries) > 0 {
 		async.SendSignal(p.notify)
 	}
 	return p.failedSessions
@@ -155,6 +177,7 @@ func (p *pipeline) checkTimers(now time.Time) {
 	if p.session == nil {
 		return
 	}
+	p.checkRotation(now)
 	isWaiting := len(p.inFlight) > 0 || !p.session.established
 	if isWaiting {
 		if err := p.session.detectStall(now, p.failedSessions); err != nil {
@@ -186,9 +209,10 @@ func (p *pipeline) recordLatency(latency time.Duration) {
 func (p *pipeline) leaveSlowNode(now time.Time) {
 	elapsed, interval := now.Sub(p.lastSlowNodeAt), minSlowNodeInterval<<p.slowNodeCount
 	slowLatency := max(slowResultLatency, slowLatencyFactor*p.typicalLatency)
-	latency := p.session.latency
+	uploadTime := p.session.estimateUploadTime(now)
+	latency := p.session.latency - uploadTime
 	// A shorter wait may be a leader change, during which no other node would do better.
-	if wait := p.measureOldestWait(now); wait > progressTimeout {
+	if wait := p.measureOldestWait(now) - uploadTime; wait > progressTimeout {
 		latency = max(latency, wait)
 	}
 	isSlow := latency >= slowLatency && !p.session.isDrainingBacklog(now)
@@ -214,7 +238,7 @@ func (p *pipeline) checkDeadlines(now time.Time) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, request := range p.inFlight {
-		if request.leg == wholeOperation && now.Sub(request.sentAt) > resultTimeout {
+		if request.leg == wholeOperation && now.Sub(request.sentAt) > resultTimeout+p.session.estimateUploadTime(now) {
 			p.session.cancel(errors.New("an operation has had no result for " + resultTimeout.String()))
 			return
 		}
@@ -235,6 +259,7 @@ func (p *pipeline) abandonRequests(findCause func(*request) error) {
 	p.resubmissions = slices.DeleteFunc(p.resubmissions, remove)
 	p.submissions = slices.DeleteFunc(p.submissions, remove)
 	p.queries = slices.DeleteFunc(p.queries, remove)
+	p.deferredQueries = slices.DeleteFunc(p.deferredQueries, remove)
 	p.delayed = slices.DeleteFunc(p.delayed, remove)
 	for _, request := range p.inFlight {
 		if remove(request) {

@@ -43,7 +43,9 @@ type positionedResponse interface{ GetPosition() *cairnv1.Position }
 func readState[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions,
 	invoke func(context.Context, cairnv1.CairnServiceClient, *cairnv1.ReadOptions) (T, error),
 ) (response T, err error) {
-	return runRead(ctx, c, partition, options, func(options ReadOptions) (T, error) { return readOneNode(ctx, c, partition, options, invoke) })
+	return runRead(ctx, c, partition, options, func(ctx context.Context, options ReadOptions) (T, error) {
+		return readOneNode(ctx, c, partition, options, invoke)
+	})
 }
 
 func readOneNode[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions,
@@ -61,7 +63,8 @@ func readOneNode[T positionedResponse](ctx context.Context, c *Client, partition
 
 // runRead calls read with options whose MinBatchHeight keeps the client's reads monotonic.
 // It passes AllowStale only after a read without it has failed.
-func runRead[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions, read func(ReadOptions) (T, error)) (response T, err error) {
+func runRead[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions, read func(context.Context, ReadOptions) (T, error),
+) (response T, err error) {
 	if err := c.checkPartition(partition); err != nil {
 		return response, err
 	}
@@ -76,10 +79,10 @@ func runRead[T positionedResponse](ctx context.Context, c *Client, partition Par
 		current.MinBatchHeight = max(current.MinBatchHeight, BatchHeight(surveyed))
 	}
 	if err == nil {
-		response, err = read(current)
+		response, err = callWithDiscovery(ctx, c, func(ctx context.Context) (T, error) { return read(ctx, current) })
 	}
 	if options.AllowStale && cairnv1.ConvertError(err).GetRetryable() {
-		response, err = read(options)
+		response, err = read(ctx, options)
 	}
 	c.observeHeight(partition, response.GetPosition().GetBatchHeight())
 	return response, err

@@ -23,6 +23,8 @@ type request struct {
 	tag             uint64
 	sentAt, retryAt time.Time
 	retryCount      int
+	// deferralCount is the number of overflow streams on which a credit query has stalled.
+	deferralCount int
 	// lastFailure is the latest retryable error that a node returned.
 	lastFailure *Error
 	// ambiguous reports that an attempt has ended with an unknown effect.
@@ -31,14 +33,14 @@ type request struct {
 
 func compareTags(a, b *request) int { return cmp.Compare(a.tag, b.tag) }
 
-// appendTo adds the request to message and returns the size of its variable part.
+// appendTo adds the request to message and returns its approximate size.
 func (r *request) appendTo(message *cairnv1.SubmitStreamRequest) int {
 	s := r.submission
 	if r.leg != wholeOperation {
 		query := apiconv.BuildCreditQuery(s.operation, r.leg, BatchHeight(s.answer.BatchHeight))
 		query.Tag, query.Retry = r.tag, s.answer.Repeated || r.ambiguous
 		message.CreditQueries = append(message.CreditQueries, query)
-		return 0
+		return creditQueryBytes
 	}
 	message.Submissions = append(message.Submissions,
 		&cairnv1.Submission{Tag: r.tag, EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck})

@@ -3,9 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
@@ -63,6 +66,8 @@ type resultCache struct {
 	entries [cachedBatchCount]resultCacheEntry
 	// deniedAt is when a node last refused a block to the client's credential, in Unix nanoseconds.
 	deniedAt atomic.Int64
+	// overloadedAt is when the proofs of a result last timed out, in Unix nanoseconds.
+	overloadedAt atomic.Int64
 }
 
 type resultCacheEntry struct {
@@ -70,6 +75,7 @@ type resultCacheEntry struct {
 	requestCount int
 	// fetchBatch downloads the batch on its first call.
 	fetchBatch func() (*resultIndex, error)
+	createdAt  time.Time
 }
 
 // fetchResults returns an index that includes the results of one block.
@@ -79,15 +85,19 @@ func (c *Client) fetchResults(ctx context.Context, id ChainID, height BlockHeigh
 	cache.mutex.Lock()
 	entry := &cache.entries[batchHeight%cachedBatchCount]
 	if entry.height != batchHeight {
-		*entry = resultCacheEntry{height: batchHeight, fetchBatch: sync.OnceValues(func() (*resultIndex, error) { return c.fetchBatchResults(partition, batchHeight) })}
+		*entry = resultCacheEntry{
+			height: batchHeight, createdAt: time.Now(),
+			fetchBatch: sync.OnceValues(func() (*resultIndex, error) { return c.fetchBatchResults(partition, batchHeight) }),
+		}
 	}
 	entry.requestCount++
 	current := *entry
 	cache.mutex.Unlock()
 
 	if current.requestCount > maxSingleProofs && batchHeight > 0 {
-		if results, err := current.fetchBatch(); err == nil {
-			return results, nil
+		// After a timeout, a proof for each result would add to the overload. Only a later attempt asks for one.
+		if results, err := current.fetchBatch(); err == nil || errors.Is(err, errProofTimeout) && time.Since(current.createdAt) < metadataTimeout {
+			return results, err
 		}
 	}
 	if c.pool.IsPruned(partition, batchHeight) {
@@ -101,12 +111,17 @@ func (c *Client) fetchResults(ctx context.Context, id ChainID, height BlockHeigh
 }
 
 // fetchBatchResults uses a hedged call, which leaves a paused node sooner than a stream does.
-func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (*resultIndex, error) {
+func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (results *resultIndex, err error) {
 	if c.pool.IsPruned(partition, height) {
 		return nil, ErrPruned
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout/2)
 	defer cancel()
+	defer func() {
+		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			err = fmt.Errorf("%w: %w", errProofTimeout, err)
+		}
+	}()
 	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*resultIndex, error) {
 		stream, err := openBatchStream(ctx, endpoint, partition, StreamOptions{After: height - 1, Last: height}, 0)
 		if err != nil {

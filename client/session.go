@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -32,12 +33,29 @@ type session struct {
 	promptAt time.Time
 	// isRefusing reports that the node refused the latest answered submission for overload.
 	isRefusing bool
+	// maxUploadTime is the time that the largest message so far may take to reach the node.
+	maxUploadTime time.Duration
+	// longestSilence is the longest time between two responses while there was work.
+	longestSilence time.Duration
+	// lateAnswerCount counts the answers since rotationCheckedAt that took more than stalledQueryAge.
+	lateAnswerCount             int
+	openedAt, rotationCheckedAt time.Time
+}
+
+func computeTransferTime(byteCount, bytesPerSecond int) time.Duration {
+	return time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+}
+
+// estimateUploadTime returns the part of a wait that is not the node's fault. A node sends nothing while its only request is still arriving.
+func (s *session) estimateUploadTime(now time.Time) time.Duration {
+	return min(max(s.longestSilence, now.Sub(s.responseAt)), s.maxUploadTime)
 }
 
 // detectStall returns an error if another node is likely to do better. The limits
 // on progress double with failedSessions, so that a network without a quorum does
 // not receive every request again each second.
 func (s *session) detectStall(now time.Time, failedSessions int) error {
+	now = now.Add(-s.estimateUploadTime(now))
 	if silence := now.Sub(s.responseAt); silence > silenceTimeout<<min(failedSessions/2, maxTimeoutDoublings) {
 		return fmt.Errorf("no response for %v", silence.Round(time.Millisecond))
 	}
@@ -61,7 +79,7 @@ func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoi
 	ctx, cancel := context.WithCancelCause(ctx)
 	now := time.Now()
 	p.mutex.Lock()
-	p.session = &session{cancel: cancel, responseAt: now, resultAt: now, promptAt: now}
+	p.session = &session{cancel: cancel, responseAt: now, resultAt: now, promptAt: now, openedAt: now}
 	p.mutex.Unlock()
 
 	stream, err := p.openNearestStream(ctx, &tasks, candidates)
@@ -72,6 +90,9 @@ func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoi
 	p.handleResponse(stream.endpoint, stream.firstResponse)
 	tasks.Go(func() { cancel(p.sendRequests(ctx, stream.submitStream)) })
 	cancel(p.receiveResponses(stream))
+	if errors.Is(context.Cause(ctx), errRotation) {
+		return errRotation
+	}
 	stream.endpoint.MarkFailed()
 	return stream.endpoint.WrapError(context.Cause(ctx))
 }
@@ -111,7 +132,9 @@ func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	sendableCount := min(len(p.resubmissions)+len(p.submissions), max(int(p.window)-p.submissionCount, 0))
-	if sendableCount+len(p.queries) == 0 {
+	p.moveExcessQueries()
+	queryCount, deferredCount := p.countSendableQueries()
+	if sendableCount+queryCount+deferredCount == 0 {
 		return nil, false
 	}
 	now := time.Now()
@@ -119,14 +142,18 @@ func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore 
 		p.session.responseAt, p.session.resultAt = now, now
 	}
 	message = &cairnv1.SubmitStreamRequest{}
+	// Smaller messages keep the allowance for their upload independent of the backlog.
+	uploadRate := max(maxUploadRate>>(2*p.silentSessions), minTransferRate)
+	byteCount, targetBytes := 0, targetMessageBytes/(maxUploadRate/uploadRate)
 	takeRequests := func(queue []*request, limit int) []*request {
 		count := 0
-		for size := 0; count < min(limit, maxMessageRequests) && size < targetMessageBytes; count++ {
+		for size := 0; count < min(limit, maxMessageRequests) && size < targetBytes; count++ {
 			request := queue[count]
 			p.lastTag++
 			request.tag, request.sentAt = p.lastTag, now
 			p.inFlight[request.tag] = request
-			size += request.appendTo(message)
+			addedBytes := request.appendTo(message)
+			size, byteCount = size+addedBytes, byteCount+addedBytes
 		}
 		clear(queue[:count])
 		hasMore = hasMore || count < limit
@@ -136,8 +163,11 @@ func (p *pipeline) takeMessage() (message *cairnv1.SubmitStreamRequest, hasMore 
 	if !hasMore {
 		p.submissions = takeRequests(p.submissions, sendableCount-len(message.Submissions))
 	}
-	p.queries = takeRequests(p.queries, len(p.queries))
+	p.queries = takeRequests(p.queries, queryCount)
+	remaining := takeRequests(p.deferredQueries, deferredCount)
+	p.deferredQueries, p.deferredCount = remaining, p.deferredCount+len(p.deferredQueries)-len(remaining)
 	p.submissionCount += len(message.Submissions)
+	p.session.maxUploadTime = max(p.session.maxUploadTime, computeTransferTime(byteCount, uploadRate))
 	return message, hasMore
 }
 
@@ -159,6 +189,9 @@ func (p *pipeline) receiveResponses(stream *nodeStream) error {
 func (p *pipeline) handleResponse(endpoint *nodepool.Endpoint, response *cairnv1.SubmitStreamResponse) {
 	now := time.Now()
 	p.mutex.Lock()
+	if len(p.inFlight) > 0 {
+		p.session.longestSilence = max(p.session.longestSilence, now.Sub(p.session.responseAt))
+	}
 	p.session.established, p.session.responseAt = true, now
 	p.session.nodeIdle = time.Duration(response.IdleMs) * time.Millisecond
 	completed := make([]*request, 0, len(response.Results)+len(response.Credits))
@@ -196,10 +229,13 @@ func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *requ
 	request := p.inFlight[tag]
 	if request != nil {
 		p.removeInFlight(request)
+		if now.Sub(request.sentAt) > stalledQueryAge {
+			p.session.lateAnswerCount++
+		}
 		if request.leg == wholeOperation {
 			p.session.latency, p.session.isRefusing = now.Sub(request.sentAt), failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_OVERLOADED
 			if p.session.latency < slowResultLatency {
-				p.session.promptAt = now
+				p.session.promptAt, p.silentSessions = now, 0
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.
 		}
 		query.minToMs = response.Position.TimestampMs + 1
 	}
-	agreed, err := query.findAgreedStatement(ctx)
+	agreed, err := callWithDiscovery(ctx, c, query.findAgreedStatement)
 	switch {
 	case err != nil:
 		return nil, err
@@ -69,7 +69,7 @@ func (q *statementQuery) buildRequest(routing cairnv1.Routing, skipCount int) *c
 
 func (q *statementQuery) streamUnverified(ctx context.Context, visit func([]*cairnv1.StatementRow) error) (period *cairnv1.StatementPeriod, err error) {
 	rowCount := 0
-	err = receiveStream(ctx, q.client, q.partition, StreamOptions{PreferArchives: true}, visit,
+	err = receiveStream(ctx, q.client, q.partition, StreamOptions{PreferArchives: true}, visit, func() uint64 { return uint64(rowCount) },
 		func(ctx context.Context, endpoint *nodepool.Endpoint) (*statementStream, error) {
 			return endpoint.Service.StreamStatement(ctx, q.buildRequest(endpoint.SelectRouting(), rowCount))
 		},
@@ -289,10 +289,11 @@ func (q *statementQuery) streamAgreed(ctx context.Context, pageHashes []Hash, vi
 	candidates := q.client.pool.ListCandidates(q.partition)
 	nodepool.PreferArchives(candidates)
 	index, err := 0, ErrNotHosted
-	for _, endpoint := range candidates {
+	for remaining := candidates; len(remaining) > 0; {
+		endpoint, firstIndex := remaining[0], index
 		var visitErr error
 		_, _, err = q.readPages(ctx, endpoint, q.buildRequest(endpoint.SelectRouting(), index*statementPageRows), func(page []*cairnv1.StatementRow) error {
-			if hashRows(page) != pageHashes[index] {
+			if index == len(pageHashes) || hashRows(page) != pageHashes[index] {
 				return endpoint.WrapError(newProofError("page %d of the statement of chain %d differs from that of other nodes", index, q.chain))
 			}
 			index, visitErr = index+1, visit(page)
@@ -300,6 +301,9 @@ func (q *statementQuery) streamAgreed(ctx context.Context, pageHashes []Hash, vi
 		})
 		if visitErr != nil || err == nil || ctx.Err() != nil {
 			return cmp.Or(visitErr, err)
+		}
+		if remaining = remaining[1:]; index > firstIndex && index < len(pageHashes) {
+			remaining = append(slices.Clip(remaining), endpoint) // It may continue after the others have failed.
 		}
 	}
 	return err

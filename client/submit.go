@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
@@ -159,6 +160,10 @@ func (s *submission) handleResult(validator string, validatorKey PublicKey, answ
 	if s.options.OnSent != nil {
 		s.options.OnSent(s.buildResult())
 	}
+	if answer.Repeated && s.isLargeTransfer() { // For each credit of an earlier attempt, a node may have to search history.
+		s.client.tasks.Go(s.confirmCredits)
+		return
+	}
 	s.queryCredits()
 }
 
@@ -191,15 +196,23 @@ func (s *submission) handleCredit(leg int, credit *cairnv1.CreditResult) {
 }
 
 // confirmCredits asks f+1 validators for credits whose blocks are unavailable, as on an archive
-// that is down. If their state does not show the credits, it repeats the queries.
+// that is down. If neither their state nor, for a large transfer, history shows the credits, it queries them.
 func (s *submission) confirmCredits() {
-	confirmed, err := s.confirmAnswer(true)
-	if err != nil || confirmed.Error != nil {
-		s.queryCredits()
-		return
+	methods := []func() (*cairnv1.SubmitResult, error){func() (*cairnv1.SubmitResult, error) { return s.confirmAnswer(true) }}
+	if s.isLargeTransfer() {
+		methods = append(methods, s.lookUpLegs)
 	}
-	s.answer = confirmed
-	s.reportResult()
+	if s.needsBlockProof() {
+		slices.Reverse(methods)
+	}
+	for _, findAnswer := range methods {
+		if answer, err := findAnswer(); err == nil && (answer.Error == nil || answer.Error.Is(ErrConflict)) {
+			s.answer = answer
+			s.reportResult()
+			return
+		}
+	}
+	s.queryCredits()
 }
 
 // isRejection reports whether a node has answered that the operation had no effect.

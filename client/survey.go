@@ -30,7 +30,7 @@ func (c *Client) findSurveyedHeight(ctx context.Context, partition PartitionID) 
 	for requiredCount := survey.resultCount.Load(); survey.coveredCount.Load() < requiredCount; {
 		_, err := shareFetch(ctx, c, fmt.Sprint("survey ", partition), func(ctx context.Context) (struct{}, error) {
 			resultCount := survey.resultCount.Load()
-			height, err := c.runSurvey(ctx, partition)
+			height, err := callWithDiscovery(ctx, c, func(ctx context.Context) (uint64, error) { return c.runSurvey(ctx, partition) })
 			if err == nil {
 				survey.height.Store(max(survey.height.Load(), height))
 				survey.coveredCount.Store(resultCount)

@@ -9,13 +9,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // maxConcurrentProofs bounds the proofs that one transfer fetches at a time.
 const maxConcurrentProofs = 32
 
-var errProvenConflict = errors.New("the certified block holds another operation with this ID")
+var (
+	errProvenConflict = errors.New("the certified block holds another operation with this ID")
+	errProofTimeout   = errors.New("the download of a proof has timed out")
+)
 
 // verifyAnswer repeats attemptVerification until it succeeds or the caller's context
 // ends, because nodes can fail between a result and its proof.
@@ -62,13 +66,24 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 			return confirmed, err
 		}
 	}
-	deniedAt := &s.client.resultCaches[s.client.network.PartitionOf(s.operation.Chain)].deniedAt
+	cache := &s.client.resultCaches[s.client.network.PartitionOf(s.operation.Chain)]
+	deniedAt := &cache.deniedAt
 	if !isUnknown && time.Since(time.Unix(0, deniedAt.Load())) < deniedProofInterval {
 		return s.confirmAnswer(mayJoinGroup)
 	}
 	isAcceptable := isUnknown && s.answer.Error.Effect == EffectUnknown
 	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
+		isOverloaded := time.Since(time.Unix(0, cache.overloadedAt.Load())) < overloadedProofInterval
+		if confirmed := s.confirmInOverload(isOverloaded); confirmed != nil {
+			return confirmed, nil
+		}
 		err := s.verifyBlocks()
+		if errors.Is(err, errProofTimeout) {
+			cache.overloadedAt.Store(time.Now().UnixNano())
+			if confirmed := s.confirmInOverload(!isOverloaded); confirmed != nil {
+				return confirmed, nil
+			}
+		}
 		if errors.Is(err, errProvenConflict) {
 			return s.describeConflict(s.answer.BlockHeight), nil
 		}
@@ -101,29 +116,67 @@ func (s *submission) confirmExpiry() (*cairnv1.SubmitResult, error) {
 	return nil, nil
 }
 
+// needsBlockProof reports a repetition that the validators may mistake for another operation with its ID, as they can before protocol version 3.
+func (s *submission) needsBlockProof() bool {
+	return s.answer.Repeated && !s.client.LatestEpoch().HasVersion(protocol.Version3)
+}
+
+// confirmInOverload returns the outcome that f+1 validators confirm, or nil. A group costs them
+// two calls for 500 results, where proofs and lookups would cost several calls for each.
+func (s *submission) confirmInOverload(isOverloaded bool) *cairnv1.SubmitResult {
+	if !isOverloaded || s.answer.Error != nil || s.needsBlockProof() {
+		return nil
+	}
+	if confirmed, err := s.confirmAnswer(true); err == nil && confirmed.Error == nil {
+		return confirmed
+	}
+	return nil
+}
+
 func (s *submission) verifyBlocks() error {
 	if s.client.config.TrustNodes {
 		return nil
 	}
-	return s.client.runInSlot(s.ctx, s.client.proofSlots, s.checkProofs)
+	return s.client.runInSlot(s.ctx, s.client.proofSlots, s.estimateProofBytes(), func(ctx context.Context) error {
+		err := s.checkProofs(ctx)
+		if err != nil && !errors.Is(err, errProvenConflict) && ctx.Err() != nil {
+			err = errors.Join(errProofTimeout, err)
+		}
+		return err
+	})
 }
+
+func (s *submission) estimateProofBytes() int { return proofBytesPerOperationByte * len(s.encoded) }
 
 // isBlockPruned reports whether no known node has the operation's block that the answer names.
 func (s *submission) isBlockPruned() bool {
 	return s.answer.BatchHeight > 0 && s.client.pool.IsPruned(s.client.network.PartitionOf(s.operation.Chain), BatchHeight(s.answer.BatchHeight))
 }
 
-// lookUpAnswer answers a submission from history. It returns nil unless a receipt proves that the requested wait has ended.
-func (s *submission) lookUpAnswer() *cairnv1.SubmitResult {
-	var response *cairnv1.GetPaymentResponse
-	err := s.client.runInSlot(s.ctx, s.client.lookupSlots, func(ctx context.Context) (err error) {
-		response, err = s.fetchPayment(ctx)
-		return err
-	})
-	if err != nil || response.Payment == nil {
-		return nil
+// lookUpAnswer answers a submission from history. It returns nil unless a receipt proves that the requested
+// wait has ended or more than the validators know, or f+1 members attest an expiry.
+func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult) {
+	var err error
+	if !s.isLargeTransfer() {
+		err = s.client.runInSlot(s.ctx, s.client.lookupSlots, 0, func(ctx context.Context) error {
+			response, err := s.fetchPayment(ctx)
+			if response.GetPayment() != nil {
+				answer = s.convertPayment(response.Payment)
+			}
+			return err
+		})
 	}
-	return s.convertPayment(response.Payment)
+	// While the validators remember the outcome, a confirmation costs less.
+	if s.answer.Error.Is(ErrOutcomeUnknown) && (s.isLargeTransfer() || errors.Is(err, ErrPermissionDenied) && len(s.operation.Legs) > 0) {
+		if answer, err = s.lookUpLegs(); answer != nil && err != nil {
+			answer.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "not every credit could be proven: %v", err)
+			return answer
+		}
+	}
+	if errors.Is(err, ErrExpired) {
+		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "%v", err)}
+	}
+	return answer
 }
 
 // fetchPayment is getPaymentStatus for the operation. A pruned block can still come from an archive that only the
@@ -143,8 +196,9 @@ func (s *submission) fetchPayment(ctx context.Context) (*cairnv1.GetPaymentRespo
 }
 
 // runInSlot calls run with a timeout that starts once one of slots is free. Without that limit,
-// the results of a backlog would time out together, in every attempt.
-func (c *Client) runInSlot(callerContext context.Context, slots chan struct{}, run func(context.Context) error) error {
+// the results of a backlog would time out together, in every attempt. Until callerContext ends, run also gets
+// the time to transfer byteCount over a slow link.
+func (c *Client) runInSlot(callerContext context.Context, slots chan struct{}, byteCount int, run func(context.Context) error) error {
 	select {
 	case slots <- struct{}{}:
 	case <-callerContext.Done():
@@ -156,14 +210,22 @@ func (c *Client) runInSlot(callerContext context.Context, slots chan struct{}, r
 		}
 	}
 	defer func() { <-slots }()
-	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout)
+	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout+computeTransferTime(byteCount, minTransferRate))
 	defer cancel()
+	extension := time.AfterFunc(metadataTimeout, func() {
+		select {
+		case <-callerContext.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	})
+	defer extension.Stop()
 	return run(ctx)
 }
 
 // checkProofs checks the operation's block and each credit's block against the answer.
 func (s *submission) checkProofs(ctx context.Context) error {
-	if err := s.checkOperationProof(ctx); err != nil || len(s.answer.Credits) == 0 {
+	if err := s.checkOperationProof(ctx, s.answer); err != nil || len(s.answer.Credits) == 0 {
 		return err
 	}
 	var checks errgroup.Group
@@ -174,8 +236,8 @@ func (s *submission) checkProofs(ctx context.Context) error {
 	return cmp.Or(s.checkCreditProof(ctx, 0), checks.Wait())
 }
 
-func (s *submission) checkOperationProof(ctx context.Context) error {
-	answer, operation, networkID := s.answer, s.operation, s.client.network.ID
+func (s *submission) checkOperationProof(ctx context.Context, answer *cairnv1.SubmitResult) error {
+	operation, networkID := s.operation, s.client.network.ID
 	results, err := s.client.fetchResults(ctx, operation.Chain, BlockHeight(answer.BlockHeight), BatchHeight(answer.BatchHeight))
 	if err != nil {
 		return err

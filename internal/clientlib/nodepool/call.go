@@ -35,6 +35,19 @@ var ErrUnconfirmed = errors.New("unconfirmed answer")
 func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) (T, error) {
+	return callHedged(ctx, candidates, hedgeDelay, 1, invoke)
+}
+
+// CallWidely is Call for a cheap request to candidates of which most may be silent. Each hedge starts twice as many as the one before.
+func CallWidely[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
+	invoke func(context.Context, *Endpoint) (T, error),
+) (T, error) {
+	return callHedged(ctx, candidates, hedgeDelay, 2, invoke)
+}
+
+func callHedged[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration, widthFactor int,
+	invoke func(context.Context, *Endpoint) (T, error),
+) (T, error) {
 	type answer struct {
 		index int
 		value T
@@ -53,7 +66,7 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 		archiveFailure error
 		zero           T
 	)
-	started := 0
+	started, width := 0, 1
 	startCall := func() {
 		if index := started; index < len(candidates) {
 			started++
@@ -68,6 +81,10 @@ func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Du
 		select {
 		case <-time.After(delay):
 			delay = min(2*delay, maxHedgeFactor*hedgeDelay)
+			for range width - 1 {
+				startCall()
+			}
+			width = min(widthFactor*width, len(candidates))
 		case result := <-answers:
 			finished++
 			answered[result.index] = true

@@ -86,6 +86,9 @@ type Pool struct {
 	transports transportSet
 	preferred  *protocol.PublicKey
 
+	// changeCount counts the changes of nodes.
+	changeCount atomic.Uint64
+
 	mutex     sync.Mutex
 	nodes     []Node
 	endpoints []*Endpoint
@@ -123,7 +126,11 @@ func (p *Pool) SetNodes(nodes []Node) {
 		p.endpoints[index] = p.NewEndpoint(node)
 	}
 	clear(p.hosts)
+	p.changeCount.Add(1)
 }
+
+// CountChanges returns the number of calls of SetNodes that have changed the nodes.
+func (p *Pool) CountChanges() uint64 { return p.changeCount.Load() }
 
 // ListEndpoints returns every known node in the order given to SetNodes.
 func (p *Pool) ListEndpoints() []*Endpoint {

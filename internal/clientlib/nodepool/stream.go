@@ -10,7 +10,7 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// streamIdleTimeout ends a history stream that carries no message. A healthy node
+// streamIdleTimeout ends a history stream that carries neither a message nor progressBytes. A healthy node
 // sends about one per second even when its partition is idle.
 const streamIdleTimeout = 3 * time.Second
 
@@ -65,7 +65,7 @@ func (s Stream[T]) receiveFrom(ctx context.Context, endpoint *Endpoint) error {
 	defer cancel()
 	watchdog := time.AfterFunc(streamIdleTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := s.Open(ctx, endpoint)
+	stream, err := s.Open(WithProgress(ctx, func() { watchdog.Reset(streamIdleTimeout) }), endpoint)
 	if err != nil {
 		return err
 	}

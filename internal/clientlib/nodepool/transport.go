@@ -32,13 +32,15 @@ func (s *transportSet) getClient(node Node) *http.Client {
 		var protocols http.Protocols
 		protocols.SetHTTP2(true)
 		protocols.SetUnencryptedHTTP2(true)
-		s.clients[target] = s.credentials.NewHTTPClient(&http.Transport{
+		client := s.credentials.NewHTTPClient(&http.Transport{
 			Protocols:           &protocols,
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 			TLSHandshakeTimeout: dialTimeout,
 			DisableCompression:  true,
-			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout},
+			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReadFrameSize: progressBytes},
 		}, node.Address, node.Key)
+		client.Transport = &progressTransport{*client}
+		s.clients[target] = client
 	}
 	return s.clients[target]
 }

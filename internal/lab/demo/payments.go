@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -25,7 +26,7 @@ func (s *scenario) submitPayments(
 	results, failures := make([]client.Result, len(operations)), make([]error, len(operations))
 	var pending sync.WaitGroup
 	for index, operation := range operations {
-		key, err := s.keyring.FindOwnerKey(operation.Chain)
+		key, err := netclient.FindOwnerKey(ctx, s.client, s.keyring, operation.Chain)
 		if err != nil {
 			return 0, err
 		}

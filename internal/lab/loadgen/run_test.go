@@ -202,3 +202,26 @@ func TestReadTrace(t *testing.T) {
 	_, err = readTrace(header + "0,1,2,3,")
 	require.ErrorContains(t, err, "owner of chain 1")
 }
+
+// ownedNetwork reports owner as the owner of every chain.
+type ownedNetwork struct {
+	networkClient
+	owner client.PublicKey
+}
+
+func (n ownedNetwork) GetChain(context.Context, client.ChainID, client.ReadOptions) (*cairnv1.GetChainResponse, error) {
+	return &cairnv1.GetChainResponse{Chain: &cairnv1.Chain{Owner: n.owner.String()}}, nil
+}
+
+func TestSenderSignsWithTheKeyThatOwnsItsChain(t *testing.T) {
+	directory, owner, newer := t.TempDir(), netdir.PrivateKey{1}, netdir.PrivateKey{2}
+	keyring, err := netdir.OpenKeyring(directory)
+	require.NoError(t, err)
+	for _, key := range []netdir.PrivateKey{owner, newer} {
+		require.NoError(t, keyring.AddOwnerKeys(netdir.OwnerKey{Chain: 7, Key: key}))
+	}
+	target := &Target{clients: []networkClient{ownedNetwork{owner: owner.NewSigner().PublicKey()}}, keyring: keyring}
+	signer, err := target.findSigner(7)
+	require.NoError(t, err)
+	require.Equal(t, owner.NewSigner().PublicKey(), signer.PublicKey())
+}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,6 +20,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
+
+// ownerLookupTimeout bounds the read of the owner of a sender for which the keyring has several keys.
+const ownerLookupTimeout = 3 * time.Second
 
 // networkClient is the part of *client.Client that a Run uses.
 type networkClient interface {
@@ -103,12 +107,17 @@ func (t *Target) findSigner(sender client.ChainID) (client.Signer, error) {
 	if signer, cached := t.signers.Load(sender); cached {
 		return signer.(client.Signer), nil
 	}
-	key, err := t.keyring.FindOwnerKey(sender)
-	if err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), ownerLookupTimeout)
+	defer cancel()
+	key, err := netclient.FindOwnerKey(ctx, t.selectClient(sender), t.keyring, sender)
+	if errors.Is(err, netdir.ErrKeyNotFound) {
 		return nil, err
 	}
+	// If the owner cannot be read, the newest key is the likeliest.
 	signer := key.NewSigner()
-	t.signers.Store(sender, signer)
+	if !cairnv1.ConvertError(err).GetRetryable() {
+		t.signers.Store(sender, signer)
+	}
 	return signer, nil
 }
 

@@ -16,6 +16,8 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
+const watchRetryReportInterval = 10 * time.Second
+
 func newChainWatchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "watch (ID | --partition P)",
@@ -42,7 +44,13 @@ func newChainWatchCommand() *cobra.Command {
 			}
 			watched = network.Network().PartitionOf(id)
 		}
-		options := client.StreamOptions{ResumeToken: *cursor, Follow: *follow}
+		var reportedAt time.Time
+		options := client.StreamOptions{ResumeToken: *cursor, Follow: *follow, OnRetry: func(cause error) {
+			if time.Since(reportedAt) >= watchRetryReportInterval {
+				reportedAt = time.Now()
+				printProgress(command, "No node can continue the watch now, so it waits: %v", cause)
+			}
+		}}
 		if height, err := strconv.ParseUint(*cursor, 10, 64); err == nil {
 			options.After, options.ResumeToken = client.BatchHeight(height), ""
 		} else if *cursor == "" && command.Flags().Changed("cursor") {

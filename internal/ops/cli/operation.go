@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -57,23 +58,7 @@ func (c *connection) findOwnerKey(ctx context.Context, chain client.ChainID) (ne
 	if err != nil {
 		return netdir.PrivateKey{}, err
 	}
-	key, err := keyring.FindOwnerKey(chain)
-	if err != nil {
-		return netdir.PrivateKey{}, err
-	}
-	// The newest key is not the owner if the change to it failed.
-	if keys := keyring.ListOwnerKeys(chain); len(keys) > 1 {
-		state, err := c.GetChain(ctx, chain, client.ReadOptions{})
-		if err != nil {
-			return key, fmt.Errorf("find the owner of chain %d: %w", chain, err)
-		}
-		for _, candidate := range keys {
-			if candidate.NewSigner().PublicKey().String() == state.Chain.Owner {
-				key = candidate
-			}
-		}
-	}
-	return key, nil
+	return netclient.FindOwnerKey(ctx, c, keyring, chain)
 }
 
 // applyOperationID gives operation the value of --id, if that flag is set.

@@ -1,0 +1,47 @@
+package nodepool
+
+import (
+	"context"
+	"io"
+	"net/http"
+)
+
+// progressBytes is the amount of a response that counts as progress. It is also the
+// limit on an HTTP/2 frame, of which no part can be read before all has arrived.
+const progressBytes = 16 << 10
+
+type progressKey struct{}
+
+// WithProgress returns a context whose calls invoke report for each progressBytes of a response, in the
+// goroutine that reads it. A timeout that report extends lets a large message pass a slow link.
+func WithProgress(ctx context.Context, report func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, report)
+}
+
+// progressTransport implements WithProgress.
+type progressTransport struct{ client http.Client }
+
+func (t *progressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := t.client.Transport.RoundTrip(request)
+	if report, ok := request.Context().Value(progressKey{}).(func()); ok && err == nil {
+		response.Body = &progressReader{ReadCloser: response.Body, report: report}
+	}
+	return response, err
+}
+
+func (t *progressTransport) CloseIdleConnections() { t.client.CloseIdleConnections() }
+
+type progressReader struct {
+	io.ReadCloser
+	report          func()
+	unreportedBytes int
+}
+
+func (r *progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.ReadCloser.Read(buffer)
+	if r.unreportedBytes += count; r.unreportedBytes >= progressBytes {
+		r.unreportedBytes = 0
+		r.report()
+	}
+	return count, err
+}
