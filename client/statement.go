@@ -111,18 +111,23 @@ func hashRows(rows []*cairnv1.StatementRow) Hash {
 	return Hash(hash.Sum(nil))
 }
 
-// readPages calls visit for each page that endpoint returns for request.
-func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.StreamStatementRequest, visit func([]*cairnv1.StatementRow) error,
+// readPages calls visit for each page that endpoint returns for request. It asks for an attestation if needsAttestation.
+func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.StreamStatementRequest, needsAttestation bool,
+	visit func([]*cairnv1.StatementRow) error,
 ) (period *cairnv1.StatementPeriod, attestation nodepool.Attestation, err error) {
 	var rows []*cairnv1.StatementRow
 	var attested *nodepool.AttestedStream
 	err = nodepool.Stream[cairnv1.StreamStatementResponse]{
 		Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*statementStream, error) {
-			ctx, attested = nodepool.StartAttestedStream(ctx, q.client.network.ID, request)
+			if needsAttestation {
+				ctx, attested = nodepool.StartAttestedStream(ctx, q.client.network.ID, request)
+			}
 			return endpoint.Service.StreamStatement(ctx, request)
 		},
 		Handle: func(response *cairnv1.StreamStatementResponse) error {
-			attested.AddResponse(response)
+			if needsAttestation {
+				attested.AddResponse(response)
+			}
 			if period = cmp.Or(period, response.Period); period != nil {
 				q.toMs.CompareAndSwap(0, max(period.ToMs, q.minToMs))
 				if expected := q.toMs.Load(); period.ToMs != expected {
@@ -137,7 +142,9 @@ func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpo
 			return nil
 		},
 	}.Receive(ctx, []*nodepool.Endpoint{endpoint})
-	attestation = attested.ReadAttestation(err)
+	if needsAttestation {
+		attestation = attested.ReadAttestation(err)
+	}
 	if err == nil && period == nil {
 		err = endpoint.WrapError(newProofError("statement of chain %d has no period", q.chain))
 	}
@@ -154,7 +161,8 @@ func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.End
 	if isProxy {
 		request.Routing = endpoint.SelectRouting()
 	}
-	period, attestation, err := q.readPages(ctx, endpoint, request, func(page []*cairnv1.StatementRow) error {
+	needsAttestation := !isProxy && !c.isConfigured(endpoint.Key)
+	period, attestation, err := q.readPages(ctx, endpoint, request, needsAttestation, func(page []*cairnv1.StatementRow) error {
 		digest.pageHashes, digest.lastPage = append(digest.pageHashes, hashRows(page)), page
 		return nil
 	})
@@ -174,7 +182,7 @@ func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.End
 		return nil, err
 	}
 	digest.period, digest.attester = period, endpoint.Key
-	if !isProxy && !c.isConfigured(endpoint.Key) {
+	if needsAttestation {
 		digest.attester = c.findAttester(ctx, endpoint, attestation, err)
 	}
 	digest.isArchive = isProxy || err == nil && endpoint.Archive && !digest.attester.IsZero() && c.isKnownArchive(ctx, q.partition, digest.attester)
@@ -292,7 +300,7 @@ func (q *statementQuery) streamAgreed(ctx context.Context, pageHashes []Hash, vi
 	for remaining := candidates; len(remaining) > 0; {
 		endpoint, firstIndex := remaining[0], index
 		var visitErr error
-		_, _, err = q.readPages(ctx, endpoint, q.buildRequest(endpoint.SelectRouting(), index*statementPageRows), func(page []*cairnv1.StatementRow) error {
+		_, _, err = q.readPages(ctx, endpoint, q.buildRequest(endpoint.SelectRouting(), index*statementPageRows), false, func(page []*cairnv1.StatementRow) error {
 			if index == len(pageHashes) || hashRows(page) != pageHashes[index] {
 				return endpoint.WrapError(newProofError("page %d of the statement of chain %d differs from that of other nodes", index, q.chain))
 			}
