@@ -52,7 +52,7 @@ func (c *Client) verifyWithEpochs(ctx context.Context, certificate *protocol.Cer
 		}
 	}
 	if header := &certificate.Header; c.verifier.IsBeforeTrustRoot(header.Epoch) {
-		return fmt.Errorf("%w: %w", errBeforeTrustRoot, newProofError("batch %d of partition %d is of epoch %d, before the trusted epoch %d; reading it needs an earlier trust root",
+		return fmt.Errorf("%w: %w", errBeforeTrustRoot, newProofError("batch %d of partition %d: unknown epoch %d, before the trusted epoch %d; reading it needs an earlier trust root",
 			header.Height, header.Partition, header.Epoch, c.verifier.GetTrustRoot().Epoch))
 	}
 	if err := verify(); err != nil {
