@@ -72,6 +72,9 @@ func TestArchiveRebuildsItsHistoryIndex(t *testing.T) {
 	engine, err := storage.OpenPebbleEngine(vfs.Default, indexPath, slog.Default())
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(engine.Write([]storage.Mutation{{Key: []byte{2}, Value: []byte{1}}}), engine.Sync(), engine.Close()))
+	closeMarkers, _ := filepath.Glob(filepath.Join(indexPath, "CLOSED-*")) // That release wrote none.
+	require.Len(t, closeMarkers, 1)
+	require.NoError(t, os.Remove(closeMarkers[0]))
 	require.NoError(t, n.Start(n.NewContext(), archive))
 	requireCompleteIndex()
 	remaining, err := filepath.Glob(filepath.Join(indexPath, "*"))

@@ -138,11 +138,12 @@ func (s *Survey) checkOtherCopies(partition int, key protocol.PublicKey, wiped [
 }
 
 // mayHoldUnhostedLog reports whether a node of key can have a log of partition that its status does not describe.
+// A status without partitions is that of a node that has not opened its data directory.
 func (s *Survey) mayHoldUnhostedLog(partition int, key protocol.PublicKey) bool {
 	return slices.ContainsFunc(s.Nodes, func(report NodeReport) bool {
 		_, hasUnhostedData := report.Status.GetWarningsByKind()[health.WarningUnhostedData]
 		isHosted := slices.ContainsFunc(report.Status.GetPartitions(), func(status *cairnv1.PartitionStatus) bool { return int(status.Partition) == partition })
-		return report.Node.Key == key && !isHosted && (hasUnhostedData || report.Status == nil)
+		return report.Node.Key == key && !isHosted && (hasUnhostedData || len(report.Status.GetPartitions()) == 0)
 	})
 }
 

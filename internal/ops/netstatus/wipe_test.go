@@ -61,14 +61,15 @@ func omitArchive(survey *Survey, reporterCount int) {
 }
 
 func TestWipeKeepsTheLogOfAMovedPartition(t *testing.T) {
-	for _, status := range []*cairnv1.NodeStatus{{WarningsByKind: unhostedWarning}, nil} {
+	otherPartition := []*cairnv1.PartitionStatus{{Partition: 1}}
+	for _, status := range []*cairnv1.NodeStatus{{WarningsByKind: unhostedWarning, Partitions: otherPartition}, {}, nil} {
 		survey := newHealthySurvey(4)
 		key := survey.Nodes[0].Node.Key
 		survey.Nodes = append(survey.Nodes, NodeReport{Node: survey.Nodes[0].Node, Status: status})
 		require.True(t, survey.AssessWipe(key).Safe)
 		getPartition(survey, 4).Log = newIntactLog(50, 100)
 		require.Regexp(t, "no longer hosts.* batches 1-49 ", survey.AssessWipe(key).Reasons)
-		survey.Nodes[5].Status = &cairnv1.NodeStatus{}
+		survey.Nodes[5].Status = &cairnv1.NodeStatus{Partitions: otherPartition}
 		require.True(t, survey.AssessWipe(key).Safe)
 	}
 }
