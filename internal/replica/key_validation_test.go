@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -28,19 +27,20 @@ func TestKeysAreValidatedOnlyAfterTheSignatures(t *testing.T) {
 	require.ErrorIs(t, n.submitOperation(c.signOperation(ownerChange)).Err, ErrInvalidOperation)
 }
 
-func TestOneCallCannotFillASignatureCheckWithCommitteeChanges(t *testing.T) {
+func TestUnsignedCommitteeChangesDoNotDisplaceAnApprovedOne(t *testing.T) {
 	c := launchCluster(t, nil)
 	_, change := c.committee.ProposeSuccessor()
-	change.GovernanceSignatures = nil
-	unsigned := &protocol.Operation{Chain: protocol.AdminChain, ID: c.newTransfer(0, 1, 0).ID, Kind: protocol.OperationChangeCommittee, Change: change}
-	for range 2 {
-		results, checkedCount := c.nodes[0].startOperations(slices.Repeat([]*protocol.Operation{unsigned}, 1000)...), 0
-		c.waitUntil("results", func() bool { return len(results) == 1000 })
-		for _, result := range results {
-			if !errors.Is(result.Err, ErrOverloaded) {
-				checkedCount++
-			}
-		}
-		require.Equal(t, 32, checkedCount)
-	}
+	// Its invalid key shows that the approved change got beyond admission and its signatures.
+	change.Record.Members[0].Key = invalidKey
+	change.GovernanceSignatures = c.committee.ApproveDigest(change.Record.ComputeDigest(c.committee.Network.ID))
+	forgedChange := *change
+	forgedChange.GovernanceSignatures = slices.Repeat(c.committee.ApproveDigest(protocol.Hash{1})[:1], protocol.MaxGovernanceKeys)
+	approved := protocol.Operation{Chain: protocol.AdminChain, ID: c.newTransfer(0, 1, 0).ID, Kind: protocol.OperationChangeCommittee, Change: change}
+	forged := approved
+	forged.Change = &forgedChange
+	const forgedCount = 100
+	results := c.nodes[0].startOperations(append(slices.Repeat([]*protocol.Operation{&forged}, forgedCount), &approved)...)
+	c.waitUntil("results", func() bool { return len(results) == forgedCount+1 })
+	require.ErrorContains(t, results[forgedCount].Err, "not a point")
+	require.ErrorContains(t, results[0].Err, "is not for this committee", "the check ends at the first signature")
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -62,7 +63,7 @@ func (s *signatureStage) verifyRequests(requests []chain.Request) []error {
 
 // verifyCheck is verifyRequests for the mempool's operations. It also validates the keys of those that are authorized.
 func (s *signatureStage) verifyCheck(check *mempool.Check) []error {
-	results := append(s.verifyRequests(check.Requests[:check.FirstSuspect]), s.verifyRequests(check.Requests[check.FirstSuspect:])...)
+	results := append(s.verifyAdmitted(check.Requests[:check.FirstSuspect]), s.verifyAdmitted(check.Requests[check.FirstSuspect:])...)
 	for index := range results {
 		if results[index] != nil {
 			continue
@@ -72,6 +73,47 @@ func (s *signatureStage) verifyCheck(check *mempool.Check) []error {
 		}
 	}
 	return results
+}
+
+// verifyAdmitted is verifyRequests, except that a committee change must first pass checkApprovals.
+func (s *signatureStage) verifyAdmitted(requests []chain.Request) []error {
+	if !slices.ContainsFunc(requests, func(request chain.Request) bool { return request.Operation.Change != nil }) {
+		return s.verifyRequests(requests)
+	}
+	results := make([]error, len(requests))
+	var remaining []chain.Request
+	var indexes []int
+	for index, request := range requests {
+		if change := request.Operation.Change; change != nil {
+			results[index] = s.checkApprovals(change)
+		}
+		if results[index] == nil {
+			remaining, indexes = append(remaining, request), append(indexes, index)
+		}
+	}
+	for position, err := range s.verifyRequests(remaining) {
+		results[indexes[position]] = err
+	}
+	return results
+}
+
+// checkApprovals refuses a change whose first signature under a governance key is invalid, so that a change without an
+// approval costs one signature check, like any other operation. Voters ignore such a signature, and must not call this.
+func (s *signatureStage) checkApprovals(change *protocol.CommitteeChange) error {
+	previous, isKnown := s.verifier.FindEpoch(change.Record.Epoch - 1)
+	if !isKnown {
+		return nil
+	}
+	for _, signed := range change.GovernanceSignatures {
+		if !slices.Contains(previous.GovernanceKeys, signed.Key) {
+			continue
+		}
+		if !previous.SelectScheme(s.verifier.Scheme()).Verify(signed.Key, change.Record.ComputeDigest(s.verifier.Network().ID), signed.Signature) {
+			return fmt.Errorf("%w: %w: the signature of governance key %s is not for this committee", ErrInvalidSignature, protocol.ErrUnauthorized, signed.Key)
+		}
+		break
+	}
+	return nil
 }
 
 // verifyInGroups gives ErrInterrupted for the groups that have not begun when isCanceled is set.

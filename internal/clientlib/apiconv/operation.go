@@ -79,7 +79,8 @@ func DescribeOperation(operation *protocol.Operation) *cairnv1.Operation {
 	return described
 }
 
-// ParseOperation converts an operation from its API form and validates it.
+// ParseOperation converts an operation from its API form and validates its fields. The mempool
+// validates its keys, which is expensive, only after its signatures.
 func ParseOperation(described *cairnv1.Operation) (*protocol.Operation, error) {
 	operation := &protocol.Operation{
 		Chain:     protocol.ChainID(described.Chain),
@@ -124,7 +125,7 @@ func ParseOperation(described *cairnv1.Operation) (*protocol.Operation, error) {
 		}
 		operation.Change = change
 	}
-	if err := operation.Validate(); err != nil {
+	if err := operation.ValidateFields(); err != nil {
 		return nil, err
 	}
 	return operation, checkUnusedFields(operation)

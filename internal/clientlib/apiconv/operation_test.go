@@ -58,6 +58,21 @@ func TestParseOperationNamesTheBadField(t *testing.T) {
 	}
 }
 
+func TestParseOperationLeavesKeysToTheSignatureCheck(t *testing.T) {
+	invalidKey := protocol.PublicKey{2}
+	_, change := protocoltest.NewCommittee(4, 1).ProposeSuccessor()
+	change.Record.Members[0].Key = invalidKey
+	for _, operation := range []*protocol.Operation{
+		{Chain: protocol.AdminChain, Kind: protocol.OperationChangeCommittee, Change: change},
+		{Kind: protocol.OperationChangeOwner, Owner: invalidKey},
+	} {
+		operation.ID = protocol.ComposeOperationID(1000, [16]byte{})
+		require.Error(t, operation.ValidateKeys())
+		_, err := ParseOperation(DescribeOperation(operation))
+		require.NoError(t, err)
+	}
+}
+
 func FuzzParseOperation(f *testing.F) {
 	for _, operation := range listSampleOperations() {
 		encoded, err := proto.Marshal(DescribeOperation(operation))

@@ -96,9 +96,6 @@ func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chain
 	if lead := operation.ID.Timestamp().Sub(now); lead > p.network.OperationTTL/2 {
 		return fmt.Errorf("%w: the timestamp of ID %s is %s ahead of the network's time", ErrInvalidOperation, operation.ID, lead)
 	}
-	if operation.Change != nil && offered.source.committeeChangeCount >= maxCommitteeChanges {
-		return fmt.Errorf("%w: %d committee changes are pending", ErrOverloaded, maxCommitteeChanges)
-	}
 	if p.fillsRestrictedShare(p.usage) && p.config.IsChainBlocked(operation.Chain) {
 		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)
 	}

@@ -1,7 +1,10 @@
 package mempool
 
 import (
+	"encoding/binary"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,4 +40,39 @@ func TestPoolAdmitsOnlyOperationsOfItsPartition(t *testing.T) {
 		}
 	}
 	require.Equal(t, []protocol.PartitionID{committee.Network.PartitionOf(opening.Chain)}, admittingPartitions)
+}
+
+func TestOneCallCannotFillASignatureCheckWithCommitteeChanges(t *testing.T) {
+	pool := newTestPool(t, 16384, 32<<20)
+	_, change := pool.committee.ProposeSuccessor()
+	unsigned := &protocol.Operation{Chain: protocol.AdminChain, ID: pool.newID(), Kind: protocol.OperationChangeCommittee, Change: change}
+	pool.Submit(slices.Repeat([]*protocol.Operation{unsigned}, 1000), func(int, Result) {})
+	for range 2 {
+		require.Len(t, pool.StartCheck(1000).Requests, 32)
+		pool.FinishCheck(slices.Repeat([]error{ErrInvalidSignature}, 32))
+	}
+}
+
+// testPool is an open Pool on emptyLedger, in a network with one partition.
+type testPool struct {
+	*Pool
+	committee *protocoltest.Committee
+	idCount   uint64
+}
+
+func newTestPool(t *testing.T, maxOperations, maxBytes int) *testPool {
+	committee := protocoltest.NewCommittee(4, 1)
+	pool := New(Config{
+		Verifier: committee.NewVerifier(t), MaxOperations: maxOperations, MaxBytes: maxBytes, MaxChannelBacklog: 10_000,
+		Now: protocoltest.GenesisTime.Time, SweepInterval: time.Second, IsChainBlocked: func(protocol.ChainID) bool { return false },
+	})
+	pool.Open(emptyLedger{}, &protocol.Header{Timestamp: protocoltest.GenesisTime})
+	return &testPool{Pool: pool, committee: committee}
+}
+
+func (p *testPool) newID() protocol.OperationID {
+	var entropy [16]byte
+	p.idCount++
+	binary.BigEndian.PutUint64(entropy[8:], p.idCount)
+	return protocol.ComposeOperationID(protocoltest.GenesisTime, entropy)
 }

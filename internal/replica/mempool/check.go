@@ -33,7 +33,7 @@ func (p *Pool) StartCheck(batchLimit int) *Check {
 	var entries, suspects []*entry
 	now, limit := p.config.Now(), min(batchLimit, VerifiedWindowBatches*batchLimit+p.blockedCount-len(p.verified))
 	peerLimit := min(batchLimit, MaxForwardedPeerOperations) + p.blockedCount
-	for idleCount := 0; len(entries)+len(suspects) < limit && idleCount < len(p.sources); idleCount++ {
+	for idleCount, changeCount := 0, 0; len(entries)+len(suspects) < limit && changeCount < maxCommitteeChanges && idleCount < len(p.sources); idleCount++ {
 		p.sourceTurn = (p.sourceTurn + 1) % len(p.sources)
 		next := p.sources[p.sourceTurn]
 		if next != p.clients && p.proposer != p.config.Self && p.checkedPeerCount >= peerLimit {
@@ -50,6 +50,9 @@ func (p *Pool) StartCheck(batchLimit int) *Check {
 		taken.checkTime, idleCount = now, -1
 		if taken.source != p.clients {
 			p.checkedPeerCount++
+		}
+		if taken.Operation.Change != nil {
+			changeCount++
 		}
 		if isSuspect {
 			suspects = append(suspects, taken)

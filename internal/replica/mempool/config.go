@@ -27,7 +27,7 @@ const (
 	forwarderRestriction = time.Minute
 	// maxCensoredOperations bounds the overdue operations that one sweep shows to every member.
 	maxCensoredOperations = 4
-	// maxCommitteeChanges bounds the pending committee changes of one source. Each can need dozens of signature checks.
+	// maxCommitteeChanges bounds the committee changes of one Check. Each that has approvals can need dozens of signature checks.
 	maxCommitteeChanges = 32
 
 	// A chain's share of each queue: its pending operations, and its messages without an ack.

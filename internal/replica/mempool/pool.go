@@ -42,7 +42,7 @@ type Pool struct {
 }
 
 // usage is a number of operations, verified or not, and their size.
-type usage struct{ count, bytes, excessCount, committeeChangeCount int }
+type usage struct{ count, bytes, excessCount int }
 
 // chainUsage is a chain's number of entries, and of the messages that they will send.
 type chainUsage struct{ count, messageCount int }
@@ -198,9 +198,6 @@ func (p *Pool) updateUsage(changed *entry, sign int) {
 		total.count, total.bytes = total.count+sign, total.bytes+size
 		if changed.isExcess {
 			total.excessCount += sign
-		}
-		if changed.Operation.Change != nil {
-			total.committeeChangeCount += sign
 		}
 	}
 	id := changed.Operation.Chain
