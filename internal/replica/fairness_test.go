@@ -65,3 +65,24 @@ func TestBacklogOfOneChainIsBoundedOverAllItsChannels(t *testing.T) {
 	require.NoError(t, results[len(payrolls)].Err)
 	require.Less(t, results[len(payrolls)].Outcome.BatchHeight, results[2].Outcome.BatchHeight, "a payment does not wait for the payrolls before it")
 }
+
+func TestBackpressuredOperationsLeaveTheSignatureChecksToOtherChains(t *testing.T) {
+	const operationCount = 100
+	c := launchCluster(t, func(config *Config) {
+		config.Options.MaxChannelBacklog, config.Options.MaxBatchOperations = 4, 4
+		config.Options.MaintenanceInterval = 200 * time.Millisecond
+	}, withLeaderTerm(time.Minute), func(c *testCluster) {
+		c.committee.Genesis.OperationTTL, c.committee.Genesis.OutcomeRetention = time.Minute, 2*time.Minute
+	})
+	follower := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.self != n.leader.current })]
+	c.holdDelivery(true)
+	results := follower.startOperations(c.newTransfers(operationCount)...)
+	c.RunFor(time.Second)
+	require.Less(t, len(results), operationCount/2)
+	follower.requireResultWithin(500*time.Millisecond, c.newTransfer(2, 3, 0))
+	c.holdDelivery(false)
+	c.waitUntil("results", func() bool { return len(results) == operationCount })
+	for _, result := range results {
+		require.NoError(t, result.Err)
+	}
+}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -91,6 +92,11 @@ func (m *forwardedOperations) AppendTo(buffer []byte) []byte {
 }
 
 func (m *forwardedOperations) Decode(reader *codec.Reader) {
+	// The sender ends a message at maxForwardedBytes. A larger one could decode to hundreds of megabytes.
+	if limit := binary.MaxVarintLen16 + maxForwardedBytes + protocol.MaxOperationBytes; reader.Remaining() > limit {
+		reader.Failf("forwarded operations have %d bytes, expected at most %d", reader.Remaining(), limit)
+		return
+	}
 	m.operations = codec.ReadList[protocol.Operation](reader, maxForwardedOperations)
 }
 

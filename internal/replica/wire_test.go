@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,15 @@ func addMessageSeeds(f *testing.F) {
 	f.Add(encodeMessage(kindEpochRequest, &epochRequest{^protocol.Epoch(0), ^protocol.PartitionID(0)}))
 	f.Add(encodeMessage(kindEpochResponse, &epochResponse{[]protocol.EpochChange{*committee.CertifyChange(change, protocol.ResultApplied)}}))
 	f.Add([]byte{})
+}
+
+func TestForwardedOperationsAreLimitedInBytesBeforeDecoding(t *testing.T) {
+	write := protocol.Operation{Kind: protocol.OperationSetRecord, Value: make([]byte, protocol.MaxRecordValueBytes)}
+	largestCount := (maxForwardedBytes + protocol.MaxOperationBytes) / write.EncodedSize()
+	_, err := decodeMessage(encodeMessage(kindOperations, &forwardedOperations{slices.Repeat([]protocol.Operation{write}, largestCount)}))
+	require.NoError(t, err)
+	_, err = decodeMessage(encodeMessage(kindOperations, &forwardedOperations{slices.Repeat([]protocol.Operation{write}, largestCount+1)}))
+	require.ErrorContains(t, err, "expected at most")
 }
 
 func FuzzDecodeMessage(f *testing.F) {

@@ -6,6 +6,13 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
+// ComputeOutboxLimit returns the number of messages without an ack, over all its channels, at which
+// a chain takes no more work. channelLimit is that number for one channel. Execution ignores both.
+func ComputeOutboxLimit(channelLimit uint64) uint64 {
+	const minLimit, channelCount = 1 << 16, 4
+	return max(minLimit, channelCount*channelLimit)
+}
+
 // OutboxCount returns the number of sent messages that have no ack yet.
 func (c *Chain) OutboxCount() uint64 { return c.roots[MapOutbox].Count() }
 

@@ -1,10 +1,12 @@
 package mempool
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // Submit admits the operations of a client, and calls done once for each. The pool must be open.
@@ -17,7 +19,7 @@ func (p *Pool) Submit(operations []*protocol.Operation, done func(index int, res
 	}
 }
 
-// AddForwarded admits the operations of a peer, and retains them. The pool must be open.
+// AddForwarded admits the operations of a peer, and retains copies of them. The pool must be open.
 func (p *Pool) AddForwarded(peer protocol.PublicKey, operations []protocol.Operation) {
 	from := p.getSource(peer)
 	isRestricted := p.config.Now().Before(from.restrictedUntil)
@@ -47,7 +49,7 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 		return Result{}, false
 	}
 	pending := p.chains[operation.Chain]
-	isExcess := pending.count >= chainShareOperations
+	isExcess := pending.count >= chainShareOperations || pending.bytes >= chainShareBytes
 	if err := p.checkCapacity(from, isExcess); err != nil {
 		return Result{Err: err}, true
 	}
@@ -59,6 +61,14 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 	if err := p.checkAdmission(offered, sender, pending); err != nil {
 		return Result{Err: err}, true
 	}
+	if from != p.clients {
+		// The operation aliases its message, and the other operations of that are not charged to the pool.
+		copied, err := codec.Decode[protocol.Operation](operation.AppendTo(make([]byte, 0, operation.EncodedSize())))
+		if err != nil {
+			return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
+		}
+		offered.Operation = copied
+	}
 	from.enqueueEntry(offered)
 	p.unverified[offered.Digest] = offered
 	p.updateUsage(offered, 1)
@@ -68,8 +78,14 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 // checkCapacity limits clients to half of the pool, so that a leader can take all that they submit to one node.
 // What exceeds the shares of other chains does not count against a chain within its own.
 func (p *Pool) checkCapacity(from *source, isExcess bool) error {
+	count, bytes := from.count, from.bytes
+	if !isExcess {
+		count, bytes = count-from.excessCount, bytes-from.excessBytes
+	}
 	switch {
-	case from.count >= freeSpaceFactor*(p.config.MaxOperations-p.count) || from.bytes >= freeSpaceFactor*(p.config.MaxBytes-p.bytes):
+	case count >= freeSpaceFactor*(p.config.MaxOperations-p.count) || bytes >= freeSpaceFactor*(p.config.MaxBytes-p.bytes),
+		isExcess && (p.excessCount >= p.config.MaxOperations-p.config.MaxOperations/reservedShareDivisor ||
+			p.excessBytes >= p.config.MaxBytes-p.config.MaxBytes/reservedShareDivisor):
 		return ErrOverloaded
 	case from != p.clients:
 		return nil
@@ -108,8 +124,22 @@ func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chain
 			return err
 		}
 	}
-	if limit := max(minChainBacklog, chainBacklogChannels*p.config.MaxChannelBacklog); len(recipients) > 0 && backlog >= limit {
-		return fmt.Errorf("%w: %d from chain %d to all recipients, expected fewer than %d", ErrBackpressure, backlog, operation.Chain, limit)
+	return p.checkBackpressure(sender, recipients, backlog)
+}
+
+// isBackpressured reports whether the certified state makes a leader refuse operation, if it is forwarded now.
+func (p *Pool) isBackpressured(operation *protocol.Operation) bool {
+	sender, err := p.ledger.ReadChainOrPlaceholder(operation.Chain)
+	if err != nil || sender.OutboxCount() < p.config.MaxChannelBacklog {
+		return false
+	}
+	return errors.Is(p.checkBackpressure(sender, appendRecipients(nil, operation, sender), sender.OutboxCount()), ErrBackpressure)
+}
+
+// checkBackpressure applies the fixed limits to a sender that has backlog messages without an ack.
+func (p *Pool) checkBackpressure(sender *chain.Chain, recipients []protocol.ChainID, backlog uint64) error {
+	if limit := chain.ComputeOutboxLimit(p.config.MaxChannelBacklog); len(recipients) > 0 && backlog >= limit {
+		return fmt.Errorf("%w: %d from chain %d to all recipients, expected fewer than %d", ErrBackpressure, backlog, sender.ID(), limit)
 	}
 	if sender.OutboxCount() < p.config.MaxChannelBacklog {
 		return nil
@@ -120,7 +150,7 @@ func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chain
 			return err
 		}
 		if channelBacklog >= p.config.MaxChannelBacklog {
-			return fmt.Errorf("%w: %d from chain %d to chain %d", ErrBackpressure, channelBacklog, operation.Chain, recipient)
+			return fmt.Errorf("%w: %d from chain %d to chain %d", ErrBackpressure, channelBacklog, sender.ID(), recipient)
 		}
 	}
 	return nil

@@ -10,6 +10,8 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
@@ -53,7 +55,7 @@ func TestOneCallCannotFillASignatureCheckWithCommitteeChanges(t *testing.T) {
 	}
 }
 
-// testPool is an open Pool on emptyLedger, in a network with one partition.
+// testPool is an open Pool on accountLedger, in a network with one partition.
 type testPool struct {
 	*Pool
 	committee *protocoltest.Committee
@@ -66,7 +68,7 @@ func newTestPool(t *testing.T, maxOperations, maxBytes int) *testPool {
 		Verifier: committee.NewVerifier(t), MaxOperations: maxOperations, MaxBytes: maxBytes, MaxChannelBacklog: 10_000,
 		Now: protocoltest.GenesisTime.Time, SweepInterval: time.Second, IsChainBlocked: func(protocol.ChainID) bool { return false },
 	})
-	pool.Open(emptyLedger{}, &protocol.Header{Timestamp: protocoltest.GenesisTime})
+	pool.Open(accountLedger{}, &protocol.Header{Timestamp: protocoltest.GenesisTime})
 	return &testPool{Pool: pool, committee: committee}
 }
 
@@ -75,4 +77,62 @@ func (p *testPool) newID() protocol.OperationID {
 	p.idCount++
 	binary.BigEndian.PutUint64(entropy[8:], p.idCount)
 	return protocol.ComposeOperationID(protocoltest.GenesisTime, entropy)
+}
+
+// accountLedger has an account for every ID.
+type accountLedger struct{ emptyLedger }
+
+func (accountLedger) ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error) {
+	if id == protocol.AdminChain {
+		return chain.NewPlaceholder(id, nil), nil
+	}
+	account, _ := chain.NewGenesis(chain.Account{ID: id, Owner: protocoltest.DeriveKey(1), Kind: protocol.ChainAccount}, merkle.Ref{}, nil)
+	return account, nil
+}
+
+func (p *testPool) newTransfer(sender protocol.ChainID, legCount int) *protocol.Operation {
+	return &protocol.Operation{Chain: sender, ID: p.newID(), Kind: protocol.OperationTransfer, Legs: slices.Repeat([]protocol.Leg{{Amount: 1}}, legCount)}
+}
+
+func TestFloodFromManySourcesLeavesSpaceForOtherChains(t *testing.T) {
+	const maxOperations, peerCount = 1024, 39
+	for name, valueBytes := range map[string]int{"count": 0, "bytes": protocol.MaxRecordValueBytes} {
+		t.Run(name, func(t *testing.T) {
+			pool := newTestPool(t, maxOperations, 8<<20)
+			newRecordWrite := func() protocol.Operation {
+				return protocol.Operation{Chain: 1, ID: pool.newID(), Kind: protocol.OperationSetRecord, Key: []byte{1}, Value: make([]byte, valueBytes)}
+			}
+			for range maxOperations / peerCount * 2 {
+				pool.Submit([]*protocol.Operation{new(newRecordWrite()), new(newRecordWrite())}, func(int, Result) {})
+				for peer := range peerCount {
+					pool.AddForwarded(protocol.PublicKey{byte(peer + 1)}, []protocol.Operation{newRecordWrite()})
+				}
+			}
+			floodCount := pool.CountOperations()
+			pool.Submit([]*protocol.Operation{pool.newTransfer(2, 1)}, func(_ int, result Result) { require.NoError(t, result.Err) })
+			pool.AddForwarded(protocol.PublicKey{1}, []protocol.Operation{*pool.newTransfer(3, 1)})
+			require.Equal(t, floodCount+2, pool.CountOperations())
+		})
+	}
+}
+
+func TestForwardedOperationDoesNotRetainItsMessage(t *testing.T) {
+	pool := newTestPool(t, 1024, 8<<20)
+	payload, operations := []byte("reference"), []protocol.Operation{*pool.newTransfer(1, 1)}
+	operations[0].Legs[0].Reference = payload
+	expected := codec.Encode(&operations[0])
+	pool.AddForwarded(protocol.PublicKey{1}, operations)
+	clear(payload)
+	clear(operations)
+	require.Equal(t, expected, codec.Encode(pool.StartCheck(1).Requests[0].Operation))
+}
+
+func TestPoolLimitsTheMemoryOfDecodedLegs(t *testing.T) {
+	const maxBytes, decodedLegBytes = 8 << 20, 56
+	pool := newTestPool(t, 1024, maxBytes)
+	for sender := range protocol.ChainID(100) {
+		pool.AddForwarded(protocol.PublicKey{1}, []protocol.Operation{*pool.newTransfer(sender, protocol.MaxLegs)})
+	}
+	require.Positive(t, pool.CountOperations())
+	require.Less(t, pool.CountOperations()*protocol.MaxLegs*decodedLegBytes, maxBytes)
 }

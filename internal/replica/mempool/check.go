@@ -102,7 +102,7 @@ func (p *Pool) FinishCheck(results []error) {
 		default:
 			delete(p.unverified, checked.Digest)
 			p.verified[checked.Digest], p.queue, added = checked, append(p.queue, checked), append(added, checked)
-			if p.config.IsChainBlocked(checked.Operation.Chain) {
+			if p.config.IsChainBlocked(checked.Operation.Chain) || checked.isExcess && p.isBackpressured(checked.Operation) {
 				p.blockedCount++
 			}
 		}

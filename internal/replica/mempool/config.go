@@ -30,14 +30,13 @@ const (
 	// maxCommitteeChanges bounds the committee changes of one Check. Each that has approvals can need dozens of signature checks.
 	maxCommitteeChanges = 32
 
-	// A chain's share of each queue: its pending operations, and its messages without an ack.
+	// A chain's share of each queue: its pending operations, their size, and its messages without an ack.
 	// What exceeds the share uses only the capacity that other chains leave idle.
 	chainShareOperations = 16
+	chainShareBytes      = 256 << 10
 	chainShareMessages   = protocol.MaxBundleItems
-	// The messages of one chain without an ack, over all its channels and including those of its pending
-	// operations, are limited to chainBacklogChannels full channels, and at least to minChainBacklog.
-	chainBacklogChannels = 4
-	minChainBacklog      = 1 << 16
+	// reservedShareDivisor gives the fraction of the pool that what exceeds the shares leaves free.
+	reservedShareDivisor = 8
 )
 
 // Config connects a Pool to its partition.

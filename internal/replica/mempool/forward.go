@@ -48,16 +48,24 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 		case isOverdue && p.finishIfDecided(waiting):
 		case p.config.IsChainBlocked(waiting.Operation.Chain):
 			p.blockedCount++
+		case (isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation):
+			// The leader drops it until the backlog shrinks. A later sweep then forwards it as lost.
+			p.blockedCount++
+			waiting.backpressureTime = now
 		case isOverdue:
 			overdue = append(overdue, waiting)
 		}
 	}
 	lostCount := min(len(overdue), maxCount)
 	if now.Sub(progressTime) < p.config.SweepInterval {
-		// A busy leader takes operations in order, so it lacks only those that it has passed over.
-		lostCount = sort.Search(lostCount, func(index int) bool { return !overdue[index].checkTime.Before(p.servedTime) })
+		// A busy leader takes operations in order, so it lacks only those that it has passed over or dropped.
+		passedCount := sort.Search(lostCount, func(index int) bool { return !overdue[index].checkTime.Before(p.servedTime) })
+		for lostCount > passedCount && overdue[lostCount-1].backpressureTime.IsZero() {
+			lostCount--
+		}
 	}
 	p.forwardEntries(overdue[:lostCount], p.proposer)
+	overdue = slices.DeleteFunc(overdue, func(waiting *entry) bool { return now.Sub(waiting.backpressureTime) < censorshipTimeout })
 	if len(overdue) == 0 || now.Sub(overdue[0].checkTime) < censorshipTimeout || now.Sub(progressTime) < censorshipTimeout {
 		return time.Time{}
 	}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -32,7 +33,7 @@ type Pool struct {
 	check      *Check
 	// checkedPeerCount is the number of peers' entries whose check has begun.
 	checkedPeerCount int
-	// blockedCount is the number of entries whose chain has no quorum. Each sweep corrects it.
+	// blockedCount is the number of entries whose chain has no quorum, or that wait for backpressure to end. Each sweep corrects it.
 	blockedCount int
 
 	proposer protocol.PublicKey
@@ -42,10 +43,10 @@ type Pool struct {
 }
 
 // usage is a number of operations, verified or not, and their size.
-type usage struct{ count, bytes, excessCount int }
+type usage struct{ count, bytes, excessCount, excessBytes int }
 
-// chainUsage is a chain's number of entries, and of the messages that they will send.
-type chainUsage struct{ count, messageCount int }
+// chainUsage is a chain's number of entries, their size, and the number of messages that they will send.
+type chainUsage struct{ count, bytes, messageCount int }
 
 type entry struct {
 	chain.Request
@@ -56,6 +57,8 @@ type entry struct {
 	arrivalTime  time.Time
 	// checkTime is when the signature check began, after which the entry is forwarded.
 	checkTime time.Time
+	// backpressureTime is the latest sweep that found a limit on undelivered messages in the entry's way.
+	backpressureTime time.Time
 	// isExcess is set if the chain had its share of operations in the pool when the entry arrived.
 	isExcess, isFinished bool
 }
@@ -191,20 +194,25 @@ func (p *Pool) findCopy(request *chain.Request) *entry {
 	return nil
 }
 
+// measureOperation returns about the memory of operation. A leg of 4 bytes decodes to many times that.
+func measureOperation(operation *protocol.Operation) int {
+	return operation.EncodedSize() + len(operation.Legs)*int(unsafe.Sizeof(protocol.Leg{}))
+}
+
 // updateUsage counts changed once more if sign is 1, and once less if it is -1.
 func (p *Pool) updateUsage(changed *entry, sign int) {
-	size := sign * changed.Operation.EncodedSize()
+	size := sign * measureOperation(changed.Operation)
 	for _, total := range [...]*usage{&p.usage, &changed.source.usage} {
 		total.count, total.bytes = total.count+sign, total.bytes+size
 		if changed.isExcess {
-			total.excessCount += sign
+			total.excessCount, total.excessBytes = total.excessCount+sign, total.excessBytes+size
 		}
 	}
 	id := changed.Operation.Chain
 	if previous := p.chains[id]; previous.count+sign == 0 {
 		delete(p.chains, id)
 	} else {
-		p.chains[id] = chainUsage{previous.count + sign, previous.messageCount + sign*changed.messageCount}
+		p.chains[id] = chainUsage{previous.count + sign, previous.bytes + size, previous.messageCount + sign*changed.messageCount}
 	}
 }
 
