@@ -1066,6 +1066,15 @@ components:
           title: credit_sequence
           format: int64
           description: An upper bound on the credit's sequence number, if the chain has sent it.
+        subscriberBacklog:
+          type:
+            - integer
+            - string
+          title: subscriber_backlog
+          format: int64
+          description: |-
+            For a relay, and a query with recipient but no operation_id: the largest
+             number of unacknowledged messages to one of its subscribers.
       title: ChannelState
       additionalProperties: false
       description: ChannelState answers one ChannelQuery.

@@ -91,7 +91,7 @@ func (r *Replica) startDelivery() {
 	r.mempool.Open(r.ledger, &applied.Header)
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
-		Send: r.sendDeliveryMessage, IsChainBlocked: r.machine.IsChainBlocked,
+		Send: r.sendDeliveryMessage, IsChainBlocked: r.machine.IsChainBlocked, MaxChannelBacklog: r.options.MaxChannelBacklog,
 		ReadBatch: r.ReadBatch, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
 	}, applied, r.ledger.ListSenders())
 	r.enterStage(stageParticipating)

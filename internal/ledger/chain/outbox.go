@@ -13,6 +13,15 @@ func ComputeOutboxLimit(channelLimit uint64) uint64 {
 	return max(minLimit, channelCount*channelLimit)
 }
 
+// RelayShare is the number of one payer's credits that a congested relay still forwards at a time.
+const RelayShare = 16
+
+// ComputeRelayCongestionLimit returns the size of its outbox from which a relay is congested.
+// The rest, up to ComputeOutboxLimit, is for the payers within RelayShare.
+func ComputeRelayCongestionLimit(channelLimit uint64) uint64 {
+	return ComputeOutboxLimit(channelLimit) / 4 * 3
+}
+
 // OutboxCount returns the number of sent messages that have no ack yet.
 func (c *Chain) OutboxCount() uint64 { return c.roots[MapOutbox].Count() }
 
@@ -76,6 +85,18 @@ func (c *Chain) CountBacklog(recipient protocol.ChainID) (uint64, error) {
 		return 0, err
 	}
 	return uint64(channel.Sent - oldest + 1), nil
+}
+
+// CountSubscriberBacklog returns the largest CountBacklog of a subscriber.
+func (c *Chain) CountSubscriberBacklog() (largest uint64, err error) {
+	for _, subscriber := range c.State().Subscribers {
+		backlog, err := c.CountBacklog(subscriber)
+		if err != nil {
+			return 0, err
+		}
+		largest = max(largest, backlog)
+	}
+	return largest, nil
 }
 
 // CountUnfinishedBlocks returns the number of blocks that have outbox entries. It

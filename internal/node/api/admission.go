@@ -2,9 +2,11 @@ package api
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -74,12 +76,20 @@ func (c *recipientCache) listLookups(network *protocol.Network, entry *submissio
 			lookups = append(lookups, &channelLookup{query: &cairnv1.ChannelQuery{Chain: uint64(id), Recipient: recipient}})
 		}
 	}
+	// A large transfer can congest a relay by itself, so the next one must not rely on the cache.
+	var checkedRelays map[protocol.ChainID]bool
+	if len(entry.operation.Legs) > chain.RelayShare {
+		checkedRelays = map[protocol.ChainID]bool{}
+	}
 	for _, leg := range entry.operation.Legs {
 		if !entry.request.SkipRecipientCheck && !c.opened[leg.Recipient] {
 			add(leg.Recipient, nil)
 		}
-		if leg.HasVia && now.After(c.uncongestedUntil[leg.Via]) {
+		if leg.HasVia && (now.After(c.uncongestedUntil[leg.Via]) || checkedRelays != nil && !checkedRelays[leg.Via]) {
 			add(leg.Via, new(uint64(leg.Recipient)))
+			if checkedRelays != nil {
+				checkedRelays[leg.Via] = true
+			}
 		}
 	}
 	return lookups
@@ -96,7 +106,7 @@ func (s *Server) runAdmissionChecks(ctx context.Context, p *partition, checks []
 	var admitted []*submission
 	refusals := map[*submission]*cairnv1.Error{}
 	for _, check := range checks {
-		if failure := check.findRefusal(s.config.Limits.RelayBacklog); failure != nil {
+		if failure := check.findRefusal(s.config.Limits.RelayBacklog, s.recipients.hasUnknownRelayedRecipient(check.submission.operation)); failure != nil {
 			refusals[check.submission] = failure
 		} else {
 			admitted = append(admitted, check.submission)
@@ -146,14 +156,36 @@ func (c *recipientCache) recordLookups(network *protocol.Network, lookups []*cha
 		}
 		evictIfFull(c.opened, maxCachedChains)
 		c.opened[id] = true
-		if state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY && (backlogLimit == 0 || state.OutboxMessages < backlogLimit) {
+		if backlogLimit > 0 && state.OutboxMessages >= backlogLimit {
+			delete(c.uncongestedUntil, id)
+		} else if state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY {
 			evictIfFull(c.uncongestedUntil, maxCachedChains)
 			c.uncongestedUntil[id] = now.Add(relayCheckInterval)
 		}
 	}
 }
 
-func (c admissionCheck) findRefusal(backlogLimit uint64) *cairnv1.Error {
+// hasUnknownRelayedRecipient reports whether a leg through a relay may create a placeholder.
+func (c *recipientCache) hasUnknownRelayedRecipient(operation *protocol.Operation) bool {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.ContainsFunc(operation.Legs, func(leg protocol.Leg) bool { return leg.HasVia && !c.opened[leg.Recipient] })
+}
+
+// findOutboxLimit returns the size of a relay's outbox at which it takes no transfer with legCount legs. A payer is
+// charged for a placeholder only by its refund, and the relay's ack has emptied the payer's own outbox before that.
+func findOutboxLimit(backlogLimit uint64, legCount int, mayCreatePlaceholders bool) uint64 {
+	switch {
+	case legCount > 1 && mayCreatePlaceholders:
+		return protocol.MaxLegs
+	case legCount > chain.RelayShare:
+		return chain.ComputeRelayCongestionLimit(backlogLimit)
+	}
+	return chain.ComputeOutboxLimit(backlogLimit)
+}
+
+func (c admissionCheck) findRefusal(backlogLimit uint64, mayCreatePlaceholders bool) *cairnv1.Error {
+	outboxLimit := findOutboxLimit(backlogLimit, len(c.submission.operation.Legs), mayCreatePlaceholders)
 	for _, lookup := range c.lookups {
 		id, state, isRelay := lookup.query.Chain, lookup.state, lookup.query.Recipient != nil
 		switch {
@@ -161,6 +193,12 @@ func (c admissionCheck) findRefusal(backlogLimit uint64) *cairnv1.Error {
 		case isRelay && backlogLimit > 0 && state.Backlog >= backlogLimit:
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
 				"relay %d has %d undelivered messages for chain %d; the limit is %d", id, state.Backlog, *lookup.query.Recipient, backlogLimit)
+		case isRelay && backlogLimit > 0 && state.SubscriberBacklog >= backlogLimit:
+			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
+				"relay %d has %d undelivered events for one of its subscribers; the limit is %d", id, state.SubscriberBacklog, backlogLimit)
+		case isRelay && state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY && state.OutboxMessages >= outboxLimit:
+			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
+				"relay %d has %d undelivered messages; the limit for this transfer is %d", id, state.OutboxMessages, outboxLimit)
 		case c.submission.request.SkipRecipientCheck:
 		case isRelay && state.Kind != cairnv1.ChainKind_CHAIN_KIND_RELAY:
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT, "via chain %d is not a relay", id)

@@ -188,12 +188,17 @@ func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannel
 	states := make([]*cairnv1.ChannelState, len(request.Queries))
 	for chainIndex, id := range ids {
 		current, loadErr := loadChainOrPlaceholder(id, &handles[chainIndex])
+		countSubscriberBacklog := sync.OnceValues(func() (uint64, error) { return current.CountSubscriberBacklog() })
 		for _, index := range queryIndexes[id] {
 			if err := ctx.Err(); err != nil {
 				return nil, err
 			}
+			query := request.Queries[index]
 			if err = loadErr; err == nil {
-				states[index], err = describeChannels(current, request.Queries[index])
+				states[index], err = describeChannels(current, query)
+			}
+			if err == nil && current.State().Kind == protocol.ChainRelay && query.Recipient != nil && len(query.OperationId) == 0 {
+				states[index].SubscriberBacklog, err = countSubscriberBacklog()
 			}
 			if err != nil {
 				states[index] = &cairnv1.ChannelState{Error: convertError(err)}

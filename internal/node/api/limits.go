@@ -104,7 +104,7 @@ type Limits struct {
 	// Exempt lists clients without rate limits, such as the nodes that forward requests.
 	Exempt []netip.Prefix
 	// RelayBacklog is the number of undelivered messages from a relay to one
-	// recipient at which further payments on that route are refused.
+	// recipient or subscriber at which payments that would add another are refused.
 	RelayBacklog uint64
 }
 

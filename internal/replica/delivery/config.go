@@ -110,6 +110,8 @@ type Config struct {
 	Send func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
 	// IsChainBlocked reports that too few validators run a chain for a quorum.
 	IsChainBlocked func(protocol.ChainID) bool
+	// MaxChannelBacklog determines when a relay is congested. See chain.ComputeRelayCongestionLimit.
+	MaxChannelBacklog uint64
 	// ReadBatch reads the log. It is called outside the loop.
 	ReadBatch func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)
 	Logger    *slog.Logger

@@ -45,6 +45,7 @@ type selector struct {
 	skip      func(protocol.ChainID) bool
 	next      *protocol.Header
 	positions map[channelID]channelPosition
+	relays    relayPacer
 	// weight and proofBytes are those of the batch so far.
 	weight, proofBytes int
 	hasNewSkip         bool
@@ -154,7 +155,7 @@ func (b *selector) isSkipped(recipient protocol.ChainID) bool {
 
 func (b *selector) addAllMessages(entry *inboxEntry) {
 	for index := range entry.content.Messages {
-		if message := &entry.content.Messages[index]; !b.isSkipped(message.Recipient) {
+		if message := &entry.content.Messages[index]; !b.isSkipped(message.Recipient) && b.relays.admitMessage(b.service, message) {
 			b.Messages = append(b.Messages, *message)
 			b.consumableCount++
 		}
@@ -175,6 +176,9 @@ func (b *selector) addNextMessages(entry *inboxEntry) {
 		switch {
 		case !position.isAvailable:
 		case message.Sequence == position.selected+1:
+			if !b.relays.admitMessage(b.service, message) {
+				break
+			}
 			position.selected, position.isAckEmitted = message.Sequence, true
 			b.Messages = append(b.Messages, *message)
 			b.consumableCount++

@@ -89,7 +89,7 @@ func (s *Service) drawMessage(batches []*pendingBatch) protocol.Ack {
 
 func (s *Service) handleOverdueReport(report *overdueNotice) {
 	incoming := &s.watches[report.partition].incoming
-	if s.config.IsChainBlocked(report.identity.Recipient) {
+	if s.config.IsChainBlocked(report.identity.Recipient) || s.isRelayCongested(s.readRelayLoad(report.identity.Recipient)) {
 		*incoming = expectation{}
 		s.sendMessage(s.config.Self, report.partition, kindRecipientBlocked, &overdueNotice{s.config.Partition, report.identity})
 		return

@@ -1057,8 +1057,11 @@ type ChannelState struct {
 	Backlog uint64 `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	// An upper bound on the credit's sequence number, if the chain has sent it.
 	CreditSequence uint64 `protobuf:"varint,8,opt,name=credit_sequence,json=creditSequence,proto3" json:"credit_sequence,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a relay, and a query with recipient but no operation_id: the largest
+	// number of unacknowledged messages to one of its subscribers.
+	SubscriberBacklog uint64 `protobuf:"varint,9,opt,name=subscriber_backlog,json=subscriberBacklog,proto3" json:"subscriber_backlog,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChannelState) Reset() {
@@ -1143,6 +1146,13 @@ func (x *ChannelState) GetBacklog() uint64 {
 func (x *ChannelState) GetCreditSequence() uint64 {
 	if x != nil {
 		return x.CreditSequence
+	}
+	return 0
+}
+
+func (x *ChannelState) GetSubscriberBacklog() uint64 {
+	if x != nil {
+		return x.SubscriberBacklog
 	}
 	return 0
 }
@@ -1576,7 +1586,7 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x03leg\x18\x06 \x01(\rR\x03legB\t\n" +
 	"\a_senderB\f\n" +
 	"\n" +
-	"_recipient\"\xa0\x02\n" +
+	"_recipient\"\xcf\x02\n" +
 	"\fChannelState\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12$\n" +
@@ -1585,7 +1595,8 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\breceived\x18\x05 \x01(\x04R\breceived\x12\x12\n" +
 	"\x04sent\x18\x06 \x01(\x04R\x04sent\x12\x18\n" +
 	"\abacklog\x18\a \x01(\x04R\abacklog\x12'\n" +
-	"\x0fcredit_sequence\x18\b \x01(\x04R\x0ecreditSequence\"\x95\x01\n" +
+	"\x0fcredit_sequence\x18\b \x01(\x04R\x0ecreditSequence\x12-\n" +
+	"\x12subscriber_backlog\x18\t \x01(\x04R\x11subscriberBacklog\"\x95\x01\n" +
 	"\x12GetChannelsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.cairn.v1.ChannelQueryR\aqueries\x12/\n" +

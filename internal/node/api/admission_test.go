@@ -1,0 +1,49 @@
+package api
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func TestRelayRefusesTransfersByWhatItHasToSend(t *testing.T) {
+	const channelLimit, openedID, unknownID, viaID = 10_000, 1, 2, 3
+	network := protocoltest.NewCommittee(4, 1).Network
+	for name, test := range map[string]struct {
+		outboxCount, subscriberBacklog uint64
+		recipient                      protocol.ChainID
+		legCount                       int
+		isRefused                      bool
+	}{
+		"stopped subscriber":              {channelLimit, channelLimit, openedID, 1, true},
+		"payroll beside a full channel":   {channelLimit, 0, openedID, 1000, false},
+		"payroll to unknown recipients":   {channelLimit, 0, unknownID, 1000, true},
+		"payment to an unknown recipient": {channelLimit, 0, unknownID, 1, false},
+		"payroll to a congested relay":    {50_000, 0, openedID, 1000, true},
+		"payment to a congested relay":    {50_000, 0, openedID, 1, false},
+		"payment to a full relay":         {1 << 16, 0, openedID, 1, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cache, now := newRecipientCache(), time.Now()
+			cache.opened[openedID] = true
+			if test.legCount > 1 {
+				cache.uncongestedUntil[viaID] = now.Add(relayCheckInterval)
+			}
+			legs := slices.Repeat([]protocol.Leg{{Recipient: test.recipient, HasVia: true, Via: viaID}}, test.legCount)
+			entry := &submission{request: &cairnv1.Submission{SkipRecipientCheck: true}, operation: &protocol.Operation{Legs: legs}}
+			check := admissionCheck{entry, cache.listLookups(network, entry, now)}
+			require.Len(t, check.lookups, 1)
+			check.lookups[0].state = &cairnv1.ChannelState{
+				Kind: cairnv1.ChainKind_CHAIN_KIND_RELAY, OutboxMessages: test.outboxCount, SubscriberBacklog: test.subscriberBacklog,
+			}
+			failure := check.findRefusal(channelLimit, cache.hasUnknownRelayedRecipient(entry.operation))
+			require.Equal(t, test.isRefused, failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE)
+		})
+	}
+}
