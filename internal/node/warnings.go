@@ -90,7 +90,8 @@ func (n *node) updateWarnings() {
 	if set == nil {
 		return
 	}
-	if err := set.directory.Store.Err(); err != nil {
+	// A corruption that arose since the maintenance checked for one is repaired in the next interval.
+	if err := set.directory.Store.Err(); err != nil && n.findRepairableCorruption() == nil {
 		n.warnings.setWarning(warningStorage, fmt.Errorf("every chain is stopped until restart: %w", err))
 	}
 	if err := set.directory.AllocateReserve(); err != nil {
