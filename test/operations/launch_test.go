@@ -89,7 +89,12 @@ func TestNetworkLaunchesFromSeparateDirectories(t *testing.T) {
 			return err == nil && status.Ready
 		})
 	}
-	require.NotContains(t, requireSuccess(t, "doctor --config", filepath.Join(f.directories[0], "config.toml")), "fix:")
+	// The first batches can precede the last member's votes, and the lost margin is reported for a while.
+	waitUntil(t, func() bool {
+		report := requireSuccess(t, "doctor --config", filepath.Join(f.directories[0], "config.toml"))
+		require.Equal(t, strings.Count(report, "No durability margin"), strings.Count(report, "fix:"), report)
+		return !strings.Contains(report, "fix:")
+	})
 	_, err := admin.Client{Address: f.addresses[0].Admin}.GetFaults(t.Context())
 	require.ErrorContains(t, err, "fault injection is disabled")
 

@@ -3,12 +3,15 @@ package operations
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -40,13 +43,37 @@ func waitForLogText(t *testing.T, node localnet.Node, expected string) {
 	})
 }
 
+// killAfterArchiveHasEveryBatch first ends the quorum. A batch that only the validators had logged would need a resume statement.
+func killAfterArchiveHasEveryBatch(t *testing.T, network *harness.Network) {
+	validators := network.ListValidatorNodes()
+	require.NoError(t, network.UpdateFaults(network.NewContext(), validators, func(settings *fault.Settings) {
+		for _, node := range validators {
+			settings.CutPeers = append(settings.CutPeers, node.Key)
+		}
+	}))
+	for _, node := range validators {
+		waitForReason(t, node, "stale")
+	}
+	waitUntil(t, func() bool {
+		archive, err := network.ListArchiveNodes()[0].Admin().GetStatus(t.Context())
+		return err == nil && !slices.ContainsFunc(validators, func(node localnet.Node) bool {
+			status, err := node.Admin().GetStatus(t.Context())
+			return err != nil || !slices.EqualFunc(archive.Partitions, status.Partitions, func(archived, logged admin.PartitionStatus) bool {
+				return archived.Height >= logged.Height
+			})
+		})
+	})
+	require.NoError(t, network.Kill(network.NewContext(), network.ListNodes()))
+	require.NoError(t, network.Reconnect(network.NewContext(), validators))
+}
+
 func TestValidatorsRestoredFromBackupsWaitForTheArchive(t *testing.T) {
 	t.Parallel()
 	network := launchWithArchives(t, 1)
 	validators := network.ListValidatorNodes()
 	require.NoError(t, network.BackUp(network.NewContext(), validators))
 	settlePayment(t, network)
-	require.NoError(t, network.Kill(network.NewContext(), network.ListNodes()))
+	killAfterArchiveHasEveryBatch(t, network)
 
 	require.NoError(t, network.RollBack(network.NewContext(), validators))
 	for _, node := range validators {
