@@ -120,7 +120,7 @@ func (c *Client) identifyAttester(ctx context.Context, attestation nodepool.Atte
 	}
 }
 
-// findVersion1Attester returns the key under which an unsigned chain state of endpoint counts, or zero. Nodes that know
+// findVersion1Attester returns the key under which an unsigned answer of endpoint counts, or zero. Nodes that know
 // only protocol version 1 attest nothing. Discovery is not authenticated, so the caller must have configured the key.
 func (c *Client) findVersion1Attester(endpoint *nodepool.Endpoint) PublicKey {
 	if c.LatestEpoch().HasVersion(protocol.Version2) || !c.isConfigured(endpoint.Key) {

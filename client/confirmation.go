@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -200,7 +201,7 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 		request.Submissions = append(request.Submissions, repeated.submission)
 	}
 	response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.Submit)
-	isAuthentic := attester == endpoint.Key
+	isAuthentic := cmp.Or(attester, c.findVersion1Attester(endpoint)) == endpoint.Key
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
 		return nil, err // The request was not sent.
 	}

@@ -82,6 +82,9 @@ type StreamOptions struct {
 	PreferArchives bool
 	// OnRetry, if not nil, receives the cause whenever a stream with Follow has failed on every node and waits for one.
 	OnRetry func(error)
+
+	// checkError, if not nil, replaces the result of each node's stream.
+	checkError func(error) error
 }
 
 func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) (apiconv.Cursor, error) {
@@ -200,6 +203,18 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 	if err != nil {
 		return err
 	}
+	// One node may lag behind the opening of the chain, or deny it falsely.
+	options.checkError = func(err error) error {
+		if !cairnv1.ConvertError(err).Is(ErrUnknownChain) || options.Validator != nil {
+			return err
+		}
+		state, readErr := c.GetChain(ctx, id, ReadOptions{})
+		if readErr != nil {
+			return readErr
+		}
+		minHeight = max(minHeight, state.Position.GetBatchHeight())
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "it denies chain %d, which exists at batch %d", id, minHeight)
+	}
 	// unchecked is the current node, until its history is known to continue that of cursor.
 	var unchecked *nodepool.Endpoint
 	return receiveStream(ctx, c, partition, options, visit, func() uint64 { return cursor.Height },
@@ -304,6 +319,9 @@ func receiveStream[Response, T any](ctx context.Context, c *Client, partition Pa
 	}}
 	failures := map[*nodepool.Endpoint]error{}
 	stream.CheckError = func(endpoint *nodepool.Endpoint, err error) error {
+		if options.checkError != nil {
+			err = options.checkError(err)
+		}
 		failures[endpoint] = err
 		return err
 	}
@@ -317,7 +335,7 @@ func receiveStream[Response, T any](ctx context.Context, c *Client, partition Pa
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
-		case !mayNeedOtherNodes(err):
+		case !mayNeedOtherNodes(err) && !errors.Is(err, ErrUnauthenticated):
 			return err
 		case getCursor() != cursor: // The failures may be older than that progress.
 			hasNewNodes = false

@@ -74,6 +74,8 @@ const (
 	minStatementSources = 2
 	// statementPageRows is the number of a statement's rows under one hash.
 	statementPageRows = 1000
+	// periodEndTimeout bounds the wait for a certificate of the end that a node proposes for a statement.
+	periodEndTimeout = 3 * time.Second
 	// statementHedgeDelay applies to a node that keeps sending. A silent one fails much earlier.
 	statementHedgeDelay = 10 * time.Second
 )

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -129,7 +130,9 @@ func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpo
 				attested.AddResponse(response)
 			}
 			if period = cmp.Or(period, response.Period); period != nil {
-				q.toMs.CompareAndSwap(0, max(period.ToMs, q.minToMs))
+				if err := q.selectEnd(ctx, endpoint, period.ToMs); err != nil {
+					return err
+				}
 				if expected := q.toMs.Load(); period.ToMs != expected {
 					return fmt.Errorf("%w: %w", nodepool.ErrUnconfirmed, newProofError("statement of chain %d ends at %d ms, expected %d", q.chain, period.ToMs, expected))
 				}
@@ -154,6 +157,29 @@ func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpo
 	return period, attestation, visit(rows)
 }
 
+// selectEnd ends an open period at toMs, which endpoint proposes, unless another node has
+// chosen the end. The others would refuse or await a future one, so it needs a certificate.
+func (q *statementQuery) selectEnd(ctx context.Context, endpoint *nodepool.Endpoint, toMs int64) error {
+	ctx, cancel := context.WithTimeout(ctx, periodEndTimeout)
+	defer cancel()
+	err := async.PollUntil(ctx, minRetryDelay, func() (bool, error) {
+		if q.toMs.Load() != 0 || toMs <= q.minToMs {
+			return true, nil
+		}
+		options := q.client.buildReadOptions(endpoint, ReadOptions{AllowStale: true})
+		response, err := endpoint.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(q.partition), Options: options})
+		if err == nil {
+			_, err = q.client.verifyPosition(ctx, response.Position, q.partition, 0)
+		}
+		return err == nil && response.Position.TimestampMs+1 >= toMs, err
+	})
+	if err != nil {
+		return newProofError("statement of chain %d ends at %d ms, for which the node shows no certificate: %v", q.chain, toMs, err)
+	}
+	q.toMs.CompareAndSwap(0, max(toMs, q.minToMs))
+	return nil
+}
+
 func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.Endpoint) (*statementDigest, error) {
 	c, digest := q.client, &statementDigest{source: endpoint}
 	request := q.buildRequest(cairnv1.Routing_ROUTING_LOCAL, 0) // A node must attest only its own history.
@@ -166,7 +192,7 @@ func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.End
 		digest.pageHashes, digest.lastPage = append(digest.pageHashes, hashRows(page)), page
 		return nil
 	})
-	if request.ToMs == 0 && period != nil && period.ToMs != q.toMs.Load() {
+	if toMs := q.toMs.Load(); request.ToMs == 0 && toMs != 0 && period != nil && period.ToMs != toMs {
 		return q.fetchDigest(ctx, endpoint) // Another node has chosen the end.
 	}
 	switch failure := cairnv1.ConvertError(err); {

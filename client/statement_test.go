@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -110,4 +112,46 @@ func TestDeadArchiveDoesNotHideTheRefusalOfAStatement(t *testing.T) {
 			require.Equal(t, reason, cairnv1.ConvertError(err).GetReason(), err)
 		}
 	}
+}
+
+// openPeriodNode proposes endMs for an open period, refuses any later end, and is at a batch of time 0.
+type openPeriodNode struct {
+	statementNode
+	distant distantNode
+	endMs   int64
+	// ready delays its statement until it is closed.
+	ready chan struct{}
+	// onProposal is called when the client checks the proposed end.
+	onProposal func()
+}
+
+func (n *openPeriodNode) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	if request.Options.AllowStale {
+		n.onProposal()
+	}
+	return n.distant.GetChannels(ctx, request)
+}
+
+func (n *openPeriodNode) StreamStatement(ctx context.Context, request *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	<-n.ready
+	if request.ToMs = cmp.Or(request.ToMs, n.endMs); request.ToMs > n.endMs {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST, "the period has not ended").BuildStatus()
+	}
+	return n.statementNode.StreamStatement(ctx, request, stream)
+}
+
+func TestOneNodeCannotChooseAFutureEndOfAStatement(t *testing.T) {
+	honest := &openPeriodNode{endMs: 1, ready: make(chan struct{}), onProposal: func() {}}
+	faulty := &openPeriodNode{endMs: 3_600_000, ready: make(chan struct{}), onProposal: sync.OnceFunc(func() { close(honest.ready) })}
+	close(faulty.ready)
+	defer time.AfterFunc(time.Second, faulty.onProposal).Stop()
+	config := newScriptedConfig(t, honest)
+	addScriptedMember(t, &config, honest)
+	addScriptedMember(t, &config, faulty)
+	config.Genesis.Committee.Members, config.Nodes[4].Archive, config.TrustNodes = config.Genesis.Committee.Members[:4], true, false
+	partition := &busyPartition{committee: newScriptedCommittee(config.Genesis), roundStarts: map[uint64]uint64{}}
+	honest.distant, faulty.distant = distantNode{partition: partition, delayBatches: 1}, distantNode{partition: partition, delayBatches: 1}
+	period, err := newTestClient(t, config).StreamStatement(t.Context(), 1, time.Time{}, time.Time{}, func([]*cairnv1.StatementRow) error { return nil })
+	require.NoError(t, err)
+	require.EqualValues(t, 1, period.ToMs)
 }

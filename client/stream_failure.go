@@ -19,9 +19,9 @@ var errBeforeTrustRoot = errors.New("certificate precedes the trust root")
 // explainStreamFailures returns the error of a stream that has failed on every node with failures, of which
 // err is the one that nodepool selected. The result is retryable only if waiting for some node can help.
 func (c *Client) explainStreamFailures(ctx context.Context, failures map[*nodepool.Endpoint]error, err error) error {
-	var pruned, unverifiable error
+	var pruned, unverifiable, unauthenticated error
 	var failedNodes []*nodepool.Endpoint
-	unverifiableSources := map[nodepool.Identity]bool{}
+	unverifiableSources, refusingSources := map[nodepool.Identity]bool{}, map[nodepool.Identity]bool{}
 	for endpoint, failure := range failures {
 		switch cause := cairnv1.ConvertError(failure); {
 		case cause.Is(ErrPruned):
@@ -30,12 +30,20 @@ func (c *Client) explainStreamFailures(ctx context.Context, failures map[*nodepo
 			final := proto.CloneOf(cause)
 			final.Retryable = false
 			unverifiable, unverifiableSources[endpoint.Identity()] = endpoint.WrapError(final), true
+		case cause.Is(ErrUnauthenticated):
+			unauthenticated, refusingSources[endpoint.Identity()] = endpoint.WrapError(cause), true
 		default:
+			if errors.Is(err, ErrUnauthenticated) { // Fewer than f+1 nodes may lack the latest credentials file.
+				err = endpoint.WrapError(cause)
+			}
 			failedNodes = append(failedNodes, endpoint)
 		}
 	}
 	if len(unverifiableSources) > c.LatestEpoch().FaultLimit() {
 		return unverifiable
+	}
+	if len(refusingSources) > c.LatestEpoch().FaultLimit() {
+		return unauthenticated
 	}
 	if pruned == nil && unverifiable == nil {
 		return err
@@ -44,13 +52,9 @@ func (c *Client) explainStreamFailures(ctx context.Context, failures map[*nodepo
 	failedNodes = slices.DeleteFunc(failedNodes, func(endpoint *nodepool.Endpoint) bool {
 		return !endpoint.Archive && !c.isMember(endpoint.Key) && (!endpoint.Key.IsZero() || !c.config.DisableDiscovery)
 	})
-	for _, endpoint := range failedNodes {
-		if failure := endpoint.WrapError(failures[endpoint]); cairnv1.ConvertError(failure).Retryable {
-			return fmt.Errorf("%w; that node may have the next batch, and another reports: %s", failure, cmp.Or(unverifiable, pruned).Error())
-		}
-	}
 	if len(failedNodes) > 0 {
-		return err
+		endpoint := failedNodes[0]
+		return fmt.Errorf("%w; that node may have the next batch, and another reports: %s", endpoint.WrapError(failures[endpoint]), cmp.Or(unverifiable, pruned).Error())
 	}
-	return cmp.Or(unverifiable, pruned)
+	return cmp.Or(unauthenticated, unverifiable, pruned)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -68,4 +69,45 @@ func TestOnlyACurrentNodeCanHideAPrunedCursor(t *testing.T) {
 	require.ErrorIs(t, streamBatches(t, config, 20*time.Second, StreamOptions{}), ErrUnavailable, "the dead member may have the batch")
 	config.Genesis.Committee.Members = config.Genesis.Committee.Members[1:]
 	require.ErrorIs(t, streamBatches(t, config, 20*time.Second, StreamOptions{Follow: true}), ErrPruned)
+}
+
+// revokingNode refuses every stream's credential.
+type revokingNode struct{ pruningNode }
+
+func (*revokingNode) StreamBatches(context.Context, *cairnv1.StreamBatchesRequest, *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
+	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED, "scripted").BuildStatus()
+}
+
+func TestDeadNodeDoesNotHideARevokedToken(t *testing.T) {
+	config := newScriptedConfig(t, &revokingNode{})
+	addScriptedMember(t, &config, &revokingNode{})
+	config.Nodes[0].Key = PublicKey{} // An address without a key is asked last.
+	require.ErrorIs(t, streamBatches(t, config, 20*time.Second, StreamOptions{Follow: true}), ErrUnauthenticated)
+}
+
+// openingNode denies the chain in its first watch, and has it in each later call.
+type openingNode struct {
+	pruningNode
+	hasDenied atomic.Bool
+}
+
+func (*openingNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	return &cairnv1.GetChainResponse{Position: &cairnv1.Position{BatchHeight: 7}, Chain: &cairnv1.Chain{}}, nil
+}
+
+func (n *openingNode) WatchChain(_ context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
+	if !n.hasDenied.Swap(true) {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN, "scripted").BuildStatus()
+	}
+	return stream.Send(&cairnv1.WatchChainResponse{BatchHeight: request.MinBatchHeight})
+}
+
+func TestOneNodeCannotDenyAWatchedChain(t *testing.T) {
+	var cursor BatchHeight
+	err := newTestClient(t, newScriptedConfig(t, &openingNode{})).WatchChain(t.Context(), 1, StreamOptions{Follow: true}, func(update ChainUpdate) error {
+		cursor = update.Cursor
+		return io.EOF
+	})
+	require.ErrorIs(t, err, io.EOF)
+	require.EqualValues(t, 7, cursor)
 }

@@ -85,4 +85,5 @@ func TestDryRunAppliesQuotasAndTheAdmissionWindow(t *testing.T) {
 	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
 	n.requireStatus(client.StatusSent, client.NewTransfer(5, slices.Repeat([]client.Leg{{Recipient: 2, Amount: 1}}, protocol.MaxLegs)...))
 	assertRefusal("--from 5", "10000 undelivered messages")
+	n.requireFailure("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n2,1\n"), "backpressure")
 }

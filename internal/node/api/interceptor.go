@@ -37,6 +37,7 @@ func runUnaryCall(ctx context.Context, request connect.AnyRequest, next connect.
 	if err != nil {
 		return nil, err
 	}
+	restrictChannelStates(c.caller, request.Any(), response.Any())
 	if err := c.acceptResponse(response.Any()); err != nil {
 		return nil, err
 	}

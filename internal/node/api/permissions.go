@@ -23,9 +23,12 @@ func authorizeRequest(caller *access.Caller, request any) error {
 	case *cairnv1.GetChainsRequest:
 		return caller.RequireChains(request.Chains...)
 	case *cairnv1.GetChannelsRequest:
-		chains := make([]uint64, len(request.Queries))
-		for index, query := range request.Queries {
-			chains[index] = query.Chain
+		var chains []uint64
+		for _, query := range request.Queries {
+			// A payer may learn the kind of a chain, which the refusal of a transfer also reveals.
+			if isKindQuery := query.Sender == nil && query.Recipient == nil && len(query.OperationId) == 0; !isKindQuery || caller.RequireSubmit() != nil {
+				chains = append(chains, query.Chain)
+			}
 		}
 		return caller.RequireChains(chains...)
 	case *cairnv1.GetPaymentRequest:
@@ -40,6 +43,20 @@ func authorizeRequest(caller *access.Caller, request any) error {
 		return caller.RequireOperate()
 	default:
 		return fmt.Errorf("%w: no permission covers %T", access.ErrPermissionDenied, request)
+	}
+}
+
+// restrictChannelStates leaves only the kind of each chain of a GetChannels call that is outside the caller's scope.
+func restrictChannelStates(caller *access.Caller, request, response any) {
+	channels, ok := response.(*cairnv1.GetChannelsResponse)
+	if !ok || caller.Scope.ReadAll {
+		return
+	}
+	queries := request.(*cairnv1.GetChannelsRequest).Queries
+	for index, state := range channels.States {
+		if index >= len(queries) || caller.RequireChains(queries[index].Chain) != nil {
+			channels.States[index] = &cairnv1.ChannelState{Error: state.GetError(), Kind: state.GetKind()}
+		}
 	}
 }
 

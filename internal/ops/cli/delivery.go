@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -24,6 +25,9 @@ func newDeliveryCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := checkSurveyPermission(survey); err != nil {
+			return err
+		}
 		report, err := survey.ExplainDelivery(ctx, network.Client, client.ChainID(*sender))
 		if err != nil {
 			return err
@@ -31,6 +35,21 @@ func newDeliveryCommand() *cobra.Command {
 		return printResult(command, report, func(output io.Writer) { printDeliveryReport(output, report) })
 	})
 	return newCommandGroup("delivery", "Diagnose the delivery of messages between chains", command)
+}
+
+// checkSurveyPermission fails if the nodes have refused the credential, which the survey would take for an outage.
+func checkSurveyPermission(survey *netstatus.Survey) error {
+	var refusal error
+	refusingKeys := map[client.PublicKey]bool{}
+	for _, report := range survey.Nodes {
+		if errors.Is(report.Err, client.ErrPermissionDenied) || errors.Is(report.Err, client.ErrUnauthenticated) {
+			refusal, refusingKeys[report.Node.Key] = report.Err, true
+		}
+	}
+	if refusal != nil && (len(refusingKeys) > survey.Committee.FaultLimit() || survey.CountAnswers() == 0) {
+		return fmt.Errorf("the cause of a delay is in the nodes' status: %w; \"cairn chain outbox\" lists the undelivered messages without it", refusal)
+	}
+	return nil
 }
 
 func printDeliveryReport(output io.Writer, report *netstatus.DeliveryReport) {

@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -38,7 +39,35 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 	if err := c.checkRecipients(ctx, rows); err != nil {
 		return err
 	}
-	return c.checkNewRecipients(ctx, sender, rows)
+	if err := c.checkNewRecipients(ctx, sender, rows); err != nil {
+		return err
+	}
+	return c.checkBacklogs(ctx, sender.Chain, rows)
+}
+
+// checkBacklogs applies the default limit on the undelivered messages of a channel. The nodes do not report their own.
+func (c *connection) checkBacklogs(ctx context.Context, sender *cairnv1.Chain, rows *payroll) error {
+	limit := replica.DefaultOptions().MaxChannelBacklog
+	for start := 0; start < len(rows.legs) && sender.OutboxMessages >= limit; start += cairnv1.MaxReadItems {
+		var queries []*cairnv1.ChannelQuery
+		for _, leg := range rows.legs[start:min(start+cairnv1.MaxReadItems, len(rows.legs))] {
+			queries = append(queries, &cairnv1.ChannelQuery{Chain: sender.Id, Recipient: new(uint64(leg.FirstHop()))})
+		}
+		response, err := c.GetChannels(ctx, c.Network().PartitionOf(client.ChainID(sender.Id)), queries, client.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		for index, channel := range response.States[:min(len(queries), len(response.States))] {
+			if channel.Error != nil {
+				return fmt.Errorf("read chain %d: %w", sender.Id, channel.Error)
+			}
+			if channel.Backlog >= limit {
+				return fmt.Errorf("line %d: backpressure: chain %d has %d undelivered messages for chain %d, and by default nodes admit no more at %d",
+					rows.lines[start+index], sender.Id, channel.Backlog, *queries[index].Recipient, limit)
+			}
+		}
+	}
+	return nil
 }
 
 // checkNewRecipients applies the limits on legs through a relay, or to a chain that sender has never paid.
