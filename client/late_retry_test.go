@@ -33,6 +33,10 @@ func TestLateRetryReportsTheExpiryThatHistoryProves(t *testing.T) {
 		result, err := newConfirmingClient(t, node).Submit(t.Context(), operation, SubmitOptions{})
 		require.Equal(t, StatusExpired, result.Status, err)
 	}
+	config := newScriptedConfig(t, node)
+	config.TrustNodes, config.Genesis.Committee.ProtocolVersion = false, protocol.Version2
+	result, err := newTestClient(t, config).Submit(t.Context(), newTestTransfer(), SubmitOptions{})
+	require.Equal(t, StatusUnknown, result.Status, err)
 }
 
 // overloadedNode confirms results, but never finishes a download or a lookup.

@@ -173,7 +173,8 @@ func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult) {
 			return answer
 		}
 	}
-	if errors.Is(err, ErrExpired) {
+	// Before version 3, members may be of a release that attests a single archive's claim of an expiry.
+	if errors.Is(err, ErrExpired) && s.client.LatestEpoch().HasVersion(protocol.Version3) {
 		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "%v", err)}
 	}
 	return answer

@@ -4,7 +4,7 @@
 
 | Retry of | Cause | Fix |
 |---|---|---|
-| An expired payment | The lookup discarded every error, also an expiry that f+1 members had attested. | It returns that expiry. |
+| An expired payment | The lookup discarded every error, also an expiry that f+1 members had attested. | It returns that expiry, from protocol version 3 on. Released nodes attest [one archive's claim](bug-one-archive-forged-an-expiry.md), which must not permit a second payment. |
 | A payment, with a token for one chain | The lookup asked for whole blocks, which include the recipient's. | After a denial it uses one-leg receipts, and the payer's own block for the other fields. |
 | A large payroll, after `outcome_retention` | The lookup of all legs costs a node one search per recipient, and had 5 s. | Above 100 legs it looks up one leg, and takes the others from that credit's batch. |
 | A large payroll whose batches are pruned | Each credit query made a node run that lookup. | The client asks f+1 validators first, then history by leg, and only then queries the credits. |
