@@ -60,6 +60,11 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 	if err != nil {
 		return nil, err
 	}
+	for _, store := range stores {
+		if err := n.checkStoreUsed(ctx, store); err != nil {
+			return nil, err
+		}
+	}
 	end := protocol.Timestamp(math.MaxInt64)
 	if !before.IsZero() {
 		end = protocol.NewTimestamp(before)
@@ -97,6 +102,18 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 	}
 	recovery.Time, recovery.CompleteBefore, recovery.Epoch = (latestTimestamp + 1).Time(), cut.CompleteBefore.Time(), n.selectRecoveredEpoch(recovery)
 	return recovery, nil
+}
+
+// checkStoreUsed returns an error if store has no segment of the network. A directory without
+// its mount and a mistyped URL look like that, while the real store may have the latest batches.
+func (n *Node) checkStoreUsed(ctx context.Context, store *historystore.Store) error {
+	for id := range protocol.PartitionID(n.Genesis.PartitionCount) {
+		if hasSegment, err := store.HasSegmentAfter(ctx, id, 0); hasSegment || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("history store %s holds no batch: mount it or correct its URL; if it is new or lost, remove it from history.store_urls for this command",
+		store.FormatURL(""))
 }
 
 func newStoredBatchReader(ctx context.Context, reader *historystore.Reader) batchReader {

@@ -145,3 +145,15 @@ func TestRecoverySplitsADamagedSegmentFromAnotherStore(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, recovery.Partitions[0].BatchHeight)
 }
+
+func TestRecoveryRefusesAStoreWithoutBatches(t *testing.T) {
+	node, address, unmounted := createGenesisNode(t, 1), "file://"+t.TempDir(), "file://"+t.TempDir()+"/store"
+	for _, id := range node.Partitions {
+		executeIdleHistory(t, node, id, 1, 2, 3).uploadSegments(t, address)
+	}
+	node.Config.History.StoreURLs = []string{address, unmounted}
+
+	_, err := node.PlanRecovery(t.Context(), time.Time{})
+
+	require.ErrorContains(t, err, unmounted)
+}

@@ -38,8 +38,10 @@ type mirror struct {
 	// confirmed holds the batches that were read back and verified, and lost those that were found
 	// in no valid object. suspect holds those that a reader failed to read. They await a scrub.
 	confirmed, lost, suspect protocol.BatchRanges
-	damaged                  map[protocol.BatchRange]error
-	failures                 [taskCount]error
+	// unlisted holds the confirmed batches that count as no copy, because a listing has failed since.
+	unlisted protocol.BatchRanges
+	damaged  map[protocol.BatchRange]error
+	failures [taskCount]error
 }
 
 func (m *mirror) updateState(update func()) {
@@ -49,7 +51,7 @@ func (m *mirror) updateState(update func()) {
 }
 
 func (m *mirror) listConfirmedRanges() (confirmed protocol.BatchRanges) {
-	m.updateState(func() { confirmed = m.confirmed })
+	m.updateState(func() { confirmed = m.confirmed.Subtract(m.unlisted) })
 	return confirmed
 }
 
@@ -67,6 +69,7 @@ func (m *mirror) getUploadedHeight() (height protocol.BatchHeight) {
 func (m *mirror) markConfirmed(heights protocol.BatchRange) {
 	m.updateState(func() {
 		m.confirmed, m.lost = m.confirmed.Union(protocol.BatchRanges{heights}), m.lost.Subtract(protocol.BatchRanges{heights})
+		m.unlisted = m.unlisted.Subtract(protocol.BatchRanges{heights})
 		delete(m.damaged, heights)
 	})
 }

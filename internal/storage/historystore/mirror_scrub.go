@@ -86,7 +86,7 @@ func (m *mirror) scrubRange(heights protocol.BatchRange, bytesPerSecond int) (pr
 	var child *protocol.Header
 	for height := heights.Last; height >= heights.First; {
 		group := findGroup(height)
-		listed, err := m.store.listGroupSegments(m.ctx, m.config.Partition, height)
+		listed, err := m.listGroupSegments(height)
 		if err != nil {
 			return height, err
 		}
@@ -182,7 +182,7 @@ func (m *mirror) readListedSegment(heights protocol.BatchRange) ([]byte, error) 
 	name := FormatSegmentName(m.config.Partition, heights)
 	for attempt := 1; ; attempt++ {
 		object, err := m.store.readObject(m.ctx, name)
-		if err == nil || errors.Is(err, fs.ErrNotExist) || m.store.CheckAccess(m.ctx, requestTimeout) != nil {
+		if err == nil || errors.Is(err, fs.ErrNotExist) || m.checkAccess(requestTimeout) != nil {
 			return object, err
 		}
 		if conflict := m.findConflict(heights); conflict != nil {
@@ -242,7 +242,7 @@ func (m *mirror) repairGap(gap protocol.BatchRange) error {
 			if len(builder.batches) > 0 && !m.isDamaged(heights) {
 				if err := m.uploadSegment(heights, builder.batches); !m.reportRepair(heights, err) && !errors.Is(err, ErrDamaged) && !errors.Is(err, errConflict) {
 					// If only this object fails, its batches stay lost, and runRepairs retries them.
-					if m.store.CheckAccess(m.ctx, requestTimeout) != nil {
+					if m.checkAccess(requestTimeout) != nil {
 						return err
 					}
 					break

@@ -75,6 +75,7 @@ func (m *mirror) runUploads() {
 	m.updateState(func() { m.uploadedHeight = next - 1 })
 	m.tasks.Go(m.runScrubs)
 	m.tasks.Go(m.runRepairs)
+	m.tasks.Go(m.runRelistings)
 	builder := &segmentBuilder{first: next}
 	var savedEpoch protocol.Epoch
 	var savedStatementCount int
@@ -144,7 +145,7 @@ func (m *mirror) restartSegment(builder *segmentBuilder, first protocol.BatchHei
 // uploadNextSegment stores the sealed builder, unless another archive or an earlier attempt has stored its first batch.
 func (m *mirror) uploadNextSegment(builder *segmentBuilder) error {
 	heights := builder.getHeights()
-	listed, err := m.store.listGroupSegments(m.ctx, m.config.Partition, heights.First)
+	listed, err := m.listGroupSegments(heights.First)
 	if err != nil {
 		return err
 	}

@@ -169,6 +169,15 @@ func (s *Store) visitSegmentsBackward(ctx context.Context, partition protocol.Pa
 	return err
 }
 
+// HasSegmentAfter reports whether s lists a segment of partition with a batch after height. It reads no object.
+func (s *Store) HasSegmentAfter(ctx context.Context, partition protocol.PartitionID, height protocol.BatchHeight) (found bool, _ error) {
+	err := s.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
+		found = heights.Last > height
+		return !found && heights.Last >= findGroup(height).First // Segments of one group can overlap.
+	})
+	return found, err
+}
+
 func filterNumbers(names []string) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return strings.Trim(name, "0123456789") != "" })
 }
