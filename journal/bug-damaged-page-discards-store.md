@@ -11,7 +11,8 @@ the network halted.
 replaces its locators. Such a chain's intact pages are still served, so holders with different damaged pages of one chain repair
 each other. A scrub removes a damaged extent once that loses no page in use.
 
-**Test.** `TestDamagedExtentCostsOnlyItsDamagedPages`, which replaces two tests that required the store to be discarded, and
+**Test.** `TestDamagedExtentCostsOnlyItsDamagedPages`, which replaces two tests that required the store to be discarded,
+`TestMissingExtentIsFoundAtTheStart`, `TestTransientReadErrorOfAnExtentFailsOnlyThatRead`, and
 `TestOnlyAChainWithDiskDamageIsServedWhileUnavailable`.
 
 **Cost.** A newly damaged extent starts an unpaced verification of every chain, and a scrub scans the record keys of the partition

@@ -8,9 +8,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -183,6 +186,48 @@ func TestEntriesWithoutDurableLocatorsAreIgnored(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(store.Scrub(t.Context(), skipPacing), comparePages(store, items)))
 	require.Len(t, measureExtentFiles(t, vfs.Default, store.pebble.path), 1)
+}
+
+func TestMissingExtentIsFoundAtTheStart(t *testing.T) {
+	store := restoreToDisk(t, newSmallestExtent())
+	require.NoError(t, errors.Join(store.pebble.Close(), os.Remove(store.getExtentPath(1))))
+	store, err := openDiskPartition(t, store.pebble.path)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, store.CountDamagedExtents())
+}
+
+func TestTransientReadErrorOfAnExtentFailsOnlyThatRead(t *testing.T) {
+	for reader, readPage := range map[string]func(*PartitionStore, Item) error{
+		"cursor": func(store *PartitionStore, item Item) error { return comparePages(store, []Item{item}) },
+		"lookup": func(store *PartitionStore, item Item) error {
+			_, err := store.Read(item.Key)
+			return err
+		},
+	} {
+		t.Run(reader, func(t *testing.T) {
+			var isArmed atomic.Bool
+			files := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(call errorfs.Op) error {
+				if call.Kind == errorfs.OpFileReadAt && strings.HasSuffix(call.Path, ".extent") && isArmed.Swap(false) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			items, engine := newSmallestExtent(), openTestEngine(t, files)
+			store, err := NewStore(engine, nil).OpenPartition(0)
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(store.Import(items), store.CommitRestore(newSavepoint(1), nil)))
+
+			isArmed.Store(true)
+			require.ErrorIs(t, readPage(store, items[3]), syscall.EIO)
+			require.NoError(t, store.Err())
+			require.NoError(t, errors.Join(comparePages(store, items), store.Scrub(t.Context(), skipPacing), engine.Close()))
+
+			store, err = NewStore(openTestEngine(t, files), nil).OpenPartition(0)
+			require.NoError(t, err)
+			require.Len(t, store.ListSavepoints(), 1)
+			require.NoError(t, comparePages(store, items))
+		})
+	}
 }
 
 func TestExtentsRecoverFromFailureOfEachCall(t *testing.T) {
