@@ -32,6 +32,11 @@ func (d *Directory) OpenForImport(partition protocol.PartitionID) (*PartitionSto
 	return store, log, err
 }
 
+// CheckUnused returns the error with which OpenForImport would refuse the partition of store.
+func (r *ReadOnlyDirectory) CheckUnused(store *PartitionStore) error {
+	return r.directory.checkUnused(store)
+}
+
 func (d *Directory) checkUnused(store *PartitionStore) error {
 	hasData := len(store.ListSavepoints()) > 0
 	reader := ReadOnlyDirectory{Directory{files: d.files, path: d.path}}

@@ -70,5 +70,10 @@ func (r *ReadOnlyDirectory) OpenLog(partition protocol.PartitionID) (*Log, Recov
 	return log, recovered, nil
 }
 
+// ListPartitions is Directory.ListPartitions.
+func (r *ReadOnlyDirectory) ListPartitions() ([]protocol.PartitionID, error) {
+	return r.directory.ListPartitions()
+}
+
 // Close closes the store and releases the lock.
 func (r *ReadOnlyDirectory) Close() error { return r.directory.Close() }

@@ -18,17 +18,29 @@ func (n *Node) DropPartition(ctx context.Context, partition protocol.PartitionID
 	if slices.Contains(n.Partitions, partition) {
 		return fmt.Errorf("the node hosts partition %d: move it to another node, and remove it from partitions in the configuration", partition)
 	}
+	if err := n.checkDrop(ctx, partition); err != nil {
+		return err
+	}
+	directory, err := n.openWritableDirectory()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, closeWritableDirectory(directory)) }()
+	return directory.DropPartition(partition)
+}
+
+// checkDrop returns the refusals of DropPartition. It writes nothing, so the disk reserve stays.
+func (n *Node) checkDrop(ctx context.Context, partition protocol.PartitionID) (err error) {
 	reader, err := n.openDirectory()
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
-	directory, err := n.openWritableDirectory()
+	store, err := reader.OpenStore()
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, directory.Close()) }()
-	if stored, err := directory.ListPartitions(); err != nil {
+	if stored, err := reader.ListPartitions(); err != nil {
 		return err
 	} else if !slices.Contains(stored, partition) {
 		return fmt.Errorf("data_directory holds partitions %v, not partition %d", stored, partition)
@@ -40,13 +52,13 @@ func (n *Node) DropPartition(ctx context.Context, partition protocol.PartitionID
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := directory.Store.LoadEpochChanges(n.Verifier); err != nil {
+	if err := store.LoadEpochChanges(n.Verifier); err != nil {
 		return err
 	}
 	if err := n.checkOtherCopies(ctx, partition, firstHeight, lastHeight); err != nil {
 		return fmt.Errorf("dropping partition %d now is not safe: %w", partition, err)
 	}
-	return directory.DropPartition(partition)
+	return nil
 }
 
 // checkOtherCopies returns an error unless other nodes hold the state and the history of partition from firstHeight to lastHeight.

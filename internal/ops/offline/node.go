@@ -62,6 +62,12 @@ func (n *Node) openWritableDirectory() (*storage.Directory, error) {
 	return storage.OpenDirectory(n.Files, n.Config.DataDirectory, n.getIdentity(), storage.DefaultOptions(), nil, slog.Default())
 }
 
+// closeWritableDirectory first replaces the disk reserve, which openWritableDirectory has deleted.
+func closeWritableDirectory(directory *storage.Directory) error {
+	_ = directory.AllocateReserve() // The node tries again, and warns.
+	return directory.Close()
+}
+
 // collectSurvey asks the nodes in nodes_file, and no others, for their status. It
 // follows the committee changes from the verifier's latest epoch.
 func (n *Node) collectSurvey(ctx context.Context) (*netstatus.Survey, error) {

@@ -50,11 +50,14 @@ func (n *Node) ImportSnapshot(ctx context.Context, input io.ReadSeeker) (importe
 	if _, err := input.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
+	if err := n.checkImport(imported); err != nil {
+		return nil, err
+	}
 	directory, err := n.openWritableDirectory()
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, directory.Close()) }()
+	defer func() { err = errors.Join(err, closeWritableDirectory(directory)) }()
 	targets := map[protocol.PartitionID]*importTarget{}
 	for _, partition := range imported {
 		if targets[partition.Partition], err = openImportTarget(directory, partition.Partition); err != nil {
@@ -68,6 +71,23 @@ func (n *Node) ImportSnapshot(ctx context.Context, input io.ReadSeeker) (importe
 	}
 	_, err = n.readSnapshot(ctx, input, targets)
 	return imported, err
+}
+
+// checkImport refuses a used partition without writing, so the disk reserve stays. It leaves
+// a directory that is absent or needs a recovery to openImportTarget, which checks again.
+func (n *Node) checkImport(partitions []SnapshotPartition) (err error) {
+	reader, _ := n.openDirectory()
+	if reader == nil {
+		return nil
+	}
+	defer func() { err = errors.Join(err, reader.Close()) }()
+	store, _ := reader.OpenStore()
+	for index := 0; store != nil && err == nil && index < len(partitions); index++ {
+		if stored, openErr := store.OpenPartition(partitions[index].Partition); openErr == nil {
+			err = reader.CheckUnused(stored)
+		}
+	}
+	return err
 }
 
 func openImportTarget(directory *storage.Directory, partition protocol.PartitionID) (*importTarget, error) {
