@@ -23,6 +23,8 @@ type statementWriter struct {
 	stream  *connect.ServerStream[cairnv1.StreamStatementResponse]
 	rows    []*cairnv1.StatementRow
 	sentAt  time.Time
+	// heartbeat serializes the uses of stream and of its read slot.
+	heartbeat streamHeartbeat
 }
 
 // StreamStatement implements cairnv1.CairnServiceHandler.
@@ -38,7 +40,7 @@ func (s *Server) StreamStatement(ctx context.Context, request *cairnv1.StreamSta
 
 func (w *statementWriter) sendResponse(response *cairnv1.StreamStatementResponse) error {
 	w.sentAt = time.Now()
-	if err := w.stream.Send(response); err != nil {
+	if err := w.heartbeat.runStep(true, func() error { return w.stream.Send(response) }); err != nil {
 		return err
 	}
 	if response.Period != nil {
@@ -60,13 +62,14 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 	}
 	w.request.ToMs = to // Another node then need not wait for a further batch.
 	defer releaseStreamSlot(ctx)
+	defer w.heartbeat.startSending(ctx, func() error { return w.stream.Send(&cairnv1.StreamStatementResponse{}) })()
 	reader := p.newHistoryReader(ctx, position, func() error {
 		if time.Since(w.sentAt) > cursorInterval {
 			if err := w.flushRows(); err != nil {
 				return err
 			}
 		}
-		return renewStreamSlot(ctx)
+		return w.heartbeat.runStep(false, func() error { return renewStreamSlot(ctx) })
 	})
 	// Counting back from the current balance needs no history before the period.
 	statement, err := reader.OpenStatement(current.ID(), current.BatchHeight(), protocol.Timestamp(w.request.FromMs))

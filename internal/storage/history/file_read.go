@@ -8,10 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
-	"slices"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -22,8 +19,6 @@ const (
 	// footerReadBytes is the first read of a file, which usually contains the whole footer.
 	footerReadBytes = 128 << 10
 	maxFooterBytes  = 64 << 20
-	// firstReadTimeout limits the first attempt on each store, so that a read reaches the next store before its client gives up.
-	firstReadTimeout = time.Second
 )
 
 var (
@@ -56,48 +51,18 @@ func (x *Index) readLocalRange(name string, offset, length int64) (content []byt
 	return content[:count], err
 }
 
-// readCopies calls read with each copy of file until one succeeds. A copy that is absent or invalid
-// removes the file from the index, so that it is rebuilt. Any other error wraps storage.ErrCorrupt too.
-func (x *Index) readCopies(ctx context.Context, file *indexFile, read func(rangeReader) error) error {
+// readCopies calls read with the copies of file, possibly at the same time, until one succeeds. A copy that is absent,
+// invalid or unreadable removes the file from the index, so that it is rebuilt. Any other error wraps storage.ErrCorrupt too.
+func readCopies[T any](ctx context.Context, x *Index, file *indexFile, read func(rangeReader) (*T, error)) (*T, error) {
+	if !file.isLocal {
+		return readStoredCopies(ctx, x, file, read)
+	}
 	name := file.formatName()
-	if file.isLocal {
-		err := read(func(offset, length int64) ([]byte, error) { return x.readLocalRange(name, offset, length) })
-		if err == nil || storage.IsTransient(err) {
-			return err
-		}
-		return x.discardFile(file, fmt.Errorf("%s: %w", x.getPath(name), err))
+	value, err := read(func(offset, length int64) ([]byte, error) { return x.readLocalRange(name, offset, length) })
+	if err == nil || storage.IsTransient(err) {
+		return value, err
 	}
-	if len(x.config.Stores) > 1 {
-		if err := x.readStoredCopies(ctx, file, firstReadTimeout, read); !errors.Is(err, context.DeadlineExceeded) {
-			return err
-		}
-	}
-	return x.readStoredCopies(ctx, file, math.MaxInt64, read)
-}
-
-// readStoredCopies starts at the store that answered last, and gives each request timeout.
-// It also tries the stores that are not known to have file, which may have been unreachable at the start.
-func (x *Index) readStoredCopies(ctx context.Context, file *indexFile, timeout time.Duration, read func(rangeReader) error) error {
-	var failures error
-	name, preferredIndex := file.formatName(), int(x.preferredIndex.Load())
-	for step := range x.config.Stores {
-		index := (preferredIndex + step) % len(x.config.Stores)
-		store := x.config.Stores[index]
-		err := read(func(offset, length int64) ([]byte, error) {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			return store.ReadIndexPart(ctx, x.config.Partition, name, offset, length)
-		})
-		if err == nil {
-			x.preferredIndex.Store(int64(index))
-			return nil
-		}
-		if slices.Contains(file.stores, store) && (errors.Is(err, errInvalidFile) || errors.Is(err, fs.ErrNotExist)) {
-			return x.discardFile(file, fmt.Errorf("%s: %w", store.FormatIndexPartURL(x.config.Partition, name), err))
-		}
-		failures = errors.Join(failures, err)
-	}
-	return fmt.Errorf("%w or unreachable: %w", storage.ErrCorrupt, failures)
+	return nil, x.discardFile(file, fmt.Errorf("%s: %w", x.getPath(name), err))
 }
 
 func (x *Index) readFooter(file *indexFile, read rangeReader) (*footer, error) {
@@ -147,10 +112,7 @@ func (x *Index) loadFooter(ctx context.Context, file *indexFile) (*footer, error
 	if isCached {
 		return loaded, nil
 	}
-	err := x.readCopies(ctx, file, func(read rangeReader) (err error) {
-		loaded, err = x.readFooter(file, read)
-		return err
-	})
+	loaded, err := readCopies(ctx, x, file, func(read rangeReader) (*footer, error) { return x.readFooter(file, read) })
 	if err == nil && !file.isVerified.Load() {
 		err = x.checkHistory(ctx, file)
 	}
@@ -161,18 +123,17 @@ func (x *Index) loadFooter(ctx context.Context, file *indexFile) (*footer, error
 	return loaded, err
 }
 
-func (x *Index) loadPage(ctx context.Context, file *indexFile, ref *pageRef) (decoder *pageDecoder, err error) {
-	err = x.readCopies(ctx, file, func(read rangeReader) error {
+func (x *Index) loadPage(ctx context.Context, file *indexFile, ref *pageRef) (*pageDecoder, error) {
+	return readCopies(ctx, x, file, func(read rangeReader) (*pageDecoder, error) {
 		page, err := read(ref.offset, ref.length)
-		if err == nil && sha256.Sum256(page) != ref.hash {
-			err = fmt.Errorf("%w: the page at offset %d does not match its hash", errInvalidFile, ref.offset)
+		if err != nil {
+			return nil, err
 		}
-		if err == nil {
-			decoder, err = newPageDecoder(page, file.getBaseEntry())
+		if sha256.Sum256(page) != ref.hash {
+			return nil, fmt.Errorf("%w: the page at offset %d does not match its hash", errInvalidFile, ref.offset)
 		}
-		return err
+		return newPageDecoder(page, file.getBaseEntry())
 	})
-	return decoder, err
 }
 
 // fileCursor reads the runs of a file in order.

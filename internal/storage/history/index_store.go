@@ -64,7 +64,9 @@ func (x *Index) fillStore(ctx context.Context, store PartStore) (copyErr error) 
 			}
 		} else if copyErr != nil {
 			continue // The source may be the store that fails, so the local parts are still uploaded.
-		} else if copyErr = x.copyPart(ctx, store, file); copyErr != nil {
+		} else if err := x.copyPart(ctx, store, file); errors.Is(err, errFileRemoved) {
+			continue
+		} else if copyErr = err; copyErr != nil {
 			continue
 		}
 		stores := append(slices.Clone(file.stores), store)
@@ -85,13 +87,24 @@ func (x *Index) copyPart(ctx context.Context, target PartStore, file *indexFile)
 		return err
 	}
 	var failures error
-	for _, source := range file.stores {
-		content := bufio.NewReaderSize(&partReader{read: x.newStoreReader(ctx, source, file)}, copyBufferBytes)
-		err := target.WriteIndexPart(ctx, x.config.Partition, file.formatName(), content, -1)
+	readers := make([]partReader, len(file.stores))
+	for index, source := range file.stores {
+		readers[index].read = x.newStoreReader(ctx, source, file)
+		err := target.WriteIndexPart(ctx, x.config.Partition, file.formatName(), bufio.NewReaderSize(&readers[index], copyBufferBytes), -1)
 		if err == nil {
 			return x.checkStoredFooter(ctx, target, file)
 		}
 		failures = errors.Join(failures, err)
+	}
+	for index, source := range file.stores {
+		reader := &readers[index]
+		repeatRead := func() error {
+			_, err := reader.read(reader.offset, copyBufferBytes)
+			return err
+		}
+		if x.isPartUnreadable(ctx, source, file, reader.err, repeatRead) {
+			return x.discardStoredPart(source, file, reader.err)
+		}
 	}
 	return failures
 }
@@ -100,11 +113,14 @@ func (x *Index) copyPart(ctx context.Context, target PartStore, file *indexFile)
 type partReader struct {
 	read   rangeReader
 	offset int64
+	// err is the failure of the read at offset.
+	err error
 }
 
 func (r *partReader) Read(buffer []byte) (int, error) {
 	content, err := r.read(r.offset, int64(min(len(buffer), copyBufferBytes)))
 	if err != nil {
+		r.err = err
 		// The wrapped error never equals io.ErrUnexpectedEOF, which an S3 client takes for the end of the content.
 		return 0, fmt.Errorf("offset %d: %w", r.offset, err)
 	}

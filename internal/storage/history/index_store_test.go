@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,6 +46,71 @@ func TestUnresponsiveStoreDelaysOnlyOneRead(t *testing.T) {
 		a.store.isFailing = true // The slow store is still read if no other answers.
 		a.requireCorrectPeriod(a.newReader(batchCount), 0, 0, batchCount)
 	})
+}
+
+func TestSlowStoresAreNotAskedTwice(t *testing.T) {
+	const batchCount = 3 * partBatches
+	a, first, second := newTestArchive(t, generateBatches(batchCount, 1)), newDelayedStore(), newDelayedStore()
+	a.config.Stores = []PartStore{first, second}
+	a.restartIndex()
+	a.advanceIndex(allSteps)
+	a.restartIndex()
+	a.advanceIndex(allSteps)
+	synctest.Test(t, func(t *testing.T) {
+		first.delay, second.delay = 1100*time.Millisecond, 1100*time.Millisecond
+		start := time.Now()
+		_, err := a.index.loadFooter(t.Context(), a.index.listFiles()[0])
+		require.NoError(t, err)
+		require.Equal(t, first.delay, time.Since(start))
+	})
+}
+
+// rottenStore fails the reads of the part rottenName, as a store with its own checksums does, until that is written again.
+type rottenStore struct {
+	*memoryStore
+	rottenName       string
+	isFooterReadable bool
+}
+
+func (s *rottenStore) ReadIndexPart(ctx context.Context, partition protocol.PartitionID, name string, offset, length int64) ([]byte, error) {
+	if name == s.rottenName && (offset >= 0 || !s.isFooterReadable) {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return s.memoryStore.ReadIndexPart(ctx, partition, name, offset, length)
+}
+
+func (s *rottenStore) WriteIndexPart(ctx context.Context, partition protocol.PartitionID, name string, content io.Reader, size int64) error {
+	if name == s.rottenName {
+		s.rottenName = ""
+	}
+	return s.memoryStore.WriteIndexPart(ctx, partition, name, content, size)
+}
+
+func TestUnreadablePartIsRebuilt(t *testing.T) {
+	const batchCount = 3 * partBatches
+	for _, isFooterReadable := range []bool{false, true} {
+		for _, isFoundByCopy := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				a, added := newTestArchive(t, generateBatches(batchCount, 1)), newDelayedStore()
+				a.advanceIndex(allSteps)
+				rotten := &rottenStore{a.store, a.index.listFiles()[0].formatName(), isFooterReadable}
+				a.config.Stores = []PartStore{rotten}
+				if isFoundByCopy {
+					a.config.Stores = append(a.config.Stores, added)
+				}
+				a.wipeDisk()
+				a.advanceIndex(allSteps)
+				if !isFoundByCopy {
+					a.requireCorrectPeriod(a.newReader(batchCount), 0, 0, batchCount)
+				}
+				a.advanceIndex(allSteps)
+				require.Empty(t, rotten.rottenName)
+				if isFoundByCopy {
+					require.Len(t, added.parts, 3)
+				}
+			})
+		}
+	}
 }
 
 func TestAddedStoreGetsTheExistingParts(t *testing.T) {
