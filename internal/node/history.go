@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// storeProbeTimeout is what a store that does not answer adds to a start.
+	// storeProbeTimeout is what a store that does not answer, or is too slow, adds to a start.
 	storeProbeTimeout = 5 * time.Second
 	// storeRetryDelay separates two attempts to import a snapshot.
 	storeRetryDelay = 2 * time.Second
@@ -55,6 +55,8 @@ func (n *node) openHistoryStores(ctx context.Context) error {
 		store.BindIdentity(n.config.ListMarkerRecordDirectories()...)
 	}
 	n.history.probeStores()
+	// Only a partition without state waits for a slow store, in its second attempt.
+	n.history.startStores = historystore.LimitRequests(n.history.startStores, storeProbeTimeout)
 	if n.history.probeErr != nil {
 		n.logger.Warn("starting without a history store", "error", n.history.probeErr)
 	}
@@ -77,7 +79,9 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 		ScrubInterval: options.LogScrubInterval, ScrubBytesPerSecond: options.LogScrubBytesPerSecond, Logger: logger,
 	})
 	n.addStopper(partition.Stop)
-	h.partitions[id] = &historyPartition{Partition: partition, store: store, log: log}
+	h.partitions[id] = &historyPartition{Partition: partition, store: store, log: log, snapshotState: snapshotState{
+		nextUploadTimes: make([]protocol.Timestamp, len(h.stores)), uploadErrs: make([]error, len(h.stores)),
+	}}
 	return partition, nil
 }
 
@@ -155,7 +159,9 @@ func (n *node) startHistoryTasks() {
 			}
 		})
 	}
-	repeatTask(time.Second, n.uploadDueSnapshots)
+	for index := range n.history.stores { // A store that stalls must not delay the others.
+		repeatTask(time.Second, func() { n.uploadDueSnapshots(index) })
+	}
 	repeatTask(time.Second, n.uploadIndexParts)
 	repeatTask(n.tuning.Replica.LogScrubInterval, n.scrubSnapshots)
 	repeatTask(maintenanceInterval, n.updateHistoryWarning)

@@ -21,9 +21,10 @@ const snapshotRetryDelay = 10 * time.Second
 // snapshotState is what an archive knows about the stored snapshots of one partition.
 type snapshotState struct {
 	mutex sync.Mutex
-	// nextUploadTime is the ledger time from which a savepoint may need an upload.
-	nextUploadTime      protocol.Timestamp
-	uploadErr, scrubErr error
+	// nextUploadTimes holds, for each store, the ledger time from which a savepoint may need an upload.
+	nextUploadTimes []protocol.Timestamp
+	uploadErrs      []error
+	scrubErr        error
 	// invalid holds the snapshots that failed in the last scrub.
 	invalid []historystore.Snapshot
 }
@@ -31,11 +32,12 @@ type snapshotState struct {
 func (s *snapshotState) getSnapshotError() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return errors.Join(s.uploadErr, s.scrubErr)
+	return errors.Join(errors.Join(s.uploadErrs...), s.scrubErr)
 }
 
-// uploadDueSnapshots gives each store one snapshot of each partition for each history.snapshot_interval of ledger time.
-func (n *node) uploadDueSnapshots() {
+// uploadDueSnapshots gives one store a snapshot of each partition for each history.snapshot_interval of ledger time.
+func (n *node) uploadDueSnapshots(storeIndex int) {
+	store := n.history.stores[storeIndex]
 	interval := protocol.Timestamp(time.Duration(n.config.History.SnapshotInterval).Milliseconds())
 	for _, id := range n.partitionIDs {
 		p, status := n.history.partitions[id], n.replicas.Load().partitions[id].replica.Status()
@@ -46,26 +48,22 @@ func (n *node) uploadDueSnapshots() {
 		savepoint := savepoints[len(savepoints)-1]
 		header := &savepoint.Certificate.Header
 		p.mutex.Lock()
-		isDue, invalid := header.Timestamp >= p.nextUploadTime, p.invalid
+		isDue, invalid := header.Timestamp >= p.nextUploadTimes[storeIndex], p.invalid
 		p.mutex.Unlock()
 		if first, _ := p.log.Bounds(); !isDue || header.Height == 0 || len(savepoint.Unsaved) > 0 || first > header.ReplayFrom {
 			continue
 		}
 		periodStart := header.Timestamp - header.Timestamp%interval
-		p.PinSavepoint(header.Height)
-		var failures error
-		for _, store := range n.history.stores {
-			listed, err := store.ListSnapshots(n.history.ctx, id)
-			if err == nil && !slices.ContainsFunc(listed, func(s historystore.Snapshot) bool { return s.Timestamp >= periodStart && !slices.Contains(invalid, s) }) {
-				err = n.uploadSnapshot(p, historystore.Snapshot{Store: store, KnownBatch: protocol.NewKnownBatch(header)}, savepoint.Certificate)
-			}
-			failures = errors.Join(failures, err)
+		unpin := p.PinSavepoint(store, header.Height)
+		listed, err := store.ListSnapshots(n.history.ctx, id)
+		if err == nil && !slices.ContainsFunc(listed, func(s historystore.Snapshot) bool { return s.Timestamp >= periodStart && !slices.Contains(invalid, s) }) {
+			err = n.uploadSnapshot(p, historystore.Snapshot{Store: store, KnownBatch: protocol.NewKnownBatch(header)}, savepoint.Certificate)
 		}
-		p.PinSavepoint(0)
+		unpin()
 		p.mutex.Lock()
-		p.uploadErr, p.nextUploadTime = failures, periodStart+interval
-		if failures != nil {
-			p.nextUploadTime = header.Timestamp.Add(snapshotRetryDelay)
+		p.uploadErrs[storeIndex], p.nextUploadTimes[storeIndex] = err, periodStart+interval
+		if err != nil {
+			p.nextUploadTimes[storeIndex] = header.Timestamp.Add(snapshotRetryDelay)
 		}
 		p.mutex.Unlock()
 	}
@@ -96,12 +94,14 @@ func (n *node) scrubSnapshots() {
 			invalid, failures = append(invalid, failed...), errors.Join(failures, err)
 			p.mutex.Lock()
 			if err != nil {
-				p.invalid, p.scrubErr, p.nextUploadTime = invalid, failures, 0
+				p.invalid, p.scrubErr = invalid, failures
+				clear(p.nextUploadTimes)
 			}
 			p.mutex.Unlock()
 		}
 		p.mutex.Lock()
-		p.invalid, p.scrubErr, p.nextUploadTime = invalid, failures, 0 // The latest snapshot may have disappeared.
+		p.invalid, p.scrubErr = invalid, failures
+		clear(p.nextUploadTimes) // The latest snapshot may have disappeared.
 		p.mutex.Unlock()
 	}
 }

@@ -86,8 +86,19 @@ func ListStoredSnapshots(ctx context.Context, stores []*historystore.Store, part
 
 // FindContinuation is historystore.FindLastSegment, but returns only a segment that can extend log.
 func FindContinuation(ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, log *storage.Log) (*historystore.Segment, error) {
-	segment, err := historystore.FindLastSegment(ctx, stores, partition)
 	_, last := log.Bounds()
+	var hasLaterSegment bool
+	var failures error
+	for index := 0; index < len(stores) && !hasLaterSegment; index++ {
+		var err error
+		hasLaterSegment, err = stores[index].HasSegmentAfter(ctx, partition, last)
+		failures = errors.Join(failures, err)
+	}
+	if !hasLaterSegment {
+		return nil, failures // No download is needed.
+	}
+	segment, err := historystore.FindLastSegment(ctx, stores, partition)
+	_, last = log.Bounds()
 	if segment == nil || segment.Heights.Last <= last {
 		return nil, err
 	}

@@ -5,29 +5,90 @@ import (
 	"io"
 	"os"
 	"sync"
+	"time"
 )
 
-// maxFileCalls bounds the running calls of one directory. On a hung mount, each occupies a thread.
-const maxFileCalls = 256
+const (
+	// maxFileCalls bounds the running calls of one directory. On a hung mount, each occupies a thread.
+	maxFileCalls = 256
+	// maxTotalFileCalls also counts the calls on the directory's earlier mounts, which may never return.
+	maxTotalFileCalls = 8 * maxFileCalls
+	// While no slot is free, one more call starts after probeDelay, and probeDelayStep later for each that hangs too.
+	probeDelay, probeDelayStep = 5 * time.Second, 2 * time.Second
+)
 
-// fileCallSlots maps each directoryBucket to its semaphore.
-var fileCallSlots sync.Map
+// fileCallLimiters maps each directoryBucket to its *fileCallLimiter.
+var fileCallLimiters sync.Map
+
+// fileCallLimiter is a semaphore. It gets new slots when a probe returns, because the hung calls are then those of a detached mount.
+type fileCallLimiter struct {
+	mutex                  sync.Mutex
+	slots                  chan struct{}
+	totalCount, probeCount int
+	// startedAt is the time of the latest call.
+	startedAt time.Time
+}
+
+// acquireSlot waits until a call may start. The caller must call release when that has returned.
+func (l *fileCallLimiter) acquireSlot(ctx context.Context) (release func(), _ error) {
+	for ctx.Err() == nil {
+		l.mutex.Lock()
+		slots := l.slots
+		l.mutex.Unlock()
+		select {
+		case slots <- struct{}{}:
+			l.updateState(func() { l.totalCount, l.startedAt = l.totalCount+1, time.Now() })
+			return func() {
+				l.updateState(func() { l.totalCount-- })
+				<-slots
+			}, nil
+		case <-time.After(retryDelay / 2):
+			if l.startProbe() {
+				return func() { l.finishProbe(slots) }, nil
+			}
+		case <-ctx.Done():
+		}
+	}
+	return nil, context.Cause(ctx)
+}
+
+func (l *fileCallLimiter) updateState(update func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	update()
+}
+
+// startProbe reports whether a call may start without a slot.
+func (l *fileCallLimiter) startProbe() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.totalCount+maxFileCalls >= maxTotalFileCalls || time.Since(l.startedAt) < probeDelay+time.Duration(l.probeCount)*probeDelayStep {
+		return false
+	}
+	l.totalCount, l.probeCount, l.startedAt = l.totalCount+1, l.probeCount+1, time.Now()
+	return true
+}
+
+// finishProbe replaces exhaustedSlots, unless another probe has done so.
+func (l *fileCallLimiter) finishProbe(exhaustedSlots chan struct{}) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.totalCount--
+	if l.slots == exhaustedSlots {
+		l.slots, l.probeCount = make(chan struct{}, maxFileCalls), 0
+	}
+}
 
 // startFileCall runs call in a goroutine. A system call on a hung network file system cannot
 // be interrupted, so nothing waits for that goroutine once ctx has ended.
 func (b directoryBucket) startFileCall(ctx context.Context, call func()) error {
-	if err := context.Cause(ctx); err != nil {
+	limiter, _ := fileCallLimiters.LoadOrStore(b, &fileCallLimiter{slots: make(chan struct{}, maxFileCalls)})
+	release, err := limiter.(*fileCallLimiter).acquireSlot(ctx)
+	if err != nil {
 		return err
 	}
-	value, _ := fileCallSlots.LoadOrStore(b, make(chan struct{}, maxFileCalls))
-	slots := value.(chan struct{})
-	select {
-	case slots <- struct{}{}:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 	go func() {
-		defer func() { <-slots }()
+		defer release()
 		call()
 	}()
 	return nil

@@ -1,6 +1,7 @@
 package historystore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -16,8 +17,10 @@ import (
 )
 
 const (
-	// markersDirectory has an empty object with a random name for each archive and URL that writes to the store.
+	// markersDirectory has an object with a random name for each archive and URL that writes to the store.
 	markersDirectory = "markers"
+	// markerContent is not empty, because the S3 client sends an empty object without Content-Length.
+	markerContent = "cairn marker\n"
 	// A marker record is a local file with the name of a marker, and the store's URL for operators.
 	markerRecordFormat = "marker %s\n"
 )
@@ -37,6 +40,8 @@ type markedBucket struct {
 	createMutex, mutex sync.Mutex
 	// marker and recordPath are empty until the record has been written or read.
 	marker, recordPath string
+	// freshMarker is chosen once per process, so no copy of the store that is older than the process has it. createMutex guards it.
+	freshMarker string
 }
 
 // BindIdentity makes s refuse a location other than the one to which it first wrote. It keeps its record in the first
@@ -100,7 +105,7 @@ func (b *markedBucket) createMarker(ctx context.Context) (string, error) {
 		}
 		marker = rand.Text()
 	}
-	if err := b.bucket.putObject(ctx, b.getMarkerKey(marker), strings.NewReader(""), 0); err != nil || recordPath != "" {
+	if err := b.bucket.putObject(ctx, b.getMarkerKey(marker), strings.NewReader(markerContent), int64(len(markerContent))); err != nil || recordPath != "" {
 		return marker, err
 	}
 	record := fmt.Sprintf(markerRecordFormat+"url %s\n", marker, b.store.FormatURL(""))
@@ -171,8 +176,26 @@ func (s *Store) createMarker(ctx context.Context) (string, error) {
 	return marker, s.wrapError("write", markersDirectory, err)
 }
 
-// countDistinctStores counts URLs that lead to one location once. Each of those shows the marker
-// of the other. A store that started as a copy has the marker of its source, but not the reverse.
+// hasFreshMarker reports whether s has the fresh marker of source, which must have a bound identity.
+func (s *Store) hasFreshMarker(ctx context.Context, source *Store) (bool, error) {
+	marked := source.bucket.(*markedBucket)
+	marker := rand.Text()
+	marked.createMutex.Lock()
+	marked.freshMarker = cmp.Or(marked.freshMarker, marker)
+	name := path.Join(markersDirectory, marked.freshMarker)
+	marked.createMutex.Unlock()
+	if err := source.writeObject(ctx, name, []byte(markerContent)); err != nil {
+		return false, err
+	}
+	_, err := s.readObject(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// countDistinctStores counts URLs that lead to one location once. Each of those shows the marker of
+// the other. So do two stores that were each copied from the other, but not a marker that is written now.
 func countDistinctStores(ctx context.Context, stores []*Store) (count int, err error) {
 	markers, listed := make([]string, len(stores)), make([][]string, len(stores))
 	for index, store := range stores {
@@ -186,7 +209,12 @@ func countDistinctStores(ctx context.Context, stores []*Store) (count int, err e
 		}
 		isAlias := false
 		for earlier := range index {
-			isAlias = isAlias || slices.Contains(listed[index], markers[earlier]) && slices.Contains(listed[earlier], markers[index])
+			if isAlias || !slices.Contains(listed[index], markers[earlier]) || !slices.Contains(listed[earlier], markers[index]) {
+				continue
+			}
+			if isAlias, err = store.hasFreshMarker(ctx, stores[earlier]); err != nil {
+				return 0, err
+			}
 		}
 		if !isAlias {
 			count++

@@ -3,6 +3,8 @@ package historystore
 import (
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -87,6 +89,39 @@ func TestCopyOfAStoreIsADistinctStore(t *testing.T) {
 	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
 	p = h.startBoundPartition(h.createLog(1), records, "file://"+source, "file://"+target)
 	h.waitUntil(func() bool { return p.GetReleasedHeight() == 10 })
+}
+
+func TestStoreRestoredFromItsCopyIsADistinctStore(t *testing.T) {
+	t.Parallel()
+	h, records, directories := newTestHistory(t, 0, 0), t.TempDir(), []string{t.TempDir(), t.TempDir()}
+	for _, source := range []int{0, 1, 0} {
+		stores := h.openStores("file://"+directories[0], "file://"+directories[1])
+		for _, store := range stores {
+			store.BindIdentity(records)
+		}
+		count, err := countDistinctStores(t.Context(), stores)
+		require.NoError(t, err)
+		require.Equal(t, 2, count)
+		markers, err := stores[source].listNames(t.Context(), markersDirectory)
+		require.NoError(t, err)
+		for _, marker := range markers {
+			require.NoError(t, stores[1-source].writeObject(t.Context(), markersDirectory+"/"+marker, []byte(marker)))
+		}
+	}
+}
+
+func TestMarkerUploadHasAContentLength(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.ContentLength < 0 {
+			writer.WriteHeader(http.StatusLengthRequired)
+		}
+	}))
+	defer server.Close()
+	store := newTestHistory(t, 0, 0).openStores("s3://history?region=us-east-1&use_path_style=true&endpoint=" + server.URL)[0]
+	store.BindIdentity(t.TempDir())
+	_, err := store.createMarker(t.Context())
+	require.NoError(t, err)
 }
 
 func TestRespelledDirectoryKeepsItsMarker(t *testing.T) {

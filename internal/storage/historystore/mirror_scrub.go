@@ -217,7 +217,7 @@ func (m *mirror) checkHashChain(segment *Segment, child *protocol.Header) error 
 
 // replaceSegment overwrites a damaged object if other copies have all of its batches, and reports whether it did.
 func (m *mirror) replaceSegment(heights protocol.BatchRange) bool {
-	if m.listSourceRanges().FindFirstAbsent(heights.First) <= heights.Last {
+	if m.listSourceRanges().FindFirstAbsent(heights.First) <= heights.Last || m.checkRewrite(heights) != nil {
 		return false
 	}
 	builder := &segmentBuilder{first: heights.First}

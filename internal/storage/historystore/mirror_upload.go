@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -13,6 +15,9 @@ import (
 
 // nominalCertificateBytes replaces a certificate's size, which can differ between archives.
 const nominalCertificateBytes = 2 << 10
+
+// rewriteDelay separates two rewrites of unreadable segments in a store that fails every read.
+const rewriteDelay = time.Minute
 
 // segmentBuilder collects the batches of one segment. Its boundaries depend only on headers and
 // bodies, so archives that share a store produce the same objects. A segment ends with its group,
@@ -177,6 +182,9 @@ func (m *mirror) uploadNextSegment(builder *segmentBuilder) error {
 // uploadSegment verifies batches in their stored form, writes them and confirms them by reading the object back.
 func (m *mirror) uploadSegment(heights protocol.BatchRange, batches []storage.LoggedBatch) error {
 	name := FormatSegmentName(m.config.Partition, heights)
+	if err := m.checkRewrite(heights); err != nil {
+		return err
+	}
 	object, err := encodeSegment(heights.First, batches)
 	if err != nil {
 		return err
@@ -195,6 +203,9 @@ func (m *mirror) uploadSegment(heights protocol.BatchRange, batches []storage.Lo
 		return err
 	}
 	stored, err := m.store.readObject(m.ctx, name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		m.store.readBackFailedAt.Store(new(time.Now()))
+	}
 	if err == nil && !bytes.Equal(stored, object) {
 		_, err = m.verifyStoredSegment(heights, nil) // Another archive's copy can have other votes.
 	}
@@ -202,4 +213,13 @@ func (m *mirror) uploadSegment(heights protocol.BatchRange, batches []storage.Lo
 		m.markConfirmed(heights)
 	}
 	return err
+}
+
+// checkRewrite returns the failure of an unreadable segment while the store cannot read a new object either.
+func (m *mirror) checkRewrite(heights protocol.BatchRange) (cause error) {
+	m.updateState(func() { cause = m.damaged[heights] })
+	if failedAt := m.store.readBackFailedAt.Load(); errors.Is(cause, errUnreadable) && failedAt != nil && time.Since(*failedAt) < rewriteDelay {
+		return cause
+	}
+	return nil
 }

@@ -2,10 +2,12 @@ package historystore
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -49,4 +51,84 @@ func TestStoreCountsAsNoCopyWhileItsListingsFail(t *testing.T) {
 	faulty.isFailing.Store(false)
 	h.waitUntil(func() bool { return p.ListConfirmedRanges().Contains(1) && p.ListConfirmedRanges().Contains(25) })
 	require.Equal(t, protocol.BatchRanges{{First: 1, Last: 5}, {First: 11, Last: 25}}, p.ListConfirmedRanges())
+}
+
+// writeOnlyBucket lists and writes, and fails every read.
+type writeOnlyBucket struct {
+	bucket
+	writeCount atomic.Int64
+}
+
+func (b *writeOnlyBucket) openObject(context.Context, string) (io.ReadCloser, error) {
+	return nil, syscall.EACCES
+}
+
+func (b *writeOnlyBucket) putObject(ctx context.Context, name string, content io.Reader, size int64) error {
+	b.writeCount.Add(1)
+	return b.bucket.putObject(ctx, name, content, size)
+}
+
+func TestStoreThatFailsEveryReadIsNotRewritten(t *testing.T) {
+	h, address := newTestHistory(t, 0, 21), "file://"+t.TempDir()
+	h.uploadAll(address)
+	stores := h.openStores(address)
+	faulty := &writeOnlyBucket{bucket: stores[0].bucket}
+	stores[0].bucket = faulty
+	h.addBatches(batchesPerSegment)
+	synctest.Test(t, func(t *testing.T) {
+		p := StartPartition(t.Context(), Config{Stores: stores, Log: h.createLog(1), ScrubInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)})
+		defer p.Stop()
+		time.Sleep(50 * time.Second)
+		require.LessOrEqual(t, faulty.writeCount.Load(), int64(2))
+		require.Empty(t, p.ListCopiedRanges())
+	})
+}
+
+func TestDirectoryIsUsedAgainAfterItsHungMountIsReplaced(t *testing.T) {
+	directory := directoryBucket(t.TempDir())
+	synctest.Test(t, func(t *testing.T) {
+		hung := make(chan struct{})
+		defer close(hung)
+		var hungCount int
+		for start := time.Now(); time.Since(start) < 10*time.Minute; {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			if directory.startFileCall(ctx, func() { <-hung }) == nil {
+				hungCount++
+			}
+			cancel()
+		}
+		require.Less(t, hungCount, maxFileCalls+32)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for range 2 * maxFileCalls {
+			_, err := directory.listNames(ctx, "")
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestSlowStoreIsDroppedAfterOneTimeout(t *testing.T) {
+	stores := newTestHistory(t, 0, 0).openStores("file://"+t.TempDir(), "file://"+t.TempDir())
+	for _, store := range stores {
+		store.bucket = slowBucket{byteDelay: time.Second}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		segmentName, start := FormatSegmentName(0, getSegmentHeights(0)), time.Now()
+		limited := LimitRequests(stores, 5*time.Second)
+		for range 3 {
+			_, err := limited[0].readObject(t.Context(), segmentName)
+			require.ErrorIs(t, err, errTooSlow)
+		}
+		require.Equal(t, requestTimeout, time.Since(start))
+
+		_, err := limited[1].readObject(t.Context(), segmentName)
+		require.NoError(t, err, "the last store may take any time for a segment")
+		start = time.Now()
+		for range 3 {
+			_, err := limited[1].readObject(t.Context(), formatEpochName(1))
+			require.ErrorIs(t, err, errTooSlow)
+		}
+		require.Equal(t, 5*time.Second, time.Since(start))
+	})
 }

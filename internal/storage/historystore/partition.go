@@ -43,8 +43,10 @@ type Partition struct {
 	config  Config
 	reader  *Reader
 	mirrors []*mirror
-	// releasedHeight is the last batch that the log may delete, and pinnedHeight a savepoint that is being uploaded.
-	releasedHeight, pinnedHeight atomic.Uint64
+	// releasedHeight is the last batch that the log may delete.
+	releasedHeight atomic.Uint64
+	// pinnedHeights maps each *Store to the protocol.BatchHeight of the savepoint that is being uploaded to it.
+	pinnedHeights sync.Map
 	// distinctStoreCount is 0 until every store has answered, if the count matters.
 	distinctStoreCount atomic.Int64
 	// cacheFailure says why the log is not kept within CacheBytes.
@@ -147,12 +149,19 @@ func (p *Partition) GetReleasedHeight() protocol.BatchHeight {
 	return protocol.BatchHeight(p.releasedHeight.Load())
 }
 
-// PinSavepoint sets the result of GetPinnedHeight. A height of 0 pins nothing.
-func (p *Partition) PinSavepoint(height protocol.BatchHeight) { p.pinnedHeight.Store(uint64(height)) }
+// PinSavepoint keeps the savepoint at height for an upload to store, until the caller calls unpin.
+func (p *Partition) PinSavepoint(store *Store, height protocol.BatchHeight) (unpin func()) {
+	p.pinnedHeights.Store(store, height)
+	return func() { p.pinnedHeights.Delete(store) }
+}
 
-// GetPinnedHeight returns the savepoint that must not be deleted, or 0.
-func (p *Partition) GetPinnedHeight() protocol.BatchHeight {
-	return protocol.BatchHeight(p.pinnedHeight.Load())
+// GetPinnedHeight returns the earliest savepoint that must not be deleted, or 0.
+func (p *Partition) GetPinnedHeight() (pinned protocol.BatchHeight) {
+	for _, value := range p.pinnedHeights.Range {
+		height := value.(protocol.BatchHeight)
+		pinned = min(cmp.Or(pinned, height), height)
+	}
+	return pinned
 }
 
 // Err names the stores that are failing, and the objects that are damaged or missing.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -35,12 +36,16 @@ type Store struct {
 	verifier          *protocol.Verifier
 	// uploadTimeouts holds the time.Duration for the retry of each upload that has stalled.
 	uploadTimeouts *sync.Map
+	// readBackFailedAt is the time at which a segment that was just written could not be read. The next successful read clears it.
+	readBackFailedAt *atomic.Pointer[time.Time]
+	// limiter is nil except in the results of LimitRequests.
+	limiter *requestLimiter
 }
 
 // OpenStores returns the stores at addresses for the network of verifier. It does no I/O.
 func OpenStores(addresses []string, verifier *protocol.Verifier) (stores []*Store, err error) {
 	for _, address := range addresses {
-		store := &Store{address: address, verifier: verifier, uploadTimeouts: &sync.Map{}}
+		store := &Store{address: address, verifier: verifier, uploadTimeouts: &sync.Map{}, readBackFailedAt: &atomic.Pointer[time.Time]{}}
 		if store.bucket, store.location, err = openBucket(address); err != nil {
 			return nil, err
 		}
@@ -76,7 +81,7 @@ func (s *Store) wrapError(action, name string, err error) error {
 func (s *Store) listNames(ctx context.Context, directory string) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	names, err := s.bucket.listNames(ctx, s.getKey(directory))
+	names, err := runLimited(ctx, s.limiter, false, func(ctx context.Context) ([]string, error) { return s.bucket.listNames(ctx, s.getKey(directory)) })
 	return names, s.wrapError("list", directory, err)
 }
 
@@ -89,12 +94,17 @@ func (s *Store) CheckAccess(ctx context.Context, timeout time.Duration) error {
 }
 
 func (s *Store) readObject(ctx context.Context, name string) ([]byte, error) {
-	reader, err := s.startDownload(ctx, s.getKey(name))
-	if err != nil {
-		return nil, s.wrapError("read", name, err)
+	content, err := runLimited(ctx, s.limiter, path.Ext(name) == path.Ext(segmentNameFormat), func(ctx context.Context) ([]byte, error) {
+		reader, err := s.startDownload(ctx, s.getKey(name))
+		if err != nil {
+			return nil, err
+		}
+		defer reader.Close()
+		return io.ReadAll(io.LimitReader(reader, maxSegmentBytes))
+	})
+	if err == nil {
+		s.readBackFailedAt.Store(nil)
 	}
-	defer reader.Close()
-	content, err := io.ReadAll(io.LimitReader(reader, maxSegmentBytes))
 	return content, s.wrapError("read", name, err)
 }
 
