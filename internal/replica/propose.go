@@ -110,9 +110,9 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	}
 	r.policy.RecordProposal(r.config.Loop.Now())
 	// A leader that cannot serve a chain with waiting work ends its term.
-	skipped, mustResign := r.machine.ListSkippedChains(), false
+	mustSkip, mustResign := r.machine.NewSkipFilter(), false
 	skipChain := func(id protocol.ChainID) bool {
-		_, isSkipped := slices.BinarySearch(skipped, id)
+		isSkipped := mustSkip(id)
 		isRunning := r.ledger.IsRunning(id)
 		mustResign = mustResign || !isSkipped && !isRunning
 		return isSkipped || !isRunning

@@ -26,6 +26,8 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 		m.handlePosition(from, message)
 	case *reportMessage:
 		m.reports.handleReport(from, message)
+	case *reportOverflow:
+		m.reports.handleOverflow(from, message)
 	case *voteBundle:
 		m.voteTree.handleBundle(from, message)
 	case *bodyRequest:

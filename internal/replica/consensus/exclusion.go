@@ -16,31 +16,43 @@ func (m *Machine) mayVoteWithExclusions(headerHash protocol.Hash) bool {
 	return !m.committee.record.HasVersion(protocol.Version2) || m.position.Round == 0 || m.IsPrepared(headerHash)
 }
 
-// MustSkipChain reports whether a leader must leave chain out of a fresh batch. Above
-// round 0 that includes every chain that would cost the batch a member's vote.
-func (m *Machine) MustSkipChain(chain protocol.ChainID) bool {
-	if m.position.Round == 0 || !m.reports.anyUnavailable {
-		return m.IsChainBlocked(chain)
+// NewSkipFilter returns a function that reports whether a leader must leave a chain out of a fresh batch. Above round 0
+// that includes every chain that would cost the batch a member's vote. It reads a snapshot, and any goroutine may call it.
+func (m *Machine) NewSkipFilter() func(protocol.ChainID) bool {
+	type reporter struct {
+		memberReport
+		isVoting bool
 	}
-	for index := range m.reports.members {
-		if _, isReported := slices.BinarySearch(m.reports.members[index].report.unavailable, chain); isReported {
-			return true
+	var reporters []reporter
+	for member := range protocol.MemberIndex(len(m.reports.members)) {
+		if state := &m.reports.members[member]; m.reports.anyUnavailable && len(state.report.unavailable) > 0 {
+			reporters = append(reporters, reporter{*state, m.activity.isVoting(member)})
 		}
 	}
-	return false
+	if len(reporters) == 0 {
+		return func(protocol.ChainID) bool { return false }
+	}
+	spareCount, isFirstRound := m.countMembers(m.activity.isVoting)-m.committee.record.Quorum(), m.position.Round == 0
+	return func(chain protocol.ChainID) bool {
+		isReported, lostCount := false, 0
+		for index := range reporters {
+			if next := &reporters[index]; next.listsChain(chain) {
+				isReported = true
+				if next.isVoting {
+					lostCount++
+				}
+			}
+		}
+		return isReported && (!isFirstRound || lostCount > spareCount)
+	}
 }
 
-// ListSkippedChains returns, in ascending order, the chains for which MustSkipChain is true.
-func (m *Machine) ListSkippedChains() []protocol.ChainID {
-	if !m.reports.anyUnavailable {
-		return nil
+func (s *memberReport) listsChain(chain protocol.ChainID) bool {
+	index, isListed := slices.BinarySearch(s.report.unavailable, chain)
+	if index == protocol.MaxExcludedChains {
+		_, isListed = slices.BinarySearch(s.overflow, chain)
 	}
-	var reported []protocol.ChainID
-	for index := range m.reports.members {
-		reported = append(reported, m.reports.members[index].report.unavailable...)
-	}
-	slices.Sort(reported)
-	return slices.DeleteFunc(slices.Compact(reported), func(chain protocol.ChainID) bool { return !m.MustSkipChain(chain) })
+	return isListed
 }
 
 // IsChainBlocked reports whether too few voting members run chain for a quorum,
@@ -53,8 +65,7 @@ func (r *reportSet) isChainBlocked(chain protocol.ChainID) bool {
 	}
 	runningCount, reported := 0, false
 	for member := range protocol.MemberIndex(len(r.committee.keys)) {
-		_, unavailable := slices.BinarySearch(r.members[member].report.unavailable, chain)
-		if unavailable {
+		if r.members[member].listsChain(chain) {
 			reported = true
 		} else if r.activity.isVoting(member) {
 			runningCount++

@@ -37,3 +37,27 @@ func TestOnlyCurrentAndCompleteReportsShowAChainRunning(t *testing.T) {
 	c.runFor(5 * time.Second)
 	require.False(t, observer.IsChainRunningOnQuorum(lowChain), "expired report")
 }
+
+func TestLeaderKnowsTheStoppedChainsBeyondAFullReport(t *testing.T) {
+	t.Parallel()
+	const stoppedCount = protocol.MaxExcludedChains + 100
+	c := launchCluster(t, 1, 4, 0)
+	observer := c.nodes[0].machine
+	announceChains := func(count protocol.ChainID) {
+		var chains []protocol.ChainID
+		for id := range count {
+			chains = append(chains, id)
+		}
+		for _, n := range c.nodes[2:] {
+			n.scheduleInput(0, func() { n.machine.SetUnavailableChains(c.now, chains) })
+		}
+		c.runFor(2 * time.Second)
+	}
+	for _, count := range []protocol.ChainID{stoppedCount, protocol.MaxExcludedChains, stoppedCount, 1} {
+		announceChains(count)
+		require.True(t, observer.IsChainBlocked(count-1))
+		require.False(t, observer.IsChainBlocked(count), "a running chain above the listed ones")
+		require.True(t, observer.NewSkipFilter()(count-1))
+		require.False(t, observer.NewSkipFilter()(count))
+	}
+}

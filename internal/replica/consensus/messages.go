@@ -27,6 +27,7 @@ const (
 	kindTreeNotice
 	kindVoteBundle
 	kindResume
+	kindReportOverflow
 )
 
 type message interface {
@@ -76,6 +77,8 @@ func newMessage(kind messageKind) message {
 		return &bodyResponse{}
 	case kindReport:
 		return &reportMessage{}
+	case kindReportOverflow:
+		return &reportOverflow{}
 	case kindTreeNotice:
 		return &treeNotice{}
 	case kindResume:
@@ -424,6 +427,25 @@ func (r *bodyResponse) AppendTo(buffer []byte) []byte {
 func (r *bodyResponse) Decode(reader *codec.Reader) {
 	reader.ReadFixed(r.headerHash[:])
 	r.body = reader.ReadBytes(protocol.MaxBodyBytes)
+}
+
+// maxOverflowChains bounds a reportOverflow. It exceeds the chains of a partition many times.
+const maxOverflowChains = 1 << 18
+
+// reportOverflow precedes each reportMessage whose list is full, and continues that list. Earlier releases ignore it.
+type reportOverflow struct{ unavailable []protocol.ChainID }
+
+func (*reportOverflow) getKind() messageKind { return kindReportOverflow }
+
+func (r *reportOverflow) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarints(buffer, r.unavailable)
+}
+
+func (r *reportOverflow) Decode(reader *codec.Reader) {
+	r.unavailable = codec.ReadUvarints[protocol.ChainID](reader, maxOverflowChains)
+	if !slices.IsSorted(r.unavailable) {
+		reader.Failf("unavailable chains are not in ascending order")
+	}
 }
 
 // reportMessage replaces its sender's previous report.

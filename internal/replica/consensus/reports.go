@@ -16,9 +16,10 @@ type reportSet struct {
 	// members is indexed by member index.
 	members []memberReport
 
-	own      reportMessage
-	changed  bool
-	sendTime time.Time
+	own         reportMessage
+	ownOverflow reportOverflow
+	changed     bool
+	sendTime    time.Time
 	// withdrawalTime is when the node first sent its current withdrawal, or zero.
 	withdrawalTime time.Time
 	// knowsOwnChains reports that a ledger has set own.unavailable.
@@ -29,7 +30,9 @@ type reportSet struct {
 }
 
 type memberReport struct {
-	report     reportMessage
+	report reportMessage
+	// overflow continues report.unavailable. Neither slice is modified.
+	overflow   []protocol.ChainID
 	reportTime time.Time
 }
 
@@ -52,9 +55,10 @@ func (m *Machine) SetUnavailableChains(now time.Time, chains []protocol.ChainID)
 func (r *reportSet) setUnavailable(chains []protocol.ChainID) {
 	r.knowsOwnChains = true
 	chains = slices.Compact(slices.Sorted(slices.Values(chains)))
-	chains = chains[:min(len(chains), protocol.MaxExcludedChains)]
-	if !slices.Equal(chains, r.own.unavailable) {
-		r.own.unavailable = chains
+	listedCount := min(len(chains), protocol.MaxExcludedChains)
+	listed, overflow := chains[:listedCount], chains[listedCount:min(len(chains), listedCount+maxOverflowChains)]
+	if !slices.Equal(listed, r.own.unavailable) || !slices.Equal(overflow, r.ownOverflow.unavailable) {
+		r.own.unavailable, r.ownOverflow.unavailable = listed, overflow
 		r.changed = true
 	}
 }
@@ -174,6 +178,15 @@ func (r *reportSet) handleReport(from protocol.PublicKey, report *reportMessage)
 	if member, ok := r.committee.record.FindMember(from); ok {
 		r.members[member].report = *report
 		r.members[member].reportTime = r.now
+		if len(report.unavailable) < protocol.MaxExcludedChains {
+			r.members[member].overflow = nil
+		}
+	}
+}
+
+func (r *reportSet) handleOverflow(from protocol.PublicKey, overflow *reportOverflow) {
+	if member, ok := r.committee.record.FindMember(from); ok {
+		r.members[member].overflow = overflow.unavailable
 	}
 }
 
@@ -190,7 +203,7 @@ func (r *reportSet) updateReports() {
 		state := &r.members[index]
 		if !state.reportTime.IsZero() && state.reportTime.Before(expiry) {
 			// A suspicion lasts for its term, and a silent member's withdrawal until it votes again.
-			state.report.unavailable = nil
+			state.report.unavailable, state.overflow = nil, nil
 			state.report.marginMissed = false
 			state.report.loadPercent, state.report.collectsSoon = 0, false
 			state.reportTime = time.Time{}
@@ -218,6 +231,9 @@ func (r *reportSet) updateReports() {
 		if concernsAll || usesLoad || confirmsChains && len(r.members[index].report.unavailable) > 0 {
 			recipients = append(recipients, key)
 		}
+	}
+	if len(own.unavailable) == protocol.MaxExcludedChains {
+		r.sendImmediately(&r.ownOverflow, recipients...)
 	}
 	r.sendImmediately(own, recipients...)
 }

@@ -53,13 +53,11 @@ func TestLeaderOfALaterRoundSkipsEveryReportedChain(t *testing.T) {
 	reporter, observer := c.listFollowers()[0], c.listFollowers()[1].machine
 	reporter.scheduleInput(0, func() { reporter.machine.SetUnavailableChains(c.now, []protocol.ChainID{7}) })
 	c.runFor(time.Second)
-	require.False(t, observer.MustSkipChain(7))
-	require.Empty(t, observer.ListSkippedChains())
+	require.False(t, observer.NewSkipFilter()(7))
 	c.findLeader().killProcess()
 	require.True(t, c.runUntil(time.Second, func() bool { return observer.position.Round > 0 }))
-	require.True(t, observer.MustSkipChain(7))
-	require.False(t, observer.MustSkipChain(8))
-	require.Equal(t, []protocol.ChainID{7}, observer.ListSkippedChains())
+	require.True(t, observer.NewSkipFilter()(7))
+	require.False(t, observer.NewSkipFilter()(8))
 }
 
 func TestOneTimeoutInABareQuorumEndsTheRoundAtOnce(t *testing.T) {
