@@ -46,6 +46,8 @@ const (
 	// After that many ticks of silence, a leader adds a substitute for its own provider, or replaces the substitute.
 	ownSilenceTicks, substituteSilenceTicks = probeTicks + 2, probeTicks + 5
 	reportTicks                             = 5
+	// A source forgets which recipients are blocked after blockedRecipientTicks. It learns up to maxRedraws more per report.
+	blockedRecipientTicks, maxRedraws = 30 * ticksPerInterval, 32
 	// maxProxiedPerTick bounds the subscriptions to one source that a member passes on for its leader.
 	maxProxiedPerTick = 8
 )

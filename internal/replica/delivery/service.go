@@ -105,7 +105,7 @@ func (s *Service) runTick() {
 		s.streams[partition].runTick()
 		s.maintainSource(partition)
 		if s.tickCount%reportTicks == 0 {
-			s.reportOverdue(partition)
+			s.maintainWatch(partition)
 		}
 	}
 	s.config.Loop.Schedule(s.config.Options.RetryInterval/ticksPerInterval, s.runTick)

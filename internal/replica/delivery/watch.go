@@ -17,6 +17,11 @@ type watch struct {
 	outgoing expectation
 	// incoming is the partition's overdue message to this one.
 	incoming expectation
+	// blockedRecipients holds the partition's chains that take no messages, according to its answers since blockedTick.
+	blockedRecipients map[protocol.ChainID]bool
+	blockedTick       int
+	// redrawCount is the number of such answers since the latest periodic report.
+	redrawCount int
 }
 
 type expectation struct {
@@ -57,7 +62,7 @@ func (s *Service) reportOverdue(destination protocol.PartitionID) {
 			passedCount, _ := queue.findBatch(queue.getServedHeight())
 			overdueCount = min(overdueCount, passedCount)
 		}
-		*outgoing = expectation{identity: s.drawMessage(queue.batches[:overdueCount])}
+		*outgoing = expectation{identity: s.drawMessage(queue.batches[:overdueCount], s.watches[destination].blockedRecipients)}
 	}
 	if outgoing.identity.Sequence == 0 {
 		return
@@ -72,19 +77,53 @@ func (s *Service) canWatch(identity protocol.Ack) bool {
 	return s.isPending(identity) && s.config.Ledger.IsRunning(identity.Sender) && !s.config.IsChainBlocked(identity.Sender)
 }
 
-// drawMessage returns a message of a random one of batches, or the zero value.
-func (s *Service) drawMessage(batches []*pendingBatch) protocol.Ack {
+// drawMessage returns a message of a random one of batches, or the zero value. If that batch has only messages for
+// blockedRecipients, it searches from the newest, so that their backlog cannot hide what the current leader leaves out.
+func (s *Service) drawMessage(batches []*pendingBatch, blockedRecipients map[protocol.ChainID]bool) protocol.Ack {
 	if len(batches) == 0 {
 		return protocol.Ack{}
 	}
-	identities := batches[s.config.Rand.IntN(len(batches))].identities
-	start := s.config.Rand.IntN(len(identities))
-	for step := range min(len(identities), maxScannedMessages) {
-		if identity := identities[(start+step)%len(identities)]; s.canWatch(identity) {
-			return identity
+	scanBudget := maxScannedMessages
+	searchBatch := func(batch *pendingBatch) protocol.Ack {
+		identities := batch.identities
+		start := s.config.Rand.IntN(len(identities))
+		for step := 0; step < len(identities) && scanBudget > 0; step++ {
+			scanBudget--
+			if identity := identities[(start+step)%len(identities)]; !blockedRecipients[identity.Recipient] && s.canWatch(identity) {
+				return identity
+			}
 		}
+		return protocol.Ack{}
 	}
-	return protocol.Ack{}
+	found := searchBatch(batches[s.config.Rand.IntN(len(batches))])
+	scanBudget = maxScannedMessages
+	for index := len(batches) - 1; index >= 0 && found.Sequence == 0 && len(blockedRecipients) > 0 && scanBudget > 0; index-- {
+		found = searchBatch(batches[index])
+	}
+	return found
+}
+
+// maintainWatch runs once per reportTicks.
+func (s *Service) maintainWatch(destination protocol.PartitionID) {
+	watch := &s.watches[destination]
+	watch.redrawCount = 0
+	if s.tickCount-watch.blockedTick >= blockedRecipientTicks {
+		watch.blockedRecipients, watch.blockedTick = nil, s.tickCount
+	}
+	s.reportOverdue(destination)
+}
+
+// replaceBlockedMessage watches another message at once, because the destination's leader need not take the current one.
+func (s *Service) replaceBlockedMessage(destination protocol.PartitionID) {
+	watch := &s.watches[destination]
+	if watch.blockedRecipients == nil {
+		watch.blockedRecipients = map[protocol.ChainID]bool{}
+	}
+	watch.blockedRecipients[watch.outgoing.identity.Recipient], watch.outgoing = true, expectation{}
+	if watch.redrawCount < maxRedraws {
+		watch.redrawCount++
+		s.reportOverdue(destination)
+	}
 }
 
 func (s *Service) handleOverdueReport(report *overdueNotice) {
@@ -121,7 +160,7 @@ func (s *Service) handleOverdueAnswer(answer *overdueNotice, isAckEmitted bool) 
 	switch outgoing := &s.watches[answer.partition].outgoing; {
 	case outgoing.identity != answer.identity:
 	case !isAckEmitted:
-		*outgoing = expectation{}
+		s.replaceBlockedMessage(answer.partition)
 	case outgoing.startTime == 0:
 		outgoing.startTime = s.tip.Header.Timestamp
 	}

@@ -97,3 +97,36 @@ func TestSubstituteThatReplaysTakesOnlyItsTurns(t *testing.T) {
 	}
 	require.NotEmpty(t, c.destination.log[c.destination.tip.Header.Height-1].Body.EmittedAcks, "the replay has an effect")
 }
+
+func TestBacklogOfStoppedChainsDoesNotHideAWithheldMessage(t *testing.T) {
+	c := newClusterWithDistinctLeaders(t)
+	victim, payer, stopped := c.source.addChains(1)[0], c.source.addChains(1)[0], c.destination.addChains(20)
+	for _, id := range stopped {
+		c.destination.stoppedChains[id] = true
+	}
+	for range 200 {
+		c.source.submitTransfer(payer, stopped...)
+		c.RunFor(batchInterval)
+	}
+	c.RunFor(withRetries)
+	require.Zero(t, c.destination.countSuspecting())
+	c.destination.alterSelection = func(selection *delivery.Selection) {
+		selection.Messages = slices.DeleteFunc(selection.Messages, func(message protocol.Message) bool { return message.Sender == victim })
+	}
+	c.source.submitTransfer(victim, c.destination.addChains(1)...)
+	c.certifyPayments(int(2*withRetries/batchInterval), c.source.addChains(1), c.destination.addChains(1)[0])
+	require.Equal(t, memberCount, c.destination.countSuspecting())
+}
+
+// This test is expected to fail: it passes while the bug shows. See journal/bug-trickling-leader-is-not-deposed.md.
+func TestKnownBugLeaderThatTricklesMessagesIsNotSuspected(t *testing.T) {
+	const legCount = 2000
+	c := newClusterWithDistinctLeaders(t)
+	c.destination.alterSelection = func(selection *delivery.Selection) {
+		selection.Messages = selection.Messages[:min(len(selection.Messages), 1)]
+	}
+	c.source.submitTransfer(c.source.addChains(1)[0], slices.Repeat(c.destination.addChains(1), legCount)...)
+	c.RunFor(10 * time.Second)
+	require.Less(t, c.destination.countCredits(), legCount/10)
+	require.LessOrEqual(t, c.destination.countSuspecting(), 1, "the bug is fixed: require the suspicion instead")
+}
