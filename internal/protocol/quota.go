@@ -11,15 +11,18 @@ const (
 	DefaultRecordBytes         = 1 << 20
 	DefaultUnpaidBytesPerHour  = 8 << 20
 	DefaultPlaceholdersPerHour = 100
-	// MaxUnmeteredBytes is the largest Operation.EncodedSize that UnpaidBytesPerHour ignores.
+	// MaxUnmeteredBytes is the largest Operation.EncodedSize that UnpaidBytesPerHour ignores in Version2.
 	MaxUnmeteredBytes = 2 << 10
+	// From Version3, such an operation counts with its size divided by SmallOperationDivisor, unless it moves
+	// money or the owner does not sign it. It may exceed the quota by the quota, or by the default if that is more.
+	SmallOperationDivisor = 8
 )
 
 // Quota limits what a chain can make every validator store without moving money. A field that is 0 is unset.
 type Quota struct {
 	// RecordBytes bounds the growth of the chain's records.
 	RecordBytes uint64
-	// UnpaidBytesPerHour bounds the size of large record writes and declined transfers.
+	// UnpaidBytesPerHour bounds the size of large record writes and declined transfers, and from Version3 of small operations.
 	UnpaidBytesPerHour uint64
 	// PlaceholdersPerHour bounds the unopened chains that it pays and the new publishers that it contacts.
 	PlaceholdersPerHour uint64

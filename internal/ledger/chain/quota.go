@@ -20,7 +20,9 @@ var (
 
 // CheckQuota reports why BuildBlock would skip operation in the batch after that of header.
 func (c *Chain) CheckQuota(operation *protocol.Operation, header *protocol.Header) error {
-	if len(operation.Legs) <= 1 && operation.Kind != protocol.OperationSetRecord {
+	controls := &c.state.Controls
+	isNearQuota := controls.unpaidBytes.amount+protocol.MaxUnmeteredBytes > controls.Quota.FillDefaults().UnpaidBytesPerHour
+	if len(operation.Legs) <= 1 && operation.Kind != protocol.OperationSetRecord && !isNearQuota {
 		return nil
 	}
 	e := NewDraft(c).acquireExecutor(&Context{Epoch: &protocol.EpochRecord{ProtocolVersion: header.GetVersion()}, Timestamp: header.Timestamp})
@@ -48,13 +50,25 @@ func (e *executor) applyQuotaRules(operation *protocol.Operation, result protoco
 // meterUnpaidBytes returns the usage after operation has executed with result.
 func (e *executor) meterUnpaidBytes(operation *protocol.Operation, result protocol.Result) (hourlyUsage, error) {
 	controls := &e.state.Controls
-	isUnpaid := operation.Kind == protocol.OperationSetRecord || operation.Kind == protocol.OperationTransfer && result != protocol.ResultApplied
-	if !isUnpaid || operation.EncodedSize() <= protocol.MaxUnmeteredBytes {
+	switch operation.Kind {
+	case protocol.OperationOpenChain, protocol.OperationSetQuota, protocol.OperationChangeCommittee:
 		return controls.unpaidBytes, nil
+	case protocol.OperationTransfer:
+		if result == protocol.ResultApplied {
+			return controls.unpaidBytes, nil
+		}
 	}
-	limit := controls.Quota.FillDefaults().UnpaidBytesPerHour
-	usage := controls.unpaidBytes.addAmount(uint64(operation.EncodedSize()), limit, e.context.Timestamp)
-	if usage.amount > limit {
+	limit, size := controls.Quota.FillDefaults().UnpaidBytesPerHour, uint64(operation.EncodedSize())
+	// Large operations cannot use up the allowance, so small ones still execute after those are refused.
+	allowance := uint64(0)
+	if size <= protocol.MaxUnmeteredBytes {
+		if !e.context.Epoch.HasVersion(protocol.Version3) {
+			return controls.unpaidBytes, nil
+		}
+		size, allowance = size/protocol.SmallOperationDivisor, max(limit, protocol.DefaultUnpaidBytesPerHour)
+	}
+	usage := controls.unpaidBytes.addAmount(size, limit, e.context.Timestamp)
+	if usage.amount > limit && usage.amount-limit > allowance {
 		return usage, fmt.Errorf("%w: this %s (result: %s) moves no money and would take chain %d to %d unpaid bytes, above its quota of %d per hour",
 			ErrQuotaExceeded, operation.Kind, result, e.previous.id, usage.amount, limit)
 	}

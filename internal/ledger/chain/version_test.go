@@ -89,3 +89,29 @@ func TestCommitteeChangeExecutesOnlyUntilItsDeadline(t *testing.T) {
 		require.Equal(t, test.expectExecution, block != nil, "%+v", test)
 	}
 }
+
+func TestVersion3MetersSmallOperationsThatMoveNoMoney(t *testing.T) {
+	const blockCount, blockOperationCount = 16, 2500
+	l := newTestLedger(t)
+	l.context.Epoch = &protocol.EpochRecord{RegistrarKey: registrarKey, ProtocolVersion: protocol.Version3}
+	l.executeOperation(protocol.Operation{Chain: payerChain, Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{UnpaidBytesPerHour: 1}})
+	overwrite := protocol.Operation{Chain: payerChain, Kind: protocol.OperationSetRecord, Key: []byte{0}, Value: make([]byte, 1900)}
+	executedCount := 0
+	for range blockCount {
+		requests := make([]Request, blockOperationCount)
+		for index := range requests {
+			requests[index] = l.newRequest(overwrite)
+		}
+		executedCount += len(l.executeBlock(payerChain, nil, requests...).Authorizations)
+	}
+	require.InEpsilon(t, protocol.SmallOperationDivisor*protocol.DefaultUnpaidBytesPerHour, executedCount*overwrite.EncodedSize(), 0.01)
+
+	event := protocol.Operation{Chain: payerChain, Kind: protocol.OperationPublish, Value: make([]byte, protocol.MaxEventBytes)}
+	l.executeOperation(event) // It may fit the rest of the allowance.
+	require.Nil(t, l.executeOperation(event).Block)
+	header := &protocol.Header{ProtocolVersion: protocol.Version3, Timestamp: l.context.Timestamp}
+	require.ErrorIs(t, l.getChain(payerChain).leader.CheckQuota(&event, header), ErrQuotaExceeded)
+	require.NotNil(t, l.executeBlock(payerChain, nil, l.newTransfer(payerChain, protocol.Leg{Recipient: merchantChain, Amount: 1})).Block)
+	l.executeOperation(protocol.Operation{Chain: payerChain, Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{UnpaidBytesPerHour: 1 << 30}})
+	require.NotNil(t, l.executeOperation(event).Block)
+}

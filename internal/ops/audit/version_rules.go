@@ -39,7 +39,10 @@ func (p *partition) checkVersion2Operation(header *protocol.Header, block *proto
 	}
 	isDeclinedTransfer := len(operation.Legs) > 0 && executed.Result != protocol.ResultApplied
 	isMetered := (isDeclinedTransfer || operation.Kind == protocol.OperationSetRecord) && operation.EncodedSize() > protocol.MaxUnmeteredBytes
-	if !p.hasFullModel || !isMetered && operation.Quota == nil {
+	isSignedByOwner := operation.Kind != protocol.OperationOpenChain && operation.Quota == nil && operation.Change == nil
+	isSmall := header.HasVersion(protocol.Version3) && operation.EncodedSize() <= protocol.MaxUnmeteredBytes &&
+		isSignedByOwner && (isDeclinedTransfer || len(operation.Legs) == 0)
+	if !p.hasFullModel || !isMetered && !isSmall && operation.Quota == nil {
 		return
 	}
 	chain := p.getChain(block.Chain)
@@ -52,8 +55,12 @@ func (p *partition) checkVersion2Operation(header *protocol.Header, block *proto
 	for ; model.used > 0 && model.hour.Before(hour); model.hour = model.hour.Add(time.Hour) {
 		model.used -= min(model.used, model.limit)
 	}
-	model.hour, model.used = hour, model.used+uint64(operation.EncodedSize())
-	if model.used > model.limit {
+	size, allowance := uint64(operation.EncodedSize()), uint64(0)
+	if isSmall {
+		size, allowance = size/protocol.SmallOperationDivisor, max(model.limit, protocol.DefaultUnpaidBytesPerHour)
+	}
+	model.hour, model.used = hour, model.used+size
+	if model.used-min(model.used, allowance) > model.limit {
 		p.addViolation(CheckLedgerRules, "block %d of chain %d reached %d unpaid bytes, above its quota of %d", block.Height, block.Chain, model.used, model.limit)
 	}
 }

@@ -52,7 +52,7 @@ func newChainQuotaCommand() *cobra.Command {
 	}
 	var recordBytes, unpaidBytes config.ByteSize
 	command.Flags().TextVar(&recordBytes, "record-bytes", recordBytes, "total `bytes` of the chain's records, such as 64MiB")
-	command.Flags().TextVar(&unpaidBytes, "unpaid-bytes-per-hour", unpaidBytes, "`bytes` of large record writes and declined transfers")
+	command.Flags().TextVar(&unpaidBytes, "unpaid-bytes-per-hour", unpaidBytes, "`bytes` of operations that move no money")
 	hideDefaults(command.Flags(), "record-bytes", "unpaid-bytes-per-hour")
 	placeholders := addDecimalFlag(command, "placeholders-per-hour", "`number` of unopened chains paid and new publishers contacted")
 	command.MarkFlagsOneRequired("record-bytes", "unpaid-bytes-per-hour", "placeholders-per-hour")
