@@ -69,6 +69,16 @@ func TestStoppedChainPinsTheLogOnlyWithoutAQuorum(t *testing.T) {
 	}
 }
 
+// This test is expected to fail: it passes while the bug shows. See journal/bug-stopped-chain-pins-log.md.
+func TestKnownBugStoppedChainPinsTheLogUntilARestart(t *testing.T) {
+	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
+	c.loseChainSave(c.nodes[0])
+	stopHeight := c.nodes[0].Status().AppliedHeight
+	c.nodes[1].payOtherChains(stoppedChainRetention + 30*time.Second)
+	require.Greater(t, c.nodes[1].Status().FirstLogHeight, stopHeight)
+	require.LessOrEqual(t, c.nodes[0].Status().FirstLogHeight, stopHeight, "the bug is fixed: require the pruning instead")
+}
+
 func TestSurvivorOfMassWipeRebuildsItsStoppedChain(t *testing.T) {
 	for name, prunes := range map[string]bool{"complete log": false, "pruning without an archive": true} {
 		t.Run(name, func(t *testing.T) {

@@ -61,3 +61,19 @@ func TestLeaderKnowsTheStoppedChainsBeyondAFullReport(t *testing.T) {
 		require.False(t, observer.NewSkipFilter()(count))
 	}
 }
+
+// This test is expected to fail: it passes while the bug shows. See journal/bug-false-active-set-hides-censorship.md.
+func TestKnownBugLeaderCanMakeARunningChainLookBlocked(t *testing.T) {
+	t.Parallel()
+	const censoredChain = 7
+	c := launchCluster(t, 1, 4, 0)
+	leader, followers := c.findLeader(), c.listFollowers()
+	c.filter = func(from, to *node, sent message) bool {
+		return from != followers[0] || to != leader || sent.getKind() != kindVote
+	}
+	leader.scheduleInput(0, func() { leader.machine.SetUnavailableChains(c.now, []protocol.ChainID{censoredChain}) })
+	isBlocked := c.runUntil(5*time.Second, func() bool {
+		return followers[1].machine.IsChainBlocked(censoredChain) && followers[2].machine.IsChainBlocked(censoredChain)
+	})
+	require.True(t, isBlocked, "the bug is fixed: require that the chain, which a quorum runs, is not blocked")
+}

@@ -99,6 +99,24 @@ func (l *leadership) listLeaderChoices(rules *termRules) []protocol.MemberIndex 
 	if mustResign && len(available) == 0 {
 		return rules.listSuccessors()
 	}
+	return l.deferExpectedSuccessors(available, otherTips)
+}
+
+// deferExpectedSuccessors moves to the end of available the member that the leader of each lower partition would
+// choose from it. A shared cause often ends two terms together, before either leader can see the other's choice.
+func (l *leadership) deferExpectedSuccessors(available []protocol.MemberIndex, otherTips []*protocol.Header) []protocol.MemberIndex {
+	for _, tip := range otherTips {
+		if tip.Partition > l.config.Partition {
+			continue
+		}
+		ineligible := l.committee.getIneligible(&tip.Leadership)
+		expected := newRotation(len(l.committee.keys)).listMembers(tip.Leadership.Leader, func(member protocol.MemberIndex) bool {
+			return !ineligible.Contains(member) && slices.Contains(available, member)
+		})
+		if len(expected) > 0 {
+			available = append(slices.DeleteFunc(available, func(member protocol.MemberIndex) bool { return member == expected[0] }), expected[0])
+		}
+	}
 	return available
 }
 

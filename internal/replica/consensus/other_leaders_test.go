@@ -99,3 +99,26 @@ func TestBackwardClockStepEndsAProposalHold(t *testing.T) {
 
 	require.False(t, machine.GetProposalHoldEnd().After(steppedTime))
 }
+
+func TestLeadersThatResignTogetherNameDifferentSuccessors(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	c.runFor(5 * time.Second)
+	machine, order := c.findLeader().machine, newRotation(4)
+	// chooseSuccessor runs the choice of leader in partition, which sees only the other partition's current leader.
+	chooseSuccessor := func(partition protocol.PartitionID, leader, otherLeader protocol.MemberIndex) protocol.MemberIndex {
+		header, otherTip := machine.tip.Header, machine.tip.Header
+		otherTip.Partition, otherTip.Leadership = 1-partition, protocol.Leadership{Leader: otherLeader}
+		otherTip.Leadership.PastLeaders.Add(otherLeader)
+		machine.config.Partition, machine.leadership.resigning = partition, true
+		machine.config.ListHostedTips = func() []*protocol.Header { return []*protocol.Header{&otherTip} }
+		rules := &termRules{committee: machine.committee, header: &header, next: machine.committee.record, current: protocol.Leadership{Leader: leader}}
+		rules.current.PastLeaders.Add(leader)
+		return machine.leadership.chooseLeader(machine.leadership.listLeaderChoices(rules))
+	}
+	first := machine.committee.self
+	for step := uint64(1); step < 4; step++ {
+		second := order.getSuccessor(first, step)
+		require.NotEqual(t, chooseSuccessor(0, first, second), chooseSuccessor(1, second, first), "step %d", step)
+	}
+}

@@ -30,6 +30,11 @@ type batchSizer struct {
 	roundTrip time.Duration
 	// isDegraded is set from a batch without spare voters until one that has them and is not full.
 	isDegraded bool
+	// fixedDuration is the part of a degraded batch's duration that does not depend on its cost, or 0.
+	fixedDuration time.Duration
+	// slowCost and slowDuration describe an earlier degraded batch that took more than a round timeout.
+	slowCost     int
+	slowDuration time.Duration
 }
 
 func computeBatchCost(body *protocol.Body) int {
@@ -49,7 +54,8 @@ func (s *batchSizer) getLimit(round protocol.Round) int {
 // for the slowest member. Smaller batches would not shorten that wait, and would only lower the throughput.
 func (s *batchSizer) getTargetDuration(config *Config) time.Duration {
 	if s.isDegraded {
-		return max(s.getNormalTargetDuration(config), config.RoundTimeout)
+		timeout := config.RoundTimeout
+		return max(s.getNormalTargetDuration(config), timeout, min(s.fixedDuration+timeout/4, 2*timeout))
 	}
 	return s.getNormalTargetDuration(config)
 }
@@ -72,7 +78,23 @@ func (s *batchSizer) recordBatch(cost int, duration time.Duration, config *Confi
 	case !isFull || cost <= MinBatchCost:
 		s.baseDuration += (duration - s.baseDuration) / baseRiseDivisor
 	}
+	s.updateFixedDuration(cost, duration, config)
 	estimate := int(time.Duration(cost) * s.getTargetDuration(config) / max(duration, config.getNominalInterval()))
 	s.extraCost += (estimate - s.extraCost) / limitDivisor
 	return isFull
+}
+
+// updateFixedDuration extrapolates to a cost of 0 from two slow batches whose costs differ by half. A backlog has no small batch to measure.
+func (s *batchSizer) updateFixedDuration(cost int, duration time.Duration, config *Config) {
+	s.fixedDuration = min(s.fixedDuration, duration)
+	switch {
+	case !s.isDegraded:
+		s.fixedDuration, s.slowCost = 0, 0
+	case duration <= config.RoundTimeout:
+	case s.slowCost == 0:
+		s.slowCost, s.slowDuration = cost, duration
+	case 2*max(cost, s.slowCost) >= 3*min(cost, s.slowCost):
+		variableDuration := (duration - s.slowDuration) * time.Duration(cost) / time.Duration(cost-s.slowCost)
+		s.fixedDuration, s.slowCost, s.slowDuration = max(duration-max(variableDuration, 0), 0), cost, duration
+	}
 }

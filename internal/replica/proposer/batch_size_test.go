@@ -30,3 +30,24 @@ func TestFullBatchesFitARoundAndAmortizeTheFixedCost(t *testing.T) {
 		})
 	}
 }
+
+func TestBareQuorumShrinksOnlyTheBatchesThatTheirSizeDelays(t *testing.T) {
+	for name, test := range map[string]struct {
+		fixed, perCost, maxDuration time.Duration
+		minCost                     int
+	}{
+		"late member": {700 * time.Millisecond, 10 * time.Microsecond, time.Second, 10_000},
+		"slow member": {50 * time.Millisecond, 200 * time.Microsecond, 750 * time.Millisecond, MinBatchCost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sizer, config := batchSizer{isDegraded: true, extraCost: 20_000}, Config{RoundTimeout: 500 * time.Millisecond}
+			var duration time.Duration
+			for range 200 {
+				duration = test.fixed + time.Duration(sizer.getLimit(0))*test.perCost
+				sizer.recordBatch(sizer.getLimit(0), duration, &config)
+			}
+			require.Less(t, duration, test.maxDuration)
+			require.Greater(t, sizer.getLimit(0), test.minCost)
+		})
+	}
+}
