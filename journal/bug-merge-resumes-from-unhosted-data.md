@@ -15,8 +15,7 @@ at its fence height. The mark is not beside the key, because two nodes may share
 
 **Cost.** A coordinated merge, or the same mistyped `partitions` list on every validator, needs a later disk or a resume statement.
 
-**Not covered.** A node that stayed stopped while another hosted its partition cannot know that. Starting such nodes on all validators at
-once equals restoring images of whole machines.
+A node that stayed stopped while another hosted its partition [learns that from the other node](bug-second-split-resumes-from-old-data.md).
 
 ## Data of f5c4ce1
 

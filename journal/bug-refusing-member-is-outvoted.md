@@ -16,5 +16,5 @@
   reject an answer with a record, and so wait for its sender. A sole member with a damaged record needs a statement.
 - **Rejected by reasoning.** A flag without the certificate would let one faulty member block the restart after a power loss.
   Honoring it only while more than f members are not intact would miss two machine images.
-- **Not covered.** If the member with the record stays down for over 30 s, the others cannot know of it. It detects the new
-  history only if that is at most one batch above its record when it starts. A power loss can tear the certificate; the refusal is then local.
+- **Not covered.** If the member with the record stays down for over 30 s, the others cannot know of it. It
+  [detects the new history](bug-replaced-record-is-not-reported.md) when it starts. A power loss can tear the certificate; the refusal is then local.

@@ -54,7 +54,6 @@ type progressContent struct {
 // the record needs no free space. writeRecord may run concurrently with syncFile.
 type progressFile struct {
 	path    string
-	timeout time.Duration
 	isDirty atomic.Bool
 	// writeErr holds the result of the latest write.
 	writeErr      atomic.Pointer[error]
@@ -63,14 +62,16 @@ type progressFile struct {
 
 // callSlot runs one system call at a time, and stops waiting for one that hangs.
 type callSlot struct {
+	// timeout replaces progressTimeout unless it is 0.
+	timeout time.Duration
 	// result is set while a call may be running.
 	result chan error
 }
 
 var errProgressTimeout = errors.New("the file system does not respond")
 
-// runCall returns errProgressTimeout after timeout, and at once while an earlier call is still running.
-func (s *callSlot) runCall(timeout time.Duration, call func() error) error {
+// runCall returns errProgressTimeout after the timeout, and at once while an earlier call is still running.
+func (s *callSlot) runCall(call func() error) error {
 	if s.result != nil && len(s.result) == 0 {
 		return errProgressTimeout
 	}
@@ -81,7 +82,7 @@ func (s *callSlot) runCall(timeout time.Duration, call func() error) error {
 	case err := <-result:
 		s.result = nil
 		return err
-	case <-time.After(timeout):
+	case <-time.After(cmp.Or(s.timeout, progressTimeout)):
 		return errProgressTimeout
 	}
 }
@@ -150,7 +151,7 @@ func decodeProgressRecord(encoded []byte) (record consensus.ProgressRecord, isVa
 // openProgressFile reads or creates the progress file for pathPrefix. hasLaunched is false only if
 // the partition is known not to have run on this node, or if progress.Err is set.
 func openProgressFile(pathPrefix string) (file *progressFile, progress consensus.Progress, hasLaunched bool) {
-	file = &progressFile{path: pathPrefix + progressFileSuffix, timeout: progressTimeout}
+	file = &progressFile{path: pathPrefix + progressFileSuffix}
 	_, legacyErr := os.Stat(pathPrefix)
 	hasLaunched = legacyErr == nil
 	if errors.Is(legacyErr, fs.ErrNotExist) {
@@ -179,7 +180,7 @@ func newProgressError(cause error) error {
 }
 
 func (p *progressFile) writeRecord(record consensus.ProgressRecord) {
-	p.writeErr.Store(new(p.writes.runCall(p.timeout, func() error { return p.writeContent(encodeProgressRecord(record)) })))
+	p.writeErr.Store(new(p.writes.runCall(func() error { return p.writeContent(encodeProgressRecord(record)) })))
 }
 
 // writeContent opens the file for each write, so that it also replaces one that was deleted.
@@ -204,7 +205,7 @@ func (p *progressFile) syncFile() error {
 	if err := *p.writeErr.Load(); err != nil || !p.isDirty.Swap(false) {
 		return err
 	}
-	return p.syncs.runCall(p.timeout, func() error { return syncPath(p.path) })
+	return p.syncs.runCall(func() error { return syncPath(p.path) })
 }
 
 func syncPath(path string) error {
@@ -222,8 +223,11 @@ func (n *node) getProgressPrefix(partition protocol.PartitionID) string {
 // openDirectory opens data_directory, and marks the partitions that an earlier release has stored without hosting them.
 func (n *node) openDirectory(identity storage.Identity) (*storage.Directory, error) {
 	unrecorded := slices.DeleteFunc(slices.Clone(n.partitionIDs), func(partition protocol.PartitionID) bool {
-		_, err := os.Stat(n.getProgressPrefix(partition) + progressFileSuffix)
-		return err == nil
+		err := n.launchCalls.runCall(func() error {
+			_, err := os.Stat(n.getProgressPrefix(partition) + progressFileSuffix)
+			return err
+		})
+		return err == nil || errors.Is(err, errProgressTimeout)
 	})
 	abandoned := storage.ListAbandonedLogs(vfs.Default, n.config.DataDirectory, identity, unrecorded, consensus.MaxIdle)
 	directory, err := storage.OpenDirectory(vfs.Default, n.config.DataDirectory, identity, n.tuning.Storage, n.faults, n.logger)
@@ -239,6 +243,46 @@ func (n *node) openDirectory(identity storage.Identity) (*storage.Directory, err
 	return directory, nil
 }
 
+// loadProgressFile is openProgressFile with a timeout. Like a damaged record, one that did not arrive cannot show that the log is current.
+func (n *node) loadProgressFile(partition protocol.PartitionID) (*progressFile, consensus.Progress, bool) {
+	var file *progressFile
+	var progress consensus.Progress
+	var hasLaunched bool
+	prefix := n.getProgressPrefix(partition)
+	err := n.launchCalls.runCall(func() error {
+		file, progress, hasLaunched = openProgressFile(prefix)
+		return nil
+	})
+	if err == nil {
+		return file, progress, hasLaunched
+	}
+	unread := &progressFile{path: prefix + progressFileSuffix}
+	unread.writeErr.Store(&err)
+	return unread, consensus.Progress{IsDamaged: true, Err: newProgressError(err)}, false
+}
+
+// readUnhostedRecords returns the valid records of the partitions that the node has hosted earlier.
+func (n *node) readUnhostedRecords() map[protocol.PartitionID]consensus.ProgressRecord {
+	records := map[protocol.PartitionID]consensus.ProgressRecord{}
+	for partition := range protocol.PartitionID(n.verifier.Network().PartitionCount) {
+		if slices.Contains(n.partitionIDs, partition) {
+			continue
+		}
+		var encoded []byte
+		err := n.launchCalls.runCall(func() (err error) {
+			encoded, err = os.ReadFile(n.getProgressPrefix(partition) + progressFileSuffix)
+			return err
+		})
+		if err != nil {
+			continue
+		}
+		if record, _ := decodeProgressRecord(encoded); record.Height > 0 {
+			records[partition] = record
+		}
+	}
+	return records
+}
+
 // configureProgress connects a replica to its progress file.
 func (n *node) configureProgress(set *replicaSet, config *replica.Config) error {
 	partition := config.Partition
@@ -247,11 +291,12 @@ func (n *node) configureProgress(set *replicaSet, config *replica.Config) error 
 		return err
 	}
 	var file *progressFile
-	file, config.Progress, config.HasLaunched = openProgressFile(n.getProgressPrefix(partition))
+	file, config.Progress, config.HasLaunched = n.loadProgressFile(partition)
+	config.UnhostedRecords = n.readUnhostedRecords()
 	set.progressFiles = append(set.progressFiles, file)
 	config.Progress.WasUnhosted = isMarked
 	if config.Progress.IsDamaged {
-		n.logger.Error("the progress file is damaged, so the log does not count as intact", "path", file.path)
+		n.logger.Error("the progress file is damaged or does not respond, so the log does not count as intact", "path", file.path)
 	}
 	config.RecordProgress = func(record consensus.ProgressRecord) error {
 		file.writeRecord(record)

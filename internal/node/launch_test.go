@@ -64,11 +64,11 @@ func TestTornCertificateDoesNotInvalidateTheProgressRecord(t *testing.T) {
 
 func TestHungProgressFileIsReportedAndDoesNotBlockWrites(t *testing.T) {
 	file, _, _ := openProgressFile(filepath.Join(t.TempDir(), "network-0"))
-	file.timeout = 10 * time.Millisecond
+	file.writes.timeout = 10 * time.Millisecond
 	require.NoError(t, os.Remove(file.path))
 	require.NoError(t, unix.Mkfifo(file.path, 0o600)) // Opening it for writing blocks until it has a reader.
 	file.writeRecord(consensus.ProgressRecord{Height: 1})
-	file.timeout = time.Hour
+	file.writes.timeout = time.Hour
 	file.writeRecord(consensus.ProgressRecord{Height: 2})
 	require.ErrorIs(t, file.syncFile(), errProgressTimeout)
 
@@ -79,6 +79,47 @@ func TestHungProgressFileIsReportedAndDoesNotBlockWrites(t *testing.T) {
 		file.writeRecord(consensus.ProgressRecord{Height: 3})
 		return file.syncFile() == nil
 	}, time.Minute, time.Millisecond)
+}
+
+func TestHungProgressFileDoesNotBlockTheStart(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	n := &node{config: createNode(t, 1).config, logger: logger, warnings: warningSet{logger: logger}}
+	require.NoError(t, n.loadFiles())
+	path := n.getProgressPrefix(0) + progressFileSuffix
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, unix.Mkfifo(path, 0o600)) // Opening it for reading blocks until it has a writer.
+	directory, err := n.openDirectory(storage.Identity{})
+	require.NoError(t, err)
+	defer directory.Close()
+
+	n.launchCalls.timeout = 10 * time.Millisecond
+	set := &replicaSet{directory: directory}
+	for _, partition := range n.partitionIDs {
+		config := &replica.Config{Partition: partition}
+		require.NoError(t, n.configureProgress(set, config))
+		require.ErrorIs(t, config.Progress.Err, errProgressTimeout)
+		require.True(t, config.Progress.IsDamaged)
+		require.ErrorIs(t, set.progressFiles[partition].syncFile(), errProgressTimeout)
+		n.launchCalls.timeout = time.Hour
+	}
+}
+
+func TestReplicaGetsTheRecordsOfUnhostedPartitions(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	n := &node{config: createNode(t, 1).config, logger: logger, warnings: warningSet{logger: logger}}
+	require.NoError(t, n.loadFiles())
+	record := consensus.ProgressRecord{Height: 7}
+	for _, partition := range n.partitionIDs {
+		file, _, _ := openProgressFile(n.getProgressPrefix(partition))
+		file.writeRecord(record)
+	}
+	n.partitionIDs = []protocol.PartitionID{0}
+	directory, err := n.openDirectory(storage.Identity{})
+	require.NoError(t, err)
+	defer directory.Close()
+	config := &replica.Config{}
+	require.NoError(t, n.configureProgress(&replicaSet{directory: directory}, config))
+	require.Equal(t, map[protocol.PartitionID]consensus.ProgressRecord{1: record}, config.UnhostedRecords)
 }
 
 func TestLaunchRecordOfAnEarlierReleaseCounts(t *testing.T) {

@@ -72,6 +72,8 @@ type node struct {
 	hasDiscardedBatch   atomic.Bool
 	// forkHeights passes the result of findForks to the next start of the services.
 	forkHeights map[protocol.PartitionID]protocol.BatchHeight
+	// launchCalls runs the calls on launchDirectory that precede the start of the replicas.
+	launchCalls callSlot
 	// hasWithdrawn is the latest value of reservations.IsDraining that the replicas were told.
 	hasWithdrawn bool
 	// replicas is nil while the data directory is being opened, and if that failed.

@@ -118,6 +118,8 @@ type Config struct {
 	RecordProgress func(consensus.ProgressRecord) error
 	Progress       consensus.Progress
 	HasLaunched    bool
+	// UnhostedRecords holds the node's progress records of the partitions that it no longer hosts.
+	UnhostedRecords map[protocol.PartitionID]consensus.ProgressRecord
 	// ImportGenesis stores the partition's savepoint at height 0. It runs outside the loop.
 	ImportGenesis func() error
 	// CheckResources, if set, returns an error while the node is short of disk

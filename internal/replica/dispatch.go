@@ -45,6 +45,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case *rangeRequest:
 		r.handleRangeRequest(from, content.heights)
 	case *rangeResponse:
+		r.handleRecordResponse(from, content)
 		r.ancestry.HandleResponse(from, content.last, content.batches, r.config.Loop.Now())
 		r.fork.HandleResponse(from, content.last, content.batches, r.config.Loop.Now())
 		r.refiller.handleResponse(peerSource{r, from}, content.last, content.batches)

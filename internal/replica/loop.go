@@ -38,6 +38,9 @@ func (r *Replica) runTask(task func()) {
 		return
 	}
 	task()
+	if r.failure == nil {
+		r.continueRecordCheck()
+	}
 	for hasProgress := true; hasProgress && r.failure == nil; {
 		r.castVote()
 		r.processOutput()

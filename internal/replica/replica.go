@@ -57,6 +57,7 @@ type Replica struct {
 	retention   retentionState
 	space       spaceState
 	siblings    siblingState
+	recordCheck recordCheck
 	traffic     Traffic
 	subscribers []*subscriber
 	// savedEpoch is the latest epoch whose change is durable in the store.

@@ -28,11 +28,13 @@ type siblingReport struct {
 	statements           []protocol.ResumeStatement
 	areStatementsApplied bool
 	expectsReply         bool
+	// unhostedRecord, which may be nil, is the sending node's record of the recipient's partition.
+	unhostedRecord *consensus.ProgressRecord
 }
 
 func (m *siblingReport) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendList(codec.AppendUvarint(codec.AppendUvarint(buffer, m.partition), m.continuation), m.statements)
-	return codec.AppendBool(codec.AppendBool(buffer, m.areStatementsApplied), m.expectsReply)
+	return codec.AppendOptional(codec.AppendBool(codec.AppendBool(buffer, m.areStatementsApplied), m.expectsReply), m.unhostedRecord)
 }
 
 func (m *siblingReport) Decode(reader *codec.Reader) {
@@ -40,6 +42,7 @@ func (m *siblingReport) Decode(reader *codec.Reader) {
 	m.continuation = codec.ReadUnsigned[consensus.Continuation](reader)
 	m.statements = codec.ReadList[protocol.ResumeStatement](reader, protocol.MaxListItems)
 	m.areStatementsApplied, m.expectsReply = reader.ReadBool(), reader.ReadBool()
+	m.unhostedRecord = codec.ReadOptional[consensus.ProgressRecord](reader)
 }
 
 func (m *siblingReport) hasAppliedStatement(statement *protocol.ResumeStatement) bool {
@@ -71,6 +74,9 @@ func (r *Replica) sendSiblingReport(partition protocol.PartitionID, expectsReply
 		report.statements = append(report.statements, *statement)
 	}
 	report.areStatementsApplied = r.siblings.savedStatementCount == len(report.statements) && !r.hasDiscardedState()
+	if record, isKept := r.config.UnhostedRecords[partition]; isKept {
+		report.unhostedRecord = &record
+	}
 	r.config.Sender.Send(r.self, partition, peer.LaneReplica, encodeMessage(kindSiblingReport, report))
 }
 
@@ -118,10 +124,35 @@ func (r *Replica) handleSiblingReport(from protocol.PublicKey, report *siblingRe
 		verifier.AcceptResumeStatement(statement)
 		r.machine.Tick(now)
 	}
+	if record := report.unhostedRecord; record != nil && record.Timestamp > r.recordCheck.record.Timestamp {
+		r.startRecordCheck(*record)
+		r.machine.AdoptProgressRecord(now, *record)
+	}
+	isFirstReport := r.siblings.reports[report.partition].receiveTime.IsZero()
 	r.siblings.reports[report.partition] = receivedSiblingReport{*report, now}
+	if isFirstReport && r.hasSiblingNodes() {
+		r.machine.Tick(now)
+	}
 	if report.expectsReply {
 		r.sendSiblingReport(report.partition, false)
 	}
+}
+
+func (r *Replica) hasSiblingNodes() bool {
+	return !r.config.Archive && r.config.HostedPartitionCount < r.network.PartitionCount
+}
+
+// findAwaitedSibling returns a partition whose node has not reported yet whether it keeps a progress record of this one.
+func (r *Replica) findAwaitedSibling() (partition int, isAwaited bool) {
+	if !r.hasSiblingNodes() || r.config.Loop.Now().Sub(r.siblings.startTime) >= r.options.Consensus.LongFenceGrace {
+		return 0, false
+	}
+	for partition := range r.siblings.reports {
+		if partition != int(r.config.Partition) && r.siblings.reports[partition].receiveTime.IsZero() {
+			return partition, true
+		}
+	}
+	return 0, false
 }
 
 // checkSiblings returns why the replica must neither propose nor vote, or nil.

@@ -69,6 +69,7 @@ func (r *Replica) recoverLog() error {
 	r.log.RecoverTip(known)
 	follower.machineTip = selectHighest(known...)
 
+	r.startRecordCheck(config.Progress.Record)
 	launchDeadline := config.Genesis.LaunchDeadline
 	if config.HasLaunched && protocol.NewTimestamp(config.Loop.Now()) <= launchDeadline {
 		launchDeadline = 0
@@ -78,7 +79,7 @@ func (r *Replica) recoverLog() error {
 	binary.BigEndian.PutUint64(nonce[8:], config.Rand.Uint64())
 	r.machine, err = consensus.New(consensus.Config{
 		Partition: config.Partition, Signer: config.Signer, Verifier: config.Verifier, ListArchives: config.ListArchives,
-		ListValidators: config.ListValidators, LaunchDeadline: launchDeadline,
+		ListValidators: config.ListValidators, DescribeFenceDelay: r.describeFenceDelay, LaunchDeadline: launchDeadline,
 		Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		GetRoundTrip: config.GetRoundTrip, ListHostedTips: config.ListHostedTips, ObserveVotes: config.Observer != nil,
 	}, consensus.Recovered{

@@ -19,6 +19,8 @@ type Config struct {
 	ListArchives func() []protocol.PublicKey
 	// ListValidators, if set, returns the validators that are configured now. They must all answer a sole member's fence query.
 	ListValidators func() []protocol.PublicKey
+	// DescribeFenceDelay, if set, returns why sufficient answers must not establish the fence yet, or "". It may run within New.
+	DescribeFenceDelay func(highest *protocol.Header, hasRunningMembers bool) string
 	// LaunchDeadline is the last time at which a start from genesis is accepted.
 	// It is 0 if the node has recorded, outside its log, that the partition has run.
 	LaunchDeadline protocol.Timestamp

@@ -44,6 +44,8 @@ type fence struct {
 	// sufficientTime is when the answers became sufficient, or zero.
 	sufficientTime time.Time
 	firstLaunch    bool
+	// delayCause is the latest result of Config.DescribeFenceDelay for sufficient answers.
+	delayCause string
 	// err is why sufficient answers do not establish the fence.
 	err error
 	// awaitedHeight is the highest height that a peer needs certified to pass its fence.
@@ -250,7 +252,11 @@ func (f *fence) establishFence() bool {
 	} else if summary.confirmed {
 		grace = timing.ShortFenceGrace
 	}
-	if f.sufficientTime.IsZero() || !f.isDue(f.sufficientTime.Add(grace)) {
+	f.delayCause = ""
+	if !f.sufficientTime.IsZero() && f.config.DescribeFenceDelay != nil {
+		f.delayCause = f.config.DescribeFenceDelay(&f.highest.Header, f.guard.hasRunningMembers)
+	}
+	if f.sufficientTime.IsZero() || !f.isDue(f.sufficientTime.Add(grace)) || f.delayCause != "" {
 		f.sendFenceQuery(summary.missing)
 		return false
 	}

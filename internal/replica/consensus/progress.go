@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // ProgressRecord names the last batch that a node has logged. The node keeps it outside
@@ -23,6 +25,27 @@ type ProgressRecord struct {
 func NewProgressRecord(certificate *protocol.Certificate, headerHash protocol.Hash) ProgressRecord {
 	header := &certificate.Header
 	return ProgressRecord{Height: header.Height, Epoch: header.Epoch, Timestamp: header.Timestamp, HeaderHash: headerHash, Certificate: certificate}
+}
+
+// AppendTo appends the encoding with which a validator's nodes exchange a record.
+func (r *ProgressRecord) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendInt64(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Height), r.Epoch), r.Timestamp)
+	return codec.AppendOptional(append(buffer, r.HeaderHash[:]...), r.Certificate)
+}
+
+// Decode is the inverse of AppendTo.
+func (r *ProgressRecord) Decode(reader *codec.Reader) {
+	r.Height, r.Epoch = codec.ReadUnsigned[protocol.BatchHeight](reader), codec.ReadUnsigned[protocol.Epoch](reader)
+	r.Timestamp = protocol.Timestamp(reader.ReadInt64())
+	reader.ReadFixed(r.HeaderHash[:])
+	r.Certificate = codec.ReadOptional[protocol.Certificate](reader)
+}
+
+// ConflictsWithHeader reports whether header shows that it cannot be in one history with the recorded batch.
+func (r *ProgressRecord) ConflictsWithHeader(header *protocol.Header) bool {
+	return header.Height < r.Height && header.Timestamp > r.Timestamp ||
+		header.Height == r.Height && header.ComputeHash() != r.HeaderHash ||
+		header.Height == r.Height+1 && header.Parent != r.HeaderHash
 }
 
 // Progress is what a node knows about its earlier incarnations, apart from its log.
@@ -45,6 +68,10 @@ type progressCheck struct {
 	isRolledBack bool
 	// isRecordReplaced reports a certificate that cannot be in one history with the batch of Record.
 	isRecordReplaced bool
+	// isRecordAdopted reports that Record is from another node of the validator, and so need not be the validator's last.
+	isRecordAdopted bool
+	// initialTip is the tip with which the node has started.
+	initialTip *protocol.Header
 	// peerRecords holds the verified records with which peers have answered.
 	peerRecords map[protocol.PublicKey]ProgressRecord
 	// peerLocks holds the latest lock of each peer. A lock is verified only when a record needs it.
@@ -68,14 +95,11 @@ func (m *Machine) ShouldRecordBatch(height protocol.BatchHeight) bool {
 
 // restoreProgress follows restoreVotingState. A log that is known to be old is not intact.
 func (f *fence) restoreProgress(progress Progress) {
-	f.progress.Progress = progress
+	f.progress.Progress, f.progress.initialTip = progress, &f.highest.Header
 	if progress.WasUnhosted && f.progress.isRolledBack {
 		f.progress.isRolledBack, f.stateChanged = false, true
 	}
-	if f.intact && (progress.WasUnhosted || progress.IsDamaged || f.isRecordAhead(&progress.Record) && progress.Record.Timestamp >= f.highest.Header.Timestamp) {
-		f.intact, f.stateChanged, f.guard.authorizedHeight = false, true, 0
-		f.progress.isRolledBack = !progress.WasUnhosted
-	}
+	f.detectOldLog()
 	f.progress.peerRecords = map[protocol.PublicKey]ProgressRecord{}
 	f.progress.peerLocks = map[protocol.PublicKey]*hashedCertificate{}
 	if lock := f.locks.lock; lock != nil {
@@ -83,10 +107,38 @@ func (f *fence) restoreProgress(progress Progress) {
 	}
 }
 
-// isRecordAhead reports whether record is above the highest known batch. The batches of a retired committee do not count.
+func (f *fence) detectOldLog() {
+	progress := &f.progress
+	isBelowRecord := progress.Record.isAboveHeader(progress.initialTip) && progress.Record.Timestamp >= progress.initialTip.Timestamp
+	if f.intact && (progress.WasUnhosted || progress.IsDamaged || isBelowRecord) {
+		f.intact, f.stateChanged, f.guard.authorizedHeight = false, true, 0
+		progress.isRolledBack = !progress.WasUnhosted
+	}
+}
+
+// AdoptProgressRecord replaces the node's record with a later one of another node of its validator. It has no effect after FenceQuerying.
+func (m *Machine) AdoptProgressRecord(now time.Time, record ProgressRecord) {
+	if m.fence.state != FenceQuerying {
+		return
+	}
+	m.fence.progress.Record, m.fence.progress.isRecordAdopted, m.fence.guard.hasLaunched = record, true, true
+	m.fence.detectOldLog()
+	m.Tick(now)
+}
+
+// MarkRecordReplaced reports a certified batch that conflicts with the node's record. It has no effect after FenceQuerying.
+func (m *Machine) MarkRecordReplaced(now time.Time) {
+	m.fence.progress.isRecordReplaced = true
+	m.Tick(now)
+}
+
+// isAboveHeader reports whether the recorded batch is above header. The batches of a retired committee do not count.
+func (r *ProgressRecord) isAboveHeader(header *protocol.Header) bool {
+	return r.Epoch > header.Epoch || r.Epoch == header.Epoch && r.Height > header.Height
+}
+
 func (f *fence) isRecordAhead(record *ProgressRecord) bool {
-	highest := &f.highest.Header
-	return record.Epoch > highest.Epoch || record.Epoch == highest.Epoch && record.Height > highest.Height
+	return record.isAboveHeader(&f.highest.Header)
 }
 
 func (f *fence) isRecordDiscarded(record *ProgressRecord) bool {
@@ -131,10 +183,7 @@ func (f *fence) detectReplacedRecord() {
 	if record.Height == 0 || record.Epoch != highest.Epoch {
 		return
 	}
-	f.progress.isRecordReplaced = f.progress.isRecordReplaced ||
-		highest.Height < record.Height && highest.Timestamp > record.Timestamp ||
-		highest.Height == record.Height && f.highest.hash != record.HeaderHash ||
-		highest.Height == record.Height+1 && highest.Parent != record.HeaderHash
+	f.progress.isRecordReplaced = f.progress.isRecordReplaced || record.ConflictsWithHeader(highest)
 }
 
 // isRecordedBatchLost reports whether this node's record forbids it to continue. That ends when
@@ -182,16 +231,20 @@ func (f *fence) findLostPeerRecord() (latest ProgressRecord) {
 func (f *fence) describeOldState(summary *answerSummary) string {
 	progress := &f.progress
 	record := &progress.Record
-	isRecordCurrent := record.Height > 0 && !progress.WasUnhosted && progress.Err == nil
+	isRecordCurrent := record.Height > 0 && !progress.WasUnhosted && !progress.isRecordAdopted && progress.Err == nil
+	recorder := "this node"
+	if progress.isRecordAdopted {
+		recorder = "another node of this validator"
+	}
 	switch peerRecord := f.findLostPeerRecord(); {
 	case progress.isRecordReplaced && f.isRecordedBatchLost():
-		return fmt.Sprintf("this node once logged batch %s, which the other nodes have replaced (if they are running, "+
-			"audit the loss, then delete this partition's progress file beside key_file and restart)", protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
+		return fmt.Sprintf("%s once logged batch %s, which the other nodes have replaced (if they are running, audit the loss, then delete "+
+			"this partition's progress file beside key_file and restart)", recorder, protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
 	case f.isRecordedBatchLost() && record.Epoch > f.highest.Header.NextEpoch():
-		return fmt.Sprintf("this node once logged batch %s in epoch %d, but its peers are in epoch %d (check that the nodes file lists the current committee)",
-			protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp}, record.Epoch, f.highest.Header.NextEpoch())
+		return fmt.Sprintf("%s once logged batch %s in epoch %d, but its peers are in epoch %d (check that the nodes file lists the current committee)",
+			recorder, protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp}, record.Epoch, f.highest.Header.NextEpoch())
 	case f.isRecordedBatchLost():
-		return fmt.Sprintf("this node once logged batch %s, which no node has now", protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
+		return fmt.Sprintf("%s once logged batch %s, which no node has now", recorder, protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
 	case peerRecord.Height > 0:
 		return fmt.Sprintf("a peer once logged batch %s, which no node has now", protocol.NewKnownBatch(&peerRecord.Certificate.Header))
 	case summary.fewIntact && !summary.anyPassed && !f.intact && !isRecordCurrent:

@@ -135,7 +135,7 @@ const (
 // GetContinuation returns what the other partitions must know of the fence.
 func (m *Machine) GetContinuation() Continuation {
 	switch fence := &m.fence; {
-	case fence.state != FenceQuerying || !fence.sufficientTime.IsZero() || fence.guard.hasRunningMembers:
+	case fence.state != FenceQuerying || !fence.sufficientTime.IsZero() && fence.delayCause == "" || fence.guard.hasRunningMembers:
 		return ContinuationAllowed
 	case errors.Is(fence.err, ErrResumeStatementRequired):
 		for _, statement := range m.config.Verifier.ListResumeStatements() {

@@ -143,6 +143,9 @@ func (m *Machine) Status() Status {
 		summary := m.fence.summarizeFenceAnswers()
 		status.WaitingFor = summary.missing
 		status.WaitCause = summary.describeWait()
+		if m.fence.delayCause != "" && len(summary.missing) == 0 {
+			status.WaitingFor, status.WaitCause = []protocol.PublicKey{m.key}, m.fence.delayCause
+		}
 	} else if m.canSign() && m.fence.needsAdoption() {
 		status.WaitingFor = m.fence.summarizeTimeouts().missing
 		status.WaitCause = "their timeouts may carry a lock that the node must adopt"

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+)
+
+// recordCheckIntervals is the number of maintenance intervals for which a recordCheck can delay the signing fence.
+const recordCheckIntervals = 6
+
+// recordCheck finds out whether the partition's history contains the batch of the progress record with which the replica
+// has started. The highest certificate shows that only up to one batch later. See docs/internals/consensus.md#progress-record.
+type recordCheck struct {
+	record consensus.ProgressRecord
+	// isDone reports a result, or that every peer has answered without one. isReplaced is a result that has not been reported yet.
+	isDone, isReplaced bool
+	// queriedPeers lists the peers that have been asked for the batch in this pass. The last one may answer
+	// until requestDeadline. The next pass omits answeredPeers.
+	queriedPeers, answeredPeers []protocol.PublicKey
+	requestDeadline             time.Time
+	// fenceDeadline is zero until the fence has waited for the result.
+	fenceDeadline time.Time
+}
+
+// startRecordCheck compares record with the log, which an earlier process may have extended without passing its fence.
+func (r *Replica) startRecordCheck(record consensus.ProgressRecord) {
+	r.recordCheck = recordCheck{record: record, isDone: record.Height == 0}
+	if first, last := r.config.Log.Bounds(); record.Height > 0 && last >= first {
+		height := min(record.Height+1, last)
+		if header, err := r.config.Log.ReadHeader(height); err == nil {
+			r.recordCheck.compareHeader(header)
+		}
+	}
+}
+
+// compareHeader must receive only certified headers. A header of an earlier epoch could be forged by retired keys.
+func (c *recordCheck) compareHeader(header *protocol.Header) {
+	if c.isDone || header.Epoch < c.record.Epoch {
+		return
+	}
+	c.isReplaced = c.record.ConflictsWithHeader(header)
+	c.isDone = c.isReplaced || header.Height == c.record.Height+1
+}
+
+// isRecordCheckPending reports that the history has passed the recorded batch, and may have replaced it.
+func (r *Replica) isRecordCheckPending(highest *protocol.Header) bool {
+	check := &r.recordCheck
+	check.compareHeader(highest)
+	return !check.isDone && highest.Height > check.record.Height && !r.isRecordDiscarded()
+}
+
+func (r *Replica) isRecordDiscarded() bool {
+	record := &r.recordCheck.record
+	return r.config.Verifier.IsBatchDiscarded(protocol.KnownBatch{Partition: r.config.Partition, Height: record.Height, Timestamp: record.Timestamp})
+}
+
+// describeFenceDelay is consensus.Config.DescribeFenceDelay.
+func (r *Replica) describeFenceDelay(highest *protocol.Header, hasRunningMembers bool) string {
+	check, now := &r.recordCheck, r.config.Loop.Now()
+	if partition, isAwaited := r.findAwaitedSibling(); isAwaited && highest.Height > 0 && !hasRunningMembers {
+		return fmt.Sprintf("every member has restarted, and this validator's node of partition %d may have hosted this partition later", partition)
+	}
+	isPending := r.isRecordCheckPending(highest)
+	if isPending && check.fenceDeadline.IsZero() {
+		check.fenceDeadline = now.Add(recordCheckIntervals * r.options.MaintenanceInterval)
+	}
+	if check.isReplaced || isPending && now.Before(check.fenceDeadline) {
+		return fmt.Sprintf("the node compares batch %d of its progress record with the history", check.record.Height)
+	}
+	return ""
+}
+
+// continueRecordCheck runs after each task. It asks one peer at a time for a recorded batch that the log will not receive.
+func (r *Replica) continueRecordCheck() {
+	check, now := &r.recordCheck, r.config.Loop.Now()
+	isPending := r.isRecordCheckPending(&r.machine.HighestCertificate().Header)
+	if check.isReplaced {
+		r.reportReplacedRecord()
+	}
+	if !isPending || now.Before(check.requestDeadline) || !r.startup.isRestoring && r.log.NextHeight() <= check.record.Height+1 {
+		return
+	}
+	peers := r.config.Sender.ListPeers()
+	for _, isArchive := range []bool{true, false} {
+		for _, info := range peers {
+			if info.Archive == isArchive && !slices.Contains(check.queriedPeers, info.Key) {
+				check.queriedPeers, check.requestDeadline = append(check.queriedPeers, info.Key), now.Add(r.options.MaintenanceInterval)
+				peerSource{r, info.Key}.requestRange(protocol.BatchRange{First: check.record.Height, Last: check.record.Height})
+				return
+			}
+		}
+	}
+	check.isDone = len(check.answeredPeers) == len(check.queriedPeers)
+	check.queriedPeers = slices.Clone(check.answeredPeers)
+	r.machine.Tick(now)
+}
+
+func (r *Replica) handleRecordResponse(from protocol.PublicKey, response *rangeResponse) {
+	check := &r.recordCheck
+	if check.isDone || response.last != check.record.Height || !slices.Contains(check.queriedPeers, from) || slices.Contains(check.answeredPeers, from) {
+		return
+	}
+	check.answeredPeers = append(check.answeredPeers, from)
+	if from == check.queriedPeers[len(check.queriedPeers)-1] {
+		check.requestDeadline = time.Time{}
+	}
+	if len(response.batches) == 0 {
+		return
+	}
+	certificate, err := codec.Decode[protocol.Certificate](response.batches[len(response.batches)-1].Certificate)
+	if err != nil || certificate.Header.Partition != r.config.Partition {
+		return
+	}
+	if certificate.Header.ComputeHash() == check.record.HeaderHash {
+		check.isDone = true
+		r.machine.Tick(r.config.Loop.Now())
+	} else if certificate.Header.Height == check.record.Height && r.config.Verifier.VerifyCertificate(certificate) == nil {
+		check.compareHeader(&certificate.Header)
+	}
+}
+
+// reportReplacedRecord refuses the history, unless retired keys may have certified the recorded batch.
+func (r *Replica) reportReplacedRecord() {
+	record := &r.recordCheck.record
+	r.recordCheck.isReplaced = false
+	if r.isRecordDiscarded() {
+		return
+	}
+	err := fmt.Errorf("this validator once logged batch %s in epoch %d, which the other nodes have replaced: audit the loss",
+		protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp}, record.Epoch)
+	switch {
+	case r.machine.Fence() == consensus.FenceQuerying && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
+		r.machine.MarkRecordReplaced(r.config.Loop.Now())
+	case record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
+		r.stopPartition(err)
+	default:
+		r.config.Logger.Error("the history lacks a batch of an earlier committee", "error", err)
+	}
+}

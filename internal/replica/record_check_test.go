@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// captureImage returns a function that returns the node's disk and its progress record to their current state.
+func (n *testNode) captureImage() (restoreImage func()) {
+	files, engine, progress := vfs.NewMem(), n.engine.CloneAfterCrash(1), n.progress
+	_, err := vfs.Clone(n.files, files, "/", "/")
+	require.NoError(n.cluster.t, err)
+	return func() { n.files, n.engine, n.progress = files, engine, progress }
+}
+
+// siblingMock answers a node's sibling reports as its validator's node of partition 1, unless isDown.
+type siblingMock struct {
+	*testNode
+	record *consensus.ProgressRecord
+	isDown bool
+}
+
+func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
+	if partition == 0 {
+		s.testNode.Send(to, partition, lane, payload)
+		return
+	}
+	content, _ := decodeMessage(payload)
+	if report, isReport := content.(*siblingReport); isReport && lane == peer.LaneReplica && report.expectsReply && !s.isDown {
+		reply := &siblingReport{partition: 1, continuation: consensus.ContinuationAllowed, unhostedRecord: s.record}
+		s.testNode.Send(to, 0, lane, encodeMessage(kindSiblingReport, reply))
+	}
+}
+
+func launchWithSiblings(t *testing.T) (*testCluster, map[protocol.PublicKey]*siblingMock) {
+	siblings := map[protocol.PublicKey]*siblingMock{}
+	return launchCluster(t, func(config *Config) {
+		key := config.Signer.PublicKey()
+		if siblings[key] == nil {
+			siblings[key] = &siblingMock{testNode: config.Sender.(*testNode)}
+		}
+		config.Sender, config.HostedPartitionCount = siblings[key], 1
+	}, func(c *testCluster) { c.committee.Genesis.PartitionCount = 2 }), siblings
+}
+
+func TestOldNodesRefuseIfTheirSiblingsHaveHostedThePartitionLater(t *testing.T) {
+	c, siblings := launchWithSiblings(t)
+	var images []func()
+	for _, n := range c.nodes {
+		images = append(images, n.captureImage())
+	}
+	c.RunFor(5 * time.Second)
+	for index, n := range c.nodes {
+		siblings[n.self].record, siblings[n.self].isDown = new(n.progress.Record), true
+		images[index]()
+		n.restartProcess()
+	}
+	requireNoService := func(duration time.Duration) {
+		require.False(t, c.RunUntil(duration, func() bool { return c.nodes[0].Status().Serving || c.nodes[3].Status().Serving }), "a node serves the old state")
+	}
+	requireNoService(5 * time.Second)
+	for _, sibling := range siblings {
+		sibling.isDown = false
+	}
+	requireNoService(2 * virtualTimeout)
+	for _, n := range c.nodes {
+		require.ErrorIs(t, n.Status().Err, consensus.ErrResumeStatementRequired)
+		require.ErrorContains(t, n.Status().Err, "another node of this validator once logged batch")
+	}
+}
+
+func TestSiblingsDelayOnlyARestartOfEveryMember(t *testing.T) {
+	c, siblings := launchWithSiblings(t)
+	n := c.nodes[0]
+	restoreImage := n.captureImage()
+	c.RunFor(5 * time.Second)
+	siblings[n.self].record = new(n.progress.Record)
+	restoreImage()
+	for _, isDown := range []bool{false, true} {
+		siblings[n.self].isDown = isDown
+		n.restartProcess()
+		require.True(t, c.RunUntil(3*time.Second, func() bool { return n.Status().Phase == PhaseReady }))
+	}
+
+	for _, member := range c.nodes {
+		siblings[member.self].isDown = true
+		member.restartProcess()
+	}
+	c.RunFor(n.options.Consensus.LongFenceGrace)
+	c.waitUntilReady()
+}
+
+// replaceRecordedBatch leaves the only record of a payment on the returned node, which is down.
+// The others have returned to machine images, and have certified many more batches.
+func replaceRecordedBatch(t *testing.T) (*testCluster, *testNode) {
+	c := launchCluster(t, nil)
+	n := c.nodes[0]
+	var images []func()
+	for _, other := range c.nodes[1:] {
+		images = append(images, other.captureImage())
+	}
+	c.RunFor(3 * time.Second)
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	n.loop.Stop()
+	for index, other := range c.nodes[1:] {
+		images[index]()
+		other.restartProcess()
+	}
+	c.RunFor(3 * n.options.Consensus.LongFenceGrace)
+	require.Greater(t, c.nodes[1].log.NextHeight(), n.progress.Record.Height+30)
+	n.files, n.engine = vfs.NewMem(), storage.NewMemoryEngine(n.faults)
+	return c, n
+}
+
+func TestMemberRefusesALongHistoryThatHasReplacedItsRecord(t *testing.T) {
+	c, n := replaceRecordedBatch(t)
+	record := n.progress.Record
+	for range 2 {
+		n.restartProcess()
+		require.False(t, c.RunUntil(virtualTimeout, func() bool { return n.Status().Serving }))
+		require.ErrorContains(t, n.Status().Err, "which the other nodes have replaced")
+		require.Equal(t, record, n.progress.Record)
+	}
+}
+
+// rangeFilter drops a node's range requests while isDropping is set.
+type rangeFilter struct {
+	*testNode
+	isDropping bool
+}
+
+func (f *rangeFilter) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
+	if !f.isDropping || lane != peer.LaneReplica || messageKind(payload[0]) != kindRangeRequest {
+		f.testNode.Send(to, partition, lane, payload)
+	}
+}
+
+func TestMemberStopsIfItLearnsLateThatItsRecordWasReplaced(t *testing.T) {
+	c, n := replaceRecordedBatch(t)
+	sender := &rangeFilter{n, true}
+	c.configure = func(config *Config) { config.Sender = sender }
+	n.restartProcess()
+	c.waitUntilReady()
+
+	sender.isDropping = false
+	c.waitUntil("report", func() bool { return n.Status().Err != nil })
+	require.ErrorContains(t, n.Status().Err, "which the other nodes have replaced")
+}
