@@ -1,6 +1,7 @@
 package mutations
 
 const (
+	replicaDirectory   = "internal/replica"
 	consensusDirectory = "internal/replica/consensus"
 	deliveryDirectory  = "internal/replica/delivery"
 	ledgerDirectory    = "internal/ledger"
@@ -30,7 +31,7 @@ var mutations = []mutation{
 	{
 		"the lock of a timeout is ignored",
 		Substitution{consensusDirectory, `\) handleTimeout\(.*\{`, `${0} message.lock = nil`},
-		consensusDirectory, "TestMarginSurvivesWipeOfFastestQuorum", `two batches certified at one height`,
+		consensusDirectory, "TestWipedMemberVotesOnlyAfterAdoptingLock", `vote at `,
 	},
 	{
 		"no wait for locks",
@@ -60,7 +61,17 @@ var mutations = []mutation{
 	{
 		"no duplicate check on delivery",
 		Substitution{chainDirectory, `if message\.Sequence <= received \{`, "received = min(received, message.Sequence-1)\n${0}"},
-		chainDirectory, "TestMoneyIsConservedAndEverythingAppliesOnceAcrossRestores", `Not equal`,
+		chainDirectory, "TestDuplicateDeliveryIsCreditedOnce", `the payment must be credited once`,
+	},
+	{
+		"no signature check of a chain that is repaired before the vote",
+		Substitution{replicaDirectory, `errors\.Join\(r\.signatures\.verifyRequests\(requests\)\.\.\.\) == nil`, `${0} || true`},
+		replicaDirectory, "TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures", `a forged payment was certified`,
+	},
+	{
+		"a sibling's later progress record is ignored",
+		Substitution{replicaDirectory, `record != nil && record\.Timestamp > `, `false && ${0}`},
+		replicaDirectory, "TestOldNodesRefuseIfTheirSiblingsHaveHostedThePartitionLater", `a node serves the old state`,
 	},
 
 	// Stored data and answers.

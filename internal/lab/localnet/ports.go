@@ -89,9 +89,16 @@ func releasePorts(directory string) error {
 	return err
 }
 
+// registryParent holds the registry wherever it is writable. Processes with different values of TMPDIR share the machine's ports.
+const registryParent = "/tmp"
+
 // lockPortRegistry returns the registry directory, locked until it is closed.
 func lockPortRegistry() (*os.File, error) {
-	path := filepath.Join(os.TempDir(), "cairn-ports-"+strconv.Itoa(os.Getuid()))
+	name := "cairn-ports-" + strconv.Itoa(os.Getuid())
+	path := filepath.Join(registryParent, name)
+	if os.MkdirAll(path, 0o700) != nil {
+		path = filepath.Join(os.TempDir(), name)
+	}
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}

@@ -22,6 +22,19 @@ func TestReservedPortsAreDistinctAlthoughUnused(t *testing.T) {
 	}
 }
 
+func TestNetworksWithDifferentTemporaryDirectoriesReserveDistinctPorts(t *testing.T) {
+	seen := map[string]bool{}
+	for _, directory := range []string{t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()} {
+		t.Setenv("TMPDIR", directory)
+		addresses, err := reservePorts(directory, "127.0.0.1", 800)
+		require.NoError(t, err)
+		for _, address := range addresses {
+			require.False(t, seen[address], "address %s was reserved twice", address)
+			seen[address] = true
+		}
+	}
+}
+
 func TestOutgoingConnectionCannotOccupyAnAddressInTheEphemeralRange(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the ephemeral range is read only on Linux")

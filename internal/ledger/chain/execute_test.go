@@ -42,6 +42,17 @@ func TestPaymentRoutes(t *testing.T) {
 	}
 }
 
+func TestDuplicateDeliveryIsCreditedOnce(t *testing.T) {
+	l := newTestLedger(t)
+	l.executeBlock(payerChain, nil, l.newTransfer(payerChain, protocol.Leg{Recipient: merchantChain, Amount: 5}))
+	messages := l.listOutbox(payerChain)
+	for range 2 {
+		l.executeBlock(merchantChain, messages)
+		require.EqualValues(t, initialBalance+5, l.getState(merchantChain).Balance, "the payment must be credited once")
+		l.checkpointAndRestore(merchantChain)
+	}
+}
+
 func TestTransferIsAllOrNone(t *testing.T) {
 	l := newTestLedger(t)
 	request := l.newTransfer(payerChain, protocol.Leg{Recipient: merchantChain, Amount: initialBalance}, protocol.Leg{Amount: 1})

@@ -1,0 +1,10 @@
+# Tests that failed without a proven cause, or were weakened
+
+**Found by** a model that listed the open items of the journal. All runs below are measured.
+
+| Item | Cause | Change |
+|---|---|---|
+| ["Address already in use"](test-networks.md) | The registry of reserved ports was below `TMPDIR`, so runs with different values chose the same ports. `make mutations` sets its own. | The registry is in `/tmp` wherever that is writable. `TestNetworksWithDifferentTemporaryDirectoriesReserveDistinctPorts` fails without that. The logs of the two original failures are lost, so this is a cause, not provably theirs. |
+| The mutation "no duplicate check on delivery" accepted any failed equality | Its test is randomized | It now needs one assertion of the directed `TestDuplicateDeliveryIsCreditedOnce`. The randomized test is unchanged. |
+| No replica test of the signatures of a chain that is repaired before the vote | | `TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures`. A new mutation removes the check, and a forged payment is then certified. |
+| `TestMarginSurvivesWipeOfFastestQuorum` no longer detected "the lock of a timeout is ignored" | By reading, the lock that now accompanies a fence answer covers its case | The mutation needs `TestWipedMemberVotesOnlyAfterAdoptingLock`, which then sees a conflicting vote. The other 21 mutations were detected as before. |
