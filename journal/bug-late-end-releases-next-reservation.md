@@ -7,7 +7,10 @@
 **Cause.** `end` released whichever reservation had the name.
 
 **Fix.** A node remembers, for 24 hours, its own reservations that expired without a release. Each `end` ends one outage. While such a one is open, `end` releases the
-current reservation only if a node has restarted in it, or with `--no-wait`.
+current reservation only if a node has restarted in it or none is drained by it, or with `--no-wait`.
+
+**Failed attempt.** The first version required a restart of a node that had stored the grant. An independent model tester showed that the manual's job, repeated
+after one that died with the node stopped, then kept its reservation. With several nodes per validator that case still looks like a late `end`.
 
 **Rejected, not built.** An ID that `begin` prints and `end` requires would be exact, but every existing job would stay unsafe or break.
 A job that restarts several machines under one reservation can still lose it to a late `end` after its first restart.

@@ -40,7 +40,7 @@ func (o *Operator) End(ctx context.Context, name string, waitsForRejoin bool) (E
 		o.copyReservations(ctx, survey, key)
 	}
 	result := NoReservation
-	if expired := findExpiredReservation(survey, key); expired != nil && (len(own) == 0 || waitsForRejoin && !hasRestarted(survey, own)) {
+	if expired := findExpiredReservation(survey, key); expired != nil && (len(own) == 0 || waitsForRejoin && isOutagePending(survey, own)) {
 		// The caller may be the job whose reservation has expired, and the outage of the next job is still to come.
 		o.releaseOnSubject(ctx, survey, *expired)
 		if len(own) > 0 {
@@ -74,12 +74,17 @@ func isListed(reservations []netstatus.Reservation, held *cairnv1.Reservation) b
 	return slices.ContainsFunc(reservations, func(each netstatus.Reservation) bool { return each.ID == held.Id && each.Key.String() == held.Key })
 }
 
-// hasRestarted reports whether a node has stored one of own, which are its grants, and is no longer drained by it.
-func hasRestarted(survey *netstatus.Survey, own []netstatus.Reservation) bool {
-	return slices.ContainsFunc(survey.Nodes, func(report netstatus.NodeReport) bool {
-		return report.Node.Key == own[0].Key && !report.Status.GetDraining() &&
-			slices.ContainsFunc(report.Status.GetReservations(), func(held *cairnv1.Reservation) bool { return held.State == stateGranted && isListed(own, held) })
-	})
+// isOutagePending reports whether own, the grants of one subject, still drain every node that has stored them, and at least one.
+func isOutagePending(survey *netstatus.Survey, own []netstatus.Reservation) (isPending bool) {
+	for _, report := range survey.Nodes {
+		if report.Node.Key == own[0].Key &&
+			slices.ContainsFunc(report.Status.GetReservations(), func(held *cairnv1.Reservation) bool { return held.State == stateGranted && isListed(own, held) }) {
+			if isPending = report.Status.Draining; !isPending {
+				return false
+			}
+		}
+	}
+	return isPending
 }
 
 // releaseOnSubject sends the release of reservation to the nodes of its subject. It ignores failures.

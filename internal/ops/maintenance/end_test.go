@@ -16,34 +16,34 @@ func (n *mockNetwork) requireEnd(name string, waitsForRejoin bool, expected EndR
 }
 
 func TestLateEndKeepsTheReservationOfTheNextJob(t *testing.T) {
-	for _, missesGrant := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			n := newMockNetwork(t, 7, 1)
-			require.NoError(t, n.beginOutage("member-0"))
-			time.Sleep(2 * time.Hour)
-			n.restartMember(0, false)
-			n.members[0].isDeaf = missesGrant
-			require.NoError(t, n.beginOutage("member-0"))
-			n.members[0].isDeaf = false
-
-			n.requireEnd("member-0", true, EndedExpiredOutage)
-			requireUnsafe(t, n.beginOutage("member-1"), "member-0 is reserved")
-			n.requireEnd("member-0", true, ReleasedReservation)
-			require.NoError(t, n.beginOutage("member-1"))
-		})
-	}
-}
-
-func TestEndReleasesAnOutageThatFollowedThatOfADeadJob(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := newMockNetwork(t, 7, 1)
 		require.NoError(t, n.beginOutage("member-0"))
 		time.Sleep(2 * time.Hour)
-		require.NoError(t, n.beginOutage("member-0"))
 		n.restartMember(0, false)
+		require.NoError(t, n.beginOutage("member-0"))
+
+		n.requireEnd("member-0", true, EndedExpiredOutage)
+		requireUnsafe(t, n.beginOutage("member-1"), "member-0 is reserved")
 		n.requireEnd("member-0", true, ReleasedReservation)
 		require.NoError(t, n.beginOutage("member-1"))
 	})
+}
+
+func TestEndReleasesAnOutageThatFollowedThatOfADeadJob(t *testing.T) {
+	for _, isStoppedAtGrant := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newMockNetwork(t, 7, 1)
+			require.NoError(t, n.beginOutage("member-0"))
+			time.Sleep(2 * time.Hour)
+			n.members[0].isDeaf = isStoppedAtGrant
+			require.NoError(t, n.beginOutage("member-0"))
+			n.members[0].isDeaf = false
+			n.restartMember(0, false)
+			n.requireEnd("member-0", true, ReleasedReservation)
+			require.NoError(t, n.beginOutage("member-1"))
+		})
+	}
 }
 
 func TestEndEndsTheDrainOfANodeThatMissedItsRelease(t *testing.T) {
