@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -29,6 +30,11 @@ func TestDoctorAndPruneUseTheCurrentCommittee(t *testing.T) {
 	require.NoError(t, network.Kill(network.NewContext(), validators))
 	require.NoError(t, network.Start(network.NewContext(), validators))
 	network.WaitUntilReady(network.ListNodes())
+
+	// A validator serves its logged batches from before its trust root.
+	connection := network.NewClient()
+	require.NoError(t, connection.StreamBatches(network.NewContext(), 0, client.StreamOptions{Last: 1, Validator: &validators[0].Key},
+		func(*protocol.CertifiedBatch) error { return nil }))
 
 	for range 5 {
 		require.Contains(t, requireSuccess(t, "doctor --network", network.Path), "members of epoch 1")

@@ -163,12 +163,13 @@ func (p *partition) checkCertificate(certificate *protocol.Certificate) error {
 	return nil
 }
 
-// isInEarlierTail reports whether header precedes the trust root, and may hold the latest block of a chain.
+// isInEarlierTail reports whether header precedes the trust root, and is in the replay tail or in an intact range that reaches it.
 // Parent hashes link such a batch to the applied one, so earlier committees vouch only for its votes.
 func (p *partition) isInEarlierTail(header *protocol.Header) bool {
 	if p.loadEarlierVerifier == nil || !p.verifier.IsBeforeTrustRoot(header.Epoch) {
 		return false
 	}
-	applied := p.replica.Status().Applied
-	return applied != nil && header.Height >= min(applied.Header.ReplayFrom, applied.Header.Height)
+	status := p.replica.Status()
+	return status.Applied != nil &&
+		status.IntactRanges.FindFirstAbsent(header.Height) >= min(status.Applied.Header.ReplayFrom, status.Applied.Header.Height)
 }
