@@ -8,8 +8,9 @@
 
 **Fix.** The audit keeps each page's range, batch and chain IDs. After the replay, it requires every chain that existed at that batch, by genesis, the closing,
 a replayed block or another answer at the same or an earlier batch. Nodes after the first now list from chain 0, and not from the first node's lowest chain.
-No other attempt was made.
 
-**Test.** `TestDetectsAnOmittedChainThatIsNotInGenesis`, from genesis, from state and from two closings.
+**Failed attempt.** The first version took a closing's chains to exist from batch 0. An independent model tester showed that this blamed a correct node that lags behind the closing.
+
+**Test.** `TestDetectsAnOmittedChainThatIsNotInGenesis`, from genesis, from state and from two closings, and `TestListingBeforeTheFirstBlockOfAChainIsComplete`.
 
 **Cost.** 8 bytes for each compared chain state, at most about 100 MB (estimated).

@@ -171,6 +171,7 @@ func (p *partition) decodeModel(reader *codec.Reader) {
 	for range reader.ReadCount(math.MaxInt32) {
 		chain := p.getChain(readChain())
 		chain.startBalance, chain.height, chain.outboxSize = protocol.Amount(reader.ReadUvarint()), protocol.BlockHeight(reader.ReadUvarint()), reader.ReadUvarint()
+		chain.firstBatchHeight = p.start.height
 		reader.ReadFixed(chain.blockHash[:])
 		reader.ReadFixed(chain.stateHash[:])
 		if reader.ReadBool() {

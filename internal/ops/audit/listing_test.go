@@ -36,7 +36,9 @@ func TestDetectsAnOmittedChainThatIsNotInGenesis(t *testing.T) {
 }
 
 func TestListingBeforeTheFirstBlockOfAChainIsComplete(t *testing.T) {
-	f := newFixtureWithLateChains()
-	f.nodes[2].statusHeight, f.nodes[2].listHeight = 1, 1
-	f.requireCleanAudit(t)
+	for _, options := range []Options{{}, {SincePath: newFixtureWithLateChains().saveClosing(t, "", 2500)}} {
+		f := newFixtureWithLateChains()
+		f.options, f.nodes[2].statusHeight, f.nodes[2].listHeight = options, 1, 1
+		f.requireCleanAudit(t)
+	}
 }

@@ -56,7 +56,7 @@ type partition struct {
 // chainModel is what the replayed blocks imply about a chain.
 type chainModel struct {
 	startHeight protocol.BlockHeight
-	// firstBatchHeight is the batch of the block after startHeight, or 0 if a closing includes that block.
+	// firstBatchHeight is the batch of the block after startHeight, or the last of a closing that includes that block.
 	firstBatchHeight protocol.BatchHeight
 	// Without the genesis accounts, startBalance follows from the first answer about the chain.
 	startBalance    protocol.Amount
