@@ -28,4 +28,7 @@ follows `LOCK`, as after an offline command or a copy. **Test.** `TestPartitionT
 **Failed attempt.** With the 1.5 s in every case, the tester's script still lost payments. A lag alone was rejected, because the upgrade of
 a halted partition would need a resume statement.
 
+**Regression**, found by an independent model tester: `cairn inspect` also truncates `LOCK`, so a halted partition then needed a resume statement.
+The time now comes from Pebble's options file, which only a start or a writing command replaces. The test has both inspected cases.
+
 **Not covered.** A copy of the directory that does not keep file times, and an f5c4ce1 that has already started with the merged list.

@@ -206,3 +206,23 @@ The first was void. The script's second network never started, and its last step
 `upgrade` found a backlog of 447 where it requires 1,000, possibly because a restart cleared the held delivery. Its record client then stopped at `quota_exceeded`, for record 400 of
 one chain, seven seconds after the switch to protocol version 2. That version has a default quota, but we did not confirm that this chain had reached it. The final audit did not run, so
 **the upgrade is unverified on separate machines at this commit**. `buffered`, `dissolve` and `nosync` did not run either.
+
+## The upgrade and power loss on one machine
+
+The scripts were lost, so a model rebuilt `upgrade` from this page. It had 7 validators, 2 archives, 4 partitions and 20,000 chains, but only 40 MB of records, no vote traces and
+no record client. All nodes shared one loop-mounted ext4. A power loss shut that down without a flush, which lost an unsynced control file each time. Single nodes were only killed.
+Each column ran once, and all figures are **measured**.
+
+| Undelivered messages | 444d282 to the code before dd77aad, 1,000 payments/s | 444d282 to 44f0b83, 3,000 payments/s |
+|---|---|---|
+| Without a hold, on each build | 82; 126 | 282; 278 |
+| Held, before and after the power loss and the upgrade | 4,291; 4,329 | 12,474; 12,574 |
+| Held, after the switch, and after another power loss | 1,432; 3,836 | 4,512; 10,780 |
+| Least while one validator did not hold | 9,905 | 29,507 |
+| Audit with the complete history | Passed; 97,197 payments | Passed; 212,660 payments |
+
+**The backlog of 447** is that of a network without a hold: about 95 ms of load, so 420 to 470 at that run's 4,500 to 5,000 payments/s (calculated). Neither a restart, a power loss nor
+the upgrade ends a hold, also at 44f0b83, and one validator without it does not drain the backlog. So the check sampled a network on which no hold had taken effect. Which step of the lost script did that
+cannot be shown. In both runs `record-400` of a large chain was declined until `chain quota` had raised the default quota.
+
+An independent tester's checker also passed 15 power losses of all nodes, 7 of them during a restore, with 4 validators of 2 nodes each and 10,020 operations. `buffered`, `dissolve` and the controls did not run.

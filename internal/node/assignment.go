@@ -82,6 +82,7 @@ func (n *node) checkAssignment(ctx context.Context) error {
 // markUnhostedPartitions marks and reports the partitions in directory that the node does not
 // host. The node never deletes them: a mistyped partitions list would then lose history.
 func (n *node) markUnhostedPartitions(directory *storage.Directory) error {
+	n.releaseUnhostedRecords()
 	stored, err := directory.ListPartitions()
 	unhosted := slices.DeleteFunc(stored, func(partition protocol.PartitionID) bool { return slices.Contains(n.partitionIDs, partition) })
 	if kept := slices.DeleteFunc(slices.Clone(unhosted), directory.IsDropped); len(kept) > 0 {

@@ -32,7 +32,9 @@ const (
 	// the wipe or the rollback of data_directory, so these files show that the remaining data is old.
 	launchDirectory = config.LaunchDirectory
 	// progressFileSuffix follows the name of the empty file with which earlier releases recorded only the launch.
-	progressFileSuffix    = "-progress"
+	progressFileSuffix = "-progress"
+	// earlierFileSuffix names the file with consensus.Progress.EarlierCertificates.
+	earlierFileSuffix     = "-epochs"
 	progressFormatVersion = 1
 	// progressSyncInterval bounds the age of a progress record after a power loss. A crash of the process loses no update.
 	progressSyncInterval = time.Second
@@ -55,6 +57,12 @@ type progressContent struct {
 type progressFile struct {
 	path    string
 	isDirty atomic.Bool
+	// earlierPath is the file of the earlier certificates. stored is its content with the latest record.
+	earlierPath string
+	stored      atomic.Pointer[consensus.Progress]
+	// claim, if set, is acquired with the first record, and released when a write fails.
+	claim     *config.HostClaim
+	isClaimed atomic.Bool
 	// writeErr holds the result of the latest write.
 	writeErr      atomic.Pointer[error]
 	writes, syncs callSlot
@@ -151,7 +159,7 @@ func decodeProgressRecord(encoded []byte) (record consensus.ProgressRecord, isVa
 // openProgressFile reads or creates the progress file for pathPrefix. hasLaunched is false only if
 // the partition is known not to have run on this node, or if progress.Err is set.
 func openProgressFile(pathPrefix string) (file *progressFile, progress consensus.Progress, hasLaunched bool) {
-	file = &progressFile{path: pathPrefix + progressFileSuffix}
+	file = newProgressFile(pathPrefix)
 	_, legacyErr := os.Stat(pathPrefix)
 	hasLaunched = legacyErr == nil
 	if errors.Is(legacyErr, fs.ErrNotExist) {
@@ -171,8 +179,29 @@ func openProgressFile(pathPrefix string) (file *progressFile, progress consensus
 	if err = cmp.Or(err, legacyErr); err != nil {
 		progress.Err = newProgressError(err)
 	}
+	progress.EarlierCertificates = readEarlierCertificates(file.earlierPath)
+	file.stored.Store(new(progress))
 	file.writeErr.Store(&err)
 	return file, progress, hasLaunched
+}
+
+func newProgressFile(pathPrefix string) *progressFile {
+	file := &progressFile{path: pathPrefix + progressFileSuffix, earlierPath: pathPrefix + earlierFileSuffix}
+	file.stored.Store(&consensus.Progress{})
+	return file
+}
+
+// readEarlierCertificates returns nil for a file that is absent or malformed. The recipients verify the certificates.
+func readEarlierCertificates(path string) []protocol.Certificate {
+	encoded, _ := os.ReadFile(path)
+	reader := codec.NewReader(encoded)
+	if reader.ReadUint8() != progressFormatVersion {
+		return nil
+	}
+	if certificates := codec.ReadList[protocol.Certificate](reader, consensus.MaxEarlierCertificates); reader.Finish() == nil {
+		return certificates
+	}
+	return nil
 }
 
 func newProgressError(cause error) error {
@@ -180,7 +209,36 @@ func newProgressError(cause error) error {
 }
 
 func (p *progressFile) writeRecord(record consensus.ProgressRecord) {
-	p.writeErr.Store(new(p.writes.runCall(func() error { return p.writeContent(encodeProgressRecord(record)) })))
+	p.writeErr.Store(new(p.writes.runCall(func() error {
+		err := p.replaceRecord(record)
+		if err != nil && p.claim != nil {
+			p.isClaimed.Store(false)
+			err = errors.Join(err, p.claim.Release())
+		}
+		return err
+	})))
+}
+
+// replaceRecord also writes the record if the earlier certificates find no free space.
+func (p *progressFile) replaceRecord(record consensus.ProgressRecord) error {
+	previous := p.stored.Load()
+	next := &consensus.Progress{Record: record, EarlierCertificates: previous.ListEarlierCertificates(&record)}
+	var err error
+	if previous.Record.Height > 0 && record.Epoch != previous.Record.Epoch {
+		encoded := codec.AppendList([]byte{progressFormatVersion}, next.EarlierCertificates)
+		err = errors.Join(config.WriteFile(p.earlierPath, encoded, config.PublicFileMode), syncPath(filepath.Dir(p.path)))
+	}
+	if err == nil {
+		p.stored.Store(next)
+	}
+	if err = errors.Join(err, p.writeContent(encodeProgressRecord(record))); err != nil || p.claim == nil || p.isClaimed.Load() {
+		return err
+	}
+	if err = syncPath(p.path); err == nil {
+		err = p.claim.Acquire()
+	}
+	p.isClaimed.Store(err == nil)
+	return err
 }
 
 // writeContent opens the file for each write, so that it also replaces one that was deleted.
@@ -248,17 +306,37 @@ func (n *node) loadProgressFile(partition protocol.PartitionID) (*progressFile, 
 	var file *progressFile
 	var progress consensus.Progress
 	var hasLaunched bool
-	prefix := n.getProgressPrefix(partition)
+	prefix, claim := n.getProgressPrefix(partition), n.getHostClaim(partition)
 	err := n.launchCalls.runCall(func() error {
 		file, progress, hasLaunched = openProgressFile(prefix)
+		progress.IsOutdated = !claim.IsHeld()
+		file.claim = &claim
+		file.isClaimed.Store(!progress.IsOutdated)
 		return nil
 	})
 	if err == nil {
 		return file, progress, hasLaunched
 	}
-	unread := &progressFile{path: prefix + progressFileSuffix}
+	unread := newProgressFile(prefix)
+	unread.claim = &claim
 	unread.writeErr.Store(&err)
 	return unread, consensus.Progress{IsDamaged: true, Err: newProgressError(err)}, false
+}
+
+func (n *node) getHostClaim(partition protocol.PartitionID) config.HostClaim {
+	return n.config.GetHostClaim(n.verifier.Network().ID.String(), int(partition))
+}
+
+// releaseUnhostedRecords marks the records of the partitions that the node does not host as outdated, in a way that outlasts a wipe.
+func (n *node) releaseUnhostedRecords() {
+	for partition := range protocol.PartitionID(n.verifier.Network().PartitionCount) {
+		if slices.Contains(n.partitionIDs, partition) {
+			continue
+		}
+		if err := n.launchCalls.runCall(n.getHostClaim(partition).Release); err != nil {
+			n.logger.Error("cannot mark a progress record as outdated", "partition", partition, "error", newProgressError(err))
+		}
+	}
 }
 
 // readUnhostedRecords returns the valid records of the partitions that the node has hosted earlier.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -122,6 +123,62 @@ func TestReplicaGetsTheRecordsOfUnhostedPartitions(t *testing.T) {
 	require.Equal(t, map[protocol.PartitionID]consensus.ProgressRecord{1: record}, config.UnhostedRecords)
 }
 
+func TestRecordOfAMovedPartitionStaysOutdatedAfterAWipe(t *testing.T) {
+	logger := slog.New(slog.DiscardHandler)
+	n := &node{config: createNode(t, 1).config, logger: logger, warnings: warningSet{logger: logger}}
+	require.NoError(t, n.loadFiles())
+	ownDirectory := n.config.DataDirectory
+	startOnEmptyDisk := func(dataDirectory string, partition protocol.PartitionID) *replica.Config {
+		directory, err := storage.OpenDirectory(vfs.NewMem(), "/data", storage.Identity{}, storage.DefaultOptions(), nil, logger)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, directory.Close()) })
+		n.config.DataDirectory, n.partitionIDs = dataDirectory, []protocol.PartitionID{partition}
+		config := &replica.Config{Partition: partition}
+		require.NoError(t, n.configureProgress(&replicaSet{directory: directory}, config))
+		require.NoError(t, n.markUnhostedPartitions(directory))
+		return config
+	}
+	record := consensus.ProgressRecord{Height: 7}
+	require.NoError(t, startOnEmptyDisk(ownDirectory, 1).RecordProgress(record))
+	startOnEmptyDisk("/sibling", 0)
+	require.Equal(t, consensus.Progress{Record: record}, startOnEmptyDisk(ownDirectory, 1).Progress, "a sibling shares the key directory")
+
+	startOnEmptyDisk(ownDirectory, 0)
+	config := startOnEmptyDisk(ownDirectory, 1)
+	require.Equal(t, consensus.Progress{Record: record, IsOutdated: true}, config.Progress)
+	require.NoError(t, config.RecordProgress(record))
+	config = startOnEmptyDisk(ownDirectory, 1)
+	require.False(t, config.Progress.IsOutdated)
+
+	path := n.getProgressPrefix(1) + progressFileSuffix
+	require.NoError(t, errors.Join(os.Rename(path, path+".moved"), os.Mkdir(path, 0o700)))
+	require.NoError(t, config.RecordProgress(consensus.ProgressRecord{Height: 8}))
+	require.NoError(t, errors.Join(os.Remove(path), os.Rename(path+".moved", path)))
+	require.True(t, startOnEmptyDisk(ownDirectory, 1).Progress.IsOutdated, "a write has failed")
+}
+
+func TestProgressFileKeepsTheLastCertificateOfEarlierEpochs(t *testing.T) {
+	prefix := filepath.Join(t.TempDir(), "network-0")
+	var height protocol.BatchHeight
+	recordEpochs := func(epochs ...protocol.Epoch) (heights []protocol.BatchHeight) {
+		file, _, _ := openProgressFile(prefix)
+		for _, epoch := range epochs {
+			height++
+			certificate := &protocol.Certificate{Header: protocol.Header{Height: height, Epoch: epoch}, Phase: protocol.PhaseCommit}
+			file.writeRecord(consensus.NewProgressRecord(certificate, certificate.Header.ComputeHash()))
+		}
+		_, progress, _ := openProgressFile(prefix)
+		for _, certificate := range progress.EarlierCertificates {
+			heights = append(heights, certificate.Header.Height)
+		}
+		return heights
+	}
+	require.Equal(t, []protocol.BatchHeight{2}, recordEpochs(0, 0, 1, 1))
+	require.Equal(t, []protocol.BatchHeight{2, 4}, recordEpochs(2))
+	require.Equal(t, []protocol.BatchHeight{2}, recordEpochs(1), "a resume has undone a committee change")
+	require.Len(t, recordEpochs(2, 3, 4, 5, 6, 7, 8, 9, 10), consensus.MaxEarlierCertificates)
+}
+
 func TestLaunchRecordOfAnEarlierReleaseCounts(t *testing.T) {
 	prefix := filepath.Join(t.TempDir(), "network-0")
 	require.NoError(t, os.WriteFile(prefix, nil, 0o600))
@@ -173,12 +230,14 @@ func TestPartitionThatTheNodeHasNotHostedIsMarkedUntilItsNextBatch(t *testing.T)
 
 func TestPartitionThatAnEarlierReleaseHasNotHostedIsMarked(t *testing.T) {
 	for name, test := range map[string]struct {
-		lag                                      time.Duration
-		wasHosted, hasRecord, isRecent, isMarked bool
+		lag                                                    time.Duration
+		wasHosted, wasInspected, hasRecord, isRecent, isMarked bool
 	}{
 		"moved partition":                {lag: time.Minute, isMarked: true},
 		"partition that has just moved":  {lag: time.Second, isRecent: true, isMarked: true},
 		"halted partition":               {lag: time.Minute, wasHosted: true},
+		"inspected halted partition":     {lag: time.Minute, wasHosted: true, wasInspected: true},
+		"inspected moved partition":      {lag: time.Minute, wasInspected: true, isMarked: true},
 		"offline command":                {lag: time.Second},
 		"partition with a progress file": {lag: time.Minute, hasRecord: true},
 	} {
@@ -208,6 +267,9 @@ func TestPartitionThatAnEarlierReleaseHasNotHostedIsMarked(t *testing.T) {
 				if !test.wasHosted {
 					require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
 				}
+			}
+			if test.wasInspected {
+				require.NoError(t, os.Chtimes(filepath.Join(n.config.DataDirectory, "LOCK"), time.Time{}, time.Now().Add(time.Minute)))
 			}
 			if test.hasRecord {
 				openProgressFile(n.getProgressPrefix(1))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,20 +49,20 @@ func (d *Directory) ClearUnhostedMark(partition protocol.PartitionID) error {
 // ListAbandonedLogs returns the partitions among candidates that the last process did not host, although
 // it left no mark, as earlier releases do. It must precede OpenDirectory, and writes nothing.
 //
-// Every start truncates the lock file and then rewrites the last segment of each hosted log. Offline commands and
-// copies also change those times. If no log has a batch from after the lock file's time, a log therefore
+// Every start writes an options file of the store and then rewrites the last segment of each hosted log. Offline commands that
+// write, and copies, also change those times. If no log has a batch from after the options file's time, a log therefore
 // counts only if its last batch is more than minLag older than that of another.
 func ListAbandonedLogs(
 	files vfs.FS, path string, identity Identity, candidates []protocol.PartitionID, minLag time.Duration,
 ) (abandoned []protocol.PartitionID) {
-	lock, err := files.Stat(files.PathJoin(path, lockName))
-	if err != nil {
+	startTime := findLastStartTime(files, path)
+	if startTime.IsZero() {
 		return nil
 	}
 	reader := &ReadOnlyDirectory{Directory{files: files, path: path, identity: identity}}
 	stored, _ := reader.directory.ListPartitions() // OpenDirectory and OpenLog report what cannot be read.
 	for _, partition := range stored {
-		if slices.Contains(candidates, partition) && !reader.isLogWrittenSince(partition, lock.ModTime()) {
+		if slices.Contains(candidates, partition) && !reader.isLogWrittenSince(partition, startTime) {
 			abandoned = append(abandoned, partition)
 		}
 	}
@@ -73,10 +74,25 @@ func ListAbandonedLogs(
 		timestamps[partition] = reader.readLastTimestamp(partition)
 		latest = max(latest, timestamps[partition])
 	}
-	if latest.Time().After(lock.ModTime()) {
+	if latest.Time().After(startTime) {
 		minLag = 0
 	}
 	return slices.DeleteFunc(abandoned, func(partition protocol.PartitionID) bool { return timestamps[partition].Add(minLag) >= latest })
+}
+
+// findLastStartTime returns when the store was last opened for writing, or the zero time. Unlike
+// the lock file, Pebble's options file does not change with an offline command that only reads.
+func findLastStartTime(files vfs.FS, path string) (startTime time.Time) {
+	names, _ := files.List(files.PathJoin(path, storeName))
+	for _, name := range names {
+		if !strings.HasPrefix(name, "OPTIONS-") {
+			continue
+		}
+		if info, err := files.Stat(files.PathJoin(path, storeName, name)); err == nil && info.ModTime().After(startTime) {
+			startTime = info.ModTime()
+		}
+	}
+	return startTime
 }
 
 func (r *ReadOnlyDirectory) isLogWrittenSince(partition protocol.PartitionID, start time.Time) bool {

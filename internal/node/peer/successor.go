@@ -54,7 +54,7 @@ func (t *Transport) requestEpochChanges(c *connection) error {
 func (t *Transport) presentEpochChanges(c *connection, request frame) error {
 	for request.kind == kindEpochRequest {
 		epoch, _ := binary.Uvarint(request.payload)
-		changes := t.verifier.ListEpochChanges(protocol.Epoch(epoch))
+		changes, _ := t.verifier.ListChangesFrom(protocol.Epoch(epoch))
 		if len(changes) == 0 || writeFrames(bufio.NewWriter(c.stream), frame{kind: kindEpochChange, payload: codec.Encode(changes[0])}) != nil {
 			break
 		}

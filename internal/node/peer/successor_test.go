@@ -39,6 +39,19 @@ func TestUnknownKeyPresentsCommitteeChangesToASmallCommittee(t *testing.T) {
 	}
 }
 
+func TestMemberWithATrustRootPresentsTheEarlierChanges(t *testing.T) {
+	genesis := protocoltest.NewCommittee(1, 1)
+	next, change := genesis.ProposeSuccessor()
+	verifier, err := protocol.NewVerifier(genesis.Genesis, protocol.Ed25519, &next.Record)
+	require.NoError(t, err)
+	verifier.RetainEarlierChanges([]*protocol.EpochChange{genesis.CertifyChange(change, protocol.ResultApplied)})
+	founder, successor := startMember(t, genesis.NewVerifier(t), "member-0-0"), startMember(t, verifier, "member-1-0")
+	successor.SetNodes([]Node{founder.entry})
+	successor.Send(founder.entry.Key, 0, LaneConsensus, nil)
+	waitUntil(t, func() bool { return founder.Status().HandshakeFailures > 0 })
+	require.EqualValues(t, 1, founder.verifier.LatestEpoch().Epoch)
+}
+
 func TestUnknownKeyCannotPresentAChangeOfAnotherNetwork(t *testing.T) {
 	other := protocoltest.NewCommittee(1, 2)
 	_, change := other.ProposeSuccessor()

@@ -26,6 +26,9 @@ func (n *Node) DropPartition(ctx context.Context, partition protocol.PartitionID
 		return err
 	}
 	defer func() { err = errors.Join(err, closeWritableDirectory(directory)) }()
+	if err := n.Config.GetHostClaim(n.Verifier.Network().ID.String(), int(partition)).Release(); err != nil {
+		return fmt.Errorf("mark the progress record of partition %d as outdated: %w", partition, err)
+	}
 	return directory.DropPartition(partition)
 }
 

@@ -315,7 +315,7 @@ func (f *fence) answerQuery(from protocol.PublicKey, query *fenceQuery) {
 	answer := &fenceAnswer{
 		nonce: query.nonce, intact: f.intact, passed: f.state == FencePassed,
 		authorized:  f.guard.isAuthorized(&f.highest.Header, f.now),
-		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate, recorded: f.findLostCertificate(),
+		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate, recorded: f.listLostCertificates(),
 	}
 	if f.isCurrent() {
 		answer.timeoutCertificate = f.timeouts.certificate
@@ -351,7 +351,9 @@ func (f *fence) recordAnswer(from protocol.PublicKey, answer *fenceAnswer) error
 		position.Round = certificate.position.Round + 1
 	}
 	f.raisePosition(position)
-	f.addPeerRecord(from, answer.recorded)
+	for index := range answer.recorded {
+		f.addPeerRecord(from, &answer.recorded[index])
+	}
 	previous := f.answers[from]
 	f.answers[from] = peerAnswer{
 		received: true, intact: previous.intact || answer.intact, passed: previous.passed || answer.passed, authorized: answer.authorized,

@@ -371,9 +371,9 @@ type fenceAnswer struct {
 	latestEpoch        protocol.Epoch
 	certificate        protocol.Certificate
 	timeoutCertificate *timeoutCertificate
-	// recorded certifies a batch that the sender once logged, and that no node has in its view. It is
-	// encoded only if it is set. Earlier releases reject such an answer, and so keep waiting for the sender.
-	recorded *protocol.Certificate
+	// recorded certifies batches that the sender once logged, the last of which no node has in its view. It is
+	// encoded only if it is not empty. Earlier releases reject such an answer, and so keep waiting for the sender.
+	recorded []protocol.Certificate
 }
 
 func (*fenceAnswer) getKind() messageKind { return kindFenceAnswer }
@@ -383,8 +383,8 @@ func (a *fenceAnswer) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(buffer, a.authorized)
 	buffer = a.certificate.AppendTo(codec.AppendUvarint(buffer, a.latestEpoch))
 	buffer = codec.AppendOptional(buffer, a.timeoutCertificate)
-	if a.recorded != nil {
-		buffer = a.recorded.AppendTo(buffer)
+	for index := range a.recorded {
+		buffer = a.recorded[index].AppendTo(buffer)
 	}
 	return buffer
 }
@@ -397,9 +397,9 @@ func (a *fenceAnswer) Decode(reader *codec.Reader) {
 	a.latestEpoch = codec.ReadUnsigned[protocol.Epoch](reader)
 	a.certificate.Decode(reader)
 	a.timeoutCertificate = readTimeoutCertificate(reader, a.certificate.Header.Height+1)
-	if reader.Remaining() > 0 {
-		a.recorded = &protocol.Certificate{}
-		a.recorded.Decode(reader)
+	for reader.Err() == nil && reader.Remaining() > 0 && len(a.recorded) <= MaxEarlierCertificates {
+		a.recorded = append(a.recorded, protocol.Certificate{})
+		a.recorded[len(a.recorded)-1].Decode(reader)
 	}
 }
 

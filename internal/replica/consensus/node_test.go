@@ -206,7 +206,8 @@ func (n *node) applyBatch(batch Certified) {
 			n.learnEpoch(header.NextEpoch())
 			n.disk.batches, n.disk.bodies = append(n.disk.batches, batch), map[protocol.Hash][]byte{}
 			if n.machine.ShouldRecordBatch(header.Height) {
-				n.progress = Progress{Record: NewProgressRecord(batch.Certificate, batch.HeaderHash)}
+				record := NewProgressRecord(batch.Certificate, batch.HeaderHash)
+				n.progress = Progress{Record: record, EarlierCertificates: n.progress.ListEarlierCertificates(&record)}
 			}
 			n.machine.Advance(n.getTime(), batch.Certificate)
 		}

@@ -54,10 +54,33 @@ type Progress struct {
 	// WasUnhosted reports that the node has run without the partition since it wrote
 	// Record and its log. Another node may have signed with its key meanwhile.
 	WasUnhosted bool
+	// IsOutdated reports that the validator may have logged later batches than Record. It says nothing about the log.
+	IsOutdated bool
+	// EarlierCertificates holds the last recorded certificate of at most MaxEarlierCertificates epochs before that
+	// of Record, in ascending order. They prove a loss to nodes that have also lost the committee changes.
+	EarlierCertificates []protocol.Certificate
 	// IsDamaged reports that the stored record was invalid, so it cannot show whether the log is old.
 	IsDamaged bool
 	// Err is why the node cannot update Record, which may then be old.
 	Err error
+}
+
+// MaxEarlierCertificates bounds Progress.EarlierCertificates.
+const MaxEarlierCertificates = 8
+
+// ListEarlierCertificates returns the EarlierCertificates that belong to next, which replaces Record.
+func (p *Progress) ListEarlierCertificates(next *ProgressRecord) []protocol.Certificate {
+	certificates := p.EarlierCertificates
+	if next.Epoch == p.Record.Epoch {
+		return certificates
+	}
+	certificates = slices.DeleteFunc(slices.Clone(certificates), func(earlier protocol.Certificate) bool {
+		return earlier.Header.Epoch >= next.Epoch || earlier.Header.Epoch == p.Record.Epoch && p.Record.Certificate != nil
+	})
+	if p.Record.Certificate != nil && p.Record.Epoch < next.Epoch {
+		certificates = append(certificates, *p.Record.Certificate)
+	}
+	return certificates[max(len(certificates)-MaxEarlierCertificates, 0):]
 }
 
 // progressCheck compares a node's Progress with what its peers know. It is used only in FenceQuerying.
@@ -196,18 +219,26 @@ func (f *fence) isRecordedBatchLost() bool {
 	return f.progress.isRecordReplaced || f.isBatchLost(record)
 }
 
-// findLostCertificate returns the certificate that a fence answer must carry, or nil.
-func (f *fence) findLostCertificate() *protocol.Certificate {
-	if record := &f.progress.Record; f.state == FenceQuerying && f.isBatchLost(record) && !f.isRecordDiscarded(record) {
-		return record.Certificate
+// listLostCertificates returns the certificates that a fence answer must carry, in ascending order.
+func (f *fence) listLostCertificates() (certificates []protocol.Certificate) {
+	record := &f.progress.Record
+	if f.state != FenceQuerying || !f.isBatchLost(record) || f.isRecordDiscarded(record) {
+		return nil
 	}
-	return nil
+	// The recipient cannot learn the epoch of the record from this node.
+	if record.Epoch > f.getLatestEpoch() {
+		certificates = slices.Clone(f.progress.EarlierCertificates)
+	}
+	if record.Certificate != nil {
+		certificates = append(certificates, *record.Certificate)
+	}
+	return certificates
 }
 
-// addPeerRecord verifies the recorded certificate, which may be nil, in the fence answer of peer. One that is
+// addPeerRecord verifies a recorded certificate in the fence answer of peer. One that is
 // not valid is ignored, so a faulty peer gains nothing that it could not gain by presenting a certificate as its highest.
 func (f *fence) addPeerRecord(peer protocol.PublicKey, certificate *protocol.Certificate) {
-	if certificate == nil || certificate.Header.Partition != f.config.Partition {
+	if certificate.Header.Partition != f.config.Partition {
 		return
 	}
 	record := NewProgressRecord(certificate, certificate.Header.ComputeHash())
@@ -231,7 +262,7 @@ func (f *fence) findLostPeerRecord() (latest ProgressRecord) {
 func (f *fence) describeOldState(summary *answerSummary) string {
 	progress := &f.progress
 	record := &progress.Record
-	isRecordCurrent := record.Height > 0 && !progress.WasUnhosted && !progress.isRecordAdopted && progress.Err == nil
+	isRecordCurrent := record.Height > 0 && !progress.WasUnhosted && !progress.IsOutdated && !progress.isRecordAdopted && progress.Err == nil
 	recorder := "this node"
 	if progress.isRecordAdopted {
 		recorder = "another node of this validator"

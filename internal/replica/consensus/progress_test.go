@@ -165,6 +165,35 @@ func TestOneRecordOfALostBatchStopsEveryMember(t *testing.T) {
 	c.requireResume(t)
 }
 
+func TestRecordOfALostEpochStopsEveryMember(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	backups, records := c.createBackups(), []Progress{c.nodes[1].progress, c.nodes[2].progress}
+	c.nodes[3].killProcess()
+	require.True(t, c.runBatches(5, 5*time.Second))
+	c.records, c.targetEpoch = append(c.records, c.records[0]), 1
+	c.records[1].Epoch = 1
+	require.True(t, c.runUntil(time.Minute, func() bool { return c.nodes[0].progress.Record.Epoch == 1 }))
+	c.killAllNodes()
+	c.targetEpoch, c.nodes[0].disk = 0, disk{}
+	for index, n := range c.nodes[1:3] {
+		n.disk, n.progress = backups[n.index], records[index]
+	}
+	c.startStoppedNodes()
+	c.requireOldStateRefusal(t, c.nodes, "once logged batch")
+}
+
+func TestOutdatedRecordsDoNotVouchForAnOldSurvivor(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	c.killAllNodes()
+	for _, n := range c.nodes[1:] {
+		n.disk, n.progress.IsOutdated = disk{}, true
+	}
+	c.startStoppedNodes()
+	c.requireOldStateRefusal(t, c.nodes[1:], "no current progress record")
+}
+
 func TestMemberDoesNotJoinAHistoryThatHasReplacedItsRecord(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 4, 0)
@@ -190,7 +219,7 @@ func TestForgedRecordDoesNotStopARestart(t *testing.T) {
 	forged.Header.Height += 10
 	c.filter = func(_, _ *node, sent message) bool {
 		if answer, isAnswer := sent.(*fenceAnswer); isAnswer {
-			answer.recorded = &forged
+			answer.recorded = []protocol.Certificate{forged}
 		}
 		return true
 	}
