@@ -7,7 +7,7 @@
   processes, or a quorum of other members, which can certify that time anyway.
 - **Test.** `TestForwardClockStepNeedsMoreThanRestartedMembers`.
 - **Cost.** One ping to each new process of a member, and four a second to one that disagrees (counted, not timed). With f+1 members
-  restarted on wrong clocks, the partition halts until those are corrected. If every clock was slow, a quorum must restart instead of f+1.
+  restarted on wrong clocks, the partition halted until those were corrected, which was [fixed later](bug-rolling-restart-after-clock-step-halts.md). If every clock was slow, a quorum must restart instead of f+1.
 - **Rejected by reasoning.** A quorum for every forward step would leave two of four members stuck after a wrong start, or after a pause of their machines.
 
 ## A quorum that starts with clocks ahead: not fixed

@@ -119,7 +119,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 		n.warnings.setWarning(warningStorage, storageFailure)
 		if err := n.runServices(ctx); errors.Is(err, errRepairNeeded) {
 			repairCount++
-		} else if !errors.Is(err, errRollbackNeeded) {
+		} else if !errors.Is(err, errRollbackNeeded) && !errors.Is(err, errClockSetBack) {
 			return err
 		}
 		if ctx.Err() != nil {

@@ -39,3 +39,24 @@ func TestForwardClockStepNeedsMoreThanRestartedMembers(t *testing.T) {
 		require.Equal(t, test.isConfirmed, witnesses.isStepConfirmed(committee, offsets, test.step), name)
 	}
 }
+
+func TestFaultyMembersCannotChooseTheClockOfAStartingNode(t *testing.T) {
+	committee := &protocoltest.NewCommittee(4, 1).Record
+	for name, test := range map[string]struct {
+		offsets      []time.Duration
+		expectedLead time.Duration
+	}{
+		"f members behind":          {[]time.Duration{-time.Hour, 0, 0}, 0},
+		"f+1 within the skew bound": {[]time.Duration{-time.Second, -time.Second, 0}, 0},
+		"one member exaggerates":    {[]time.Duration{-time.Hour, -time.Minute, -time.Minute}, time.Minute},
+		"one member understates":    {[]time.Duration{-6 * time.Second, -time.Minute, -time.Minute}, time.Minute},
+	} {
+		offsets := map[peer.Process]time.Duration{}
+		for index, offset := range test.offsets {
+			for incarnation := range uint64(2) {
+				offsets[peer.Process{Key: committee.Members[1+index].Key, Incarnation: incarnation}] = offset
+			}
+		}
+		require.Equal(t, test.expectedLead, findLeadOverMembers(committee, offsets, 5*time.Second), name)
+	}
+}

@@ -53,3 +53,24 @@ func TestClockCorrectionTowardsThePeersNeedsNoRestart(t *testing.T) {
 	s.requireSettlementWithout(s.ListValidatorNodes(1))
 	s.finishWithAudit()
 }
+
+func TestRollingRestartAcceptsAClockStepWithoutAHalt(t *testing.T) {
+	const step = 30 * time.Second
+	s := startScenario(t, newSpec())
+	measureLead := func() time.Duration {
+		s.waitForSettlement()
+		response, err := s.client.GetChain(s.NewContext(), 1, client.ReadOptions{})
+		require.NoError(t, err)
+		return time.Until(time.UnixMilli(response.Position.TimestampMs))
+	}
+	s.setFaults(s.ListNodes(), fault.Settings{WallClockOffset: step})
+	for index := range 2 {
+		s.restartNodes(s.ListValidatorNodes(index))
+		s.waitForLogLine(s.ListValidatorNodes(index)[0], `using their time until a quorum has restarted`)
+		require.Negative(t, measureLead())
+	}
+
+	s.restartNodes(s.ListValidatorNodes(2))
+	s.waitForLogLine(s.ListValidatorNodes(3)[0], `warning cleared" kind=clock_step`)
+	require.Positive(t, measureLead())
+}

@@ -11,8 +11,16 @@ import (
 // maxUnconfirmedStep is the largest step of the wall clock that needs no confirmation.
 const maxUnconfirmedStep = 100 * time.Millisecond
 
+// maxDeferredStepDrift is the largest further step of the wall clock after which a deferred step still counts.
+const maxDeferredStepDrift = time.Second
+
 // Clock is safe for concurrent use.
-type Clock struct{ base atomic.Pointer[reading] }
+type Clock struct {
+	base atomic.Pointer[reading]
+	// deferredStep is the argument of DeferStep until that step is accepted, or the wall clock changes again.
+	deferredStep atomic.Int64
+	hasDeferred  atomic.Bool
+}
 
 // reading holds the values of the system's clocks at one instant.
 type reading struct {
@@ -39,15 +47,38 @@ func (c *Clock) Now() time.Time {
 	return base.wall.Add(time.Since(base.monotonic))
 }
 
+// GetStartClock returns Now plus a deferred step, which is the clock with which the process has started.
+func (c *Clock) GetStartClock() time.Time { return c.Now().Add(time.Duration(c.deferredStep.Load())) }
+
+// DeferStep sets c back by step, as if the wall clock had stepped forward after the start. It reports false,
+// and does nothing, after the first call. No deadline from before the call may be in use afterwards.
+func (c *Clock) DeferStep(step time.Duration) bool {
+	if c.hasDeferred.Swap(true) {
+		return false
+	}
+	base := *c.base.Load()
+	base.wall = base.wall.Add(-step)
+	c.base.Store(&base)
+	c.deferredStep.Store(int64(step))
+	return true
+}
+
+// HasDeferredStep reports whether the wall clock is still where the process has started, and ahead of Now.
+func (c *Clock) HasDeferredStep() bool { return c.deferredStep.Load() != 0 }
+
 // FollowWallClock sets c to the wall clock if the difference is small, if a suspension of the
 // system explains it, or if isConfirmed accepts it. Otherwise it returns that difference.
 func (c *Clock) FollowWallClock(wallOffset time.Duration, isConfirmed func(step time.Duration) bool) (ignoredStep time.Duration) {
 	base, current := c.base.Load(), readClocks(wallOffset)
 	step := current.wall.Round(0).Sub(base.wall.Round(0)) - current.monotonic.Sub(base.monotonic)
 	unexplained := step - (current.suspended - base.suspended)
+	if (unexplained - time.Duration(c.deferredStep.Load())).Abs() > maxDeferredStepDrift {
+		c.deferredStep.Store(0)
+	}
 	if unexplained.Abs() > maxUnconfirmedStep && !isConfirmed(step) {
 		return step
 	}
+	c.deferredStep.Store(0)
 	if step.Abs() >= time.Millisecond {
 		c.base.Store(current)
 	}

@@ -95,6 +95,8 @@ type Config struct {
 	// Verifier supplies the network, and the members that may connect although
 	// SetNodes does not list them.
 	Verifier *protocol.Verifier
+	// GetStartClock, if set, is ahead of Now while the node runs behind the clock with which it has started.
+	GetStartClock func() time.Time
 	// Now is the clock that the node reports to its peers.
 	Now      func() time.Time
 	Receiver Receiver

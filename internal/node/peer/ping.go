@@ -15,11 +15,17 @@ import (
 const (
 	pingBytes = 8
 	pongBytes = pingBytes + 8
+	// startClockPrefix, as the upper half of an ID, asks for Config.GetStartClock. Earlier releases have only one clock.
+	startClockPrefix = 0x5354434b
 )
 
 // exchangePing returns the time of the peer's clock.
 func (c *connection) exchangePing(ctx context.Context) (time.Time, error) {
-	id, answer := rand.Uint64(), make(chan time.Time, 1)
+	return c.queryClock(ctx, 0)
+}
+
+func (c *connection) queryClock(ctx context.Context, idPrefix uint32) (time.Time, error) {
+	id, answer := uint64(idPrefix)<<32|uint64(rand.Uint32()), make(chan time.Time, 1)
 	c.pendingPings.Store(id, answer)
 	defer c.pendingPings.Delete(id)
 	c.sendControlFrame(kindPing, binary.BigEndian.AppendUint64(nil, id))
@@ -52,6 +58,23 @@ type Process struct {
 // MeasureClockOffsets returns how far the clock of each connected process that isSelected accepts is
 // ahead of Config.Now. It omits the processes that do not answer before ctx ends.
 func (t *Transport) MeasureClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
+	return t.measureOffsets(ctx, isSelected, 0)
+}
+
+// MeasureStartClockOffsets is MeasureClockOffsets for the peers' Config.GetStartClock.
+func (t *Transport) MeasureStartClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
+	return t.measureOffsets(ctx, isSelected, startClockPrefix)
+}
+
+// readClock returns the time that answers ping.
+func (t *Transport) readClock(ping []byte) time.Time {
+	if t.getStartClock != nil && binary.BigEndian.Uint32(ping) == startClockPrefix {
+		return t.getStartClock()
+	}
+	return t.now()
+}
+
+func (t *Transport) measureOffsets(ctx context.Context, isSelected func(Process) bool, idPrefix uint32) map[Process]time.Duration {
 	selected := map[Process]*connection{}
 	t.mutex.RLock()
 	for key, connections := range t.connections {
@@ -68,7 +91,7 @@ func (t *Transport) MeasureClockOffsets(ctx context.Context, isSelected func(Pro
 	var pings sync.WaitGroup
 	for process, c := range selected {
 		pings.Go(func() {
-			if peerTime, err := c.exchangePing(ctx); err == nil {
+			if peerTime, err := c.queryClock(ctx, idPrefix); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				offsets[process] = peerTime.Sub(t.now())

@@ -21,15 +21,15 @@ import (
 
 // Transport is the production Sender.
 type Transport struct {
-	self      hello
-	verifier  *protocol.Verifier
-	now       func() time.Time
-	receiver  Receiver
-	faults    *fault.Injector
-	logger    *slog.Logger
-	options   Options
-	tlsConfig *tls.Config
-	peers     atomic.Pointer[peerSet]
+	self               hello
+	verifier           *protocol.Verifier
+	now, getStartClock func() time.Time
+	receiver           Receiver
+	faults             *fault.Injector
+	logger             *slog.Logger
+	options            Options
+	tlsConfig          *tls.Config
+	peers              atomic.Pointer[peerSet]
 	// lacksRoute records that a message had no route since the last maintenance.
 	lacksRoute atomic.Bool
 	// hasFailedRoute records that a dial has failed since addressRequestTime, which only maintenance uses.
@@ -75,6 +75,7 @@ func NewTransport(config Config) (*Transport, error) {
 		outdated:         map[protocol.PublicKey]time.Time{},
 		receiveBudgets:   map[protocol.PublicKey]receiveBudget{},
 		now:              config.Now,
+		getStartClock:    config.GetStartClock,
 	}
 	var err error
 	mayConnect := func(key protocol.PublicKey) bool { return t.isAuthorized(key) || t.acceptsSuccessors() }
@@ -225,7 +226,7 @@ func (t *Transport) serveConnection(c *connection, owner *link, budget receiveBu
 func (t *Transport) handleControlFrame(c *connection, received frame) error {
 	switch {
 	case received.kind == kindPing && len(received.payload) == pingBytes:
-		c.answerPing(received.payload, t.now())
+		c.answerPing(received.payload, t.readClock(received.payload))
 	case received.kind == kindPong && len(received.payload) == pongBytes:
 		c.handlePong(received.payload)
 	case received.kind == kindAddressRequest:
