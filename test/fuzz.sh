@@ -6,7 +6,7 @@ export GO="${GO:-go}" FUZZ_TIME="${1:?usage: fuzz.sh FUZZ_TIME}"
 
 run_fuzzer() {
 	local file="$1" name="$2" output
-	if ! output=$("$GO" test "$(dirname "$file")" -run '^$' -fuzz "^$name\$" -fuzztime "$FUZZ_TIME" -fuzzminimizetime 1s -parallel 2 2>&1); then
+	if ! output=$("$GO" test "$(dirname "$file")" -run '^$' -fuzz "^$name\$" -fuzztime "$FUZZ_TIME" -fuzzminimizetime 100x -parallel 2 2>&1); then
 		echo "$output" >&2
 		return 1
 	fi

@@ -52,6 +52,8 @@ type columnCoder struct {
 	columns [columnCount][]byte
 	readers [columnCount]*codec.Reader
 	output  []byte
+	// outputLimit is the declared size of the body that is being decoded.
+	outputLimit int
 	bodyModel
 }
 
@@ -70,7 +72,7 @@ func (c *columnCoder) encodeBatch(height protocol.BatchHeight, batch storage.Log
 func (c *columnCoder) decodeBatch(height protocol.BatchHeight) storage.LoggedBatch {
 	reader := c.readers[columnCertificates]
 	certificate, bodyBytes := reader.ReadBytes(maxSegmentBytes), int(min(reader.ReadUvarint(), protocol.MaxBodyBytes))
-	c.output = make([]byte, 0, bodyBytes)
+	c.output, c.outputLimit = make([]byte, 0, bodyBytes), bodyBytes
 	c.moveBody(uint64(height), bodyBytes)
 	return storage.LoggedBatch{Certificate: certificate, Body: c.output}
 }
@@ -100,7 +102,7 @@ func (c *columnCoder) sliceBody(start int) []byte {
 // isMoving reports false once the input is known to be malformed, which ends every loop.
 func (c *columnCoder) isMoving() bool {
 	if c.isDecoding {
-		return len(c.output) <= protocol.MaxBodyBytes && c.readers[columnCounts].Err() == nil
+		return len(c.output) <= c.outputLimit && c.readers[columnCounts].Err() == nil
 	}
 	return c.input.Err() == nil
 }

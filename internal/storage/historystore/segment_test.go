@@ -104,6 +104,23 @@ func FuzzDecodeSegment(f *testing.F) {
 	})
 }
 
+func TestDamagedCountDoesNotExpandABodyToTheSizeLimit(t *testing.T) {
+	object, err := os.ReadFile("testdata/format-1.segment")
+	require.NoError(t, err)
+	valid, err := decompressColumns(object)
+	require.NoError(t, err)
+	for offset := range valid[columnCounts] {
+		columns, coder := valid, newColumnCoder(true)
+		columns[columnCounts] = slices.Concat(valid[columnCounts][:offset], []byte{0xff, 0xff, 0x7f}, valid[columnCounts][offset+1:])
+		for index, content := range columns {
+			coder.readers[index] = codec.NewReader(content)
+		}
+		for height := storedHeights.First; height <= storedHeights.Last; height++ {
+			require.Less(t, len(coder.decodeBatch(height).Body), 1<<20, "batch %d after damage at offset %d", height, offset)
+		}
+	}
+}
+
 // Each byte is altered before the compression, so that the checksum of zstd does not detect it.
 func TestEveryAlteredByteOfASegmentIsDetected(t *testing.T) {
 	h := newTestHistory(t, 0, 3)
