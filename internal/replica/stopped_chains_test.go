@@ -33,8 +33,11 @@ func (n *testNode) payOtherChains(duration time.Duration) {
 }
 
 // restartAndPay restarts every node, and requires that chain 0 then runs on all of them.
-func (c *testCluster) restartAndPay() {
-	for _, n := range c.nodes {
+func (c *testCluster) restartAndPay() { c.restartNodesAndPay(c.nodes) }
+
+// restartNodesAndPay is restartAndPay with a restart of only nodes.
+func (c *testCluster) restartNodesAndPay(nodes []*testNode) {
+	for _, n := range nodes {
 		n.restartProcess()
 	}
 	c.RunFor(time.Second)
@@ -64,7 +67,7 @@ func TestStoppedChainPinsTheLogOnlyWithoutAQuorum(t *testing.T) {
 
 			require.Equal(t, stoppedCount == 1, n.Status().FirstLogHeight > stopHeight)
 			archives = nil
-			c.restartAndPay()
+			c.restartNodesAndPay(c.nodes[:stoppedCount])
 		})
 	}
 }

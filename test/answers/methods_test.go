@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
@@ -165,9 +166,35 @@ func TestStoppedChainIsRefusedByEveryMethod(t *testing.T) {
 	n.stopChain(node, subjectChain)
 	s := n.createSubject()
 	n.requireEveryMethodRefused(node, s, client.ErrStopped, "StreamBatches", "CheckpointPartition")
+	n.requireCertifiedBatchStreamed(node, n.ListNodes()[1], s)
 	height := uint64(s.recordResult.BatchHeight)
 	_, err := n.connectNode(node).GetRecoveryLog(n.ctx, &cairnv1.GetRecoveryLogRequest{FirstBatchHeight: height, LastBatchHeight: height})
 	require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrStopped, "GetRecoveryLog of a batch with a block of the chain")
+}
+
+// requireCertifiedBatchStreamed limits the exemption of StreamBatches, which names a partition and no chain. Node
+// must return the batch with s.record exactly as other does, so that nothing comes from its copy of the chain.
+func (n *testNetwork) requireCertifiedBatchStreamed(node, other localnet.Node, s *subject) {
+	height := uint64(s.recordResult.BatchHeight)
+	readBatch := func(source localnet.Node) *cairnv1.Batch {
+		var batch *cairnv1.Batch
+		n.waitUntil(func() bool {
+			stream, err := n.connectNode(source).StreamBatches(n.ctx, &cairnv1.StreamBatchesRequest{AfterBatchHeight: height - 1, LastBatchHeight: height, Routing: routingLocal})
+			require.NoError(n.t, err)
+			defer stream.Close()
+			if !stream.Receive() {
+				require.ErrorIs(n.t, cairnv1.ConvertError(stream.Err()), client.ErrNotReady)
+				return false
+			}
+			batch = stream.Msg().Batch
+			return true
+		})
+		batch.Signers = nil // A batch can have several certificates.
+		return batch
+	}
+	expected, actual := readBatch(other), readBatch(node)
+	require.True(n.t, slices.ContainsFunc(expected.Blocks, func(block *cairnv1.Block) bool { return block.Chain == subjectChain }))
+	require.True(n.t, proto.Equal(expected, actual), "%s streams batch %v, expected %v", node, actual, expected)
 }
 
 func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {
@@ -188,5 +215,7 @@ func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {
 	}))
 	require.NoError(t, n.Wipe(n.ctx, joiner))
 	n.waitForRefusal(joiner[0], subjectChain, client.ErrChainRefused)
-	n.requireEveryMethodRefused(joiner[0], n.createSubject(), client.ErrChainRefused, "StreamBatches", "CheckpointPartition")
+	s := n.createSubject()
+	n.requireEveryMethodRefused(joiner[0], s, client.ErrChainRefused, "StreamBatches", "CheckpointPartition")
+	n.requireCertifiedBatchStreamed(joiner[0], sources[0], s)
 }

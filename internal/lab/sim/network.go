@@ -48,6 +48,7 @@ func (p *process) getRoundTrip(protocol.PublicKey) time.Duration {
 // Send implements peer.Sender.
 func (p *process) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
 	s := p.simulation
+	p.recordOwnSavepoint(partition)
 	message := envelope{p.node, s.nodesByKey[to], partition, lane, payload}
 	switch {
 	case message.to == nil || s.interceptSend != nil && s.interceptSend(message):

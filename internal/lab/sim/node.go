@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -48,24 +49,26 @@ type node struct {
 	isRetired               bool
 	// resourceShortage is the result of replica.Config.CheckResources.
 	resourceShortage error
-	// restoreGapEnds holds, for each chain that a restore has refused, the first batch that the restore did not skip.
-	restoreGapEnds map[protocol.ChainID]protocol.BatchHeight
 }
 
 type disk struct {
 	files  *vfs.MemFS
 	engine *storage.MemoryEngine
+	// restoreGapEnds holds, for each chain that a restore has refused, the first batch that the restore did not skip.
+	restoreGapEnds map[protocol.ChainID]protocol.BatchHeight
+	// ownSavepointHeights holds the latest savepoint of each partition that followed another, so that no restore wrote it.
+	ownSavepointHeights map[protocol.PartitionID]protocol.BatchHeight
 }
 
 func newDisk(faults *fault.Injector) *disk {
-	return &disk{vfs.NewCrashableMem(), storage.NewMemoryEngine(faults)}
+	return &disk{vfs.NewCrashableMem(), storage.NewMemoryEngine(faults), map[protocol.ChainID]protocol.BatchHeight{}, map[protocol.PartitionID]protocol.BatchHeight{}}
 }
 
 // cloneAfterCrash keeps all or none of the unsynced file data, because a partial
 // vfs clone depends on map order. Injected short writes produce torn records.
 func (d *disk) cloneAfterCrash(random *rand.Rand) *disk {
 	files := d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * random.IntN(2), RNG: rand.New(rand.NewPCG(0, 0))})
-	return &disk{files, d.engine.CloneAfterCrash(min(1, 1.5*random.Float64()))}
+	return &disk{files, d.engine.CloneAfterCrash(min(1, 1.5*random.Float64())), maps.Clone(d.restoreGapEnds), maps.Clone(d.ownSavepointHeights)}
 }
 
 func formatLogDirectory(partition protocol.PartitionID) string {
@@ -76,6 +79,7 @@ func formatLogDirectory(partition protocol.PartitionID) string {
 type process struct {
 	simulation *simulation
 	node       *node
+	disk       *disk
 	loop       *eventloop.VirtualLoop
 	verifier   *protocol.Verifier
 	host       *host.Host
@@ -117,7 +121,7 @@ func (s *simulation) crashNode(n *node) {
 }
 
 func (s *simulation) startProcess(n *node, d *disk) *process {
-	p := &process{simulation: s, node: n, loop: s.scheduler.NewLoop(), unavailableChains: map[protocol.ChainID]ledger.ChainState{}}
+	p := &process{simulation: s, node: n, disk: d, loop: s.scheduler.NewLoop(), unavailableChains: map[protocol.ChainID]ledger.ChainState{}}
 	p.loop.ClockSkew, p.loop.MaxOffloadDelay = n.clockSkew, s.scenario.maxDiskDelay
 	if err := p.openReplicas(d); err != nil {
 		s.checker.reportViolation("%s cannot start: %w", n.Name, err)
@@ -200,13 +204,21 @@ func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.
 	}
 }
 
-// recordRestoreGap notes a restore without chain id. Only a restore leaves a single savepoint that lacks a chain.
+// recordOwnSavepoint notes the latest savepoint of partition before garbage collection can make it the only one.
+func (p *process) recordOwnSavepoint(partition protocol.PartitionID) {
+	if int(partition) >= len(p.stores) {
+		return
+	}
+	if savepoints := p.stores[partition].ListSavepoints(); len(savepoints) > 1 {
+		p.disk.ownSavepointHeights[partition] = savepoints[len(savepoints)-1].Height()
+	}
+}
+
+// recordRestoreGap notes a restore without chain id. It leaves a single savepoint above every one that the node has written itself.
 func (p *process) recordRestoreGap(partition protocol.PartitionID, id protocol.ChainID) {
-	if savepoints := p.stores[partition].ListSavepoints(); len(savepoints) == 1 && savepoints[0].FindUnsaved(id) != nil {
-		if p.node.restoreGapEnds == nil {
-			p.node.restoreGapEnds = map[protocol.ChainID]protocol.BatchHeight{}
-		}
-		p.node.restoreGapEnds[id] = savepoints[0].Certificate.Header.ReplayFrom
+	savepoints := p.stores[partition].ListSavepoints()
+	if len(savepoints) == 1 && savepoints[0].Height() > p.disk.ownSavepointHeights[partition] && savepoints[0].FindUnsaved(id) != nil {
+		p.disk.restoreGapEnds[id] = savepoints[0].Certificate.Header.ReplayFrom
 	}
 }
 
@@ -215,7 +227,7 @@ func (p *process) recordRestoreGap(partition protocol.PartitionID, id protocol.C
 func (p *process) mayRefuseChain(partition protocol.PartitionID, id protocol.ChainID) bool {
 	savepoints := p.stores[partition].ListSavepoints()
 	return p.hadStorageFault || p.node.isCorrupt || slices.ContainsFunc(savepoints[len(savepoints)-1].Unsaved, func(unsaved storage.UnsavedChain) bool {
-		return unsaved.Chain == id && (unsaved.Stored == nil || unsaved.ReplayFrom == 0 || unsaved.ReplayFrom < p.node.restoreGapEnds[id])
+		return unsaved.Chain == id && (unsaved.Stored == nil || unsaved.ReplayFrom == 0 || unsaved.ReplayFrom < p.disk.restoreGapEnds[id])
 	})
 }
 
