@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,21 +29,31 @@ func (n *testNode) receiveForgedBatch(header protocol.Header) {
 
 func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
 	for name, test := range map[string]struct {
-		isArchive, isPruned bool
-		forgedCount         int
+		isArchive, isPruned, hasStore bool
+		forgedCount                   int
 	}{
 		"validator with a short fork":       {forgedCount: 1},
 		"validator with a long fork":        {forgedCount: 300},
 		"validator whose peers have pruned": {forgedCount: 300, isPruned: true},
 		"archive with a short fork":         {forgedCount: 1, isArchive: true},
 		"archive with a long fork":          {forgedCount: 300, isArchive: true},
+		// It cannot return, because its store may hold the forged batches.
+		"archive with a store and a short fork": {forgedCount: 1, isArchive: true, hasStore: true},
+		"archive with a store and a long fork":  {forgedCount: 300, isArchive: true, hasStore: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			signer := protocoltest.NewSigner("misled")
 			var forkHeight *protocol.BatchHeight
+			var archives []protocol.PublicKey
 			c := launchCluster(t, func(config *Config) {
 				isMisled := config.Signer.PublicKey() == signer.PublicKey()
 				config.Archive, config.PruneWithoutArchive = isMisled && test.isArchive, !isMisled && test.isPruned
+				if test.hasStore {
+					config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+					if isMisled {
+						config.History = halfAvailableHistory{}
+					}
+				}
 				if forkHeight != nil {
 					require.NoError(t, RemoveForkedBatches(config, *forkHeight))
 				}
@@ -77,6 +89,13 @@ func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
 
 			c.nodes = append(c.nodes, misled)
 			misled.restartProcess()
+			if test.hasStore {
+				archives = []protocol.PublicKey{signer.PublicKey()}
+				misled.requireForkReportedAndNoCopy(sharedHeight)
+				misled.restartProcess()
+				misled.requireForkReportedAndNoCopy(sharedHeight)
+				return
+			}
 			c.waitUntil("fork height", func() bool { return misled.Status().ForkHeight != nil })
 			require.False(t, misled.Status().Serving)
 			require.Empty(t, misled.Status().IntactRanges)
@@ -96,6 +115,24 @@ func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
 				require.Equal(t, expected.Certificate.Header, batch.Certificate.Header)
 			}
 		})
+	}
+}
+
+// requireForkReportedAndNoCopy requires that the archive n names sharedHeight, requests no rollback, and lets no validator prune.
+func (n *testNode) requireForkReportedAndNoCopy(sharedHeight protocol.BatchHeight) {
+	c := n.cluster
+	expected := fmt.Sprintf("after %d, which this archive may have uploaded", sharedHeight)
+	c.waitUntil("fork report", func() bool { return strings.Contains(fmt.Sprint(n.Status().Err), expected) })
+	for range 20 {
+		c.RunFor(n.options.MaintenanceInterval)
+		status := n.Status()
+		require.ErrorContains(c.t, status.Err, expected)
+		require.Nil(c.t, status.ForkHeight)
+		require.False(c.t, status.Serving)
+		require.Empty(c.t, status.IntactRanges)
+		for _, other := range c.nodes {
+			require.Zero(c.t, other.Status().ArchivedHeight)
+		}
 	}
 }
 

@@ -76,6 +76,54 @@ func TestLogRecoversFromFailureOfEachCall(t *testing.T) {
 	})
 }
 
+func TestReleaseOfSegmentsRecoversFromFailureOfEachCall(t *testing.T) {
+	const batchCount = 24
+	// The second release replaces the record of the first, and rotates the active segment.
+	releases := []protocol.BatchRanges{protocol.NewBatchRanges(3, 12), protocol.NewBatchRanges(15, batchCount)}
+	var acknowledgedHeight protocol.BatchHeight
+	var requested, acknowledged protocol.BatchRanges
+	failEachCall(t, func(files vfs.FS) {
+		acknowledgedHeight, requested, acknowledged = 0, nil, nil
+		log, _, err := OpenLog(files, testLogPath, testSegmentBytes, nil)
+		for err == nil && acknowledgedHeight < batchCount {
+			if err = log.Append(newBatchEntries(acknowledgedHeight + 1)); err == nil {
+				acknowledgedHeight++
+			}
+		}
+		for _, heights := range releases {
+			if err != nil {
+				return
+			}
+			requested = requested.Union(heights)
+			if err = log.ReleaseSegments(heights); err == nil {
+				require.NotEmpty(t, log.ListReleasedRanges().Subtract(acknowledged), "release of %s", heights)
+				acknowledged = log.ListReleasedRanges()
+			}
+		}
+	}, func(files vfs.FS) {
+		log, recovered := openTestLog(t, files)
+		require.False(t, recovered.Damaged)
+		integrity, err := log.ScrubUnverified()
+		require.NoError(t, err)
+		released := log.ListReleasedRanges()
+		require.Empty(t, integrity.Missing.Subtract(released), "a deleted batch must not count as lost")
+		require.Empty(t, released.Subtract(requested))
+		require.Empty(t, acknowledged.Subtract(released))
+		first, last := requireReadableExcept(t, log, integrity.Missing)
+		require.EqualValues(t, 1, first)
+		require.GreaterOrEqual(t, last, acknowledgedHeight)
+		if acknowledgedHeight == batchCount {
+			require.Equal(t, formatData("vote", batchCount), recovered.VotingState)
+			requireBatch(t, log, batchCount)
+		}
+
+		// A repetition deletes the segments that the crash has left.
+		require.NoError(t, log.ReleaseSegments(requested))
+		require.Empty(t, log.ListReleasedRanges().Subtract(log.GetIntegrity().Missing))
+		appendBatches(t, log, 1)
+	})
+}
+
 // buildSegment returns a segment of three appends and the offset of the last.
 func buildSegment(t require.TestingT) (segment []byte, lastWriteOffset int) {
 	files := vfs.NewMem()

@@ -4,6 +4,7 @@ package s3server
 import (
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -39,6 +40,8 @@ const (
 	FaultDroppedWrites
 	// FaultLostReplies stores each upload and reports a failure.
 	FaultLostReplies
+	// FaultBrokenSnapshots closes the connection of each download of a snapshot after half of its body.
+	FaultBrokenSnapshots
 )
 
 // Server is an S3 server with one bucket. It ends with its test.
@@ -113,6 +116,14 @@ func (s *Server) handleRequest(upstream http.Handler, writer http.ResponseWriter
 	case fault == FaultLostReplies && isWrite:
 		upstream.ServeHTTP(httptest.NewRecorder(), request)
 		writer.WriteHeader(http.StatusInternalServerError)
+	case fault == FaultBrokenSnapshots && request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, ".snapshot.zst"):
+		response := httptest.NewRecorder()
+		upstream.ServeHTTP(response, request)
+		maps.Copy(writer.Header(), response.Header())
+		writer.WriteHeader(response.Code)
+		_, _ = writer.Write(response.Body.Next(response.Body.Len() / 2))
+		_ = http.NewResponseController(writer).Flush()
+		panic(http.ErrAbortHandler)
 	default:
 		upstream.ServeHTTP(writer, request)
 	}
