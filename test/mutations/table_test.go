@@ -7,6 +7,7 @@ const (
 	ledgerDirectory    = "internal/ledger"
 	chainDirectory     = "internal/ledger/chain"
 	merkleDirectory    = "internal/protocol/merkle"
+	promisesDirectory  = "test/promises"
 	receiptDirectory   = "internal/clientlib/receipt"
 	simulatorDirectory = "internal/lab/sim"
 )
@@ -89,6 +90,31 @@ var mutations = []mutation{
 		"a forwarded retry says not applied",
 		Substitution{"internal/node/api", `entry\.attempted \|\| attemptCount\.Load\(\) > 1`, `false && (${0})`},
 		"test/answers", "TestForwardedRetryNeverSaysNotApplied", `Not equal`,
+	},
+	{
+		"a forwarder does not publish its floor",
+		Substitution{"internal/node/api", `\) publishFloor\(.*\{`, `${0} return nil`},
+		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `went backward`,
+	},
+	{
+		"a forwarded answer raises no floor",
+		Substitution{"internal/node/api", `\) acknowledgeResponse\(.*\{`, `${0} return nil`},
+		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `went backward`,
+	},
+	{
+		"a refusal is passed on whatever its repetitions return",
+		Substitution{"internal/node/api", `case tally\.agreementCount < requiredCount:`, `case isNotApplied: ; ${0}`},
+		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `executed, although Submit`,
+	},
+	{
+		"the client reports an abandoned attempt as not applied",
+		Substitution{"client", `if r\.ambiguous \|\| !r\.sentAt.*\{`, `if r.ambiguous = false; false {`},
+		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `executed, although the client`,
+	},
+	{
+		"a forwarded stream omits messages",
+		Substitution{"internal/node/api", `if sendErr = send\(response\)`, `if time.Now().UnixMicro()%10 == 0 { return nil }; ${0}`},
+		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `a stream is incomplete`,
 	},
 	{
 		"a statement does not wait for the end of its period",

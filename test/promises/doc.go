@@ -2,6 +2,10 @@
 // network of real processes, and checks the record against docs/guarantees.md. It uses
 // only the client API, the documented file formats and the audit.
 //
+// It also calls the plain API of every node, and checks that an operation that was answered
+// NOT_APPLIED never executes, that a validator's reads are monotonic across its nodes and
+// across methods, and that streams are complete, whether or not they are forwarded.
+//
 // By default it runs a short schedule with a fixed seed. For a long run with a new seed:
 //
 //	go test ./test/promises -v -timeout 0 -promises.seed $RANDOM -promises.faults 100

@@ -7,13 +7,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -49,12 +53,47 @@ var subscriberChains = []client.ChainID{21, 22}
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+func buildFixedSpec() testnet.Spec {
 	spec := harness.DefaultSpec()
 	spec.Seed, spec.Archives = fixedSeed, 1
 	spec.Chains, spec.StateBytes, spec.RelayChains = chainCount, 4<<20, []client.ChainID{relayChain, otherRelayChain}
 	// Short periods let operations expire, and outcomes be dropped, during the run.
 	spec.OperationTTL, spec.OutcomeRetention = 5*time.Second, 15*time.Second
+	return spec
+}
+
+// The fixed seed of TestPromisesHoldUnderRandomFaults has one node for each validator, which forwards only during a fault.
+func TestAnswersHoldAcrossTheNodesOfAValidator(t *testing.T) {
+	spec := buildFixedSpec()
+	spec.NodesPerValidator, spec.StateBytes = 2, 0
+	faults := newFaultScheduler(t, harness.Launch(t, spec))
+	clients := startWorkload(t, faults.Network)
+	// Only the host of the partition fails, so the validator's other node must forward to other validators.
+	partition := faults.client.Network().PartitionOf(largestMerchant.id)
+	for _, step := range []struct {
+		apply, undo action
+		validators  []int
+	}{
+		{faults.Isolate, faults.Reconnect, []int{0}},
+		{faults.Pause, faults.Resume, []int{1}},
+		{faults.Kill, faults.Start, []int{2}},
+		{faults.Pause, faults.Resume, []int{0, 3}}, // Without a quorum, callers abandon operations that execute later.
+	} {
+		hosts := slices.DeleteFunc(faults.ListValidatorNodes(step.validators...), func(node localnet.Node) bool {
+			entry := netclient.ConvertNode(node.BuildEntry())
+			return !entry.HostsPartition(partition)
+		})
+		faults.applyAction(step.apply, hosts)
+		time.Sleep(*faultDurationFlag)
+		faults.applyAction(step.undo, hosts)
+		faults.WaitUntilReady(hosts)
+	}
+	clients.stopSubmissions()
+	clients.checkWrites()
+}
+
+func TestPromisesHoldUnderRandomFaults(t *testing.T) {
+	spec := buildFixedSpec()
 	if *seedFlag != 0 {
 		random := rand.New(rand.NewPCG(*seedFlag, 0))
 		spec.Seed, spec.Validators = *seedFlag, []int{4, 4, 5, 7}[random.IntN(4)]
@@ -114,6 +153,7 @@ func TestPromisesHoldUnderRandomFaults(t *testing.T) {
 		clients.checkEvents()
 		clients.checkChannels()
 		clients.checkExpiry()
+		clients.checkWrites()
 		faults.checkLocalRecovery()
 		checkBareQuorum(t, network)
 	})

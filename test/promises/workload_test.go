@@ -42,6 +42,8 @@ type workload struct {
 	submitters  sync.WaitGroup
 	events      eventRecord
 	channels    channelRecord
+	answers     answerRecord
+	writes      writeRecord
 
 	unsubmittedID client.OperationID
 
@@ -79,6 +81,9 @@ func startWorkload(t *testing.T, network *harness.Network) *workload {
 	}
 	w.startChainReaders()
 	w.startChannelReaders()
+	w.startMethodReaders()
+	w.writes.answers = map[client.ChainID]map[string]writeAnswer{}
+	w.submitters.Go(w.scheduleRacingWrites)
 	return w
 }
 
@@ -91,6 +96,7 @@ func (w *workload) stopSubmissions() {
 	require.NoError(w.t, w.history.Close())
 	require.Positive(w.t, w.provenReadCount.Load())
 	require.Positive(w.t, w.lookupCount.Load())
+	w.checkAnswerCounts()
 
 	counts := map[string]int{}
 	w.forEachPayment(func(payment *loadhistory.Payment) {
