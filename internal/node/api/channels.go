@@ -139,14 +139,14 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	if err := checkReadItems(s.network, to.partition, request.Queries, (*cairnv1.ChannelQuery).GetChain); err != nil {
 		return nil, err
 	}
+	info, isRemote := connect.CallInfoForHandlerContext(ctx)
 	if s.acceptFloor(ctx, to.partition, request.Options.MinBatchHeight) {
-		response := &cairnv1.GetChannelsResponse{}
 		if request.Options.MinBatchHeight == leaseRequestHeight {
-			response.Position = &cairnv1.Position{BatchHeight: s.getFloor(to.partition).grantLease()}
+			return s.answerLeaseRequest(to.partition, info)
 		}
-		return response, nil
+		return &cairnv1.GetChannelsResponse{}, nil
 	}
-	if info, isRemote := connect.CallInfoForHandlerContext(ctx); isRemote && info.RequestHeader().Get(probeHeader) != "" {
+	if isRemote && info.RequestHeader().Get(probeHeader) != "" {
 		ctx = exemptFromLease(ctx, exemptAlways)
 		if p := s.partitions[to.partition]; p != nil && len(request.Queries) == 0 {
 			return p.answerHeightProbe(ctx, request.Options, info)

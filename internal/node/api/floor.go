@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -77,7 +78,11 @@ type heightFloor struct {
 
 type heightSurvey struct {
 	// mutex is held while a survey runs.
-	mutex     sync.Mutex
+	mutex  sync.Mutex
+	latest atomic.Pointer[surveyResult]
+}
+
+type surveyResult struct {
 	startedAt time.Time
 	height    uint64
 	err       error
@@ -85,14 +90,34 @@ type heightSurvey struct {
 
 // getHeight returns the result of a run that started after since, and at least minInterval after the previous one.
 func (s *heightSurvey) getHeight(since time.Time, minInterval time.Duration, run func() (uint64, error)) (uint64, error) {
+	if result := s.latest.Load(); result != nil && result.err == nil && !result.startedAt.Before(since) {
+		return result.height, nil // It does not wait for the run of a later call.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.startedAt.Before(since) {
-		time.Sleep(time.Until(s.startedAt.Add(minInterval)))
-		s.startedAt = time.Now()
-		s.height, s.err = run()
+	result := cmp.Or(s.latest.Load(), &surveyResult{})
+	if result.startedAt.Before(since) {
+		time.Sleep(time.Until(result.startedAt.Add(minInterval)))
+		result = &surveyResult{startedAt: time.Now()}
+		result.height, result.err = run()
+		s.latest.Store(result)
 	}
-	return s.height, s.err
+	return result.height, result.err
+}
+
+type arrivalTimeKey struct{}
+
+// recordArrivalTime marks the reads of ctx as parts of one request, so that one survey per partition covers them all.
+func recordArrivalTime(ctx context.Context) context.Context {
+	return context.WithValue(ctx, arrivalTimeKey{}, getArrivalTime(ctx))
+}
+
+// getArrivalTime returns the time before which every answer of the validator must be covered by a read of ctx.
+func getArrivalTime(ctx context.Context) time.Time {
+	if arrivedAt, isRecorded := ctx.Value(arrivalTimeKey{}).(time.Time); isRecorded {
+		return arrivedAt
+	}
+	return time.Now()
 }
 
 func (f *heightFloor) raiseTo(height uint64) { raiseHeight(&f.acknowledged, height) }

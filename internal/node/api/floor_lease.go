@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -19,6 +20,7 @@ import (
 // surveys a quorum for each read. So those nodes wait for an unreachable host only until their leases have expired.
 //
 // The request for a lease is a publication of leaseRequestHeight, and the response has the grantor's floor.
+// Its floorHeader identifies the grantor's process.
 const (
 	leaseRequestHeight   = 0
 	leaseDuration        = 2 * time.Second
@@ -31,10 +33,11 @@ const (
 type heldLease struct {
 	mutex      sync.RWMutex
 	isRequired bool
-	// The host has held every lease, without a gap, from startedAt to expiresAt.
+	// Until expiresAt, the floor covers every answer that a grantor has given since startedAt.
 	startedAt, expiresAt time.Time
+	// processIDs identifies the grantors of the latest renewal, in ascending order.
+	processIDs []string
 	// If hasMinimum, no batch that was certified before startedAt exceeds minimum.
-	// During a gap, a grantor can have answered, restarted and lost its floor.
 	hasMinimum bool
 	minimum    uint64
 }
@@ -64,13 +67,16 @@ func (l *heldLease) markRequired() {
 	l.isRequired = true
 }
 
-func (l *heldLease) extendTo(expiresAt time.Time) {
+// extendTo records a renewal by every grantor. A grantor that has restarted during a gap can have answered and
+// lost its floor. The grant of any other covers its answers during the gap.
+func (l *heldLease) extendTo(expiresAt time.Time, processIDs []string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.isHeldLocked() {
+	slices.Sort(processIDs)
+	if l.startedAt.IsZero() || !l.isHeldLocked() && !slices.Equal(processIDs, l.processIDs) {
 		l.startedAt, l.hasMinimum = time.Now(), false
 	}
-	l.expiresAt = expiresAt
+	l.expiresAt, l.processIDs = expiresAt, processIDs
 }
 
 // offerMinimum records that no batch that was certified before since exceeds height.
@@ -80,6 +86,18 @@ func (l *heldLease) offerMinimum(height uint64, since time.Time) {
 	if !l.hasMinimum && since.After(l.startedAt) {
 		l.hasMinimum, l.minimum = true, height
 	}
+}
+
+// answerLeaseRequest grants no lease while publications to the host fail: each forwarded answer would wait for its expiry.
+func (s *Server) answerLeaseRequest(id protocol.PartitionID, info connect.CallInfo) (*cairnv1.GetChannelsResponse, error) {
+	floor := s.getFloor(id)
+	if hosts := s.listCandidates(destination{partition: id, routing: cairnv1.Routing_ROUTING_VALIDATOR}); len(hosts) > 0 && floor.hasPublicationFailed.Load() {
+		s.startPublication(id, hosts[0])
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY,
+			"this node grants no lease for partition %d until it can call the host at %s", id, hosts[0].Address)
+	}
+	info.ResponseHeader().Set(floorHeader, s.processID)
+	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: floor.grantLease()}}, nil
 }
 
 // grantLease returns the floor, which the host must adopt with the lease.
@@ -124,13 +142,13 @@ func (p *partition) findLeaseMinimum(ctx context.Context, allowsStale bool) (uin
 	if minimum, isValid := p.lease.getMinimum(); isValid {
 		return minimum, nil
 	}
-	now := time.Now()
-	minimum, err := p.surveyHeight(now)
+	arrivedAt := getArrivalTime(ctx)
+	minimum, err := p.surveyHeight(arrivedAt)
 	if err != nil {
 		return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY,
 			"the host of partition %d cannot tell what the other nodes of %s have answered: %v", p.id, p.validator, err)
 	}
-	p.lease.offerMinimum(minimum, now)
+	p.lease.offerMinimum(minimum, arrivedAt)
 	return minimum, nil
 }
 
@@ -165,21 +183,24 @@ func (s *Server) startLeaseRenewal(p *partition) {
 func (s *Server) renewLease(p *partition) error {
 	expiresAt := time.Now().Add(leaseDuration)
 	var requests errgroup.Group
-	for _, grantor := range s.listLeaseGrantors(p.id) {
+	grantors := s.listLeaseGrantors(p.id)
+	processIDs := make([]string, len(grantors))
+	for index, grantor := range grantors {
 		p.lease.markRequired()
 		requests.Go(func() error {
 			// A refused connection is no grant: a firewall can refuse it in the name of a running node.
-			height, err := s.sendFloor(p.id, grantor, leaseRequestHeight)
+			height, processID, err := s.sendFloor(p.id, grantor, leaseRequestHeight)
 			if cairnv1.ConvertError(err).GetReason() == cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED {
 				return nil // The grantor runs an earlier release, which keeps no floor for its validator.
 			}
 			p.floor.raiseTo(height)
+			processIDs[index] = processID
 			return err
 		})
 	}
 	err := requests.Wait()
 	if err == nil {
-		p.lease.extendTo(expiresAt)
+		p.lease.extendTo(expiresAt, processIDs)
 	}
 	return err
 }

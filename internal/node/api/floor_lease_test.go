@@ -74,6 +74,64 @@ func TestLeaseCarriesTheFloorOfItsGrantor(t *testing.T) {
 	require.EqualValues(t, 50, p.floor.acknowledged.Load())
 }
 
+func TestGapInALeaseDiscardsItsMinimumOnlyIfAGrantorHasRestarted(t *testing.T) {
+	t.Parallel()
+	host, grantor, p, _ := startLaggingHost(t)
+	require.NoError(t, host.renewLease(p))
+	require.Equal(t, []string{grantor.processID}, p.lease.processIDs)
+	p.lease.hasMinimum, p.lease.expiresAt = true, time.Time{}
+	require.NoError(t, host.renewLease(p))
+	require.True(t, p.lease.hasMinimum)
+
+	p.lease.processIDs, p.lease.expiresAt = []string{host.processID}, time.Time{}
+	require.NoError(t, host.renewLease(p))
+	require.False(t, p.lease.hasMinimum)
+}
+
+func TestForwarderGrantsNoLeaseUntilItCanCallTheHost(t *testing.T) {
+	t.Parallel()
+	f := newForwardingFixture(4)
+	host := &unreachableHost{stubNode: stubNode{fixture: f}, failureCount: 2}
+	f.addNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, host)
+	server, service := f.startForwarder(t, forwarderSigner)
+	requestLease := func() error {
+		_, _, err := server.sendFloor(0, &nodepool.Endpoint{Service: service}, leaseRequestHeight)
+		return err
+	}
+	require.NoError(t, requestLease())
+	floor := server.getFloor(0)
+	floor.raiseTo(1)
+	expiry := floor.getLeaseExpiry(server.startedAt)
+	<-server.startPublication(0, server.listCandidates(destination{routing: cairnv1.Routing_ROUTING_VALIDATOR})[0])
+	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, requestLease())
+	require.Equal(t, expiry, floor.getLeaseExpiry(server.startedAt))
+	require.Eventually(t, func() bool { return requestLease() == nil }, time.Minute, 10*time.Millisecond, "a refusal repeats the publication")
+}
+
+func TestReadsOfOneRequestShareASurvey(t *testing.T) {
+	t.Parallel()
+	p := newReadFixture(t).partition
+	p.lease.markRequired()
+	runCount := 0
+	p.surveyHeight = func(since time.Time) (uint64, error) {
+		return p.floor.survey.getHeight(since, 0, func() (uint64, error) { runCount++; return 0, nil })
+	}
+	findMinimum := func(ctx context.Context) {
+		_, err := p.findLeaseMinimum(ctx, false)
+		require.NoError(t, err)
+	}
+	ctx := recordArrivalTime(t.Context())
+	findMinimum(ctx)
+	findMinimum(ctx)
+	require.Equal(t, 1, runCount)
+	findMinimum(recordArrivalTime(t.Context()))
+	require.Equal(t, 2, runCount)
+
+	p.floor.survey.mutex.Lock() // The survey of a later request is running.
+	defer p.floor.survey.mutex.Unlock()
+	findMinimum(ctx)
+}
+
 // TestCommitVotersReportTheNextBatch checks after each event that every quorum covers the highest certified batch.
 func TestCommitVotersReportTheNextBatch(t *testing.T) {
 	f := newReadFixture(t)

@@ -83,7 +83,7 @@ func (s *Server) startPublication(id protocol.PartitionID, host *nodepool.Endpoi
 		floor.publication = make(chan struct{})
 		s.startTask(func() {
 			height := floor.acknowledged.Load()
-			_, err := s.sendFloor(id, host, height)
+			_, _, err := s.sendFloor(id, host, height)
 			floor.hasPublicationFailed.Store(err != nil)
 			if err == nil {
 				raiseHeight(&floor.published, height)
@@ -99,8 +99,8 @@ func (s *Server) startPublication(id protocol.PartitionID, host *nodepool.Endpoi
 	return floor.publication
 }
 
-// sendFloor returns the height of the response.
-func (s *Server) sendFloor(id protocol.PartitionID, host *nodepool.Endpoint, height uint64) (uint64, error) {
+// sendFloor returns the height and the process ID in the response to a lease request.
+func (s *Server) sendFloor(id protocol.PartitionID, host *nodepool.Endpoint, height uint64) (grantedHeight uint64, processID string, err error) {
 	ctx, cancel := context.WithTimeout(s.ctx, heightQueryTimeout)
 	defer cancel()
 	ctx, info := connect.NewClientContext(ctx)
@@ -108,5 +108,5 @@ func (s *Server) sendFloor(id protocol.PartitionID, host *nodepool.Endpoint, hei
 	info.RequestHeader().Set(floorHeader, hex.EncodeToString(signature[:]))
 	options := &cairnv1.ReadOptions{MinBatchHeight: height, Routing: cairnv1.Routing_ROUTING_LOCAL, AllowStale: true}
 	response, err := host.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: options})
-	return response.GetPosition().GetBatchHeight(), err
+	return response.GetPosition().GetBatchHeight(), info.ResponseHeader().Get(floorHeader), err
 }

@@ -33,7 +33,7 @@ type forwardedBlock struct {
 // of an expiry. Any other answer is a denial.
 func (s *Server) forwardBlockSearch(ctx context.Context, to destination, candidates []*nodepool.Endpoint, request *cairnv1.FindBlockRequest,
 ) (*protocol.BlockProof, []byte, error) {
-	call := buildForwardedCall(s, to, request, cairnv1.CairnServiceClient.FindBlock)
+	call := buildForwardedCall(ctx, s, to, request, cairnv1.CairnServiceClient.FindBlock)
 	var refusal, provenExpiry atomic.Pointer[error]
 	findBlock := func(ctx context.Context, endpoint *nodepool.Endpoint) (forwardedBlock, error) {
 		response, err := call(ctx, endpoint)

@@ -38,6 +38,7 @@ func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentR
 	if err := id.UnmarshalText([]byte(request.Id)); err != nil || !id.IsValid() {
 		return nil, newRequestError("id %.64q is not a UUIDv7", request.Id)
 	}
+	ctx = recordArrivalTime(ctx)
 	response := &cairnv1.GetPaymentResponse{}
 	collector := &proofCollector{
 		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id), searched: map[receipt.Hop]bool{},

@@ -157,16 +157,16 @@ func routeCall[Request, Response any](ctx context.Context, s *Server, to destina
 			if err := reserveForwardedBlock(ctx, request); err != nil {
 				return err
 			}
-			response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(s, to, request, method))
+			response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(ctx, s, to, request, method))
 			return err
 		})
 	return response, err
 }
 
 // buildForwardedCall returns a function that sends request to one node, and keeps the server's heights from decreasing.
-func buildForwardedCall[Request, Response any](s *Server, to destination, request *Request, method unaryMethod[Request, Response],
+func buildForwardedCall[Request, Response any](ctx context.Context, s *Server, to destination, request *Request, method unaryMethod[Request, Response],
 ) func(context.Context, *nodepool.Endpoint) (*Response, error) {
-	arrivedAt := time.Now()
+	arrivedAt := getArrivalTime(ctx)
 	return func(ctx context.Context, endpoint *nodepool.Endpoint) (*Response, error) {
 		prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
 		if err != nil {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -67,6 +68,7 @@ type Server struct {
 	config        Config
 	network       *protocol.Network
 	startedAt     time.Time
+	processID     string // random; it changes whenever remoteFloors are lost
 	partitions    map[protocol.PartitionID]*partition
 	remoteFloors  []heightFloor // by partition
 	pool          *nodepool.Pool
@@ -92,6 +94,7 @@ func NewServer(config Config) *Server {
 		config:     config,
 		network:    config.Verifier.Network(),
 		startedAt:  time.Now(),
+		processID:  rand.Text(),
 		partitions: map[protocol.PartitionID]*partition{},
 		pool:       nodepool.New(&config.ForwardCredentials, &config.Self.Key),
 		limiter:    newRateLimiter(config.Limits),

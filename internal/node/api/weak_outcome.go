@@ -22,13 +22,14 @@ type weakMatch struct {
 // newWeakMatchQueue returns a queue that answers its items in the background. It fetches
 // blocks from any node, whatever the submission's routing, because each has a certificate.
 func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition) *forwardQueue[weakMatch] {
-	fetchBlock := func(operation *protocol.Operation) (*protocol.BlockProof, error) {
-		ctx, cancel := context.WithTimeout(ctx, proofTimeout)
-		defer cancel()
-		proof, _, err := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(operation.Chain), OperationId: operation.ID[:]}, false)
-		return proof, err
-	}
 	return &forwardQueue[weakMatch]{forward: func(matches []weakMatch, _ *cairnv1.Error) {
+		ctx := recordArrivalTime(ctx)
+		fetchBlock := func(operation *protocol.Operation) (*protocol.BlockProof, error) {
+			ctx, cancel := context.WithTimeout(ctx, proofTimeout)
+			defer cancel()
+			proof, _, err := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(operation.Chain), OperationId: operation.ID[:]}, false)
+			return proof, err
+		}
 		s.startTask(func() { p.answerWeakMatches(matches, fetchBlock) })
 	}}
 }
