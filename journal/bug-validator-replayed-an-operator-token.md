@@ -14,4 +14,4 @@ A validator can still present an `operate` token to another's API, and so reques
 
 **Tests.** `TestAdminPermissionCoversOneKeyAndNothingElse`, `TestAdminListenerRequiresCredentialsExceptForHealthAndMetrics`.
 
-**Cost.** An admin listener beyond loopback needs a new token. Earlier releases refuse a credentials file that has one, so upgrade its nodes first.
+**Cost.** An admin listener beyond loopback needs a new token. Earlier releases cannot parse its scope, so it has [its own file](bug-admin-token-disabled-revocation.md).

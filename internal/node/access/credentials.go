@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
@@ -27,6 +28,8 @@ var (
 	tableStartPattern = regexp.MustCompile(`(?m)^[ \t]*\[`)
 )
 
+var errNoCredential = errors.New("no credential")
+
 // Credential is one entry of a credentials file. It holds no secret.
 type Credential struct {
 	Name  string `json:"name"  toml:"name"`
@@ -44,8 +47,41 @@ func GenerateToken() string { return tokenPrefix + rand.Text() }
 
 func hashToken(token string) protocol.Hash { return sha256.Sum256([]byte(token)) }
 
-// ReadCredentials returns the entries of the credentials file at path. A missing file has none.
-func ReadCredentials(path string) ([]Credential, error) {
+// SelectCredentialsFile returns the file for a credential with scope, given the credentials file at path. The admin scope has its
+// own file, because release f5c4ce1 cannot parse it, and would then ignore every revocation in the same file.
+func SelectCredentialsFile(path string, scope Scope) string {
+	if scope.Admin.IsZero() {
+		return path
+	}
+	return getAdminFile(path)
+}
+
+func getAdminFile(path string) string { return strings.TrimSuffix(path, ".toml") + ".admin.toml" }
+
+// listCredentialsFiles returns the credentials file at path, which may be empty, and its admin file.
+func listCredentialsFiles(path string) []string {
+	if path == "" {
+		return nil
+	}
+	return []string{path, getAdminFile(path)}
+}
+
+// ReadCredentials returns the entries of the credentials file at path and of its admin file. A missing file has none.
+func ReadCredentials(path string) (credentials []Credential, err error) {
+	for _, file := range listCredentialsFiles(path) {
+		entries, err := readCredentialsFile(file)
+		if err != nil {
+			return nil, err
+		}
+		credentials = append(credentials, entries...)
+		if err := validateCredentials(credentials); err != nil {
+			return nil, fmt.Errorf("%s: %w", file, err)
+		}
+	}
+	return credentials, nil
+}
+
+func readCredentialsFile(path string) ([]Credential, error) {
 	var document credentialsDocument
 	if err := config.ReadTOML(path, &document); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -86,23 +122,30 @@ func validateCredentials(credentials []Credential) error {
 	return nil
 }
 
-// AddCredential makes the credentials file at path, which it creates if necessary, accept token.
+// AddCredential makes the nodes with the credentials file at path accept token. It creates or changes the result of SelectCredentialsFile.
 func AddCredential(path, name string, scope Scope, token string) error {
-	return updateCredentials(path, func(credentials []Credential) ([]Credential, error) {
-		credentials = append(credentials, Credential{Name: name, Scope: scope, TokenHash: hashToken(token)})
-		return credentials, validateCredentials(credentials)
+	added := Credential{Name: name, Scope: scope, TokenHash: hashToken(token)}
+	return updateCredentials(SelectCredentialsFile(path, scope), func(credentials []Credential) ([]Credential, error) {
+		existing, err := ReadCredentials(path)
+		return append(credentials, added), cmp.Or(err, validateCredentials(append(existing, added)))
 	})
 }
 
-// RemoveCredential deletes the credential called name from the credentials file at path.
-func RemoveCredential(path, name string) error {
-	return updateCredentials(path, func(credentials []Credential) ([]Credential, error) {
-		index := slices.IndexFunc(credentials, func(credential Credential) bool { return credential.Name == name })
-		if index < 0 {
-			return nil, fmt.Errorf("%s has no credential named %q", path, name)
+// RemoveCredential deletes the credential called name from the credentials file at path or its admin file, and returns that file.
+func RemoveCredential(path, name string) (changedFile string, err error) {
+	for _, file := range listCredentialsFiles(path) {
+		err := updateCredentials(file, func(credentials []Credential) ([]Credential, error) {
+			index := slices.IndexFunc(credentials, func(credential Credential) bool { return credential.Name == name })
+			if index < 0 {
+				return nil, errNoCredential
+			}
+			return slices.Delete(credentials, index, index+1), nil
+		})
+		if !errors.Is(err, errNoCredential) {
+			return file, err
 		}
-		return slices.Delete(credentials, index, index+1), nil
-	})
+	}
+	return "", fmt.Errorf("%s has %w named %q", path, errNoCredential, name)
 }
 
 // updateCredentials locks the file's directory, so that a concurrent command cannot undo a revocation.
@@ -115,7 +158,7 @@ func updateCredentials(path string, update func([]Credential) ([]Credential, err
 	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %s: %w", directory.Name(), err)
 	}
-	credentials, err := ReadCredentials(path)
+	credentials, err := readCredentialsFile(path)
 	if err != nil {
 		return err
 	}

@@ -75,7 +75,7 @@ type Guard struct {
 // NewGuard reads files. nodeCertificate may be nil if they include a certificate.
 func NewGuard(files Files, nodeCertificate *tls.Certificate) (*Guard, error) {
 	g := &Guard{files: files, nodeCertificate: nodeCertificate}
-	g.credentialsWatch = newFileWatch(g.loadCredentials, files.Credentials)
+	g.credentialsWatch = newFileWatch(g.loadCredentials, listCredentialsFiles(files.Credentials)...)
 	g.certificateWatch = newFileWatch(g.loadCertificate, files.Certificate, files.Key)
 	return g, cmp.Or(g.credentialsWatch.reloadIfChanged(), g.certificateWatch.reloadIfChanged())
 }
@@ -93,7 +93,10 @@ func (g *Guard) loadCredentials() error {
 	credentials, err := ReadCredentials(g.files.Credentials)
 	if err != nil {
 		err = fmt.Errorf("read the credentials file: %w", err)
-		credentials = slices.DeleteFunc(readIntactEntries(g.files.Credentials), func(credential Credential) bool { return !g.isAccepted(credential) })
+		for _, file := range listCredentialsFiles(g.files.Credentials) {
+			credentials = append(credentials, readIntactEntries(file)...)
+		}
+		credentials = slices.DeleteFunc(credentials, func(credential Credential) bool { return !g.isAccepted(credential) })
 	}
 	callers := make(map[protocol.Hash]*Caller, len(credentials))
 	for _, credential := range credentials {

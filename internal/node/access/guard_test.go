@@ -58,7 +58,7 @@ func TestRevocationEndsAnOpenRequest(t *testing.T) {
 	guard, path := newTestGuard(t)
 	authenticate := func(*http.Request) (*Caller, error) { return authenticateToken(guard, "shop") }
 	server := NewHTTPServer(RequireCaller(authenticate, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if RemoveCredential(path, "shop") == nil && guard.ReloadCredentials() == nil {
+		if _, err := RemoveCredential(path, "shop"); err == nil && guard.ReloadCredentials() == nil {
 			select {
 			case <-request.Context().Done():
 			case <-time.After(10 * time.Second):

@@ -20,7 +20,14 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
-const distributionNote = "Each node applies the change within a second of having this %s as its credentials_file.\n"
+// formatDistributionNote says where nodes need changedFile, which is the credentials file at path or its admin file.
+func formatDistributionNote(path, changedFile string) string {
+	destination := "as its credentials_file"
+	if changedFile != path {
+		destination = "beside its credentials_file (NAME.admin.toml for NAME.toml)"
+	}
+	return fmt.Sprintf("Each node applies the change within a second of having this %s %s.\n", changedFile, destination)
+}
 
 func newCredentialCommand() *cobra.Command {
 	return newCommandGroup("credential", "Issue and revoke the credentials of clients and operators",
@@ -63,8 +70,9 @@ func newCredentialIssueCommand() *cobra.Command {
 		if err := access.AddCredential(path, name, scope, token); err != nil {
 			return errors.Join(err, os.Remove(*tokenPath))
 		}
-		return printResult(command, map[string]any{"name": name, "scope": scope, "token_file": *tokenPath, "credentials_file": path}, func(output io.Writer) {
-			fmt.Fprintf(output, "Issued %s with scope %s. Its token is in %s.\n"+distributionNote, name, scope, *tokenPath, path)
+		changedFile := access.SelectCredentialsFile(path, scope)
+		return printResult(command, map[string]any{"name": name, "scope": scope, "token_file": *tokenPath, "credentials_file": changedFile}, func(output io.Writer) {
+			fmt.Fprintf(output, "Issued %s with scope %s. Its token is in %s.\n%s", name, scope, *tokenPath, formatDistributionNote(path, changedFile))
 		})
 	})
 }
@@ -72,11 +80,12 @@ func newCredentialIssueCommand() *cobra.Command {
 func newCredentialRevokeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "revoke NAME", Short: "Remove a credential, which also ends its open calls", Args: cobra.ExactArgs(1)}
 	return withCredentialsFile(command, func(path string, arguments []string) error {
-		if err := access.RemoveCredential(path, arguments[0]); err != nil {
+		changedFile, err := access.RemoveCredential(path, arguments[0])
+		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"name": arguments[0], "credentials_file": path}, func(output io.Writer) {
-			fmt.Fprintf(output, "Revoked %s.\n"+distributionNote, arguments[0], path)
+		return printResult(command, map[string]any{"name": arguments[0], "credentials_file": changedFile}, func(output io.Writer) {
+			fmt.Fprintf(output, "Revoked %s.\n%s", arguments[0], formatDistributionNote(path, changedFile))
 		})
 	})
 }
