@@ -1918,6 +1918,13 @@ components:
             type: string
           title: lost_disk_keys
           description: The keys for which the node holds a valid lost-disk statement.
+        lockedBatchHeight:
+          type:
+            - integer
+            - string
+          title: locked_batch_height
+          format: int64
+          description: The height of the batch on which the node holds a lock, or 0. Another node may hold its certificate.
       title: GetRecoveryLogResponse
       additionalProperties: false
     cairn.v1.GetStatusRequest:

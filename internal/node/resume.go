@@ -152,6 +152,7 @@ func (n *node) applyResumeStatements() error {
 // describeRecoveryLog returns what a recovery must know of a hosted partition, apart from its status and its batches.
 func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.PartitionID) (*cairnv1.GetRecoveryLogResponse, error) {
 	response, hosted := &cairnv1.GetRecoveryLogResponse{}, n.replicas.Load().partitions[partition].replica
+	response.LockedBatchHeight = uint64(hosted.Status().Consensus.LockedHeight)
 	if height, hasState := hosted.FindEarliestStateHeight(); hasState {
 		response.EarliestStateHeight = new(uint64(height))
 	}

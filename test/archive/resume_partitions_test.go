@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -77,6 +78,37 @@ func TestIntactPartitionIsCutIfItHasUsedALostBatch(t *testing.T) {
 			n.requireConsistentLedger(keptBalance)
 		})
 	}
+}
+
+// Such a partition can hold a lock on a batch that uses a lost one.
+func TestStatementDiscardsTheUncertifiedBatchesOfAnIntactPartition(t *testing.T) {
+	n := launchSplitNetwork(t)
+	keptBalance := n.payAcrossPartitions()
+	n.WaitUntilDrained(n.ListNodes())
+	lost, intact := n.splitNodes(1)
+	require.NoError(t, n.Kill(n.NewContext(), lost))
+	require.NoError(t, n.EraseData(n.NewContext(), lost))
+	require.NoError(t, n.Start(n.NewContext(), lost))
+	var successor protocol.KnownBatch
+	for _, node := range intact {
+		n.waitUntil(func() bool {
+			status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+			if err != nil {
+				return false
+			}
+			partition := status.Partitions[0]
+			successor.Partition, successor.Timestamp = protocol.PartitionID(partition.Partition), protocol.Timestamp(partition.BatchTimestampMs)
+			successor.Height = max(successor.Height, protocol.BatchHeight(partition.BatchHeight)+2) // One certificate can be in transit.
+			return strings.Contains(partition.Failure, replica.ErrPartitionSuspended.Error())
+		})
+	}
+
+	path := n.proposeStatement("resume", "")
+	proposal, err := governance.ReadProposal(path)
+	require.NoError(t, err)
+	require.True(t, proposal.BuildResumeStatement().DiscardsBatch(successor), "statement names %v", proposal.Resume.Batches)
+	n.submitStatement("resume", path, "", n.ListValidatorNodes(0)...)
+	n.requireConsistentLedger(keptBalance)
 }
 
 func TestDiskThatReturnsAfterOnePartitionHasResumedIsCut(t *testing.T) {

@@ -84,7 +84,7 @@ func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Su
 }
 
 // FindCut returns the batches that a resume statement with notBefore must name: the latest consistent cut of lastBatches, which
-// are the result of ListResumeBatches. It adds each suspended partition that has used a batch beyond that cut.
+// are the result of ListResumeBatches. It adds each suspended partition, at its last batch unless it has used one beyond that cut.
 // It fails if a disk or a history store may hold a later batch than those.
 func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.KnownBatch, notBefore protocol.Timestamp) ([]protocol.KnownBatch, error) {
 	if err := checkStatementTime(notBefore, lastBatches); err != nil {
@@ -115,7 +115,26 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 				"but no node can rebuild that state: %s", last.Partition, batches[index], rollbackRemedy)
 		}
 	}
-	return batches, nil
+	return s.addSuspendedBatches(batches, notBefore)
+}
+
+// addSuspendedBatches adds the last batch of each suspended partition that batches lacks. The statement then discards its
+// uncertified successors. Those can use a lost batch too, and voters accept a locked batch without checking its sources.
+func (s *ResumeSurvey) addSuspendedBatches(batches []protocol.KnownBatch, notBefore protocol.Timestamp) ([]protocol.KnownBatch, error) {
+	for partition := range protocol.PartitionID(len(s.logs)) {
+		index, isNamed := slices.BinarySearchFunc(batches, partition, func(batch protocol.KnownBatch, target protocol.PartitionID) int {
+			return cmp.Compare(batch.Partition, target)
+		})
+		last, isSuspended := s.findSuspendedBatch(partition)
+		if isNamed || !isSuspended {
+			continue
+		}
+		if err := s.checkNoLaterBatch(last); err != nil {
+			return nil, fmt.Errorf("the last batch of partition %d is not known: %w", partition, err)
+		}
+		batches = slices.Insert(batches, index, last)
+	}
+	return batches, checkStatementTime(notBefore, batches)
 }
 
 // listCutSources returns what remains of each partition. Those without an entry in lastBatches count as running.
@@ -159,10 +178,11 @@ func (s *ResumeSurvey) findSuspendedBatch(partition protocol.PartitionID) (last 
 	return last, last.Height > 0 && len(s.Committee.Members)-suspendedCount < s.Committee.Quorum()
 }
 
-// checkNoLaterBatch returns an error if a history store, or a node that has not answered, can hold a batch after last.
+// checkNoLaterBatch returns an error if a history store, a log, or a node that has not answered, can hold a batch after last.
 func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
 	var lostDiskKeys []string
-	hasLaterCertificate := false
+	// A client hears of a batch only from a node that has logged its certificate, for which a quorum has locked the batch.
+	mayHaveLaterCertificate := false
 	for _, log := range s.logs[last.Partition] {
 		if log.err != nil && log.node.Archive {
 			return fmt.Errorf("%s: %w; repair that, or remove an unreachable store from history.store_urls, which gives up its batches", log.node.Name, log.err)
@@ -171,12 +191,16 @@ func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
 			return fmt.Errorf("the nodes end at batch %d, but a history store of %s reaches batch %d: restart that archive, so that it continues from the store",
 				last.Height, log.node.Name, stored)
 		}
+		if logged := log.status.Log.GetLastBatchHeight(); logged > uint64(last.Height) {
+			return fmt.Errorf("%s has logged batch %d, but %w", log.node.Name, logged, ErrUnappliedBatch)
+		}
 		lostDiskKeys = append(lostDiskKeys, log.description.GetLostDiskKeys()...)
-		hasLaterCertificate = hasLaterCertificate || log.status.Consensus.GetCertifiedHeight() > uint64(last.Height)
+		mayHaveLaterCertificate = mayHaveLaterCertificate || log.err != nil ||
+			max(log.status.Consensus.GetCertifiedHeight(), log.description.GetLockedBatchHeight()) > uint64(last.Height)
 	}
 	for _, report := range s.Nodes {
 		_, isMember := s.Committee.FindMember(report.Node.Key)
-		isNeeded := report.Node.Archive || isMember && hasLaterCertificate
+		isNeeded := report.Node.Archive || isMember && mayHaveLaterCertificate
 		if report.Err != nil && isNeeded && report.Node.HostsPartition(last.Partition) && !slices.Contains(lostDiskKeys, report.Node.Key.String()) {
 			return fmt.Errorf("%s has not answered, and no lost-disk statement names it: %w", report.Node.Name, report.Err)
 		}

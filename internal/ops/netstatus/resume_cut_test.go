@@ -1,6 +1,7 @@
 package netstatus
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,40 @@ func TestWipeIsAdvisedOnlyIfAnArchiveCanResumeThePartition(t *testing.T) {
 	log.node.Archive = true
 	require.Contains(t, getAdvice(10), "wipe every member")
 	require.Contains(t, getAdvice(21), "wipe nothing", "the archive is behind")
+}
+
+func TestSuspendedPartitionIsNamedOnceNoNodeCanHoldALaterBatch(t *testing.T) {
+	last := protocol.KnownBatch{Height: 100, Timestamp: 1}
+	for name, test := range map[string]struct {
+		lockedHeight, loggedHeight uint64
+		isMemberDown, isDiskLost   bool
+		expectedError              string
+	}{
+		"a lock":                        {lockedHeight: 101, loggedHeight: 100},
+		"a member is down":              {loggedHeight: 100, isMemberDown: true},
+		"a lock, and a member is down":  {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, expectedError: "has not answered"},
+		"a lock, and a lost disk":       {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, isDiskLost: true},
+		"a batch that is only in a log": {loggedHeight: 101, expectedError: ErrUnappliedBatch.Error()},
+	} {
+		survey := &ResumeSurvey{Survey: newHealthySurvey(4), logs: make([][]*recoveryLog, 1)}
+		description := &cairnv1.GetRecoveryLogResponse{LockedBatchHeight: test.lockedHeight}
+		if report := &survey.Nodes[3]; test.isMemberDown {
+			report.Status, report.Err = nil, context.DeadlineExceeded
+		}
+		if test.isDiskLost {
+			description.LostDiskKeys = []string{survey.Nodes[3].Node.Key.String()}
+		}
+		for report, status := range survey.iterateReplicas(0) {
+			status.BatchHeight, status.BatchTimestampMs, status.Log.LastBatchHeight, status.Failure = 100, 1, test.loggedHeight, suspendedFailure
+			status.Consensus.CertifiedHeight = 100
+			survey.logs[0] = append(survey.logs[0], &recoveryLog{node: report.Node, status: status, description: description})
+		}
+		batches, err := survey.addSuspendedBatches(nil, 2)
+		if test.expectedError != "" {
+			require.ErrorContains(t, err, test.expectedError, name)
+			continue
+		}
+		require.NoError(t, err, name)
+		require.Equal(t, []protocol.KnownBatch{last}, batches, name)
+	}
 }

@@ -233,7 +233,7 @@ func (m *Machine) sendResumeStatements(peer protocol.PublicKey) {
 	}
 }
 
-// applyResumeStatements drops a lock on a discarded batch, and repeats the statements that are still valid.
+// applyResumeStatements drops each discarded batch and the locks on it, and repeats the statements that are still valid.
 func (m *Machine) applyResumeStatements() {
 	m.recordRunningMembers()
 	statements := m.config.Verifier.ListResumeStatements()
@@ -251,6 +251,9 @@ func (m *Machine) applyResumeStatements() {
 			m.locks.offered[member] = nil
 		}
 	}
+	m.candidates.deleteCandidates(func(c *candidate) bool {
+		return c.state != candidateValidating && m.config.Verifier.IsBatchDiscarded(protocol.NewKnownBatch(c.header))
+	})
 	if !m.committee.isMember || !m.startInterval(&m.fence.guard.announceTime, m.config.Timing.ReportInterval) {
 		return
 	}

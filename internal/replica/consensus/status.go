@@ -35,8 +35,10 @@ type Status struct {
 	Position Position
 	// CertifiedHeight is the height of the highest known certificate.
 	CertifiedHeight protocol.BatchHeight
-	Leader          protocol.PublicKey
-	Member          bool
+	// LockedHeight is Position.Height if the node holds a lock, and otherwise 0.
+	LockedHeight protocol.BatchHeight
+	Leader       protocol.PublicKey
+	Member       bool
 	// Voting reports a member that is ready and has passed its fence.
 	Voting bool
 	Intact bool
@@ -132,6 +134,9 @@ func (m *Machine) Status() Status {
 		TimeoutReason:   m.timeoutReason,
 		Counters:        m.counters,
 		Err:             m.Err(),
+	}
+	if m.locks.lock != nil {
+		status.LockedHeight = m.position.Height
 	}
 	if status.Voting {
 		status.Inactivity = m.activity.measureOwnInactivity()

@@ -94,9 +94,11 @@ type GetRecoveryLogResponse struct {
 	// The canonical encoding of each resume statement that the node has accepted.
 	ResumeStatements [][]byte `protobuf:"bytes,5,rep,name=resume_statements,json=resumeStatements,proto3" json:"resume_statements,omitempty"`
 	// The keys for which the node holds a valid lost-disk statement.
-	LostDiskKeys  []string `protobuf:"bytes,6,rep,name=lost_disk_keys,json=lostDiskKeys,proto3" json:"lost_disk_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostDiskKeys []string `protobuf:"bytes,6,rep,name=lost_disk_keys,json=lostDiskKeys,proto3" json:"lost_disk_keys,omitempty"`
+	// The height of the batch on which the node holds a lock, or 0. Another node may hold its certificate.
+	LockedBatchHeight uint64 `protobuf:"varint,7,opt,name=locked_batch_height,json=lockedBatchHeight,proto3" json:"locked_batch_height,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRecoveryLogResponse) Reset() {
@@ -171,6 +173,13 @@ func (x *GetRecoveryLogResponse) GetLostDiskKeys() []string {
 	return nil
 }
 
+func (x *GetRecoveryLogResponse) GetLockedBatchHeight() uint64 {
+	if x != nil {
+		return x.LockedBatchHeight
+	}
+	return 0
+}
+
 var File_cairn_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_recovery_proto_rawDesc = "" +
@@ -179,14 +188,15 @@ const file_cairn_v1_recovery_proto_rawDesc = "" +
 	"\x15GetRecoveryLogRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12,\n" +
 	"\x12first_batch_height\x18\x02 \x01(\x04R\x10firstBatchHeight\x12*\n" +
-	"\x11last_batch_height\x18\x03 \x01(\x04R\x0flastBatchHeight\"\xaa\x02\n" +
+	"\x11last_batch_height\x18\x03 \x01(\x04R\x0flastBatchHeight\"\xda\x02\n" +
 	"\x16GetRecoveryLogResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x127\n" +
 	"\x15earliest_state_height\x18\x03 \x01(\x04H\x00R\x13earliestStateHeight\x88\x01\x01\x12.\n" +
 	"\x13stored_batch_height\x18\x04 \x01(\x04R\x11storedBatchHeight\x12+\n" +
 	"\x11resume_statements\x18\x05 \x03(\fR\x10resumeStatements\x12$\n" +
-	"\x0elost_disk_keys\x18\x06 \x03(\tR\flostDiskKeysB\x18\n" +
+	"\x0elost_disk_keys\x18\x06 \x03(\tR\flostDiskKeys\x12.\n" +
+	"\x13locked_batch_height\x18\a \x01(\x04R\x11lockedBatchHeightB\x18\n" +
 	"\x16_earliest_state_heightB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
