@@ -12,6 +12,9 @@ current reservation only if a node has restarted in it or none is drained by it,
 **Failed attempt.** The first version required a restart of a node that had stored the grant. An independent model tester showed that the manual's job, repeated
 after one that died with the node stopped, then kept its reservation. With several nodes per validator that case still looks like a late `end`.
 
+The second version released a reservation that its running node had missed, and dropped that case from the test. A model that reviewed the test changes
+restored the case. Such a node's start time is now compared with the time in the reservation's ID, so a clock error can misjudge a restart within that error of `begin`.
+
 **Rejected, not built.** An ID that `begin` prints and `end` requires would be exact, but every existing job would stay unsafe or break.
 A job that restarts several machines under one reservation can still lose it to a late `end` after its first restart.
 

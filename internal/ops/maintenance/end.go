@@ -75,16 +75,27 @@ func isListed(reservations []netstatus.Reservation, held *cairnv1.Reservation) b
 }
 
 // isOutagePending reports whether own, the grants of one subject, still drain every node that has stored them, and at least one.
+// A node that has missed them counts as drained if it has run since before their request.
 func isOutagePending(survey *netstatus.Survey, own []netstatus.Reservation) (isPending bool) {
 	for _, report := range survey.Nodes {
-		if report.Node.Key == own[0].Key &&
-			slices.ContainsFunc(report.Status.GetReservations(), func(held *cairnv1.Reservation) bool { return held.State == stateGranted && isListed(own, held) }) {
+		switch {
+		case report.Node.Key != own[0].Key || report.Status == nil:
+		case slices.ContainsFunc(report.Status.Reservations, func(held *cairnv1.Reservation) bool { return held.State == stateGranted && isListed(own, held) }):
 			if isPending = report.Status.Draining; !isPending {
 				return false
 			}
+		case slices.ContainsFunc(own, func(grant netstatus.Reservation) bool { return report.Status.StartTimeMs <= parseRequestTime(grant.ID).UnixMilli() }):
+			isPending = true
 		}
 	}
 	return isPending
+}
+
+// parseRequestTime returns the time that Begin has put at the start of id, or the Unix epoch for another form of ID.
+func parseRequestTime(id string) time.Time {
+	var nanoseconds int64
+	_, _ = fmt.Sscanf(id, "%x-", &nanoseconds)
+	return time.Unix(0, nanoseconds)
 }
 
 // releaseOnSubject sends the release of reservation to the nodes of its subject. It ignores failures.

@@ -16,18 +16,22 @@ func (n *mockNetwork) requireEnd(name string, waitsForRejoin bool, expected EndR
 }
 
 func TestLateEndKeepsTheReservationOfTheNextJob(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		n := newMockNetwork(t, 7, 1)
-		require.NoError(t, n.beginOutage("member-0"))
-		time.Sleep(2 * time.Hour)
-		n.restartMember(0, false)
-		require.NoError(t, n.beginOutage("member-0"))
+	for _, missesGrant := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newMockNetwork(t, 7, 1)
+			require.NoError(t, n.beginOutage("member-0"))
+			time.Sleep(2 * time.Hour)
+			n.restartMember(0, false)
+			n.members[0].isDeaf = missesGrant
+			require.NoError(t, n.beginOutage("member-0"))
+			n.members[0].isDeaf = false
 
-		n.requireEnd("member-0", true, EndedExpiredOutage)
-		requireUnsafe(t, n.beginOutage("member-1"), "member-0 is reserved")
-		n.requireEnd("member-0", true, ReleasedReservation)
-		require.NoError(t, n.beginOutage("member-1"))
-	})
+			n.requireEnd("member-0", true, EndedExpiredOutage)
+			requireUnsafe(t, n.beginOutage("member-1"), "member-0 is reserved")
+			n.requireEnd("member-0", true, ReleasedReservation)
+			require.NoError(t, n.beginOutage("member-1"))
+		})
+	}
 }
 
 func TestEndReleasesAnOutageThatFollowedThatOfADeadJob(t *testing.T) {

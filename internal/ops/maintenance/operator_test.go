@@ -23,8 +23,9 @@ import (
 
 // mockMember always reports that it is healthy, so only reservations can make an outage unsafe.
 type mockMember struct {
-	node client.Node
-	book *Book
+	node      client.Node
+	book      *Book
+	startTime time.Time
 	// isFaulty members acknowledge every reservation, and report only claims.
 	isFaulty bool
 	claims   []*cairnv1.Reservation
@@ -60,6 +61,7 @@ func (n *mockNetwork) restartMember(index int, losesFile bool) {
 	if !losesFile {
 		path = member.book.path
 	}
+	member.startTime = time.Now()
 	var err error
 	member.book, err = OpenBook(path, member.node.Key)
 	assert.NoError(n.t, err)
@@ -79,7 +81,7 @@ func (n *mockNetwork) describeMember(member *mockMember) *cairnv1.NodeStatus {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	now := time.Now().UnixMilli()
-	status := &cairnv1.NodeStatus{TimeMs: now, Reservations: member.book.ListReservations(), Draining: member.book.IsDraining(), Partitions: []*cairnv1.PartitionStatus{{
+	status := &cairnv1.NodeStatus{TimeMs: now, StartTimeMs: member.startTime.UnixMilli(), Reservations: member.book.ListReservations(), Draining: member.book.IsDraining(), Partitions: []*cairnv1.PartitionStatus{{
 		Ready: true, BatchTimestampMs: now, Consensus: &cairnv1.ConsensusStatus{Voting: true, Intact: true, HasWithdrawn: true},
 		Log: &cairnv1.LogStatus{FirstBatchHeight: 1, LastBatchHeight: 1, IntactRanges: []*cairnv1.BatchRange{{FirstBatchHeight: 1, LastBatchHeight: 1}}},
 	}}}
