@@ -16,4 +16,6 @@ A fast clock on one restarted member now gives a warning instead of a lost voter
 
 **Rejected by reasoning.** An admin call that accepts a step would still let the documented restarts halt the network.
 
+**Also changed**, from the tester's lead: a restart of the services no longer forgets which peers have agreed with the clock. That has no test of its own.
+
 **Not covered.** Members on f5c4ce1 neither adopt the old time nor ask for the start clock. A node adopts another time only once for each process.

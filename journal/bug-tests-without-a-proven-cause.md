@@ -8,3 +8,7 @@
 | The mutation "no duplicate check on delivery" accepted any failed equality | Its test is randomized | It now needs one assertion of the directed `TestDuplicateDeliveryIsCreditedOnce`. The randomized test is unchanged. |
 | No replica test of the signatures of a chain that is repaired before the vote | | `TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures`. A new mutation removes the check, and a forged payment is then certified. |
 | `TestMarginSurvivesWipeOfFastestQuorum` no longer detected "the lock of a timeout is ignored" | By reading, the lock that now accompanies a fence answer covers its case | The mutation needs `TestWipedMemberVotesOnlyAfterAdoptingLock`, which then sees a conflicting vote. The other 21 mutations were detected as before. |
+
+Three other tests had [earlier](test-changes.md) [fixes](voter-benchmark.md) and [diagnoses](resume.md), and were only repeated on a machine with a load average above 70. No run failed:
+`TestCreditIsIndirectIfItDependsOnAnotherValidator` 25 times on 2 cores, `TestVoterVotesOnARecordedStream` 5 times on 2, and
+`TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost`, which repeats `archive recover`, 5 times on 4. That does not prove the causes of their original failures.

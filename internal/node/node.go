@@ -46,6 +46,7 @@ type node struct {
 	tuning       Tuning
 	logger       *slog.Logger
 	clock        *clock.Clock
+	witnesses    clockWitnesses
 	privateKey   netdir.PrivateKey
 	signer       protocol.Signer
 	genesis      *protocol.Genesis
@@ -104,6 +105,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 	var storageFailure error
 	// The clock outlasts a repair, which must not make the node accept a step of the wall clock.
 	var processClock *clock.Clock
+	witnesses := clockWitnesses{}
 	submitted := &submittedStatements{lostDisk: map[protocol.PublicKey]*protocol.LostDiskStatement{}}
 	forkHeights := map[protocol.PartitionID]protocol.BatchHeight{}
 	for repairCount := 0; ; {
@@ -115,7 +117,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 			n.tuning.Runtime.configureGoRuntime()
 			processClock = clock.New(n.faults.Settings().WallClockOffset)
 		}
-		n.clock, n.submitted, n.forkHeights = processClock, submitted, forkHeights
+		n.clock, n.witnesses, n.submitted, n.forkHeights = processClock, witnesses, submitted, forkHeights
 		n.warnings.setWarning(warningStorage, storageFailure)
 		if err := n.runServices(ctx); errors.Is(err, errRepairNeeded) {
 			repairCount++

@@ -120,7 +120,7 @@ func (w clockWitnesses) isStepConfirmed(committee *protocol.EpochRecord, offsets
 
 // watchClock applies confirmed steps of the wall clock, and warns of the others, until ctx ends.
 func (n *node) watchClock(ctx context.Context) error {
-	witnesses := clockWitnesses{}
+	witnesses := n.witnesses
 	for async.Sleep(ctx, maintenanceInterval) == nil {
 		committee := n.verifier.LatestEpoch()
 		offsets := n.measureClockOffsets(ctx, (*peer.Transport).MeasureClockOffsets, func(process peer.Process) bool {
@@ -129,6 +129,7 @@ func (n *node) watchClock(ctx context.Context) error {
 		})
 		witnesses.addAgreeing(offsets, n.genesis.MaxClockSkew)
 		if !witnesses.hasQuorum(committee) && n.deferStartStep(committee, offsets) {
+			clear(witnesses)
 			return errClockSetBack
 		}
 		var stepErr error
