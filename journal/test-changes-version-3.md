@@ -56,7 +56,7 @@ It used verifying clients, which hide a node's wrong answer, and one node for ea
 | Check | Seen to fail on |
 |---|---|
 | No write that was answered `NOT_APPLIED` executes | A forwarder that ignores the repetitions of a refusal; a client that ignores an abandoned attempt |
-| A validator's reads are monotonic across nodes and methods | The release f5c4ce1; a forwarder that does not record, or does not publish, its floor |
+| A validator's reads are monotonic across nodes and methods | The release f5c4ce1; a forwarder that does not publish its floor; in one of two runs, one that does not record it |
 | Batch streams, watches and statements are complete | A forwarder that omits messages |
 
 The short test did not detect narrower defects, in which a node ignores only its own earlier attempt or an unconfirmed repetition, and

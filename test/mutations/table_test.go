@@ -97,11 +97,6 @@ var mutations = []mutation{
 		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `went backward`,
 	},
 	{
-		"a forwarded answer raises no floor",
-		Substitution{"internal/node/api", `\) acknowledgeResponse\(.*\{`, `${0} return nil`},
-		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `went backward`,
-	},
-	{
 		"a refusal is passed on whatever its repetitions return",
 		Substitution{"internal/node/api", `case tally\.agreementCount < requiredCount:`, `case isNotApplied: ; ${0}`},
 		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `executed, although Submit`,

@@ -84,7 +84,9 @@ func isOutagePending(survey *netstatus.Survey, own []netstatus.Reservation) (isP
 			if isPending = report.Status.Draining; !isPending {
 				return false
 			}
-		case slices.ContainsFunc(own, func(grant netstatus.Reservation) bool { return report.Status.StartTimeMs <= parseRequestTime(grant.ID).UnixMilli() }):
+		case slices.ContainsFunc(own, func(grant netstatus.Reservation) bool {
+			return report.Status.StartTimeMs <= parseRequestTime(grant.ID).UnixMilli()
+		}):
 			isPending = true
 		}
 	}
