@@ -18,13 +18,16 @@ func WithProgress(ctx context.Context, report func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, report)
 }
 
-// progressTransport implements WithProgress.
+// progressTransport implements WithProgress and WithSizeCheck.
 type progressTransport struct{ client http.Client }
 
 func (t *progressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.client.Transport.RoundTrip(request)
 	if report, ok := request.Context().Value(progressKey{}).(func()); ok && err == nil {
 		response.Body = &progressReader{ReadCloser: response.Body, report: report}
+	}
+	if check, _ := request.Context().Value(sizeCheckKey{}).(func(int64) error); check != nil && err == nil && response.StatusCode == http.StatusOK {
+		response.Body = &sizeCheckReader{ReadCloser: response.Body, check: check}
 	}
 	return response, err
 }

@@ -140,7 +140,7 @@ func (s *Server) selectVerifier(ctx context.Context, endpoint *nodepool.Endpoint
 func (s *Server) visitRemoteBatches(ctx context.Context, endpoint *nodepool.Endpoint, partition protocol.PartitionID, first, last uint64,
 	visit func(*protocol.CertifiedBatch) (isDone bool, err error),
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(nodepool.WithSizeCheck(ctx, nil)) // The batches are no part of a response.
 	defer cancel()
 	height, isDone := protocol.BatchHeight(first), false
 	err := nodepool.Stream[cairnv1.StreamBatchesResponse]{

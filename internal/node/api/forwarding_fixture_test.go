@@ -56,7 +56,11 @@ func newForwardingFixture(memberCount int) *forwardingFixture {
 // addNode serves handler as node, and returns the HTTP server.
 func (f *forwardingFixture) addNode(t *testing.T, node nodepool.Node, handler cairnv1.CairnServiceHandler) *httptest.Server {
 	_, service := cairnv1.NewCairnServiceHandler(handler, connect.WithCompression("gzip", nil, nil))
-	server := httptest.NewUnstartedServer(service)
+	return f.addHTTPNode(t, node, service)
+}
+
+func (f *forwardingFixture) addHTTPNode(t *testing.T, node nodepool.Node, handler http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()

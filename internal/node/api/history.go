@@ -24,7 +24,7 @@ import (
 func forwardStream[Request, Response any](ctx context.Context, s *Server, to destination, request *Request, send func(*Response) error,
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
 ) func([]*nodepool.Endpoint) error {
-	return func(candidates []*nodepool.Endpoint) error {
+	receive := func(ctx context.Context, candidates []*nodepool.Endpoint) error {
 		var source *nodepool.Endpoint
 		arrivedAt := time.Now()
 		ctx, cancel := context.WithCancel(ctx)
@@ -70,6 +70,9 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 			err = refusal
 		}
 		return cmp.Or(sendErr, err)
+	}
+	return func(candidates []*nodepool.Endpoint) error {
+		return runChargedForwarding(ctx, reserveStreamMessage, func(ctx context.Context) error { return receive(ctx, candidates) })
 	}
 }
 

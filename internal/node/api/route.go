@@ -153,12 +153,14 @@ func routeCall[Request, Response any](ctx context.Context, s *Server, to destina
 			response, err = serve(p, ctx, request)
 			return err
 		},
-		func(candidates []*nodepool.Endpoint) (err error) {
+		func(candidates []*nodepool.Endpoint) error {
 			if err := reserveForwardedBlock(ctx, request); err != nil {
 				return err
 			}
-			response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(ctx, s, to, request, method))
-			return err
+			return runChargedForwarding(ctx, reserveResponseBytes, func(ctx context.Context) (err error) {
+				response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(ctx, s, to, request, method))
+				return err
+			})
 		})
 	return response, err
 }

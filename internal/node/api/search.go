@@ -28,10 +28,12 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 			response, err = p.findBlock(ctx, request)
 			return err
 		},
-		func(candidates []*nodepool.Endpoint) (err error) {
+		func(candidates []*nodepool.Endpoint) error {
 			response = &cairnv1.FindBlockResponse{}
-			_, response.Proof, err = s.forwardBlockSearch(ctx, to, candidates, request)
-			return err
+			return runChargedForwarding(ctx, reserveResponseBytes, func(ctx context.Context) (err error) {
+				_, response.Proof, err = s.forwardBlockSearch(ctx, to, candidates, request)
+				return err
+			})
 		})
 	return response, err
 }
