@@ -85,11 +85,12 @@ func (n *node) startAdmin() error {
 		return fmt.Errorf("admin.listen: %w", err)
 	}
 	listener = budget.NewListener(listener, min(maxAdminConnections, GetOpenFileLimit()/adminOpenFileDivisor))
-	authenticate := access.SelectOpenAuthenticator(settings.Authentication)
+	authenticate := access.SelectOpenAuthenticator(settings.Authentication, nil)
 	if settings.Authentication.IsRequired(settings.Listen) {
 		listener, authenticate = n.guard.OfferTLS(listener), n.authenticateOperator
 	}
 	server := access.NewHTTPServer(admin.ProtectHandler(admin.NewHandler(n, n.newMetricsHandler(), n.newWebHandler()), authenticate, n.signer.PublicKey()))
+	server.ErrorLog = access.NewErrorLog(n.logger, "admin server error")
 	n.addCloser(server.Close)
 	n.tasks.Go(func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -35,7 +35,10 @@ func (n *node) startAPI() error {
 	if n.servesAPIWithTLS() {
 		serverConfig.TLS = n.guard.NewTLSConfig("h2", "http/1.1")
 	}
-	serverConfig.Authenticate = access.SelectOpenAuthenticator(settings.Authentication, apitls.ExtractHost(serverConfig.Self.Address))
+	// Clients that have not reloaded the nodes file still use the initial address.
+	serverConfig.Authenticate = access.SelectOpenAuthenticator(settings.Authentication, func() []string {
+		return []string{apitls.ExtractHost(serverConfig.Self.Address), apitls.ExtractHost(n.findOwnEntry().APIAddress)}
+	})
 	if settings.Authentication.IsRequired(settings.Listen) {
 		serverConfig.Authenticate = n.guard.AuthenticateClientOrNode
 	}

@@ -35,13 +35,15 @@ func AdmitEveryone(*http.Request) (*Caller, error) {
 	return &Caller{Scope: FullScope(), isOwner: true}, nil
 }
 
-// AdmitLoopbackHosts returns AdmitEveryone for requests whose Host is a loopback address or one of otherHosts. After
-// DNS rebinding, a browser sends another site's requests to a loopback listener, but with that site's name and without TLS.
-func AdmitLoopbackHosts(otherHosts ...string) Authenticator {
+// AdmitLoopbackHosts returns AdmitEveryone for requests whose Host is a loopback address or in the result of listOtherHosts, which may be nil.
+// After DNS rebinding, a browser sends another site's requests to a loopback listener, but with that site's name and without TLS.
+func AdmitLoopbackHosts(listOtherHosts func() []string) Authenticator {
 	return func(request *http.Request) (*Caller, error) {
-		host := strings.ToLower(apitls.ExtractHost(request.Host))
-		isListed := slices.ContainsFunc(otherHosts, func(other string) bool { return strings.EqualFold(other, host) })
-		if request.TLS == nil && request.Host != "" && !isListed && !apitls.IsLoopback(strings.ToLower(request.Host)) {
+		if request.TLS != nil || request.Host == "" || apitls.IsLoopback(strings.ToLower(request.Host)) {
+			return AdmitEveryone(request)
+		}
+		host := apitls.ExtractHost(request.Host)
+		if listOtherHosts == nil || !slices.ContainsFunc(listOtherHosts(), func(other string) bool { return strings.EqualFold(other, host) }) {
 			return nil, fmt.Errorf("%w: the Host header is %.100q, expected localhost or a loopback IP address", ErrUnauthenticated, request.Host)
 		}
 		return AdmitEveryone(request)
@@ -49,11 +51,11 @@ func AdmitLoopbackHosts(otherHosts ...string) Authenticator {
 }
 
 // SelectOpenAuthenticator returns the Authenticator of a listener for which setting requires no credentials.
-func SelectOpenAuthenticator(setting config.Authentication, otherHosts ...string) Authenticator {
+func SelectOpenAuthenticator(setting config.Authentication, listOtherHosts func() []string) Authenticator {
 	if setting == config.AuthenticationNone {
 		return AdmitEveryone
 	}
-	return AdmitLoopbackHosts(otherHosts...)
+	return AdmitLoopbackHosts(listOtherHosts)
 }
 
 // Guard holds the credentials and the certificates of a process's listeners, and

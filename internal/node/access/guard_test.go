@@ -80,7 +80,7 @@ func TestRevocationEndsAnOpenRequest(t *testing.T) {
 }
 
 func TestLoopbackListenerRefusesAForeignHost(t *testing.T) {
-	authenticate := SelectOpenAuthenticator("auto", "alpha.test")
+	authenticate := SelectOpenAuthenticator("auto", func() []string { return []string{"alpha.test"} })
 	for host, isAdmitted := range map[string]bool{
 		"127.0.0.1:7401": true, "[::1]:7401": true, "LocalHost": true, "Alpha.test:80": true,
 		"other.invalid:7401": false, "localhost.other.invalid": false, "127.0.0.1.other.invalid": false,
@@ -88,7 +88,7 @@ func TestLoopbackListenerRefusesAForeignHost(t *testing.T) {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+host, nil)
 		_, err := authenticate(request)
 		require.Equal(t, isAdmitted, err == nil, host)
-		_, err = SelectOpenAuthenticator("none")(request)
+		_, err = SelectOpenAuthenticator("none", nil)(request)
 		require.NoError(t, err)
 	}
 }

@@ -54,7 +54,7 @@ func newWebCommand() *cobra.Command {
 		}
 		defer listener.Close()
 		protectErrorOutput(command)
-		scheme, authenticate := "http", access.AdmitLoopbackHosts()
+		scheme, authenticate := "http", access.AdmitLoopbackHosts(nil)
 		if files.Certificate != "" {
 			files.Credentials = filepath.Join(*path, netdir.CredentialsFile)
 			guard, err := access.NewGuard(files, nil)
