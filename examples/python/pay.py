@@ -26,6 +26,7 @@ KIND_TRANSFER = 1
 REQUEST_TIMEOUT_SECONDS = 10
 RETRY_DURATION_SECONDS = 90
 CREDENTIAL_STATUS_CODES = (401, 403)
+INVALID_REQUEST_STATUS_CODE = 400
 
 
 def encode_uvarint(value):
@@ -98,6 +99,8 @@ def submit_operation(node, operation):
         except (OSError, http.client.HTTPException) as error:
             if isinstance(error, urllib.error.HTTPError) and error.code in CREDENTIAL_STATUS_CODES:
                 sys.exit(f"{error.read().decode()}\nretry only with --id {operation['id']}")
+            if isinstance(error, urllib.error.HTTPError) and error.code == INVALID_REQUEST_STATUS_CODE:
+                sys.exit(f"{error.read().decode()}\n{unknown_outcome_message if may_be_admitted else 'the node refused this request'}")
             may_be_admitted = True
             cause = error
         print(f"retrying: {cause}", file=sys.stderr)

@@ -1,6 +1,8 @@
 """Tests of pay.py against a scripted node. Run them with: python3 pay_test.py"""
 
+import io
 import unittest
+import urllib.error
 from unittest import mock
 
 import pay
@@ -31,6 +33,12 @@ class SubmitOperationTest(unittest.TestCase):
     def test_final_error_after_an_unknown_effect_is_returned(self):
         expiry = build_error_response("FINAL")
         self.assertEqual(submit_with_responses(TimeoutError(), expiry), expiry["results"][0])
+
+    def test_invalid_request_is_not_retried(self):
+        for earlier, expected in ((), "the node refused this request"), ((TimeoutError(),), "the outcome is unknown"):
+            refusal = urllib.error.HTTPError("URL", 400, "Bad Request", {}, io.BytesIO(b"invalid amount"))
+            with self.assertRaisesRegex(SystemExit, f"invalid amount\n{expected}"):
+                submit_with_responses(*earlier, refusal)
 
     def test_id_is_printed_before_the_first_attempt(self):
         with mock.patch("builtins.print") as print_mock, self.assertRaises(KeyboardInterrupt):

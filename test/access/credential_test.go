@@ -85,6 +85,9 @@ func TestCommandsUseTheTokenOfTheNetworkDirectory(t *testing.T) {
 	n.requireCommand("pay --from 1 --to 2 --amount 5 --wait credited")
 	require.Contains(t, n.requireCommand("chain show 1 --min-height 1 --json"), `"999995"`)
 	n.requireCommand("statement 1 --output " + filepath.Join(t.TempDir(), "statement.csv"))
+	_, stderr, exitCode := harness.RunCommand(n.ctx, "chain", "subscribe", "1", "2", "--network", n.Path)
+	require.NotZero(t, exitCode)
+	require.Contains(t, stderr, "was sent, but whether chain 2 accepted the subscription is unknown")
 }
 
 func TestAdminListenerRequiresCredentialsExceptForHealthAndMetrics(t *testing.T) {

@@ -30,7 +30,11 @@ func newOwnerCommand(usage, summary string, build func(id client.ChainID, argume
 		if err := network.submitAsOwner(ctx, operation, client.SubmitOptions{}); err != nil || operation.Kind != protocol.OperationSubscribe {
 			return err
 		}
-		return network.ConfirmSubscription(ctx, id, operation.Target)
+		err = network.ConfirmSubscription(ctx, id, operation.Target)
+		if err != nil && !errors.Is(err, client.ErrNotSubscribed) {
+			return fmt.Errorf("operation %v was sent, but whether chain %d accepted the subscription is unknown: %w", operation.ID, operation.Target, err)
+		}
+		return err
 	})
 }
 
