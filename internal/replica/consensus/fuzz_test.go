@@ -85,6 +85,9 @@ func FuzzDecodeVotingState(f *testing.F) {
 		c.runFor(10 * time.Millisecond)
 		f.Add(c.nodes[0].disk.votingState)
 	}
+	for _, optionalFields := range [][]byte{{0}, {0, 0}, {5, 0}, {5}, {0, 1}} {
+		f.Add(append(codec.Encode(&votingState{}), optionalFields...))
+	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if state, err := codec.Decode[votingState](encoded); err == nil {
 			require.Equal(t, encoded, codec.Encode(state))

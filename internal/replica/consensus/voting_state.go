@@ -43,11 +43,17 @@ func (s *votingState) Decode(reader *codec.Reader) {
 	s.lock = codec.ReadOptional[protocol.Certificate](reader)
 	s.vote = codec.ReadOptional[voteMessage](reader)
 	s.timedOut = reader.ReadBool()
-	if reader.Remaining() > 0 {
-		s.authorizedHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	if reader.Remaining() == 0 {
+		return
 	}
+	s.authorizedHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	isLastFieldSet := s.authorizedHeight > 0
 	if reader.Remaining() > 0 {
 		s.isRolledBack = reader.ReadBool()
+		isLastFieldSet = s.isRolledBack
+	}
+	if !isLastFieldSet {
+		reader.Failf("the voting state ends with an optional field that is zero")
 	}
 }
 
