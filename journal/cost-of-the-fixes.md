@@ -1,0 +1,19 @@
+# What the fixes after f5c4ce1 cost together
+
+Measured on one otherwise idle machine with 32 AMD EPYC cores: f5c4ce1 and edbccf0 alternately, three runs each. Nothing was tuned.
+
+```sh
+cairn bench rejoin --validators 7 --chains 100000 --state-bytes 500MB --rate 10000 --memory-limit 4GiB --seed 7
+```
+
+| Measure | f5c4ce1 | edbccf0 |
+|---|---|---|
+| Rejoin | 2.85, 2.42, 1.82 s | 2.23, 2.23, 2.22 s |
+| Settlement p50, whole run | 28.3, 26.3, 24.2 ms | 25.7, 26.7, 26.7 ms |
+| Settlement p99, whole run | 68.3, 53.5, 48.5 ms | 59.5, 62.3, 64.3 ms |
+| Settlement p99 during the rejoin | 111, 110, 96 ms | 123, 134, 134 ms |
+| The joiner's peak memory | 1,005, 1,063, 983 MB | 1,034, 1,056, 1,097 MB |
+| CPU time of the whole command | 762, 729, 717 s | 753, 756, 757 s |
+
+Every run was valid. Only the p99 during the rejoin differs by more than the earlier release's range: by about 20 ms. Which fix causes that was not isolated.
+The run has one node per validator and no archive, so it does not show the cost of the leases between a validator's nodes, or of the history stores' checks.
