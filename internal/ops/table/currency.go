@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"golang.org/x/text/currency"
+	"golang.org/x/text/language"
 )
 
 var (
@@ -24,6 +25,9 @@ var (
 	absentValues = []string{"", "na", "none", "null"}
 	// currencyHeaders name a column of currencies, whose cells may be empty.
 	currencyHeaders = []string{"ccy", "curr", "währung", "devise", "moneda"}
+	// attributeHeaders are parts of the names of columns whose two-letter values are no currencies.
+	attributeHeaders = strings.Fields("country nationality citizenship region state lang locale role position grade team department dept initials")
+	twoLetterCode    = regexp.MustCompile(`^[A-Za-z]{2}$`)
 	// headerCurrency matches the code or symbol in "Amount (USD)", "amount_usd" and "Amount $".
 	headerCurrency = regexp.MustCompile(`[\s_(\[]([A-Za-z]{3})[\s)\]]*$|(\p{Sc})`)
 )
@@ -158,6 +162,19 @@ func (c *unknownColumn) isNamedCurrency() bool {
 	return strings.Contains(strings.ToLower(c.name), "currency")
 }
 
+// isAttributeCode reports whether text is a two-letter code, such as the country FR, and not the abbreviation of a currency.
+func (c *unknownColumn) isAttributeCode(text string) bool {
+	if !twoLetterCode.MatchString(text) {
+		return false
+	}
+	name := normalizeName(c.name)
+	if slices.ContainsFunc(attributeHeaders, func(header string) bool { return strings.Contains(name, header) }) {
+		return true
+	}
+	region, err := language.ParseRegion(text)
+	return err == nil && region.IsCountry() && text == strings.ToUpper(text) && name != "" && name != "unit"
+}
+
 func (c *unknownColumn) checkRow(row *Row, expected string) error {
 	switch text := row.getField(c.index); {
 	case expected == "" || c.hasOtherValues:
@@ -167,7 +184,7 @@ func (c *unknownColumn) checkRow(row *Row, expected string) error {
 	case slices.Contains(currencyHeaders, normalizeName(c.name)):
 		return checkCurrency(text, expected)
 	case checkCurrency(text, expected) == nil || slices.Contains(absentValues, normalizeName(text)) && !currencySymbol.MatchString(text):
-	case !isCurrencyValue(text):
+	case !isCurrencyValue(text) || c.isAttributeCode(text):
 		c.hasOtherValues, c.foreignCurrency = true, nil
 	case c.foreignCurrency == nil:
 		c.foreignCurrency = fmt.Errorf("line %d: %w; delete column %q if it is not a currency", row.Line, checkCurrency(text, expected), c.name)

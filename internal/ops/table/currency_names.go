@@ -55,9 +55,6 @@ var (
 	titleWord = regexp.MustCompile(`(?i)u\.s\b|\pL+|[^\pL\s.]`)
 )
 
-// maxCompanyNameWords bounds the distance of one of companyWords from the name of a currency.
-const maxCompanyNameWords = 3
-
 func findCodes(codesByWord map[string][]string, word string) []string {
 	word = strings.ToLower(word)
 	if codes, ok := codesByWord[word]; ok {
@@ -117,13 +114,10 @@ func isProperName(words []string, index int) bool {
 	if index > 1 && isCapitalized(words[index-1]) && strings.EqualFold(words[index-2], "by") {
 		return true
 	}
-	for _, word := range words[index+1 : min(index+1+maxCompanyNameWords, len(words))] {
-		if word != "&" && !isCapitalized(word) {
-			break
-		}
-		if slices.Contains(companyWords, strings.ToLower(word)) {
-			return true
-		}
+	// Any word in between could describe the amounts, as in "Euro Payroll Acme GmbH".
+	following := words[index+1:]
+	if len(following) > 0 && following[0] == "&" {
+		following = following[1:]
 	}
-	return false
+	return len(following) > 0 && isCapitalized(following[0]) && slices.Contains(companyWords, strings.ToLower(following[0]))
 }

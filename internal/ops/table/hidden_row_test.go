@@ -68,6 +68,7 @@ func TestCurrencyNamesInTitlesAreToldFromOtherNames(t *testing.T) {
 	for _, title := range []string{
 		"Amounts in naira", "Kwanza payroll", "Payroll (rand)", "Salaries in Brazilian real", "Paid in won", "Sterling payroll", "Sterling March Payroll",
 		"Sterling Logistics payroll in sterling", "Payroll in Sterling Acme Ltd",
+		"Dollar Payroll Acme GmbH", "Sterling Payroll Group A", "Sterling Salaries Engineering", "Sterling March Acme Ltd",
 	} {
 		require.ErrorContains(t, checkTitleCurrency(title, "EUR"), "the currency is", title)
 	}
@@ -78,4 +79,13 @@ func TestCurrencyNamesInTitlesAreToldFromOtherNames(t *testing.T) {
 		require.Equal(t, isAccepted, checkTitleCurrency(title, "USD") == nil, title)
 	}
 	require.NoError(t, checkTitleCurrency("Amounts in R$ (reais)", "BRL"))
+}
+
+func TestCountryAndLanguageCodesAreNotCurrencies(t *testing.T) {
+	for _, column := range [][2]string{{"country", "FR"}, {"pays", "FR"}, {"office", "KR"}, {"Preferred language", "fr"}, {"role", "RM"}} {
+		require.NoError(t, readAmounts("to,amount,"+column[0]+"\n2,5,"+column[1]+"\n", 2), column)
+	}
+	for _, column := range [][2]string{{"unit", "KR"}, {"ccy", "FR"}, {"valuta", "kr"}, {"wang", "RM"}, {"note", "Fr."}, {"country", "USD"}} {
+		require.ErrorContains(t, readAmounts("to,amount,"+column[0]+"\n2,5,"+column[1]+"\n", 2), "the currency is", column)
+	}
 }
