@@ -14,7 +14,7 @@
 - **Cost.** A new protocol version, and 16 more bytes per retained outcome: 144 MB at 30,000 payments/s for 5 minutes (computed). In
   versions 1 and 2, each call with retries reads their batches.
 - **Left.** In versions 1 and 2, a collision still passes as a retry if no reachable node has the block. The state then holds nothing that
-  could tell the two operations apart.
+  could tell the two operations apart. `TestKnownBugCollidingTransferPassesAsARetryIfNoNodeHasTheBlock` is expected to fail; it starts from the match, and searches for no collision.
 - **Failed attempt.** The block was first fetched within the submission's routing. A forwarded submission has `ROUTING_LOCAL`, so a host that had
   pruned the batch asked nobody. An independent model tester of the fix showed it (`TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode`).
 - **Rejected.** Answering "unknown" in that case would break the promise that a retry after a restore returns the first outcome.

@@ -8,4 +8,6 @@
 - **Test.** `TestRelayRefusesTransfersByWhatItHasToSend`.
 - **Remains.** Transfers that are submitted at the same moment all pass the lookup. Only the leader's limit then applies, which allows about 70,000 placeholders
   and 16 more per retry while the outage lasts (estimated). All are charged to the payer's later hours.
+- **Test of the remainder, expected to fail.** `TestKnownBugTransfersAdmittedTogetherPassARelaysPlaceholderLimit` puts 30,000 such credits of one payer into a relay's outbox. It starts after admission.
+- **Not built.** A count of admitted legs would hold only per node. The relay's leader cannot see whether a chain of another partition is open, so a lower limit there would slow every payroll.
 - **Cost.** One lookup of the relay for each transfer with more than 16 legs.

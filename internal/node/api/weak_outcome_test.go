@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -50,4 +51,26 @@ func TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode(t *testing.T) {
 	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, MayConflict: true}
 	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result}, nil)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, (<-answers).Error.GetReason())
+}
+
+// This test is expected to fail: it passes while the bug shows. See journal/bug-colliding-transfer-reported-credited.md.
+func TestKnownBugCollidingTransferPassesAsARetryIfNoNodeHasTheBlock(t *testing.T) {
+	f := newForwardingFixture(4)
+	f.addMembers(t, prunedBlockStub{stubNode{fixture: f}})
+	server, _ := f.startForwarder(t, forwarderSigner)
+	answers := make(chan *cairnv1.SubmitResult, 1)
+	neverExecuted := &submission{operation: newTransfer(time.Now(), 2), deliver: func(answer *cairnv1.SubmitResult) { answers <- answer }}
+	// In versions 1 and 2, this is the result for any operation with the ID and the first 8 digest bytes of an executed one.
+	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, Repeated: true, MayConflict: true}
+
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{neverExecuted, result}, nil)
+
+	require.Equal(t, cairnv1.Status_STATUS_SENT, (<-answers).Status, "the bug is fixed: require that the transfer is not reported as sent")
+}
+
+// prunedBlockStub has pruned every block.
+type prunedBlockStub struct{ stubNode }
+
+func (prunedBlockStub) FindBlock(context.Context, *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
+	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED, "scripted").BuildStatus()
 }

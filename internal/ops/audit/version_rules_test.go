@@ -2,7 +2,10 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -29,4 +32,34 @@ func TestViolationsOfVersionRules(t *testing.T) {
 		}},
 		{"early rule", CheckLedgerRules, "in version 1", addOperations(1, 1, protocol.Operation{Kind: protocol.OperationRemoveSubscriber})},
 	})
+}
+
+func TestSmallUnpaidOperationsHaveAQuotaFromVersion3(t *testing.T) {
+	id := protocol.ComposeOperationID(1000, [16]byte{})
+	setQuota := protocol.Operation{ID: id, Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{UnpaidBytesPerHour: 1}}
+	record := protocol.Operation{ID: id, Kind: protocol.OperationSetRecord, Key: []byte("key"), Value: make([]byte, 1800)}
+	require.LessOrEqual(t, record.EncodedSize(), protocol.MaxUnmeteredBytes)
+	maxCount := (1 + protocol.DefaultUnpaidBytesPerHour) / (record.EncodedSize() / protocol.SmallOperationDivisor)
+	for name, test := range map[string]struct {
+		version     uint32
+		count       int
+		isViolation bool
+	}{
+		"at the limit":    {protocol.Version3, maxCount, false},
+		"above the limit": {protocol.Version3, maxCount + 1, true},
+		"version 2":       {protocol.Version2, maxCount + 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture()
+			f.genesis.Committee.ProtocolVersion = test.version
+			block := f.getSenderBlock()
+			block.Operations = append(block.Operations, protocol.ExecutedOperation{Operation: setQuota, Result: protocol.ResultApplied})
+			block.Operations = append(block.Operations, slices.Repeat([]protocol.ExecutedOperation{{Operation: record, Result: protocol.ResultApplied}}, test.count)...)
+			report, err := f.runAudit(t)
+			require.NoError(t, err)
+			require.Equal(t, test.isViolation, slices.ContainsFunc(report.Violations, func(v Violation) bool {
+				return v.Check == CheckLedgerRules && strings.Contains(v.Message, "unpaid bytes")
+			}))
+		})
+	}
 }
