@@ -1,6 +1,9 @@
 package chain
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -37,9 +40,10 @@ func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
 	}
 	e := d.acquireExecutor(&Context{})
 	defer e.release()
-	for _, ack := range acks {
-		if ack.Sender != c.id {
-			continue
+	acks = sortAcksDescending(acks)
+	for index, ack := range acks {
+		if ack.Sender != c.id || index > 0 && acks[index-1].Sender == ack.Sender && acks[index-1].Recipient == ack.Recipient {
+			continue // Acks are cumulative, so the highest of a channel covers its others.
 		}
 		first, last := encodeAckedRange(ack)
 		err := c.openMap(MapOutbox).IterateRange(first[:], last[:], func(key, _ []byte) bool {
@@ -51,6 +55,18 @@ func (d *Draft) ApplyAcks(acks []protocol.Ack) error {
 		}
 	}
 	return e.applyBatch(c, MapOutbox)
+}
+
+// sortAcksDescending returns acks grouped by channel, with the highest sequence first. It does not modify acks.
+func sortAcksDescending(acks []protocol.Ack) []protocol.Ack {
+	compareAcks := func(a, b protocol.Ack) int {
+		return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.Recipient, b.Recipient), cmp.Compare(b.Sequence, a.Sequence))
+	}
+	if !slices.IsSortedFunc(acks, compareAcks) {
+		acks = slices.Clone(acks)
+		slices.SortFunc(acks, compareAcks)
+	}
+	return acks
 }
 
 func encodeAckedRange(ack protocol.Ack) (first, last [16]byte) {
