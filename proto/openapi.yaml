@@ -1075,6 +1075,15 @@ components:
           description: |-
             For a relay, and a query with recipient but no operation_id: the largest
              number of unacknowledged messages to one of its subscribers.
+        removedSubscriberEvents:
+          type:
+            - integer
+            - string
+          title: removed_subscriber_events
+          format: int64
+          description: |-
+            With subscriber_backlog: how many of outbox_messages are events for chains that
+             no longer subscribe. It may be a second old, and is 0 below 10,000 outbox_messages.
       title: ChannelState
       additionalProperties: false
       description: ChannelState answers one ChannelQuery.

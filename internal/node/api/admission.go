@@ -156,7 +156,7 @@ func (c *recipientCache) recordLookups(network *protocol.Network, lookups []*cha
 		}
 		evictIfFull(c.opened, maxCachedChains)
 		c.opened[id] = true
-		if backlogLimit > 0 && state.OutboxMessages >= backlogLimit {
+		if backlogLimit > 0 && state.CountRelayLoad() >= backlogLimit {
 			delete(c.uncongestedUntil, id)
 		} else if state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY {
 			evictIfFull(c.uncongestedUntil, maxCachedChains)
@@ -196,9 +196,9 @@ func (c admissionCheck) findRefusal(backlogLimit uint64, mayCreatePlaceholders b
 		case isRelay && backlogLimit > 0 && state.SubscriberBacklog >= backlogLimit:
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
 				"relay %d has %d undelivered events for one of its subscribers; the limit is %d", id, state.SubscriberBacklog, backlogLimit)
-		case isRelay && state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY && state.OutboxMessages >= outboxLimit:
+		case isRelay && state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY && state.CountRelayLoad() >= outboxLimit:
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
-				"relay %d has %d undelivered messages; the limit for this transfer is %d", id, state.OutboxMessages, outboxLimit)
+				"relay %d has %d undelivered messages; the limit for this transfer is %d", id, state.CountRelayLoad(), outboxLimit)
 		case c.submission.request.SkipRecipientCheck:
 		case isRelay && state.Kind != cairnv1.ChainKind_CHAIN_KIND_RELAY:
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT, "via chain %d is not a relay", id)

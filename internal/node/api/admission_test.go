@@ -47,3 +47,13 @@ func TestRelayRefusesTransfersByWhatItHasToSend(t *testing.T) {
 		})
 	}
 }
+
+func TestRelayAdmitsTransfersBesideEventsForRemovedSubscribers(t *testing.T) {
+	const channelLimit, outboxCount = 10_000, 100_000
+	operation := &protocol.Operation{Legs: slices.Repeat([]protocol.Leg{{Recipient: 1, HasVia: true, Via: 2}}, 20)}
+	check := admissionCheck{&submission{request: &cairnv1.Submission{}, operation: operation}, []*channelLookup{{
+		query: &cairnv1.ChannelQuery{Chain: 2, Recipient: new(uint64(1))},
+		state: &cairnv1.ChannelState{Kind: cairnv1.ChainKind_CHAIN_KIND_RELAY, OutboxMessages: outboxCount, RemovedSubscriberEvents: outboxCount - 1},
+	}}}
+	require.Nil(t, check.findRefusal(channelLimit, true))
+}

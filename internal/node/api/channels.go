@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -199,6 +200,9 @@ func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannel
 			}
 			if err == nil && current.State().Kind == protocol.ChainRelay && query.Recipient != nil && len(query.OperationId) == 0 {
 				states[index].SubscriberBacklog, err = countSubscriberBacklog()
+				if err == nil {
+					states[index].RemovedSubscriberEvents, err = p.removedSubscribers.CountEvents(current, time.Now())
+				}
 			}
 			if err != nil {
 				states[index] = &cairnv1.ChannelState{Error: convertError(err)}

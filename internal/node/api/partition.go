@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -31,6 +32,8 @@ type partition struct {
 	consumed fingerprintRing
 	floor    heightFloor
 	lease    heldLease
+	// removedSubscribers serves the queries of relays.
+	removedSubscribers chain.RemovedSubscriberCounter
 	// surveyHeight is Server.surveyHeight for this partition.
 	surveyHeight func(since time.Time) (uint64, error)
 

@@ -42,7 +42,56 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 	if err := c.checkNewRecipients(ctx, sender, rows); err != nil {
 		return err
 	}
-	return c.checkBacklogs(ctx, sender.Chain, rows)
+	if err := c.checkBacklogs(ctx, sender.Chain, rows); err != nil {
+		return err
+	}
+	return c.checkRelayBacklogs(ctx, rows)
+}
+
+// checkRelayBacklogs applies the default limits on the undelivered messages of each relay.
+// A token that cannot read a relay gets zeros for it, and passes.
+func (c *connection) checkRelayBacklogs(ctx context.Context, rows *payroll) error {
+	partitions := map[client.PartitionID][]*cairnv1.ChannelQuery{}
+	for _, leg := range rows.legs {
+		if leg.HasVia {
+			partition := c.Network().PartitionOf(leg.Via)
+			partitions[partition] = append(partitions[partition], &cairnv1.ChannelQuery{Chain: uint64(leg.Via), Recipient: new(uint64(leg.Recipient))})
+		}
+	}
+	for partition, partitionQueries := range partitions {
+		for queries := range slices.Chunk(partitionQueries, cairnv1.MaxReadItems) {
+			response, err := c.GetChannels(ctx, partition, queries, client.ReadOptions{})
+			if err != nil {
+				return err
+			}
+			for index, state := range response.States[:min(len(queries), len(response.States))] {
+				if err := checkRelayState(queries[index], state, len(rows.legs)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func checkRelayState(query *cairnv1.ChannelQuery, state *cairnv1.ChannelState, legCount int) error {
+	const format = "backpressure: relay %d has %d undelivered %s, and by default nodes admit no such transfer at %d"
+	limit := replica.DefaultOptions().MaxChannelBacklog
+	outboxLimit := chain.ComputeOutboxLimit(limit)
+	if legCount > chain.RelayShare {
+		outboxLimit = chain.ComputeRelayCongestionLimit(limit)
+	}
+	switch {
+	case state.Error != nil:
+		return fmt.Errorf("read chain %d: %w", query.Chain, state.Error)
+	case state.Backlog >= limit:
+		return fmt.Errorf(format, query.Chain, state.Backlog, fmt.Sprint("messages for chain ", query.GetRecipient()), limit)
+	case state.SubscriberBacklog >= limit:
+		return fmt.Errorf(format, query.Chain, state.SubscriberBacklog, "events for one of its subscribers", limit)
+	case state.CountRelayLoad() >= outboxLimit:
+		return fmt.Errorf(format, query.Chain, state.CountRelayLoad(), "messages", outboxLimit)
+	}
+	return nil
 }
 
 // checkBacklogs applies the default limit on the undelivered messages of a channel. The nodes do not report their own.

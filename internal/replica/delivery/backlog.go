@@ -34,6 +34,8 @@ type pendingMessage struct {
 	sentOffset int64
 	// isExcess is set beyond senderShare counted messages.
 	isCounted, isExcess bool
+	// isForRelay marks a credit that its recipient is to forward. isPaced is set by markPacedMessages.
+	isForRelay, isPaced bool
 }
 
 // pendingBatch is what one source batch sent to one destination.
@@ -43,6 +45,8 @@ type pendingBatch struct {
 	// identities may still include acknowledged messages. The counts do not.
 	identities                []protocol.Ack
 	pendingCount, excessCount int
+	// pacedCount messages have isPaced set. excessCount omits them.
+	pacedCount int
 	// While the stream is at scannedGeneration, no message is due before its lostOffset reaches dueOffset.
 	scannedGeneration int
 	dueOffset         int64
@@ -88,8 +92,8 @@ func (q *messageQueue) countBatchesUntil(deadline protocol.Timestamp) int {
 
 // addPendingMessage adds a message that is not pending. position counts the earlier ones that its sender adds with
 // it, and expectedCount is the number of messages in its pendingBatch, or 0.
-func (s *Service) addPendingMessage(identity protocol.Ack, height protocol.BatchHeight, timestamp protocol.Timestamp, position, expectedCount int) {
-	message := pendingMessage{height: height}
+func (s *Service) addPendingMessage(sent *protocol.Message, height protocol.BatchHeight, timestamp protocol.Timestamp, position, expectedCount int) {
+	identity, message := identifyMessage(sent), pendingMessage{height: height, isForRelay: isCreditForRelay(sent)}
 	if count := s.backlog.senderCounts[identity.Sender]; count > 0 || position >= minCountedMessages {
 		message.isCounted, message.isExcess, s.backlog.senderCounts[identity.Sender] = true, count >= senderShare, count+1
 	}
@@ -124,9 +128,11 @@ func (s *Service) removeAckedMessages(ack protocol.Ack) {
 		delete(s.backlog.messages, ack)
 		index, _ := queue.findBatch(message.height)
 		batch := queue.batches[index]
-		queue.recordAck(batch, s.tip.Header.Timestamp, s.config.Options.RetryInterval)
+		queue.recordAck(batch, message.isPaced, s.tip.Header.Timestamp, s.config.Options.RetryInterval)
 		queue.ackedOffset = max(queue.ackedOffset, message.sentOffset)
-		if message.isExcess {
+		if message.isPaced {
+			batch.pacedCount--
+		} else if message.isExcess {
 			batch.excessCount--
 		}
 		if message.isCounted {
@@ -148,6 +154,7 @@ func (s *Service) removeAckedMessages(ack protocol.Ack) {
 func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {
 	header, backlog := &batch.Certificate.Header, &s.backlog
 	for _, ack := range batch.Body.IncomingAcks {
+		s.markPacedMessages(ack)
 		s.removeAckedMessages(ack)
 	}
 	for _, bundle := range batch.Summary.Bundles {
@@ -157,7 +164,7 @@ func (s *Service) updateBacklog(batch *protocol.CertifiedBatch) {
 				position = 0
 			}
 			if identity := identifyMessage(&bundle.Messages[index]); header.Height > backlog.readHeight || !s.isPending(identity) {
-				s.addPendingMessage(identity, header.Height, header.Timestamp, position, len(bundle.Messages))
+				s.addPendingMessage(&bundle.Messages[index], header.Height, header.Timestamp, position, len(bundle.Messages))
 			}
 			position++
 		}
@@ -197,7 +204,7 @@ func (s *Service) readOutboxes() {
 		for index, entry := range entries {
 			backlog.readHeight = max(backlog.readHeight, entry.BatchHeight)
 			if identity := identifyMessage(&entry.Message); !s.isPending(identity) {
-				s.addPendingMessage(identity, entry.BatchHeight, entry.Timestamp, index, 0)
+				s.addPendingMessage(&entry.Message, entry.BatchHeight, entry.Timestamp, index, 0)
 			}
 		}
 	}

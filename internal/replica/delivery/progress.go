@@ -7,6 +7,7 @@ import (
 )
 
 // Progress describes how well a destination keeps up with this partition's messages.
+// Delay and QueuedCount omit the messages that wait for a congested relay.
 type Progress struct {
 	// AckedCount messages were acknowledged. Delay is the wait of the slowest recent one.
 	AckedCount int
@@ -23,7 +24,7 @@ func (s *Service) TakeProgress(destination protocol.PartitionID) Progress {
 	if progress.AckedCount > 0 {
 		progress.Delay, progress.QueuedCount, progress.ExcessCount = max(queue.ackPeriods[0].maxDelay, queue.ackPeriods[1].maxDelay), 0, 0
 		for _, batch := range queue.listBatchesFrom(queue.getServedHeight() + 1) {
-			progress.QueuedCount, progress.ExcessCount = progress.QueuedCount+batch.pendingCount, progress.ExcessCount+batch.excessCount
+			progress.QueuedCount, progress.ExcessCount = progress.QueuedCount+batch.pendingCount-batch.pacedCount, progress.ExcessCount+batch.excessCount
 		}
 	}
 	taken := *progress
@@ -38,7 +39,7 @@ type ackPeriod struct {
 }
 
 // recordAck notes that the batch with timestamp now has acknowledged a message of batch.
-func (q *messageQueue) recordAck(batch *pendingBatch, now protocol.Timestamp, interval time.Duration) {
+func (q *messageQueue) recordAck(batch *pendingBatch, isPaced bool, now protocol.Timestamp, interval time.Duration) {
 	period := &q.ackPeriods[0]
 	if age := now.Sub(period.start); age >= interval/2 {
 		q.ackPeriods = [2]ackPeriod{{start: now, oldestHeight: batch.height}, *period}
@@ -46,7 +47,10 @@ func (q *messageQueue) recordAck(batch *pendingBatch, now protocol.Timestamp, in
 			q.ackPeriods[1] = *period
 		}
 	}
-	period.oldestHeight, period.maxDelay = min(period.oldestHeight, batch.height), max(period.maxDelay, now.Sub(batch.timestamp))
+	period.oldestHeight = min(period.oldestHeight, batch.height)
+	if !isPaced {
+		period.maxDelay = max(period.maxDelay, now.Sub(batch.timestamp))
+	}
 	q.ackTime = now
 	q.progress.AckedCount++
 }

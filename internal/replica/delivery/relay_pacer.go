@@ -23,7 +23,7 @@ func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
 	if p.shareCounts[id] > chain.RelayShare {
 		return false // It follows one that was left out.
 	}
-	if message.Kind != protocol.MessageCredit || !message.HasFinalRecipient {
+	if !isCreditForRelay(message) {
 		return true
 	}
 	load := p.relays[id.recipient]
@@ -50,9 +50,51 @@ func (s *Service) readRelayLoad(id protocol.ChainID) relayLoad {
 	if err != nil || relay.State().Kind != protocol.ChainRelay {
 		return relayLoad{}
 	}
-	return relayLoad{relay.OutboxCount(), 1 + uint64(len(relay.State().Subscribers))}
+	removedCount, err := s.removedSubscribers.CountEvents(relay, s.config.Loop.Now())
+	if err != nil {
+		removedCount = 0 // An unreadable outbox counts in full.
+	}
+	return relayLoad{relay.OutboxCount() - removedCount, 1 + uint64(len(relay.State().Subscribers))}
 }
 
 func (s *Service) isRelayCongested(load relayLoad) bool {
 	return load.outboxCount >= chain.ComputeRelayCongestionLimit(s.config.MaxChannelBacklog)
+}
+
+func isCreditForRelay(message *protocol.Message) bool {
+	return message.Kind == protocol.MessageCredit && message.HasFinalRecipient
+}
+
+// markPacedMessages is the source's view of relayPacer, and must precede the removal of what ack covers. The relay is
+// taken for congested if ack covers at least chain.RelayShare messages, and ends before a credit for a relay, either
+// exactly at that share or within one source batch. The rest of the channel then waits for retries, not for the partition.
+func (s *Service) markPacedMessages(ack protocol.Ack) {
+	findMessage := func(offset int) (pendingMessage, bool) {
+		identity := ack
+		identity.Sequence += protocol.Sequence(offset) // An underflow gives a sequence that is not pending.
+		message, isPending := s.backlog.messages[identity]
+		return message, isPending
+	}
+	next, _ := findMessage(1)
+	if !next.isForRelay {
+		return
+	}
+	last, _ := findMessage(0)
+	_, coversShare := findMessage(1 - chain.RelayShare)
+	_, exceedsShare := findMessage(-chain.RelayShare)
+	if !coversShare || exceedsShare && last.height != next.height {
+		return
+	}
+	queue := &s.backlog.queues[s.network.PartitionOf(ack.Recipient)]
+	for ack.Sequence++; s.isPending(ack); ack.Sequence++ {
+		if message := s.backlog.messages[ack]; !message.isPaced {
+			index, _ := queue.findBatch(message.height)
+			queue.batches[index].pacedCount++
+			if message.isExcess {
+				queue.batches[index].excessCount--
+			}
+			message.isPaced = true
+			s.backlog.messages[ack] = message
+		}
+	}
 }

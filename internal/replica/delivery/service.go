@@ -3,6 +3,7 @@ package delivery
 import (
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -21,12 +22,13 @@ type Service struct {
 	streams []stream
 
 	// As a destination. watches is indexed by the other partition.
-	inbox            inbox
-	watches          []watch
-	fetches          []*certificateFetch
-	latestSelection  *Selection
-	isRegistrySilent bool
-	isSuspecting     bool
+	inbox              inbox
+	watches            []watch
+	fetches            []*certificateFetch
+	latestSelection    *Selection
+	isRegistrySilent   bool
+	isSuspecting       bool
+	removedSubscribers chain.RemovedSubscriberCounter
 
 	counters Status
 	isClosed bool

@@ -1060,8 +1060,11 @@ type ChannelState struct {
 	// For a relay, and a query with recipient but no operation_id: the largest
 	// number of unacknowledged messages to one of its subscribers.
 	SubscriberBacklog uint64 `protobuf:"varint,9,opt,name=subscriber_backlog,json=subscriberBacklog,proto3" json:"subscriber_backlog,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With subscriber_backlog: how many of outbox_messages are events for chains that
+	// no longer subscribe. It may be a second old, and is 0 below 10,000 outbox_messages.
+	RemovedSubscriberEvents uint64 `protobuf:"varint,10,opt,name=removed_subscriber_events,json=removedSubscriberEvents,proto3" json:"removed_subscriber_events,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ChannelState) Reset() {
@@ -1153,6 +1156,13 @@ func (x *ChannelState) GetCreditSequence() uint64 {
 func (x *ChannelState) GetSubscriberBacklog() uint64 {
 	if x != nil {
 		return x.SubscriberBacklog
+	}
+	return 0
+}
+
+func (x *ChannelState) GetRemovedSubscriberEvents() uint64 {
+	if x != nil {
+		return x.RemovedSubscriberEvents
 	}
 	return 0
 }
@@ -1586,7 +1596,7 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x03leg\x18\x06 \x01(\rR\x03legB\t\n" +
 	"\a_senderB\f\n" +
 	"\n" +
-	"_recipient\"\xcf\x02\n" +
+	"_recipient\"\x8b\x03\n" +
 	"\fChannelState\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12$\n" +
@@ -1596,7 +1606,9 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x04sent\x18\x06 \x01(\x04R\x04sent\x12\x18\n" +
 	"\abacklog\x18\a \x01(\x04R\abacklog\x12'\n" +
 	"\x0fcredit_sequence\x18\b \x01(\x04R\x0ecreditSequence\x12-\n" +
-	"\x12subscriber_backlog\x18\t \x01(\x04R\x11subscriberBacklog\"\x95\x01\n" +
+	"\x12subscriber_backlog\x18\t \x01(\x04R\x11subscriberBacklog\x12:\n" +
+	"\x19removed_subscriber_events\x18\n" +
+	" \x01(\x04R\x17removedSubscriberEvents\"\x95\x01\n" +
 	"\x12GetChannelsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.cairn.v1.ChannelQueryR\aqueries\x12/\n" +
