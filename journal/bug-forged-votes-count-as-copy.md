@@ -6,4 +6,13 @@
 - **Fix.** A validator checks the votes of every fetched batch since its trust root before it stores the batch.
 - **Test.** `TestEveryFetchedBatchNeedsItsOwnVotes`, which replaces a test that accepted a batch without votes.
 - **Cost.** Measured on a loaded machine with `BenchmarkCertificateOf40Members`: 0.8 ms for each certificate, outside the event loop. Estimated from that: 0.8 s of one core for each 1,000 fetched batches.
-- **Alternatives and limits.** Forged votes that an earlier release has already stored are not found by the scrub, and votes before a validator's trust root cannot be checked. Both still count as intact. `TestKnownBugForgedVotesThatAnEarlierReleaseStoredCountAsACopy` is expected to fail.
+
+## Votes that an earlier release has stored
+
+- **How it showed.** In a package test, a stored batch with a zeroed vote stayed intact after a restart, because the scrub verifies only checksums.
+- **Fix.** After each start, a validator verifies the votes in its log, from the latest batch down. A batch counts as a copy only after that. One with invalid votes is missing, and is refilled.
+- **Test.** `TestStoredBatchWithForgedVotesIsNoCopyUntilItIsRefilled`.
+- **Cost** (estimated from the figure above). A second read of the log and 0.8 ms per batch after every start: about a minute of one core for 75,000 batches at 40 members.
+  A wipe that depends on this validator's copy waits for that. Voting does not.
+- **Not built.** A file that records the finished check would save the repetition, but a downgrade to an earlier release would make it wrong.
+- **Limit.** Votes from before a validator's trust root cannot be checked, and still count as intact. `TestKnownBugForgedVotesBeforeTheTrustRootCountAsACopy` is expected to fail.

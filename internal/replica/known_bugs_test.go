@@ -11,7 +11,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -88,35 +87,22 @@ func TestKnownBugBackdatedForkSurvivesBelowTheGapOfARestore(t *testing.T) {
 	c.waitUntil("pruned fork", func() bool { return misled.Status().FirstLogHeight > forged.Height })
 }
 
-// storeForgedVotes replaces the batch at height with a copy whose first signature is zero, as an earlier release could store it.
-func (n *testNode) storeForgedVotes(height protocol.BatchHeight) {
-	t := n.cluster.t
-	encoded, body, err := n.config.Log.ReadBatch(height)
-	require.NoError(t, err)
-	certificate, err := codec.Decode[protocol.Certificate](encoded)
-	require.NoError(t, err)
-	certificate.Votes[0].Signature = protocol.Signature{}
-	hash := certificate.Header.ComputeHash()
-	require.NoError(t, n.config.Log.Refill([]storage.Entry{
-		{Kind: storage.EntryBody, Height: height, HeaderHash: hash, Data: body},
-		{Kind: storage.EntryCertificate, Height: height, HeaderHash: hash, Data: codec.Encode(certificate)},
-	}))
-}
-
 // See journal/bug-forged-votes-count-as-copy.md.
-func TestKnownBugForgedVotesThatAnEarlierReleaseStoredCountAsACopy(t *testing.T) {
+func TestKnownBugForgedVotesBeforeTheTrustRootCountAsACopy(t *testing.T) {
 	const forgedHeight = 3
 	c, _ := launchWithHistory(t)
 	n := c.nodes[0]
+	n.startNextEpoch()
+	c.RunFor(5 * time.Second)
 	n.loop.Stop()
 	n.storeForgedVotes(forgedHeight)
 
-	n.restartProcess()
+	n.restartWithTrustRoot(n.config.Verifier.LatestEpoch())
 	c.RunFor(virtualTimeout)
 
 	batch, err := n.ReadBatch(forgedHeight)
-	isForged := err == nil && n.config.Verifier.VerifyOldCertificate(batch.Certificate) != nil
-	require.True(t, isForged && n.Status().IntactRanges.Contains(forgedHeight), "the bug is fixed: require that the batch is refilled")
+	isForged := err == nil && c.nodes[1].config.Verifier.VerifyOldCertificate(batch.Certificate) != nil
+	require.True(t, isForged && n.Status().IntactRanges.Contains(forgedHeight), "the bug is fixed: require that the batch is refilled or no copy")
 }
 
 // See journal/bug-archive-follows-rolled-back-committee.md.

@@ -12,7 +12,7 @@ import (
 func newLogRefiller(r *Replica) logRefiller {
 	return logRefiller{
 		config: &r.config, getHighestCertificate: r.getTargetCertificate, requested: map[rangeSource]bool{},
-		listReportedRanges: r.listReportedRanges, isHeaderAttested: r.isHeaderAttested,
+		listReportedRanges: r.listReportedRanges, isHeaderAttested: r.isHeaderAttested, storedVotes: newStoredVoteChecker(&r.config),
 		listMissing: func() protocol.BatchRanges {
 			if r.ledger == nil || r.log.IsResetting() {
 				return nil // A restore goes first, and may make the batches unnecessary.
@@ -42,7 +42,7 @@ func newLogRefiller(r *Replica) logRefiller {
 // An archive must have every batch, in its log or, if that is a cache, in the history store.
 // A validator must have those from its first that it may not prune.
 func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
-	integrity := r.config.Log.GetIntegrity()
+	integrity := r.refiller.storedVotes.getIntegrity()
 	switch first, _ := r.config.Log.Bounds(); {
 	case r.config.Archive:
 		missing = integrity.Missing.Union(protocol.NewBatchRanges(1, first-1))

@@ -33,6 +33,8 @@ type logRefiller struct {
 	getHighestCertificate func() *protocol.Certificate
 	// onStored follows each write to the log. An error is a failed write.
 	onStored func(error)
+	// storedVotes finds the readable batches that must be refilled too.
+	storedVotes *storedVoteChecker
 
 	// gap is the range that is being requested. untried lists the sources that have not been asked for it.
 	gap     protocol.BatchRange
@@ -60,6 +62,7 @@ type logRefiller struct {
 
 // continueRefill sends the next request if one is due.
 func (f *logRefiller) continueRefill() {
+	f.storedVotes.continueCheck()
 	now := f.config.Loop.Now()
 	if f.isAccessingLog || now.Before(f.deadline) {
 		return
@@ -190,6 +193,7 @@ func (f *logRefiller) abandonSource(source rangeSource) {
 func (f *logRefiller) recordProgress(source rangeSource, batchCount int) {
 	first := f.gap.Last + 1 - protocol.BatchHeight(batchCount)
 	f.config.Logger.Info("refilled the batch log", "first_height", first, "last_height", f.gap.Last)
+	f.storedVotes.forged = f.storedVotes.forged.Subtract(protocol.NewBatchRanges(first, f.gap.Last))
 	f.gap.Last, f.deadline, f.transfer, f.sawRefusal = first-1, time.Time{}, nil, false
 	f.untried, f.probeHashes = append([]rangeSource{source}, f.listSources()...), nil
 	f.onStored(nil)
