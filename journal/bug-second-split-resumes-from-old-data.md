@@ -22,4 +22,5 @@ down or runs f5c4ce1, reads now wait the 30 s that votes already did.
 A query of the sibling's status at start misses a sibling that starts a moment later.
 
 **Not covered.** If every first node stays down for over 30 s, the old nodes continue. A first node that returns then stops its sibling's
-partition with a [report of the loss](bug-replaced-record-is-not-reported.md). A partition that only f5c4ce1 has hosted has no record.
+partition with a [report of the loss](bug-replaced-record-is-not-reported.md), [also after a restart](bug-restart-clears-replaced-record.md).
+A partition that only f5c4ce1 has hosted has no record.

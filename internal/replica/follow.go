@@ -70,7 +70,9 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 	height, pivot := batch.Certificate.Header.Height, &r.startup.pivot.Header
 	batch.RecordsProgress = r.config.RecordProgress != nil && r.machine.ShouldRecordBatch(height)
 	// A batch that conflicts with the record must not replace it.
-	r.recordCheck.compareHeader(&batch.Certificate.Header)
+	for check := &r.recordCheck; check != nil; check = check.next {
+		check.compareHeader(&batch.Certificate.Header)
+	}
 	batch.RecordsProgress = batch.RecordsProgress && !r.recordCheck.isReplaced
 	err := r.log.Append(batch, pivot)
 	switch executed := r.candidates.byHash[batch.HeaderHash]; {

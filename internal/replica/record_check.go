@@ -25,15 +25,36 @@ type recordCheck struct {
 	requestDeadline             time.Time
 	// fenceDeadline is zero until the fence has waited for the result.
 	fenceDeadline time.Time
+	// isOlder marks a sibling's record that is not later than the replica's own, and that the signing fence does not know.
+	isOlder bool
+	// next is the check of another such record, or nil.
+	next *recordCheck
 }
 
-// startRecordCheck compares record with the log, which an earlier process may have extended without passing its fence.
 func (r *Replica) startRecordCheck(record consensus.ProgressRecord) {
-	r.recordCheck = recordCheck{record: record, isDone: record.Height == 0}
+	r.recordCheck = recordCheck{record: record, isDone: record.Height == 0, next: r.recordCheck.next}
+	r.compareLog(&r.recordCheck)
+}
+
+// addOlderRecordCheck checks a sibling's record once per process. The replica's own record
+// can be later only because the replica has extended a history that lacks the sibling's batch.
+func (r *Replica) addOlderRecordCheck(record consensus.ProgressRecord) {
+	for check := &r.recordCheck; check != nil; check = check.next {
+		if check.record.HeaderHash == record.HeaderHash {
+			return
+		}
+	}
+	r.recordCheck.next = &recordCheck{record: record, isDone: record.Height == 0, isOlder: true, next: r.recordCheck.next}
+	r.compareLog(r.recordCheck.next)
+}
+
+// compareLog compares the record of check with the log, which an earlier process may have extended without passing its fence.
+func (r *Replica) compareLog(check *recordCheck) {
+	record := &check.record
 	if first, last := r.config.Log.Bounds(); record.Height > 0 && last >= first {
 		height := min(record.Height+1, last)
 		if header, err := r.config.Log.ReadHeader(height); err == nil {
-			r.recordCheck.compareHeader(header)
+			check.compareHeader(header)
 		}
 	}
 }
@@ -48,39 +69,47 @@ func (c *recordCheck) compareHeader(header *protocol.Header) {
 }
 
 // isRecordCheckPending reports that the history has passed the recorded batch, and may have replaced it.
-func (r *Replica) isRecordCheckPending(highest *protocol.Header) bool {
-	check := &r.recordCheck
+func (r *Replica) isRecordCheckPending(check *recordCheck, highest *protocol.Header) bool {
 	check.compareHeader(highest)
-	return !check.isDone && highest.Height > check.record.Height && !r.isRecordDiscarded()
+	return !check.isDone && highest.Height > check.record.Height && !r.isRecordDiscarded(&check.record)
 }
 
-func (r *Replica) isRecordDiscarded() bool {
-	record := &r.recordCheck.record
+func (r *Replica) isRecordDiscarded(record *consensus.ProgressRecord) bool {
 	return r.config.Verifier.IsBatchDiscarded(protocol.KnownBatch{Partition: r.config.Partition, Height: record.Height, Timestamp: record.Timestamp})
 }
 
 // describeFenceDelay is consensus.Config.DescribeFenceDelay.
 func (r *Replica) describeFenceDelay(highest *protocol.Header, hasRunningMembers bool) string {
-	check, now := &r.recordCheck, r.config.Loop.Now()
+	now := r.config.Loop.Now()
 	if partition, isAwaited := r.findAwaitedSibling(); isAwaited && highest.Height > 0 && !hasRunningMembers {
 		return fmt.Sprintf("every member has restarted, and this validator's node of partition %d may have hosted this partition later", partition)
 	}
-	isPending := r.isRecordCheckPending(highest)
-	if isPending && check.fenceDeadline.IsZero() {
-		check.fenceDeadline = now.Add(recordCheckIntervals * r.options.MaintenanceInterval)
-	}
-	if check.isReplaced || isPending && now.Before(check.fenceDeadline) {
-		return fmt.Sprintf("the node compares batch %d of its progress record with the history", check.record.Height)
+	for check := &r.recordCheck; check != nil; check = check.next {
+		// A sibling keeps its record for good, so its check must not delay every rolling restart.
+		isPending := r.isRecordCheckPending(check, highest) && (!check.isOlder || !hasRunningMembers)
+		if isPending && check.fenceDeadline.IsZero() {
+			check.fenceDeadline = now.Add(recordCheckIntervals * r.options.MaintenanceInterval)
+		}
+		if check.isReplaced || isPending && now.Before(check.fenceDeadline) {
+			return fmt.Sprintf("the node compares batch %d of its progress record with the history", check.record.Height)
+		}
 	}
 	return ""
 }
 
-// continueRecordCheck runs after each task. It asks one peer at a time for a recorded batch that the log will not receive.
+// continueRecordCheck runs after each task.
 func (r *Replica) continueRecordCheck() {
-	check, now := &r.recordCheck, r.config.Loop.Now()
-	isPending := r.isRecordCheckPending(&r.machine.HighestCertificate().Header)
+	for check := &r.recordCheck; check != nil && r.failure == nil; check = check.next {
+		r.advanceRecordCheck(check)
+	}
+}
+
+// advanceRecordCheck asks one peer at a time for a recorded batch that the log will not receive.
+func (r *Replica) advanceRecordCheck(check *recordCheck) {
+	now := r.config.Loop.Now()
+	isPending := r.isRecordCheckPending(check, &r.machine.HighestCertificate().Header)
 	if check.isReplaced {
-		r.reportReplacedRecord()
+		r.reportReplacedRecord(check)
 	}
 	if !isPending || now.Before(check.requestDeadline) || !r.startup.isRestoring && r.log.NextHeight() <= check.record.Height+1 {
 		return
@@ -101,7 +130,12 @@ func (r *Replica) continueRecordCheck() {
 }
 
 func (r *Replica) handleRecordResponse(from protocol.PublicKey, response *rangeResponse) {
-	check := &r.recordCheck
+	for check := &r.recordCheck; check != nil; check = check.next {
+		r.compareResponse(check, from, response)
+	}
+}
+
+func (r *Replica) compareResponse(check *recordCheck, from protocol.PublicKey, response *rangeResponse) {
 	if check.isDone || response.last != check.record.Height || !slices.Contains(check.queriedPeers, from) || slices.Contains(check.answeredPeers, from) {
 		return
 	}
@@ -125,15 +159,17 @@ func (r *Replica) handleRecordResponse(from protocol.PublicKey, response *rangeR
 }
 
 // reportReplacedRecord refuses the history, unless retired keys may have certified the recorded batch.
-func (r *Replica) reportReplacedRecord() {
-	record := &r.recordCheck.record
-	r.recordCheck.isReplaced = false
-	if r.isRecordDiscarded() {
+func (r *Replica) reportReplacedRecord(check *recordCheck) {
+	record := &check.record
+	check.isReplaced = false
+	if r.isRecordDiscarded(record) {
 		return
 	}
 	err := fmt.Errorf("this validator once logged batch %s in epoch %d, which the other nodes have replaced: audit the loss",
 		protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp}, record.Epoch)
 	switch {
+	case check.isOlder && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
+		r.stopPartition(fmt.Errorf("%w, then delete this partition's progress file on the validator's other nodes, and restart those and this one", err))
 	case r.machine.Fence() == consensus.FenceQuerying && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
 		r.machine.MarkRecordReplaced(r.config.Loop.Now())
 	case record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:

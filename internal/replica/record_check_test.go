@@ -98,6 +98,40 @@ func TestSiblingsDelayOnlyARestartOfEveryMember(t *testing.T) {
 	c.waitUntilReady()
 }
 
+func TestRestartDoesNotHideThatTheRecordOfASiblingWasReplaced(t *testing.T) {
+	c, siblings := launchWithSiblings(t)
+	var images []func()
+	for _, n := range c.nodes {
+		images = append(images, n.captureImage())
+	}
+	retained := c.nodes[0].progress.Record
+	c.RunFor(5 * time.Second)
+	replaced := c.nodes[0].progress.Record
+	for index, n := range c.nodes {
+		siblings[n.self].record, siblings[n.self].isDown = &replaced, true
+		images[index]()
+		n.restartProcess()
+	}
+	c.RunFor(2 * c.nodes[0].options.Consensus.LongFenceGrace)
+	require.Greater(t, c.nodes[0].progress.Record.Timestamp, replaced.Timestamp)
+
+	for range 2 {
+		for _, n := range c.nodes {
+			siblings[n.self].isDown = false
+			n.restartProcess()
+		}
+		require.False(t, c.RunUntil(virtualTimeout, func() bool { return c.nodes[0].Status().Serving }))
+		require.ErrorContains(t, c.nodes[0].Status().Err, "which the other nodes have replaced")
+	}
+
+	require.NotZero(t, retained.Height)
+	for _, n := range c.nodes {
+		siblings[n.self].record = &retained
+		n.restartProcess()
+	}
+	c.waitUntilReady()
+}
+
 // replaceRecordedBatch leaves the only record of a payment on the returned node, which is down.
 // The others have returned to machine images, and have certified many more batches.
 func replaceRecordedBatch(t *testing.T) (*testCluster, *testNode) {

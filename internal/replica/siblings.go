@@ -111,6 +111,7 @@ func (r *Replica) handleSiblingReport(from protocol.PublicKey, report *siblingRe
 		return
 	}
 	verifier, now := r.config.Verifier, r.config.Loop.Now()
+	areStatementsKnown := true // An unknown one may have discarded the sibling's record.
 	for index := range report.statements {
 		statement := &report.statements[index]
 		if verifier.HasResumeStatement(statement) {
@@ -118,7 +119,7 @@ func (r *Replica) handleSiblingReport(from protocol.PublicKey, report *siblingRe
 		}
 		if verifier.VerifyPastResumeStatement(statement) != nil {
 			// The node may not know the epoch of its signers yet. It must not continue without the statement.
-			report.continuation = consensus.ContinuationUnknown
+			report.continuation, areStatementsKnown = consensus.ContinuationUnknown, false
 			continue
 		}
 		verifier.AcceptResumeStatement(statement)
@@ -127,6 +128,8 @@ func (r *Replica) handleSiblingReport(from protocol.PublicKey, report *siblingRe
 	if record := report.unhostedRecord; record != nil && record.Timestamp > r.recordCheck.record.Timestamp {
 		r.startRecordCheck(*record)
 		r.machine.AdoptProgressRecord(now, *record)
+	} else if record != nil && areStatementsKnown {
+		r.addOlderRecordCheck(*record)
 	}
 	isFirstReport := r.siblings.reports[report.partition].receiveTime.IsZero()
 	r.siblings.reports[report.partition] = receivedSiblingReport{*report, now}

@@ -1,0 +1,20 @@
+# A restart cleared the report that a sibling's batch was replaced
+
+**Found by** an independent model tester of the fix for [the second split](bug-second-split-resumes-from-old-data.md).
+
+**Symptom.** Old second nodes ran for over 30 s without their siblings, then stopped with a report of the loss. After a restart they served
+balances that exceeded the supply.
+
+**Cause.** A node ignored a sibling's record unless it was later than its own, and it had recorded batches of the new history meanwhile.
+
+**Fix.** Every start compares each sibling's record with the history, whatever its timestamp, and a conflict stops the partition. Deleting
+the record, or a resume statement that discards the batch, ends that.
+
+**Test.** `TestRestartDoesNotHideThatTheRecordOfASiblingWasReplaced`.
+
+**Cost** (estimated). A split node that has pruned that height asks its peers for one batch at each start. Only after a restart of every
+member does the fence wait for that, for up to 3 s.
+
+**Not covered.** The loss itself remains if every first node stays down for over 30 s. An unlimited wait was rejected by reasoning: siblings
+that are dead or run f5c4ce1 would halt a partition whose data is current. A node that learns only after its fence that its own record was
+replaced has overwritten that record, so a restart still clears that report.
