@@ -40,6 +40,8 @@ const (
 	progressSyncInterval = time.Second
 	// progressTimeout is how long a write or a sync of a progress file may block before it counts as failed.
 	progressTimeout = 5 * time.Second
+	// repeatedWriteTimeout bounds the delay of the start by each further partition after a write has timed out.
+	repeatedWriteTimeout = 100 * time.Millisecond
 )
 
 // progressContent is the start of a progress file, before its CRC-32. It fits in one disk sector. The certificate
@@ -57,6 +59,8 @@ type progressContent struct {
 type progressFile struct {
 	path    string
 	isDirty atomic.Bool
+	// initialContent is nil unless the file was readable or absent at the start.
+	initialContent []byte
 	// earlierPath is the file of the earlier certificates. stored is its content with the latest record.
 	earlierPath string
 	stored      atomic.Pointer[consensus.Progress]
@@ -156,9 +160,21 @@ func decodeProgressRecord(encoded []byte) (record consensus.ProgressRecord, isVa
 	return record, true
 }
 
-// openProgressFile reads or creates the progress file for pathPrefix. hasLaunched is false only if
-// the partition is known not to have run on this node, or if progress.Err is set.
-func openProgressFile(pathPrefix string) (file *progressFile, progress consensus.Progress, hasLaunched bool) {
+// writeInitialContent creates the file, or shows that it is writable. It must precede writeRecord.
+func (p *progressFile) writeInitialContent() error {
+	if p.initialContent == nil {
+		return nil
+	}
+	err := p.writes.runCall(func() error { return p.writeContent(p.initialContent) })
+	if err == nil {
+		return nil
+	}
+	p.writeErr.Store(&err)
+	return newProgressError(err)
+}
+
+// readProgressFile writes nothing. hasLaunched is false only if the partition is known not to have run on this node, or if progress.Err is set.
+func readProgressFile(pathPrefix string) (file *progressFile, progress consensus.Progress, hasLaunched bool) {
 	file = newProgressFile(pathPrefix)
 	_, legacyErr := os.Stat(pathPrefix)
 	hasLaunched = legacyErr == nil
@@ -174,7 +190,7 @@ func openProgressFile(pathPrefix string) (file *progressFile, progress consensus
 		progress.Record, isValid = decodeProgressRecord(encoded)
 		progress.IsDamaged = !isValid
 		hasLaunched = hasLaunched || !isValid || progress.Record.Height > 0
-		err = file.writeContent(encoded)
+		file.initialContent = encoded
 	}
 	if err = cmp.Or(err, legacyErr); err != nil {
 		progress.Err = newProgressError(err)
@@ -301,20 +317,27 @@ func (n *node) openDirectory(identity storage.Identity) (*storage.Directory, err
 	return directory, nil
 }
 
-// loadProgressFile is openProgressFile with a timeout. Like a damaged record, one that did not arrive cannot show that the log is current.
+// loadProgressFile reads or creates the file. Like a damaged record, one that did not arrive cannot show that the log is current.
+// A slow write says nothing about the log, and does not delay the reads of other partitions.
 func (n *node) loadProgressFile(partition protocol.PartitionID) (*progressFile, consensus.Progress, bool) {
 	var file *progressFile
 	var progress consensus.Progress
 	var hasLaunched bool
 	prefix, claim := n.getProgressPrefix(partition), n.getHostClaim(partition)
 	err := n.launchCalls.runCall(func() error {
-		file, progress, hasLaunched = openProgressFile(prefix)
+		file, progress, hasLaunched = readProgressFile(prefix)
 		progress.IsOutdated = !claim.IsHeld()
 		file.claim = &claim
 		file.isClaimed.Store(!progress.IsOutdated)
 		return nil
 	})
 	if err == nil {
+		file.writes.timeout = n.initialWriteTimeout
+		writeErr := file.writeInitialContent()
+		if errors.Is(writeErr, errProgressTimeout) {
+			n.initialWriteTimeout = repeatedWriteTimeout
+		}
+		file.writes.timeout, progress.Err = 0, cmp.Or(progress.Err, writeErr)
 		return file, progress, hasLaunched
 	}
 	unread := newProgressFile(prefix)

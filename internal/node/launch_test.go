@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"os"
@@ -63,6 +64,13 @@ func TestTornCertificateDoesNotInvalidateTheProgressRecord(t *testing.T) {
 	}
 }
 
+// openProgressFile reads or creates the progress file for pathPrefix.
+func openProgressFile(pathPrefix string) (file *progressFile, progress consensus.Progress, hasLaunched bool) {
+	file, progress, hasLaunched = readProgressFile(pathPrefix)
+	progress.Err = cmp.Or(progress.Err, file.writeInitialContent())
+	return file, progress, hasLaunched
+}
+
 func TestHungProgressFileIsReportedAndDoesNotBlockWrites(t *testing.T) {
 	file, _, _ := openProgressFile(filepath.Join(t.TempDir(), "network-0"))
 	file.writes.timeout = 10 * time.Millisecond
@@ -103,6 +111,32 @@ func TestHungProgressFileDoesNotBlockTheStart(t *testing.T) {
 		require.ErrorIs(t, set.progressFiles[partition].syncFile(), errProgressTimeout)
 		n.launchCalls.timeout = time.Hour
 	}
+}
+
+func TestSlowWriteAtTheStartDoesNotDamageARecord(t *testing.T) {
+	n := &node{config: createNode(t, 1).config, logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, n.loadFiles())
+	path, record := n.getProgressPrefix(0)+progressFileSuffix, consensus.ProgressRecord{Height: 7}
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+	require.NoError(t, unix.Mkfifo(path, 0o600)) // It serves one read. The write then blocks, because it has no reader.
+	served := make(chan error)
+	go func() { served <- os.WriteFile(path, encodeProgressRecord(record), 0o600) }()
+
+	n.initialWriteTimeout = 10 * time.Millisecond
+	file, progress, hasLaunched := n.loadProgressFile(0)
+	require.NoError(t, <-served)
+	require.ErrorIs(t, progress.Err, errProgressTimeout)
+	require.ErrorIs(t, file.syncFile(), errProgressTimeout)
+	require.False(t, progress.IsDamaged)
+	require.Equal(t, record, progress.Record)
+	require.True(t, hasLaunched)
+
+	n.initialWriteTimeout = time.Hour
+	_, progress, _ = n.loadProgressFile(1)
+	require.NoError(t, progress.Err)
+	require.False(t, progress.IsDamaged)
+	_, err := os.ReadFile(path)
+	require.NoError(t, err)
 }
 
 func TestReplicaGetsTheRecordsOfUnhostedPartitions(t *testing.T) {

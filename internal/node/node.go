@@ -75,6 +75,8 @@ type node struct {
 	forkHeights map[protocol.PartitionID]protocol.BatchHeight
 	// launchCalls runs the calls on launchDirectory that precede the start of the replicas.
 	launchCalls callSlot
+	// initialWriteTimeout replaces progressTimeout for the first write of a progress file, unless it is 0.
+	initialWriteTimeout time.Duration
 	// hasWithdrawn is the latest value of reservations.IsDraining that the replicas were told.
 	hasWithdrawn bool
 	// replicas is nil while the data directory is being opened, and if that failed.
