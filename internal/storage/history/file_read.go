@@ -51,8 +51,8 @@ func (x *Index) readLocalRange(name string, offset, length int64) (content []byt
 	return content[:count], err
 }
 
-// readCopies calls read with the copies of file, possibly at the same time, until one succeeds. A copy that is absent,
-// invalid or unreadable removes the file from the index, so that it is rebuilt. Any other error wraps storage.ErrCorrupt too.
+// readCopies calls read with the copies of file, possibly at the same time, until one succeeds. A copy that is invalid,
+// unreadable, or absent without another removes the file from the index, so that it is rebuilt. Any other error wraps storage.ErrCorrupt too.
 func readCopies[T any](ctx context.Context, x *Index, file *indexFile, read func(rangeReader) (*T, error)) (*T, error) {
 	if !file.isLocal {
 		return readStoredCopies(ctx, x, file, read)

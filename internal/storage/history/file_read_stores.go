@@ -54,15 +54,19 @@ func readStoredCopies[T any](ctx context.Context, x *Index, file *indexFile, rea
 		}
 		if result.err == nil {
 			x.preferredIndex.Store(int64(result.index))
+			x.removeMissingCopies(file, stores[result.index], failures)
 			return result.value, nil
 		}
-		if store := stores[result.index]; slices.Contains(file.stores, store) && (errors.Is(result.err, errInvalidFile) || errors.Is(result.err, fs.ErrNotExist)) {
+		if store := stores[result.index]; slices.Contains(file.stores, store) && errors.Is(result.err, errInvalidFile) {
 			return nil, x.discardStoredPart(store, file, result.err)
 		}
 		failures[result.index] = result.err
 		failedCount++
 	}
 	for index, store := range stores {
+		if slices.Contains(file.stores, store) && errors.Is(failures[index], fs.ErrNotExist) {
+			return nil, x.discardStoredPart(store, file, failures[index])
+		}
 		var value *T
 		isUnreadable := slices.Contains(file.stores, store) && x.isPartUnreadable(ctx, store, file, failures[index], func() error {
 			value, failures[index] = read(x.newStoreReader(ctx, store, file))
@@ -75,6 +79,22 @@ func readStoredCopies[T any](ctx context.Context, x *Index, file *indexFile, rea
 		}
 	}
 	return nil, fmt.Errorf("%w or unreachable: %w", storage.ErrCorrupt, errors.Join(failures...))
+}
+
+// removeMissingCopies makes UploadParts copy file from source to the stores that have lost it. failures has the order of Config.Stores.
+func (x *Index) removeMissingCopies(file *indexFile, source PartStore, failures []error) {
+	stores := slices.DeleteFunc(slices.Clone(file.stores), func(store PartStore) bool {
+		return errors.Is(failures[slices.Index(x.config.Stores, store)], fs.ErrNotExist)
+	})
+	if len(stores) == len(file.stores) {
+		return
+	}
+	if !slices.Contains(stores, source) {
+		stores = append(stores, source)
+	}
+	remaining := &indexFile{span: file.span, isPart: true, stores: stores}
+	remaining.isVerified.Store(file.isVerified.Load())
+	x.replaceFile(file, remaining)
 }
 
 func (x *Index) discardStoredPart(store PartStore, file *indexFile, cause error) error {

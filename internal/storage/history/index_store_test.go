@@ -127,6 +127,27 @@ func TestAddedStoreGetsTheExistingParts(t *testing.T) {
 	a.requireCorrectPeriod(a.newReader(batchCount), 0, 0, batchCount)
 }
 
+func TestEmptiedStoreGetsItsPartsFromAnother(t *testing.T) {
+	const batchCount = 3 * partBatches
+	a, other := newTestArchive(t, generateBatches(batchCount, 1)), &memoryStore{parts: map[string][]byte{}}
+	a.config.Stores = []PartStore{a.store, other}
+	a.restartIndex()
+	a.advanceIndex(allSteps)
+	a.restartIndex()
+	a.advanceIndex(allSteps)
+	clear(a.store.parts)
+
+	for _, file := range a.index.listFiles() {
+		a.index.preferredIndex.Store(0)
+		_, err := readCopies(t.Context(), a.index, file, func(read rangeReader) (*footer, error) { return a.index.readFooter(file, read) })
+		require.NoError(t, err)
+	}
+	require.NoError(t, a.index.UploadParts(t.Context()))
+	require.Len(t, a.store.parts, 3)
+	require.Equal(t, other.parts, a.store.parts)
+	a.requireCorrectPeriod(a.newReader(batchCount), 0, 0, batchCount)
+}
+
 func TestFailingStoreDoesNotBlockThePartsOfAnother(t *testing.T) {
 	a, failing := newTestArchive(t, generateBatches(2*partBatches, 1)), &memoryStore{isFailing: true}
 	a.config.Stores = []PartStore{failing, a.store}

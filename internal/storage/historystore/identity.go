@@ -28,7 +28,8 @@ const (
 // markedBucket is a bucket that an archive writes to, and that it recognizes by its marker.
 //
 // The path of a directory leads to another file system while its mount is missing, so a directory without
-// the marker fails each write and listing. An S3 bucket is what its name says, and gets a lost marker again.
+// the marker fails each write, listing and range read of an absent object.
+// An S3 bucket is what its name says, and gets a lost marker again.
 type markedBucket struct {
 	bucket
 	store *Store
@@ -133,7 +134,7 @@ func (b *markedBucket) checkMarker(ctx context.Context) error {
 	if marker == "" {
 		return b.mounts.checkMounted(string(directory))
 	}
-	if _, err = b.readRange(ctx, b.getMarkerKey(marker), 0, 0); errors.Is(err, fs.ErrNotExist) {
+	if _, err = b.bucket.readRange(ctx, b.getMarkerKey(marker), 0, 0); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the directory lacks %s, so it is not the store that this archive has used: mount that store; "+
 			"if it was replaced, delete %s and restart the archive", path.Join(markersDirectory, marker), recordPath)
 	}
@@ -153,6 +154,14 @@ func (b *markedBucket) putObject(ctx context.Context, name string, content io.Re
 		return err
 	}
 	return b.checkMarker(ctx) // The mount can disappear at any time.
+}
+
+func (b *markedBucket) readRange(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	content, err := b.bucket.readRange(ctx, name, offset, length)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(b.checkMarker(ctx), err)
+	}
+	return content, err
 }
 
 func (b *markedBucket) listNames(ctx context.Context, directory string) ([]string, error) {

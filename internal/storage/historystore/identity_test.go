@@ -58,6 +58,22 @@ func TestDirectoryWithoutItsMountIsNoStore(t *testing.T) {
 	h.requireStoredBatches(addresses[0])
 }
 
+func TestPartOfADirectoryWithoutItsMountIsNotReportedAsAbsent(t *testing.T) {
+	t.Parallel()
+	h, mountPoint := newTestHistory(t, 0, 6), filepath.Join(t.TempDir(), "mount")
+	store := h.openStores("file://" + mountPoint)[0]
+	store.BindIdentity(t.TempDir())
+	_, err := store.createMarker(t.Context())
+	require.NoError(t, err)
+	_, err = store.ReadIndexPart(t.Context(), 0, "absent.part", 0, 1)
+	require.ErrorIs(t, err, os.ErrNotExist)
+
+	require.NoError(t, os.Rename(mountPoint, mountPoint+".volume"))
+	_, err = store.ReadIndexPart(t.Context(), 0, "absent.part", 0, 1)
+	require.ErrorContains(t, err, "is not the store that this archive has used")
+	require.NotErrorIs(t, err, os.ErrNotExist)
+}
+
 func TestLogIsACacheOnlyWithDistinctStores(t *testing.T) {
 	t.Parallel()
 	directory, link, server := t.TempDir(), filepath.Join(t.TempDir(), "link"), s3server.Start(t)
