@@ -50,7 +50,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	set := &replicaSet{directory: directory, limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{}}
 	set.transport, err = peer.NewTransport(peer.Config{
 		PrivateKey: n.privateKey, Partitions: n.partitionIDs, Address: n.findOwnEntry().PeerAddress,
-		Verifier: n.verifier, Now: n.clock.Now, GetStartClock: n.clock.GetStartClock,
+		Verifier: n.verifier, Now: n.clock.Now, GetStartClock: n.clock.GetStartClock, IsClockAgreed: n.clock.IsAgreed,
 		Receiver: set, Faults: n.faults, Logger: n.logger, Options: n.tuning.Peer,
 	})
 	if err != nil {

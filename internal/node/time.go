@@ -19,8 +19,6 @@ const (
 	clockQueryTimeout = time.Second
 	// maxWitnessesPerMember bounds the processes of one member that clockWitnesses remembers.
 	maxWitnessesPerMember = protocol.MaxPartitions
-	// maxCertifiedTimeLag is how far the members' clock may be ahead of certified time if a starting node is to adopt it.
-	maxCertifiedTimeLag = time.Minute
 )
 
 // errClockSetBack makes Run restart the services, because their deadlines are from the earlier clock.
@@ -82,9 +80,14 @@ func hasQuorumStartedWithStep(committee *protocol.EpochRecord, startOffsets map[
 	return step > 0 && count >= committee.Quorum()
 }
 
-// deferStartStep reports whether it has set the clock back to that of f+1 members, which must be near certified time. Otherwise
-// a rolling restart after a step of every wall clock would leave neither the old time nor the new one with a quorum.
-func (n *node) deferStartStep(committee *protocol.EpochRecord, offsets map[peer.Process]time.Duration) bool {
+// deferStartStep reports whether it has set the clock back to that of f+1 members. Otherwise a rolling restart after a step of every
+// wall clock would leave neither the old time nor the new one with a quorum. A member counts only if a quorum has agreed with its
+// clock, because one that has just started may have the time of its shutdown.
+func (n *node) deferStartStep(ctx context.Context, committee *protocol.EpochRecord, offsets map[peer.Process]time.Duration) bool {
+	if findLeadOverMembers(committee, offsets, n.genesis.MaxClockSkew) == 0 {
+		return false
+	}
+	offsets = n.measureClockOffsets(ctx, (*peer.Transport).MeasureAgreedClockOffsets, func(peer.Process) bool { return true })
 	lead := findLeadOverMembers(committee, offsets, n.genesis.MaxClockSkew)
 	var certified protocol.Timestamp
 	for _, hosted := range n.listPartitions() {
@@ -93,7 +96,7 @@ func (n *node) deferStartStep(committee *protocol.EpochRecord, offsets map[peer.
 		}
 	}
 	lag := n.clock.Now().Add(-lead).Sub(certified.Time())
-	if lead == 0 || lag < -n.genesis.MaxClockSkew || lag > maxCertifiedTimeLag || !n.clock.DeferStep(lead) {
+	if lead == 0 || lag < -n.genesis.MaxClockSkew || !n.clock.DeferStep(lead) {
 		return false
 	}
 	n.logger.Warn("the system clock is ahead of the running members; using their time until a quorum has restarted", "lead", lead)
@@ -128,7 +131,8 @@ func (n *node) watchClock(ctx context.Context) error {
 			return isMember && !witnesses.hasProcess(process)
 		})
 		witnesses.addAgreeing(offsets, n.genesis.MaxClockSkew)
-		if !witnesses.hasQuorum(committee) && n.deferStartStep(committee, offsets) {
+		n.clock.SetAgreed(witnesses.hasQuorum(committee))
+		if !n.clock.IsAgreed() && n.deferStartStep(ctx, committee, offsets) {
 			clear(witnesses)
 			return errClockSetBack
 		}

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,6 +53,26 @@ func TestClockCorrectionTowardsThePeersNeedsNoRestart(t *testing.T) {
 	s.startLoad()
 	s.requireSettlementWithout(s.ListValidatorNodes(1))
 	s.finishWithAudit()
+}
+
+func TestStartingNodesDoNotAdoptClocksThatNoQuorumHasAgreedWith(t *testing.T) {
+	s := startIdleScenario(t, newSpec())
+	all, stale := s.ListNodes(), s.ListValidatorNodes(0, 1)
+	current := fault.Settings{WallClockOffset: 50 * time.Second}
+	s.applyAction(s.Kill, all)
+	s.setFaults(all, current)
+	s.setFaults(stale, fault.Settings{})
+	s.applyAction(s.Start, all)
+	require.Never(t, func() bool {
+		return strings.Contains(s.readLog(s.ListValidatorNodes(2)[0]), "using their time")
+	}, 3*time.Second, 100*time.Millisecond)
+
+	s.setFaults(stale, current)
+	s.waitUntil("certified time is current", func(c *assert.CollectT) {
+		response, err := s.readChain(s.ListValidatorNodes(2)[0], 1)
+		require.NoError(c, err)
+		require.Positive(c, time.Until(time.UnixMilli(response.Position.TimestampMs)))
+	})
 }
 
 func TestRollingRestartAcceptsAClockStepWithoutAHalt(t *testing.T) {

@@ -20,6 +20,7 @@ type Clock struct {
 	// deferredStep is the argument of DeferStep until that step is accepted, or the wall clock changes again.
 	deferredStep atomic.Int64
 	hasDeferred  atomic.Bool
+	isAgreed     atomic.Bool
 }
 
 // reading holds the values of the system's clocks at one instant.
@@ -49,6 +50,12 @@ func (c *Clock) Now() time.Time {
 
 // GetStartClock returns Now plus a deferred step, which is the clock with which the process has started.
 func (c *Clock) GetStartClock() time.Time { return c.Now().Add(time.Duration(c.deferredStep.Load())) }
+
+// SetAgreed sets the result of IsAgreed.
+func (c *Clock) SetAgreed(isAgreed bool) { c.isAgreed.Store(isAgreed) }
+
+// IsAgreed reports whether a quorum of members has agreed with c, so that a starting node may adopt its time.
+func (c *Clock) IsAgreed() bool { return c.isAgreed.Load() }
 
 // DeferStep sets c back by step, as if the wall clock had stepped forward after the start. It reports false,
 // and does nothing, after the first call. No deadline from before the call may be in use afterwards.

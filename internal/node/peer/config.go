@@ -97,6 +97,8 @@ type Config struct {
 	Verifier *protocol.Verifier
 	// GetStartClock, if set, is ahead of Now while the node runs behind the clock with which it has started.
 	GetStartClock func() time.Time
+	// IsClockAgreed, if set, reports whether a quorum of members has agreed with Now.
+	IsClockAgreed func() bool
 	// Now is the clock that the node reports to its peers.
 	Now      func() time.Time
 	Receiver Receiver

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -17,6 +18,9 @@ const (
 	pongBytes = pingBytes + 8
 	// startClockPrefix, as the upper half of an ID, asks for Config.GetStartClock. Earlier releases have only one clock.
 	startClockPrefix = 0x5354434b
+	// agreedClockPrefix asks for Config.Now only if Config.IsClockAgreed. Otherwise the answer is unagreedClockOffset later.
+	agreedClockPrefix   = 0x4147434b
+	unagreedClockOffset = 100 * 365 * 24 * time.Hour
 )
 
 // exchangePing returns the time of the peer's clock.
@@ -66,10 +70,20 @@ func (t *Transport) MeasureStartClockOffsets(ctx context.Context, isSelected fun
 	return t.measureOffsets(ctx, isSelected, startClockPrefix)
 }
 
+// MeasureAgreedClockOffsets is MeasureClockOffsets without the peers for which Config.IsClockAgreed is false. Earlier releases always count.
+func (t *Transport) MeasureAgreedClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
+	offsets := t.measureOffsets(ctx, isSelected, agreedClockPrefix)
+	maps.DeleteFunc(offsets, func(_ Process, offset time.Duration) bool { return offset > unagreedClockOffset/4 })
+	return offsets
+}
+
 // readClock returns the time that answers ping.
 func (t *Transport) readClock(ping []byte) time.Time {
 	if t.getStartClock != nil && binary.BigEndian.Uint32(ping) == startClockPrefix {
 		return t.getStartClock()
+	}
+	if t.isClockAgreed != nil && binary.BigEndian.Uint32(ping) == agreedClockPrefix && !t.isClockAgreed() {
+		return t.now().Add(unagreedClockOffset)
 	}
 	return t.now()
 }

@@ -24,6 +24,7 @@ type Transport struct {
 	self               hello
 	verifier           *protocol.Verifier
 	now, getStartClock func() time.Time
+	isClockAgreed      func() bool
 	receiver           Receiver
 	faults             *fault.Injector
 	logger             *slog.Logger
@@ -76,6 +77,7 @@ func NewTransport(config Config) (*Transport, error) {
 		receiveBudgets:   map[protocol.PublicKey]receiveBudget{},
 		now:              config.Now,
 		getStartClock:    config.GetStartClock,
+		isClockAgreed:    config.IsClockAgreed,
 	}
 	var err error
 	mayConnect := func(key protocol.PublicKey) bool { return t.isAuthorized(key) || t.acceptsSuccessors() }

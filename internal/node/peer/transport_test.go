@@ -200,6 +200,20 @@ func TestClockOffsetsOfConnectedPeersAreMeasured(t *testing.T) {
 	require.InDelta(t, time.Hour, offsets[Process{ahead.entry.Key, ahead.self.incarnation}], float64(testTimeout))
 }
 
+func TestClockWithoutAQuorumIsNotOfferedForAdoption(t *testing.T) {
+	for _, isAgreed := range []bool{false, true} {
+		observer := startNode(t, "test", 'a', 0)
+		behind := startNode(t, "test", 'b', 0, func(config *Config) {
+			config.Now, config.IsClockAgreed = func() time.Time { return time.Now().Add(-time.Hour) }, func() bool { return isAgreed }
+		})
+		behind.SetNodes([]Node{observer.entry})
+		sendUntilReceived(t, behind, observer)
+		offset, isMeasured := observer.MeasureAgreedClockOffsets(t.Context(), func(Process) bool { return true })[Process{behind.entry.Key, behind.self.incarnation}]
+		require.Equal(t, isAgreed, isMeasured)
+		require.Equal(t, isAgreed, offset < 0)
+	}
+}
+
 func TestNodeWithOneAddressLearnsTheOthers(t *testing.T) {
 	known, unknown := startPair(t)
 	joiner := startNode(t, "test", 'c', 0)
