@@ -108,6 +108,45 @@ func TestDirectoryIsUsedAgainAfterItsHungMountIsReplaced(t *testing.T) {
 	})
 }
 
+func TestFastestCopyOfASnapshotIsFound(t *testing.T) {
+	stores := newTestHistory(t, 0, 0).openStores("file://"+t.TempDir(), "file://"+t.TempDir())
+	stores[0].bucket, stores[1].bucket = slowBucket{byteDelay: time.Millisecond}, slowBucket{byteDelay: time.Second}
+	synctest.Test(t, func(t *testing.T) {
+		fast, slow, start := Snapshot{Store: stores[0]}, Snapshot{Store: stores[1]}, time.Now()
+		require.Equal(t, 0, FindFastestCopy(t.Context(), []Snapshot{fast, slow}))
+		require.Equal(t, 1, FindFastestCopy(t.Context(), []Snapshot{slow, fast}))
+		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
+func TestSlowStoreIsReadOnlyIfItAloneHasTheLatestBatches(t *testing.T) {
+	t.Parallel()
+	h, older, later := newTestHistory(t, 0, 6), "file://"+t.TempDir(), "file://"+t.TempDir()
+	log := h.createLog(1)
+	for _, address := range []string{older, later} {
+		p := h.startBoundPartition(log, t.TempDir(), address)
+		h.waitUntilConfirmed(p)
+		p.Stop()
+		h.addBatches(2 * batchesPerSegment)
+		h.extendLog(log)
+	}
+	expected, err := FindLastSegment(t.Context(), h.openStores(later), 0)
+	require.NoError(t, err)
+	for _, other := range []string{older, later} {
+		stores := h.openStores(other, later)
+		limited := LimitRequests(stores, time.Minute)
+		_, err := runLimited(t.Context(), limited[1].limiter, true, func(context.Context) (int, error) { return 0, errStalled })
+		require.ErrorIs(t, err, errTooSlow)
+
+		hasLaterSegment, _ := limited[1].HasSegmentAfter(t.Context(), 0, expected.Heights.Last-1)
+		require.True(t, hasLaterSegment)
+		segment, _ := FindLastSegment(t.Context(), limited, 0)
+		require.Equal(t, expected.Heights, segment.Heights)
+		slowSegment, _ := findSlowLastSegment(t.Context(), limited, limited[1], 0)
+		require.Equal(t, other == older, slowSegment != nil)
+	}
+}
+
 func TestSlowStoreIsDroppedAfterOneTimeout(t *testing.T) {
 	stores := newTestHistory(t, 0, 0).openStores("file://"+t.TempDir(), "file://"+t.TempDir())
 	for _, store := range stores {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -19,6 +20,8 @@ const (
 	snapshotNameFormat = "%012d-%013d.snapshot.zst"
 	// maxSnapshotWindowBytes bounds the memory with which a snapshot is decompressed.
 	maxSnapshotWindowBytes = 64 << 20
+	// speedProbeBytes is the part of a snapshot whose download compares the stores.
+	speedProbeBytes = 1 << 20
 )
 
 // Snapshot names a stored snapshot of one partition. Its fields are unverified.
@@ -48,6 +51,34 @@ func (s *Store) ListSnapshots(ctx context.Context, partition protocol.PartitionI
 		}
 	}
 	return slices.DeleteFunc(snapshots, func(snapshot Snapshot) bool { return s.verifier.IsBatchDiscarded(snapshot.KnownBatch) }), err
+}
+
+// FindFastestCopy returns the index of the first of copies to deliver speedProbeBytes or all of its content, or -1 if all fail.
+func FindFastestCopy(ctx context.Context, copies []Snapshot) int {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan int, len(copies))
+	for index, snapshot := range copies {
+		probes.Go(func() {
+			object, err := snapshot.Store.startDownload(ctx, snapshot.Store.getKey(snapshot.getName()))
+			if err == nil {
+				defer object.Close()
+				_, err = io.Copy(io.Discard, io.LimitReader(object, speedProbeBytes))
+			}
+			if err != nil {
+				index = -1
+			}
+			results <- index
+		})
+	}
+	for range copies {
+		if index := <-results; index >= 0 {
+			return index
+		}
+	}
+	return -1
 }
 
 // WriteContent stores what write produces. If write fails, no object is created.

@@ -181,7 +181,7 @@ func (s *Store) visitSegmentsBackward(ctx context.Context, partition protocol.Pa
 
 // HasSegmentAfter reports whether s lists a segment of partition with a batch after height. It reads no object.
 func (s *Store) HasSegmentAfter(ctx context.Context, partition protocol.PartitionID, height protocol.BatchHeight) (found bool, _ error) {
-	err := s.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
+	err := s.reopenAfterSlowSegment().visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
 		found = heights.Last > height
 		return !found && heights.Last >= findGroup(height).First // Segments of one group can overlap.
 	})
@@ -213,6 +213,16 @@ func FindLastSegment(ctx context.Context, stores []*Store, partition protocol.Pa
 			failures = errors.Join(failures, err)
 			return errors.Is(err, ErrDamaged)
 		})
+		failures = errors.Join(failures, err)
+	}
+	for _, store := range stores {
+		if store.limiter == nil || store.limiter.group.storeCount == 1 {
+			continue // No limit has applied to its segments.
+		}
+		segment, err := findSlowLastSegment(ctx, stores, store, partition)
+		if segment != nil && (last == nil || segment.endsAfter(last)) {
+			last = segment
+		}
 		failures = errors.Join(failures, err)
 	}
 	return last, failures
