@@ -59,7 +59,7 @@ func (s *logScrubber) scrubSegment(height protocol.BatchHeight, bytesPerSecond i
 			s.loop.Schedule(readRetryDelay, s.continueScrub)
 			return
 		}
-		if missing := s.log.GetIntegrity().Missing.Subtract(knownMissing); len(missing) > 0 {
+		if missing := s.log.GetIntegrity().Missing.Subtract(knownMissing).Subtract(s.log.ListReleasedRanges()); len(missing) > 0 {
 			s.logger.Error("stored batches are damaged or absent", "heights", missing.String())
 		}
 		if height == s.passHeight {

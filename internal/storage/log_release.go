@@ -45,29 +45,56 @@ func (l *Log) ReleaseSegments(heights protocol.BatchRanges) error {
 				return err
 			}
 		}
-		view, released := *l.view.Load(), l.ListReleasedRanges()
-		var deleted protocol.BatchRanges
-		for index := 1; index+1 < len(view.firsts); index++ {
-			if held := protocol.NewBatchRanges(view.firsts[index], view.firsts[index+1]-1); len(held.Subtract(heights)) == 0 {
-				obsolete, deleted = append(obsolete, segmentID{view.generation, view.firsts[index]}), deleted.Union(held)
-			}
-		}
-		if len(obsolete) == 0 {
+		ids, deleted := l.findReleasableSegments(heights)
+		if len(ids) == 0 {
 			return nil
 		}
-		released = released.Union(deleted).Subtract(protocol.NewBatchRanges(1, view.firsts[0]-1))
-		record := appendRecord(nil, Entry{Kind: entryMarker, Data: codec.AppendList(nil, released)})
-		if err := writeFile(l.files, l.files.PathJoin(l.directory, releasedName), record); err != nil {
-			obsolete = nil
+		if err := l.recordRelease(deleted); err != nil {
 			return err
 		}
-		l.integrity.mutex.Lock()
-		l.integrity.released = released
-		l.integrity.mutex.Unlock()
-		l.integrity.recordResult(deleted, nil)
-		view.firsts = slices.DeleteFunc(slices.Clone(view.firsts), deleted.Contains)
-		l.view.Store(&view)
+		obsolete = ids
 		return nil
 	})
 	return errors.Join(err, l.removeSegments(obsolete))
+}
+
+// DeleteReleasedSegments is ReleaseSegments for the logs of DeleteSegments. It deletes before it
+// writes, because the disk may be full. After a crash in between, the batches count as lost, and are refilled.
+func (l *Log) DeleteReleasedSegments(heights protocol.BatchRanges) error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	_, last := l.Bounds()
+	ids, deleted := l.findReleasableSegments(heights.Intersect(protocol.NewBatchRanges(1, max(last, 1)-1)))
+	if err := l.removeSegments(ids); err != nil || len(ids) == 0 {
+		return err
+	}
+	return l.recordRelease(deleted)
+}
+
+// findReleasableSegments returns the segments between the first and the last that hold only batches of heights, and those batches.
+func (l *Log) findReleasableSegments(heights protocol.BatchRanges) (ids []segmentID, batches protocol.BatchRanges) {
+	view := l.view.Load()
+	for index := 1; index+1 < len(view.firsts); index++ {
+		if held := protocol.NewBatchRanges(view.firsts[index], view.firsts[index+1]-1); len(held.Subtract(heights)) == 0 {
+			ids, batches = append(ids, segmentID{view.generation, view.firsts[index]}), batches.Union(held)
+		}
+	}
+	return ids, batches
+}
+
+// recordRelease durably adds deleted to ListReleasedRanges, and hides its segments from readers.
+func (l *Log) recordRelease(deleted protocol.BatchRanges) error {
+	view := *l.view.Load()
+	released := l.ListReleasedRanges().Union(deleted).Subtract(protocol.NewBatchRanges(1, view.firsts[0]-1))
+	record := appendRecord(nil, Entry{Kind: entryMarker, Data: codec.AppendList(nil, released)})
+	if err := writeFile(l.files, l.files.PathJoin(l.directory, releasedName), record); err != nil {
+		return err
+	}
+	l.integrity.mutex.Lock()
+	l.integrity.released = released
+	l.integrity.mutex.Unlock()
+	l.integrity.recordResult(deleted, nil)
+	view.firsts = slices.DeleteFunc(slices.Clone(view.firsts), deleted.Contains)
+	l.view.Store(&view)
+	return nil
 }

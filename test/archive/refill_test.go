@@ -150,6 +150,41 @@ func TestPruningNeedsTwoIntactCopiesOnlineAndOffline(t *testing.T) {
 	n.requireRefusal("1 archives reported", validators[0], "prune")
 }
 
+func TestOfflinePruningContinuesAfterABatchThatNoArchiveHas(t *testing.T) {
+	n := launchWithSmallSegments(t, 2)
+	archive, validator := n.ListArchiveNodes()[:1], n.ListValidatorNodes(3)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes()[1:])) // Running validators then prune nothing.
+	n.sendPayments(5, "credited")
+	n.waitForSavepoints()
+	// Without peers, the archive cannot refill the validator's first batch.
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	segments := n.listSegments(validator[0])
+	for _, path := range n.listSegments(archive[0]) {
+		if filepath.Base(path) <= filepath.Base(segments[0]) {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	require.NoError(t, n.Start(n.NewContext(), archive))
+
+	files := n.loadFiles(validator[0])
+	files.Config.History.ArchiveQuorum, files.Config.History.AllowSingleCopy = 1, true
+	n.waitUntil(func() bool {
+		pruned, err := files.PruneLogs(n.NewContext())
+		return err == nil && pruned[0].FreedBytes > 0
+	})
+	remaining := n.listSegments(validator[0])
+	require.Less(t, len(remaining), len(segments))
+	require.Equal(t, segments[0], remaining[0])
+
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+	n.WaitUntilReady(n.ListNodes())
+	n.waitUntilLogs(n.ListNodes(), func(_ int, log *cairnv1.LogStatus) bool { return len(log.MissingRanges) == 0 })
+	output, err := os.ReadFile(validator[0].GetPath(localnet.LogFile))
+	require.NoError(t, err)
+	require.NotContains(t, string(output), "damaged or absent")
+	n.RequireCleanAudit(audit.Options{})
+}
+
 func TestArchiveVerificationNeedsScratchSpaceForTheStateOnly(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) { spec.Archives = 1 })
 	n.runCommand(0, nil, "load", "--network", n.Path, "--rate", "200", "--duration", "30s")

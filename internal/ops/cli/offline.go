@@ -65,7 +65,7 @@ func newPruneCommand() *cobra.Command {
 		Use:   "prune",
 		Short: "Delete the archived batches of a stopped validator; works on a full disk",
 		Long: "Delete the batches of a stopped validator that its next start does not need and that\n" +
-			"history.archive_quorum archives report as stored. It writes nothing, so it works on a full disk.",
+			"history.archive_quorum archives report as stored. It works on a full disk.",
 		Args: cobra.NoArgs,
 	}
 	return withArchiveOverride(command, func(command *cobra.Command, node *offline.Node) error {

@@ -42,26 +42,35 @@ func (s *Survey) CountConfiguredArchives(partition protocol.PartitionID) int {
 // at least one, have verified together with all batches from first, in a history store too if they have one.
 // It fails if too few answered.
 func (s *Survey) FindArchivedHeight(partition protocol.PartitionID, first protocol.BatchHeight, archiveQuorum int) (protocol.BatchHeight, error) {
-	heights := map[protocol.PublicKey]protocol.BatchHeight{}
+	archived, err := s.ListArchivedRanges(partition, archiveQuorum)
+	if err != nil {
+		return 0, err
+	}
+	return archived.FindFirstAbsent(max(first, 1)) - 1, nil
+}
+
+// ListArchivedRanges returns the batches of partition that count for FindArchivedHeight, also those after a gap.
+func (s *Survey) ListArchivedRanges(partition protocol.PartitionID, archiveQuorum int) (protocol.BatchRanges, error) {
+	holders := map[protocol.PublicKey]protocol.BatchRanges{}
 	for report, status := range s.iterateReplicas(int(partition)) {
 		intact := s.listVerifiedRanges(status)
 		if status.Log != nil && status.Log.StoredBatchHeight != nil {
 			intact = intact.Intersect(apiconv.ParseBatchRanges(status.Log.ConfirmedRanges))
 		}
 		if report.Node.Archive && len(intact) > 0 {
-			heights[report.Node.Key] = intact.FindFirstAbsent(max(first, 1)) - 1
+			holders[report.Node.Key] = intact
 		}
 	}
-	if archiveQuorum = max(archiveQuorum, 1); len(heights) >= archiveQuorum {
-		return slices.Sorted(maps.Values(heights))[len(heights)-archiveQuorum], nil
+	if archiveQuorum = max(archiveQuorum, 1); len(holders) >= archiveQuorum {
+		return protocol.FindCopiedRanges(slices.Collect(maps.Values(holders)), archiveQuorum), nil
 	}
-	err := fmt.Errorf("%d archives reported history of partition %d, expected history.archive_quorum = %d", len(heights), partition, archiveQuorum)
+	err := fmt.Errorf("%d archives reported history of partition %d, expected history.archive_quorum = %d", len(holders), partition, archiveQuorum)
 	for _, report := range s.Nodes {
 		if report.Node.Archive && report.Err != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", report.Node.Name, report.Err))
 		}
 	}
-	return 0, err
+	return nil, err
 }
 
 // HasArchivedBatches reports whether any voter of partition may prune a batch.
