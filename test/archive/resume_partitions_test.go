@@ -157,8 +157,9 @@ func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
 
 	path = n.proposeStatement("resume", "")
-	n.runCommand(0, nil, "resume", "sign", path, "--key", newKeyPath)
 	_, others := n.splitNodes(protocol.AdminChain)
+	n.submitStatement("resume", n.proposeStatement("resume", ""), "governance threshold not met", others[0]) // It has only the old keys.
+	n.runCommand(0, nil, "resume", "sign", path, "--key", newKeyPath)
 	n.waitUntilCommandEnds("the governance before and after", "resume", "submit", path, "--admin", others[0].Addresses.Admin)
 	n.submitStatement("resume", path, "", n.ListValidatorNodes(0)...)
 	for range 2 { // The second start reads the stores.
@@ -176,4 +177,26 @@ func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
 	require.LessOrEqual(t, keptBalance+1, n.payAcrossPartitions())
 	n.WaitUntilDrained(n.ListNodes())
 	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
+}
+
+func TestResumeUndoesACommitteeChangeThatKeepsTheGovernanceKeys(t *testing.T) {
+	n := launchSplitNetwork(t)
+	keptBalance := n.payWithoutArchive()
+	path := n.proposeStatement("committee", "", "--leader-term", "20s")
+	n.signProposal("committee", path)
+	n.runCommand(0, nil, "committee", "submit", path, "--network", n.Path)
+	n.payAcrossPartitions()
+	lost, _ := n.splitNodes(protocol.AdminChain)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	require.NoError(t, n.EraseData(n.NewContext(), lost))
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+
+	n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
+	for _, node := range n.ListNodes() {
+		n.waitUntil(func() bool {
+			status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+			return err == nil && status.Partitions[0].Ready && status.Partitions[0].Consensus.GetEpoch() == 0
+		})
+	}
+	n.requireConsistentLedger(keptBalance)
 }

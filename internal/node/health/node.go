@@ -156,7 +156,9 @@ func addLedgerCauses(partition *cairnv1.PartitionStatus, addCause func(Kind, str
 
 func describeJoin(status *cairnv1.NodeStatus, partition *cairnv1.PartitionStatus, findName func(string) string) string {
 	description := strings.Join(partition.Reasons, "; ")
-	if waitingFor := slices.Clone(partition.Consensus.GetWaitingFor()); len(waitingFor) > 0 {
+	// The node's own key stands for another node of its validator, which the reasons name.
+	waitingFor := slices.DeleteFunc(slices.Clone(partition.Consensus.GetWaitingFor()), func(key string) bool { return key == status.GetNode().GetKey() })
+	if len(waitingFor) > 0 {
 		for index, key := range waitingFor {
 			waitingFor[index] = findName(key)
 		}

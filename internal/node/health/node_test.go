@@ -62,3 +62,9 @@ func TestMemberWhoseVotesAreNotRecordedIsNotReady(t *testing.T) {
 		require.Equal(t, expected, problems.IsReady(), inactiveMs)
 	}
 }
+
+func TestNodeDoesNotReportAMissingAnswerFromItself(t *testing.T) {
+	partition := &cairnv1.PartitionStatus{Reasons: []string{"another node has not reported"}, Consensus: &cairnv1.ConsensusStatus{WaitingFor: []string{"own"}}}
+	status := &cairnv1.NodeStatus{Node: &cairnv1.Node{Key: "own"}}
+	require.Equal(t, partition.Reasons[0], describeJoin(status, partition, func(key string) string { return key }))
+}

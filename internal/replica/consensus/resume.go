@@ -104,6 +104,8 @@ func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeSt
 	known := protocol.NewKnownBatch(&m.highest.Header)
 	named, found := statement.FindBatch(m.config.Partition)
 	switch {
+	case errors.Is(m.fence.err, ErrResumeStatementRequired) && m.fence.hasLostBatchAfter(statement):
+		return errors.New(`a batch from after the resume statement is lost, so the partition needs a new statement: run "cairn resume propose" again`)
 	case named == known || found && m.config.Verifier.HasResumeStatement(statement) && m.fence.state != FencePassed && known.Timestamp < statement.NotBefore:
 		m.now = now
 		m.config.Verifier.AcceptResumeStatement(statement)
@@ -117,6 +119,13 @@ func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeSt
 	return nil
 }
 
+// hasLostBatchAfter reports whether a progress record names a lost batch that statement is too old to discard.
+func (f *fence) hasLostBatchAfter(statement *protocol.ResumeStatement) bool {
+	return slices.ContainsFunc([]ProgressRecord{f.progress.Record, f.findLostPeerRecord()}, func(record ProgressRecord) bool {
+		return record.Timestamp >= statement.NotBefore && f.isBatchLost(&record)
+	})
+}
+
 // Continuation says whether a partition can continue after its highest known batch.
 type Continuation uint8
 
@@ -128,7 +137,7 @@ const (
 	ContinuationInDoubt
 	// ContinuationRefused means that the partition may have lost batches, and that no resume statement gives them up.
 	ContinuationRefused
-	// ContinuationAllowed means that the partition runs or has lost no batch, or that an accepted statement names its last one.
+	// ContinuationAllowed means that the partition runs or has lost no batch, or that a valid statement names its last one.
 	ContinuationAllowed
 )
 
@@ -139,7 +148,8 @@ func (m *Machine) GetContinuation() Continuation {
 		return ContinuationAllowed
 	case errors.Is(fence.err, ErrResumeStatementRequired):
 		for _, statement := range m.config.Verifier.ListResumeStatements() {
-			if named, _ := statement.FindBatch(m.config.Partition); named == protocol.NewKnownBatch(&m.highest.Header) {
+			named, _ := statement.FindBatch(m.config.Partition)
+			if named == protocol.NewKnownBatch(&m.highest.Header) && protocol.NewTimestamp(m.now) <= statement.NotAfter && !fence.hasLostBatchAfter(statement) {
 				return ContinuationAllowed
 			}
 		}
@@ -239,6 +249,9 @@ func (m *Machine) applyResumeStatements() {
 	statements := m.config.Verifier.ListResumeStatements()
 	if len(statements) == 0 {
 		return
+	}
+	if guard := &m.fence.guard; guard.statement != nil && m.fence.state == FenceQuerying && m.fence.hasLostBatchAfter(guard.statement) {
+		guard.statement = nil // The record has arrived after the statement.
 	}
 	isDiscarded := func(lock *hashedCertificate) bool {
 		return lock != nil && m.config.Verifier.IsBatchDiscarded(protocol.NewKnownBatch(&lock.Header))

@@ -161,6 +161,34 @@ func TestResumeStatementMustNameTheLastKnownBatch(t *testing.T) {
 	require.Error(t, members[0].machine.AddResumeStatement(c.now, statement), "a second loss needs a new statement")
 }
 
+func TestStatementDoesNotCoverASecondLossAfterTheSameBatch(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	c.waitUntilStored(t, archive)
+	wipeNodes(members)
+	lastBatch := c.requireWaitForResumeStatement(t, members)
+	statement, backup := c.signResumeStatement(lastBatch), archive.disk.createBackup()
+	require.NoError(t, members[0].machine.AddResumeStatement(c.now, statement))
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+	require.True(t, c.runBatches(5, time.Second))
+
+	c.killAllNodes()
+	archive.progress = Progress{}
+	archive.restartWithDisk(backup)
+	wipeNodes(members)
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	machine := members[0].machine
+	require.Equal(t, lastBatch, protocol.NewKnownBatch(&machine.highest.Header))
+	machine.config.Verifier.AcceptResumeStatement(statement) // The validator's other nodes have kept it.
+	require.Equal(t, ContinuationRefused, machine.GetContinuation())
+	require.ErrorContains(t, machine.AddResumeStatement(c.now, statement), "needs a new statement")
+
+	machine.config.Verifier.AcceptResumeStatement(c.signResumeStatement(lastBatch))
+	require.Equal(t, ContinuationAllowed, machine.GetContinuation())
+	machine.Tick(c.now.Add(2 * time.Hour))
+	require.Equal(t, ContinuationRefused, machine.GetContinuation(), "the statement has expired")
+}
+
 func TestReturningDiskMakesTheResumeStatementUnnecessary(t *testing.T) {
 	t.Parallel()
 	c, members, archive := launchClusterWithArchive(t)
