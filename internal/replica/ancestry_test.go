@@ -198,3 +198,17 @@ func TestNodesPassOnStoredChangesThatDoNotStartAtGenesis(t *testing.T) {
 
 	c.waitUntil("the second change", func() bool { return lagging.config.Verifier.LatestEpoch().Epoch == secondRoot.Epoch })
 }
+
+// A resume statement that undoes the change to a trust root leaves no proof of it either.
+func TestTrustRootThatNoPeerProvesIsReported(t *testing.T) {
+	c := launchCluster(t, nil)
+	n := c.nodes[3]
+	root := *n.config.Verifier.LatestEpoch()
+	root.Epoch++
+	n.restartWithTrustRoot(&root)
+	c.RunFor(time.Minute)
+	require.ErrorContains(t, n.Status().Err, "remove trusted_epoch_file")
+
+	n.restartWithTrustRoot(nil)
+	c.waitUntilReady()
+}

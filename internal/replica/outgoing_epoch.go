@@ -1,9 +1,16 @@
 package replica
 
-import "github.com/corvane-pay/cairn/internal/protocol"
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
 
 // outgoingEpochIntervals is the number of maintenance intervals in which a slower member can still show that the partition has switched.
 const outgoingEpochIntervals = 4
+
+// unprovenRootIntervals is the number of maintenance intervals for which the node asks for the change to its trust root before it reports a failure.
+const unprovenRootIntervals = 40
 
 // outgoingEpoch detects a trust root that is ahead of its partition. The previous committee is then still
 // in office, and a node that ignored it could neither verify the tip nor vote for the switch.
@@ -74,4 +81,13 @@ func (r *Replica) acceptOutgoingEpoch() {
 	}
 	r.config.Logger.Info("the partition has not reached the trust root; accepting the previous committee", "epoch", record.Epoch)
 	r.config.Verifier.AcceptOutgoingEpoch(record, changes[len(changes)-1])
+}
+
+// checkTrustRootProven returns an error if the partition is before the trust root, and no peer has supplied the change to it.
+func (r *Replica) checkTrustRootProven() error {
+	if r.outgoingEpoch.intervalCount <= unprovenRootIntervals || !r.isTrustRootAhead() {
+		return nil
+	}
+	return fmt.Errorf("partition %d has not reached the trusted epoch %d, and no peer has the committee change to it: "+
+		"if a resume statement has undone that change, remove trusted_epoch_file and restart", r.config.Partition, r.config.Verifier.GetTrustRoot().Epoch)
 }

@@ -104,6 +104,9 @@ func (r *Replica) publishStatus() {
 	if status.Err == nil && r.fetcher.FailedPasses() >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())
 	}
+	if status.Err == nil {
+		status.Err = r.checkTrustRootProven()
+	}
 	r.describeSuspension(status)
 	r.recordProgress(status, r.status.Load())
 	r.status.Store(status)
