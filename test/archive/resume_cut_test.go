@@ -103,8 +103,13 @@ func TestResumeDiscardsACreditWhoseDebitIsLost(t *testing.T) {
 			path := n.proposeStatement("resume", "")
 			uneven, err := governance.ReadProposal(path)
 			require.NoError(t, err)
-			status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(archive.BuildEntry()))
-			require.NoError(t, err)
+			var status *cairnv1.NodeStatus
+			n.waitUntil(func() bool { // A validator can apply the archive's batches before the archive does.
+				status, err = n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(archive.BuildEntry()))
+				return err == nil && !slices.ContainsFunc(status.Partitions, func(partition *cairnv1.PartitionStatus) bool {
+					return partition.BatchHeight < partition.Log.GetLastBatchHeight()
+				})
+			})
 			for id, partition := range status.Partitions {
 				if batch := &uneven.Resume.Batches[id]; partition.BatchHeight > uint64(batch.Height) {
 					batch.Height, batch.Timestamp = protocol.BatchHeight(partition.BatchHeight), protocol.Timestamp(partition.BatchTimestampMs)

@@ -83,7 +83,7 @@ var mutations = []mutation{
 	},
 	{
 		"offline prune ignores the archived height",
-		Substitution{"internal/ops/offline", `min\(height, archivedHeights\[`, `max(height, 0*archivedHeights[`},
+		Substitution{"internal/ops/offline", `min\(height, archived\[`, `max(height, 0*archived[`},
 		"test/archive", "TestPruningNeedsTwoIntactCopiesOnlineAndOffline", `is not less than or equal to`,
 	},
 	{
