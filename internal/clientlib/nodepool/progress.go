@@ -26,7 +26,7 @@ func (t *progressTransport) RoundTrip(request *http.Request) (*http.Response, er
 	if report, ok := request.Context().Value(progressKey{}).(func()); ok && err == nil {
 		response.Body = &progressReader{ReadCloser: response.Body, report: report}
 	}
-	if check, _ := request.Context().Value(sizeCheckKey{}).(func(int64) error); check != nil && err == nil && response.StatusCode == http.StatusOK {
+	if check, _ := request.Context().Value(sizeCheckKey{}).(SizeCheck); check != nil && err == nil && response.StatusCode == http.StatusOK {
 		response.Body = &sizeCheckReader{ReadCloser: response.Body, check: check}
 	}
 	return response, err

@@ -9,14 +9,30 @@ import (
 // maxUnchargedBytes is the size up to which the slot of a call covers another node's response until it is passed on.
 const maxUnchargedBytes = callBytes
 
-// runChargedForwarding runs forward with a context that calls reserve before it reads a large response of another node.
+// incompleteDivisor reduces the charge of a message that is still arriving, which takes only its receive buffer.
+const incompleteDivisor = 3
+
+// chargeFunc raises the charge for one response message from previousBytes to wireBytes.
+type chargeFunc func(ctx context.Context, previousBytes, wireBytes int64) error
+
+func computeChargedBytes(receivedBytes int64, isComplete bool) int64 {
+	switch {
+	case receivedBytes <= maxUnchargedBytes:
+		return 0
+	case isComplete:
+		return receivedBytes
+	}
+	return receivedBytes / incompleteDivisor
+}
+
+// runChargedForwarding runs forward with a context that calls charge while it reads a large response of another node.
 // A refusal cancels that context, because it is no failure of that node, and another cannot help.
-func runChargedForwarding(ctx context.Context, reserve func(ctx context.Context, wireBytes int64) error, forward func(context.Context) error) error {
+func runChargedForwarding(ctx context.Context, charge chargeFunc, forward func(context.Context) error) error {
 	forwardCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	err := forward(nodepool.WithSizeCheck(forwardCtx, func(wireBytes int64) (err error) {
-		if wireBytes > maxUnchargedBytes {
-			if err = reserve(forwardCtx, wireBytes); err != nil {
+	err := forward(nodepool.WithSizeCheck(forwardCtx, func(previousBytes, receivedBytes int64, isComplete bool) (err error) {
+		if wireBytes := computeChargedBytes(receivedBytes, isComplete); wireBytes > 0 {
+			if err = charge(forwardCtx, computeChargedBytes(previousBytes, false), wireBytes); err != nil {
 				cancel(err)
 			}
 		}
@@ -28,7 +44,12 @@ func runChargedForwarding(ctx context.Context, reserve func(ctx context.Context,
 	return err
 }
 
+// reserveUnaryMessage charges the unary call of ctx, until it ends.
+func reserveUnaryMessage(ctx context.Context, previousBytes, wireBytes int64) error {
+	return reserveResponseBytes(ctx, wireBytes-previousBytes)
+}
+
 // reserveStreamMessage charges the stream of ctx for its next response, until that has been sent.
-func reserveStreamMessage(ctx context.Context, wireBytes int64) error {
+func reserveStreamMessage(ctx context.Context, _, wireBytes int64) error {
 	return getCall(ctx).response.ResizeOrWait(ctx, wireBytes*responseBytesPerByte, budgetTimeout)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,7 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-func TestForwardedResponseIsChargedBeforeItIsRead(t *testing.T) {
+func TestForwardedResponseIsChargedBeforeItIsDecoded(t *testing.T) {
 	t.Parallel()
 	for name, callMethod := range map[string]func(*testing.T, cairnv1.CairnServiceClient) error{
 		"GetBlock": func(t *testing.T, service cairnv1.CairnServiceClient) error {
@@ -32,11 +33,11 @@ func TestForwardedResponseIsChargedBeforeItIsRead(t *testing.T) {
 			t.Parallel()
 			f := newForwardingFixture(4)
 			var callCount atomic.Int64
-			// The host announces a message of 4 MiB and never sends it, so only its size can cause the refusal.
+			// The host sends 4 MiB that cannot be decoded, so only their size can cause the refusal.
 			f.addHTTPNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 				callCount.Add(1)
 				writer.Header().Set("Content-Type", "application/grpc")
-				_, _ = writer.Write(binary.BigEndian.AppendUint32([]byte{0}, 4<<20))
+				_, _ = writer.Write(append(binary.BigEndian.AppendUint32([]byte{0}, 4<<20), make([]byte, 4<<20)...))
 			}))
 			server, service := f.startForwarder(t, forwarderSigner)
 			responses := server.budgets.responseBytes
@@ -47,4 +48,24 @@ func TestForwardedResponseIsChargedBeforeItIsRead(t *testing.T) {
 			require.EqualValues(t, 1, callCount.Load())
 		})
 	}
+}
+
+func TestAnnouncedResponseIsChargedOnlyAsItArrives(t *testing.T) {
+	t.Parallel()
+	const announcedBytes, sentBytes = 2 << 20, 256 << 10
+	f := newForwardingFixture(4)
+	f.addHTTPNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Type", "application/grpc")
+		_, _ = writer.Write(append(binary.BigEndian.AppendUint32([]byte{0}, announcedBytes), make([]byte, sentBytes)...))
+		_ = http.NewResponseController(writer).Flush()
+		<-request.Context().Done()
+	}))
+	server, service := f.startForwarder(t, forwarderSigner)
+	go func() { _ = receiveAll(service.WatchChain(t.Context(), &cairnv1.WatchChainRequest{})) }()
+	var usedBytes int64
+	require.Eventually(t, func() bool {
+		usedBytes = server.budgets.responseBytes.GetUsage().Used
+		return usedBytes >= sentBytes
+	}, time.Minute, time.Millisecond)
+	require.LessOrEqual(t, usedBytes, int64(4*sentBytes))
 }

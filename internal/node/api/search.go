@@ -30,7 +30,7 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 		},
 		func(candidates []*nodepool.Endpoint) error {
 			response = &cairnv1.FindBlockResponse{}
-			return runChargedForwarding(ctx, reserveResponseBytes, func(ctx context.Context) (err error) {
+			return runChargedForwarding(ctx, reserveUnaryMessage, func(ctx context.Context) (err error) {
 				_, response.Proof, err = s.forwardBlockSearch(ctx, to, candidates, request)
 				return err
 			})
