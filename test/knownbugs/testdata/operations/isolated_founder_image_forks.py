@@ -1,15 +1,12 @@
 #!/usr/bin/env python3
-"""Usage: SCRIPT BINARY [--control] [--two-founders]
+"""Usage: SCRIPT BINARY [--control]
 
 A committee of one member grows to four (f = 1). The founder then returns to an image of its whole directory, nodes.toml
-included, from before the growth. --control then gives it the current nodes.toml.
---two-founders grows two members to seven (f = 2), and restores both images with the current nodes.toml, while the
-other members answer 3 s late. Its control omits that delay by taking the images after the growth.
+included, from before the growth, while the other members are paused. --control gives it the current nodes.toml.
 """
 import json
 import shutil
 import signal
-import sys
 import time
 
 from operator_network import SetupError, run_test, wait_until
@@ -20,9 +17,8 @@ def send_large_payment(network, recipient, *flags):
 
 
 def test_founder_image(network, is_control):
-    has_two_founders = "--two-founders" in sys.argv
-    founders = ["alpha", "beta"][:1 + has_two_founders]
-    joiners = [f"joiner-{index}" for index in range(5 if has_two_founders else 3)]
+    founders = ["alpha"]
+    joiners = [f"joiner-{index}" for index in range(3)]
 
     def copy_images():
         network.stop_nodes(*founders)
@@ -33,16 +29,13 @@ def test_founder_image(network, is_control):
 
     network.launch_network(founders, partition_count=1, chain_count=8)
     shutil.copytree(network.directory, network.get_path("old-client"))
-    if not (has_two_founders and is_control):
-        copy_images()
+    copy_images()
     for node in joiners:
         network.init_node(node)
     network.write_nodes_files(founders + joiners)
     network.start_nodes(*joiners)
     network.wait_until_ready(*joiners)
     network.change_committee(*[f"--add={node}={network.keys[node]}" for node in joiners])
-    if has_two_founders and is_control:
-        copy_images()
     if not send_large_payment(network, 2):
         raise SetupError("the first payment was not credited")
 
@@ -50,13 +43,13 @@ def test_founder_image(network, is_control):
     for node in founders:
         shutil.rmtree(network.get_path(node))
         shutil.copytree(network.get_path(node + ".image"), network.get_path(node))
-    if is_control or has_two_founders:
+    if is_control:
         network.write_nodes_files(founders + joiners)
-    for node in joiners * has_two_founders:
+    for node in joiners:
         network.processes[node].send_signal(signal.SIGSTOP)
     network.start_nodes(*founders)
-    is_paid_twice = wait_until(lambda: network.is_ready(*founders), 3 if has_two_founders else 20) and send_large_payment(network, 5, "--network", "old-client")
-    for node in joiners * has_two_founders:
+    is_paid_twice = wait_until(lambda: network.is_ready(*founders), 20) and send_large_payment(network, 5, "--network", "old-client")
+    for node in joiners:
         network.processes[node].send_signal(signal.SIGCONT)
     time.sleep(8)
     balances = {}
