@@ -155,10 +155,10 @@ func (n *node) runServices(parent context.Context) error {
 	return waitForStop(parent, context.Cause(ctx), result)
 }
 
-// waitForStop returns the result of services that are stopping for cause. A repair
+// waitForStop returns the result of services that are stopping for cause. A restart of the services
 // does not end the process, so it has no timeout until parent ends.
 func waitForStop(parent context.Context, cause error, result <-chan error) error {
-	if errors.Is(cause, errRepairNeeded) {
+	if errors.Is(cause, errRepairNeeded) || errors.Is(cause, errRollbackNeeded) || errors.Is(cause, errClockSetBack) {
 		select {
 		case err := <-result:
 			return err

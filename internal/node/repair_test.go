@@ -21,3 +21,13 @@ func TestRepairWaitsForASlowDiskUntilAShutdownIsRequested(t *testing.T) {
 		require.Error(t, ctx.Err())
 	})
 }
+
+func TestRestartOfTheServicesHasNoTimeout(t *testing.T) {
+	for _, cause := range []error{errClockSetBack, errRollbackNeeded} {
+		synctest.Test(t, func(t *testing.T) {
+			result := make(chan error, 1)
+			time.AfterFunc(2*shutdownTimeout, func() { result <- cause })
+			require.ErrorIs(t, waitForStop(t.Context(), cause, result), cause)
+		})
+	}
+}
