@@ -91,7 +91,11 @@ func (r *Replica) broadcastSiblingReport(expectsReply bool) {
 
 // pollSiblings runs once per maintenance interval. A replica that votes sends nothing.
 func (r *Replica) pollSiblings() {
-	if isSuspended := r.checkSiblings() != nil; isSuspended || r.machine.Fence() == consensus.FenceQuerying {
+	err := r.checkSiblings()
+	if errors.Is(err, ErrPartitionSuspended) {
+		r.machine.PublishRecordedCertificate(r.config.Loop.Now())
+	}
+	if err != nil || r.machine.Fence() == consensus.FenceQuerying {
 		r.broadcastSiblingReport(true)
 	}
 }

@@ -129,7 +129,7 @@ func (s *ResumeSurvey) addSuspendedBatches(batches []protocol.KnownBatch, notBef
 		if isNamed || !isSuspended {
 			continue
 		}
-		if err := s.checkNoLaterBatch(last); err != nil {
+		if err := cmp.Or(s.checkNoLaterBatch(last), s.checkNoLostCertificate(last)); err != nil {
 			return nil, fmt.Errorf("the last batch of partition %d is not known: %w", partition, err)
 		}
 		batches = slices.Insert(batches, index, last)
@@ -178,11 +178,8 @@ func (s *ResumeSurvey) findSuspendedBatch(partition protocol.PartitionID) (last 
 	return last, last.Height > 0 && len(s.Committee.Members)-suspendedCount < s.Committee.Quorum()
 }
 
-// checkNoLaterBatch returns an error if a history store, a log, or a node that has not answered, can hold a batch after last.
+// checkNoLaterBatch returns an error if a history store, a log, or a node that has not reported its log, can hold a batch after last.
 func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
-	var lostDiskKeys []string
-	// A client hears of a batch only from a node that has logged its certificate, for which a quorum has locked the batch.
-	mayHaveLaterCertificate := false
 	for _, log := range s.logs[last.Partition] {
 		if log.err != nil && log.node.Archive {
 			return fmt.Errorf("%s: %w; repair that, or remove an unreachable store from history.store_urls, which gives up its batches", log.node.Name, log.err)
@@ -194,18 +191,49 @@ func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
 		if logged := log.status.Log.GetLastBatchHeight(); logged > uint64(last.Height) {
 			return fmt.Errorf("%s has logged batch %d, but %w", log.node.Name, logged, ErrUnappliedBatch)
 		}
-		lostDiskKeys = append(lostDiskKeys, log.description.GetLostDiskKeys()...)
-		mayHaveLaterCertificate = mayHaveLaterCertificate || log.err != nil ||
-			max(log.status.Consensus.GetCertifiedHeight(), log.description.GetLockedBatchHeight()) > uint64(last.Height)
 	}
 	for _, report := range s.Nodes {
 		_, isMember := s.Committee.FindMember(report.Node.Key)
-		isNeeded := report.Node.Archive || isMember && mayHaveLaterCertificate
-		if report.Err != nil && isNeeded && report.Node.HostsPartition(last.Partition) && !slices.Contains(lostDiskKeys, report.Node.Key.String()) {
+		isNeeded := report.Node.Archive || isMember && s.mayHaveLaterCertificate(last)
+		if !isNeeded || !report.Node.HostsPartition(last.Partition) || s.isDiskLost(report.Node, last.Partition) {
+			continue
+		}
+		if report.Err != nil {
 			return fmt.Errorf("%s has not answered, and no lost-disk statement names it: %w", report.Node.Name, report.Err)
+		}
+		// A node that cannot open its data directory answers without any partition.
+		if !slices.ContainsFunc(s.logs[last.Partition], func(log *recoveryLog) bool { return log.node.Key == report.Node.Key && log.err == nil }) {
+			return fmt.Errorf("%s has not reported its log, and no lost-disk statement names it", report.Node.Name)
 		}
 	}
 	return nil
+}
+
+// checkNoLostCertificate returns an error if a node may have confirmed the batch after last, and lost its certificate with its log.
+// It applies to a partition that keeps every batch. For the others, the statement itself gives up the later ones.
+func (s *ResumeSurvey) checkNoLostCertificate(last protocol.KnownBatch) error {
+	for _, log := range s.logs[last.Partition] {
+		_, isMember := s.Committee.FindMember(log.node.Key)
+		if (isMember || log.node.Archive) && !log.status.Consensus.GetIntact() && s.mayHaveLaterCertificate(last) && !s.isDiskLost(log.node, last.Partition) {
+			return fmt.Errorf("%s may have lost the certificate of batch %d with its log, and no lost-disk statement names it", log.node.Name, last.Height+1)
+		}
+	}
+	return nil
+}
+
+// mayHaveLaterCertificate reports whether the batch after last may have been confirmed. A client
+// hears of a batch only from a node that has logged its certificate, for which a quorum has locked the batch.
+func (s *ResumeSurvey) mayHaveLaterCertificate(last protocol.KnownBatch) bool {
+	return slices.ContainsFunc(s.logs[last.Partition], func(log *recoveryLog) bool {
+		return log.err != nil || max(log.status.Consensus.GetCertifiedHeight(), log.description.GetLockedBatchHeight()) > uint64(last.Height)
+	})
+}
+
+// isDiskLost reports whether a replica of partition holds a lost-disk statement for node.
+func (s *ResumeSurvey) isDiskLost(node client.Node, partition protocol.PartitionID) bool {
+	return slices.ContainsFunc(s.logs[partition], func(log *recoveryLog) bool {
+		return slices.Contains(log.description.GetLostDiskKeys(), node.Key.String())
+	})
 }
 
 func (l *recoveryLog) canRebuildState(height protocol.BatchHeight) bool {

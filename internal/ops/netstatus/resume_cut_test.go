@@ -30,18 +30,29 @@ func TestSuspendedPartitionIsNamedOnceNoNodeCanHoldALaterBatch(t *testing.T) {
 	for name, test := range map[string]struct {
 		lockedHeight, loggedHeight uint64
 		isMemberDown, isDiskLost   bool
+		hasNoLog, isWiped          bool
 		expectedError              string
 	}{
-		"a lock":                        {lockedHeight: 101, loggedHeight: 100},
-		"a member is down":              {loggedHeight: 100, isMemberDown: true},
-		"a lock, and a member is down":  {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, expectedError: "has not answered"},
-		"a lock, and a lost disk":       {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, isDiskLost: true},
-		"a batch that is only in a log": {loggedHeight: 101, expectedError: ErrUnappliedBatch.Error()},
+		"a lock":                          {lockedHeight: 101, loggedHeight: 100},
+		"a member is down":                {loggedHeight: 100, isMemberDown: true},
+		"a lock, and a member is down":    {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, expectedError: "has not answered"},
+		"a lock, and a lost disk":         {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, isDiskLost: true},
+		"a member has no log":             {loggedHeight: 100, hasNoLog: true},
+		"a lock, and a member has no log": {lockedHeight: 101, loggedHeight: 100, hasNoLog: true, expectedError: "has not reported its log"},
+		"a lock, no log, and a lost disk": {lockedHeight: 101, loggedHeight: 100, hasNoLog: true, isDiskLost: true},
+		"a member is wiped":               {loggedHeight: 100, isWiped: true},
+		"a lock, and a member is wiped":   {lockedHeight: 101, loggedHeight: 100, isWiped: true, expectedError: "may have lost the certificate of batch 101"},
+		"a lock, a wipe, and a lost disk": {lockedHeight: 101, loggedHeight: 100, isWiped: true, isDiskLost: true},
+		"a batch that is only in a log":   {loggedHeight: 101, expectedError: ErrUnappliedBatch.Error()},
 	} {
 		survey := &ResumeSurvey{Survey: newHealthySurvey(4), logs: make([][]*recoveryLog, 1)}
 		description := &cairnv1.GetRecoveryLogResponse{LockedBatchHeight: test.lockedHeight}
 		if report := &survey.Nodes[3]; test.isMemberDown {
 			report.Status, report.Err = nil, context.DeadlineExceeded
+		} else if test.hasNoLog {
+			report.Status.Partitions = nil
+		} else if test.isWiped {
+			report.Status.Partitions[0].Consensus.Intact = false
 		}
 		if test.isDiskLost {
 			description.LostDiskKeys = []string{survey.Nodes[3].Node.Key.String()}

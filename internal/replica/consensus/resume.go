@@ -160,6 +160,23 @@ func (m *Machine) GetContinuation() Continuation {
 	return ContinuationUnknown
 }
 
+// PublishRecordedCertificate adopts and broadcasts the certificate of the node's progress record, if its batch is the locked
+// successor of the highest known one. The members that hold the body then log it. A suspended partition cannot certify it again.
+func (m *Machine) PublishRecordedCertificate(now time.Time) {
+	record := &m.fence.progress.Record
+	if record.Certificate == nil || record.Certificate.Header.Parent != m.highest.hash || m.haltErr != nil {
+		return
+	}
+	if lock := m.locks.lock; (lock == nil || lock.hash != record.HeaderHash) && !m.fence.isBatchLocked(record.HeaderHash) {
+		return
+	}
+	m.now = now
+	if m.handleCertificate(m.key, record.Certificate) == nil && m.highest.hash == record.HeaderHash {
+		m.broadcastImmediately(&commitMessage{*record.Certificate})
+		m.applyRules()
+	}
+}
+
 // IsPartitionRunning reports whether the partition has stayed up while this node restarted, or has certified batches since.
 func (m *Machine) IsPartitionRunning() bool {
 	return m.fence.state == FencePassed || m.fence.guard.hasRunningMembers

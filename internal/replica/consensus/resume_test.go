@@ -204,3 +204,23 @@ func TestReturningDiskMakesTheResumeStatementUnnecessary(t *testing.T) {
 	members[0].restartWithDisk(backup)
 	require.NoError(t, c.runUntilVoting(5*time.Second))
 }
+
+func TestRecordedCertificateOfALockedBatchIsLoggedWithoutVotes(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	followers, leader, height := c.listFollowers(), c.findLeader(), c.certifiedHeight+1
+	c.filter = func(_, _ *node, sent message) bool { return sent.getKind() != kindCommit || c.certifiedHeight < height }
+	require.True(t, c.runUntil(time.Second, func() bool { return leader.progress.Record.Height == height }))
+	c.killAllNodes()
+	c.filter = func(_, _ *node, sent message) bool { return sent.getKind() != kindVote } // As in a suspended partition.
+	for _, n := range followers {
+		n.restartWithDisk(n.disk)
+	}
+	leader.restartWithDisk(disk{})
+	isLogged := func() bool { return followers[0].disk.getHeight() == height }
+	require.False(t, c.runUntil(3*time.Second, isLogged))
+
+	leader.machine.PublishRecordedCertificate(c.now)
+	leader.processOutput()
+	require.True(t, c.runUntil(3*time.Second, isLogged))
+}
