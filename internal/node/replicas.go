@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
@@ -97,6 +98,10 @@ func (n *node) configureReplica(set *replicaSet, config *replica.Config) (err er
 	config.ListArchives = func() []protocol.PublicKey { return listArchives(n.addresses.listNodes(), partition) }
 	config.CountRequiredArchives, config.PruneWithoutArchive = n.config.History.CountRequiredArchives, n.config.History.PruneWithoutArchive
 	config.ListValidators = func() []protocol.PublicKey { return listValidators(n.addresses.listNodes(), partition) }
+	ownKey := n.signer.PublicKey()
+	config.IsKeyUnlisted = func() bool {
+		return !slices.ContainsFunc(n.addresses.listNodes(), func(entry netdir.Node) bool { return entry.Key == ownKey })
+	}
 	config.GetRoundTrip = func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) }
 	config.GetSpareCores = n.cpuMeter.getSpareCores
 	config.CheckResources = func() error { return n.warnings.getWarning(warningResources) }

@@ -129,6 +129,8 @@ type Config struct {
 	IsRejoining func() bool
 	// ListHostedTips, if set, returns the latest applied header of each partition of the node, in a new slice.
 	ListHostedTips func() []*protocol.Header
+	// IsKeyUnlisted, if set, reports that the nodes file has no entry with the node's key, for any partition.
+	IsKeyUnlisted func() bool
 	// GetRoundTrip, if set, returns the network's round trip time to a peer, or 0 if it is unknown.
 	GetRoundTrip func(protocol.PublicKey) time.Duration
 	// GetSpareCores, if set, returns the positive number of cores that the node, with its

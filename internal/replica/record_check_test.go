@@ -26,6 +26,8 @@ type siblingMock struct {
 	*testNode
 	record *consensus.ProgressRecord
 	isDown bool
+	// isUnlisted is the result of Config.IsKeyUnlisted.
+	isUnlisted bool
 }
 
 func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
@@ -48,6 +50,7 @@ func launchWithSiblings(t *testing.T) (*testCluster, map[protocol.PublicKey]*sib
 			siblings[key] = &siblingMock{testNode: config.Sender.(*testNode)}
 		}
 		config.Sender, config.HostedPartitionCount = siblings[key], 1
+		config.IsKeyUnlisted = func() bool { return siblings[key].isUnlisted }
 	}, func(c *testCluster) { c.committee.Genesis.PartitionCount = 2 }), siblings
 }
 
@@ -187,4 +190,16 @@ func TestMemberStopsIfItLearnsLateThatItsRecordWasReplaced(t *testing.T) {
 	sender.isDropping = false
 	c.waitUntil("report", func() bool { return n.Status().Err != nil })
 	require.ErrorContains(t, n.Status().Err, "which the other nodes have replaced")
+}
+
+func TestUnlistedValidatorDoesNotWaitForItsSiblings(t *testing.T) {
+	c, siblings := launchWithSiblings(t)
+	n := c.nodes[0]
+	for _, member := range c.nodes {
+		siblings[member.self].isDown, siblings[member.self].isUnlisted = true, member == n
+		member.restartProcess()
+	}
+	c.RunFor(5 * time.Second)
+	require.Equal(t, consensus.FenceWaiting, n.Status().Consensus.Fence)
+	require.Equal(t, consensus.FenceQuerying, c.nodes[1].Status().Consensus.Fence, "a listed validator waits")
 }

@@ -154,6 +154,10 @@ func (r *Replica) findAwaitedSibling() (partition int, isAwaited bool) {
 	if !r.hasSiblingNodes() || r.config.Loop.Now().Sub(r.siblings.startTime) >= r.options.Consensus.LongFenceGrace {
 		return 0, false
 	}
+	// The nodes of an unlisted validator neither know nor announce an address, so no report can arrive.
+	if r.config.IsKeyUnlisted != nil && r.config.IsKeyUnlisted() {
+		return 0, false
+	}
 	for partition := range r.siblings.reports {
 		if partition != int(r.config.Partition) && r.siblings.reports[partition].receiveTime.IsZero() {
 			return partition, true
