@@ -12,7 +12,9 @@ Submitting the old statement again also resumed the partition, without a check o
 
 **Test.** `TestStatementDoesNotCoverASecondLossAfterTheSameBatch`.
 
-**Limit.** If every member's progress record is lost too, the partition cannot tell the two losses apart while the statement is valid.
+**Limit.** If every member's progress record is lost too, the partition cannot tell the two losses apart while the statement is valid
+(`TestKnownBugStatementCoversASecondLossWithoutProgressRecords`). Checking the cut again at each resubmission was considered, and not built. A node that has learned the statement
+from its sibling restarts its services 1 s later, so a survey there could fail an ordinary `resume submit`. The other partitions would also still not be suspended.
 
 **Cost** (estimated). If a statement expires before every partition has resumed, those that have are suspended until a new one.
 

@@ -224,3 +224,29 @@ func TestRecordedCertificateOfALockedBatchIsLoggedWithoutVotes(t *testing.T) {
 	leader.processOutput()
 	require.True(t, c.runUntil(3*time.Second, isLogged))
 }
+
+// This test passes while its bug shows. See journal/bug-old-statement-covers-a-second-loss.md.
+func TestKnownBugStatementCoversASecondLossWithoutProgressRecords(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	c.waitUntilStored(t, archive)
+	wipeNodes(members)
+	statement, backup := c.signResumeStatement(c.requireWaitForResumeStatement(t, members)), archive.disk.createBackup()
+	require.NoError(t, members[0].machine.AddResumeStatement(c.now, statement))
+	require.NoError(t, c.runUntilVoting(5*time.Second))
+	require.True(t, c.runBatches(5, time.Second))
+
+	c.killAllNodes()
+	for _, n := range c.nodes {
+		n.progress = Progress{}
+	}
+	archive.restartWithDisk(backup)
+	wipeNodes(members)
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	machine := members[0].machine
+	require.ErrorIs(t, machine.Err(), ErrResumeStatementRequired)
+	machine.config.Verifier.AcceptResumeStatement(statement) // The validator's other nodes have kept it.
+
+	require.Equal(t, ContinuationAllowed, machine.GetContinuation(), "the bug is fixed: require ContinuationRefused")
+	require.NoError(t, machine.AddResumeStatement(c.now, statement), "the bug is fixed: require that the statement is refused")
+}
