@@ -3,7 +3,9 @@ package client
 // The tests of this file are expected to fail: each passes while its bug shows, and names its journal entry.
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,4 +36,27 @@ func TestKnownBugOnlyReachableArchiveCanFalsifyAStatement(t *testing.T) {
 
 	require.EqualValues(t, falseAmount, amount, "the bug is fixed: require that the false row is refused (%v)", err)
 	require.NoError(t, err)
+}
+
+// See journal/bug-undone-trust-root-fails-silently.md.
+func TestKnownBugClientKeepsACommitteeChangeThatAResumeHasUndone(t *testing.T) {
+	node := &emptyLedgerNode{}
+	config, governance := newScriptedConfig(t, node), protocoltest.NewSigner("governance")
+	addScriptedMember(t, &config, node)
+	config.TrustNodes, config.DisableDiscovery = false, false
+	config.Genesis.Committee.GovernanceKeys, config.Genesis.Committee.GovernanceThreshold = []PublicKey{governance.PublicKey()}, 1
+	node.listNodes(config, config.Nodes...)
+	committee, c := newScriptedCommittee(config.Genesis), newTestClient(t, config)
+	committee.Governance = []protocol.Signer{governance}
+	_, err := c.GetChain(t.Context(), 1, ReadOptions{})
+	require.ErrorIs(t, err, ErrUnknownChain)
+	_, change := committee.ProposeSuccessor()
+	require.NoError(t, c.verifier.AddEpochChange(committee.CertifyChange(change, protocol.ResultApplied))) // The nodes have deleted it since.
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = c.GetChain(ctx, 1, ReadOptions{})
+
+	require.NotErrorIs(t, err, ErrUnknownChain, "the bug is fixed: require the answer of the resumed committee")
+	require.NotContains(t, err.Error(), "resume", "the bug is fixed: require that the error names the cause")
 }

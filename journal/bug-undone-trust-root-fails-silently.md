@@ -10,7 +10,8 @@
 
 **Test.** `TestTrustRootThatNoPeerProvesIsReported`.
 
-**Not fixed.** A running client that has learned the undone change keeps that committee until it restarts, and reports nothing. It would need the resume statements,
+**Not fixed.** A running client that has learned the undone change keeps that committee until it restarts, and its errors do not name the cause
+(`TestKnownBugClientKeepsACommitteeChangeThatAResumeHasUndone`, with scripted nodes). It would need the resume statements,
 which only `GetRecoveryLog` serves. A node is not told either if another change has meanwhile started an epoch with the same number.
 
 **Cost.** None on a working node.
