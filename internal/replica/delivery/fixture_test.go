@@ -181,7 +181,10 @@ func (p *partition) ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, e
 	if p.stoppedChains[id] {
 		return nil, errUnavailable
 	}
-	return p.chains[id], nil
+	if version := p.chains[id]; version != nil {
+		return version, nil
+	}
+	return chain.NewPlaceholder(id, nil), nil
 }
 
 func (p *partition) IsRunning(id protocol.ChainID) bool { return !p.stoppedChains[id] }
