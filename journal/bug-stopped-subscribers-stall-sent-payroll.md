@@ -9,3 +9,5 @@
   a forwarded credit must store its events, so one payroll could store 640,000 on every validator, and 220,000 made them refuse all payers. Ending both needs a change to execution.
 - **Cost** (estimated). From 10,000 outbox entries, delivery and the API each scan those outside the subscribers' channels up to once per second.
   Each time that an owner replaces its stopped subscribers, the outbox can grow by another limit.
+
+**Test of the remainder.** `ledger/stopped_subscribers_slow_sent_payroll.py` in `test/knownbugs`, expected to fail.
