@@ -16,4 +16,6 @@ minute was checked only by the tester's script.
 
 **Cost** (counted). One more ping to each peer per check, while a starting node is ahead of f+1 members.
 
-**Not covered.** A member on f5c4ce1 always counts as agreed, so f+1 of them that start with stale clocks are still adopted.
+**Failed attempt.** A node first marked its answer if its clock was not agreed, so a member on f5c4ce1 always counted. An independent model tester showed that two
+such members with stale clocks kept a mixed network 40 s in the past. The mark now means "agreed" (`TestClockOfAnEarlierReleaseIsNotOfferedForAdoption`).
+Members on f5c4ce1 follow a step of f+1 others by themselves, so they need not be adopted.

@@ -92,6 +92,11 @@ var mutations = []mutation{
 		"test/answers", "TestForwardedRetryNeverSaysNotApplied", `Not equal`,
 	},
 	{
+		"a forwarded answer raises no floor",
+		Substitution{"internal/node/api", `\) acknowledgeResponse\(.*\{`, `${0} return nil`},
+		"internal/node/api", "TestForwardedAnswerWithoutAPositionRaisesTheFloor", `Error Trace`,
+	},
+	{
 		"a forwarder does not publish its floor",
 		Substitution{"internal/node/api", `\) publishFloor\(.*\{`, `${0} return nil`},
 		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `went backward`,

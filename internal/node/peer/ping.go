@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -18,9 +17,9 @@ const (
 	pongBytes = pingBytes + 8
 	// startClockPrefix, as the upper half of an ID, asks for Config.GetStartClock. Earlier releases have only one clock.
 	startClockPrefix = 0x5354434b
-	// agreedClockPrefix asks for Config.Now only if Config.IsClockAgreed. Otherwise the answer is unagreedClockOffset later.
-	agreedClockPrefix   = 0x4147434b
-	unagreedClockOffset = 100 * 365 * 24 * time.Hour
+	// agreedClockPrefix asks for Config.Now, plus agreedClockOffset if Config.IsClockAgreed. Earlier releases never add that.
+	agreedClockPrefix = 0x4147434b
+	agreedClockOffset = 100 * 365 * 24 * time.Hour
 )
 
 // exchangePing returns the time of the peer's clock.
@@ -70,10 +69,14 @@ func (t *Transport) MeasureStartClockOffsets(ctx context.Context, isSelected fun
 	return t.measureOffsets(ctx, isSelected, startClockPrefix)
 }
 
-// MeasureAgreedClockOffsets is MeasureClockOffsets without the peers for which Config.IsClockAgreed is false. Earlier releases always count.
+// MeasureAgreedClockOffsets is MeasureClockOffsets for the peers whose Config.IsClockAgreed is true. Earlier releases never count.
 func (t *Transport) MeasureAgreedClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
-	offsets := t.measureOffsets(ctx, isSelected, agreedClockPrefix)
-	maps.DeleteFunc(offsets, func(_ Process, offset time.Duration) bool { return offset > unagreedClockOffset/4 })
+	offsets := map[Process]time.Duration{}
+	for process, offset := range t.measureOffsets(ctx, isSelected, agreedClockPrefix) {
+		if offset > agreedClockOffset/2 {
+			offsets[process] = offset - agreedClockOffset
+		}
+	}
 	return offsets
 }
 
@@ -82,8 +85,8 @@ func (t *Transport) readClock(ping []byte) time.Time {
 	if t.getStartClock != nil && binary.BigEndian.Uint32(ping) == startClockPrefix {
 		return t.getStartClock()
 	}
-	if t.isClockAgreed != nil && binary.BigEndian.Uint32(ping) == agreedClockPrefix && !t.isClockAgreed() {
-		return t.now().Add(unagreedClockOffset)
+	if t.isClockAgreed != nil && binary.BigEndian.Uint32(ping) == agreedClockPrefix && t.isClockAgreed() {
+		return t.now().Add(agreedClockOffset)
 	}
 	return t.now()
 }

@@ -214,6 +214,15 @@ func TestClockWithoutAQuorumIsNotOfferedForAdoption(t *testing.T) {
 	}
 }
 
+// Without IsClockAgreed, a node answers every ping with its time, as earlier releases do.
+func TestClockOfAnEarlierReleaseIsNotOfferedForAdoption(t *testing.T) {
+	observer, earlier := startPair(t)
+	sendUntilReceived(t, earlier, observer)
+	isSelected := func(Process) bool { return true }
+	require.Len(t, observer.MeasureClockOffsets(t.Context(), isSelected), 1)
+	require.Empty(t, observer.MeasureAgreedClockOffsets(t.Context(), isSelected))
+}
+
 func TestNodeWithOneAddressLearnsTheOthers(t *testing.T) {
 	known, unknown := startPair(t)
 	joiner := startNode(t, "test", 'c', 0)

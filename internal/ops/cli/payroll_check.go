@@ -49,7 +49,7 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 }
 
 // checkRelayBacklogs applies the default limits on the undelivered messages of each relay.
-// A token that cannot read a relay gets zeros for it, and passes.
+// A payer's token need not read the relays, whose limits then stay unchecked.
 func (c *connection) checkRelayBacklogs(ctx context.Context, rows *payroll) error {
 	partitions := map[client.PartitionID][]*cairnv1.ChannelQuery{}
 	for _, leg := range rows.legs {
@@ -61,7 +61,10 @@ func (c *connection) checkRelayBacklogs(ctx context.Context, rows *payroll) erro
 	for partition, partitionQueries := range partitions {
 		for queries := range slices.Chunk(partitionQueries, cairnv1.MaxReadItems) {
 			response, err := c.GetChannels(ctx, partition, queries, client.ReadOptions{})
-			if err != nil {
+			if errors.Is(err, client.ErrPermissionDenied) {
+				printProgress(c.command, "warning: the backlogs of the relays in partition %d were not checked: %v", partition, err)
+				break
+			} else if err != nil {
 				return err
 			}
 			for index, state := range response.States[:min(len(queries), len(response.States))] {
