@@ -116,7 +116,9 @@ func (l creditLookup) indexBatch(height protocol.BatchHeight) bool {
 // answers the other queries for its credits, so a backlog costs one search per batch.
 func (l creditLookup) searchHistory(waiters []*creditWaiter) {
 	shouldDownload := len(waiters) > maxSingleSearches
-	searchPayments(l.server.network, waiters, l.fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+	ctx := recordArrivalTime(l.server.ctx) // Every waiter has arrived by now.
+	fetchPayment := func(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) { return l.fetchPayment(ctx, query) }
+	searchPayments(l.server.network, waiters, fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
 		l.partition.credits.resolveWaiter(waiter, result)
 		height := protocol.BatchHeight(result.BatchHeight)
 		if height > 0 && height <= l.partition.replica.Status().AppliedHeight && !l.indexBatch(height) && shouldDownload {
@@ -229,9 +231,9 @@ func (p prunedPayment) coversWaiter(other *creditWaiter) bool {
 
 // fetchPayment returns the payment with only the leg of query, or nil if it has no such leg.
 // It fails with ERROR_REASON_PRUNED only if the payer's own block is pruned.
-func (l creditLookup) fetchPayment(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
+func (l creditLookup) fetchPayment(ctx context.Context, query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
 	s := l.server
-	ctx, cancel := context.WithTimeout(s.ctx, historySearchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, historySearchTimeout)
 	defer cancel()
 	minimums := make([]uint64, s.network.PartitionCount)
 	minimums[s.network.PartitionOf(protocol.ChainID(query.Payer))] = query.SentBatchHeight
