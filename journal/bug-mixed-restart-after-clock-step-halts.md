@@ -1,11 +1,17 @@
-# Restarts on f5c4ce1 after a clock step halt a mixed network (open)
+# Restarts on f5c4ce1 after a clock step halted a mixed network
 
-**Found by** an independent model tester of the fixes to clock steps. It is a regression of the rule that restarted members cannot confirm a forward step.
+**Found by** an independent model tester of the fixes to clock steps. It was a regression of the rule that restarted members cannot confirm a forward step.
 
 **Symptom.** Two of four members ran f5c4ce1, every clock stepped 15 s forward, and those two restarted. Nothing was certified until a third member restarted.
 
 **Cause.** That release starts with the wall clock and adopts no other, and upgraded members follow a forward step only for f+1 witnesses or a quorum.
 
-**Not fixed.** No fix has been built. Letting f+1 members of that release confirm a step would let them certify a wrong one again, which cannot be undone.
+**Fix.** A ping shows whether a peer runs an earlier release. A node follows a step of its own wall clock that f+1 such members have taken, if it is at most half
+the operation lifetime. If that step is wrong, clients' operations stay valid. After a larger step that is correct, nodes refuse clients' IDs as too new
+with or without the restarts, until a quorum has restarted.
 
-**Test.** `clocks/mixed_restart_after_clock_step_halts.py` in `test/knownbugs`, expected to fail.
+**Rejected by reasoning.** Following those members for any step would let them certify an hour's error again, which cannot be undone.
+
+**Tests.** `TestRestartsOnTheEarlierReleaseAfterAClockStepHaltNoPayments` fails without the fix. `TestSmallClockStepOfMembersOfAnEarlierReleaseIsFollowed` covers the bounds.
+
+**Cost.** Four more pings a second to each member while a step is ignored (counted, not timed). During an upgrade, certified time can get ahead by that half lifetime.

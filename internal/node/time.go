@@ -67,8 +67,19 @@ func findLeadOverMembers(committee *protocol.EpochRecord, offsets map[peer.Proce
 
 // hasQuorumStartedWithStep reports whether a quorum of members has started with clocks that confirm step. own is this node's key, if it has.
 func hasQuorumStartedWithStep(committee *protocol.EpochRecord, startOffsets map[peer.Process]time.Duration, step time.Duration, own *protocol.PublicKey) bool {
+	return step > 0 && countConfirmingMembers(committee, startOffsets, step, own) >= committee.Quorum()
+}
+
+// isStepForcedByEarlierRelease reports whether f+1 members of an earlier release have taken step, which leaves the old time without a quorum.
+// If a step of at most half of operationTTL is wrong, clients' operations stay valid. A correct step that is larger stops them anyway.
+func isStepForcedByEarlierRelease(committee *protocol.EpochRecord, offsets map[peer.Process]time.Duration, step, operationTTL time.Duration) bool {
+	return step <= operationTTL/2 && countConfirmingMembers(committee, offsets, step, nil) > committee.FaultLimit()
+}
+
+// countConfirmingMembers counts the members whose offsets confirm step, and own if it is not nil.
+func countConfirmingMembers(committee *protocol.EpochRecord, offsets map[peer.Process]time.Duration, step time.Duration, own *protocol.PublicKey) int {
 	confirming := map[protocol.PublicKey]bool{}
-	for process, offset := range startOffsets {
+	for process, offset := range offsets {
 		confirming[process.Key] = confirming[process.Key] || clock.ConfirmsStep(offset, step)
 	}
 	count := 0
@@ -77,7 +88,7 @@ func hasQuorumStartedWithStep(committee *protocol.EpochRecord, startOffsets map[
 			count++
 		}
 	}
-	return step > 0 && count >= committee.Quorum()
+	return count
 }
 
 // deferStartStep reports whether it has set the clock back to that of f+1 members. Otherwise a rolling restart after a step of every
@@ -144,7 +155,9 @@ func (n *node) watchClock(ctx context.Context) error {
 				own = new(n.signer.PublicKey())
 			}
 			return witnesses.isStepConfirmed(committee, n.measureClockOffsets(ctx, (*peer.Transport).MeasureClockOffsets, selectAll), step) ||
-				step > 0 && hasQuorumStartedWithStep(committee, n.measureClockOffsets(ctx, (*peer.Transport).MeasureStartClockOffsets, selectAll), step, own)
+				step > 0 && hasQuorumStartedWithStep(committee, n.measureClockOffsets(ctx, (*peer.Transport).MeasureStartClockOffsets, selectAll), step, own) ||
+				isStepForcedByEarlierRelease(committee,
+					n.measureClockOffsets(ctx, (*peer.Transport).MeasureEarlierReleaseClockOffsets, selectAll), step, n.genesis.OperationTTL)
 		}
 		if step := n.clock.FollowWallClock(n.faults.Settings().WallClockOffset, isConfirmed); step != 0 {
 			stepErr = fmt.Errorf("ignoring a step of the system clock by %s that the other validators do not confirm: "+

@@ -60,3 +60,24 @@ func TestFaultyMembersCannotChooseTheClockOfAStartingNode(t *testing.T) {
 		require.Equal(t, test.expectedLead, findLeadOverMembers(committee, offsets, 5*time.Second), name)
 	}
 }
+
+func TestSmallClockStepOfMembersOfAnEarlierReleaseIsFollowed(t *testing.T) {
+	const operationTTL = 2 * time.Minute
+	committee := &protocoltest.NewCommittee(4, 1).Record
+	for name, test := range map[string]struct {
+		memberCount int
+		step        time.Duration
+		isFollowed  bool
+	}{
+		"f+1 members": {2, time.Minute, true},
+		"f members":   {1, time.Minute, false},
+		"a step that would expire operations if it is wrong": {2, time.Hour, false},
+	} {
+		offsets := map[peer.Process]time.Duration{}
+		for _, member := range committee.Members[1 : 1+test.memberCount] {
+			offsets[peer.Process{Key: member.Key, Incarnation: 1}] = test.step
+			offsets[peer.Process{Key: member.Key, Incarnation: 2}] = test.step
+		}
+		require.Equal(t, test.isFollowed, isStepForcedByEarlierRelease(committee, offsets, test.step, operationTTL), name)
+	}
+}

@@ -3,7 +3,6 @@ package knownbugs
 // knownBugs lists the slowest scripts first.
 var knownBugs = []knownBug{
 	{script: "api/concurrent_forwarded_reads_starve_each_other.py", dependsOnTiming: true},
-	{script: "clocks/mixed_restart_after_clock_step_halts.py"},
 	{script: "known/k13_private_key_accepted_as_owner.py"},
 	{script: "ledger/stopped_subscribers_slow_sent_payroll.py"},
 	{script: "operations/isolated_founder_image_forks.py"},

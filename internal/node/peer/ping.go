@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -17,7 +18,7 @@ const (
 	pongBytes = pingBytes + 8
 	// startClockPrefix, as the upper half of an ID, asks for Config.GetStartClock. Earlier releases have only one clock.
 	startClockPrefix = 0x5354434b
-	// agreedClockPrefix asks for Config.Now, plus agreedClockOffset if Config.IsClockAgreed. Earlier releases never add that.
+	// agreedClockPrefix asks for Config.Now, plus agreedClockOffset if Config.IsClockAgreed, or else minus it. Earlier releases do neither.
 	agreedClockPrefix = 0x4147434b
 	agreedClockOffset = 100 * 365 * 24 * time.Hour
 )
@@ -80,13 +81,23 @@ func (t *Transport) MeasureAgreedClockOffsets(ctx context.Context, isSelected fu
 	return offsets
 }
 
+// MeasureEarlierReleaseClockOffsets is MeasureClockOffsets for the peers of earlier releases, which adopt no other clock at their start.
+func (t *Transport) MeasureEarlierReleaseClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
+	offsets := t.measureOffsets(ctx, isSelected, agreedClockPrefix)
+	maps.DeleteFunc(offsets, func(_ Process, offset time.Duration) bool { return offset.Abs() > agreedClockOffset/2 })
+	return offsets
+}
+
 // readClock returns the time that answers ping.
 func (t *Transport) readClock(ping []byte) time.Time {
 	if t.getStartClock != nil && binary.BigEndian.Uint32(ping) == startClockPrefix {
 		return t.getStartClock()
 	}
-	if t.isClockAgreed != nil && binary.BigEndian.Uint32(ping) == agreedClockPrefix && t.isClockAgreed() {
-		return t.now().Add(agreedClockOffset)
+	if t.isClockAgreed != nil && binary.BigEndian.Uint32(ping) == agreedClockPrefix {
+		if t.isClockAgreed() {
+			return t.now().Add(agreedClockOffset)
+		}
+		return t.now().Add(-agreedClockOffset)
 	}
 	return t.now()
 }

@@ -211,6 +211,7 @@ func TestClockWithoutAQuorumIsNotOfferedForAdoption(t *testing.T) {
 		offset, isMeasured := observer.MeasureAgreedClockOffsets(t.Context(), func(Process) bool { return true })[Process{behind.entry.Key, behind.self.incarnation}]
 		require.Equal(t, isAgreed, isMeasured)
 		require.Equal(t, isAgreed, offset < 0)
+		require.Empty(t, observer.MeasureEarlierReleaseClockOffsets(t.Context(), func(Process) bool { return true }))
 	}
 }
 
@@ -221,6 +222,7 @@ func TestClockOfAnEarlierReleaseIsNotOfferedForAdoption(t *testing.T) {
 	isSelected := func(Process) bool { return true }
 	require.Len(t, observer.MeasureClockOffsets(t.Context(), isSelected), 1)
 	require.Empty(t, observer.MeasureAgreedClockOffsets(t.Context(), isSelected))
+	require.Len(t, observer.MeasureEarlierReleaseClockOffsets(t.Context(), isSelected), 1)
 }
 
 func TestNodeWithOneAddressLearnsTheOthers(t *testing.T) {
