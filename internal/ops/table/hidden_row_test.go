@@ -69,10 +69,11 @@ func TestCurrencyNamesInTitlesAreToldFromOtherNames(t *testing.T) {
 		"Amounts in naira", "Kwanza payroll", "Payroll (rand)", "Salaries in Brazilian real", "Paid in won", "Sterling payroll", "Sterling March Payroll",
 		"Sterling Logistics payroll in sterling", "Payroll in Sterling Acme Ltd",
 		"Dollar Payroll Acme GmbH", "Sterling Payroll Group A", "Sterling Salaries Engineering", "Sterling March Acme Ltd",
+		"Sterling Engineering Salaries", "Sterling Logistics payroll", "DOLLAR GENERAL PAYROLL", "Sterling Group A",
 	} {
 		require.ErrorContains(t, checkTitleCurrency(title, "EUR"), "the currency is", title)
 	}
-	for _, title := range []string{"Sterling Logistics payroll", "DOLLAR GENERAL PAYROLL", "Franc & Sons", "Prepared by Jane Sterling", "Real Madrid", "Paid in real time", "Mark", "Dong Li"} {
+	for _, title := range []string{"Sterling Logistics Ltd payroll", "DOLLAR GENERAL CORPORATION", "Sterling GmbH", "Franc & Sons", "Prepared by Jane Sterling", "Real Madrid", "Paid in real time", "Mark", "Dong Li"} {
 		require.NoError(t, checkTitleCurrency(title, "EUR"), title)
 	}
 	for title, isAccepted := range map[string]bool{"In US$": true, "In $": true, "In U.S. dollars": true, "In A$": false, "In R$": false, "In Jamaican dollars": false} {
