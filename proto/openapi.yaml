@@ -1714,6 +1714,13 @@ components:
             $ref: '#/components/schemas/cairn.v1.ChannelState'
           title: states
           description: In the order of the queries.
+        maxChannelBacklog:
+          type:
+            - integer
+            - string
+          title: max_channel_backlog
+          format: int64
+          description: The answering node's replica.max_channel_backlog. Earlier releases leave it 0.
       title: GetChannelsResponse
       additionalProperties: false
     cairn.v1.GetNetworkRequest:

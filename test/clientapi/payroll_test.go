@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -86,4 +87,16 @@ func TestDryRunAppliesQuotasAndTheAdmissionWindow(t *testing.T) {
 	n.requireStatus(client.StatusSent, client.NewTransfer(5, slices.Repeat([]client.Leg{{Recipient: 2, Amount: 1}}, protocol.MaxLegs)...))
 	assertRefusal("--from 5", "10000 undelivered messages")
 	n.requireFailure("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n2,1\n"), "backpressure")
+}
+
+func TestDryRunAppliesTheConfiguredBacklogLimit(t *testing.T) {
+	n := startNetwork(t, func(spec *testnet.Spec) {
+		useOnePartition(spec)
+		spec.Config.Tuning.Set("replica.max_channel_backlog", "50")
+	})
+	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
+	n.requireStatus(client.StatusSent, client.NewTransfer(5, slices.Repeat([]client.Leg{{Recipient: 2, Amount: 1}}, 50)...))
+
+	n.requireFailure("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n2,1\n"), "nodes admit no more at 50")
+	n.requireReport("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n3,1\n"), 0, `{"payments": 1}`)
 }

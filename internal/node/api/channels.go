@@ -156,7 +156,9 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	// A chain that this node cannot read fails only its own queries, unless another node can answer.
 	var local *cairnv1.GetChannelsResponse
 	serve := func(p *partition, ctx context.Context, request *cairnv1.GetChannelsRequest) (_ *cairnv1.GetChannelsResponse, err error) {
-		local, err = p.getChannels(ctx, request)
+		if local, err = p.getChannels(ctx, request); err == nil {
+			local.MaxChannelBacklog = s.config.Limits.RelayBacklog
+		}
 		for _, state := range local.GetStates() {
 			if isNodeFailure(state.Error) {
 				return nil, state.Error

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,12 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 	return c.checkRelayBacklogs(ctx, rows)
 }
 
-// checkRelayBacklogs applies the default limits on the undelivered messages of each relay.
+// getBacklogLimit returns the limit of the node that has sent response, or the default if its release reports none.
+func getBacklogLimit(response *cairnv1.GetChannelsResponse) uint64 {
+	return cmp.Or(response.MaxChannelBacklog, replica.DefaultOptions().MaxChannelBacklog)
+}
+
+// checkRelayBacklogs applies the limits on the undelivered messages of each relay.
 // A payer's token need not read the relays, whose limits then stay unchecked.
 func (c *connection) checkRelayBacklogs(ctx context.Context, rows *payroll) error {
 	partitions := map[client.PartitionID][]*cairnv1.ChannelQuery{}
@@ -68,7 +74,7 @@ func (c *connection) checkRelayBacklogs(ctx context.Context, rows *payroll) erro
 				return err
 			}
 			for index, state := range response.States[:min(len(queries), len(response.States))] {
-				if err := checkRelayState(queries[index], state, len(rows.legs)); err != nil {
+				if err := checkRelayState(queries[index], state, len(rows.legs), getBacklogLimit(response)); err != nil {
 					return err
 				}
 			}
@@ -77,9 +83,8 @@ func (c *connection) checkRelayBacklogs(ctx context.Context, rows *payroll) erro
 	return nil
 }
 
-func checkRelayState(query *cairnv1.ChannelQuery, state *cairnv1.ChannelState, legCount int) error {
-	const format = "backpressure: relay %d has %d undelivered %s, and by default nodes admit no such transfer at %d"
-	limit := replica.DefaultOptions().MaxChannelBacklog
+func checkRelayState(query *cairnv1.ChannelQuery, state *cairnv1.ChannelState, legCount int, limit uint64) error {
+	const format = "backpressure: relay %d has %d undelivered %s, and nodes admit no such transfer at %d"
 	outboxLimit := chain.ComputeOutboxLimit(limit)
 	if legCount > chain.RelayShare {
 		outboxLimit = chain.ComputeRelayCongestionLimit(limit)
@@ -97,9 +102,9 @@ func checkRelayState(query *cairnv1.ChannelQuery, state *cairnv1.ChannelState, l
 	return nil
 }
 
-// checkBacklogs applies the default limit on the undelivered messages of a channel. The nodes do not report their own.
+// checkBacklogs applies the limit on the undelivered messages of a channel.
 func (c *connection) checkBacklogs(ctx context.Context, sender *cairnv1.Chain, rows *payroll) error {
-	limit := replica.DefaultOptions().MaxChannelBacklog
+	limit := uint64(1) // The first response has the limit.
 	for start := 0; start < len(rows.legs) && sender.OutboxMessages >= limit; start += cairnv1.MaxReadItems {
 		var queries []*cairnv1.ChannelQuery
 		for _, leg := range rows.legs[start:min(start+cairnv1.MaxReadItems, len(rows.legs))] {
@@ -109,12 +114,13 @@ func (c *connection) checkBacklogs(ctx context.Context, sender *cairnv1.Chain, r
 		if err != nil {
 			return err
 		}
+		limit = getBacklogLimit(response)
 		for index, channel := range response.States[:min(len(queries), len(response.States))] {
 			if channel.Error != nil {
 				return fmt.Errorf("read chain %d: %w", sender.Id, channel.Error)
 			}
 			if channel.Backlog >= limit {
-				return fmt.Errorf("line %d: backpressure: chain %d has %d undelivered messages for chain %d, and by default nodes admit no more at %d",
+				return fmt.Errorf("line %d: backpressure: chain %d has %d undelivered messages for chain %d, and nodes admit no more at %d",
 					rows.lines[start+index], sender.Id, channel.Backlog, *queries[index].Recipient, limit)
 			}
 		}

@@ -1232,9 +1232,11 @@ type GetChannelsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// In the order of the queries.
-	States        []*ChannelState `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	States []*ChannelState `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
+	// The answering node's replica.max_channel_backlog. Earlier releases leave it 0.
+	MaxChannelBacklog uint64 `protobuf:"varint,3,opt,name=max_channel_backlog,json=maxChannelBacklog,proto3" json:"max_channel_backlog,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetChannelsResponse) Reset() {
@@ -1279,6 +1281,13 @@ func (x *GetChannelsResponse) GetStates() []*ChannelState {
 		return x.States
 	}
 	return nil
+}
+
+func (x *GetChannelsResponse) GetMaxChannelBacklog() uint64 {
+	if x != nil {
+		return x.MaxChannelBacklog
+	}
+	return 0
 }
 
 type CheckpointChainRequest struct {
@@ -1612,10 +1621,11 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x12GetChannelsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.cairn.v1.ChannelQueryR\aqueries\x12/\n" +
-	"\aoptions\x18\x03 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"u\n" +
+	"\aoptions\x18\x03 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"\xa5\x01\n" +
 	"\x13GetChannelsResponse\x12.\n" +
 	"\bposition\x18\x01 \x01(\v2\x12.cairn.v1.PositionR\bposition\x12.\n" +
-	"\x06states\x18\x02 \x03(\v2\x16.cairn.v1.ChannelStateR\x06states\"[\n" +
+	"\x06states\x18\x02 \x03(\v2\x16.cairn.v1.ChannelStateR\x06states\x12.\n" +
+	"\x13max_channel_backlog\x18\x03 \x01(\x04R\x11maxChannelBacklog\"[\n" +
 	"\x16CheckpointChainRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12+\n" +
 	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"\xf8\x01\n" +
