@@ -1822,6 +1822,10 @@ components:
           title: first_epoch
           format: int64
           description: The earliest trust root from which the receipt must verify. 0 is genesis.
+        attestProvenExpiry:
+          type: boolean
+          title: attest_proven_expiry
+          description: Changes only the attestation. A node that covers it passes on no expiry that an archive has not proven.
         routing:
           title: routing
           description: Applies to the search for each block.
@@ -2135,6 +2139,13 @@ components:
             $ref: '#/components/schemas/cairn.v1.EpochChange'
           title: changes
           description: At most 64, in epoch order. Repeat the call until it returns none.
+        resumeStatements:
+          type: array
+          items:
+            type: string
+            format: byte
+          title: resume_statements
+          description: The canonical encoding of each resume statement that the node has accepted. One can undo a change.
       title: ListEpochChangesResponse
       additionalProperties: false
     cairn.v1.ListOutboxRequest:

@@ -513,9 +513,11 @@ func (x *EpochChange) GetProof() []byte {
 type ListEpochChangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 64, in epoch order. Repeat the call until it returns none.
-	Changes       []*EpochChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Changes []*EpochChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The canonical encoding of each resume statement that the node has accepted. One can undo a change.
+	ResumeStatements [][]byte `protobuf:"bytes,2,rep,name=resume_statements,json=resumeStatements,proto3" json:"resume_statements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListEpochChangesResponse) Reset() {
@@ -551,6 +553,13 @@ func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
 func (x *ListEpochChangesResponse) GetChanges() []*EpochChange {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *ListEpochChangesResponse) GetResumeStatements() [][]byte {
+	if x != nil {
+		return x.ResumeStatements
 	}
 	return nil
 }
@@ -599,9 +608,10 @@ const file_cairn_v1_network_proto_rawDesc = "" +
 	"afterEpoch\"V\n" +
 	"\vEpochChange\x121\n" +
 	"\tcommittee\x18\x01 \x01(\v2\x13.cairn.v1.CommitteeR\tcommittee\x12\x14\n" +
-	"\x05proof\x18\x02 \x01(\fR\x05proof\"K\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"x\n" +
 	"\x18ListEpochChangesResponse\x12/\n" +
-	"\achanges\x18\x01 \x03(\v2\x15.cairn.v1.EpochChangeR\achangesB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\achanges\x18\x01 \x03(\v2\x15.cairn.v1.EpochChangeR\achanges\x12+\n" +
+	"\x11resume_statements\x18\x02 \x03(\fR\x10resumeStatementsB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_network_proto_rawDescOnce sync.Once

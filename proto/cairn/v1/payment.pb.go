@@ -477,6 +477,8 @@ type GetPaymentRequest struct {
 	DiscloseBlocks bool `protobuf:"varint,6,opt,name=disclose_blocks,json=discloseBlocks,proto3" json:"disclose_blocks,omitempty"`
 	// The earliest trust root from which the receipt must verify. 0 is genesis.
 	FirstEpoch uint64 `protobuf:"varint,7,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	// Changes only the attestation. A node that covers it passes on no expiry that an archive has not proven.
+	AttestProvenExpiry bool `protobuf:"varint,11,opt,name=attest_proven_expiry,json=attestProvenExpiry,proto3" json:"attest_proven_expiry,omitempty"`
 	// Applies to the search for each block.
 	Routing       Routing `protobuf:"varint,10,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -560,6 +562,13 @@ func (x *GetPaymentRequest) GetFirstEpoch() uint64 {
 		return x.FirstEpoch
 	}
 	return 0
+}
+
+func (x *GetPaymentRequest) GetAttestProvenExpiry() bool {
+	if x != nil {
+		return x.AttestProvenExpiry
+	}
+	return false
 }
 
 func (x *GetPaymentRequest) GetRouting() Routing {
@@ -1177,7 +1186,7 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\fR\x06blocks\x12#\n" +
 	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\x12\x18\n" +
-	"\aentries\x18\a \x03(\fR\aentries\"\xa6\x02\n" +
+	"\aentries\x18\a \x03(\fR\aentries\"\xd8\x02\n" +
 	"\x11GetPaymentRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
@@ -1186,7 +1195,8 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x03leg\x18\x05 \x01(\rH\x00R\x03leg\x88\x01\x01\x12'\n" +
 	"\x0fdisclose_blocks\x18\x06 \x01(\bR\x0ediscloseBlocks\x12\x1f\n" +
 	"\vfirst_epoch\x18\a \x01(\x04R\n" +
-	"firstEpoch\x12+\n" +
+	"firstEpoch\x120\n" +
+	"\x14attest_proven_expiry\x18\v \x01(\bR\x12attestProvenExpiry\x12+\n" +
 	"\arouting\x18\n" +
 	" \x01(\x0e2\x11.cairn.v1.RoutingR\aroutingB\x06\n" +
 	"\x04_leg\"n\n" +
