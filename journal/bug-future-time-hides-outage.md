@@ -6,4 +6,4 @@
 - **Fix.** The metric also uses the local time since the batch was applied. The warning of f+1 members is a critical problem, which fails both commands.
 - **Test.** `TestCertifiedTimeThatIsAheadOfMoreThanFMembersFailsTheCheck`. Only the tester's script checks the metric.
 - **Cost.** None. No other fix was tried.
-- **Not changed.** The ages of undelivered messages and uncovered changes stay 0 meanwhile, because only their certified times are known.
+- **Later.** [The ages of undelivered messages](bug-future-time-hides-message-ages.md) had the same mistake.

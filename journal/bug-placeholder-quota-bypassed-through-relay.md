@@ -6,8 +6,5 @@
 - **Fix.** Admission applies the same rule to the relay: from 10,000 undelivered messages it refuses a transfer with several legs, unless every relayed recipient
   is known to be open. The [leader's limit on a relay's outbox](bug-relay-outbox-unbounded.md) backs that up. The original case now creates 10,000, as without a relay.
 - **Test.** `TestRelayRefusesTransfersByWhatItHasToSend`.
-- **Remains.** Transfers that are submitted at the same moment all pass the lookup. Only the leader's limit then applies, which allows about 70,000 placeholders
-  and 16 more per retry while the outage lasts (estimated). All are charged to the payer's later hours.
-- **Test of the remainder, expected to fail.** `TestKnownBugTransfersAdmittedTogetherPassARelaysPlaceholderLimit` puts 30,000 such credits of one payer into a relay's outbox. It starts after admission.
-- **Not built.** A count of admitted legs would hold only per node. The relay's leader cannot see whether a chain of another partition is open, so a lower limit there would slow every payroll.
 - **Cost.** One lookup of the relay for each transfer with more than 16 legs.
+- **Later.** Transfers that are submitted at the same moment all pass that lookup: [a separate fix](bug-concurrent-transfers-pass-placeholder-limit.md).

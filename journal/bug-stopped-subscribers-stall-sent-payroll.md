@@ -5,9 +5,6 @@
 - **Cause.** The leader and admission counted the relay's whole outbox, which keeps a removed subscriber's events until that chain runs again. The dry run did not read the relay.
 - **Fix.** Events for chains that no longer subscribe count toward no limit: no payment adds to them. The dry run applies a relay's default limits.
 - **Tests.** `TestEventsForRemovedSubscribersDoNotCongestARelay`, `TestRelayAdmitsTransfersBesideEventsForRemovedSubscribers` and `TestDryRunAppliesTheLimitsOfARelay`.
-- **Remains.** Until the owner removes them or they run again, the rest of a sent payroll advances by 16 legs per retry. Not counting stopped subscribers was rejected, by reasoning:
-  a forwarded credit must store its events, so one payroll could store 640,000 on every validator, and 220,000 made them refuse all payers. Ending both needs a change to execution.
 - **Cost** (estimated). From 10,000 outbox entries, delivery and the API each scan those outside the subscribers' channels up to once per second.
   Each time that an owner replaces its stopped subscribers, the outbox can grow by another limit.
-
-**Test of the remainder.** `ledger/stopped_subscribers_slow_sent_payroll.py` in `test/knownbugs`, expected to fail.
+- **Later.** Subscribers that are stopped but not removed: [a separate fix](bug-stopped-subscribers-slow-sent-payroll.md).

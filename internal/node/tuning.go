@@ -24,12 +24,17 @@ const (
 	chainCachePercent = 30
 	pageCachePercent  = 25
 	keyCachePercent   = 2
+	// stalledEventPercent is for the events that wait for stopped subscribers, at stalledEventBytes each.
+	stalledEventPercent = 10
 	// These two only lower the store's defaults.
 	blockCachePercent  = 16
 	writeBufferPercent = 25
 	// minGoMemoryPercent applies if executableBytes would leave less.
 	minGoMemoryPercent = 65
 )
+
+// stalledEventBytes estimates the live heap of one waiting event: its outbox entry with a long reference, and its index entries.
+const stalledEventBytes = 512
 
 // executableBytes is the resident part of the binary, with some margin.
 const executableBytes = 44 << 20
@@ -126,6 +131,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(blockCachePercent*(percentBytes-executableBytes/100)))
 	tuning.Storage.WriteBufferBytes = min(tuning.Storage.WriteBufferBytes, int(writeBufferPercent*percentBytes)/partitionCount)
 	tuning.Replica.StateSync.ChunkBytes = min(tuning.Replica.StateSync.ChunkBytes, int(configuration.MemoryLimit/chunkMemoryDivisor))
+	tuning.Replica.Delivery.MaxStalledEvents = uint64(stalledEventPercent*percentBytes) / stalledEventBytes / uint64(partitionCount)
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
 	if storage.IsBlockCacheOutsideGoHeap {
 		tuning.Runtime.GoMemoryBytes -= int64(tuning.Storage.BlockCacheBytes) * cAllocatorPercent / 100

@@ -24,6 +24,8 @@ type Status struct {
 	// Applied is the certificate of the ledger's latest batch, or nil before the pivot.
 	Applied     *protocol.Certificate
 	appliedTime time.Time
+	// certifiedUncovered is the ledger's own OldestUncovered. See clampOldestUncovered.
+	certifiedUncovered protocol.Timestamp
 	// Lag is the certified time from Applied to the highest known certificate. It is 0 outside PhaseReplaying.
 	Lag time.Duration
 	// Staleness, if not nil, says why a serving replica's state is not current.
@@ -97,6 +99,7 @@ func (r *Replica) publishStatus() {
 	status.ArchivedHeight = min(r.findArchivedHeight(), status.LastLogHeight)
 	if r.ledger != nil {
 		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains
+		status.clampOldestUncovered(r.status.Load(), r.config.Loop.Now())
 	}
 	if r.isParticipating() {
 		status.Delivery = r.delivery.Status()
@@ -110,4 +113,13 @@ func (r *Replica) publishStatus() {
 	r.describeSuspension(status)
 	r.recordProgress(status, r.status.Load())
 	r.status.Store(status)
+}
+
+// clampOldestUncovered replaces a certified time that is ahead with the local time at which it became the oldest. previous may be nil.
+func (s *Status) clampOldestUncovered(previous *Status, now time.Time) {
+	s.certifiedUncovered = s.Ledger.OldestUncovered
+	if previous != nil && previous.certifiedUncovered == s.certifiedUncovered {
+		s.Ledger.OldestUncovered = previous.Ledger.OldestUncovered
+	}
+	s.Ledger.OldestUncovered = min(s.Ledger.OldestUncovered, protocol.NewTimestamp(now))
 }

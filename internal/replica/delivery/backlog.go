@@ -19,6 +19,7 @@ type backlog struct {
 	peakCount int
 	// senderCounts holds the number of each chain's messages that have isCounted set.
 	senderCounts map[protocol.ChainID]int
+	firstCredits firstCreditIndex
 	// queues is indexed by destination partition.
 	queues []messageQueue
 	// unreadSenders lists the chains whose outboxes may have entries that messages lacks.
@@ -42,6 +43,8 @@ type pendingMessage struct {
 type pendingBatch struct {
 	height    protocol.BatchHeight
 	timestamp protocol.Timestamp
+	// startTime is timestamp, or the local time at which the batch was indexed if certified time was ahead of that.
+	startTime protocol.Timestamp
 	// identities may still include acknowledged messages. The counts do not.
 	identities                []protocol.Ack
 	pendingCount, excessCount int
@@ -98,10 +101,13 @@ func (s *Service) addPendingMessage(sent *protocol.Message, height protocol.Batc
 		message.isCounted, message.isExcess, s.backlog.senderCounts[identity.Sender] = true, count >= senderShare, count+1
 	}
 	s.backlog.messages[identity] = message
-	queue := &s.backlog.queues[s.network.PartitionOf(identity.Recipient)]
+	destination := s.network.PartitionOf(identity.Recipient)
+	s.backlog.firstCredits.addMessage(sent, destination)
+	queue := &s.backlog.queues[destination]
 	index, found := queue.findBatch(height)
 	if !found {
 		added := &pendingBatch{height: height, timestamp: timestamp, identities: make([]protocol.Ack, 0, expectedCount)}
+		added.startTime = min(timestamp, protocol.NewTimestamp(s.config.Loop.Now()))
 		queue.batches = slices.Insert(queue.batches, index, added)
 	}
 	batch := queue.batches[index]
@@ -119,13 +125,15 @@ func (s *Service) isPending(identity protocol.Ack) bool {
 }
 
 func (s *Service) removeAckedMessages(ack protocol.Ack) {
-	queue := &s.backlog.queues[s.network.PartitionOf(ack.Recipient)]
+	destination := s.network.PartitionOf(ack.Recipient)
+	queue := &s.backlog.queues[destination]
 	for ; ; ack.Sequence-- {
 		message, isPending := s.backlog.messages[ack]
 		if !isPending {
 			return
 		}
 		delete(s.backlog.messages, ack)
+		s.backlog.firstCredits.removeMessage(ack, destination)
 		index, _ := queue.findBatch(message.height)
 		batch := queue.batches[index]
 		queue.recordAck(batch, message.isPaced, s.tip.Header.Timestamp, s.config.Options.RetryInterval)
@@ -210,7 +218,7 @@ func (s *Service) readOutboxes() {
 	}
 }
 
-// findOldestOverdue returns the timestamp and the sender of the oldest message that
+// findOldestOverdue returns the startTime and the sender of the oldest message that
 // has had no ack for a retry interval, or zeros.
 func (s *Service) findOldestOverdue() (protocol.Timestamp, protocol.ChainID) {
 	var oldest *pendingBatch
@@ -219,10 +227,10 @@ func (s *Service) findOldestOverdue() (protocol.Timestamp, protocol.ChainID) {
 			oldest = batches[0]
 		}
 	}
-	if oldest == nil || s.config.Loop.Now().Sub(oldest.timestamp.Time()) < s.config.Options.RetryInterval {
+	if oldest == nil || s.config.Loop.Now().Sub(oldest.startTime.Time()) < s.config.Options.RetryInterval {
 		return 0, 0
 	}
-	return oldest.timestamp, oldest.identities[slices.IndexFunc(oldest.identities, s.isPending)].Sender
+	return oldest.startTime, oldest.identities[slices.IndexFunc(oldest.identities, s.isPending)].Sender
 }
 
 // FindRetentionFloor returns the first height that the log should keep for the repair loop.

@@ -58,6 +58,8 @@ const (
 	retainedIntervals = 3
 	// overdueIntervals is the age at which voters start to watch a message, and suspicionIntervals how long they watch it.
 	overdueIntervals, suspicionIntervals = 2, 3
+	// stallIntervals without an ack mark a subscriber's channel as stalled. A lost message or ack is sent again sooner.
+	stallIntervals = 4
 	// registryTimeoutDivisor gives the part of an interval for which a voter waits for its validator's Registry.
 	registryTimeoutDivisor = 20
 )
@@ -81,10 +83,12 @@ const (
 	logRetentionIntervals = 4
 )
 
-// Options holds the interval from which every timeout of a Service follows.
+// Options holds the interval from which every timeout of a Service follows, and its memory limit.
 type Options struct {
 	// RetryInterval is how long after the destination has taken a message its ack counts as lost.
 	RetryInterval time.Duration
+	// MaxStalledEvents bounds the partition's messages for stalled subscribers that do not count as congestion of their relays.
+	MaxStalledEvents uint64
 }
 
 // DefaultOptions returns the production interval.
@@ -123,8 +127,8 @@ type Config struct {
 
 // Status is a snapshot of a Service.
 type Status struct {
-	// OldestUndelivered is the timestamp of the oldest message that has had no
-	// ack for a RetryInterval, or 0. OldestSender is the chain that sent it.
+	// OldestUndelivered is the timestamp of the oldest message that has had no ack for a RetryInterval, or 0. While certified
+	// time is ahead, it is the local time at which the node first saw the message. OldestSender is the chain that sent it.
 	OldestUndelivered protocol.Timestamp
 	OldestSender      protocol.ChainID
 	InboxDeliveries   int

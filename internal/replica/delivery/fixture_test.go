@@ -64,6 +64,8 @@ type partition struct {
 	leader      int
 	maxItems    int
 	interval    time.Duration
+	// options applies to the services that start later.
+	options delivery.Options
 
 	stoppedChains   map[protocol.ChainID]bool
 	isCheckpointDue bool
@@ -101,7 +103,7 @@ func (c *cluster) newPartition(id protocol.PartitionID) *partition {
 		chains: map[protocol.ChainID]*chain.Chain{}, checkpoints: map[protocol.ChainID]checkpoint{},
 		log: map[protocol.BatchHeight]*protocol.CertifiedBatch{}, evidence: map[protocol.BatchHeight][]byte{},
 		requests: map[protocol.ChainID][]chain.Request{}, stoppedChains: map[protocol.ChainID]bool{},
-		maxItems: 4096, interval: batchInterval,
+		maxItems: 4096, interval: batchInterval, options: delivery.DefaultOptions(),
 	}
 	p.restartServices()
 	c.Schedule(batchInterval, p.runBatchTick)
@@ -134,7 +136,7 @@ func (p *partition) startService(member int, senders []protocol.ChainID) {
 	p.services[member] = delivery.Start(delivery.Config{
 		Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
 		Send: send, IsChainBlocked: func(id protocol.ChainID) bool { return p.stoppedChains[id] },
-		Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(p.cluster.random.Uint64(), 0)), Options: delivery.DefaultOptions(),
+		Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(p.cluster.random.Uint64(), 0)), Options: p.options,
 	}, p.tip, senders)
 	p.services[member].SetLeader(p.cluster.keys[p.leader])
 }

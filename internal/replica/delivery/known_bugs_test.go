@@ -8,9 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // See journal/bug-new-trust-root-delays-delivery.md.
@@ -48,29 +46,4 @@ func TestKnownBugNewTrustRootDelaysPaymentsOfThePreviousEpoch(t *testing.T) {
 			c.requireDelivered(1, withRetries)
 		})
 	}
-}
-
-// Transfers that were admitted together wait in the mempool, and each executes when the relay's
-// ack has emptied its payer's outbox. See journal/bug-placeholder-quota-bypassed-through-relay.md.
-func TestKnownBugTransfersAdmittedTogetherPassARelaysPlaceholderLimit(t *testing.T) {
-	const transferCount = 3
-	c := newClusterWithDistinctLeaders(t)
-	payer, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0]
-	c.destination.recordCheckpoint(chain.NewGenesis(chain.Account{ID: relay, Owner: protocol.PublicKey{1}, Kind: protocol.ChainRelay}, merkle.Ref{}, nil))
-	for range transferCount {
-		c.source.submitRelayedTransfer(payer, relay, 0, protocol.MaxLegs)
-		legs := c.source.requests[payer][0].Operation.Legs
-		for index := 0; index < len(legs); {
-			if c.source.lastChain++; c.committee.Network.PartitionOf(c.source.lastChain) == c.source.id {
-				// No refund arrives from a stopped chain, as from a partition without a quorum.
-				legs[index].Recipient, c.source.stoppedChains[c.source.lastChain] = c.source.lastChain, true
-				index++
-			}
-		}
-		c.RunFor(batchInterval)
-		c.RunUntil(withRetries, func() bool { return c.source.chains[payer].OutboxCount() == 0 })
-	}
-
-	require.EqualValues(t, transferCount*protocol.MaxLegs, c.destination.chains[relay].OutboxCount(),
-		"the bug is fixed: require that one payer has at most about MaxLegs credits in flight to unopened chains")
 }

@@ -8,14 +8,18 @@ import (
 // relayPacer keeps one selection from growing a relay's outbox without bound: a forwarded credit becomes one message for
 // its recipient and one for each subscriber. What it leaves out stays in the payer's outbox, where it counts as that payer's
 // backpressure, and the repair loop sends it again. Every channel still advances, so relays cannot deadlock each other.
+// The exception is mustAwaitRefunds, which waits only for messages that are first in their channels and that nobody paces.
 type relayPacer struct {
 	relays map[protocol.ChainID]*relayLoad
 	// shareCounts holds the credits that each channel has given to a congested relay.
 	shareCounts map[channelID]int
+	// creditCounts holds the credits that each channel has given to any relay.
+	creditCounts map[channelID]int
 }
 
 // relayLoad is the outbox that a relay will have after the selection, and what one more credit adds.
-type relayLoad struct{ outboxCount, messagesPerCredit uint64 }
+// outboxCount includes stalledCount.
+type relayLoad struct{ outboxCount, stalledCount, messagesPerCredit uint64 }
 
 // admitMessage reports whether the selection takes message, and then counts it.
 func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
@@ -29,19 +33,46 @@ func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
 	load := p.relays[id.recipient]
 	if load == nil {
 		if p.relays == nil {
-			p.relays, p.shareCounts = map[protocol.ChainID]*relayLoad{}, map[channelID]int{}
+			p.relays, p.shareCounts, p.creditCounts = map[protocol.ChainID]*relayLoad{}, map[channelID]int{}, map[channelID]int{}
 		}
 		load = new(s.readRelayLoad(id.recipient))
 		p.relays[id.recipient] = load
 	}
-	if s.isRelayCongested(*load) {
+	if s.mustAwaitRefunds(message, p.creditCounts[id]) {
+		p.shareCounts[id] = chain.RelayShare + 1
+		return false
+	}
+	if s.isRelayCongested(load.outboxCount - load.stalledCount) {
 		p.shareCounts[id]++
 		if p.shareCounts[id] > chain.RelayShare {
 			return false
 		}
 	}
 	load.outboxCount += load.messagesPerCredit
+	p.creditCounts[id]++
 	return true
+}
+
+// mustAwaitRefunds reports whether credit would open another channel of a relay that has opened protocol.MaxLegs for its payer
+// without an ack. The credit then stays in the payer's outbox, where it defers that payer's next transfers as it would
+// without a relay. A partition that acknowledges those credits is exempt. selectedCount credits precede it in the selection.
+func (s *Service) mustAwaitRefunds(credit *protocol.Message, selectedCount int) bool {
+	count := s.backlog.firstCredits.getCount(channelID{credit.Sender, credit.Recipient})
+	if count.total+selectedCount < protocol.MaxLegs || count.byPartition[s.network.PartitionOf(credit.FinalRecipient)]+selectedCount < chain.RelayShare {
+		return false
+	}
+	relay, err := s.config.Ledger.ReadChainOrPlaceholder(credit.Recipient)
+	if err != nil || relay.State().Kind != protocol.ChainRelay {
+		return false
+	}
+	channel, err := relay.ReadChannel(credit.FinalRecipient)
+	return err == nil && channel.Sent == 0
+}
+
+// isChannelPaced reports whether a correct leader may leave out the messages of a channel to a relay.
+// It counts stalled events, because the leader may have a lower Options.MaxStalledEvents.
+func (s *Service) isChannelPaced(id channelID) bool {
+	return s.isRelayCongested(s.readRelayLoad(id.recipient).outboxCount) || s.backlog.firstCredits.getCount(id).total >= protocol.MaxLegs
 }
 
 // readRelayLoad returns the zero value for a chain that is not a running relay.
@@ -54,11 +85,15 @@ func (s *Service) readRelayLoad(id protocol.ChainID) relayLoad {
 	if err != nil {
 		removedCount = 0 // An unreadable outbox counts in full.
 	}
-	return relayLoad{relay.OutboxCount() - removedCount, 1 + uint64(len(relay.State().Subscribers))}
+	load := relayLoad{outboxCount: relay.OutboxCount() - removedCount, messagesPerCredit: 1 + uint64(len(relay.State().Subscribers))}
+	if s.isRelayCongested(load.outboxCount) {
+		load.stalledCount = min(s.countStalledEvents(relay), load.outboxCount)
+	}
+	return load
 }
 
-func (s *Service) isRelayCongested(load relayLoad) bool {
-	return load.outboxCount >= chain.ComputeRelayCongestionLimit(s.config.MaxChannelBacklog)
+func (s *Service) isRelayCongested(outboxCount uint64) bool {
+	return outboxCount >= chain.ComputeRelayCongestionLimit(s.config.MaxChannelBacklog)
 }
 
 func isCreditForRelay(message *protocol.Message) bool {

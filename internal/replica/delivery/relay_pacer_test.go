@@ -1,6 +1,7 @@
 package delivery_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -97,4 +98,105 @@ func TestCreditsForACongestedRelayAreNotTheQueueOfItsPartition(t *testing.T) {
 		require.Less(t, progress.Delay, time.Second)
 		require.Zero(t, progress.QueuedCount)
 	}
+}
+
+func TestStoppedSubscribersDoNotSlowASentPayrollWithinTheMemoryLimit(t *testing.T) {
+	const legCount, outboxLimit = 2000, 1 << 16
+	for name, maxStalledEvents := range map[string]uint64{"within the limit": legCount * protocol.MaxSubscribers, "beyond it": 20_000} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterWithDistinctLeaders(t)
+			c.destination.options.MaxStalledEvents = maxStalledEvents
+			c.destination.restartServices()
+			payer, recipient, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0], c.destination.addChains(1)[0]
+			c.createRelayWithStoppedSubscribers(relay)
+
+			c.source.submitRelayedTransfer(payer, relay, recipient, legCount)
+			c.RunFor(3 * time.Second)
+			require.Less(t, c.destination.chains[relay].OutboxCount(), uint64(outboxLimit), "the channels have not stalled yet")
+			c.RunFor(12 * time.Second)
+
+			require.Less(t, c.destination.chains[relay].OutboxCount(), outboxLimit+maxStalledEvents)
+			require.Equal(t, maxStalledEvents > outboxLimit, c.destination.chains[recipient].State().Balance == initialBalance+legCount)
+			require.Zero(t, c.source.countSuspecting()+c.destination.countSuspecting())
+		})
+	}
+}
+
+func (c *cluster) createRelay() protocol.ChainID {
+	relay := c.destination.addChains(1)[0]
+	c.destination.recordCheckpoint(chain.NewGenesis(chain.Account{ID: relay, Owner: protocol.PublicKey{1}, Kind: protocol.ChainRelay, Balance: initialBalance}, merkle.Ref{}, nil))
+	return relay
+}
+
+// Transfers that were admitted together wait in the mempool, and each executes when its payer's outbox allows it.
+func TestRelayOpensOnlyOneTransfersChannelsForAPayerWithoutAnAck(t *testing.T) {
+	const transferCount = 3
+	c := newClusterWithDistinctLeaders(t)
+	payers, relay := c.source.addChains(2), c.createRelay()
+	// No refund arrives from a stopped chain, as from a partition without a quorum.
+	addStoppedChain := func() protocol.ChainID {
+		for c.source.lastChain++; c.committee.Network.PartitionOf(c.source.lastChain) != c.source.id; {
+			c.source.lastChain++
+		}
+		c.source.stoppedChains[c.source.lastChain] = true
+		return c.source.lastChain
+	}
+	for index := range transferCount {
+		c.source.submitRelayedTransfer(payers[0], relay, 0, protocol.MaxLegs)
+		legs := c.source.requests[payers[0]][0].Operation.Legs
+		for legIndex := range legs {
+			legs[legIndex].Recipient = addStoppedChain()
+		}
+		c.RunFor(withRetries)
+		if index == 0 {
+			recipient := c.destination.addChains(1)[0]
+			c.source.submitRelayedTransfer(payers[0], relay, recipient, 1)
+			c.RunFor(withoutRetry)
+			require.EqualValues(t, initialBalance+1, c.destination.chains[recipient].State().Balance, "a payment to another partition passes")
+			c.destination.restartServices()
+		}
+	}
+
+	require.EqualValues(t, protocol.MaxLegs, c.destination.chains[relay].OutboxCount())
+	require.EqualValues(t, initialBalance-1-2*protocol.MaxLegs, c.source.chains[payers[0]].State().Balance, "the third transfer is deferred")
+	require.Zero(t, c.source.countSuspecting()+c.destination.countSuspecting())
+	c.source.submitRelayedTransfer(payers[1], relay, addStoppedChain(), 1)
+	c.RunFor(withoutRetry)
+	require.Zero(t, c.source.chains[payers[1]].OutboxCount(), "another payer passes")
+
+	for id := range c.source.stoppedChains {
+		c.source.chains[id] = chain.NewPlaceholder(id, nil)
+	}
+	clear(c.source.stoppedChains)
+	require.True(t, c.RunUntil(4*withRetries, func() bool { return c.source.chains[payers[0]].State().Balance == initialBalance-1 }), "every leg is refunded")
+}
+
+// The order of a sender holds for each channel. A relayed payment is one message to the relay and another from it.
+func TestPaymentsKeepTheirOrderOnEachRouteWhileARelayIsStopped(t *testing.T) {
+	c := newClusterWithDistinctLeaders(t)
+	payer, recipient, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0], c.createRelay()
+	c.destination.stoppedChains[relay] = true
+	for amount := protocol.Amount(1); amount <= 6; amount++ {
+		c.source.submitTransfer(payer, recipient)
+		leg := &c.source.requests[payer][0].Operation.Legs[0]
+		if leg.Amount = amount; amount%2 == 1 {
+			leg.HasVia, leg.Via = true, relay
+		}
+		c.RunFor(withoutRetry)
+	}
+	clear(c.destination.stoppedChains)
+	c.requireDelivered(21, withRetries)
+
+	var amounts []protocol.Amount
+	for _, height := range slices.Sorted(maps.Keys(c.destination.log)) {
+		for _, block := range c.destination.log[height].Body.Blocks {
+			for _, message := range block.Consumed {
+				if block.Chain == recipient {
+					amounts = append(amounts, message.Amount)
+				}
+			}
+		}
+	}
+	require.Equal(t, []protocol.Amount{2, 4, 6, 1, 3, 5}, amounts)
 }

@@ -29,6 +29,7 @@ type Service struct {
 	isRegistrySilent   bool
 	isSuspecting       bool
 	removedSubscribers chain.RemovedSubscriberCounter
+	stalledEvents      stalledEventCounter
 
 	counters Status
 	isClosed bool
@@ -102,6 +103,7 @@ func (s *Service) runTick() {
 	s.readOutboxes()
 	if s.tickCount%(retainedIntervals*ticksPerInterval) == 0 {
 		s.batches.readers = nil
+		s.expireSamples()
 	}
 	for partition := range protocol.PartitionID(s.network.PartitionCount) {
 		s.streams[partition].runTick()

@@ -128,7 +128,7 @@ func (s *Service) replaceBlockedMessage(destination protocol.PartitionID) {
 
 func (s *Service) handleOverdueReport(report *overdueNotice) {
 	incoming := &s.watches[report.partition].incoming
-	if s.config.IsChainBlocked(report.identity.Recipient) || s.isRelayCongested(s.readRelayLoad(report.identity.Recipient)) {
+	if s.config.IsChainBlocked(report.identity.Recipient) || s.isChannelPaced(channelID{report.identity.Sender, report.identity.Recipient}) {
 		*incoming = expectation{}
 		s.sendMessage(s.config.Self, report.partition, kindRecipientBlocked, &overdueNotice{s.config.Partition, report.identity})
 		return
