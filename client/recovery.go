@@ -32,6 +32,21 @@ func (c *Client) ReadRecoveryLog(ctx context.Context, node Node, partition Parti
 	return batches, nil
 }
 
+// DecodeLockedBatch verifies GetRecoveryLogResponse.Lock and LockedBody. The result's certificate is that lock, which confirms nothing.
+func (c *Client) DecodeLockedBatch(ctx context.Context, partition PartitionID, response *cairnv1.GetRecoveryLogResponse) (*CertifiedBatch, error) {
+	lock, err := codec.Decode[protocol.Certificate](response.Lock)
+	if err != nil {
+		return nil, err
+	}
+	if lock.Header.Partition != partition {
+		return nil, newProofError("lock is for partition %d, expected %d", lock.Header.Partition, partition)
+	}
+	if err := c.verifyWithEpochs(ctx, lock, func() error { return c.verifier.VerifyLock(lock) }); err != nil {
+		return nil, err
+	}
+	return protocol.DecodeCertifiedBatch(c.network, partition, lock, response.LockedBody)
+}
+
 // DecodeResumeStatement verifies an element of GetRecoveryLogResponse.ResumeStatements.
 func (c *Client) DecodeResumeStatement(encoded []byte) (*protocol.ResumeStatement, error) {
 	statement, err := codec.Decode[protocol.ResumeStatement](encoded)

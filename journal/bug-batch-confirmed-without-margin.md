@@ -37,3 +37,10 @@ Each way out drops a premise. Confirming only with the margin stops payments whe
 a store makes it a single point of failure. Keeping the batches beside the key only redefines the wipe: it needs every batch since the
 survivors fell behind, without a bound, and does not outlast the loss of a machine. What is possible is done: the loss of the margin is reported
 first, and after the wipe one [surviving record](bug-refusing-member-is-outvoted.md) halts the partition instead of replacing the batch.
+
+## A recorded run that lost batches
+
+An independent model tester's record check lost 16 and 12 batches of two partitions: the survivors' messages were delayed for 4 s, and three of four
+members were wiped. It is this remainder, not a new loss. The record has no samples of the metric. It shows one gap of 0.55 s and one of 0.33 s where the delay
+began, which fits the four margin waits, about 3 s before the first lost batch. A repetition with the same seed polled the three members' status every 10 ms (measured, one run).
+Each reported the lost margin after 0.32 to 0.33 s, still at the last height from before the delay, and until the wipe. In the original run, both partitions halted with a report.

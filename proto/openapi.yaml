@@ -1945,6 +1945,22 @@ components:
           title: locked_batch_height
           format: int64
           description: The height of the batch on which the node holds a lock, or 0. Another node may hold its certificate.
+        lock:
+          type: string
+          title: lock
+          format: byte
+          description: The prepare certificate and the body of that batch. Both are empty if the node lacks the body, or has stopped one of its chains.
+        lockedBody:
+          type: string
+          title: locked_body
+          format: byte
+        dataDirectoryTimeMs:
+          type:
+            - integer
+            - string
+          title: data_directory_time_ms
+          format: int64
+          description: When the node's data directory was created, or 0 if that is not known.
       title: GetRecoveryLogResponse
       additionalProperties: false
     cairn.v1.GetStatusRequest:

@@ -36,6 +36,8 @@ const (
 	// earlierFileSuffix names the file with consensus.Progress.EarlierCertificates.
 	earlierFileSuffix     = "-epochs"
 	progressFormatVersion = 1
+	// directoryTimeFile, in data_directory, holds consensus.Progress.DirectoryTime.
+	directoryTimeFile = "CREATED"
 	// progressSyncInterval bounds the age of a progress record after a power loss. A crash of the process loses no update.
 	progressSyncInterval = time.Second
 	// progressTimeout is how long a write or a sync of a progress file may block before it counts as failed.
@@ -308,6 +310,7 @@ func (n *node) openDirectory(identity storage.Identity) (*storage.Directory, err
 	if err != nil {
 		return nil, err
 	}
+	n.directoryTime = loadDirectoryTime(n.config.DataDirectory, protocol.NewTimestamp(time.Now()))
 	for _, partition := range abandoned {
 		n.logger.Warn("the previous process did not host this partition, so its log does not count as intact", "partition", partition)
 		if err := directory.MarkUnhosted(partition); err != nil {
@@ -315,6 +318,18 @@ func (n *node) openDirectory(identity storage.Identity) (*storage.Directory, err
 		}
 	}
 	return directory, nil
+}
+
+// loadDirectoryTime returns the time in the directoryTimeFile of dataDirectory. It replaces one that is absent, damaged or later than now.
+func loadDirectoryTime(dataDirectory string, now protocol.Timestamp) protocol.Timestamp {
+	path := filepath.Join(dataDirectory, directoryTimeFile)
+	content, _ := os.ReadFile(path)
+	if stored, err := time.Parse(time.RFC3339Nano, string(content)); err == nil && protocol.NewTimestamp(stored) <= now {
+		return protocol.NewTimestamp(stored)
+	}
+	// After a failed write the next start uses a later time, which can only refuse a resume statement.
+	_ = config.WriteFile(path, []byte(now.Time().UTC().Format(time.RFC3339Nano)), config.PublicFileMode)
+	return now
 }
 
 // loadProgressFile reads or creates the file. Like a damaged record, one that did not arrive cannot show that the log is current.
@@ -395,7 +410,7 @@ func (n *node) configureProgress(set *replicaSet, config *replica.Config) error 
 	file, config.Progress, config.HasLaunched = n.loadProgressFile(partition)
 	config.UnhostedRecords = n.readUnhostedRecords()
 	set.progressFiles = append(set.progressFiles, file)
-	config.Progress.WasUnhosted = isMarked
+	config.Progress.WasUnhosted, config.Progress.DirectoryTime = isMarked, n.directoryTime
 	if config.Progress.IsDamaged {
 		n.logger.Error("the progress file is damaged or does not respond, so the log does not count as intact", "path", file.path)
 	}

@@ -75,6 +75,8 @@ type node struct {
 	forkHeights map[protocol.PartitionID]protocol.BatchHeight
 	// launchCalls runs the calls on launchDirectory that precede the start of the replicas.
 	launchCalls callSlot
+	// directoryTime is when data_directory was created.
+	directoryTime protocol.Timestamp
 	// initialWriteTimeout replaces progressTimeout for the first write of a progress file, unless it is 0.
 	initialWriteTimeout time.Duration
 	// hasWithdrawn is the latest value of reservations.IsDraining that the replicas were told.
@@ -108,7 +110,7 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 	// The clock outlasts a repair, which must not make the node accept a step of the wall clock.
 	var processClock *clock.Clock
 	witnesses := clockWitnesses{}
-	submitted := &submittedStatements{lostDisk: map[protocol.PublicKey]*protocol.LostDiskStatement{}}
+	submitted := &submittedStatements{startTime: protocol.NewTimestamp(time.Now()), lostDisk: map[protocol.PublicKey]*protocol.LostDiskStatement{}}
 	forkHeights := map[protocol.PartitionID]protocol.BatchHeight{}
 	for repairCount := 0; ; {
 		n := &node{config: configuration, logger: logger, warnings: warningSet{logger: logger}, started: make(chan struct{}), repairCount: repairCount}

@@ -30,6 +30,9 @@ var errRollbackNeeded = errors.New("a recovery has discarded batches of this nod
 
 // submittedStatements holds what operators have given to this process. It outlasts a restart of the services.
 type submittedStatements struct {
+	// startTime is that of the process.
+	startTime protocol.Timestamp
+
 	mutex      sync.Mutex
 	lostDisk   map[protocol.PublicKey]*protocol.LostDiskStatement
 	resume     *protocol.ResumeStatement
@@ -75,7 +78,8 @@ func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error 
 	if err := n.verifier.VerifyResumeStatement(statement, protocol.NewTimestamp(n.clock.Now())); err != nil {
 		return err
 	}
-	if !n.verifier.HasResumeStatement(statement) {
+	// A process that has started since the proposal cannot know what has happened to the other members meanwhile.
+	if !n.verifier.HasResumeStatement(statement) || n.submitted.startTime > statement.NotBefore {
 		if err := n.checkResumeCut(statement); err != nil {
 			return err
 		}
@@ -153,6 +157,15 @@ func (n *node) applyResumeStatements() error {
 func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.PartitionID) (*cairnv1.GetRecoveryLogResponse, error) {
 	response, hosted := &cairnv1.GetRecoveryLogResponse{}, n.replicas.Load().partitions[partition].replica
 	response.LockedBatchHeight = uint64(hosted.Status().Consensus.LockedHeight)
+	response.DataDirectoryTimeMs = int64(n.directoryTime)
+	if response.LockedBatchHeight != 0 {
+		locked, err := hosted.ReadLockedBatch(ctx)
+		if err != nil {
+			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "read the locked batch: %v", err)
+		} else if locked != nil {
+			response.Lock, response.LockedBody = codec.Encode(locked.Certificate), locked.Summary.Encoded
+		}
+	}
 	if height, hasState := hosted.FindEarliestStateHeight(); hasState {
 		response.EarliestStateHeight = new(uint64(height))
 	}

@@ -29,6 +29,13 @@ func (s *ResumeStatement) DiscardsBatch(batch KnownBatch) bool {
 	return found && batch.Height > named.Height
 }
 
+// ExcludesBatch reports whether no member may vote for batch after s. Besides the discarded batches, that is each earlier
+// alternative to the named one, which may be only locked.
+func (s *ResumeStatement) ExcludesBatch(batch KnownBatch) bool {
+	named, found := s.FindBatch(batch.Partition)
+	return found && batch.Timestamp < s.NotBefore && batch.Height >= named.Height && batch != named
+}
+
 // AppendTo implements codec.Encoder.
 func (b *KnownBatch) AppendTo(buffer []byte) []byte {
 	return codec.AppendInt64(codec.AppendUvarint(codec.AppendUvarint(buffer, b.Partition), b.Height), b.Timestamp)
@@ -129,6 +136,11 @@ func (v *Verifier) FindRetainedHeight(batch KnownBatch) BatchHeight {
 // IsBatchDiscarded reports whether an accepted statement discards batch.
 func (v *Verifier) IsBatchDiscarded(batch KnownBatch) bool {
 	return v.FindRetainedHeight(batch) < batch.Height
+}
+
+// IsBatchExcluded reports whether an accepted statement excludes batch.
+func (v *Verifier) IsBatchExcluded(batch KnownBatch) bool {
+	return slices.ContainsFunc(v.ListResumeStatements(), func(statement *ResumeStatement) bool { return statement.ExcludesBatch(batch) })
 }
 
 // CheckBatchRetained returns an error that wraps ErrDiscardedBatch if an accepted statement discards the batch of header.

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"context"
+	"errors"
 	"math"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -20,6 +23,38 @@ func (r *Replica) FindEarliestStateHeight() (height protocol.BatchHeight, hasSta
 		return 0, true
 	}
 	return savepoints[0].Height(), true
+}
+
+// ReadLockedBatch returns the batch on which the replica holds a lock, with that lock as its certificate. It returns nil if there
+// is none, or if the replica lacks the body or has stopped one of its chains (P3). It is safe for concurrent use.
+func (r *Replica) ReadLockedBatch(ctx context.Context) (*protocol.CertifiedBatch, error) {
+	var lock *protocol.Certificate
+	var body []byte
+	done := make(chan struct{})
+	r.config.Loop.Post(func() {
+		if r.failure == nil {
+			lock, body = r.machine.FindLockedBatch()
+		}
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if body == nil {
+		return nil, nil
+	}
+	batch, err := protocol.DecodeCertifiedBatch(r.network, r.config.Partition, lock, body)
+	if err != nil {
+		return nil, err
+	}
+	for index := range batch.Body.Blocks {
+		if errors.Is(r.CheckChain(batch.Body.Blocks[index].Chain), ledger.ErrChainStopped) {
+			return nil, nil
+		}
+	}
+	return batch, nil
 }
 
 // RemoveDiscardedBatches returns the log and the store of config to the last batch that no accepted resume statement
@@ -81,10 +116,10 @@ func findRetainedHeight(config *Config) (height protocol.BatchHeight, isShortene
 	return height, isShortened
 }
 
-// findResumeTimestamp returns the lowest timestamp with which a child of parent is not a discarded batch.
+// findResumeTimestamp returns the lowest timestamp with which a child of parent is not an excluded batch.
 func (r *Replica) findResumeTimestamp(parent *protocol.Header) (timestamp protocol.Timestamp) {
 	for _, statement := range r.config.Verifier.ListResumeStatements() {
-		if statement.DiscardsBatch(protocol.KnownBatch{Partition: parent.Partition, Height: parent.Height + 1}) {
+		if statement.ExcludesBatch(protocol.KnownBatch{Partition: parent.Partition, Height: parent.Height + 1}) {
 			timestamp = max(timestamp, statement.NotBefore)
 		}
 	}

@@ -36,6 +36,8 @@ type recoveryLog struct {
 	status      *cairnv1.PartitionStatus
 	description *cairnv1.GetRecoveryLogResponse
 	err         error
+	// locked is the verified batch of the node's lock, or nil.
+	locked *protocol.CertifiedBatch
 }
 
 // ResumeSurvey is a Survey together with what its nodes could contribute to a recovery.
@@ -65,6 +67,9 @@ func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Su
 				ctx, cancel := context.WithTimeout(ctx, recoveryLogTimeout)
 				defer cancel()
 				log.description, log.err = network.ConnectNode(log.node).GetRecoveryLog(ctx, &cairnv1.GetRecoveryLogRequest{Partition: uint32(partition)})
+				if len(log.description.GetLock()) > 0 {
+					log.locked, log.err = network.DecodeLockedBatch(ctx, protocol.PartitionID(partition), log.description)
+				}
 				return nil
 			})
 		}
@@ -84,7 +89,7 @@ func CollectResumeSurvey(ctx context.Context, network *client.Client, survey *Su
 }
 
 // FindCut returns the batches that a resume statement with notBefore must name: the latest consistent cut of lastBatches, which
-// are the result of ListResumeBatches. It adds each suspended partition, at its last batch unless it has used one beyond that cut.
+// are the result of ListResumeBatches. It adds each suspended partition, at its last certified or locked batch unless it has used one beyond that cut.
 // It fails if a disk or a history store may hold a later batch than those.
 func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.KnownBatch, notBefore protocol.Timestamp) ([]protocol.KnownBatch, error) {
 	if err := checkStatementTime(notBefore, lastBatches); err != nil {
@@ -118,8 +123,9 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 	return s.addSuspendedBatches(batches, notBefore)
 }
 
-// addSuspendedBatches adds the last batch of each suspended partition that batches lacks. The statement then discards its
-// uncertified successors. Those can use a lost batch too, and voters accept a locked batch without checking its sources.
+// addSuspendedBatches adds the last batch of each suspended partition that batches lacks. That is its locked batch if it has
+// one, which FindCut has checked and which may have been confirmed. The statement excludes every other uncertified batch. Those
+// can use a lost batch too, and voters accept a locked batch without checking its sources.
 func (s *ResumeSurvey) addSuspendedBatches(batches []protocol.KnownBatch, notBefore protocol.Timestamp) ([]protocol.KnownBatch, error) {
 	for partition := range protocol.PartitionID(len(s.logs)) {
 		index, isNamed := slices.BinarySearchFunc(batches, partition, func(batch protocol.KnownBatch, target protocol.PartitionID) int {
@@ -129,7 +135,13 @@ func (s *ResumeSurvey) addSuspendedBatches(batches []protocol.KnownBatch, notBef
 		if isNamed || !isSuspended {
 			continue
 		}
-		if err := cmp.Or(s.checkNoLaterBatch(last), s.checkNoLostCertificate(last)); err != nil {
+		err := s.checkNoLaterBatch(last)
+		if locked := s.findLockedBatch(last); locked != nil {
+			last = protocol.NewKnownBatch(&locked.Certificate.Header)
+		} else if err == nil {
+			err = s.checkLocksReadable(last)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("the last batch of partition %d is not known: %w", partition, err)
 		}
 		batches = slices.Insert(batches, index, last)
@@ -159,9 +171,47 @@ func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protoco
 		sources[last.Partition] = protocol.CutSource{LastHeight: last.Height}
 	}
 	for partition := range sources {
-		sources[partition].ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
+		source := &sources[partition]
+		source.ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
+		if last, isSuspended := s.findSuspendedBatch(protocol.PartitionID(partition)); isSuspended && source.IsRunning {
+			appendLockedBatch(source, s.findLockedBatch(last))
+		}
 	}
 	return sources, nil
+}
+
+// appendLockedBatch makes locked, unless it is nil, the last batch of source.
+func appendLockedBatch(source *protocol.CutSource, locked *protocol.CertifiedBatch) {
+	if locked == nil {
+		return
+	}
+	readCertified := source.ReadBatch
+	source.LastHeight = locked.Certificate.Header.Height
+	source.ReadBatch = func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+		if height == locked.Certificate.Header.Height {
+			return locked, nil
+		}
+		return readCertified(height)
+	}
+}
+
+// findLockedBatch returns the successor of last that has the highest lock, or nil. If a successor has been certified, it is that one.
+func (s *ResumeSurvey) findLockedBatch(last protocol.KnownBatch) (highest *protocol.CertifiedBatch) {
+	for _, log := range s.logs[last.Partition] {
+		if log.locked == nil || log.locked.Certificate.Header.Height != last.Height+1 || s.isLockExcluded(log) {
+			continue
+		}
+		if highest == nil || log.locked.Certificate.Round > highest.Certificate.Round {
+			highest = log.locked
+		}
+	}
+	return highest
+}
+
+func (s *ResumeSurvey) isLockExcluded(log *recoveryLog) bool {
+	return log.locked != nil && slices.ContainsFunc(s.Accepted, func(statement *protocol.ResumeStatement) bool {
+		return statement.ExcludesBatch(protocol.NewKnownBatch(&log.locked.Certificate.Header))
+	})
 }
 
 // findSuspendedBatch returns the last batch of partition, if so many members have suspended their votes that it can certify no other.
@@ -192,9 +242,12 @@ func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
 			return fmt.Errorf("%s has logged batch %d, but %w", log.node.Name, logged, ErrUnappliedBatch)
 		}
 	}
+	_, isSuspended := s.findSuspendedBatch(last.Partition)
 	for _, report := range s.Nodes {
+		// A validator outside the committee logs batches too, and may be a member of a committee whose change is lost.
+		// The signing fence does not wait for it. In a suspended partition, the members hold a lock on any batch that it has.
 		_, isMember := s.Committee.FindMember(report.Node.Key)
-		isNeeded := report.Node.Archive || isMember && s.mayHaveLaterCertificate(last)
+		isNeeded := report.Node.Archive || isMember && s.mayHaveLaterCertificate(last) || !isMember && !isSuspended
 		if !isNeeded || !report.Node.HostsPartition(last.Partition) || s.isDiskLost(report.Node, last.Partition) {
 			continue
 		}
@@ -209,13 +262,13 @@ func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
 	return nil
 }
 
-// checkNoLostCertificate returns an error if a node may have confirmed the batch after last, and lost its certificate with its log.
+// checkLocksReadable returns an error if a node holds a lock after last, but has not returned that batch. An intact log does
+// not show that its node has never confirmed the batch, because a machine image looks intact.
 // It applies to a partition that keeps every batch. For the others, the statement itself gives up the later ones.
-func (s *ResumeSurvey) checkNoLostCertificate(last protocol.KnownBatch) error {
+func (s *ResumeSurvey) checkLocksReadable(last protocol.KnownBatch) error {
 	for _, log := range s.logs[last.Partition] {
-		_, isMember := s.Committee.FindMember(log.node.Key)
-		if (isMember || log.node.Archive) && !log.status.Consensus.GetIntact() && s.mayHaveLaterCertificate(last) && !s.isDiskLost(log.node, last.Partition) {
-			return fmt.Errorf("%s may have lost the certificate of batch %d with its log, and no lost-disk statement names it", log.node.Name, last.Height+1)
+		if log.description.GetLockedBatchHeight() > uint64(last.Height) && !s.isLockExcluded(log) && !s.isDiskLost(log.node, last.Partition) {
+			return fmt.Errorf("%s holds a lock on batch %d, which may have been confirmed, but no node has returned that batch", log.node.Name, last.Height+1)
 		}
 	}
 	return nil
@@ -283,8 +336,34 @@ func (s *ResumeSurvey) newBatchReader(ctx context.Context, partition protocol.Pa
 	}
 }
 
+// checkNoLaterLoss returns an error if a partition that statement names waits, and a quorum of it has lost its disks since.
+// Those members may have certified batches that statement is too old to discard.
+func (s *ResumeSurvey) checkNoLaterLoss(statement *protocol.ResumeStatement) error {
+	for partition, logs := range s.logs {
+		if _, isNamed := statement.FindBatch(protocol.PartitionID(partition)); !isNamed || s.isRunning(partition) {
+			continue
+		}
+		lostCount := 0
+		for _, member := range s.Committee.Members {
+			if s.isDiskLost(client.Node{Key: member.Key}, protocol.PartitionID(partition)) || slices.ContainsFunc(logs, func(log *recoveryLog) bool {
+				return log.node.Key == member.Key && log.description.GetDataDirectoryTimeMs() > int64(statement.NotBefore)
+			}) {
+				lostCount++
+			}
+		}
+		if lostCount >= s.Committee.Quorum() {
+			return fmt.Errorf(`%d members of partition %d have lost their data directories since it was proposed: run "cairn resume propose" again`, lostCount, partition)
+		}
+	}
+	return nil
+}
+
 // CheckStatement returns an error unless statement names the result of FindCut, or some node has accepted it already.
+// In both cases it must be later than the loss.
 func (s *ResumeSurvey) CheckStatement(ctx context.Context, statement *protocol.ResumeStatement) error {
+	if err := s.checkNoLaterLoss(statement); err != nil {
+		return err
+	}
 	if slices.ContainsFunc(s.Accepted, statement.HasEqualContent) {
 		return nil
 	}

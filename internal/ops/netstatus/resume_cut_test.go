@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -25,49 +26,111 @@ func TestWipeIsAdvisedOnlyIfAnArchiveCanResumeThePartition(t *testing.T) {
 	require.Contains(t, getAdvice(21), "wipe nothing", "the archive is behind")
 }
 
+func newLockedBatch(round protocol.Round, timestamp protocol.Timestamp) *protocol.CertifiedBatch {
+	return &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Round: round, Header: protocol.Header{Height: 101, Timestamp: timestamp}}}
+}
+
+// newSuspendedSurvey returns a survey of one suspended partition that has applied batch 100.
+func newSuspendedSurvey(base *Survey) *ResumeSurvey {
+	survey := &ResumeSurvey{Survey: base, logs: make([][]*recoveryLog, 1)}
+	for report, status := range survey.iterateReplicas(0) {
+		status.BatchHeight, status.BatchTimestampMs, status.Failure, status.Consensus.CertifiedHeight = 100, 1, suspendedFailure, 100
+		survey.logs[0] = append(survey.logs[0], &recoveryLog{node: report.Node, status: status, description: &cairnv1.GetRecoveryLogResponse{}})
+	}
+	return survey
+}
+
 func TestSuspendedPartitionIsNamedOnceNoNodeCanHoldALaterBatch(t *testing.T) {
-	last := protocol.KnownBatch{Height: 100, Timestamp: 1}
 	for name, test := range map[string]struct {
-		lockedHeight, loggedHeight uint64
-		isMemberDown, isDiskLost   bool
-		hasNoLog, isWiped          bool
-		expectedError              string
+		hasLock, lacksBody, hasLaterLog bool
+		isMemberDown, isDiskLost        bool
+		hasNoLog, isWiped               bool
+		expectedError                   string
 	}{
-		"a lock":                          {lockedHeight: 101, loggedHeight: 100},
-		"a member is down":                {loggedHeight: 100, isMemberDown: true},
-		"a lock, and a member is down":    {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, expectedError: "has not answered"},
-		"a lock, and a lost disk":         {lockedHeight: 101, loggedHeight: 100, isMemberDown: true, isDiskLost: true},
-		"a member has no log":             {loggedHeight: 100, hasNoLog: true},
-		"a lock, and a member has no log": {lockedHeight: 101, loggedHeight: 100, hasNoLog: true, expectedError: "has not reported its log"},
-		"a lock, no log, and a lost disk": {lockedHeight: 101, loggedHeight: 100, hasNoLog: true, isDiskLost: true},
-		"a member is wiped":               {loggedHeight: 100, isWiped: true},
-		"a lock, and a member is wiped":   {lockedHeight: 101, loggedHeight: 100, isWiped: true, expectedError: "may have lost the certificate of batch 101"},
-		"a lock, a wipe, and a lost disk": {lockedHeight: 101, loggedHeight: 100, isWiped: true, isDiskLost: true},
-		"a batch that is only in a log":   {loggedHeight: 101, expectedError: ErrUnappliedBatch.Error()},
+		"a lock":                          {hasLock: true},
+		"a lock without its body":         {hasLock: true, lacksBody: true, expectedError: "no node has returned that batch"},
+		"a member is down":                {isMemberDown: true},
+		"a lock, and a member is down":    {hasLock: true, isMemberDown: true, expectedError: "has not answered"},
+		"a lock, and a lost disk":         {hasLock: true, isMemberDown: true, isDiskLost: true},
+		"a member has no log":             {hasNoLog: true},
+		"a lock, and a member has no log": {hasLock: true, hasNoLog: true, expectedError: "has not reported its log"},
+		"a lock, no log, and a lost disk": {hasLock: true, hasNoLog: true, isDiskLost: true},
+		"a member is wiped":               {isWiped: true},
+		"a lock, and a member is wiped":   {hasLock: true, isWiped: true},
+		"a lock, a wipe, and a lost disk": {hasLock: true, isWiped: true, isDiskLost: true},
+		"a batch that is only in a log":   {hasLaterLog: true, expectedError: ErrUnappliedBatch.Error()},
 	} {
-		survey := &ResumeSurvey{Survey: newHealthySurvey(4), logs: make([][]*recoveryLog, 1)}
-		description := &cairnv1.GetRecoveryLogResponse{LockedBatchHeight: test.lockedHeight}
-		if report := &survey.Nodes[3]; test.isMemberDown {
+		base := newHealthySurvey(4)
+		if report := &base.Nodes[3]; test.isMemberDown {
 			report.Status, report.Err = nil, context.DeadlineExceeded
 		} else if test.hasNoLog {
 			report.Status.Partitions = nil
 		} else if test.isWiped {
 			report.Status.Partitions[0].Consensus.Intact = false
 		}
+		survey, expected := newSuspendedSurvey(base), protocol.KnownBatch{Height: 100, Timestamp: 1}
+		log := survey.logs[0][0]
+		if test.hasLock {
+			log.description.LockedBatchHeight, expected = 101, protocol.KnownBatch{Height: 101, Timestamp: 2}
+		}
+		if test.hasLock && !test.lacksBody {
+			log.locked = newLockedBatch(0, 2)
+		}
+		if test.hasLaterLog {
+			log.status.Log.LastBatchHeight = 101
+		}
 		if test.isDiskLost {
-			description.LostDiskKeys = []string{survey.Nodes[3].Node.Key.String()}
+			log.description.LostDiskKeys = []string{survey.Nodes[3].Node.Key.String()}
 		}
-		for report, status := range survey.iterateReplicas(0) {
-			status.BatchHeight, status.BatchTimestampMs, status.Log.LastBatchHeight, status.Failure = 100, 1, test.loggedHeight, suspendedFailure
-			status.Consensus.CertifiedHeight = 100
-			survey.logs[0] = append(survey.logs[0], &recoveryLog{node: report.Node, status: status, description: description})
-		}
-		batches, err := survey.addSuspendedBatches(nil, 2)
+		batches, err := survey.addSuspendedBatches(nil, 3)
 		if test.expectedError != "" {
 			require.ErrorContains(t, err, test.expectedError, name)
 			continue
 		}
 		require.NoError(t, err, name)
-		require.Equal(t, []protocol.KnownBatch{last}, batches, name)
+		require.Equal(t, []protocol.KnownBatch{expected}, batches, name)
 	}
+}
+
+func TestCutChecksTheHighestLockThatNoStatementExcludes(t *testing.T) {
+	survey := newSuspendedSurvey(newHealthySurvey(4))
+	logs := survey.logs[0]
+	logs[0].locked, logs[1].locked, logs[2].locked = newLockedBatch(0, 2), newLockedBatch(2, 4), newLockedBatch(1, 3)
+	requireLastBatch := func(expected *protocol.CertifiedBatch) {
+		sources, err := survey.listCutSources(t.Context(), nil)
+		require.NoError(t, err)
+		batch, err := sources[0].ReadBatch(sources[0].LastHeight)
+		require.NoError(t, err)
+		require.Same(t, expected, batch)
+	}
+	requireLastBatch(logs[1].locked)
+	survey.Accepted = []*protocol.ResumeStatement{{Batches: []protocol.KnownBatch{{Height: 101, Timestamp: 3}}, NotBefore: 5}}
+	requireLastBatch(logs[2].locked)
+}
+
+func TestValidatorOutsideTheCommitteeMustReportItsLogOfALostPartition(t *testing.T) {
+	survey, last := newSuspendedSurvey(newHealthySurvey(4)), protocol.KnownBatch{Height: 100, Timestamp: 1}
+	outsider := client.Node{Name: "outsider", Key: protocol.PublicKey{99}}
+	survey.Nodes = append(survey.Nodes, NodeReport{Node: outsider, Err: context.DeadlineExceeded})
+	require.NoError(t, survey.checkNoLaterBatch(last), "the partition is only suspended")
+	for _, log := range survey.logs[0] {
+		log.status.Failure = "no member's log is intact"
+	}
+	require.ErrorContains(t, survey.checkNoLaterBatch(last), "outsider has not answered")
+	survey.logs[0][0].description.LostDiskKeys = []string{outsider.Key.String()}
+	require.NoError(t, survey.checkNoLaterBatch(last))
+}
+
+func TestAcceptedStatementIsRefusedOnceAQuorumHasLostItsDisksAgain(t *testing.T) {
+	survey := newSuspendedSurvey(newHealthySurvey(4))
+	statement := &protocol.ResumeStatement{Batches: []protocol.KnownBatch{{Height: 100, Timestamp: 1}}, NotBefore: 5}
+	survey.Accepted = append(survey.Accepted, statement)
+	for _, log := range survey.logs[0] {
+		log.status.Consensus.Fence = queryingFence
+	}
+	for _, log := range survey.logs[0][:3] {
+		require.NoError(t, survey.CheckStatement(t.Context(), statement))
+		log.description.DataDirectoryTimeMs = 6
+	}
+	require.ErrorContains(t, survey.CheckStatement(t.Context(), statement), "3 members of partition 0 have lost their data directories")
 }

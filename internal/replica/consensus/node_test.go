@@ -18,6 +18,7 @@ type disk struct {
 	bodies      map[protocol.Hash][]byte
 	votingState []byte
 	epoch       protocol.Epoch
+	createTime  protocol.Timestamp
 	// lastCommitVote belongs to the checker. A lock binds a node as long as its disk lasts.
 	lastCommitVote *voteMessage
 }
@@ -86,8 +87,9 @@ func (n *node) startProcess() {
 		recovered.Tip = n.disk.batches[height-1].Certificate
 	}
 	if recovered.Empty {
-		n.disk.bodies = map[protocol.Hash][]byte{}
+		n.disk.bodies, n.disk.createTime = map[protocol.Hash][]byte{}, protocol.NewTimestamp(n.getTime())
 	}
+	recovered.Progress.DirectoryTime = n.disk.createTime
 	machine, err := New(config, recovered, n.getTime())
 	if err != nil {
 		c.recordViolation(err, "start of node %d", n.index)

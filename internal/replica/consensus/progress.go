@@ -61,6 +61,8 @@ type Progress struct {
 	EarlierCertificates []protocol.Certificate
 	// IsDamaged reports that the stored record was invalid, so it cannot show whether the log is old.
 	IsDamaged bool
+	// DirectoryTime is when the data directory was created, or 0. An earlier one may have held any batch up to that time.
+	DirectoryTime protocol.Timestamp
 	// Err is why the node cannot update Record, which may then be old.
 	Err error
 }

@@ -106,6 +106,9 @@ func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeSt
 	switch {
 	case errors.Is(m.fence.err, ErrResumeStatementRequired) && m.fence.hasLostBatchAfter(statement):
 		return errors.New(`a batch from after the resume statement is lost, so the partition needs a new statement: run "cairn resume propose" again`)
+	case found && m.fence.state == FenceQuerying && m.fence.isDirectoryNewerThan(statement):
+		return errors.New(`this node's data directory is newer than the resume statement, so the partition may have lost batches again: ` +
+			`run "cairn resume propose" again`)
 	case named == known || found && m.config.Verifier.HasResumeStatement(statement) && m.fence.state != FencePassed && known.Timestamp < statement.NotBefore:
 		m.now = now
 		m.config.Verifier.AcceptResumeStatement(statement)
@@ -124,6 +127,12 @@ func (f *fence) hasLostBatchAfter(statement *protocol.ResumeStatement) bool {
 	return slices.ContainsFunc([]ProgressRecord{f.progress.Record, f.findLostPeerRecord()}, func(record ProgressRecord) bool {
 		return record.Timestamp >= statement.NotBefore && f.isBatchLost(&record)
 	})
+}
+
+// isDirectoryNewerThan reports whether the node has lost its disk since statement was proposed. It cannot tell then whether
+// the partition has already resumed on statement, and has lost the batches that followed.
+func (f *fence) isDirectoryNewerThan(statement *protocol.ResumeStatement) bool {
+	return f.progress.DirectoryTime > statement.NotBefore
 }
 
 // Continuation says whether a partition can continue after its highest known batch.
@@ -149,7 +158,8 @@ func (m *Machine) GetContinuation() Continuation {
 	case errors.Is(fence.err, ErrResumeStatementRequired):
 		for _, statement := range m.config.Verifier.ListResumeStatements() {
 			named, _ := statement.FindBatch(m.config.Partition)
-			if named == protocol.NewKnownBatch(&m.highest.Header) && protocol.NewTimestamp(m.now) <= statement.NotAfter && !fence.hasLostBatchAfter(statement) {
+			if named == protocol.NewKnownBatch(&m.highest.Header) && protocol.NewTimestamp(m.now) <= statement.NotAfter &&
+				!fence.hasLostBatchAfter(statement) && !fence.isDirectoryNewerThan(statement) {
 				return ContinuationAllowed
 			}
 		}
@@ -175,6 +185,18 @@ func (m *Machine) PublishRecordedCertificate(now time.Time) {
 		m.broadcastImmediately(&commitMessage{*record.Certificate})
 		m.applyRules()
 	}
+}
+
+// FindLockedBatch returns the node's lock and the encoded body of its batch. body is nil if the node lacks either.
+func (m *Machine) FindLockedBatch() (lock *protocol.Certificate, body []byte) {
+	locked := m.locks.lock
+	if locked == nil {
+		return nil, nil
+	}
+	if found := m.candidates.findCandidate(locked.hash); found != nil {
+		return locked.Certificate, found.body
+	}
+	return locked.Certificate, m.candidates.logged[locked.hash]
 }
 
 // IsPartitionRunning reports whether the partition has stayed up while this node restarted, or has certified batches since.
@@ -260,7 +282,7 @@ func (m *Machine) sendResumeStatements(peer protocol.PublicKey) {
 	}
 }
 
-// applyResumeStatements drops each discarded batch and the locks on it, and repeats the statements that are still valid.
+// applyResumeStatements drops each excluded batch and the locks on it, and repeats the statements that are still valid.
 func (m *Machine) applyResumeStatements() {
 	m.recordRunningMembers()
 	statements := m.config.Verifier.ListResumeStatements()
@@ -271,7 +293,7 @@ func (m *Machine) applyResumeStatements() {
 		guard.statement = nil // The record has arrived after the statement.
 	}
 	isDiscarded := func(lock *hashedCertificate) bool {
-		return lock != nil && m.config.Verifier.IsBatchDiscarded(protocol.NewKnownBatch(&lock.Header))
+		return lock != nil && m.config.Verifier.IsBatchExcluded(protocol.NewKnownBatch(&lock.Header))
 	}
 	if isDiscarded(m.locks.lock) {
 		m.locks.lock, m.stateChanged = nil, true
@@ -282,7 +304,7 @@ func (m *Machine) applyResumeStatements() {
 		}
 	}
 	m.candidates.deleteCandidates(func(c *candidate) bool {
-		return c.state != candidateValidating && m.config.Verifier.IsBatchDiscarded(protocol.NewKnownBatch(c.header))
+		return c.state != candidateValidating && m.config.Verifier.IsBatchExcluded(protocol.NewKnownBatch(c.header))
 	})
 	if !m.committee.isMember || !m.startInterval(&m.fence.guard.announceTime, m.config.Timing.ReportInterval) {
 		return

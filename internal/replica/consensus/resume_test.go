@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -225,8 +227,7 @@ func TestRecordedCertificateOfALockedBatchIsLoggedWithoutVotes(t *testing.T) {
 	require.True(t, c.runUntil(3*time.Second, isLogged))
 }
 
-// This test passes while its bug shows. See journal/bug-old-statement-covers-a-second-loss.md.
-func TestKnownBugStatementCoversASecondLossWithoutProgressRecords(t *testing.T) {
+func TestStatementDoesNotCoverASecondLossWithoutProgressRecords(t *testing.T) {
 	t.Parallel()
 	c, members, archive := launchClusterWithArchive(t)
 	c.waitUntilStored(t, archive)
@@ -247,6 +248,45 @@ func TestKnownBugStatementCoversASecondLossWithoutProgressRecords(t *testing.T) 
 	require.ErrorIs(t, machine.Err(), ErrResumeStatementRequired)
 	machine.config.Verifier.AcceptResumeStatement(statement) // The validator's other nodes have kept it.
 
-	require.Equal(t, ContinuationAllowed, machine.GetContinuation(), "the bug is fixed: require ContinuationRefused")
-	require.NoError(t, machine.AddResumeStatement(c.now, statement), "the bug is fixed: require that the statement is refused")
+	require.Equal(t, ContinuationRefused, machine.GetContinuation())
+	require.ErrorContains(t, machine.AddResumeStatement(c.now, statement), "data directory is newer than the resume statement")
+
+	require.NoError(t, machine.AddResumeStatement(c.now, c.signResumeStatement(statement.Batches...)))
+	require.Equal(t, ContinuationAllowed, machine.GetContinuation())
+}
+
+func TestStatementKeepsOnlyTheLockedBatchThatItNames(t *testing.T) {
+	t.Parallel()
+	for _, isNamed := range []bool{true, false} {
+		c := launchCluster(t, 1, 4, 0)
+		height := c.certifiedHeight + 1
+		c.filter = func(_, _ *node, sent message) bool {
+			vote, isVote := sent.(*voteMessage)
+			return !isVote || vote.phase == protocol.PhasePrepare || vote.position.Height < height
+		}
+		require.True(t, c.runUntil(time.Second, func() bool {
+			return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.machine.Status().LockedHeight != height })
+		}))
+		c.runFor(20 * time.Millisecond)
+		c.killAllNodes()
+		c.startStoppedNodes()
+		lock, body := c.nodes[0].machine.FindLockedBatch()
+		require.Equal(t, lock.Header.BodyHash, protocol.Hash(sha256.Sum256(body)))
+		named := protocol.NewKnownBatch(&lock.Header)
+		if !isNamed {
+			named.Timestamp--
+		}
+		statement := c.signResumeStatement(named)
+		for _, n := range c.nodes {
+			n.machine.config.Verifier.AcceptResumeStatement(statement)
+			n.machine.Tick(c.now)
+			require.Equal(t, isNamed, n.machine.Status().LockedHeight == height)
+			require.Equal(t, isNamed, n.machine.checkSuccessor(&lock.Header) == nil)
+		}
+		if isNamed {
+			c.filter = nil
+			require.NoError(t, c.runUntilVoting(5*time.Second))
+			require.Equal(t, lock.Header, c.certified[height].Header)
+		}
+	}
 }

@@ -138,8 +138,10 @@ func (v *view) checkSuccessor(header *protocol.Header) error {
 		return fmt.Errorf("header timestamp %d is below its parent's %d", header.Timestamp, v.tip.Header.Timestamp)
 	case header.EpochStart != v.computeEpochStart(header):
 		return fmt.Errorf("header has epoch start %d, expected %d", header.EpochStart, v.computeEpochStart(header))
+	case v.config.Verifier.IsBatchExcluded(protocol.NewKnownBatch(header)):
+		return fmt.Errorf("%w: batch %s %w", protocol.ErrInvalidCertificate, protocol.NewKnownBatch(header), protocol.ErrDiscardedBatch)
 	}
-	return v.config.Verifier.CheckBatchRetained(header)
+	return nil
 }
 
 func (v *view) computeEpochStart(header *protocol.Header) protocol.Timestamp {

@@ -97,8 +97,13 @@ type GetRecoveryLogResponse struct {
 	LostDiskKeys []string `protobuf:"bytes,6,rep,name=lost_disk_keys,json=lostDiskKeys,proto3" json:"lost_disk_keys,omitempty"`
 	// The height of the batch on which the node holds a lock, or 0. Another node may hold its certificate.
 	LockedBatchHeight uint64 `protobuf:"varint,7,opt,name=locked_batch_height,json=lockedBatchHeight,proto3" json:"locked_batch_height,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The prepare certificate and the body of that batch. Both are empty if the node lacks the body, or has stopped one of its chains.
+	Lock       []byte `protobuf:"bytes,8,opt,name=lock,proto3" json:"lock,omitempty"`
+	LockedBody []byte `protobuf:"bytes,9,opt,name=locked_body,json=lockedBody,proto3" json:"locked_body,omitempty"`
+	// When the node's data directory was created, or 0 if that is not known.
+	DataDirectoryTimeMs int64 `protobuf:"varint,10,opt,name=data_directory_time_ms,json=dataDirectoryTimeMs,proto3" json:"data_directory_time_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetRecoveryLogResponse) Reset() {
@@ -180,6 +185,27 @@ func (x *GetRecoveryLogResponse) GetLockedBatchHeight() uint64 {
 	return 0
 }
 
+func (x *GetRecoveryLogResponse) GetLock() []byte {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *GetRecoveryLogResponse) GetLockedBody() []byte {
+	if x != nil {
+		return x.LockedBody
+	}
+	return nil
+}
+
+func (x *GetRecoveryLogResponse) GetDataDirectoryTimeMs() int64 {
+	if x != nil {
+		return x.DataDirectoryTimeMs
+	}
+	return 0
+}
+
 var File_cairn_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_recovery_proto_rawDesc = "" +
@@ -188,7 +214,7 @@ const file_cairn_v1_recovery_proto_rawDesc = "" +
 	"\x15GetRecoveryLogRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12,\n" +
 	"\x12first_batch_height\x18\x02 \x01(\x04R\x10firstBatchHeight\x12*\n" +
-	"\x11last_batch_height\x18\x03 \x01(\x04R\x0flastBatchHeight\"\xda\x02\n" +
+	"\x11last_batch_height\x18\x03 \x01(\x04R\x0flastBatchHeight\"\xc4\x03\n" +
 	"\x16GetRecoveryLogResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x127\n" +
@@ -196,7 +222,12 @@ const file_cairn_v1_recovery_proto_rawDesc = "" +
 	"\x13stored_batch_height\x18\x04 \x01(\x04R\x11storedBatchHeight\x12+\n" +
 	"\x11resume_statements\x18\x05 \x03(\fR\x10resumeStatements\x12$\n" +
 	"\x0elost_disk_keys\x18\x06 \x03(\tR\flostDiskKeys\x12.\n" +
-	"\x13locked_batch_height\x18\a \x01(\x04R\x11lockedBatchHeightB\x18\n" +
+	"\x13locked_batch_height\x18\a \x01(\x04R\x11lockedBatchHeight\x12\x12\n" +
+	"\x04lock\x18\b \x01(\fR\x04lock\x12\x1f\n" +
+	"\vlocked_body\x18\t \x01(\fR\n" +
+	"lockedBody\x123\n" +
+	"\x16data_directory_time_ms\x18\n" +
+	" \x01(\x03R\x13dataDirectoryTimeMsB\x18\n" +
 	"\x16_earliest_state_heightB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
