@@ -250,6 +250,8 @@ func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *requ
 		p.window = float64(max(p.submissionCount, minWindow))
 	case failure.Is(ErrNotReady) || failure.Is(ErrNotHosted) || failure.Is(ErrUnavailable):
 		p.session.cancel(failure)
+	case failure.Is(ErrStopped) && now.Sub(p.session.openedAt) >= minSlowNodeInterval: // Every node may have stopped the chain.
+		p.session.cancel(failure)
 	}
 	return nil
 }

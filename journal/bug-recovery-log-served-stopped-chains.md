@@ -6,8 +6,7 @@ batches with the chain's blocks, and read the log of a stopped partition, whose 
 **Cause.** The method must work on a fenced node, and skipped every check instead of only that one.
 
 **Fix.** A stopped partition returns no batch, and a batch with a block of a stopped chain is refused. `cairn resume propose` then asks another node.
-The description of the log, like `GetStatus`, concerns the node and stays available. `StreamBatches` still returns a running partition's
-certified batches whole, whichever chains are stopped.
+The description of the log, like `GetStatus`, concerns the node and stays available. `StreamBatches` got the same check [later](bug-stopped-chain-requests-forwarded.md).
 
 **Tests.** `TestStoppedPartitionReturnsNoRecoveryLog`, `TestStoppedChainIsRefusedByEveryMethod`.
 

@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -141,7 +142,7 @@ func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.
 }
 
 // requireEveryMethodRefused requires that node fails each method of the service, apart from
-// exemptMethods, with expected, and that the same call succeeds if it may be forwarded.
+// exemptMethods, with expected. A call that may be forwarded must succeed, unless the chain is stopped.
 func (n *testNetwork) requireEveryMethodRefused(node localnet.Node, s *subject, expected error, exemptMethods ...string) {
 	local, forwarded := n.listCalls(node, s, routingLocal), n.listCalls(node, s, routingAny)
 	var names []string
@@ -154,7 +155,11 @@ func (n *testNetwork) requireEveryMethodRefused(node localnet.Node, s *subject, 
 		if local[name] != nil && !slices.Contains(exemptMethods, name) {
 			failure := cairnv1.ConvertError(local[name]())
 			assert.True(n.t, failure.Is(expected), "%s with ROUTING_LOCAL returned %q, expected %v", name, failure, expected)
-			assert.NoError(n.t, forwarded[name](), "%s with forwarding", name)
+			if failure = cairnv1.ConvertError(forwarded[name]()); errors.Is(expected, client.ErrStopped) {
+				assert.True(n.t, failure != nil && failure.Is(expected), "%s with forwarding returned %q, expected %v", name, failure, expected)
+			} else {
+				assert.Nil(n.t, failure, "%s with forwarding", name)
+			}
 		}
 	}
 }
@@ -165,11 +170,21 @@ func TestStoppedChainIsRefusedByEveryMethod(t *testing.T) {
 	node := n.ListNodes()[0]
 	n.stopChain(node, subjectChain)
 	s := n.createSubject()
-	n.requireEveryMethodRefused(node, s, client.ErrStopped, "StreamBatches", "CheckpointPartition")
-	n.requireCertifiedBatchStreamed(node, n.ListNodes()[1], s)
+	n.requireEveryMethodRefused(node, s, client.ErrStopped, "CheckpointPartition")
 	height := uint64(s.recordResult.BatchHeight)
 	_, err := n.connectNode(node).GetRecoveryLog(n.ctx, &cairnv1.GetRecoveryLogRequest{FirstBatchHeight: height, LastBatchHeight: height})
 	require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrStopped, "GetRecoveryLog of a batch with a block of the chain")
+
+	// The payer's chain runs, so its requests succeed, and the Go client gets the batches from another node.
+	payment, err := n.connectNode(node).GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: 1, Id: s.transfer.ID.String(), IncludeReceipt: true})
+	require.NoError(t, err)
+	require.Len(t, payment.Receipt.Entries, 2)
+	submitted, err := n.connectNode(node).Submit(n.ctx, &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{
+		{EncodedOperation: codec.Encode(n.signTransfer(1, subjectChain, 1)), Wait: cairnv1.Wait_WAIT_CREDITED},
+	}})
+	require.NoError(t, err)
+	require.Equal(t, cairnv1.Status_STATUS_CREDITED, submitted.Results[0].Status, "%v", submitted.Results[0])
+	require.NoError(t, n.client.StreamBatches(n.ctx, 0, client.StreamOptions{Last: s.recordResult.BatchHeight}, func(*client.CertifiedBatch) error { return nil }))
 }
 
 // requireCertifiedBatchStreamed limits the exemption of StreamBatches, which names a partition and no chain. Node
@@ -197,9 +212,9 @@ func (n *testNetwork) requireCertifiedBatchStreamed(node, other localnet.Node, s
 	require.True(n.t, proto.Equal(expected, actual), "%s streams batch %v, expected %v", node, actual, expected)
 }
 
-func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, nil)
+// refuseSubjectChain wipes the first node, which then gets only corrupt snapshots of subjectChain.
+func (n *testNetwork) refuseSubjectChain() {
+	t := n.t
 	joiner, sources := n.ListNodes()[:1], n.ListNodes()[1:]
 	changed := n.requireStatus(client.StatusCredited, n.signTransfer(1, subjectChain, 1))
 	checkpoint, err := n.client.CheckpointPartition(n.ctx, 0)
@@ -215,7 +230,13 @@ func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {
 	}))
 	require.NoError(t, n.Wipe(n.ctx, joiner))
 	n.waitForRefusal(joiner[0], subjectChain, client.ErrChainRefused)
+}
+
+func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, nil)
+	n.refuseSubjectChain()
 	s := n.createSubject()
-	n.requireEveryMethodRefused(joiner[0], s, client.ErrChainRefused, "StreamBatches", "CheckpointPartition")
-	n.requireCertifiedBatchStreamed(joiner[0], sources[0], s)
+	n.requireEveryMethodRefused(n.ListNodes()[0], s, client.ErrChainRefused, "StreamBatches", "CheckpointPartition")
+	n.requireCertifiedBatchStreamed(n.ListNodes()[0], n.ListNodes()[1], s)
 }

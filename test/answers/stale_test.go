@@ -127,7 +127,7 @@ func TestForwardedReadIsNotBelowAnEarlierAnswer(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, nil)
 	node := n.ListNodes()[0]
-	n.stopChain(node, subjectChain)
+	n.refuseSubjectChain()
 	n.isolateForwardingTarget(node, subjectChain)
 	result := n.requireStatus(client.StatusCredited, n.signTransfer(5, 6, 1))
 	local, failure := n.readChain(node, 5, &cairnv1.ReadOptions{MinBatchHeight: uint64(result.BatchHeight)})

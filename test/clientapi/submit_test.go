@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -132,7 +133,13 @@ func TestStoppedChainIsServedByOtherValidators(t *testing.T) {
 		_, err := n.client.GetChain(n.ctx, stopped, client.ReadOptions{Validator: &faulty.Key})
 		return errors.Is(err, client.ErrStopped)
 	})
-	n.client = n.connect(client.Config{Genesis: n.directory.Genesis, Addresses: []string{faulty.Addresses.API}, DisableDiscovery: true})
+	// The client opens its streams to the faulty node, because the others are paused, and must then leave it.
+	others := []localnet.Node{n.ListValidatorNodes(1)[0], n.ListValidatorNodes(2)[0]}
+	addresses := []string{faulty.Addresses.API, others[0].Addresses.API, others[1].Addresses.API}
+	n.client = n.connect(client.Config{Genesis: n.directory.Genesis, Addresses: addresses, DisableDiscovery: true})
+	require.NoError(t, n.Pause(n.ctx, others))
+	require.NoError(t, n.client.OpenStreams(n.ctx))
+	require.NoError(t, n.Resume(n.ctx, others))
 	n.requireStatus(client.StatusCredited, client.NewTransfer(stopped, client.Leg{Recipient: 1, Amount: 7}))
 	require.Equal(t, initialBalance-7, n.getBalance(stopped))
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -44,6 +45,7 @@ func (s *Server) GetChains(ctx context.Context, request *cairnv1.GetChainsReques
 	if err := checkReadItems(s.network, to.partition, request.Chains, func(id uint64) uint64 { return id }); err != nil {
 		return nil, err
 	}
+	to.coversChain = func(id protocol.ChainID) bool { return slices.Contains(request.Chains, uint64(id)) }
 	return routeCall(ctx, s, to, request, (*partition).getChains, cairnv1.CairnServiceClient.GetChains)
 }
 
@@ -123,6 +125,7 @@ func (s *Server) ListChains(ctx context.Context, request *cairnv1.ListChainsRequ
 	if err != nil {
 		return nil, err
 	}
+	to.coversChain = func(id protocol.ChainID) bool { return uint64(id) >= request.StartChain }
 	return routeCall(ctx, s, to, request, (*partition).listChains, cairnv1.CairnServiceClient.ListChains)
 }
 

@@ -166,6 +166,9 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 		}
 		return local, err
 	}
+	to.coversChain = func(id protocol.ChainID) bool {
+		return slices.ContainsFunc(request.Queries, func(query *cairnv1.ChannelQuery) bool { return query.Chain == uint64(id) })
+	}
 	response, err := routeCall(ctx, s, to, request, serve, cairnv1.CairnServiceClient.GetChannels)
 	if err != nil && local != nil {
 		return local, nil

@@ -104,8 +104,17 @@ func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, 
 
 func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waiters []*creditWaiter, localFailure *cairnv1.Error) {
 	request := &cairnv1.WaitCreditsRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
+	var forwarded []*creditWaiter
 	for _, waiter := range waiters {
-		request.Queries = append(request.Queries, waiter.query)
+		// With isSent, the request is a submission for the payer's chain.
+		if err := s.checkChainNotStopped(protocol.ChainID(waiter.query.Recipient)); err != nil && !waiter.isSent {
+			waiter.resolve(&cairnv1.CreditResult{Error: convertError(err)})
+		} else {
+			forwarded, request.Queries = append(forwarded, waiter), append(request.Queries, waiter.query)
+		}
+	}
+	if waiters = forwarded; len(waiters) == 0 {
+		return
 	}
 	results, failure := forwardItems(ctx, s, to, len(waiters), localFailure,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.CreditResult, error) {

@@ -213,6 +213,9 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 			}
 		}
 		batch, err := p.readBatch(protocol.BatchHeight(request.AfterBatchHeight + 1))
+		if err == nil {
+			err = p.checkBatchNotStopped(batch)
+		}
 		if err != nil {
 			return err
 		}

@@ -25,6 +25,9 @@ const (
 
 // GetPayment implements cairnv1.CairnServiceHandler.
 func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
+	if err := s.checkChainNotStopped(protocol.ChainID(request.Sender)); err != nil {
+		return nil, err
+	}
 	response, err := s.lookUpPayment(ctx, request)
 	if errors.Is(err, receipt.ErrNoLeg) {
 		return nil, newRequestError("%v", err)

@@ -21,7 +21,7 @@ func (c *proofCollector) proveLeg(ctx context.Context, s *Server, payment *cairn
 	selector := &cairnv1.LegSelector{Payer: payment.Sender, OperationId: c.answered[0].OperationId, Index: payment.Legs[0].Index}
 	for _, search := range c.answered {
 		search.Entry = selector
-		response, err := s.FindBlock(ctx, search)
+		response, err := s.routeBlockSearch(ctx, s.locateSearch(search), search)
 		if err != nil {
 			return nil, err
 		}

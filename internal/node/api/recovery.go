@@ -2,9 +2,7 @@ package api
 
 import (
 	"context"
-	"errors"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -37,14 +35,11 @@ func (s *Server) GetRecoveryLog(ctx context.Context, request *cairnv1.GetRecover
 	response := &cairnv1.GetRecoveryLogResponse{}
 	for height, byteCount := request.FirstBatchHeight, 0; height <= request.LastBatchHeight && byteCount < maxRecoveryLogBytes; height++ {
 		batch, err := p.replica.ReadBatch(protocol.BatchHeight(height))
+		if err == nil {
+			err = p.checkBatchNotStopped(batch)
+		}
 		if err != nil {
 			return nil, err
-		}
-		for index := range batch.Body.Blocks {
-			// A stopped chain answers nothing until a restart (P3). A restart would not help a refused one.
-			if err := p.replica.CheckChain(batch.Body.Blocks[index].Chain); errors.Is(err, ledger.ErrChainStopped) {
-				return nil, err
-			}
 		}
 		certificate := codec.Encode(batch.Certificate)
 		response.Certificates, response.Bodies = append(response.Certificates, certificate), append(response.Bodies, batch.Summary.Encoded)

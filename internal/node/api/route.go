@@ -21,6 +21,8 @@ type destination struct {
 	routing   cairnv1.Routing
 	// submission excludes archives, which accept no operations.
 	submission bool
+	// coversChain selects the chains that a client's request is for. It is nil for the server's own lookups.
+	coversChain chainFilter
 }
 
 // takeRouting returns a request's routing option and changes it to ROUTING_LOCAL,
@@ -41,7 +43,7 @@ func takeReadRouting(options **cairnv1.ReadOptions) cairnv1.Routing {
 
 // locateChain returns the destination of a request about chain id.
 func (s *Server) locateChain(id uint64, routing cairnv1.Routing) destination {
-	return destination{partition: s.network.PartitionOf(protocol.ChainID(id)), routing: routing}
+	return destination{partition: s.network.PartitionOf(protocol.ChainID(id)), routing: routing, coversChain: matchChain(protocol.ChainID(id))}
 }
 
 // locatePartition returns the destination of a request that names a partition.
@@ -49,7 +51,7 @@ func (s *Server) locatePartition(id uint32, routing cairnv1.Routing) (destinatio
 	if id >= uint32(s.network.PartitionCount) {
 		return destination{}, newRequestError("partition %d does not exist: the network has %d", id, s.network.PartitionCount)
 	}
-	return destination{partition: protocol.PartitionID(id), routing: routing}, nil
+	return destination{partition: protocol.PartitionID(id), routing: routing, coversChain: matchEveryChain}, nil
 }
 
 // checkReadItems refuses too many items, and an item whose chain is outside partition.
@@ -100,7 +102,7 @@ func (s *Server) findPartition(to destination) (*partition, error) {
 }
 
 // serveOrForward calls serve on the local partition. If this node cannot answer
-// and another may, it calls forward.
+// and another may, it calls forward, unless the request is for a stopped chain.
 func (s *Server) serveOrForward(to destination, serve func(*partition) error, forward func([]*nodepool.Endpoint) error) error {
 	p, err := s.findPartition(to)
 	if err == nil {
@@ -116,6 +118,14 @@ func (s *Server) serveOrForward(to destination, serve func(*partition) error, fo
 	candidates := s.listCandidates(to)
 	if len(candidates) == 0 {
 		return err
+	}
+	if to.coversChain != nil {
+		if failure.Reason == cairnv1.ErrorReason_ERROR_REASON_STOPPED {
+			return err
+		}
+		if err := s.checkNotStopped(to.partition, to.coversChain); err != nil {
+			return err
+		}
 	}
 	if failure.Reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
 		nodepool.PreferArchives(candidates)

@@ -21,7 +21,15 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 	if size := len(request.OperationId); size != len(protocol.OperationID{}) && (size > 0 || request.Sequence == 0) {
 		return nil, newRequestError("request needs an operation_id of 16 bytes or a positive sequence")
 	}
-	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	return s.routeBlockSearch(ctx, s.locateChain(request.Chain, takeRouting(&request.Routing)), request)
+}
+
+// locateSearch returns the destination of a search that this server makes for another request.
+func (s *Server) locateSearch(request *cairnv1.FindBlockRequest) destination {
+	return destination{partition: s.network.PartitionOf(protocol.ChainID(request.Chain)), routing: takeRouting(&request.Routing)}
+}
+
+func (s *Server) routeBlockSearch(ctx context.Context, to destination, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
 	var response *cairnv1.FindBlockResponse
 	err := s.serveOrForward(to,
 		func(p *partition) (err error) {
@@ -56,7 +64,7 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 // fetchBlock is FindBlock for a valid request from this server. proof is nil if there is
 // no such block yet. encoded may be nil too, unless needsEncoding is set.
 func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockRequest, needsEncoding bool) (proof *protocol.BlockProof, encoded []byte, err error) {
-	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
+	to := s.locateSearch(request)
 	err = s.serveOrForward(to,
 		func(p *partition) (err error) {
 			if proof, err = p.searchBlock(ctx, request); err == nil && proof != nil && needsEncoding {

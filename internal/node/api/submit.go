@@ -158,7 +158,8 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, to destination
 			return
 		}
 		failure := convertError(result.Err)
-		if to.routing != cairnv1.Routing_ROUTING_UNSPECIFIED || !isNodeFailure(failure) || ctx.Err() != nil {
+		isStopped := failure.Reason == cairnv1.ErrorReason_ERROR_REASON_STOPPED
+		if to.routing != cairnv1.Routing_ROUTING_UNSPECIFIED || !isNodeFailure(failure) || isStopped || ctx.Err() != nil {
 			entry.fail(failure)
 			return
 		}
@@ -197,12 +198,20 @@ func describeOutcome(result replica.Result) *cairnv1.SubmitResult {
 }
 
 // forwardSubmissions sends submissions to another node in the background, or fails
-// them with localFailure if there is none.
+// them with localFailure if there is none. It refuses those of stopped chains.
 func (s *Server) forwardSubmissions(ctx context.Context, to destination, submissions []*submission, localFailure *cairnv1.Error) {
 	s.startTask(func() {
 		request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
+		var forwarded []*submission
 		for _, entry := range submissions {
-			request.Submissions = append(request.Submissions, entry.request)
+			if err := s.checkChainNotStopped(entry.operation.Chain); err != nil {
+				entry.fail(convertError(err))
+			} else {
+				forwarded, request.Submissions = append(forwarded, entry), append(request.Submissions, entry.request)
+			}
+		}
+		if submissions = forwarded; len(submissions) == 0 {
+			return
 		}
 		var attemptCount atomic.Int32
 		results, failure := forwardItems(ctx, s, to, len(submissions), localFailure,
