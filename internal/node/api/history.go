@@ -72,6 +72,7 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 		return cmp.Or(sendErr, err)
 	}
 	return func(candidates []*nodepool.Endpoint) error {
+		expectGrowingResponse(ctx)
 		return runChargedForwarding(ctx, reserveStreamMessage, func(ctx context.Context) error { return receive(ctx, candidates) })
 	}
 }

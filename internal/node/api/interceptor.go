@@ -28,6 +28,9 @@ func runUnaryCall(ctx context.Context, request connect.AnyRequest, next connect.
 		return nil, err
 	}
 	c.pageBytes.Store(estimatePageBytes(request.Any()))
+	if c.pageBytes.Load() > 0 {
+		expectGrowingResponse(ctx)
+	}
 	if err := c.response.ResizeOrWait(ctx, c.pageBytes.Load(), budgetTimeout); err != nil {
 		return nil, err
 	}

@@ -128,8 +128,16 @@ func getBlockBytes(ctx context.Context) int64 {
 	return 0
 }
 
+// expectGrowingResponse must precede the charges of a call that reserves its response in steps.
+func expectGrowingResponse(ctx context.Context) {
+	if c, isRemote := ctx.Value(callKey{}).(*call); isRemote {
+		c.response.ExpectGrowth(maxUnchargedBytes * responseBytesPerByte / incompleteDivisor)
+	}
+}
+
 // reserveForwardedBlock bounds the calls that receive a block from another node, whose size is known only afterwards.
 func reserveForwardedBlock(ctx context.Context, request any) error {
+	expectGrowingResponse(ctx)
 	chainRequest, _ := request.(*cairnv1.GetChainRequest)
 	_, isBlockRequest := request.(*cairnv1.GetBlockRequest)
 	if c, isRemote := ctx.Value(callKey{}).(*call); isRemote && (isBlockRequest || chainRequest.GetOptions().GetIncludeProof()) {

@@ -84,6 +84,7 @@ func (b *requestBody) reserveNextPart() error {
 	case b.contentLength > 0:
 		size = b.contentLength
 	default:
+		b.reservation.ExpectGrowth(1)
 		limit++ // One more byte shows whether a message of the largest size ends there.
 		size = max(min(max(b.wireBytes, maxHeaderBytes), limit-b.wireBytes), 1)
 	}

@@ -20,6 +20,9 @@ const (
 	// A reservation counts for at most 1/maxChargeDivisor of the capacity, so that the largest valid
 	// request fits a small node. A client has one such reservation at a time, and all clients together two.
 	maxChargeDivisor = 3
+	// Growing reservations fit in growingTwelfths/12 of what the other clients leave, which is
+	// three quarters less the largest charge. So one of them can always reach its full size.
+	growingTwelfths = 5
 	// ipv6ClientBits is the prefix length that one IPv6 host commonly controls.
 	ipv6ClientBits = 64
 )
@@ -50,13 +53,17 @@ type Budget struct {
 	usage Usage
 	// held and waiterCounts have an entry for each client whose value is not 0.
 	held, waiterCounts map[string]int64
+	// finishers holds, by client, the one growing reservation that may use the whole share, until it is released.
+	finishers map[string]*Reservation
 	// released, if not nil, is closed by the next release.
 	released chan struct{}
 }
 
 // New returns an unused Budget. name appears in errors and metrics.
 func New(name string, capacity int64) *Budget {
-	return &Budget{usage: Usage{Name: name, Capacity: capacity}, held: map[string]int64{}, waiterCounts: map[string]int64{}}
+	return &Budget{
+		usage: Usage{Name: name, Capacity: capacity}, held: map[string]int64{}, waiterCounts: map[string]int64{}, finishers: map[string]*Reservation{},
+	}
 }
 
 // GetUsage returns the current use of the budget.
@@ -71,11 +78,21 @@ type Reservation struct {
 	budget *Budget
 	client string
 	amount int64
+	// minGrowingAmount is the argument of ExpectGrowth, or 0.
+	minGrowingAmount int64
 }
 
 // NewReservation returns an empty reservation for client.
 func (b *Budget) NewReservation(client string) *Reservation {
 	return &Reservation{budget: b, client: client}
+}
+
+// ExpectGrowth declares that an amount of at least minAmount, which must be positive, may be held while the caller waits for more.
+// Without it, such reservations could fill the client's share, and all wait for each other.
+func (r *Reservation) ExpectGrowth(minAmount int64) {
+	r.budget.mutex.Lock()
+	defer r.budget.mutex.Unlock()
+	r.minGrowingAmount = minAmount
 }
 
 // Resize sets the reserved amount, or returns ErrExhausted and leaves it unchanged.
@@ -128,12 +145,23 @@ func (r *Reservation) tryResize(amount int64) bool {
 	amount = min(amount, max(b.usage.Capacity/maxChargeDivisor, 1))
 	growth, held := amount-r.amount, b.held[r.client]
 	available := b.usage.Capacity - (b.usage.Used - held)
-	share := available * 3 / 4
-	if amount > max(b.usage.Capacity/largeDivisor, 1) {
+	share, isGrowing := available*3/4, r.minGrowingAmount > 0 && amount >= r.minGrowingAmount
+	switch finisher := b.finishers[r.client]; {
+	case finisher == r:
+	case isGrowing && growth > 0 && held+growth > available*growingTwelfths/12:
+		// A first charge can wait without holding anything, unless it is the client's only one.
+		if finisher != nil || r.amount == 0 && held > 0 || held+growth > share {
+			return false
+		}
+		b.finishers[r.client] = r
+	case amount > max(b.usage.Capacity/largeDivisor, 1):
 		share = available / 2
 	}
 	if growth > 0 && held+growth > share {
 		return false
+	}
+	if amount == 0 && b.finishers[r.client] == r {
+		delete(b.finishers, r.client)
 	}
 	r.amount = amount
 	b.usage.Used += growth

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -89,5 +90,33 @@ func TestBusyClientWaitsOnlyForItsOwnTasks(t *testing.T) {
 		release()
 		release()
 		require.Empty(t, limiter.clients)
+	})
+}
+
+func TestGrowingReservationsDoNotWaitForEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, capacity = maxWaitersPerClient, 6400
+		b := New("bytes", capacity)
+		results := make(chan error)
+		for range callCount {
+			go func() {
+				r := b.NewReservation("client")
+				r.ExpectGrowth(1)
+				var err error
+				for _, amount := range []int64{100, 700, capacity} {
+					if err = r.ResizeOrWait(t.Context(), amount, time.Second); err != nil {
+						break
+					}
+					assert.LessOrEqual(t, b.GetUsage().Used, int64(capacity*3/4))
+					time.Sleep(time.Millisecond)
+				}
+				r.Release()
+				results <- err
+			}()
+		}
+		for range callCount {
+			assert.NoError(t, <-results)
+		}
+		require.Empty(t, b.finishers)
 	})
 }
