@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
@@ -165,4 +166,27 @@ func TestInvalidStreamRequestGetsAShortAndFinalError(t *testing.T) {
 			require.Less(t, len(err.Error()), 2*maxErrorBytes)
 		}
 	}
+}
+
+func TestPaymentLookupIsChargedAndNeedsAReadSlot(t *testing.T) {
+	server, _, payroll := executePayroll(t, 1000)
+	c := &call{budgets: server.budgets, response: server.budgets.responseBytes.NewReservation("")}
+	ctx := context.WithValue(t.Context(), callKey{}, c)
+	request := &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: payroll.ID.String(), Leg: new(uint32)}
+	_, err := server.GetPayment(ctx, request)
+	require.NoError(t, err)
+	assert.GreaterOrEqual(t, server.budgets.responseBytes.GetUsage().Used, int64(len(codec.Encode(payroll))*responseBytesPerByte))
+
+	slotCtx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	for slotCtx.Err() == nil {
+		_, _ = acquireReadSlot(slotCtx)
+	}
+	proof, _, err := server.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(payerID), OperationId: payroll.ID[:]}, false)
+	require.NoError(t, err, "the node's own search waited for the client's slot")
+	require.NotNil(t, proof)
+	ctx, cancel = context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	_, err = server.GetPayment(ctx, request)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "the log was read without a read slot")
 }

@@ -120,6 +120,13 @@ func reserveResponseBytes(ctx context.Context, wireBytes int64) error {
 	return c.response.ResizeOrWait(ctx, max(c.blockBytes.Add(wireBytes*responseBytesPerByte), c.pageBytes.Load()), budgetTimeout)
 }
 
+// discountResponseBytes undoes reserveResponseBytes for a block that the call no longer holds, from its next charge on.
+func discountResponseBytes(ctx context.Context, wireBytes int64) {
+	if c, isRemote := ctx.Value(callKey{}).(*call); isRemote {
+		c.blockBytes.Add(-wireBytes * responseBytesPerByte)
+	}
+}
+
 // getBlockBytes returns what reserveResponseBytes has charged to the call of ctx.
 func getBlockBytes(ctx context.Context) int64 {
 	if c, isRemote := ctx.Value(callKey{}).(*call); isRemote {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -130,7 +131,16 @@ func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairn
 		search.MinBatchHeight = c.minBatchHeights[partition]
 	}
 	search.Routing = c.routing
-	proof, encoded, err := s.fetchBlock(ctx, proto.CloneOf(search), c.keepsBlocks) // It overwrites the routing option.
+	var chargedBytes atomic.Int64
+	charge := func(ctx context.Context, previousBytes, wireBytes int64) error {
+		chargedBytes.Add(wireBytes - previousBytes)
+		return reserveUnaryMessage(ctx, previousBytes, wireBytes)
+	}
+	proof, encoded, err := s.fetchChargedBlock(ctx, proto.CloneOf(search), c.keepsBlocks, charge) // It overwrites the routing option.
+	// Of the blocks, the evidence retains only that of the operation.
+	if err == nil && !c.keepsBlocks && len(search.OperationId) == 0 {
+		defer discountResponseBytes(ctx, chargedBytes.Load())
+	}
 	if err != nil || proof == nil {
 		return err
 	}

@@ -39,6 +39,13 @@ func (s *lazyReadSlot) releaseSlot() {
 	}
 }
 
+// renewSlot lets the client's other calls run, and then acquires the slot.
+func (s *lazyReadSlot) renewSlot(ctx context.Context) error {
+	s.releaseSlot()
+	s.release = nil
+	return s.acquireSlot(ctx)
+}
+
 // renewStreamSlot is acquireReadSlot for the next step of a stream, which first lets the client's other calls run.
 // The stream keeps the slot until it has encoded a response, or until releaseStreamSlot.
 func renewStreamSlot(ctx context.Context) error {

@@ -64,17 +64,29 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 // fetchBlock is FindBlock for a valid request from this server. proof is nil if there is
 // no such block yet. encoded may be nil too, unless needsEncoding is set.
 func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockRequest, needsEncoding bool) (proof *protocol.BlockProof, encoded []byte, err error) {
+	// The search is the node's own: an outcome depends on it, so a client must not be able to make it fail.
+	return s.fetchChargedBlock(context.WithValue(ctx, callKey{}, nil), request, needsEncoding, reserveUnaryMessage)
+}
+
+// fetchChargedBlock is fetchBlock, within the budgets of the client of ctx. It passes the size of the block to charge.
+func (s *Server) fetchChargedBlock(ctx context.Context, request *cairnv1.FindBlockRequest, needsEncoding bool, charge chargeFunc,
+) (proof *protocol.BlockProof, encoded []byte, err error) {
 	to := s.locateSearch(request)
 	err = s.serveOrForward(to,
 		func(p *partition) (err error) {
-			if proof, err = p.searchBlock(ctx, request); err == nil && proof != nil && needsEncoding {
+			if proof, err = p.searchBlock(ctx, request); err == nil && proof != nil {
+				err = charge(ctx, 0, estimateBlockBytes(proof.Block))
+			}
+			if err == nil && proof != nil && needsEncoding {
 				encoded, err = p.encodeBlockProof(proof)
 			}
 			return err
 		},
-		func(candidates []*nodepool.Endpoint) (err error) {
-			proof, encoded, err = s.forwardBlockSearch(ctx, to, candidates, request)
-			return err
+		func(candidates []*nodepool.Endpoint) error {
+			return runChargedForwarding(ctx, charge, func(ctx context.Context) (err error) {
+				proof, encoded, err = s.forwardBlockSearch(ctx, to, candidates, request)
+				return err
+			})
 		})
 	return proof, encoded, err
 }
@@ -95,7 +107,11 @@ func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.Fi
 	if err != nil {
 		return nil, err
 	}
-	search := blockSearch{reader: p.newHistoryReader(ctx, position, ctx.Err), partition: p, current: current}
+	slot := &lazyReadSlot{}
+	defer slot.releaseSlot()
+	search := blockSearch{
+		reader: p.newHistoryReader(ctx, position, func() error { return slot.renewSlot(ctx) }), partition: p, current: current, slot: slot,
+	}
 	if len(request.OperationId) > 0 {
 		err = search.findOperation(protocol.OperationID(request.OperationId), p.network, protocol.Timestamp(position.TimestampMs))
 	} else {
@@ -117,12 +133,25 @@ type blockSearch struct {
 	reader    *history.Reader
 	current   *chain.Chain
 	found     *protocol.BlockProof
+	// slot is renewed after each batch or index file, so that a long search does not block the client's other reads.
+	slot *lazyReadSlot
+}
+
+// prepareRead acquires the slot unless the batch at height is in memory.
+func (b *blockSearch) prepareRead(height protocol.BatchHeight) error {
+	if b.partition.findRecentBatch(height) != nil {
+		return nil
+	}
+	return b.slot.renewSlot(b.reader.Context)
 }
 
 // scanPeriod looks for an entry that matches, unless the block has been found.
 func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*history.Entry) bool) error {
 	if b.found != nil {
 		return nil
+	}
+	if err := b.slot.renewSlot(b.reader.Context); err != nil {
+		return err
 	}
 	var readErr error
 	err := b.reader.VisitEntries(b.current.ID(), from, to, func(entry *history.Entry) bool {
@@ -138,6 +167,9 @@ func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*hist
 func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.Network, now protocol.Timestamp) error {
 	outcome, hasOutcome, err := b.current.FindOutcome(id)
 	if hasOutcome {
+		if err := b.prepareRead(outcome.BatchHeight); err != nil {
+			return err
+		}
 		b.found, err = b.partition.readBlock(outcome.BatchHeight, b.current.ID(), outcome.BlockHeight)
 	}
 	expiry := id.Timestamp().Add(network.OperationTTL)
@@ -164,6 +196,9 @@ func (b *blockSearch) findMessage(hop receipt.PendingHop, candidates iter.Seq[pr
 	}
 	matches := func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop }
 	for height := range candidates {
+		if err := b.prepareRead(height); err != nil {
+			return err
+		}
 		blocks, err := b.partition.readChainBlocks(height, hop.Recipient)
 		if err != nil {
 			return err
