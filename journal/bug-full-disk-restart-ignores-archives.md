@@ -11,7 +11,4 @@ while an archive was down, and a test confirmed that. So the wait also ends once
 
 **Tests.** `TestStartOnAFullDiskAppendsNothingUntilSpaceIsFreed`, now configured as a node is, and `TestWaitForArchivesEndsIfTheQuorumNeedsTheReplica`.
 
-**Cost.** Such restarts pause payments for 5 s. A node that is cut off at its start does not wait, and can fill its disk again.
-
-**Open.** The original script of the earlier fix failed once on a saturated machine: two restarts stopped again with ENOSPC, beside 101 MiB of logs. Its output was not kept,
-and 11 further runs passed. The 5 s rule is a possible cause, not a shown one.
+**Cost.** Such restarts pause payments for 5 s. The rule also misfired on a slow machine, which [a later fix](bug-slow-restart-fills-disk-again.md) ends.

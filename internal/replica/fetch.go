@@ -51,6 +51,7 @@ func (r *Replica) getTargetCertificate() *protocol.Certificate {
 func (r *Replica) fetchMissingBatches() {
 	r.continueForkSearch()
 	r.fetchAncestors()
+	r.resumePruningWait()
 	fetcher, now := r.fetcher, r.config.Loop.Now()
 	if r.startup.pivot == nil || r.fork.isRefuted || r.log.NextHeight() > r.getTargetCertificate().Header.Height {
 		fetcher.RecordProgress()
@@ -66,7 +67,7 @@ func (r *Replica) fetchMissingBatches() {
 	if r.isRestoreBetter() {
 		r.startRestore()
 	}
-	if r.isNextBatchUnlinked() && !r.ancestry.HasFailed() {
+	if r.isAwaitingPivot() || r.isNextBatchUnlinked() && !r.ancestry.HasFailed() {
 		return
 	}
 	next := r.log.NextHeight()

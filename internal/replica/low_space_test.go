@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -50,4 +52,62 @@ func TestWaitForArchivesEndsIfTheQuorumNeedsTheReplica(t *testing.T) {
 	}
 	c.RunFor(10 * time.Second)
 	require.NoError(t, c.nodes[2].submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+// launchWithFullDisk returns a cluster whose first node has a nearly full disk and a log that archive has not reported, and has been down for 10 s.
+func launchWithFullDisk(t *testing.T, archive protocol.PublicKey) *testCluster {
+	var archives []protocol.PublicKey
+	c := launchCluster(t, func(config *Config) {
+		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
+		config.Store.IsLowOnSpace = func() bool { return true }
+	})
+	archives = []protocol.PublicKey{archive}
+	c.RunFor(30 * time.Second)
+	c.nodes[0].loop.Stop()
+	c.RunFor(10 * time.Second)
+	return c
+}
+
+func TestWaitForArchivesOutlastsASlowStart(t *testing.T) {
+	for name, firstPausedIndex := range map[string]int{"paused machine": 0, "paused peers": 1} {
+		t.Run(name, func(t *testing.T) {
+			archive := protocol.PublicKey{1}
+			c := launchWithFullDisk(t, archive)
+			n := c.nodes[0]
+			n.restartProcess()
+			expectedHeight := n.log.NextHeight()
+			c.waitUntil("open ledger", func() bool { return n.ledger != nil })
+			if firstPausedIndex == 0 {
+				c.waitUntil("known certificate", func() bool { return n.space.certifiedHeight > expectedHeight })
+			}
+			for _, paused := range c.nodes[firstPausedIndex:] {
+				paused.loop.Pause()
+				c.Schedule(2*maxStalledWait, paused.loop.Resume)
+			}
+			c.RunFor(2*maxStalledWait + 2*time.Second)
+			require.Equal(t, expectedHeight, n.log.NextHeight())
+
+			n.reportArchivedHeight(archive, expectedHeight)
+			c.waitUntilReady()
+		})
+	}
+}
+
+func TestFullDiskFetchesNoBatchDuringTheSearchForAPivot(t *testing.T) {
+	for _, slowIndex := range []int{1, 2} { // One of them may be the source of the batches.
+		t.Run(strconv.Itoa(slowIndex), func(t *testing.T) {
+			archive := protocol.PublicKey{1}
+			c := launchWithFullDisk(t, archive)
+			n := c.nodes[0]
+			n.restartProcess()
+			expectedHeight := n.log.NextHeight()
+			c.RunFor(time.Second)
+			c.nodes[slowIndex].sendDelay = time.Second // The search waits for every peer's offer, or for a whole poll.
+			n.HandleMessage(archive, peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(1, expectedHeight)}))
+			c.waitUntil("pivot or fetched batch", func() bool { return n.ledger == nil || n.log.NextHeight() > expectedHeight })
+			require.True(t, n.ledger == nil, "batch %d was fetched before the restore", expectedHeight)
+			c.nodes[slowIndex].sendDelay = 0
+			c.waitUntilReady()
+		})
+	}
 }
