@@ -18,6 +18,8 @@ import (
 const (
 	// maxFirstScrubDelay lets a node that restarts often still scrub its store.
 	maxFirstScrubDelay = time.Minute
+	// scrubRetryDelay follows a failed pass, and leaves time for the repair of the manifest.
+	scrubRetryDelay = time.Minute
 	// setAsidePollInterval is how soon the warning ends after an operator has deleted the files.
 	setAsidePollInterval = 10 * time.Second
 )
@@ -37,19 +39,31 @@ func (n *node) scrubStore(ctx context.Context) error {
 	if set != nil {
 		n.tasks.Go(func() error { return n.verifyChainsAfterDamage(ctx, set) })
 	}
-	for delay := min(options.StoreScrubInterval, maxFirstScrubDelay); set != nil && async.Sleep(ctx, delay) == nil; delay = options.StoreScrubInterval {
+	for delay := min(options.StoreScrubInterval, maxFirstScrubDelay); set != nil && async.Sleep(ctx, delay) == nil; {
 		err := set.directory.Store.Scrub(ctx, waitForRead)
 		for _, hosted := range set.ListReplicas() {
 			err = errors.Join(err, hosted.ScrubChains(waitForRead))
 		}
-		if err == nil {
-			n.storeScrub.passCount.Add(1)
-			n.logger.Info("scrubbed the store")
-		} else if ctx.Err() == nil {
-			n.logger.Error("the store scrub failed", "error", err)
+		if err == nil || ctx.Err() == nil {
+			n.reportScrub(err)
+		}
+		if delay = options.StoreScrubInterval; err != nil {
+			delay = min(delay, scrubRetryDelay)
 		}
 	}
 	return nil
+}
+
+// reportScrub takes the result of a pass. A failed one has left chains unverified, so warningScrub lasts until one succeeds.
+func (n *node) reportScrub(err error) {
+	if err == nil {
+		n.storeScrub.passCount.Add(1)
+		n.logger.Info("scrubbed the store")
+	} else {
+		n.logger.Error("the store scrub failed", "error", err)
+		err = fmt.Errorf("the latest scrub of the store failed: %w", err)
+	}
+	n.warnings.setWarning(warningScrub, err)
 }
 
 // verifyChainsAfterDamage verifies every chain, without pacing, whenever another extent is found damaged.

@@ -35,12 +35,13 @@ const (
 	warningSetAside
 	warningOpenFiles
 	warningProgressRecord
+	warningScrub
 	warningKindCount
 )
 
 var warningNames = [warningKindCount]string{
 	health.WarningStorage, health.WarningResources, health.WarningDuplicateKey, health.WarningOutdatedPeers, "clock_step", health.WarningCertifiedTime, "nodes_file",
-	"credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside", "open_files", "progress_record",
+	"credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside", "open_files", "progress_record", "scrub",
 }
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
