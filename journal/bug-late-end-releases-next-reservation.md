@@ -10,7 +10,7 @@
 current reservation only if a node has restarted in it or none is drained by it, or with `--no-wait`.
 
 **Failed attempt.** The first version required a restart of a node that had stored the grant. An independent model tester showed that the manual's job, repeated
-after one that died with the node stopped, then kept its reservation. With several nodes per validator that case still looks like a late `end`.
+after one that died with the node stopped, then kept its reservation. With several nodes per validator that case still looked like a late `end`, until [jobs got an ID](bug-repeated-wipe-job-keeps-its-reservation.md).
 
 The second version released a reservation that its running node had missed, and dropped that case from the test. A model that reviewed the test changes
 restored the case. Such a node's start time is now compared with the time in the reservation's ID, so a clock error can misjudge a restart within that error of `begin`.

@@ -60,7 +60,8 @@ func (o *Operator) Begin(ctx context.Context, name string, duration, waitTimeout
 	survey, key, err := o.resolveName(ctx, name)
 	for err == nil {
 		// The ID starts with the time, so the request that has waited longest goes first.
-		reservation := netstatus.Reservation{ID: fmt.Sprintf("%016x-%s", start.UnixNano(), rand.Text()), Key: key, RemainingMs: duration.Milliseconds()}
+		id := fmt.Sprintf("%016x-%s%s", start.UnixNano(), rand.Text(), o.jobID)
+		reservation := netstatus.Reservation{ID: id, Key: key, RemainingMs: duration.Milliseconds()}
 		var grant *Grant
 		if grant, err = o.attemptReservation(ctx, survey, reservation); err == nil {
 			return grant, nil

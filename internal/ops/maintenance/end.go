@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -40,7 +41,7 @@ func (o *Operator) End(ctx context.Context, name string, waitsForRejoin bool) (E
 		o.copyReservations(ctx, survey, key)
 	}
 	result := NoReservation
-	if expired := findExpiredReservation(survey, key); expired != nil && (len(own) == 0 || waitsForRejoin && isOutagePending(survey, own)) {
+	if expired := findExpiredReservation(survey, key); expired != nil && (len(own) == 0 || waitsForRejoin && isOutagePending(survey, own) && !o.isOwnJob(survey, own)) {
 		// The caller may be the job whose reservation has expired, and the outage of the next job is still to come.
 		o.releaseOnSubject(ctx, survey, *expired)
 		if len(own) > 0 {
@@ -67,6 +68,18 @@ func findExpiredReservation(survey *netstatus.Survey, key protocol.PublicKey) (o
 		}
 	}
 	return oldest
+}
+
+// isOwnJob reports whether the caller's job has requested own, the grants of one subject, and none of its expired reservations.
+// The nodes cannot show that: one of several that was down at the grant restarts alike for the earlier job and for this one.
+func (o *Operator) isOwnJob(survey *netstatus.Survey, own []netstatus.Reservation) bool {
+	for _, report := range survey.Nodes {
+		isFromJob := func(expired *cairnv1.Reservation) bool { return strings.HasSuffix(expired.Id, o.jobID) }
+		if report.Node.Key == own[0].Key && slices.ContainsFunc(report.Status.GetExpiredReservations(), isFromJob) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(own, func(grant netstatus.Reservation) bool { return !strings.HasSuffix(grant.ID, o.jobID) })
 }
 
 // isListed reports whether reservations has held.

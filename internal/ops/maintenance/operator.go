@@ -2,8 +2,10 @@ package maintenance
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -28,6 +30,15 @@ type Operator struct {
 	// printProgress receives each message that differs from lastProgress.
 	printProgress func(message string)
 	lastProgress  string
+	// jobID, if not empty, ends the ID of each reservation that Begin requests.
+	jobID string
+}
+
+// computeJobID identifies the script that runs this process, and so is the same for its begin and its end.
+func computeJobID() string {
+	hostname, _ := os.Hostname() // Without it, jobs on different machines are only more often taken for one.
+	hash := sha256.Sum256(fmt.Appendf(nil, "%s %d", hostname, os.Getppid()))
+	return fmt.Sprintf("-%x", hash[:8])
 }
 
 // NewOperator returns an Operator for network, whose credential needs the permission operate.
@@ -47,7 +58,7 @@ func NewOperator(network *client.Client, printProgress func(message string)) *Op
 			}
 			return response.Reservations, nil
 		},
-		printProgress: printProgress,
+		printProgress: printProgress, jobID: computeJobID(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -115,7 +116,7 @@ func (n *mockNetwork) newOperator() *Operator {
 			}
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
-			member := n.members[node.Key[0]-1]
+			member := n.members[slices.IndexFunc(n.members, func(each *mockMember) bool { return each.node.Key == node.Key && each.node.Address == node.Address })]
 			if member.isDeaf {
 				return nil, errors.New("deadline exceeded")
 			}
