@@ -6,11 +6,9 @@ This was a stated limit. An independent model tester captured the token of `cair
 
 | Option | Result |
 |---|---|
-| Tokens are keys that sign the recipient and a time | Also protects the API's methods, but changes every client and credentials file. Not built. |
+| Tokens are keys that sign the recipient and a time | Also protects the API's methods, but seemed to change every client and credentials file. [Built later](bug-validator-reserves-with-a-received-token.md) for one method. |
 | One `admin` permission | A node whose admin listener receives the token could use it on the others. |
 | `admin:KEY`, for one validator and without other permissions | Chosen |
-
-A validator can still present an `operate` token to another's API, and so request checkpoints or reserve an outage there.
 
 **Tests.** `TestAdminPermissionCoversOneKeyAndNothingElse`, `TestAdminListenerRequiresCredentialsExceptForHealthAndMetrics`.
 

@@ -3,6 +3,7 @@ package access
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -16,8 +17,10 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/ops/maintenance"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -175,4 +178,33 @@ func TestMaintenanceNeedsThePermissionOperate(t *testing.T) {
 	result, err := operator.End(n.ctx, "validator-1", true)
 	require.NoError(t, err)
 	require.Equal(t, maintenance.ReleasedReservation, result)
+}
+
+func TestValidatorCannotReserveAnOutageWithAReceivedToken(t *testing.T) {
+	n := startExposedNetwork(t, nil)
+	token := n.issueToken("cron", "operate")
+	faulty, victim := netclient.ConvertNode(n.directory.Nodes[0]), netclient.ConvertNode(n.directory.Nodes[len(n.directory.Nodes)-1])
+	buildRequest := func(id string) *cairnv1.StoreReservationsRequest {
+		return &cairnv1.StoreReservationsRequest{Reservations: []*cairnv1.Reservation{
+			{Id: id, Key: victim.Key.String(), State: cairnv1.ReservationState_RESERVATION_STATE_REQUESTED, RemainingMs: 1000},
+		}}
+	}
+	headers := make(chan http.Header, 1)
+	recorder := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { headers <- request.Header }))
+	recorder.Config.Protocols = new(http.Protocols)
+	recorder.Config.Protocols.SetUnencryptedHTTP2(true)
+	recorder.Start()
+	defer recorder.Close()
+	// repeatCall lets the operator send request "first" to a node that claims claimedKey, which sends its headers to victim with request id.
+	repeatCall := func(claimedKey client.PublicKey, id string) *cairnv1.Error {
+		_, _ = n.newClient(token).ConnectNode(client.Node{Key: claimedKey, Address: recorder.URL}).StoreReservations(n.ctx, buildRequest("first"))
+		received := <-headers
+		ctx, info := connect.NewClientContext(n.ctx)
+		info.RequestHeader().Set(apitls.SignatureHeader, received.Get(apitls.SignatureHeader))
+		_, err := n.newClient(strings.TrimPrefix(received.Get("Authorization"), "Bearer ")).ConnectNode(victim).StoreReservations(ctx, buildRequest(id))
+		return cairnv1.ConvertError(err)
+	}
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, repeatCall(faulty.Key, "first").GetReason())
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, repeatCall(victim.Key, "second").GetReason())
+	require.Nil(t, repeatCall(victim.Key, "first"), "the operator has signed this request for this node")
 }

@@ -13,7 +13,7 @@ import (
 // Credentials identify a caller and say which certificates it trusts. The zero value
 // is an anonymous caller that trusts the system roots.
 type Credentials struct {
-	// Token is sent as a bearer token.
+	// Token is sent as a bearer token, after DeriveBearerToken.
 	Token string
 	// TLS may hold the caller's roots and, if it is a node, its node certificate.
 	TLS *tls.Config
@@ -66,7 +66,7 @@ func verifyChain(chain []*x509.Certificate, host string, roots *x509.CertPool) e
 func (c Credentials) NewHTTPClient(transport *http.Transport, address string, key protocol.PublicKey) *http.Client {
 	transport.TLSClientConfig = c.NewTLSConfig(address, key)
 	return &http.Client{
-		Transport:     tokenTransport{transport, c.Token},
+		Transport:     tokenTransport{transport, DeriveBearerToken(c.Token)},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -65,6 +67,14 @@ func (c *Caller) RequireReadAll() error {
 // RequireOperate refuses a caller that may not call the API's methods for operators.
 func (c *Caller) RequireOperate() error {
 	return c.requirePermission(c.Scope.Operate, PermissionOperate)
+}
+
+// RequireSignature refuses a call with header and a derived token, unless its signing token has signed request for the nodes with key.
+func (c *Caller) RequireSignature(header http.Header, key protocol.PublicKey, request []byte) error {
+	if c.isOwner || apitls.IsRequestAuthentic(extractToken(&http.Request{Header: header}), header.Get(apitls.SignatureHeader), key, request) {
+		return nil
+	}
+	return fmt.Errorf("%w: credential %q has not signed this request for node key %s; the client must know that key", ErrPermissionDenied, c.Name, key)
 }
 
 // RequireAdmin refuses a caller that may not control, through its admin listener, a node with key.

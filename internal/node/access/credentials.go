@@ -16,6 +16,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -45,7 +46,18 @@ type credentialsDocument struct {
 // GenerateToken returns a new secret token.
 func GenerateToken() string { return tokenPrefix + rand.Text() }
 
-func hashToken(token string) protocol.Hash { return sha256.Sum256([]byte(token)) }
+// GenerateScopedToken is GenerateToken, except that it returns a signing token if scope permits more than another validator's key does.
+func GenerateScopedToken(scope Scope) string {
+	if scope.Operate {
+		return apitls.SigningTokenPrefix + rand.Text()
+	}
+	return GenerateToken()
+}
+
+// hashToken gives a signing token the hash of its derived token, so that a client such as curl can present the former.
+func hashToken(token string) protocol.Hash {
+	return sha256.Sum256([]byte(apitls.DeriveBearerToken(token)))
+}
 
 // SelectCredentialsFile returns the file for a credential with scope, given the credentials file at path. The admin scope has its
 // own file, because release f5c4ce1 cannot parse it, and would then ignore every revocation in the same file.
@@ -67,16 +79,19 @@ func listCredentialsFiles(path string) []string {
 }
 
 // ReadCredentials returns the entries of the credentials file at path and of its admin file. A missing file has none.
+// The files can have different authors, so a name may be in both.
 func ReadCredentials(path string) (credentials []Credential, err error) {
 	for _, file := range listCredentialsFiles(path) {
 		entries, err := readCredentialsFile(file)
 		if err != nil {
 			return nil, err
 		}
-		credentials = append(credentials, entries...)
-		if err := validateCredentials(credentials); err != nil {
-			return nil, fmt.Errorf("%s: %w", file, err)
+		for _, entry := range entries {
+			if slices.ContainsFunc(credentials, func(other Credential) bool { return other.TokenHash == entry.TokenHash }) {
+				return nil, fmt.Errorf("%s: token_sha256 of credential %q is also in %s", file, entry.Name, path)
+			}
 		}
+		credentials = append(credentials, entries...)
 	}
 	return credentials, nil
 }
@@ -127,11 +142,15 @@ func AddCredential(path, name string, scope Scope, token string) error {
 	added := Credential{Name: name, Scope: scope, TokenHash: hashToken(token)}
 	return updateCredentials(SelectCredentialsFile(path, scope), func(credentials []Credential) ([]Credential, error) {
 		existing, err := ReadCredentials(path)
-		return append(credentials, added), cmp.Or(err, validateCredentials(append(existing, added)))
+		for _, other := range existing {
+			err = cmp.Or(err, validateCredentials([]Credential{other, added}))
+		}
+		return append(credentials, added), cmp.Or(err, validateCredentials([]Credential{added}))
 	})
 }
 
 // RemoveCredential deletes the credential called name from the credentials file at path or its admin file, and returns that file.
+// If both have the name, it deletes the entry of the former, and returns an error about the other.
 func RemoveCredential(path, name string) (changedFile string, err error) {
 	for _, file := range listCredentialsFiles(path) {
 		err := updateCredentials(file, func(credentials []Credential) ([]Credential, error) {
@@ -141,6 +160,9 @@ func RemoveCredential(path, name string) (changedFile string, err error) {
 			}
 			return slices.Delete(credentials, index, index+1), nil
 		})
+		if err == nil && file == path && slices.ContainsFunc(readIntactEntries(getAdminFile(path)), func(other Credential) bool { return other.Name == name }) {
+			err = fmt.Errorf("revoked %q in %s, but %s has a credential of the same name: repeat the command to revoke that too", name, path, getAdminFile(path))
+		}
 		if !errors.Is(err, errNoCredential) {
 			return file, err
 		}

@@ -75,3 +75,21 @@ func TestAdminCredentialLeavesTheCredentialsFileUnchanged(t *testing.T) {
 	require.NoError(t, guard.ReloadCredentials())
 	require.False(t, guard.isAccepted(admin))
 }
+
+// A coordinator writes the credentials file, and does not know a validator's admin file.
+func TestNameInBothFilesDoesNotStopAStart(t *testing.T) {
+	path, sharedPath := filepath.Join(t.TempDir(), "credentials.toml"), filepath.Join(t.TempDir(), "credentials.toml")
+	require.NoError(t, AddCredential(path, "ops", Scope{Admin: protocol.PublicKey{1}}, "admin"))
+	require.NoError(t, AddCredential(sharedPath, "ops", FullScope(), "shared"))
+	require.NoError(t, os.Rename(sharedPath, path))
+	guard, err := NewGuard(Files{Credentials: path}, nil)
+	require.NoError(t, err)
+	require.Len(t, guard.tokenCallers, 2)
+
+	_, err = RemoveCredential(path, "ops")
+	require.ErrorContains(t, err, "repeat the command")
+	_, err = RemoveCredential(path, "ops")
+	require.NoError(t, err)
+	require.NoError(t, guard.ReloadCredentials())
+	require.Empty(t, guard.tokenCallers)
+}

@@ -63,7 +63,7 @@ func newCredentialIssueCommand() *cobra.Command {
 		if err := scope.UnmarshalText([]byte(strings.Join(*permissions, ","))); err != nil {
 			return err
 		}
-		name, token := arguments[0], access.GenerateToken()
+		name, token := arguments[0], access.GenerateScopedToken(scope)
 		if err := netdir.WriteTokenFile(*tokenPath, token); err != nil {
 			return err
 		}

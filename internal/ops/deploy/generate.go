@@ -82,7 +82,7 @@ func generateTestNetwork(directory string, options Options) ([]testnet.Node, err
 
 // issueTestCredential gives every command that uses directory the full scope.
 func issueTestCredential(directory string) error {
-	token := access.GenerateToken()
+	token := access.GenerateScopedToken(access.FullScope())
 	if err := netdir.WriteTokenFile(filepath.Join(directory, netdir.TokenFile), token); err != nil {
 		return err
 	}
