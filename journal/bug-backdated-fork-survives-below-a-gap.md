@@ -1,9 +1,12 @@
-# Open: a short, backdated fork survives below the gap of a restore
+# A short, backdated fork was served from below the gap of a restore
 
 - **Found by** the model that wrote [the fix for misled nodes](bug-misled-node-keeps-forged-batches.md), by reading.
-- **Symptom.** A validator that retired keys have misled restores the real state, and still serves the forged batch from its log until it prunes it.
-  In the test that takes 0.8 s (virtual time). It takes longer if the node may not prune.
+- **Symptom.** A validator that retired keys had misled restored the real state, and still served the forged batch from its log until it pruned it.
 - **Cause.** Neither the fork's height nor its timestamp contradicts the current committee's certificate. Only the parent hash of the next real batch would, and the peers have pruned that.
-- **Test, expected to fail.** `TestKnownBugBackdatedForkSurvivesBelowTheGapOfARestore`.
-- **Why no fix was built.** Without that batch, the log looks like that of an honest node which was down during a committee change, so setting it aside can give up a last copy.
-  A fix would keep such batches but withhold them from every reader until a refill links them. No attempt was made, for lack of time.
+- **Fix.** The log records each gap that a restore leaves in the file `SKIPPED`, which earlier releases ignore. If the batch before a gap is of a retired epoch, a validator
+  answers no client from below that gap until a refill has linked the two sides. Peers still get those batches, which may be a last copy, and check them by hash.
+- **Test.** `TestBackdatedForkBelowTheGapOfARestoreIsNotServed`, `TestGapOfAResetIsKnownAfterACrashUntilItIsRefilled`.
+- **Cost** (estimated). An honest validator that was down during a committee change forwards the reads of its old batches. One more synced write for each restore with a gap, and each refill of one.
+- **Rejected without building.** Deriving the gaps from the scrub needs no file, but would withhold every batch of a retired epoch after each start until the scrub reaches it.
+- **Limit.** Gaps that an earlier release has left are not listed. An archive serves the batches below a gap, because it has one only if no node has the linking batches,
+  and withholding would then take away all earlier history for good.

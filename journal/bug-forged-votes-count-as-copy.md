@@ -15,4 +15,11 @@
 - **Cost** (estimated from the figure above). A second read of the log and 0.8 ms per batch after every start: about a minute of one core for 75,000 batches at 40 members.
   A wipe that depends on this validator's copy waits for that. Voting does not.
 - **Not built.** A file that records the finished check would save the repetition, but a downgrade to an earlier release would make it wrong.
-- **Limit.** Votes from before a validator's trust root cannot be checked, and still count as intact. `TestKnownBugForgedVotesBeforeTheTrustRootCountAsACopy` is expected to fail.
+
+## Votes from before the trust root
+
+- **How it showed.** In a package test, a validator that restarted with a later trust root counted a batch with a zeroed vote as intact.
+- **Fix.** The check uses the committee changes before the trust root, which nodes already collect for their peers. Parent hashes still authenticate the header, so retired keys gain nothing.
+  A stored, fetched or refilled batch of such an epoch is no copy until its committee's record has arrived and its votes have passed.
+- **Test.** `TestForgedVotesBeforeTheTrustRootAreNoCopyUntilTheyAreRefilled`.
+- **Cost** (estimated). The same 0.8 ms for those batches. If no peer has the earlier changes, the batches never count as a copy on that validator.

@@ -16,5 +16,5 @@
 - **Left.**
   - A new node with only genesis and only retired peers has the same inputs as one in a network without a change, so no rule can protect it.
   - An archive with a history store reports the fork and counts as no copy, but an operator must clean the store, which may be shared.
-  - A fork that is shorter than the real history and has backdated timestamps stays below the gap of a restore, if peers have pruned the batch after it.
+  - A short, backdated fork stays below the gap of a restore, and is [withheld](bug-backdated-fork-survives-below-a-gap.md).
   - Forged committee changes, which also need retired governance keys, leave two committees between which only a trust root can choose.

@@ -42,6 +42,28 @@ func (v *Verifier) ListEarlierChanges() []*EpochChange {
 	return v.earlierChanges
 }
 
+// HasAllEarlierChanges reports whether v has every committee change from genesis to its trust root.
+func (v *Verifier) HasAllEarlierChanges() bool {
+	return Epoch(len(v.ListEarlierChanges())) == v.GetTrustRoot().Epoch
+}
+
+// VerifyStoredVotes is VerifyOldCertificate that also uses the committees before the trust root, as far as v has their records.
+// Those can sign anything, so it shows only that certificate is a valid proof. The caller must authenticate the header.
+func (v *Verifier) VerifyStoredVotes(certificate *Certificate) error {
+	epoch, record := certificate.Header.Epoch, &v.genesis.Committee
+	if !v.IsBeforeTrustRoot(epoch) {
+		return v.VerifyOldCertificate(certificate)
+	}
+	if err := v.CheckBatchRetained(&certificate.Header); err != nil {
+		return err
+	}
+	if earlier, distance := v.ListEarlierChanges(), v.GetTrustRoot().Epoch-epoch; distance < Epoch(len(earlier)) {
+		record = &earlier[len(earlier)-1-int(distance)].Block.FindCommitteeChange().Record
+	}
+	verifier := &Verifier{genesis: v.genesis, network: v.network, scheme: v.scheme, records: []*EpochRecord{record}}
+	return verifier.verifyVotes(certificate, PhaseCommit)
+}
+
 // ListChangesFrom is ListEpochChanges that includes the retained changes before the trust root.
 // isComplete is false, and changes nil, if v lacks the change that ends epoch first, which precedes that root.
 func (v *Verifier) ListChangesFrom(first Epoch) (changes []*EpochChange, isComplete bool) {

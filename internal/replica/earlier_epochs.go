@@ -12,7 +12,7 @@ const earlierEpochPollIntervals = 4
 
 // earlierEpochs collects the committee changes from genesis to a later trust root. The replica of the
 // admin partition stores them. Every replica passes those of its store on to peers with an older root.
-// A replica acts on them only in acceptOutgoingEpoch.
+// A replica acts on them only in acceptOutgoingEpoch, and to verify stored votes.
 type earlierEpochs struct {
 	// verifier starts at genesis. It is set only while the changes are being collected.
 	verifier      *protocol.Verifier
@@ -54,6 +54,9 @@ func (r *Replica) completeEarlierEpochs() bool {
 
 // pollEarlierEpochs runs once per maintenance interval.
 func (r *Replica) pollEarlierEpochs(peers []protocol.PublicKey) {
+	if r.earlierEpochs.verifier == nil && len(r.refiller.storedVotes.deferred) > 0 && !r.config.Verifier.HasAllEarlierChanges() {
+		r.restartEarlierEpochs() // The node may not host the admin partition.
+	}
 	if r.earlierEpochs.verifier == nil {
 		return
 	}

@@ -75,6 +75,9 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 	}
 	batch.RecordsProgress = batch.RecordsProgress && !r.recordCheck.isReplaced
 	err := r.log.Append(batch, pivot)
+	if err == nil && r.config.Verifier.IsBeforeTrustRoot(batch.Certificate.Header.Epoch) {
+		r.refiller.storedVotes.addUnchecked(height, height)
+	}
 	switch executed := r.candidates.byHash[batch.HeaderHash]; {
 	case err != nil && r.suspectFork(&batch.Certificate.Header), errors.Is(err, batchlog.ErrRetiredEpoch):
 	case err != nil && height <= pivot.Height:

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -28,6 +29,8 @@ type forkSearch struct {
 	progressTime time.Time
 	// sharedHeight is the result for a refuted replica.
 	sharedHeight *protocol.BatchHeight
+	// confirmedHeight, unless it is 0, is an archive's batch after sharedHeight that clients may have seen confirmed.
+	confirmedHeight protocol.BatchHeight
 }
 
 // findRefutation returns a header of the current committee whose history cannot contain the replica's, or nil.
@@ -100,23 +103,23 @@ func (r *Replica) continueForkSearch() {
 func (r *Replica) compareLoggedBatches() {
 	search := &r.fork
 	chain, height := search.HeaderChain, search.nextHeight
-	var isShared, isDifferent bool
-	var err error
+	var isShared, isDifferent, isInterrupted bool
 	search.isReading = true
 	r.offloadTask(func() {
 		for ; height > 0 && chain.HasHeight(height); height-- {
-			err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, _ []byte) error {
+			err := r.visitBatches(height, 1, func(certificate *protocol.Certificate, _ []byte) error {
 				isShared = chain.ContainsHeader(&certificate.Header)
 				isDifferent = isDifferent || !isShared
 				return nil
 			})
-			if isShared || storage.IsTransient(err) {
+			if isShared || r.isReadRetryable(height, err) {
+				isInterrupted = !isShared
 				return
 			}
 		}
 	}, func() {
 		search.nextHeight, search.isRefuted = height, search.isRefuted || isDifferent
-		if storage.IsTransient(err) {
+		if isInterrupted {
 			r.config.Loop.Schedule(readRetryDelay, func() { search.isReading = false })
 			return
 		}
@@ -139,10 +142,61 @@ func (r *Replica) isForkSearchAbandoned() bool {
 
 func (r *Replica) finishForkSearch(sharedHeight protocol.BatchHeight) {
 	r.fork.isActive = false
-	if r.fork.isRefuted {
+	switch {
+	case !r.fork.isRefuted:
+	case r.config.Archive:
+		r.checkForkedBatches(sharedHeight)
+	default:
 		r.fork.sharedHeight = &sharedHeight
 		r.publishStatus()
 	}
+}
+
+// checkForkedBatches sets the result of an archive's search. A batch from before its committee retired is no proof
+// of a forgery: the validators may have certified it, and then have lost it in a rollback.
+func (r *Replica) checkForkedBatches(sharedHeight protocol.BatchHeight) {
+	search := &r.fork
+	anchor, last := search.Anchor, r.log.DurableHeight()
+	var confirmedHeight protocol.BatchHeight
+	var err error
+	search.isReading = true
+	r.offloadTask(func() { confirmedHeight, err = r.findConfirmedBatch(sharedHeight+1, last, anchor) }, func() {
+		if err != nil {
+			r.config.Loop.Schedule(readRetryDelay, func() { r.runTask(func() { r.checkForkedBatches(sharedHeight) }) })
+			return
+		}
+		search.isReading, search.sharedHeight, search.confirmedHeight = false, &sharedHeight, confirmedHeight
+		r.publishStatus()
+	})
+}
+
+// findConfirmedBatch returns the first batch from first to last that has a block and whose committee was in office at its
+// timestamp, according to the history of anchor, or 0. It blocks, and fails only if a later call may read more.
+func (r *Replica) findConfirmedBatch(first, last protocol.BatchHeight, anchor *protocol.Header) (protocol.BatchHeight, error) {
+	for height := first; height <= last; height++ {
+		batch, err := r.readBatch(height)
+		switch {
+		case r.isReadRetryable(height, err):
+			return 0, err
+		case err != nil:
+		case batch.Certificate.Header.Timestamp > anchor.EpochStart:
+			return 0, nil
+		case len(batch.Body.Blocks) > 0 && !r.isAfterRetirement(&batch.Certificate.Header):
+			return height, nil
+		}
+	}
+	return 0, nil
+}
+
+// isAfterRetirement reports that header is later than the change that has ended the next epoch. Every partition had reached that epoch by then.
+func (r *Replica) isAfterRetirement(header *protocol.Header) bool {
+	changes := r.config.Verifier.ListEpochChanges(header.Epoch + 1)
+	return len(changes) > 0 && header.Timestamp > changes[0].Certificate.Header.Timestamp
+}
+
+// isReadRetryable reports whether the batch at height, whose read has returned err, is expected to become readable.
+func (r *Replica) isReadRetryable(height protocol.BatchHeight, err error) bool {
+	return storage.IsTransient(err) || err != nil && r.config.History != nil && r.config.History.ListStoredRanges().Contains(height)
 }
 
 // checkFork returns an error while the replica holds batches of another history.
@@ -153,6 +207,10 @@ func (r *Replica) checkFork() error {
 	case search.sharedHeight == nil:
 		return fmt.Errorf("partition %d holds batches that retired keys have certified, and needs batch %d from a peer to find the first",
 			r.config.Partition, search.nextHeight+1)
+	case search.confirmedHeight > 0:
+		return fmt.Errorf("%w: the current committee's history of partition %d lacks this archive's batches after %d, and batch %d has blocks from before "+
+			"its committee retired: keep this disk if the validators were rolled back, and replace it if retired keys have backdated that batch",
+			consensus.ErrConflictingCertificates, r.config.Partition, *search.sharedHeight, search.confirmedHeight)
 	case r.config.History != nil:
 		return fmt.Errorf("retired keys have certified the batches of partition %d after %d, which this archive may have uploaded: "+
 			"remove them from its history stores, and replace its disk", r.config.Partition, *search.sharedHeight)
@@ -163,7 +221,7 @@ func (r *Replica) checkFork() error {
 
 // getForkHeight returns Status.ForkHeight. A history store would return the removed batches at the next start.
 func (r *Replica) getForkHeight() *protocol.BatchHeight {
-	if r.config.History != nil {
+	if r.config.History != nil || r.fork.confirmedHeight > 0 {
 		return nil
 	}
 	return r.fork.sharedHeight

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -182,4 +183,106 @@ func TestArchiveThatFollowsAForgedCommitteeCountsAsNoCopy(t *testing.T) {
 	c.RunFor(2 * time.Second)
 
 	require.Zero(t, c.nodes[0].Status().ArchivedHeight)
+}
+
+func TestArchiveKeepsConfirmedBatchesAfterARollbackOfTheValidators(t *testing.T) {
+	for name, changesCommittee := range map[string]bool{"committee change": true, "same committee": false} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, func(config *Config) { config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey() })
+			members := c.nodes
+			archive := c.addObserver()
+			payment := members[0].submitOperation(c.newTransfer(2, 3, 0))
+			require.NoError(t, payment.Err)
+			c.waitUntil("archived payment", func() bool { return archive.Status().IntactRanges.Contains(payment.Outcome.BatchHeight) })
+			archive.loop.Stop()
+			c.nodes = members
+			for _, n := range members { // Every machine returns to its image from before the launch.
+				n.loop.Stop()
+				n.eraseLogAndStore()
+				n.progress = consensus.Progress{}
+			}
+			c.RunFor(time.Second)
+			for _, n := range members {
+				n.restartProcess()
+			}
+			c.waitUntilReady()
+			for range archive.Status().LastLogHeight + 2 {
+				require.NoError(t, members[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+			}
+			if changesCommittee {
+				members[0].startNextEpoch()
+			}
+
+			c.nodes = append(c.nodes, archive)
+			archive.restartProcess()
+			c.RunFor(virtualTimeout)
+
+			require.Nil(t, archive.Status().ForkHeight)
+			require.False(t, archive.Status().Serving)
+			require.ErrorIs(t, archive.Status().Err, consensus.ErrConflictingCertificates)
+		})
+	}
+}
+
+func TestPaymentFromAfterItsCommitteeRetiredIsNotKept(t *testing.T) {
+	for name, hasLaterChange := range map[string]bool{"latest change": false, "earlier change": true} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, func(config *Config) { config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey() })
+			members := c.nodes
+			archive := c.addObserver()
+			archive.loop.Stop()
+			c.nodes = members
+			members[0].startNextEpoch()
+			if hasLaterChange {
+				members[0].startNextEpoch()
+			}
+			c.RunFor(time.Second)
+			shared := archive.log.Tip().Header
+			header := shared
+			header.Height, header.ReplayFrom, header.Parent, header.Timestamp = shared.Height+1, shared.Height+1, shared.ComputeHash(), protocol.NewTimestamp(c.Now())
+			payment := members[0].submitOperation(c.newTransfer(2, 3, 0))
+			paid, err := members[0].ReadBatch(payment.Outcome.BatchHeight)
+			require.NoError(t, err)
+			forged := c.committee.CertifyBatch(header, &protocol.Body{Blocks: paid.Body.Blocks})
+			hash := forged.Certificate.Header.ComputeHash()
+			require.NoError(t, archive.config.Log.Append([]storage.Entry{
+				{Kind: storage.EntryBody, Height: header.Height, HeaderHash: hash, Data: forged.Summary.Encoded},
+				{Kind: storage.EntryCertificate, Height: header.Height, HeaderHash: hash, Data: codec.Encode(forged.Certificate)},
+			}))
+			if hasLaterChange {
+				members[0].startNextEpoch()
+			}
+
+			archive.config.Verifier = members[0].config.Verifier
+			confirmedHeight, err := archive.findConfirmedBatch(header.Height, header.Height, &members[0].follower.applied.Header)
+
+			require.NoError(t, err)
+			require.Zero(t, confirmedHeight)
+		})
+	}
+}
+
+func TestBackdatedForkBelowTheGapOfARestoreIsNotServed(t *testing.T) {
+	c := launchCluster(t, func(config *Config) {
+		config.PruneWithoutArchive = config.Signer.PublicKey() != observerSigner.PublicKey()
+	})
+	misled := c.addObserver()
+	forged := c.misleadObserver(misled)
+	for _, n := range c.nodes {
+		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > forged.Height+1 })
+	}
+
+	c.nodes = append(c.nodes, misled)
+	for range 2 { // The second process has not scrubbed its log when it starts to serve.
+		misled.restartProcess()
+		c.waitUntil("restored node", func() bool { return misled.Status().Serving && misled.follower.applied.Header.Epoch == 1 })
+
+		_, err := misled.ReadBatch(forged.Height)
+		require.ErrorIs(t, err, storage.ErrCorrupt)
+		_, err = misled.ReadChainBlocks(forged.Height, 1)
+		require.ErrorIs(t, err, storage.ErrCorrupt)
+		_, err = misled.ReadBatch(misled.follower.applied.Header.Height)
+		require.NoError(t, err)
+		require.Len(t, misled.readRange(protocol.BatchRange{First: 1, Last: forged.Height - 1}), int(forged.Height-1), "peers authenticate a last copy by its hash")
+	}
 }

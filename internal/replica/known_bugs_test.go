@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
-	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -65,87 +64,6 @@ func TestKnownBugMisledArchiveWithAStoreDoesNotRollBack(t *testing.T) {
 
 	require.False(t, hasRecovered, "the bug is fixed: require that the archive returns to the current history")
 	require.ErrorContains(t, archive.Status().Err, "may have uploaded")
-}
-
-// See journal/bug-backdated-fork-survives-below-a-gap.md.
-func TestKnownBugBackdatedForkSurvivesBelowTheGapOfARestore(t *testing.T) {
-	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
-	misled := c.addObserver()
-	forged := c.misleadObserver(misled)
-	for _, n := range c.nodes {
-		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > forged.Height+1 })
-	}
-
-	c.nodes = append(c.nodes, misled)
-	misled.restartProcess()
-	isServed := c.RunUntil(virtualTimeout, func() bool {
-		batch, err := misled.ReadBatch(forged.Height)
-		return err == nil && batch.Certificate.Header == forged && misled.Status().Serving && misled.follower.applied.Header.Epoch == 1
-	})
-
-	require.True(t, isServed, "the bug is fixed: require that the restored node never serves the forged batch")
-	c.waitUntil("pruned fork", func() bool { return misled.Status().FirstLogHeight > forged.Height })
-}
-
-// See journal/bug-forged-votes-count-as-copy.md.
-func TestKnownBugForgedVotesBeforeTheTrustRootCountAsACopy(t *testing.T) {
-	const forgedHeight = 3
-	c, _ := launchWithHistory(t)
-	n := c.nodes[0]
-	n.startNextEpoch()
-	c.RunFor(5 * time.Second)
-	n.loop.Stop()
-	n.storeForgedVotes(forgedHeight)
-
-	n.restartWithTrustRoot(n.config.Verifier.LatestEpoch())
-	c.RunFor(virtualTimeout)
-
-	batch, err := n.ReadBatch(forgedHeight)
-	isForged := err == nil && c.nodes[1].config.Verifier.VerifyOldCertificate(batch.Certificate) != nil
-	require.True(t, isForged && n.Status().IntactRanges.Contains(forgedHeight), "the bug is fixed: require that the batch is refilled or no copy")
-}
-
-// See journal/bug-archive-follows-rolled-back-committee.md.
-func TestKnownBugArchiveSetsRealBatchesAsideAfterARollbackAndACommitteeChange(t *testing.T) {
-	for name, changesCommittee := range map[string]bool{"committee change": true, "control": false} {
-		t.Run(name, func(t *testing.T) {
-			c := launchCluster(t, func(config *Config) { config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey() })
-			members := c.nodes
-			archive := c.addObserver()
-			payment := members[0].submitOperation(c.newTransfer(2, 3, 0))
-			require.NoError(t, payment.Err)
-			c.waitUntil("archived payment", func() bool { return archive.Status().IntactRanges.Contains(payment.Outcome.BatchHeight) })
-			archive.loop.Stop()
-			c.nodes = members
-			for _, n := range members { // Every machine returns to its image from before the launch.
-				n.loop.Stop()
-				n.eraseLogAndStore()
-				n.progress = consensus.Progress{}
-			}
-			c.RunFor(time.Second)
-			for _, n := range members {
-				n.restartProcess()
-			}
-			c.waitUntilReady()
-			for range archive.Status().LastLogHeight + 2 {
-				require.NoError(t, members[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
-			}
-			if changesCommittee {
-				members[0].startNextEpoch()
-			}
-
-			c.nodes = append(c.nodes, archive)
-			archive.restartProcess()
-			c.RunFor(virtualTimeout)
-
-			forkHeight := archive.Status().ForkHeight
-			require.Equal(t, changesCommittee, forkHeight != nil && *forkHeight < payment.Outcome.BatchHeight,
-				"the bug is fixed: require that the archive keeps the payment")
-			if !changesCommittee {
-				require.ErrorIs(t, archive.Status().Err, consensus.ErrConflictingCertificates)
-			}
-		})
-	}
 }
 
 // See journal/bug-rejected-operation-can-be-resubmitted.md.

@@ -28,7 +28,7 @@ func (r *Replica) openLedger() error {
 	ledger, err := ledger.Open(ledger.Config{
 		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
 		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
-		ReadBatch: r.ReadBatch, FetchSnapshot: r.stateSync.ReplaceChain, MayDropLog: r.mayDropLog,
+		ReadBatch: r.readBatch, FetchSnapshot: r.stateSync.ReplaceChain, MayDropLog: r.mayDropLog,
 		OnChainStateChange: func(id protocol.ChainID, state ledger.ChainState, cause error) {
 			r.handleLedgerReport(func() { r.handleChainStateChange(id, state, cause) })
 		},
@@ -92,7 +92,7 @@ func (r *Replica) startDelivery() {
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
 		Send: r.sendDeliveryMessage, IsChainBlocked: r.machine.IsChainBlocked, MaxChannelBacklog: r.options.MaxChannelBacklog,
-		ReadBatch: r.ReadBatch, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
+		ReadBatch: r.readBatch, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
 	}, applied, r.ledger.ListSenders())
 	r.enterStage(stageParticipating)
 	r.publishStatus()

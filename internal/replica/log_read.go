@@ -11,7 +11,34 @@ import (
 
 // ReadBatch reads a durable batch from the log or the history store. It blocks, and its error may
 // wrap storage.ErrPruned, storage.ErrCorrupt or storage.ErrNotFound.
-func (r *Replica) ReadBatch(height protocol.BatchHeight) (batch *protocol.CertifiedBatch, err error) {
+func (r *Replica) ReadBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+	if err := r.checkBatchLinked(height); err != nil {
+		return nil, err
+	}
+	return r.readBatch(height)
+}
+
+// checkBatchLinked returns an error for a validator's batch below the gap of a restore, if a retired committee has certified
+// the last batch before that gap. Only the missing parent hashes could show that it is not forged. It blocks.
+func (r *Replica) checkBatchLinked(height protocol.BatchHeight) error {
+	if r.config.Archive {
+		return nil
+	}
+	for _, gap := range r.config.Log.ListSkippedRanges() {
+		if first, _ := r.config.Log.Bounds(); gap.First <= height || height < first {
+			continue
+		}
+		if header, err := r.config.Log.ReadHeader(gap.First - 1); err != nil || header.Epoch < r.config.Verifier.LatestEpoch().Epoch {
+			return gapError{fmt.Errorf("batch %d of partition %d is unverified: this node lacks batches %s, which link it to the current committee",
+				height, r.config.Partition, protocol.BatchRanges{gap})}
+		}
+		break
+	}
+	return nil
+}
+
+// readBatch is ReadBatch without checkBatchLinked.
+func (r *Replica) readBatch(height protocol.BatchHeight) (batch *protocol.CertifiedBatch, err error) {
 	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
 		batch, err = r.decodeBatch(certificate, body)
 		return err
@@ -21,6 +48,9 @@ func (r *Replica) ReadBatch(height protocol.BatchHeight) (batch *protocol.Certif
 
 // ReadChainBlocks is ReadBatch for only the blocks of chain id, in height order.
 func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
+	if err := r.checkBatchLinked(height); err != nil {
+		return nil, err
+	}
 	extractBlocks := func(batch storage.LoggedBatch) error {
 		certificate, err := r.decodeLoggedCertificate(height, bytes.Clone(batch.Certificate))
 		if err == nil {

@@ -160,6 +160,9 @@ func (f *logRefiller) handleResponse(source rangeSource, last protocol.BatchHeig
 	if f.config.Archive && (f.config.History == nil || !f.config.History.IsLogCache()) {
 		storeEntries = f.config.Log.RefillUnpruned
 	}
+	if !f.config.Verifier.HasAllEarlierChanges() {
+		f.storedVotes.addUnchecked(last+1-protocol.BatchHeight(len(batches)), last)
+	}
 	f.isAccessingLog = true
 	f.config.Loop.Offload(func() {
 		var entries []storage.Entry

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -33,9 +34,12 @@ func authenticateRange(config *Config, highest *protocol.Certificate, last proto
 			return nil, fmt.Errorf("%w: fetched batch %d is not the parent of batch %d", protocol.ErrInvalidCertificate, height, height+1)
 		}
 		if !config.Verifier.IsBeforeTrustRoot(header.Epoch) {
-			if err := config.Verifier.VerifyCertificate(certificate); err != nil {
-				return nil, err
-			}
+			err = config.Verifier.VerifyCertificate(certificate)
+		} else if err = config.Verifier.VerifyStoredVotes(certificate); errors.Is(err, protocol.ErrUnknownEpoch) {
+			err = nil // The storedVoteChecker waits for the record.
+		}
+		if err != nil {
+			return nil, err
 		}
 		entries[2*index] = storage.Entry{Kind: storage.EntryBody, Height: height, HeaderHash: expectedHash, Data: batch.Body}
 		entries[2*index+1] = storage.Entry{Kind: storage.EntryCertificate, Height: height, HeaderHash: expectedHash, Data: batch.Certificate}

@@ -55,7 +55,7 @@ func (r *Replica) recoverLog() error {
 		known = append(known, savepoint.Certificate)
 	}
 	if last >= first {
-		switch batch, err := r.ReadBatch(last); {
+		switch batch, err := r.readBatch(last); {
 		case errors.Is(err, storage.ErrCorrupt):
 			// With a floor, a restore has skipped the batch, and the log has lost nothing.
 			config.Recovered.Damaged = config.Recovered.Damaged || r.log.Floor() == nil

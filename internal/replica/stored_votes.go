@@ -18,7 +18,9 @@ type storedVoteChecker struct {
 	config *Config
 	// unchecked holds the batches that count as no copy yet, and forged those that must be refilled.
 	unchecked, forged protocol.BatchRanges
-	isChecking        bool
+	// deferred holds the part of unchecked that waits for the committee changes before the trust root.
+	deferred   protocol.BatchRanges
+	isChecking bool
 }
 
 func newStoredVoteChecker(config *Config) *storedVoteChecker {
@@ -27,6 +29,11 @@ func newStoredVoteChecker(config *Config) *storedVoteChecker {
 		checker.unchecked = protocol.NewBatchRanges(config.Log.Bounds())
 	}
 	return checker
+}
+
+// addUnchecked precedes the write of batches whose votes may not have been verified.
+func (c *storedVoteChecker) addUnchecked(first, last protocol.BatchHeight) {
+	c.unchecked = c.unchecked.Union(protocol.NewBatchRanges(first, last))
 }
 
 // getIntegrity is Log.GetIntegrity with unchecked batches as unverified, and forged ones as missing.
@@ -44,17 +51,20 @@ func (c *storedVoteChecker) getIntegrity() storage.Integrity {
 
 // continueCheck verifies the unchecked batches that the scrub has passed, at the scrub's rate. After a failed read it waits for the next call.
 func (c *storedVoteChecker) continueCheck() {
-	candidates := c.unchecked.Intersect(c.config.Log.GetIntegrity().Intact)
+	if c.config.Verifier.HasAllEarlierChanges() {
+		c.deferred = nil
+	}
+	candidates := c.unchecked.Subtract(c.deferred).Intersect(c.config.Log.GetIntegrity().Intact)
 	if c.isChecking || len(candidates) == 0 {
 		return
 	}
 	heights := candidates[len(candidates)-1]
 	heights.First = heights.Last - min(heights.Last-heights.First, voteCheckBatches-1)
-	var forged protocol.BatchRanges
+	var forged, deferred protocol.BatchRanges
 	var readBytes int
 	var err error
 	c.isChecking = true
-	c.config.Loop.Offload(func() { forged, readBytes, err = c.findForgedBatches(heights) }, func() {
+	c.config.Loop.Offload(func() { forged, deferred, readBytes, err = c.findForgedBatches(heights) }, func() {
 		if err != nil {
 			c.isChecking = false
 			return
@@ -62,7 +72,8 @@ func (c *storedVoteChecker) continueCheck() {
 		if len(forged) > 0 {
 			c.config.Logger.Error("stored batches have invalid votes", "heights", forged.String())
 		}
-		c.unchecked, c.forged = c.unchecked.Subtract(protocol.BatchRanges{heights}), c.forged.Union(forged)
+		c.unchecked = c.unchecked.Subtract(protocol.BatchRanges{heights}.Subtract(deferred))
+		c.forged, c.deferred = c.forged.Union(forged), c.deferred.Union(deferred)
 		c.config.Loop.Schedule(time.Duration(readBytes)*time.Second/time.Duration(unverifiedRateFactor*c.config.Options.LogScrubBytesPerSecond), func() {
 			c.isChecking = false
 			c.continueCheck()
@@ -70,23 +81,26 @@ func (c *storedVoteChecker) continueCheck() {
 	})
 }
 
-// findForgedBatches blocks. Votes of an epoch that the Verifier does not know, and of a discarded batch, cannot be checked.
-func (c *storedVoteChecker) findForgedBatches(heights protocol.BatchRange) (forged protocol.BatchRanges, readBytes int, err error) {
+// findForgedBatches blocks. Votes of an epoch after the latest, and of a discarded batch, cannot be checked.
+func (c *storedVoteChecker) findForgedBatches(heights protocol.BatchRange) (forged, deferred protocol.BatchRanges, readBytes int, err error) {
 	for height := heights.First; height <= heights.Last; height++ {
 		err := c.config.Log.VisitBatch(height, func(batch storage.LoggedBatch) error {
 			readBytes += len(batch.Certificate) + len(batch.Body)
 			certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
 			if err == nil {
-				err = c.config.Verifier.VerifyOldCertificate(certificate)
+				err = c.config.Verifier.VerifyStoredVotes(certificate)
 			}
-			if err != nil && !errors.Is(err, protocol.ErrUnknownEpoch) && !errors.Is(err, protocol.ErrDiscardedBatch) {
+			switch isUnknown := errors.Is(err, protocol.ErrUnknownEpoch); {
+			case isUnknown && c.config.Verifier.IsBeforeTrustRoot(certificate.Header.Epoch):
+				deferred = deferred.Union(protocol.NewBatchRanges(height, height))
+			case err != nil && !isUnknown && !errors.Is(err, protocol.ErrDiscardedBatch):
 				forged = forged.Union(protocol.NewBatchRanges(height, height))
 			}
 			return nil
 		})
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, 0, err
 		}
 	}
-	return forged, readBytes, nil
+	return forged, deferred, readBytes, nil
 }

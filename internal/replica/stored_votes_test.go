@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,35 @@ func TestStoredBatchWithForgedVotesIsNoCopyUntilItIsRefilled(t *testing.T) {
 		require.NoError(t, n.config.Verifier.VerifyOldCertificate(batch.Certificate))
 	}
 	require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+func TestForgedVotesBeforeTheTrustRootAreNoCopyUntilTheyAreRefilled(t *testing.T) {
+	c, _ := launchWithHistory(t)
+	n, forgedHeights := c.nodes[0], []protocol.BatchHeight{3}
+	n.startNextEpoch()
+	forgedHeights = append(forgedHeights, n.follower.applied.Header.Height)
+	n.startNextEpoch()
+	c.RunFor(5 * time.Second)
+	for _, forger := range c.nodes[:3] { // Only the last node has valid votes.
+		for _, height := range forgedHeights {
+			forger.storeForgedVotes(height)
+		}
+	}
+	n.loop.Stop()
+	root := n.config.Verifier.LatestEpoch()
+	n.engine = storage.NewMemoryEngine(n.faults) // It must fetch the record of epoch 1.
+
+	n.restartWithTrustRoot(root)
+
+	c.waitUntil("intact log", func() bool {
+		intact := n.Status().IntactRanges
+		for _, height := range forgedHeights {
+			if intact.Contains(height) {
+				batch, err := n.readBatch(height)
+				require.NoError(t, err)
+				require.NoError(t, c.nodes[3].config.Verifier.VerifyOldCertificate(batch.Certificate))
+			}
+		}
+		return intact.FindFirstAbsent(1) > forgedHeights[1]
+	})
 }

@@ -26,6 +26,8 @@ type integrityState struct {
 	missing, unverified protocol.BatchRanges
 	// released is the result of ListReleasedRanges.
 	released protocol.BatchRanges
+	// skipped is the content of the file skippedName.
+	skipped protocol.BatchRanges
 }
 
 // recordResult records that of the heights in verified, exactly those in intact are readable.

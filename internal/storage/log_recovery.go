@@ -42,7 +42,7 @@ func OpenLog(files vfs.FS, directory string, segmentBytes int, faults *fault.Inj
 func newLog(files vfs.FS, directory string) (*Log, error) {
 	indexes, err := lru.New[segmentID, []batchExtents](cachedIndexCount)
 	log := &Log{files: files, directory: directory, indexes: indexes}
-	log.loadReleasedRanges()
+	log.integrity.released, log.integrity.skipped = log.loadRanges(releasedName), log.loadRanges(skippedName)
 	return log, err
 }
 

@@ -36,6 +36,9 @@ func (l *Log) refillEntries(entries []Entry, allowsGap bool) error {
 		}
 		entries = entries[:start]
 	}
+	if skipped := l.ListSkippedRanges(); !slices.Equal(skipped, l.getSkippedRanges()) {
+		return l.runWrite(func() error { return l.saveSkippedRanges(skipped) })
+	}
 	return nil
 }
 

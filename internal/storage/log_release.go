@@ -21,15 +21,21 @@ func (l *Log) ListReleasedRanges() protocol.BatchRanges {
 	return l.integrity.released
 }
 
-// loadReleasedRanges ignores a file that is absent or damaged. Its batches then count as lost, and are refilled.
-func (l *Log) loadReleasedRanges() {
-	content, _ := readFile(l.files, l.files.PathJoin(l.directory, releasedName))
+// loadRanges ignores a file that is absent or damaged. Released batches then count as lost, and are refilled.
+func (l *Log) loadRanges(name string) protocol.BatchRanges {
+	content, _ := readFile(l.files, l.files.PathJoin(l.directory, name))
 	if entry, isValid := parseRecord(content); isValid {
 		reader := codec.NewReader(entry.Data)
 		if ranges := codec.ReadList[protocol.BatchRange](reader, maxReleasedRanges); reader.Finish() == nil {
-			l.integrity.released = protocol.MergeBatchRanges(ranges...)
+			return protocol.MergeBatchRanges(ranges...)
 		}
 	}
+	return nil
+}
+
+func (l *Log) saveRanges(name string, ranges protocol.BatchRanges) error {
+	record := appendRecord(nil, Entry{Kind: entryMarker, Data: codec.AppendList(nil, ranges)})
+	return writeFile(l.files, l.files.PathJoin(l.directory, name), record)
 }
 
 // ReleaseSegments is Prune for batches that follow one which the log must keep. It deletes each segment,
@@ -86,8 +92,7 @@ func (l *Log) findReleasableSegments(heights protocol.BatchRanges) (ids []segmen
 func (l *Log) recordRelease(deleted protocol.BatchRanges) error {
 	view := *l.view.Load()
 	released := l.ListReleasedRanges().Union(deleted).Subtract(protocol.NewBatchRanges(1, view.firsts[0]-1))
-	record := appendRecord(nil, Entry{Kind: entryMarker, Data: codec.AppendList(nil, released)})
-	if err := writeFile(l.files, l.files.PathJoin(l.directory, releasedName), record); err != nil {
+	if err := l.saveRanges(releasedName, released); err != nil {
 		return err
 	}
 	l.integrity.mutex.Lock()

@@ -7,6 +7,35 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// skippedName is the file of a log that lists the gaps which Reset has left.
+const skippedName = "SKIPPED"
+
+// ListSkippedRanges returns the gaps that Reset has left and that are not known to be refilled. Unlike
+// Integrity.Missing, it is complete before the first scrub. It does no I/O.
+func (l *Log) ListSkippedRanges() protocol.BatchRanges {
+	return l.getSkippedRanges().Subtract(l.GetIntegrity().Intact)
+}
+
+func (l *Log) getSkippedRanges() protocol.BatchRanges {
+	l.integrity.mutex.Lock()
+	defer l.integrity.mutex.Unlock()
+	return l.integrity.skipped
+}
+
+// saveSkippedRanges writes nothing if skipped is unchanged.
+func (l *Log) saveSkippedRanges(skipped protocol.BatchRanges) error {
+	if slices.Equal(skipped, l.getSkippedRanges()) {
+		return nil
+	}
+	if err := l.saveRanges(skippedName, skipped); err != nil {
+		return err
+	}
+	l.integrity.mutex.Lock()
+	defer l.integrity.mutex.Unlock()
+	l.integrity.skipped = skipped
+	return nil
+}
+
 // Reset makes next the height of the next batch. It discards the batches from next, and keeps
 // those below. If the log has batches and ends below next - 1, the heights between become missing.
 func (l *Log) Reset(next protocol.BatchHeight) error {
@@ -20,6 +49,8 @@ func (l *Log) Reset(next protocol.BatchHeight) error {
 				return err
 			}
 			view.firsts = nil
+		} else if err := l.saveSkippedRanges(l.getSkippedRanges().Union(protocol.NewBatchRanges(previousNext, next-1))); err != nil {
+			return err
 		}
 		keptCount, _ := slices.BinarySearch(view.firsts, next)
 		firstObsolete, _ := slices.BinarySearch(view.firsts, next+1)
@@ -41,6 +72,6 @@ func (l *Log) Reset(next protocol.BatchHeight) error {
 				return err
 			}
 		}
-		return nil
+		return l.saveSkippedRanges(l.getSkippedRanges().Intersect(protocol.NewBatchRanges(view.firsts[0], next-1)))
 	})
 }

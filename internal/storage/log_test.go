@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -157,7 +158,7 @@ func TestPruneDeletesEarlierSegmentsAndResetOnlyLaterOnes(t *testing.T) {
 	countFiles := func() int {
 		names, err := files.List(testLogPath)
 		require.NoError(t, err)
-		return len(names)
+		return len(slices.DeleteFunc(names, func(name string) bool { return name == skippedName }))
 	}
 	appendBatches(t, log, 50)
 	require.Equal(t, 10, countFiles())
@@ -168,6 +169,21 @@ func TestPruneDeletesEarlierSegmentsAndResetOnlyLaterOnes(t *testing.T) {
 	requireReadableExcept(t, log, protocol.NewBatchRanges(51, 99))
 	require.NoError(t, log.Reset(41))
 	require.Equal(t, 1, countFiles())
+}
+
+func TestGapOfAResetIsKnownAfterACrashUntilItIsRefilled(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	log, _ := openTestLog(t, files)
+	appendBatches(t, log, 5)
+	require.NoError(t, log.Reset(8))
+	for _, height := range []protocol.BatchHeight{7, 6} {
+		files = cloneAfterCrash(files, 0, 0)
+		log, _ = openTestLog(t, files)
+		require.True(t, log.ListSkippedRanges().Contains(6))
+		require.NoError(t, log.Refill(newRefillEntries(height, height)))
+	}
+	log, _ = openTestLog(t, cloneAfterCrash(files, 0, 0))
+	require.Empty(t, log.ListSkippedRanges())
 }
 
 func TestConcurrentReadReturnsBatchOrErrPruned(t *testing.T) {
