@@ -1,8 +1,11 @@
-# Open: a misled archive with a history store does not roll back
+# A misled archive with a history store did not roll back
 
-- **Found by** an independent model tester of the known issues. It is the remainder of [the fix for misled nodes](bug-misled-node-keeps-forged-batches.md).
-- **Symptom.** The archive names the last shared batch, serves nothing and counts as no copy, until an operator cleans its stores and replaces its disk.
-- **Cause.** It may have uploaded the forged batches, and would read them back after a rollback of its log.
-- **Test, expected to fail.** `TestKnownBugMisledArchiveWithAStoreDoesNotRollBack`.
-- **Why no fix was built.** The archive would have to remove objects from a store that others may share. After [a rollback of the validators](bug-archive-follows-rolled-back-committee.md)
-  it has the same inputs, and those objects are then the last copy of confirmed payments. Moving them aside needs a new layout that every reader of the store follows.
+- **Found by** an independent model tester of the known issues. It was the remainder of [the fix for misled nodes](bug-misled-node-keeps-forged-batches.md).
+- **Symptom.** The archive named the last shared batch, served nothing and counted as no copy, until an operator cleaned its stores and replaced its disk.
+- **Cause.** It may have uploaded the forged batches, and would have read them back after a rollback of its log.
+- **Fix.** It first moves them to `discarded/`, as a recovery does. That became safe once an archive [kept the batches that clients may have seen confirmed](bug-archive-follows-rolled-back-committee.md).
+  A segment is moved only if parent hashes link one of its batches to the forked log, so the real segments of a shared store stay. The log changes last.
+- **Test.** `TestForkIsMovedAsideAndTheRealHistoryOfASharedStoreStays`, and the cases with a store of `TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee`.
+- **Cost** (estimated). The whole archive stays down while one of its stores fails. It reads the segments of the forked heights at least twice.
+  Real index parts that end at those heights are moved too, and are rebuilt.
+- **Rejected without building.** Moving everything after the last shared batch would take the real history from the archives that share the store.

@@ -15,6 +15,6 @@
   would give up real batches that may be a last copy. Storing the committee changes beside the key would spread one that a recovery has given up.
 - **Left.**
   - A new node with only genesis and only retired peers has the same inputs as one in a network without a change, so no rule can protect it.
-  - An archive with a history store reports the fork and counts as no copy, but an operator must clean the store, which may be shared.
+  - An archive with a history store needed [another fix](bug-misled-archive-with-store-does-not-roll-back.md).
   - A short, backdated fork stays below the gap of a restore, and is [withheld](bug-backdated-fork-survives-below-a-gap.md).
-  - Forged committee changes, which also need retired governance keys, leave two committees between which only a trust root can choose.
+  - Forged committee changes, which also need retired governance keys, leave [two committees](bug-forged-committee-change-is-served.md) between which only an operator can choose.

@@ -10,4 +10,7 @@
 
 **Cost** (counted). Up to 1 MiB more from each store.
 
-**Not covered.** A slow store whose latest snapshot is later than those of the others, or that slows down during the import.
+**Second fix.** A slow store's latest snapshot can be later than those of the others. If no copy delivers that MiB in 5 s, the archive takes the latest snapshot of a store that does,
+provided that it has the batches up to the later one. `TestEarlierSnapshotOfACurrentStoreIsPreferredToASlowOne` shows it. The archive then replays more batches.
+
+**Not covered.** A store that slows down during the import.

@@ -13,3 +13,6 @@
 **Cost** (estimated). A start waits for a slow store that is ahead of the others, and downloads that segment a second time.
 
 **Not covered.** A store that needs over 5 s for a listing is still dropped, because nothing then shows what it holds.
+
+The wait remains a known issue, which `TestKnownBugStartWaitsForASlowStoreWithTheLatestBatches` shows. An archive that started without those batches could report an
+earlier end to a recovery, which would discard them. No attempt was made to move that download behind the start.

@@ -2,8 +2,12 @@ package node
 
 import (
 	"errors"
+	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
 // findForks reports whether the services must restart, to remove batches that retired keys have certified.
@@ -35,4 +39,24 @@ func (n *node) removeForkedIndexes(directory *storage.Directory) error {
 		err = errors.Join(err, files.RemoveAll(files.PathJoin(path, formatIndexDirectory(id))))
 	}
 	return errors.Join(err, syncPath(path))
+}
+
+// removeForkedHistory waits for every history store, because one that kept the forked batches would return them.
+func (n *node) removeForkedHistory(id protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight) error {
+	if n.history == nil {
+		return nil
+	}
+	directory := historystore.FormatDiscardedDirectory()
+	for {
+		err := historystore.DiscardForkedBatches(n.history.ctx, n.history.stores, id, log, forkHeight, directory)
+		if err == nil {
+			n.logger.Warn("moved the forked objects of the history stores", "partition", id, "directory", directory)
+			return nil
+		}
+		n.warnings.setWarning(warningHistoryStore, fmt.Errorf("partition %d cannot move the batches after %d, which retired keys have certified, "+
+			"and waits until the store works or is removed from history.store_urls: %w", id, forkHeight, err))
+		if err := async.Sleep(n.history.ctx, storeRetryDelay); err != nil {
+			return err
+		}
+	}
 }

@@ -68,6 +68,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		Genesis: n.genesis, Accounts: genesis.IterateFile(n.config.AccountsFile), Verifier: n.verifier, Partitions: n.partitionIDs,
 		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget, ForkHeights: n.forkHeights,
 		RecoveryConcurrency: int(n.config.MemoryLimit / memoryPerRecoveryBytes),
+		RemoveForkedHistory: n.removeForkedHistory,
 		ConfigureReplica:    func(config *replica.Config) error { return n.configureReplica(set, config) },
 	})
 	if err != nil {

@@ -60,6 +60,7 @@ func (r *Replica) pollEpochs() {
 		r.epochPollIndex++
 		r.requestEpochs(keys[r.epochPollIndex%len(keys)], partition)
 		r.pollEarlierEpochs(keys)
+		r.pollCommitteeCheck(keys)
 	}
 	// The notice of learnEpochs can be lost, and the validator's other node may be the only one that knows the change.
 	if admin := r.network.PartitionOf(protocol.AdminChain); admin != r.config.Partition {
@@ -112,6 +113,7 @@ func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequ
 
 func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochResponse) {
 	r.addEarlierEpochs(from, response.changes)
+	r.compareEpochChanges(from, response.changes)
 	isNew := false
 	for index := range response.changes {
 		change := &response.changes[index]

@@ -71,7 +71,7 @@ func (r *Replica) startForkSearch(anchor *protocol.Header) {
 // continueForkSearch runs after each task.
 func (r *Replica) continueForkSearch() {
 	search := &r.fork
-	if search.sharedHeight != nil || search.isReading {
+	if search.sharedHeight != nil || search.isReading || r.committeeCheck.err != nil {
 		return
 	}
 	if search.Anchor != nil && (!r.isCommitteeCurrent(search.Anchor) || !search.isRefuted && r.log.NextHeight() > search.Anchor.Height+1) {
@@ -202,6 +202,8 @@ func (r *Replica) isReadRetryable(height protocol.BatchHeight, err error) bool {
 // checkFork returns an error while the replica holds batches of another history.
 func (r *Replica) checkFork() error {
 	switch search := &r.fork; {
+	case r.committeeCheck.err != nil:
+		return r.committeeCheck.err
 	case !search.isRefuted:
 		return nil
 	case search.sharedHeight == nil:
@@ -211,24 +213,22 @@ func (r *Replica) checkFork() error {
 		return fmt.Errorf("%w: the current committee's history of partition %d lacks this archive's batches after %d, and batch %d has blocks from before "+
 			"its committee retired: keep this disk if the validators were rolled back, and replace it if retired keys have backdated that batch",
 			consensus.ErrConflictingCertificates, r.config.Partition, *search.sharedHeight, search.confirmedHeight)
-	case r.config.History != nil:
-		return fmt.Errorf("retired keys have certified the batches of partition %d after %d, which this archive may have uploaded: "+
-			"remove them from its history stores, and replace its disk", r.config.Partition, *search.sharedHeight)
 	default:
 		return fmt.Errorf("retired keys have certified the batches of partition %d after %d", r.config.Partition, *search.sharedHeight)
 	}
 }
 
-// getForkHeight returns Status.ForkHeight. A history store would return the removed batches at the next start.
+// getForkHeight returns Status.ForkHeight.
 func (r *Replica) getForkHeight() *protocol.BatchHeight {
-	if r.config.History != nil || r.fork.confirmedHeight > 0 {
+	if r.fork.confirmedHeight > 0 {
 		return nil
 	}
 	return r.fork.sharedHeight
 }
 
 // RemoveForkedBatches returns the log and the store of config to the batch that an earlier Replica has reported as Status.ForkHeight.
-// It must precede New, and any other use of them. The log changes last, so after a crash the next Replica finds the fork again.
+// It must follow their removal from any history store, and precede New and any other use of the two.
+// The log changes last, so after a crash the next Replica finds the fork again.
 func RemoveForkedBatches(config *Config, forkHeight protocol.BatchHeight) error {
 	firstForked := slices.IndexFunc(config.Store.ListSavepoints(), func(savepoint *storage.Savepoint) bool { return savepoint.Height() > forkHeight })
 	if err := removeSavepointsFrom(config.Store, firstForked); err != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,12 +34,11 @@ func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
 		isArchive, isPruned, hasStore bool
 		forgedCount                   int
 	}{
-		"validator with a short fork":       {forgedCount: 1},
-		"validator with a long fork":        {forgedCount: 300},
-		"validator whose peers have pruned": {forgedCount: 300, isPruned: true},
-		"archive with a short fork":         {forgedCount: 1, isArchive: true},
-		"archive with a long fork":          {forgedCount: 300, isArchive: true},
-		// It cannot return, because its store may hold the forged batches.
+		"validator with a short fork":           {forgedCount: 1},
+		"validator with a long fork":            {forgedCount: 300},
+		"validator whose peers have pruned":     {forgedCount: 300, isPruned: true},
+		"archive with a short fork":             {forgedCount: 1, isArchive: true},
+		"archive with a long fork":              {forgedCount: 300, isArchive: true},
 		"archive with a store and a short fork": {forgedCount: 1, isArchive: true, hasStore: true},
 		"archive with a store and a long fork":  {forgedCount: 300, isArchive: true, hasStore: true},
 	} {
@@ -95,7 +95,6 @@ func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
 				misled.requireForkReportedAndNoCopy(sharedHeight)
 				misled.restartProcess()
 				misled.requireForkReportedAndNoCopy(sharedHeight)
-				return
 			}
 			c.waitUntil("fork height", func() bool { return misled.Status().ForkHeight != nil })
 			require.False(t, misled.Status().Serving)
@@ -119,16 +118,16 @@ func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
 	}
 }
 
-// requireForkReportedAndNoCopy requires that the archive n names sharedHeight, requests no rollback, and lets no validator prune.
+// requireForkReportedAndNoCopy requires that the archive n requests a rollback to sharedHeight, and until then lets no validator prune.
 func (n *testNode) requireForkReportedAndNoCopy(sharedHeight protocol.BatchHeight) {
 	c := n.cluster
-	expected := fmt.Sprintf("after %d, which this archive may have uploaded", sharedHeight)
+	expected := fmt.Sprintf("the batches of partition 0 after %d", sharedHeight)
 	c.waitUntil("fork report", func() bool { return strings.Contains(fmt.Sprint(n.Status().Err), expected) })
 	for range 20 {
 		c.RunFor(n.options.MaintenanceInterval)
 		status := n.Status()
 		require.ErrorContains(c.t, status.Err, expected)
-		require.Nil(c.t, status.ForkHeight)
+		require.Equal(c.t, &sharedHeight, status.ForkHeight)
 		require.False(c.t, status.Serving)
 		require.Empty(c.t, status.IntactRanges)
 		for _, other := range c.nodes {
@@ -285,4 +284,39 @@ func TestBackdatedForkBelowTheGapOfARestoreIsNotServed(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, misled.readRange(protocol.BatchRange{First: 1, Last: forged.Height - 1}), int(forged.Height-1), "peers authenticate a last copy by its hash")
 	}
+}
+
+// addNodeWithForgedCommittee adds an observer that has followed retired keys into a forged epoch 1 while it was cut off from the members.
+// Its nodes file lists the members, and the forged committee too if listsForgedCommittee is set.
+func (c *testCluster) addNodeWithForgedCommittee(listsForgedCommittee bool) *testNode {
+	forged, change := c.committee.ProposeSuccessor()
+	listed := slices.Clone(c.committee.Members)
+	if listsForgedCommittee {
+		listed = append(listed, forged.Members...)
+	}
+	misled := c.addObserver()
+	misled.config.ListValidators = func() (keys []protocol.PublicKey) {
+		for _, signer := range listed {
+			keys = append(keys, signer.PublicKey())
+		}
+		return keys
+	}
+	c.nodes = c.nodes[:len(c.nodes)-1]
+	c.RunFor(time.Second)
+	require.NoError(c.t, misled.config.Verifier.AddEpochChange(c.committee.CertifyChange(change, protocol.ResultApplied)))
+	c.nodes[0].startNextEpoch()
+	c.RunFor(5 * time.Second)
+	require.True(c.t, misled.Status().Serving, "it has not reached the members yet")
+	c.nodes = append(c.nodes, misled)
+	c.RunFor(10 * time.Second)
+	return misled
+}
+
+func TestNodeWithAForgedCommitteeStopsServingOnceItReachesTheConfiguredOne(t *testing.T) {
+	misled := launchCluster(t, nil).addNodeWithForgedCommittee(false)
+
+	require.False(t, misled.Status().Serving)
+	require.ErrorContains(t, misled.Status().Err, "another committee for epoch 1")
+	require.Empty(t, misled.Status().IntactRanges)
+	require.Nil(t, misled.Status().ForkHeight)
 }

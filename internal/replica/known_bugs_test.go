@@ -48,24 +48,6 @@ func (c *testCluster) misleadObserver(observer *testNode) (forged protocol.Heade
 	return forged
 }
 
-// See journal/bug-misled-archive-with-store-does-not-roll-back.md.
-func TestKnownBugMisledArchiveWithAStoreDoesNotRollBack(t *testing.T) {
-	c := launchCluster(t, func(config *Config) {
-		if config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey(); config.Archive {
-			config.History = halfAvailableHistory{}
-		}
-	})
-	archive := c.addObserver()
-	c.misleadObserver(archive)
-
-	c.nodes = append(c.nodes, archive)
-	archive.restartProcess()
-	hasRecovered := c.RunUntil(virtualTimeout, func() bool { return archive.Status().ForkHeight != nil || archive.Status().Serving })
-
-	require.False(t, hasRecovered, "the bug is fixed: require that the archive returns to the current history")
-	require.ErrorContains(t, archive.Status().Err, "may have uploaded")
-}
-
 // See journal/bug-rejected-operation-can-be-resubmitted.md.
 func TestKnownBugValidatorCanSubmitARejectedOperationUntilItExpires(t *testing.T) {
 	c, nextOwner := launchCluster(t, nil), protocoltest.NewSigner("next owner")
@@ -98,4 +80,11 @@ func TestKnownBugQuorumThatStartsWithClocksAheadStopsPayments(t *testing.T) {
 	result := c.nodes[0].submitOperation(c.newTransfer(1, 2, 0))
 
 	require.ErrorIs(t, result.Err, ErrExpired, "the bug is fixed: require a payment once the clocks are correct")
+}
+
+// See journal/bug-forged-committee-change-is-served.md.
+func TestKnownBugForgedCommitteeIsKeptWhileTheNodesFileListsIt(t *testing.T) {
+	misled := launchCluster(t, nil).addNodeWithForgedCommittee(true)
+
+	require.True(t, misled.Status().Serving, "the bug is fixed: require that the node returns to the real committee")
 }

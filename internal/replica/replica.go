@@ -65,6 +65,7 @@ type Replica struct {
 	isSavingEpochs bool
 	earlierEpochs  earlierEpochs
 	outgoingEpoch  outgoingEpoch
+	committeeCheck committeeCheck
 	// epochPollIndex selects the peer of the latest pollEpochs. It is 0 before the first.
 	epochPollIndex int
 	// unavailableChains is the list that was last announced to the committee.

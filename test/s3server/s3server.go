@@ -2,6 +2,7 @@
 package s3server
 
 import (
+	"context"
 	"io"
 	"log"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,6 +28,7 @@ const (
 	accessKey, secretKey = "cairn-test", "cairn-test-secret"
 	region, bucketName   = "us-east-1", "history"
 	startTimeout         = time.Minute
+	maxStartAttempts     = 5
 )
 
 // Fault selects how the proxy treats requests.
@@ -73,32 +76,52 @@ func Start(t testing.TB) *Server {
 		t.Skip("this test needs minio in PATH")
 	}
 	require.NoError(t, err, "CI is set, so minio is required")
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	address := listener.Addr().String()
-	require.NoError(t, listener.Close())
-	command := exec.Command(program, "server", "--quiet", "--address", address, t.TempDir())
-	command.Env = []string{
-		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey,
-		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off", "AWS_EC2_METADATA_DISABLED=true", "GOMAXPROCS=2",
+	s, address := &Server{t: t}, ""
+	for attempt := 0; address == ""; attempt++ {
+		require.Less(t, attempt, maxStartAttempts, "minio exits at every start")
+		address = s.startProcess(program)
 	}
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
-		require.NoError(t, command.Process.Kill())
-		_ = command.Wait() // It reports the signal.
-	})
-	s := &Server{t: t}
-	s.client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: region, MaxRetries: 1})
-	require.NoError(t, err)
-	require.Eventually(t, func() bool {
-		return s.client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}) == nil
-	}, startTimeout, 100*time.Millisecond)
 	upstream := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	upstream.ErrorLog = log.New(io.Discard, "", 0)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) { s.handleRequest(upstream, writer, request) }))
 	t.Cleanup(proxy.Close)
 	s.URL = "s3://" + bucketName + "?region=" + region + "&endpoint=" + proxy.URL
 	return s
+}
+
+// startProcess returns the address of a new process with the bucket, or "" if it has exited, as it does if another has taken its port.
+func (s *Server) startProcess(program string) string {
+	t := s.t
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	address, directory := listener.Addr().String(), t.TempDir()
+	require.NoError(t, listener.Close())
+	command := exec.Command(program, "server", "--quiet", "--address", address, directory)
+	command.Env = []string{
+		"HOME=" + t.TempDir(), "MINIO_ROOT_USER=" + accessKey, "MINIO_ROOT_PASSWORD=" + secretKey,
+		"MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_CALLHOME_ENABLE=off", "AWS_EC2_METADATA_DISABLED=true", "GOMAXPROCS=2",
+	}
+	require.NoError(t, command.Start())
+	running, markExited := context.WithCancel(context.Background())
+	go func() {
+		_ = command.Wait() // It reports the signal.
+		markExited()
+	}()
+	t.Cleanup(func() {
+		_ = command.Process.Kill() // It fails if the process has exited.
+		<-running.Done()
+	})
+	s.client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: region, MaxRetries: 1})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		// The process formats its directory only once it has the port, so no request reaches another test's server.
+		_, err := os.Stat(filepath.Join(directory, ".minio.sys", "format.json"))
+		return running.Err() != nil || err == nil && s.client.MakeBucket(running, bucketName, minio.MakeBucketOptions{}) == nil
+	}, startTimeout, 100*time.Millisecond)
+	if running.Err() != nil {
+		return ""
+	}
+	return address
 }
 
 func (s *Server) handleRequest(upstream http.Handler, writer http.ResponseWriter, request *http.Request) {

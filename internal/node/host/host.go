@@ -35,6 +35,8 @@ type Config struct {
 	RecoveryConcurrency int
 	// ForkHeights holds each replica.Status.ForkHeight that the previous replicas of the process have reported.
 	ForkHeights map[protocol.PartitionID]protocol.BatchHeight
+	// RemoveForkedHistory, if set, removes the batches of log after forkHeight from the history stores.
+	RemoveForkedHistory func(partition protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight) error
 	// Faults may be nil.
 	Faults *fault.Injector
 	// ConfigureReplica sets the fields that the others do not determine: the loop, the signer,
@@ -121,6 +123,11 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 		return nil, err
 	}
 	if height, isForked := shared.ForkHeights[partition]; isForked {
+		if shared.RemoveForkedHistory != nil {
+			if err := shared.RemoveForkedHistory(partition, files.log, height); err != nil {
+				return nil, err
+			}
+		}
 		if err := replica.RemoveForkedBatches(&config, height); err != nil {
 			return nil, err
 		}

@@ -22,11 +22,15 @@ func (s *Survey) CountVotersAtHeight(partition protocol.PartitionID, height prot
 	return len(voters)
 }
 
+// hasOtherCommittee reports false for a node of an earlier release, which names no committee.
+func (s *Survey) hasOtherCommittee(status *cairnv1.PartitionStatus) bool {
+	return status.CommitteeFingerprint != "" && status.CommitteeFingerprint != s.Committee.ComputeFingerprint().String()
+}
+
 // listVerifiedRanges returns the intact batches of a replica whose log the current committee
 // continues. A log that ends in an earlier epoch, or in a forged one, can hold batches that retired keys have certified.
 func (s *Survey) listVerifiedRanges(status *cairnv1.PartitionStatus) protocol.BatchRanges {
-	isForged := status.CommitteeFingerprint != "" && status.CommitteeFingerprint != s.Committee.ComputeFingerprint().String()
-	if isForged || status.Consensus.GetEpoch() < uint64(s.Committee.Epoch) {
+	if s.hasOtherCommittee(status) || status.Consensus.GetEpoch() < uint64(s.Committee.Epoch) {
 		return nil
 	}
 	return apiconv.ParseBatchRanges(status.Log.GetIntactRanges())

@@ -151,15 +151,15 @@ func (s *Survey) mayHoldUnhostedLog(partition int, key protocol.PublicKey) bool 
 func (s *Survey) findFollowedHeight(partition int, wiped []protocol.PublicKey) protocol.BatchHeight {
 	var height uint64
 	for report, status := range s.iterateReplicas(partition) {
-		if isCurrentArchive(report, status) && !slices.Contains(wiped, report.Node.Key) {
+		if s.isCurrentArchive(report, status) && !slices.Contains(wiped, report.Node.Key) {
 			height = max(height, status.Log.GetLastBatchHeight())
 		}
 	}
 	return protocol.BatchHeight(cmp.Or(height, math.MaxInt64))
 }
 
-func isCurrentArchive(report *NodeReport, status *cairnv1.PartitionStatus) bool {
-	return report.Node.Archive && status.Ready && measureBatchAge(report, status) <= maxBatchAge
+func (s *Survey) isCurrentArchive(report *NodeReport, status *cairnv1.PartitionStatus) bool {
+	return report.Node.Archive && status.Ready && !s.hasOtherCommittee(status) && measureBatchAge(report, status) <= maxBatchAge
 }
 
 func (s *Survey) checkArchivesAreCurrent(partition int, wiped []protocol.PublicKey) error {
@@ -179,7 +179,7 @@ func (s *Survey) countArchives(partition int, wiped []protocol.PublicKey) (confi
 		}
 	}
 	for report, status := range s.iterateReplicas(partition) {
-		if isCurrentArchive(report, status) && !slices.Contains(wiped, report.Node.Key) {
+		if s.isCurrentArchive(report, status) && !slices.Contains(wiped, report.Node.Key) {
 			current[report.Node.Key] = true
 		}
 	}

@@ -246,3 +246,13 @@ func TestSummariesNameWhomAStartingNodeWaitsFor(t *testing.T) {
 	require.Contains(t, validators[2].Problems[0], "connection refused")
 	require.Equal(t, []PartitionSummary{{BatchHeight: 100, VoterCount: 2, IsKnown: true}}, survey.SummarizePartitions())
 }
+
+func TestArchiveOfAForgedCommitteeIsNotCurrent(t *testing.T) {
+	const archiveIndex = 4
+	survey := newHealthySurvey(archiveIndex)
+	require.NoError(t, survey.checkArchivesAreCurrent(0, nil))
+
+	getPartition(survey, archiveIndex).CommitteeFingerprint = new(protocol.EpochRecord).ComputeFingerprint().String()
+
+	require.ErrorContains(t, survey.checkArchivesAreCurrent(0, nil), "would have 0 current archives")
+}

@@ -148,7 +148,7 @@ func (n *Node) LoadHistory(
 	_, last := log.Bounds()
 	snapshots = slices.DeleteFunc(snapshots, func(snapshot historystore.Snapshot) bool { return snapshot.Height > last })
 	for len(snapshots) > 0 && ctx.Err() == nil {
-		index := selectSnapshot(ctx, snapshots)
+		index := historystore.SelectSnapshot(ctx, snapshots)
 		snapshot := snapshots[index]
 		snapshots = slices.Delete(snapshots, index, index+1)
 		logger.Info("importing a snapshot from the history store", "object", snapshot.FormatURL())
@@ -166,18 +166,6 @@ func (n *Node) LoadHistory(
 		return fmt.Errorf("%w: %w", ErrSnapshotUnavailable, outages)
 	}
 	return store.Err()
-}
-
-// selectSnapshot returns the index of the fastest copy of the last of snapshots, which are in the order of their heights.
-func selectSnapshot(ctx context.Context, snapshots []historystore.Snapshot) int {
-	last := len(snapshots) - 1
-	first := slices.IndexFunc(snapshots, func(snapshot historystore.Snapshot) bool { return snapshot.Height == snapshots[last].Height })
-	if first < last {
-		if index := historystore.FindFastestCopy(ctx, snapshots[first:]); index >= 0 {
-			return first + index
-		}
-	}
-	return last
 }
 
 // appendSegment adds the batches of segment that follow the log, after a gap if necessary.

@@ -18,6 +18,8 @@ const (
 	requestsPerExploration = 16
 	// fetchDemotionTimeouts is how long other sources are preferred to one that has timed out.
 	fetchDemotionTimeouts = 10
+	// maxExtendedWait bounds the time for which the data of one source extends the timeouts of all requests for one batch.
+	maxExtendedWait = time.Minute
 )
 
 // Fetcher decides which peer to ask for the batches that follow the log, for how
@@ -52,6 +54,8 @@ type fetchAttempt struct {
 	// denialCount counts the peers that have answered without the batch in this pass.
 	denialCount  int
 	failedPasses int
+	// extendedWaits holds the time by which the data of each source has extended its timeouts.
+	extendedWaits map[protocol.PublicKey]time.Duration
 }
 
 // NewFetcher returns an idle Fetcher.
@@ -108,8 +112,12 @@ func (f *Fetcher) IsRequestDue(now time.Time) bool {
 
 func (f *Fetcher) handleTimeout(now time.Time) {
 	if transfer := f.requested[f.source]; transfer != nil && !f.source.IsZero() {
-		if f.config.Flow.CheckProgress(transfer, now) {
-			f.deadline = now.Add(f.config.Flow.ComputeTimeout(f.config.MinTimeout))
+		if f.config.Flow.CheckProgress(transfer, now) && f.extendedWaits[f.source] < maxExtendedWait {
+			if f.extendedWaits == nil {
+				f.extendedWaits = map[protocol.PublicKey]time.Duration{}
+			}
+			timeout := f.config.Flow.ComputeTimeout(f.config.MinTimeout)
+			f.deadline, f.extendedWaits[f.source] = now.Add(timeout), f.extendedWaits[f.source]+timeout
 			return
 		}
 		f.requestBytes = max(f.requestBytes/2, minFetchBytes)

@@ -86,3 +86,20 @@ func TestDataFromOnePeerDoesNotHideThatNoPeerHasABatch(t *testing.T) {
 		require.Equal(t, test.expectedPassCount, f.FailedPasses(), name)
 	}
 }
+
+func TestDataFromOnePeerExtendsOnlyOnePass(t *testing.T) {
+	f := newFetcherFixture(t)
+	start := f.now
+	for f.FailedPasses() < 20 {
+		for !f.IsRequestDue(f.now) {
+			f.now = f.Deadline()
+			f.bulkBytes[1] += 16 << 10
+		}
+		f.StartRequest(1, true, f.now)
+		if f.Source()[0] != 1 {
+			f.AcceptResponse(f.Source(), &Response{From: 1}, 1, f.now)
+		}
+	}
+	require.WithinRange(t, f.now, start.Add(time.Minute), start.Add(2*time.Minute))
+	require.NotNil(t, f.AcceptResponse(protocol.PublicKey{1}, &Response{From: 1, Batches: make([]Batch, 1)}, 1, f.now), "a late response counts")
+}

@@ -201,3 +201,14 @@ func TestBatchesOfOneStoreAreCopiedWhileTheOtherIsDown(t *testing.T) {
 	require.Empty(t, p.ListConfirmedRanges())
 	require.Zero(t, p.GetReleasedHeight())
 }
+
+// It is expected to fail, and passes while the bug shows. See journal/bug-unlisted-mount-counts-as-store.md.
+func TestKnownBugEmptyMountPointCountsAsACopyAtItsFirstUse(t *testing.T) {
+	t.Parallel()
+	h, mountPoint := newTestHistory(t, 0, 6), t.TempDir() // No table lists it, and the store's file system is not mounted on it.
+	p := h.startBoundPartition(h.createLog(1), t.TempDir(), "file://"+mountPoint)
+
+	h.waitUntil(func() bool { return p.ListCopiedRanges().Contains(5) || p.Err() != nil })
+
+	require.True(t, p.ListCopiedRanges().Contains(5), "the bug is fixed: require that the directory counts as no copy")
+}

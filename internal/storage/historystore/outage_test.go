@@ -171,3 +171,34 @@ func TestSlowStoreIsDroppedAfterOneTimeout(t *testing.T) {
 		require.Equal(t, 5*time.Second, time.Since(start))
 	})
 }
+
+func TestEarlierSnapshotOfACurrentStoreIsPreferredToASlowOne(t *testing.T) {
+	t.Parallel()
+	h, address := newTestHistory(t, 0, 11), "file://"+t.TempDir()
+	h.uploadAll(address)
+	stores := h.openStores(address, address)
+	earlier := Snapshot{stores[0], protocol.KnownBatch{Height: 2}}
+	require.NoError(t, stores[0].writeObject(t.Context(), earlier.getName(), []byte("state")))
+	stores[1].bucket = slowBucket{byteDelay: time.Hour}
+
+	for laterHeight, expectedIndex := range map[protocol.BatchHeight]int{10: 0, 11: 1} { // The first store ends at batch 10.
+		synctest.Test(t, func(t *testing.T) {
+			snapshots := []Snapshot{earlier, {stores[1], protocol.KnownBatch{Height: laterHeight}}}
+			require.Equal(t, expectedIndex, SelectSnapshot(t.Context(), snapshots))
+		})
+	}
+}
+
+// It is expected to fail, and passes while the bug shows. See journal/bug-slow-store-hides-latest-batches.md.
+func TestKnownBugStartWaitsForASlowStoreWithTheLatestBatches(t *testing.T) {
+	t.Parallel()
+	h, slowAddress := newTestHistory(t, 0, 6), "file://"+t.TempDir()
+	h.uploadAll(slowAddress)
+	limited := LimitRequests(h.openStores("file://"+t.TempDir(), slowAddress), time.Minute)
+	_, err := runLimited(t.Context(), limited[1].limiter, true, func(context.Context) (int, error) { return 0, errStalled })
+	require.ErrorIs(t, err, errTooSlow)
+
+	segment, _ := FindLastSegment(t.Context(), limited, 0)
+
+	require.NotNil(t, segment, "the bug is fixed: require that the start continues, and that the segment is read later")
+}

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -22,6 +23,8 @@ const (
 	maxSnapshotWindowBytes = 64 << 20
 	// speedProbeBytes is the part of a snapshot whose download compares the stores.
 	speedProbeBytes = 1 << 20
+	// speedProbeTimeout is the time for speedProbeBytes above which an earlier snapshot of a faster store is preferred.
+	speedProbeTimeout = 5 * time.Second
 )
 
 // Snapshot names a stored snapshot of one partition. Its fields are unverified.
@@ -51,6 +54,39 @@ func (s *Store) ListSnapshots(ctx context.Context, partition protocol.PartitionI
 		}
 	}
 	return slices.DeleteFunc(snapshots, func(snapshot Snapshot) bool { return s.verifier.IsBatchDiscarded(snapshot.KnownBatch) }), err
+}
+
+// SelectSnapshot returns the index of the fastest copy of the last of snapshots, which are in the order of their heights. If no copy delivers
+// speedProbeBytes within speedProbeTimeout, it prefers the latest snapshot of a store that does, and that has reached the height of the last.
+func SelectSnapshot(ctx context.Context, snapshots []Snapshot) int {
+	last := len(snapshots) - 1
+	first := slices.IndexFunc(snapshots, func(snapshot Snapshot) bool { return snapshot.Height == snapshots[last].Height })
+	findTimelyCopy := func(copies []Snapshot) int {
+		ctx, cancel := context.WithTimeout(ctx, speedProbeTimeout)
+		defer cancel()
+		return FindFastestCopy(ctx, copies)
+	}
+	isLatestSlow := false
+	for index, snapshot := range slices.Backward(snapshots[:first]) {
+		if slices.ContainsFunc(snapshots[index+1:], func(later Snapshot) bool { return later.Store == snapshot.Store }) {
+			continue
+		}
+		if !isLatestSlow {
+			if offset := findTimelyCopy(snapshots[first:]); offset >= 0 {
+				return first + offset
+			}
+			isLatestSlow = true
+		}
+		if isCurrent, _ := snapshot.Store.HasSegmentAfter(ctx, snapshot.Partition, snapshots[last].Height-1); isCurrent && findTimelyCopy(snapshots[index:index+1]) == 0 {
+			return index
+		}
+	}
+	if first < last {
+		if offset := FindFastestCopy(ctx, snapshots[first:]); offset >= 0 {
+			return first + offset
+		}
+	}
+	return last
 }
 
 // FindFastestCopy returns the index of the first of copies to deliver speedProbeBytes or all of its content, or -1 if all fail.

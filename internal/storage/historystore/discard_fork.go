@@ -1,0 +1,128 @@
+package historystore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// forkedObjects lists what one store holds of a forked history.
+type forkedObjects struct {
+	// names holds snapshots and index parts.
+	names []string
+	// segments is in descending order.
+	segments []protocol.BatchRange
+}
+
+// DiscardForkedBatches moves to directory the objects of stores that depend on the batches of log after forkHeight, which
+// are forged. It keeps the segments and snapshots of another history, which an archive that shares a store has uploaded.
+// It must succeed before log loses those batches, and can be repeated after a failure.
+func DiscardForkedBatches(ctx context.Context, stores []*Store, partition protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight, directory string) error {
+	// The log may be a cache, so the segments of any store can be needed to recognize the earlier ones of another.
+	forked := map[protocol.Hash]protocol.KnownBatch{}
+	first, last := log.Bounds()
+	for height := max(first, forkHeight+1); height <= last; height++ {
+		header, err := log.ReadHeader(height)
+		if storage.IsTransient(err) {
+			return err
+		} else if err == nil {
+			addForkedHeader(forked, header, forkHeight)
+		}
+	}
+	objects := make([]forkedObjects, len(stores))
+	for previousCount := -1; previousCount != len(forked); {
+		previousCount = len(forked)
+		for index, store := range stores {
+			var err error
+			if objects[index], err = store.findForkedObjects(ctx, partition, protocol.BatchRange{First: forkHeight + 1, Last: last}, forked); err != nil {
+				return err
+			}
+		}
+	}
+	for index, store := range stores {
+		for _, name := range objects[index].names {
+			if err := store.moveObject(ctx, name, directory); err != nil {
+				return err
+			}
+		}
+	}
+	// In ascending order, an interruption leaves the hashes that lead from the log to each remaining segment.
+	for {
+		lowest := -1
+		for index, remaining := range objects {
+			if len(remaining.segments) > 0 && (lowest < 0 || remaining.getLowest().First < objects[lowest].getLowest().First) {
+				lowest = index
+			}
+		}
+		if lowest < 0 {
+			return nil
+		}
+		heights := objects[lowest].getLowest()
+		if heights.First <= forkHeight {
+			if err := stores[lowest].writeSegmentPrefix(ctx, partition, heights, forkHeight); err != nil {
+				return err
+			}
+		}
+		if err := stores[lowest].moveObject(ctx, FormatSegmentName(partition, heights), directory); err != nil {
+			return err
+		}
+		objects[lowest].segments = objects[lowest].segments[:len(objects[lowest].segments)-1]
+	}
+}
+
+func (o forkedObjects) getLowest() protocol.BatchRange { return o.segments[len(o.segments)-1] }
+
+// addForkedHeader adds header, which is above forkHeight, and its parent. The timestamp of that is 0 until it is added itself.
+func addForkedHeader(forked map[protocol.Hash]protocol.KnownBatch, header *protocol.Header, forkHeight protocol.BatchHeight) {
+	forked[header.ComputeHash()] = protocol.NewKnownBatch(header)
+	if _, isKnown := forked[header.Parent]; !isKnown && header.Height-1 > forkHeight {
+		forked[header.Parent] = protocol.KnownBatch{Partition: header.Partition, Height: header.Height - 1}
+	}
+}
+
+// findForkedObjects returns the objects with a batch of forked, and adds the batches of those segments to forked. logged holds the forked heights of the log.
+func (s *Store) findForkedObjects(
+	ctx context.Context, partition protocol.PartitionID, logged protocol.BatchRange, forked map[protocol.Hash]protocol.KnownBatch,
+) (objects forkedObjects, _ error) {
+	var readErr error
+	listErr := s.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
+		if heights.Last < logged.First || heights.First > logged.Last {
+			return heights.Last >= findGroup(logged.First).First
+		}
+		segment, err := s.readSegment(ctx, partition, heights, false)
+		if errors.Is(err, ErrDamaged) || errors.Is(err, protocol.ErrDiscardedBatch) || errors.Is(err, fs.ErrNotExist) {
+			return true // No reader accepts it.
+		} else if readErr = err; err != nil {
+			return false
+		}
+		if slices.ContainsFunc(segment.Certificates, func(certificate *protocol.Certificate) bool {
+			return forked[certificate.Header.ComputeHash()].Height > 0
+		}) {
+			objects.segments = append(objects.segments, heights)
+			for height := max(heights.First, logged.First); height <= segment.Heights.Last; height++ {
+				addForkedHeader(forked, segment.GetHeader(height), logged.First-1)
+			}
+		}
+		return true
+	})
+	snapshots, snapshotErr := s.ListSnapshots(ctx, partition)
+	for _, batch := range forked {
+		if snapshot := (Snapshot{s, batch}); slices.Contains(snapshots, snapshot) {
+			objects.names = append(objects.names, snapshot.getName())
+		}
+	}
+	// The name of an index part does not show its history. An archive that needs one rebuilds it.
+	parts, indexErr := s.ListIndexParts(ctx, partition)
+	for _, part := range parts {
+		var heights protocol.BatchRange
+		if _, err := fmt.Sscanf(part, "%d-%d", &heights.First, &heights.Last); err == nil && containsHeight(logged, heights.Last) {
+			objects.names = append(objects.names, formatIndexName(partition, part))
+		}
+	}
+	return objects, errors.Join(readErr, listErr, snapshotErr, indexErr)
+}
