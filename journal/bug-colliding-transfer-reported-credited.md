@@ -13,9 +13,9 @@
   `TestCertifiedBlockWithAnotherOperationOutweighsAgreement`. `TestVersion2BatchesEqualThoseOfTheReleasedExecutor` guards the old hashes.
 - **Cost.** A new protocol version, and 16 more bytes per retained outcome: 144 MB at 30,000 payments/s for 5 minutes (computed). In
   versions 1 and 2, each call with retries reads their batches.
-- **Left.** In versions 1 and 2, a collision still passes as a retry if no reachable node has the block. The state then holds nothing that
-  could tell the two operations apart. `TestKnownBugCollidingTransferPassesAsARetryIfNoNodeHasTheBlock` is expected to fail; it starts from the match, and searches for no collision.
+- **Without the block.** In versions 1 and 2, the state holds nothing that tells the two operations apart, so no answer is right for both. A match at first passed as a retry if no reachable
+  node had the block. It is now `UNAVAILABLE` while a node that may have it is down, and otherwise `OUTCOME_UNKNOWN`, with the block's height (`TestMatchOfAWeakDigestIsUnknownIfNoNodeHasTheBlock`).
+  A retry after a restore returns the first outcome if any node has the block, if that outcome is a decline, or from version 3. The cost is that an honest retry is unknown in the remaining case.
 - **Failed attempt.** The block was first fetched within the submission's routing. A forwarded submission has `ROUTING_LOCAL`, so a host that had
   pruned the batch asked nobody. An independent model tester of the fix showed it (`TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode`).
-- **Rejected.** Answering "unknown" in that case would break the promise that a retry after a restore returns the first outcome.
-  20 bytes would allow a birthday search of 2^80 hashes, which mining hardware reaches.
+- **Rejected.** 20 bytes would allow a birthday search of 2^80 hashes, which mining hardware reaches.

@@ -34,8 +34,7 @@ func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition) *forwardQu
 	}}
 }
 
-// answerWeakMatches calls fetchBlock for the blocks that the log lacks, until it fails. Without
-// the block, the match counts as a retry, which must return the first outcome also after a restore.
+// answerWeakMatches calls fetchBlock for the blocks that the log lacks, until it fails.
 func (p *partition) answerWeakMatches(matches []weakMatch, fetchBlock func(*protocol.Operation) (*protocol.BlockProof, error)) {
 	slices.SortFunc(matches, func(a, b weakMatch) int {
 		return cmp.Compare(a.result.Outcome.BatchHeight, b.result.Outcome.BatchHeight)
@@ -49,14 +48,32 @@ func (p *partition) answerWeakMatches(matches []weakMatch, fetchBlock func(*prot
 		if err != nil && fetchErr == nil {
 			proof, fetchErr = fetchBlock(operation)
 		}
-		isConflict := proof != nil && slices.ContainsFunc(proof.Block.Operations, func(executed protocol.ExecutedOperation) bool {
-			return executed.Operation.ID == operation.ID && executed.Operation.ComputeDigest(p.network.ID) != operation.ComputeDigest(p.network.ID)
-		})
-		if isConflict {
+		switch {
+		case proof != nil && hasOtherOperation(proof.Block, operation, p.network.ID):
 			match.fail(cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_CONFLICT,
 				"%v: %s in block %d of chain %d", replica.ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain))
-		} else {
+		case proof != nil || outcome.Result != protocol.ResultApplied: // After a decline, neither operation has moved money.
 			match.deliver(describeOutcome(match.result))
+		default:
+			match.fail(match.describeMissingBlock(fetchErr))
 		}
 	}
+}
+
+func hasOtherOperation(block *protocol.Block, operation *protocol.Operation, network protocol.Hash) bool {
+	return slices.ContainsFunc(block.Operations, func(executed protocol.ExecutedOperation) bool {
+		return executed.Operation.ID == operation.ID && executed.Operation.ComputeDigest(network) != operation.ComputeDigest(network)
+	})
+}
+
+// describeMissingBlock returns an error of unknown effect. It is retryable unless cause, which may be nil, says that no node has the block.
+func (m weakMatch) describeMissingBlock(cause error) *cairnv1.Error {
+	reason := convertError(cause).GetReason()
+	if reason == cairnv1.ErrorReason_ERROR_REASON_PRUNED || reason == cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN {
+		reason = cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN
+	} else {
+		reason = cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+	}
+	return cairnv1.NewError(reason, "an operation with ID %s was applied in block %d of chain %d, before protocol version 3; only that block shows whether it is this one: %v",
+		m.operation.ID, m.result.Outcome.BlockHeight, m.operation.Chain, cmp.Or(cause, error(errNoBlock)))
 }

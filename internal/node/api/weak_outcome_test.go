@@ -33,7 +33,8 @@ func TestMatchOfAWeakDigestIsComparedWithTheBlock(t *testing.T) {
 		return answer
 	}
 
-	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, nil, storage.ErrPruned).Status, "no node has the block")
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, getAnswer(colliding, nil, storage.ErrPruned).Error.GetReason(), "no node has the block")
+	require.True(t, getAnswer(executed, nil, context.DeadlineExceeded).Error.GetRetryable(), "a node that is down may have the block")
 	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, batch.ProveBlock(0), nil).Status)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, getAnswer(colliding, batch.ProveBlock(0), nil).Error.GetReason())
 	f.partition.handleBatch(batch)
@@ -51,10 +52,13 @@ func TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode(t *testing.T) {
 	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, MayConflict: true}
 	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result}, nil)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, (<-answers).Error.GetReason())
+
+	entry.operation = newTransfer(now, 1) // A retry on a restored node returns the first outcome.
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result}, nil)
+	require.Equal(t, cairnv1.Status_STATUS_SENT, (<-answers).Status)
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-colliding-transfer-reported-credited.md.
-func TestKnownBugCollidingTransferPassesAsARetryIfNoNodeHasTheBlock(t *testing.T) {
+func TestMatchOfAWeakDigestIsUnknownIfNoNodeHasTheBlock(t *testing.T) {
 	f := newForwardingFixture(4)
 	f.addMembers(t, prunedBlockStub{stubNode{fixture: f}})
 	server, _ := f.startForwarder(t, forwarderSigner)
@@ -65,7 +69,7 @@ func TestKnownBugCollidingTransferPassesAsARetryIfNoNodeHasTheBlock(t *testing.T
 
 	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{neverExecuted, result}, nil)
 
-	require.Equal(t, cairnv1.Status_STATUS_SENT, (<-answers).Status, "the bug is fixed: require that the transfer is not reported as sent")
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, (<-answers).Error.GetReason())
 }
 
 // prunedBlockStub has pruned every block.
