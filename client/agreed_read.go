@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -33,9 +32,6 @@ func readAgreedState[Request, Response any, T interface {
 			answer.denial, err = endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure)), nil
 		} else if err == nil {
 			_, err = c.verifyPosition(ctx, answer.response.GetPosition(), partition, uint64(options.MinBatchHeight))
-		}
-		if attester.IsZero() && !c.LatestEpoch().HasVersion(protocol.Version3) && c.isConfigured(endpoint.Key) {
-			answer.attester = endpoint.Key // Such a network may have nodes that do not attest these reads.
 		}
 		return answer, err
 	}

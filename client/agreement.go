@@ -1,10 +1,10 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -25,12 +25,20 @@ type attesterSet struct {
 	answered map[PublicKey]bool
 	// unidentifiedCount is the number of addresses without a key that have not answered. Each may be another member's.
 	unidentifiedCount int
+	// silentArchives holds the archives that have not answered, if the caller has configured no other kind of node.
+	silentArchives map[PublicKey]bool
 }
 
 func (c *Client) newAttesterSet(partition PartitionID) *attesterSet {
-	set := &attesterSet{client: c, answered: map[PublicKey]bool{}}
-	if c.config.DisableDiscovery {
-		set.unidentifiedCount = len(c.listCandidates(partition, &PublicKey{}))
+	set := &attesterSet{client: c, answered: map[PublicKey]bool{}, silentArchives: map[PublicKey]bool{}}
+	if !c.config.DisableDiscovery {
+		return set
+	}
+	set.unidentifiedCount = len(c.listCandidates(partition, &PublicKey{}))
+	if candidates := c.pool.ListCandidates(partition); !slices.ContainsFunc(candidates, func(e *nodepool.Endpoint) bool { return !e.Archive || e.Key.IsZero() }) {
+		for _, archive := range candidates {
+			set.silentArchives[archive.Key] = true
+		}
 	}
 	return set
 }
@@ -40,6 +48,7 @@ func (s *attesterSet) addAnswer(nodeKey, attester PublicKey) bool {
 	if nodeKey.IsZero() {
 		s.unidentifiedCount--
 	}
+	delete(s.silentArchives, attester)
 	if s.answered[attester] || !s.client.isMember(attester) {
 		return false
 	}
@@ -47,7 +56,8 @@ func (s *attesterSet) addAnswer(nodeKey, attester PublicKey) bool {
 	return true
 }
 
-// countRequired returns f+1, or fewer if the caller has limited the client to fewer members.
+// countRequired returns f+1, or fewer if the caller has limited the client to fewer nodes.
+// A validator that leaves the committee does not lower the result: the caller has not chosen to trust the others alone.
 func (s *attesterSet) countRequired() int {
 	c := s.client
 	count := c.LatestEpoch().FaultLimit() + 1
@@ -57,13 +67,13 @@ func (s *attesterSet) countRequired() int {
 	case !c.config.DisableDiscovery:
 		return count
 	}
-	members := maps.Clone(s.answered)
+	validators := maps.Clone(s.answered)
 	for _, node := range c.config.Nodes {
-		if c.isMember(node.Key) {
-			members[node.Key] = true
+		if !node.Key.IsZero() && !node.Archive {
+			validators[node.Key] = true
 		}
 	}
-	return min(count, len(members)+s.unidentifiedCount)
+	return min(count, len(validators)+s.unidentifiedCount+len(s.silentArchives))
 }
 
 // discoverMembers runs discovery now if the client knows too few members of partition to tolerate f faulty ones.
@@ -120,15 +130,6 @@ func (c *Client) identifyAttester(ctx context.Context, attestation nodepool.Atte
 	}
 }
 
-// findVersion1Attester returns the key under which an unsigned answer of endpoint counts, or zero. Nodes that know
-// only protocol version 1 attest nothing. Discovery is not authenticated, so the caller must have configured the key.
-func (c *Client) findVersion1Attester(endpoint *nodepool.Endpoint) PublicKey {
-	if c.LatestEpoch().HasVersion(protocol.Version2) || !c.isConfigured(endpoint.Key) {
-		return PublicKey{}
-	}
-	return endpoint.Key
-}
-
 // chainAnswer is one node's answer to a chainQuery.
 type chainAnswer struct {
 	// page is nil if the node has reported unknownChain.
@@ -156,7 +157,7 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 		}
 		invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (answer chainAnswer, err error) {
 			page, attester, err := query(ctx, endpoint, c.buildReadOptions(endpoint, options))
-			answer.attester = cmp.Or(attester, c.findVersion1Attester(endpoint))
+			answer.attester = attester
 			if cairnv1.ConvertError(err).Is(ErrUnknownChain) {
 				answer.unknownChain = endpoint.WrapError(err)
 				return answer, nil
@@ -168,6 +169,7 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 			return answer, err
 		}
 		var answers []chainAnswer
+		startedAt, unsignedCount := time.Now(), 0
 		for answer := range nodepool.CallKeys(ctx, c.listCandidates(partition, options.Validator), max(requiredCount, 1), nodepool.ReadHedgeDelay, invoke) {
 			if answer.Err != nil {
 				return nil, answer.Err
@@ -183,8 +185,14 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 			if page, err := c.mergeChainAnswers(answers, attesters.countRequired()); page != nil || err != nil {
 				return page, err
 			}
+			if answer.Value.page != nil && answer.Value.attester.IsZero() && !answer.Key.IsZero() {
+				unsignedCount++
+			}
+			if unsignedCount >= requiredCount && !c.LatestEpoch().HasVersion(protocol.Version2) {
+				return c.readUnattestedChains(ctx, partition, startedAt, invoke)
+			}
 		}
-		return nil, newProofError("the state of chain %d is attested by fewer than %d committee members", ids[0], requiredCount)
+		return nil, newProofError("the state of chain %d is attested by fewer than %d members of the current committee", ids[0], attesters.countRequired())
 	})
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -75,14 +74,51 @@ func (*emptyLedgerNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*ca
 	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN, "scripted").BuildStatus()
 }
 
-func TestUnattestedChainReadCountsOnlyInVersion1(t *testing.T) {
-	for version, expected := range map[uint32]bool{protocol.Version1: true, protocol.Version2: false} {
+func (*emptyLedgerNode) GetRecord(context.Context, *cairnv1.GetRecordRequest) (*cairnv1.GetRecordResponse, error) {
+	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN, "scripted").BuildStatus()
+}
+
+func TestImpostorsAtMembersAddressesCannotDenyAChain(t *testing.T) {
+	for _, version := range []uint32{protocol.Version1, protocol.Version2, protocol.Version3} {
 		config := newScriptedConfig(t, &emptyLedgerNode{})
 		config.TrustNodes, config.Genesis.Committee.ProtocolVersion = false, version
 		config.Nodes[1].Key, config.Nodes[2].Key = config.Nodes[2].Key, config.Nodes[1].Key // No attestation is valid.
-		_, err := newTestClient(t, config).GetChain(t.Context(), 1, ReadOptions{})
-		require.Equal(t, expected, errors.Is(err, ErrUnknownChain), "version %d: %v", version, err)
+		c := newTestClient(t, config)
+		_, chainErr := c.GetChain(t.Context(), 1, ReadOptions{})
+		_, recordErr := c.GetRecord(t.Context(), 1, []byte("key"), ReadOptions{})
+		for _, err := range []error{chainErr, recordErr} {
+			assert.True(t, cairnv1.ConvertError(err).GetRetryable(), "version %d: %v", version, err)
+		}
 	}
+}
+
+func TestNodesThatHaveLeftTheCommitteeAreNotBelieved(t *testing.T) {
+	for _, remainingCount := range []int{0, 1} {
+		config := newScriptedConfig(t, &emptyLedgerNode{})
+		addScriptedMember(t, &config, &emptyLedgerNode{})
+		config.TrustNodes, config.Nodes = false, config.Nodes[1:]
+		for index := range 4 - remainingCount {
+			config.Genesis.Committee.Members[index].Key = protocoltest.DeriveKey(100 + index)
+		}
+		c := newTestClient(t, config)
+		_, chainErr := c.GetChain(t.Context(), 1, ReadOptions{})
+		_, recordErr := c.GetRecord(t.Context(), 1, []byte("key"), ReadOptions{})
+		assert.ErrorIs(t, chainErr, ErrInvalidProof, "%d members remain", remainingCount)
+		assert.ErrorIs(t, recordErr, ErrInvalidProof, "%d members remain", remainingCount)
+	}
+}
+
+func TestClientOfArchivesNeedsAllOfThem(t *testing.T) {
+	config := newScriptedConfig(t, &emptyLedgerNode{})
+	config.TrustNodes = false
+	for index := range config.Nodes {
+		config.Nodes[index].Archive, config.Genesis.Committee.Members[index].Key = true, protocoltest.DeriveKey(100+index)
+	}
+	_, err := newTestClient(t, config).GetChain(t.Context(), 1, ReadOptions{})
+	require.ErrorIs(t, err, ErrUnavailable, "the first archive is down")
+	config.Nodes = config.Nodes[1:]
+	_, err = newTestClient(t, config).GetChain(t.Context(), 1, ReadOptions{})
+	require.ErrorIs(t, err, ErrUnknownChain)
 }
 
 // version1Node returns receipt for its operation, whatever the options, and reports every other one as expired.
@@ -98,7 +134,7 @@ func (n *version1Node) GetPayment(_ context.Context, request *cairnv1.GetPayment
 	return &cairnv1.GetPaymentResponse{Receipt: n.receipt}, nil
 }
 
-func TestNodesOfVersion1AnswerLookupsAndConfirmations(t *testing.T) {
+func TestNodesOfVersion1ProvePaymentsButNoExpiry(t *testing.T) {
 	expired, operation := answerWithError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED), NewSetRecord(1, []byte("key"), []byte("value"))
 	node := &version1Node{discoverableNode: discoverableNode{scriptedNode: scriptedNode{answer: expired}, confirm: expired}}
 	config := newScriptedConfig(t, node)
@@ -115,7 +151,9 @@ func TestNodesOfVersion1AnswerLookupsAndConfirmations(t *testing.T) {
 	_, err := c.GetPayment(ctx, 1, operation.ID)
 	assert.NoError(t, err)
 	_, err = c.GetPayment(ctx, 1, NewOperationID())
-	assert.ErrorIs(t, err, ErrExpired)
+	assert.True(t, cairnv1.ConvertError(err).GetRetryable(), err)
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
 	result, err := c.Submit(ctx, newTestTransfer(), SubmitOptions{})
-	assert.Equal(t, StatusExpired, result.Status, err)
+	assert.Equal(t, StatusUnknown, result.Status, err)
 }

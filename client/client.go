@@ -73,6 +73,8 @@ type Client struct {
 	confirmedArchives sync.Map
 	// refreshedAt is when refreshNodes last ran discovery, in Unix nanoseconds.
 	refreshedAt atomic.Int64
+	// epochsRefreshedAt is the same for refreshEpochs.
+	epochsRefreshedAt atomic.Int64
 	// fetches merges concurrent requests for one block proof or for new epochs.
 	fetches singleflight.Group
 

@@ -1,16 +1,14 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -24,11 +22,6 @@ type confirmation struct {
 	counts     map[nodepool.ResultSummary]int
 	// answer is nil until f+1 members, and so at least one honest one, agree on it.
 	answer *cairnv1.SubmitResult
-	// isRejection reports that the answer to be confirmed has EffectNotApplied.
-	isRejection bool
-	// mayBeAdmitted reports a repetition that has ended without an attested refusal. A member
-	// in another state, or one that receives it later, can admit what the others refuse.
-	mayBeAdmitted atomic.Bool
 }
 
 // countAnswer ignores a refusal, and an answer that does not come from the member's own state.
@@ -41,11 +34,6 @@ func (c *confirmation) countAnswer(answer *cairnv1.SubmitResult, faultLimit int)
 	if c.counts[summary] > faultLimit {
 		c.answer = buildAgreedAnswer(summary, answer.Error.GetMessage())
 	}
-}
-
-// needsEveryRefusal reports whether the effect of answer depends on the repetitions that are still in progress.
-func (c *confirmation) needsEveryRefusal() bool {
-	return c.isRejection && c.answer.Error != nil && !c.mayBeAdmitted.Load()
 }
 
 // confirmationGroup holds confirmations of one partition that share their calls.
@@ -70,9 +58,8 @@ type partitionGroups struct{ sent, credited openGroup }
 func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, error) {
 	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil && !s.answer.Error.Is(ErrOutcomeUnknown)
 	own := &confirmation{
-		submission:  &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck},
-		counts:      map[nodepool.ResultSummary]int{},
-		isRejection: s.answer.Error.GetEffect() == EffectNotApplied,
+		submission: &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck},
+		counts:     map[nodepool.ResultSummary]int{},
 	}
 	if s.waitsForCredits() && !creditsFailed {
 		own.submission.Wait = cairnv1.Wait_WAIT_CREDITED
@@ -88,13 +75,27 @@ func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, erro
 		return nil, err
 	}
 	own.answer.Repeated = s.answer.Repeated
-	if own.isRejection && !own.mayBeAdmitted.Load() && own.answer.Error != nil && own.answer.Error.Is(s.answer.Error) {
-		own.answer.Error = cairnv1.NewError(s.answer.Error.Reason, "%v", s.answer.Error) // No attempt has an unknown effect.
-	}
 	if creditsFailed && own.answer.Status == cairnv1.Status_STATUS_SENT {
 		own.answer.Error = s.answer.Error
 	}
 	return own.answer, nil
+}
+
+// confirmRefusal returns what f+1 validators agree on after one node's refusal. They first get the operation without
+// its signature, which they check last, so it cannot execute. Only if they find no other fault is the operation retried.
+func (s *submission) confirmRefusal() (*cairnv1.SubmitResult, error) {
+	if !s.answer.Error.Is(ErrInvalidSignature) {
+		unsigned := &confirmation{
+			submission: apiconv.BuildUnsignedSubmission(s.operation, s.options.SkipRecipientCheck), counts: map[nodepool.ResultSummary]int{},
+		}
+		if err := s.client.confirmSubmissions(s.ctx, s.client.network.PartitionOf(s.operation.Chain), unsigned); err != nil {
+			return nil, err
+		}
+		if failure := unsigned.answer.Error; failure != nil && !failure.Is(ErrInvalidSignature) {
+			return unsigned.answer, nil
+		}
+	}
+	return s.confirmAnswer(false)
 }
 
 // confirmInGroup is confirmSubmissions for added and the others that arrive within groupDelay.
@@ -168,11 +169,8 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 	if len(members) == 0 {
 		return errNoAgreement
 	}
-	// CallKeys waits for its calls when the loop ends. They have their own context, so that a rejection can await their refusals.
-	callContext, cancelCalls := context.WithCancel(ctx)
-	defer cancelCalls()
-	invoke := func(_ context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
-		return c.repeatSubmissions(callContext, endpoint, confirmations)
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
+		return c.repeatSubmissions(ctx, endpoint, confirmations)
 	}
 	for answer := range nodepool.CallKeys(ctx, members, committee.FaultLimit()+1, nodepool.ReadHedgeDelay, invoke) {
 		if answer.Err != nil {
@@ -181,15 +179,9 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 		for index, result := range answer.Value {
 			confirmations[index].countAnswer(result, committee.FaultLimit())
 		}
-		if slices.ContainsFunc(confirmations, func(each *confirmation) bool { return each.answer == nil }) {
-			continue
+		if !slices.ContainsFunc(confirmations, func(each *confirmation) bool { return each.answer == nil }) {
+			return nil
 		}
-		if slices.ContainsFunc(confirmations, (*confirmation).needsEveryRefusal) {
-			time.AfterFunc(refusalTimeout, cancelCalls)
-		} else {
-			cancelCalls()
-		}
-		return nil
 	}
 	return errNoAgreement
 }
@@ -201,23 +193,10 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 		request.Submissions = append(request.Submissions, repeated.submission)
 	}
 	response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.Submit)
-	isAuthentic := cmp.Or(attester, c.findVersion1Attester(endpoint)) == endpoint.Key
-	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
-		return nil, err // The request was not sent.
-	}
-	for index, repeated := range confirmations {
-		failure := cairnv1.ConvertError(err)
-		if err == nil && len(response.Results) == len(confirmations) && response.Results[index].Status == cairnv1.Status_STATUS_UNSPECIFIED {
-			failure = response.Results[index].Error
-		}
-		if !isAuthentic || !isNotApplied(failure) {
-			repeated.mayBeAdmitted.Store(true)
-		}
-	}
 	switch {
 	case err != nil:
 		return nil, err
-	case !isAuthentic:
+	case attester != endpoint.Key:
 		return nil, newProofError("the answer is not signed with key %v", endpoint.Key)
 	case len(response.Results) != len(confirmations):
 		return nil, newProofError("node returned %d results for %d submissions", len(response.Results), len(confirmations))
@@ -227,12 +206,8 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 	return response.Results, nil
 }
 
-// isNotApplied also checks the reason of failure, which may be nil, because an attestation does not cover the effect.
-func isNotApplied(failure *Error) bool {
-	return failure.GetEffect() == EffectNotApplied && cairnv1.NewError(failure.Reason, "").Effect == EffectNotApplied
-}
-
 // buildAgreedAnswer returns an answer with no field that only one validator vouches for, except errorMessage.
+// A refusal has an unknown effect: a faulty node can keep the operation, and submit it once the reason is gone.
 func buildAgreedAnswer(summary nodepool.ResultSummary, errorMessage string) *cairnv1.SubmitResult {
 	answer := &cairnv1.SubmitResult{
 		Status: summary.Status, DeclineReason: summary.DeclineReason, BlockHeight: summary.BlockHeight, BatchHeight: summary.BatchHeight,

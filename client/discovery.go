@@ -144,7 +144,8 @@ func (c *Client) repeatDiscovery(sessionFailed <-chan struct{}) {
 		case <-sessionFailed:
 		case <-time.After(discoveryInterval):
 		}
-		_ = c.DiscoverNodes(c.ctx) // The known nodes stay in use until the next attempt.
+		_ = c.DiscoverNodes(c.ctx)              // The known nodes stay in use until the next attempt.
+		c.refreshEpochs(c.ctx, c.LatestEpoch()) // A read of a discarded height can time out before it fails.
 	}
 }
 

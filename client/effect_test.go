@@ -2,63 +2,74 @@ package client
 
 import (
 	"context"
-	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// rejectingNode rejects each operation, except that answerFirstRepetition answers the first Submit call.
-type rejectingNode struct {
+// checkingNode refuses each operation on its stream. In a Submit call, it checks the signature last, as a replica does.
+type checkingNode struct {
 	pruningNode
-	answerFirstRepetition func(context.Context) (*cairnv1.SubmitResult, error)
+	// refusal is nil if the operation is valid.
+	refusal     func(int64) *cairnv1.SubmitResult
+	signedCount atomic.Int64
 }
 
-func (n *rejectingNode) Submit(ctx context.Context, _ *cairnv1.SubmitRequest) (response *cairnv1.SubmitResponse, err error) {
-	result := n.answer(1)
-	if n.confirmationCount.Add(1) == 1 {
-		result, err = n.answerFirstRepetition(ctx)
+func (n *checkingNode) Submit(_ context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	operation, err := codec.Decode[Operation](request.Submissions[0].EncodedOperation)
+	if err != nil {
+		return nil, err
 	}
-	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{result}}, err
+	answer := answerWithError(cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE)
+	if operation.Signature != (protocol.Signature{}) {
+		n.signedCount.Add(1)
+		answer = answerSent
+	}
+	if n.refusal != nil {
+		answer = n.refusal
+	}
+	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{answer(1)}}, nil
 }
 
-func TestRejectionNeedsARefusalOfEveryRepetition(t *testing.T) {
-	reject := answerWithError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT)
-	for name, test := range map[string]struct {
-		result         *cairnv1.SubmitResult
-		err            error
-		expectedStatus Status
-	}{
-		"same refusal":      {result: reject(1), expectedStatus: StatusRejected},
-		"overload":          {result: answerWithError(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED)(1), expectedStatus: StatusRejected},
-		"refused call":      {err: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_RATE_LIMITED, "scripted").BuildStatus(), expectedStatus: StatusRejected},
-		"no response":       {expectedStatus: StatusUnknown},
-		"transport failure": {err: errors.New("connection reset"), expectedStatus: StatusUnknown},
-		"unknown effect":    {result: answerWithError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY)(1), expectedStatus: StatusUnknown},
-		"execution":         {result: answerSent(1), expectedStatus: StatusUnknown},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			node := &rejectingNode{answerFirstRepetition: func(ctx context.Context) (*cairnv1.SubmitResult, error) {
-				if test.result == nil && test.err == nil {
-					<-ctx.Done()
-					return nil, ctx.Err()
-				}
-				return test.result, test.err
-			}}
-			node.answer = reject
-			config := newScriptedConfig(t, node)
-			config.TrustNodes, config.Nodes = false, config.Nodes[1:]
-			if test.result.GetStatus() == cairnv1.Status_STATUS_SENT {
-				addScriptedMember(t, &config, node) // With f = 0, one report of an execution would be an agreement.
-			}
-			result, err := newTestClient(t, config).Submit(t.Context(), newTestTransfer(), SubmitOptions{})
-			require.ErrorIs(t, err, ErrUnknownRecipient)
-			require.Equal(t, test.expectedStatus, result.Status)
-		})
+func submitSignedTransfer(t *testing.T, node *checkingNode) (Result, error) {
+	t.Helper()
+	c, transfer := newConfirmingClient(t, node), newTestTransfer()
+	c.SignOperation(transfer, protocoltest.NewSigner("owner"))
+	return c.Submit(t.Context(), transfer, SubmitOptions{})
+}
+
+// A faulty validator can keep the operation, and submit it once the recipient is open or the signer is the owner.
+func TestRefusalByEveryMemberHasAnUnknownEffect(t *testing.T) {
+	for _, reason := range []cairnv1.ErrorReason{cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT, cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE} {
+		node := &checkingNode{refusal: answerWithError(reason)}
+		node.answer = node.refusal
+		result, err := submitSignedTransfer(t, node)
+		require.Equal(t, StatusUnknown, result.Status)
+		require.Equal(t, reason, cairnv1.ConvertError(err).Reason)
+		require.Equal(t, EffectUnknown, cairnv1.ConvertError(err).Effect)
 	}
+}
+
+func TestRefusalIsConfirmedWithoutTheSignature(t *testing.T) {
+	node := &checkingNode{refusal: answerWithError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT)}
+	node.answer = node.refusal
+	_, err := submitSignedTransfer(t, node)
+	require.ErrorIs(t, err, ErrUnknownRecipient)
+	require.Zero(t, node.signedCount.Load())
+}
+
+func TestOperationIsRetriedAfterAFalseRefusal(t *testing.T) {
+	node := &checkingNode{}
+	node.answer = answerWithError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT)
+	result, err := submitSignedTransfer(t, node)
+	require.NoError(t, err)
+	require.Equal(t, StatusSent, result.Status)
 }
 
 func TestAbandonedRequestsDoNotShareAnError(t *testing.T) {

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -19,6 +20,9 @@ func (c *Client) SyncEpochs(ctx context.Context, minimum uint64) (*EpochRecord, 
 			response, err := endpoint.Service.ListEpochChanges(ctx, &cairnv1.ListEpochChangesRequest{AfterEpoch: uint64(latest.Epoch)})
 			if err != nil {
 				return nil, err
+			}
+			if c.undoEpochChanges(response.ResumeStatements) {
+				continue
 			}
 			for _, described := range response.Changes {
 				change, err := codec.Decode[protocol.EpochChange](described.Proof)
@@ -38,6 +42,39 @@ func (c *Client) SyncEpochs(ctx context.Context, minimum uint64) (*EpochRecord, 
 			return latest, nil
 		}
 	})
+}
+
+// undoEpochChanges reports whether one of encodedStatements discards a committee change that the client knows.
+// The client then forgets that change and the batches that were discarded with it.
+func (c *Client) undoEpochChanges(encodedStatements [][]byte) bool {
+	for _, encoded := range encodedStatements {
+		statement, err := codec.Decode[protocol.ResumeStatement](encoded)
+		if err != nil || !c.verifier.UndoEpochChanges(statement) {
+			continue
+		}
+		for partition := range c.heights {
+			if last, found := statement.FindBatch(PartitionID(partition)); found {
+				c.heights[partition].Store(min(c.heights[partition].Load(), uint64(last.Height)))
+				c.surveys[partition].height.Store(0)
+				c.resultCaches[partition].clearEntries()
+			}
+		}
+		return true
+	}
+	return false
+}
+
+// refreshEpochs reports whether the latest committee differs from previous, after asking a node unless it has just done so.
+func (c *Client) refreshEpochs(ctx context.Context, previous *EpochRecord) bool {
+	if c.LatestEpoch() == previous && previous != c.verifier.GetTrustRoot() && time.Since(time.Unix(0, c.epochsRefreshedAt.Load())) >= minDiscoveryInterval {
+		_, _ = shareFetch(ctx, c, "epochs", func(ctx context.Context) (*EpochRecord, error) { // After a failure, the known committee stays.
+			defer func() { c.epochsRefreshedAt.Store(time.Now().UnixNano()) }()
+			ctx, cancel := context.WithTimeout(ctx, epochRefreshTimeout)
+			defer cancel()
+			return c.SyncEpochs(ctx, 0)
+		})
+	}
+	return c.LatestEpoch() != previous
 }
 
 // verifyWithEpochs runs verify, after fetching committee changes

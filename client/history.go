@@ -185,6 +185,9 @@ type ChainUpdate struct {
 	Blocks []*cairnv1.Block
 	// Timestamp is that of the batch that holds Blocks.
 	Timestamp time.Time
+
+	// proofs has one element for each of Blocks.
+	proofs []*BlockProof
 }
 
 // WatchChain calls visit for the blocks of chain id, in order, with the failover
@@ -266,7 +269,7 @@ func (c *Client) decodeChainUpdate(ctx context.Context, id ChainID, cursor apico
 		}
 		described := apiconv.DescribeBlock(block, block.ComputeHash())
 		update.Blocks, update.Timestamp = append(update.Blocks, described), proof.Certificate.Header.Timestamp.Time()
-		next = apiconv.NewCursor(height, described.Hash)
+		update.proofs, next = append(update.proofs, proof), apiconv.NewCursor(height, described.Hash)
 	}
 	if c.config.TrustNodes {
 		next.Height = height

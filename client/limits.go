@@ -48,9 +48,6 @@ const (
 	// A group closes after groupDelay or at targetGroupBytes of operations, which is about 500 payments.
 	groupDelay       = 20 * time.Millisecond
 	targetGroupBytes = 48 << 10
-	// refusalTimeout bounds the wait for the remaining repetitions of an operation that f+1 validators have rejected.
-	// After it, the effect is unknown.
-	refusalTimeout = 2 * time.Second
 	// prunedLookupInterval is how long a failed lookup of a pruned block suspends those of its partition.
 	prunedLookupInterval = 10 * time.Second
 	// deniedProofInterval is how long a refusal of the credential suspends the requests for a partition's blocks.
@@ -108,6 +105,8 @@ const (
 	reconnectDelay    = 100 * time.Millisecond
 	minRetryDelay     = 50 * time.Millisecond
 	maxRetryDoublings = 4
+	// epochRefreshTimeout bounds the delay that the search for an undone committee change adds to a failed call.
+	epochRefreshTimeout = 2 * time.Second
 	// metadataTimeout bounds a call for a block proof, epoch changes or the node list.
 	metadataTimeout = 10 * time.Second
 )

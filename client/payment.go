@@ -31,6 +31,10 @@ func (c *Client) GetPayment(ctx context.Context, sender ChainID, id OperationID)
 // GetReceipt is GetPayment with the receipt that options select. It returns
 // ErrInvalidRequest if the payment has no such receipt.
 func (c *Client) GetReceipt(ctx context.Context, sender ChainID, id OperationID, options ReceiptOptions) (*cairnv1.GetPaymentResponse, error) {
+	return callWithEpochs(ctx, c, func() (*cairnv1.GetPaymentResponse, error) { return c.fetchReceipt(ctx, sender, id, options) })
+}
+
+func (c *Client) fetchReceipt(ctx context.Context, sender ChainID, id OperationID, options ReceiptOptions) (*cairnv1.GetPaymentResponse, error) {
 	if options.FirstEpoch > uint64(c.LatestEpoch().Epoch) {
 		_, _ = c.SyncEpochs(ctx, options.FirstEpoch) // The receipt omits those changes. After a failure, it may not need them.
 	}
@@ -122,7 +126,6 @@ type lookupAnswer struct {
 
 func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.GetPaymentRequest) (lookupAnswer, error) {
 	response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetPayment)
-	attester = cmp.Or(attester, c.findVersion1Attester(endpoint))
 	if response.GetReceipt().GetVersion() == receipt.VersionBlocks && !request.DiscloseBlocks && !c.LatestEpoch().HasVersion(protocol.Version2) {
 		// A node that knows only protocol version 1 ignores the option, where a later one refuses the request.
 		err = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST,
@@ -133,6 +136,9 @@ func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint,
 		return lookupAnswer{absence: endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure)), attester: attester}, nil
 	}
 	if cairnv1.ConvertError(err).Is(ErrInvalidRequest) {
+		if !c.LatestEpoch().HasVersion(protocol.Version2) { // The node may attest nothing, and this answer claims nothing about the ledger.
+			attester = cmp.Or(attester, endpoint.Key)
+		}
 		return lookupAnswer{rejection: endpoint.WrapError(err), attester: attester}, nil
 	}
 	if err != nil || c.config.TrustNodes {

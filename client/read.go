@@ -68,6 +68,21 @@ func runRead[T positionedResponse](ctx context.Context, c *Client, partition Par
 	if err := c.checkPartition(partition); err != nil {
 		return response, err
 	}
+	return callWithEpochs(ctx, c, func() (T, error) { return attemptRead(ctx, c, partition, options, read) })
+}
+
+// callWithEpochs repeats call once if it has failed and the committee has changed, as it does when a resume undoes a change.
+func callWithEpochs[T any](ctx context.Context, c *Client, call func() (T, error)) (T, error) {
+	committee := c.LatestEpoch()
+	value, err := call()
+	if cairnv1.ConvertError(err).GetRetryable() && ctx.Err() == nil && c.refreshEpochs(ctx, committee) {
+		return call()
+	}
+	return value, err
+}
+
+func attemptRead[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, options ReadOptions, read func(context.Context, ReadOptions) (T, error),
+) (response T, err error) {
 	if options.Validator == nil {
 		options.MinBatchHeight = max(options.MinBatchHeight, BatchHeight(c.heights[partition].Load()))
 	}

@@ -70,6 +70,12 @@ type resultCache struct {
 	overloadedAt atomic.Int64
 }
 
+func (c *resultCache) clearEntries() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	clear(c.entries[:])
+}
+
 type resultCacheEntry struct {
 	height       BatchHeight
 	requestCount int

@@ -22,8 +22,8 @@ type statementStream = connect.ServerStreamForClient[cairnv1.StreamStatementResp
 
 // StreamStatement calls visit for each page of the payments of chain id from time
 // from until just before time to, and returns the period's end and opening balance.
-// A zero from means genesis and a zero to means now. The rows carry no proofs, so a verifying
-// client first compares the statements of several nodes; see docs/reference/api.md#go-client.
+// A zero from means genesis and a zero to means now. The rows carry no proofs, so a verifying client first compares
+// the statements of several nodes, or one with the chain's blocks; see docs/reference/api.md#go-client.
 func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.Time, visit func([]*cairnv1.StatementRow) error,
 ) (*cairnv1.StatementPeriod, error) {
 	query := &statementQuery{client: c, chain: id, partition: c.network.PartitionOf(id), fromMs: max(from.UnixMilli(), 0)}
@@ -60,8 +60,6 @@ type statementQuery struct {
 	// toMs is 0 until a node has chosen the end of an open period, which is at least minToMs.
 	toMs    atomic.Int64
 	minToMs int64
-	// hasReachableFailure reports a node that may have the period and has failed, for example for overload.
-	hasReachableFailure atomic.Bool
 }
 
 func (q *statementQuery) buildRequest(routing cairnv1.Routing, skipCount int) *cairnv1.StreamStatementRequest {
@@ -88,7 +86,7 @@ func (q *statementQuery) streamUnverified(ctx context.Context, visit func([]*cai
 // statementDigest identifies one node's statement. Every page but the last, which may be empty, has statementPageRows rows.
 type statementDigest struct {
 	source *nodepool.Endpoint
-	// attester is the key that has signed the answer or, for a configured node, its key. Otherwise it is zero.
+	// attester is the key that has signed the answer, or zero.
 	attester PublicKey
 	// isArchive reports a known archive, or an address that can forward to one.
 	isArchive bool
@@ -187,7 +185,7 @@ func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.End
 	if isProxy {
 		request.Routing = endpoint.SelectRouting()
 	}
-	needsAttestation := !isProxy && !c.isConfigured(endpoint.Key)
+	needsAttestation := !isProxy
 	period, attestation, err := q.readPages(ctx, endpoint, request, needsAttestation, func(page []*cairnv1.StatementRow) error {
 		digest.pageHashes, digest.lastPage = append(digest.pageHashes, hashRows(page)), page
 		return nil
@@ -202,12 +200,9 @@ func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.End
 			digest.refusal = err // It names the first available batch.
 		}
 	case err != nil:
-		if !failure.Is(ErrUnavailable) && !failure.Is(ErrNotReady) && !failure.Is(ErrNotHosted) && !failure.Is(ErrStopped) {
-			q.hasReachableFailure.Store(true)
-		}
 		return nil, err
 	}
-	digest.period, digest.attester = period, endpoint.Key
+	digest.period = period
 	if needsAttestation {
 		digest.attester = c.findAttester(ctx, endpoint, attestation, err)
 	}
@@ -218,8 +213,7 @@ func (q *statementQuery) fetchDigest(ctx context.Context, endpoint *nodepool.End
 	return digest, nil
 }
 
-// findAgreedStatement returns the statement that isConfirmed accepts or, if the validators have
-// pruned the period or are unreachable, that of all the reachable nodes that have it.
+// findAgreedStatement returns the statement that isConfirmed accepts or, if there is none, one that the chain's blocks prove.
 func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDigest, error) {
 	c := q.client
 	c.discoverMembers(ctx, q.partition)
@@ -234,10 +228,6 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 	countRefusals := func(target error) int {
 		count, _ := c.countSources(refusals, func(other *statementDigest) bool { return errors.Is(other.refusal, target) })
 		return count
-	}
-	isUnanimous := func() bool {
-		return slices.ContainsFunc(digests, func(digest *statementDigest) bool { return digest.isArchive }) &&
-			!slices.ContainsFunc(digests, func(digest *statementDigest) bool { return !digest.isEqual(digests[0]) })
 	}
 	for answer := range nodepool.CallKeys(ctx, slices.Clone(candidates), minStatementSources, statementHedgeDelay, q.fetchDigest) {
 		if failure = answer.Err; failure != nil {
@@ -260,37 +250,25 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 				return nil, rejection
 			}
 		}
-		if len(archives) == 0 && countRefusals(ErrPruned) > c.LatestEpoch().FaultLimit() && isUnanimous() {
-			return digests[0], nil
+		if len(archives) == 0 && countRefusals(ErrPruned) > c.LatestEpoch().FaultLimit() && len(digests) > 0 {
+			break
 		}
 	}
-	// A discovered list may omit the nodes that would contradict an archive. An address without a key may be a validator's.
-	areOthersUnreachable := len(digests) > 0 && digests[0].source.Archive && !q.hasReachableFailure.Load() && (c.config.DisableDiscovery || c.hasConfiguredQuorum())
-	hasEveryAnswer := failure == nil && c.config.DisableDiscovery
+	if len(digests) > 0 {
+		isUnanimous := !slices.ContainsFunc(digests, func(digest *statementDigest) bool { return !digest.isArchive || !digest.isEqual(digests[0]) })
+		if c.config.DisableDiscovery && isUnanimous && cmp.Or(rejection, pruned, failure) == nil {
+			return digests[0], nil // The caller has limited the client to these nodes.
+		}
+		return q.selectProvenStatement(ctx, digests)
+	}
 	switch {
-	case ctx.Err() == nil && isUnanimous() && (countRefusals(ErrPruned) > c.LatestEpoch().FaultLimit() || rejection == nil && (areOthersUnreachable || hasEveryAnswer)):
-		return digests[0], nil
-	case len(digests) > 1 || cmp.Or(rejection, pruned, failure) == nil:
-		return nil, errors.Join(newProofError("the statements of chain %d from %d nodes differ, or too few of those nodes are in the client's configuration or have signed them",
-			q.chain, len(digests)), failure)
-	case len(digests) == 1:
-		return nil, fmt.Errorf("no other node confirms the statement of %s: %w", digests[0].source.Name, cmp.Or(rejection, failure, pruned))
+	case !c.config.DisableDiscovery && errors.Is(rejection, ErrUnknownChain):
+		return nil, newProofError("fewer than f+1 members attest this denial: %v", rejection)
 	case pruned != nil && len(archives) == 0:
 		return nil, cmp.Or(rejection, pruned)
 	default:
 		return nil, cmp.Or(rejection, failure, pruned)
 	}
-}
-
-// hasConfiguredQuorum reports whether Config.Nodes has a quorum of the committee.
-func (c *Client) hasConfiguredQuorum() bool {
-	committee, count := c.LatestEpoch(), 0
-	for _, member := range committee.Members {
-		if c.isConfigured(member.Key) {
-			count++
-		}
-	}
-	return count >= committee.Quorum()
 }
 
 // countSources returns the numbers of members and of archives with a digest that matches. Each key and each address counts once.

@@ -80,7 +80,7 @@ func TestOneValidatorCannotForgeAStatementThroughDiscovery(t *testing.T) {
 }
 
 func TestDiscoveredArchiveCountsOnlyIfEnoughMembersListIt(t *testing.T) {
-	pruned, lister := &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}
+	pruned, lister := &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, &statementNode{amount: trueAmount}
 	config := newStatementConfig(t, pruned, lister, &statementNode{amount: trueAmount})
 	discovering := Config{Genesis: config.Genesis, Addresses: []string{config.Nodes[3].Address}}
 	amount, err := readStatementAmount(t, discovering)
@@ -92,11 +92,14 @@ func TestDiscoveredArchiveCountsOnlyIfEnoughMembersListIt(t *testing.T) {
 	require.Error(t, err)
 }
 
-func TestArchiveIsTrustedOnlyIfNoOtherNodeIsReachable(t *testing.T) {
-	for reason, isTrusted := range map[cairnv1.ErrorReason]bool{cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE: true, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED: false} {
+func TestStatementOfOneArchiveIsRefusedWithoutItsBlocks(t *testing.T) {
+	for _, reason := range []cairnv1.ErrorReason{
+		cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED, cairnv1.ErrorReason_ERROR_REASON_PRUNED,
+	} {
 		validator := &statementNode{refusal: reason}
-		_, err := readStatementAmount(t, newStatementConfig(t, validator, validator, &statementNode{amount: trueAmount}))
-		require.Equal(t, isTrusted, err == nil, "%v: %v", reason, err)
+		amount, err := readStatementAmount(t, newStatementConfig(t, validator, validator, &statementNode{amount: falseAmount}))
+		require.ErrorIs(t, err, ErrInvalidProof, reason)
+		require.Zero(t, amount)
 	}
 }
 

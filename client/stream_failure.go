@@ -53,7 +53,10 @@ func (c *Client) explainStreamFailures(ctx context.Context, failures map[*nodepo
 		return !endpoint.Archive && !c.isMember(endpoint.Key) && (!endpoint.Key.IsZero() || !c.config.DisableDiscovery)
 	})
 	if len(failedNodes) > 0 {
-		endpoint := failedNodes[0]
+		// The result is retryable if any failure is, whatever the order of the map.
+		slices.SortFunc(failedNodes, func(a, b *nodepool.Endpoint) int { return cmp.Compare(a.Address, b.Address) })
+		isRetryable := func(endpoint *nodepool.Endpoint) bool { return cairnv1.ConvertError(failures[endpoint]).GetRetryable() }
+		endpoint := failedNodes[max(slices.IndexFunc(failedNodes, isRetryable), 0)]
 		return fmt.Errorf("%w; that node may have the next batch, and another reports: %s", endpoint.WrapError(failures[endpoint]), cmp.Or(unverifiable, pruned).Error())
 	}
 	return cmp.Or(unauthenticated, unverifiable, pruned)

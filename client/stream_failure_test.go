@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -110,4 +111,13 @@ func TestOneNodeCannotDenyAWatchedChain(t *testing.T) {
 	})
 	require.ErrorIs(t, err, io.EOF)
 	require.EqualValues(t, 7, cursor)
+}
+
+func TestStreamFailureDoesNotDependOnTheOrderOfAMap(t *testing.T) {
+	c := newTestClient(t, newScriptedConfig(t, &batchNode{}))
+	endpoints := c.pool.ListEndpoints()
+	failures := map[*nodepool.Endpoint]error{endpoints[0]: ErrPruned, endpoints[1]: ErrPermissionDenied, endpoints[2]: ErrUnavailable}
+	for range 32 {
+		require.ErrorIs(t, c.explainStreamFailures(t.Context(), failures, ErrPruned), ErrUnavailable)
+	}
 }

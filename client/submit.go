@@ -37,7 +37,8 @@ const (
 	StatusRefunded Status = "refunded"
 	// StatusExpired means that the time to live ended before the operation executed.
 	StatusExpired Status = "expired"
-	// StatusRejected means any other error with EffectNotApplied or EffectFinal.
+	// StatusRejected means any other error with EffectNotApplied or EffectFinal. Without
+	// Config.TrustNodes, that is a conflict or an operation that no node has received.
 	StatusRejected Status = "rejected"
 	// StatusUnknown means an error with EffectUnknown.
 	StatusUnknown Status = "unknown"

@@ -52,6 +52,9 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 	if s.answer.Error != nil {
 		s.answer.Credits = nil
 	}
+	if s.isRejection() {
+		return s.confirmRefusal()
+	}
 	isUnknown := s.answer.Error.Is(ErrOutcomeUnknown)
 	// A group waits for its slowest answer, which may never come. So every second attempt is made alone.
 	mayJoinGroup := retryCount%2 == 0
@@ -95,10 +98,8 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 	if isAcceptable && !isUnknown {
 		return s.answer, nil
 	}
-	if !s.isRejection() {
-		if found := s.lookUpAnswer(); found != nil {
-			return found, nil
-		}
+	if found := s.lookUpAnswer(); found != nil {
+		return found, nil
 	}
 	if isAcceptable {
 		return s.answer, nil
@@ -173,11 +174,26 @@ func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult) {
 			return answer
 		}
 	}
-	// Before version 3, members may be of a release that attests a single archive's claim of an expiry.
-	if errors.Is(err, ErrExpired) && s.client.LatestEpoch().HasVersion(protocol.Version3) {
+	if errors.Is(err, ErrExpired) && s.isExpiryProven() {
 		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "%v", err)}
 	}
 	return answer
+}
+
+// isExpiryProven reports whether the expiry that a lookup has returned permits a new ID. Before version 3, members may be
+// of a release that attests a single archive's claim. Those cannot attest a request with AttestProvenExpiry.
+func (s *submission) isExpiryProven() bool {
+	c := s.client
+	if c.LatestEpoch().HasVersion(protocol.Version3) {
+		return true
+	}
+	request := &cairnv1.GetPaymentRequest{
+		Sender: uint64(s.operation.Chain), Id: s.operation.ID.String(), IncludeReceipt: true, DiscloseBlocks: true, AttestProvenExpiry: true,
+	}
+	return !c.config.TrustNodes && errors.Is(c.runInSlot(s.ctx, c.lookupSlots, 0, func(ctx context.Context) error {
+		_, err := c.findPayment(ctx, request)
+		return err
+	}), ErrExpired)
 }
 
 // fetchPayment is getPaymentStatus for the operation. A pruned block can still come from an archive that only the

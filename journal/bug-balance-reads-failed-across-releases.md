@@ -16,3 +16,5 @@ The state still needs its proof and f+1 members. The 444d282 client cannot be ch
 **Cost.** Whoever controls the connections to f+1 configured members can present an old state of version 1 to a client whose trust root has that version.
 
 **Rejected.** Omitting the new fields in version 1: f5c4ce1 clients require them.
+
+**Replaced.** An unsigned state is now [proven by the later batches](bug-version-1-answers-count-unsigned.md), with other tests.

@@ -21,3 +21,5 @@ Streams are not signed, so a statement's sources count by address.
 
 **Considered, not built.** Deriving a statement from linked blocks. Its completeness needs the first block after the period, and the API
 cannot find a block by time. Proofs for records would leave outboxes and listings, which need agreement anyway.
+
+**Later.** A single archive's statement is now [compared with the blocks](bug-sole-archive-is-believed.md), and [sources count only by signature](bug-version-1-answers-count-unsigned.md).

@@ -15,3 +15,5 @@ not built: a node of the previous release would ignore its flag and admit the op
 **Test.** `TestEffectOfForwardedRefusal`.
 
 **Cost** (estimated). If a confirming member takes over 1 s, a forwarded refusal has an unknown effect.
+
+**Replaced.** A forwarded refusal now [always has an unknown effect](bug-rejected-operation-can-be-resubmitted.md), and is confirmed without the signature.

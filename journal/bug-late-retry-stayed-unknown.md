@@ -9,6 +9,9 @@
 | A large payroll, after `outcome_retention` | The lookup of all legs costs a node one search per recipient, and had 5 s. | Above 100 legs it looks up one leg, and takes the others from that credit's batch. |
 | A large payroll whose batches are pruned | Each credit query made a node run that lookup. | The client asks f+1 validators first, then history by leg, and only then queries the credits. |
 
+An expiry at first stayed unknown before version 3, because the client could not tell which release had attested it. It now repeats the lookup with `attest_proven_expiry`. Only an upgraded
+node includes that field in what it signs, so f+1 of those suffice (`TestLateRetryInVersion2BelievesOnlyNodesThatProveExpiries`). It costs a second lookup.
+
 Before protocol version 3, history comes before the validators, because only the block rules out a conflicting transfer.
 
 **Tests.** `TestLateRetryReportsTheExpiryThatHistoryProves`, `TestLateRetryIsAnsweredOneLegAtATime`.

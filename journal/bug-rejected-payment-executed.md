@@ -19,3 +19,5 @@ client waits up to 2 s for the others; then the effect is unknown. The Python ex
 **Considered, not built.** A check-only flag: released nodes ignore unknown fields and would admit the operation, so this accounting is
 needed anyway. A lookup instead of the repetition: it cannot tell a true rejection from a faulty node that keeps a valid operation and
 submits it later. No method stops a faulty node from submitting a truly rejected operation once it has become valid, until its expiry.
+
+**Replaced.** A refusal now [always has an unknown effect](bug-rejected-operation-can-be-resubmitted.md), so the accounting and its Go test are gone.

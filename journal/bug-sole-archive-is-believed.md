@@ -1,8 +1,13 @@
-# Open: the Go client believes an archive that is the only reachable node
+# The Go client believed an archive that was the only node with a period
 
-- **Found by** an independent model tester of the known issues. It is the remainder of [the fix for false statements](bug-client-accepted-false-statement-and-records.md).
-- **Symptom.** While no other node with the period answers, a faulty archive's false statement is returned without an error.
-- **Cause.** A statement has no proof, so the client can only compare sources.
-- **Test, expected to fail.** `TestKnownBugOnlyReachableArchiveCanFalsifyAStatement`.
+- **Found by** an independent model tester of the known issues. It was the remainder of [the fix for false statements](bug-client-accepted-false-statement-and-records.md).
+- **Symptom.** While the validators were down or had pruned the period, a faulty archive's false statement was returned without an error.
+- **Cause.** A statement has no proof, so the client could only compare sources.
+- **Fix.** The client derives a statement that no other node confirms from the chain's certified blocks. A binary search finds a block, or else a batch, before the period.
+  The blocks must link it to a proven state after the period, whose balance proves the opening balance. f+1 members attest that state; without them, the archive's batches
+  since the last checkpoints show that it is the latest. Node and client share the code that describes a row.
+- **Tests.** `TestStatementOfTheOnlyReachableArchiveIsComparedWithTheBlocks`, `TestStatementOfOneArchiveIsRefusedWithoutItsBlocks`.
+- **Cost** (estimated). Only while a single node has the period: about 25 short streams, and every block of the chain from the period's start until now. The statement fails if those
+  blocks precede the trust root. It needs `read-all` if the validators are down, or if the archive lacks the last block before the period.
 - **Failed attempt.** Refusing such a statement broke the failover between archives, and [statements while only an archive runs](bug-statement-with-unreachable-nodes.md).
-- **Not built.** A fix must derive the statement from linked blocks, which needs a lookup of a chain's block by time that the API lacks.
+- **Wrong guess.** We had assumed that a fix needs an API to find a block by time. `WatchChain` from a cursor is enough for a search.

@@ -8,3 +8,5 @@
 | With one archive down, an unknown chain was reported as "connection refused". | An archive's connection failure had the priority of a refusal. | It ranks below refusals, and a refusal by f+1 members ends the call. | `TestDeadArchiveDoesNotHideTheRefusalOfAStatement` |
 
 **Cost.** A faulty archive is believed while the client reaches no other node, as the manual states. **Failed attempts.** None.
+
+**Replaced.** A single archive is no longer trusted: its statement is [compared with the blocks](bug-sole-archive-is-believed.md), with other tests.

@@ -10,8 +10,6 @@
 
 **Test.** `TestTrustRootThatNoPeerProvesIsReported`.
 
-**Not fixed.** A running client that has learned the undone change keeps that committee until it restarts, and its errors do not name the cause
-(`TestKnownBugClientKeepsACommitteeChangeThatAResumeHasUndone`, with scripted nodes). It would need the resume statements,
-which only `GetRecoveryLog` serves. A node is not told either if another change has meanwhile started an epoch with the same number.
+**Not fixed.** [Running clients](bug-client-kept-undone-committee.md) were fixed later. A node is not told if another change has meanwhile started an epoch with the same number.
 
 **Cost.** None on a working node.

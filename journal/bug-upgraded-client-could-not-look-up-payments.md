@@ -9,3 +9,5 @@
 **Fix.** In protocol version 1, such a receipt counts as the refusal that a later node gives, and configured members count unsigned in lookups and confirmations too.
 
 **Test.** `TestNodesOfVersion1AnswerLookupsAndConfirmations`. **Cost.** In version 1, those answers are trusted by address. **Failed attempts.** None.
+
+**Partly replaced.** [Unsigned answers no longer count](bug-version-1-answers-count-unsigned.md). Receipts still work on those nodes, and an expiry is unknown (`TestNodesOfVersion1ProvePaymentsButNoExpiry`).

@@ -65,9 +65,11 @@ func TestForwardedRetryNeverSaysNotApplied(t *testing.T) {
 	submit := func() *cairnv1.Error {
 		return n.submitOperation(n.ListArchiveNodes()[0], n.signTransfer(1, 2, 1), routingAny).Error
 	}
-	n.waitUntil(func() bool { return submit().GetEffect() == client.EffectNotApplied }) // A slow first attempt is also repeated.
-	validator.failureCount.Store(1)
-	failure := submit()
-	require.ErrorIs(t, failure, client.ErrInvalidSignature)
-	require.Equal(t, client.EffectUnknown, failure.Effect)
+	n.waitUntil(func() bool { return submit().Is(client.ErrInvalidSignature) })
+	for failureCount := range int64(2) {
+		validator.failureCount.Store(failureCount)
+		failure := submit()
+		require.ErrorIs(t, failure, client.ErrInvalidSignature)
+		require.Equal(t, client.EffectUnknown, failure.Effect)
+	}
 }

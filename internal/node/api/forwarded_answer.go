@@ -2,11 +2,9 @@ package api
 
 import (
 	"context"
-	"errors"
-	"net"
 	"slices"
-	"sync"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -41,9 +39,8 @@ func convertCallFailure(err error) *cairnv1.Error {
 }
 
 // confirmRefusals repeats on other members each of submissions that source has refused or reported as sent. Unless
-// f of them agree, it replaces that element of results with an error of unknown effect. A member in
-// another state can admit a repetition, so "not applied" also needs a refusal of every repetition.
-// After an error, results must not be used.
+// f of them agree, it replaces that element of results with a retryable error. A refusal that is not final has an
+// unknown effect, because a faulty source can submit the operation later. After an error, results must not be used.
 func (s *Server) confirmRefusals(ctx context.Context, to destination, source *nodepool.Endpoint, submissions []*cairnv1.Submission, results []*cairnv1.SubmitResult,
 ) error {
 	request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
@@ -55,7 +52,7 @@ func (s *Server) confirmRefusals(ctx context.Context, to destination, source *no
 			result.Error.Effect == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED:
 			result.Error = result.Error.AssumeEarlierAttempt() // Repeating it would add to an overload.
 		default:
-			refusals, request.Submissions = append(refusals, result), append(request.Submissions, submissions[index])
+			refusals, request.Submissions = append(refusals, result), append(request.Submissions, buildRepetition(submissions[index], result))
 		}
 	}
 	if len(refusals) == 0 {
@@ -81,57 +78,48 @@ func (s *Server) confirmRefusals(ctx context.Context, to destination, source *no
 		case isNotApplied && tally.hasOutcome:
 			refusal.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
 				"%s refused the operation, but another member reports that it has executed", source.Name)
-		case tally.mayBeAdmitted:
+		default:
 			refusal.Error = refusal.Error.AssumeEarlierAttempt()
 		}
 	}
 	return nil
 }
 
+// buildRepetition returns what another member needs to confirm result. That lacks the
+// signature, so that it cannot execute, unless result is final or concerns the signature.
+func buildRepetition(submitted *cairnv1.Submission, result *cairnv1.SubmitResult) *cairnv1.Submission {
+	if result.Error == nil || result.Error.Reason == cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE ||
+		reclassifyError(result.Error).Effect != cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED {
+		return submitted
+	}
+	operation, _ := decodeSubmission(submitted) // It was decoded before it was forwarded.
+	return apiconv.BuildUnsignedSubmission(operation, submitted.SkipRecipientCheck)
+}
+
 // refusalTally summarizes the repetitions of one refused submission.
 type refusalTally struct {
-	agreementCount            int
-	hasOutcome, mayBeAdmitted bool
+	agreementCount int
+	hasOutcome     bool
 }
 
 // repeatRefusals sends request to members until requiredCount of them agree with each of refusals.
-// The tallies also cover the calls that failed or were abandoned.
 func repeatRefusals(ctx context.Context, members []*nodepool.Endpoint, requiredCount int, request *cairnv1.SubmitRequest, refusals []*cairnv1.SubmitResult,
 ) []refusalTally {
-	var mutex sync.Mutex
 	tallies := make([]refusalTally, len(refusals))
 	repeat := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
 		response, err := endpoint.Service.Submit(ctx, request)
-		if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "dial" {
-			return nil, err // The request was not sent.
-		}
 		if err == nil {
 			err = checkItemResults(response.Results, len(refusals))
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for index := range tallies {
-			tally := &tallies[index]
-			if err != nil || response.Results[index].Error.GetEffect() != cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED {
-				tally.mayBeAdmitted = true
-			}
-			if err == nil && response.Results[index].Status != cairnv1.Status_STATUS_UNSPECIFIED {
-				tally.hasOutcome = true
-			}
-		}
 		return response.GetResults(), err
 	}
-	// An abandoned call makes the effect of a refusal unknown, but does not affect an outcome.
-	hedgeDelay := nodepool.ReadHedgeDelay
-	if slices.ContainsFunc(refusals, isRefusal) {
-		hedgeDelay = nodepool.WaitHedgeDelay
-	}
-	for answer := range nodepool.CallKeys(ctx, members, requiredCount, hedgeDelay, repeat) {
+	for answer := range nodepool.CallKeys(ctx, members, requiredCount, nodepool.ReadHedgeDelay, repeat) {
 		isConfirmed := answer.Err == nil
 		for index, result := range answer.Value {
 			if nodepool.SummarizeResult(result) == nodepool.SummarizeResult(refusals[index]) {
 				tallies[index].agreementCount++
 			}
+			tallies[index].hasOutcome = tallies[index].hasOutcome || result.Status != cairnv1.Status_STATUS_UNSPECIFIED
 			isConfirmed = isConfirmed && tallies[index].agreementCount >= requiredCount
 		}
 		if isConfirmed {

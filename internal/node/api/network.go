@@ -49,5 +49,8 @@ func (s *Server) ListEpochChanges(_ context.Context, request *cairnv1.ListEpochC
 		response.Changes = append(response.Changes,
 			&cairnv1.EpochChange{Committee: apiconv.DescribeCommittee(&change.Block.FindCommitteeChange().Record), Proof: codec.Encode(change)})
 	}
+	for _, statement := range s.config.Verifier.ListResumeStatements() {
+		response.ResumeStatements = append(response.ResumeStatements, codec.Encode(statement))
+	}
 	return response, nil
 }

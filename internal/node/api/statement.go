@@ -7,6 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage/history"
@@ -129,28 +130,7 @@ func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.Strea
 }
 
 func describeRow(entry *history.Entry, balance protocol.Amount) *cairnv1.StatementRow {
-	message := &entry.Message
-	// peer is the other end of the channel: the relay, if it is not the counterparty.
-	kind, peer, counterparty := cairnv1.EntryKind_ENTRY_KIND_FORWARDED, message.Recipient, message.Recipient
-	switch isRefund := message.Kind == protocol.MessageRefund; {
-	case entry.Direction == history.Incoming && isRefund:
-		kind, peer, counterparty = cairnv1.EntryKind_ENTRY_KIND_REFUND_RECEIVED, message.Sender, message.Sender
-	case entry.Direction == history.Incoming:
-		kind, peer, counterparty = cairnv1.EntryKind_ENTRY_KIND_RECEIVED, message.Sender, message.Payer
-	case isRefund:
-		kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
-	case entry.Direction == history.Paid:
-		kind = cairnv1.EntryKind_ENTRY_KIND_SENT
-		if message.HasFinalRecipient {
-			counterparty = message.FinalRecipient
-		}
-	}
-	row := &cairnv1.StatementRow{
-		TimestampMs: int64(entry.Timestamp), BlockHeight: uint64(entry.BlockHeight), Kind: kind, Counterparty: uint64(counterparty),
-		Amount: uint64(message.Amount), Balance: uint64(balance), OperationId: message.OperationID.String(), Leg: uint32(message.Leg), Reference: message.Data,
-	}
-	if peer != counterparty {
-		row.Via = new(uint64(peer))
-	}
+	row := apiconv.DescribeStatementRow(entry.BlockHeight, &entry.Message, entry.Direction == history.Incoming, entry.Direction == history.Paid)
+	row.TimestampMs, row.Balance = int64(entry.Timestamp), uint64(balance)
 	return row
 }

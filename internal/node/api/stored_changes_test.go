@@ -29,3 +29,12 @@ func TestStoredChangesBeforeTheTrustRootAreServed(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, earlier.VerifyBlockProof(proof))
 }
+
+func TestEpochChangesComeWithTheResumeStatements(t *testing.T) {
+	server, service := newForwardingFixture(4).startForwarder(t, forwarderSigner)
+	statement := &protocol.ResumeStatement{NotBefore: 1, NotAfter: 2}
+	server.config.Verifier.AcceptResumeStatement(statement)
+	response, err := service.ListEpochChanges(t.Context(), &cairnv1.ListEpochChangesRequest{})
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{codec.Encode(statement)}, response.ResumeStatements)
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -52,7 +53,7 @@ func TestEffectOfForwardedRefusal(t *testing.T) {
 		answers  []submitAnswer
 		expected cairnv1.ErrorEffect
 	}{
-		"every member refuses":           {[]submitAnswer{refused}, cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED},
+		"every member refuses":           {[]submitAnswer{refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
 		"a repetition executes":          {[]submitAnswer{refused, sentAnswer, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
 		"a repetition is interrupted":    {[]submitAnswer{refused, interrupted, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
 		"a repetition has no answer":     {[]submitAnswer{refused, broken, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
@@ -64,13 +65,35 @@ func TestEffectOfForwardedRefusal(t *testing.T) {
 			f.addMembers(t, stub)
 			_, service := f.startForwarder(t, forwarderSigner)
 			result := submitTransfer(t, service)
-			// On a slow machine, a hedged call rightly makes the effect unknown.
-			for test.expected == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED && stub.callCount.Swap(0) > 2 {
-				result = submitTransfer(t, service)
-			}
 			require.Equal(t, test.expected, result.Error.GetEffect(), "%v", result)
 		})
 	}
+}
+
+// refusingStub refuses every operation, and counts those without a signature.
+type refusingStub struct {
+	stubNode
+	unsignedCount atomic.Int64
+}
+
+func (n *refusingStub) Submit(_ context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	operation, err := decodeSubmission(request.Submissions[0])
+	if err == nil && operation.Signature == (protocol.Signature{}) {
+		n.unsignedCount.Add(1)
+	}
+	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{newRefusal(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT).result}}, err
+}
+
+func TestForwardedRefusalIsConfirmedWithoutTheSignature(t *testing.T) {
+	f, transfer := newForwardingFixture(4), newTransfer(time.Now(), 1)
+	stub := &refusingStub{stubNode: stubNode{fixture: f}}
+	f.addMembers(t, stub)
+	_, service := f.startForwarder(t, forwarderSigner)
+	transfer.Signature = forwarderSigner.Sign(transfer.ComputeDigest(f.committee.Network.ID))
+	response, err := service.Submit(t.Context(), &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{{EncodedOperation: codec.Encode(transfer)}}})
+	require.NoError(t, err)
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT, response.Results[0].Error.GetReason())
+	require.Positive(t, stub.unsignedCount.Load())
 }
 
 func TestEmptySubmissionDoesNotRetainItsContext(t *testing.T) {

@@ -74,7 +74,7 @@ func (e *Entry) Decode(reader *codec.Reader) {
 // visit returns false. It overwrites entry for each call.
 func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *Entry, visit func(*Entry) bool) {
 	entry.Timestamp, entry.BatchHeight, entry.BlockHeight = header.Timestamp, header.Height, block.Height
-	split := findFirstPaid(block)
+	split := block.FindFirstPaid()
 	for direction, messages := range [...][]protocol.Message{Incoming: block.Consumed, Outgoing: block.Outgoing[:split], Paid: block.Outgoing[split:]} {
 		entry.Direction = Direction(direction)
 		for _, entry.Message = range messages {
@@ -86,30 +86,8 @@ func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *En
 	for index := range block.Operations {
 		executed := &block.Operations[index]
 		entry.Direction, entry.Message = Executed, protocol.Message{Payer: block.Chain, OperationID: executed.Operation.ID}
-		if countSentLegs(executed) == 0 && !visit(entry) {
+		if executed.CountSentLegs() == 0 && !visit(entry) {
 			return
 		}
 	}
-}
-
-// findFirstPaid returns the index in block.Outgoing of the first credit of the block's
-// own transfers. Those follow every message that was forwarded or refunded.
-func findFirstPaid(block *protocol.Block) int {
-	legCount, first := 0, len(block.Outgoing)
-	for index := range block.Operations {
-		legCount += countSentLegs(&block.Operations[index])
-	}
-	for legCount > 0 && first > 0 {
-		if first--; block.Outgoing[first].Kind == protocol.MessageCredit {
-			legCount--
-		}
-	}
-	return first
-}
-
-func countSentLegs(executed *protocol.ExecutedOperation) int {
-	if executed.Result != protocol.ResultApplied {
-		return 0
-	}
-	return len(executed.Operation.Legs)
 }

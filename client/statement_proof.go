@@ -1,0 +1,153 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// A statement that no other node confirms is derived again from the chain's certified blocks. They must
+// link a batch before the period to a proven state after it, whose balance also proves the opening balance.
+
+// errStreamComplete ends a stream that has delivered what its caller needs.
+var errStreamComplete = errors.New("the stream is complete")
+
+// selectProvenStatement returns the first of digests that the blocks of its source prove.
+func (q *statementQuery) selectProvenStatement(ctx context.Context, digests []*statementDigest) (*statementDigest, error) {
+	var failures []error
+	for _, digest := range digests {
+		err := q.proveStatement(ctx, digest)
+		if err == nil {
+			return digest, nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", digest.source.Name, err))
+	}
+	return nil, newProofError("neither another node nor the blocks confirm the statement of chain %d: %v", q.chain, errors.Join(failures...))
+}
+
+func (q *statementQuery) proveStatement(ctx context.Context, digest *statementDigest) error {
+	source := &digest.source.Key
+	state, endHeight, err := q.readStateAfterPeriod(ctx, source)
+	if err != nil {
+		return err
+	}
+	cursor := q.searchCursor(ctx, BatchHeight(state.BatchHeight), func(after BatchHeight, visit func(*protocol.Header) error) error {
+		return q.client.WatchChain(ctx, q.chain, StreamOptions{After: after, Validator: source}, func(update ChainUpdate) error {
+			if len(update.proofs) == 0 {
+				return nil
+			}
+			return visit(&update.proofs[0].Certificate.Header)
+		})
+	})
+	if err = q.compareBlocks(ctx, digest, cursor, state); err == nil || errors.Is(err, ErrInvalidProof) || ctx.Err() != nil {
+		return err
+	}
+	// The source may lack the last block before the period. Any later batch before the period can replace it.
+	later := q.searchCursor(ctx, endHeight, func(after BatchHeight, visit func(*protocol.Header) error) error {
+		return q.client.StreamBatches(ctx, q.partition, StreamOptions{After: after, Last: after + 1, Validator: source},
+			func(batch *CertifiedBatch) error { return visit(&batch.Certificate.Header) })
+	})
+	if later <= cursor {
+		return err
+	}
+	return q.compareBlocks(ctx, digest, later, state)
+}
+
+// readStateAfterPeriod returns a batch height that follows the period, and the chain's state at or after it, which source has too.
+func (q *statementQuery) readStateAfterPeriod(ctx context.Context, source *PublicKey) (*cairnv1.Chain, BatchHeight, error) {
+	c, local := q.client, ReadOptions{Validator: source, AllowStale: true}
+	latest, err := c.GetChannels(ctx, q.partition, nil, local)
+	if err != nil {
+		return nil, 0, err
+	}
+	if toMs := q.toMs.Load(); latest.Position.TimestampMs < toMs {
+		return nil, 0, newProofError("the latest batch is from %d ms, before the period's end at %d ms", latest.Position.TimestampMs, toMs)
+	}
+	endHeight := BatchHeight(latest.Position.BatchHeight)
+	attestationContext, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	if attested, err := c.GetChain(attestationContext, q.chain, ReadOptions{MinBatchHeight: endHeight}); err == nil {
+		if local.MinBatchHeight = BatchHeight(attested.Chain.BatchHeight); local.MinBatchHeight > endHeight {
+			_, err = c.GetChannels(ctx, q.partition, nil, local)
+		}
+		return attested.Chain, endHeight, err
+	}
+	local.MinBatchHeight = endHeight
+	state, err := c.GetChain(ctx, q.chain, local)
+	if err != nil {
+		return nil, 0, err
+	}
+	page := &cairnv1.GetChainsResponse{Position: state.Position, Chains: []*cairnv1.ProvenChain{{Chain: state.Chain, Proof: state.Proof}}}
+	return state.Chain, endHeight, c.checkLatestStates(ctx, q.partition, source, page)
+}
+
+// searchCursor returns the highest batch before the period that a binary search up to high finds, or 0. streamHeaders
+// visits verified headers after a height. If it fails, the source may lack those batches, so the search continues above them.
+func (q *statementQuery) searchCursor(ctx context.Context, high BatchHeight, streamHeaders func(after BatchHeight, visit func(*protocol.Header) error) error,
+) (cursor BatchHeight) {
+	for low := BatchHeight(0); low < high && q.fromMs > 0 && ctx.Err() == nil; {
+		middle := low + (high-low)/2
+		var first *protocol.Header
+		_ = streamHeaders(middle, func(header *protocol.Header) error {
+			first = header
+			return errStreamComplete
+		})
+		switch {
+		case first == nil:
+			low = middle + 1
+		case first.Timestamp.Time().Before(time.UnixMilli(q.fromMs)):
+			low, cursor = first.Height, first.Height
+		default:
+			high = middle
+		}
+	}
+	return cursor
+}
+
+// compareBlocks returns nil if the blocks from the batch after cursor to state give the rows and the opening balance of digest.
+func (q *statementQuery) compareBlocks(ctx context.Context, digest *statementDigest, cursor BatchHeight, state *cairnv1.Chain) error {
+	var rows []*cairnv1.StatementRow
+	var pageHashes []Hash
+	balance := Amount(digest.period.OpeningBalance)
+	addBlock := func(proof *BlockProof) {
+		timestamp := proof.Certificate.Header.Timestamp
+		if int64(timestamp) < q.fromMs {
+			return
+		}
+		for row, balanceChange := range apiconv.IterateStatementRows(proof.Block) {
+			if balance += balanceChange; int64(timestamp) >= q.toMs.Load() {
+				continue
+			}
+			row.TimestampMs, row.Balance = int64(timestamp), uint64(balance)
+			if rows = append(rows, row); len(rows) == statementPageRows {
+				rows, pageHashes = nil, append(pageHashes, hashRows(rows))
+			}
+		}
+	}
+	if uint64(cursor) < state.BatchHeight {
+		err := q.client.WatchChain(ctx, q.chain, StreamOptions{After: cursor, Validator: &digest.source.Key}, func(update ChainUpdate) error {
+			for index, proof := range update.proofs {
+				if addBlock(proof); update.Blocks[index].Hash == state.BlockHash {
+					return errStreamComplete
+				}
+			}
+			return nil
+		})
+		if err == nil {
+			return newProofError("the blocks end before height %d", state.Height)
+		}
+		if !errors.Is(err, errStreamComplete) {
+			return err
+		}
+	}
+	if uint64(balance) != state.Balance || !slices.Equal(append(pageHashes, hashRows(rows)), digest.pageHashes) {
+		return newProofError("its rows or its opening balance differ from the certified blocks")
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// Every tenth batch below lastBatchHeight has a block of chain 1, which receives trueAmount and refunds it.
+const blockInterval, lastBatchHeight = 10, 100
+
+// certifiedNode serves certified batches. Its other fields make it deviate from them.
+type certifiedNode struct {
+	discoverableNode
+	// batches is indexed by height.
+	batches []*CertifiedBatch
+	// The node lacks the batches below firstHeight, and hides the block in omittedHeight.
+	firstHeight, omittedHeight uint64
+	// stateHeight is the batch of the block that it presents as the latest.
+	stateHeight    uint64
+	alterStatement func(*cairnv1.StreamStatementResponse)
+}
+
+// certifyBatches gives each batch its height, in milliseconds after start, as its timestamp.
+func (n *certifiedNode) certifyBatches(genesis *Genesis, start protocol.Timestamp) {
+	committee, previous := newScriptedCommittee(genesis), protocol.Block{Chain: 1, StateHash: chain.NewPlaceholder(1, nil).ComputeStateHash()}
+	header, previousBatch := protocol.Header{Partition: committee.Network.PartitionOf(1), ReplayFrom: 1}, BatchHeight(0)
+	for ; header.Height <= lastBatchHeight; header.Height++ {
+		body := &protocol.Body{}
+		if height := header.Height; height%blockInterval == 0 && height > 0 && height < lastBatchHeight {
+			previous = protocol.Block{
+				Chain: 1, Height: previous.Height + 1, Previous: previous.ComputeHash(), PreviousBatch: previousBatch, StateHash: previous.StateHash,
+				Consumed: []protocol.Message{{Sender: 2, Recipient: 1, Sequence: 1, Kind: protocol.MessageCredit, Payer: 2, Amount: trueAmount}},
+				Outgoing: []protocol.Message{{Sender: 1, Recipient: 2, Sequence: 1, Kind: protocol.MessageRefund, Payer: 2, Amount: trueAmount}},
+			}
+			body.Blocks, previousBatch = []protocol.Block{previous}, height
+		}
+		header.Timestamp = start + protocol.Timestamp(header.Height)
+		n.batches = append(n.batches, committee.CertifyBatch(header, body))
+		header.Parent = n.batches[header.Height].Certificate.Header.ComputeHash()
+	}
+	if n.stateHeight == 0 {
+		n.stateHeight = uint64(previousBatch)
+	}
+}
+
+func (n *certifiedNode) getPosition() *cairnv1.Position {
+	certificate := n.batches[lastBatchHeight].Certificate
+	return &cairnv1.Position{BatchHeight: lastBatchHeight, TimestampMs: int64(certificate.Header.Timestamp), Certificate: codec.Encode(certificate)}
+}
+
+func (n *certifiedNode) GetChannels(context.Context, *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	return &cairnv1.GetChannelsResponse{Position: n.getPosition()}, nil
+}
+
+func (n *certifiedNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	placeholder, proof := chain.NewPlaceholder(1, nil), n.batches[n.stateHeight].ProveBlock(0)
+	state, stateHash, err := chain.DecodeState(1, placeholder.EncodeState())
+	described := apiconv.DescribeState(1, state, stateHash)
+	described.Height, described.BlockHash, described.BatchHeight = uint64(proof.Block.Height), proof.Block.ComputeHash().String(), n.stateHeight
+	return &cairnv1.GetChainResponse{
+		Position: n.getPosition(), Chain: described, Proof: &cairnv1.ChainProof{State: placeholder.EncodeState(), BlockProof: codec.Encode(proof)},
+	}, err
+}
+
+func (n *certifiedNode) StreamBatches(_ context.Context, request *cairnv1.StreamBatchesRequest, stream *connect.ServerStream[cairnv1.StreamBatchesResponse]) (err error) {
+	if request.AfterBatchHeight+1 < n.firstHeight {
+		return newPrunedError()
+	}
+	for height := request.AfterBatchHeight + 1; height <= request.LastBatchHeight && err == nil; height++ {
+		err = stream.Send(&cairnv1.StreamBatchesResponse{Certificate: codec.Encode(n.batches[height].Certificate), Body: n.batches[height].Summary.Encoded})
+	}
+	return err
+}
+
+func (n *certifiedNode) WatchChain(_ context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) (err error) {
+	for height := request.AfterBatchHeight + 1; height <= n.stateHeight && err == nil; height++ {
+		switch {
+		case height%blockInterval != 0 || height == n.omittedHeight:
+		case height < n.firstHeight:
+			return newPrunedError()
+		default:
+			err = stream.Send(&cairnv1.WatchChainResponse{BatchHeight: height, Proofs: [][]byte{codec.Encode(n.batches[height].ProveBlock(0))}})
+		}
+	}
+	return err
+}
+
+func (n *certifiedNode) StreamStatement(_ context.Context, request *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	response := &cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: request.ToMs}}
+	for timeMs := max(request.FromMs, 1); timeMs < min(request.ToMs, int64(n.stateHeight)+1); timeMs++ {
+		if timeMs%blockInterval == 0 && uint64(timeMs) != n.omittedHeight {
+			for _, row := range []*cairnv1.StatementRow{{Kind: cairnv1.EntryKind_ENTRY_KIND_RECEIVED, Balance: trueAmount}, {Kind: cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT}} {
+				row.TimestampMs, row.BlockHeight, row.Counterparty, row.Amount, row.OperationId = timeMs, uint64(timeMs/blockInterval), 2, trueAmount, OperationID{}.String()
+				response.Rows = append(response.Rows, row)
+			}
+		}
+	}
+	if n.alterStatement != nil {
+		n.alterStatement(response)
+	}
+	return stream.Send(response)
+}
+
+func TestStatementOfTheOnlyReachableArchiveIsComparedWithTheBlocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		archive      *certifiedNode
+		fromMs, toMs int64
+		// expectedRowCount is -1 if the statement must be refused.
+		expectedRowCount int
+	}{
+		"whole history":            {&certifiedNode{}, 0, 100, 18},
+		"period":                   {&certifiedNode{}, 30, 60, 6},
+		"period without blocks":    {&certifiedNode{}, 91, 100, 0},
+		"previous block is pruned": {&certifiedNode{firstHeight: 23}, 25, 60, 6},
+		"omitted first block":      {&certifiedNode{omittedHeight: 30}, 25, 60, -1},
+		"omitted last block":       {&certifiedNode{omittedHeight: 50}, 25, 60, -1},
+		"old state":                {&certifiedNode{stateHeight: 40}, 25, 60, -1},
+		"period has not ended":     {&certifiedNode{}, 25, 200, -1},
+		"false amount":             {&certifiedNode{alterStatement: func(r *cairnv1.StreamStatementResponse) { r.Rows[0].Amount = falseAmount }}, 25, 60, -1},
+		"false balances": {&certifiedNode{alterStatement: func(r *cairnv1.StreamStatementResponse) {
+			r.Period.OpeningBalance++
+			for _, row := range r.Rows {
+				row.Balance++
+			}
+		}}, 25, 60, -1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newScriptedConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE})
+			addScriptedMember(t, &config, test.archive)
+			config.TrustNodes, config.Genesis.Committee.Members, config.Nodes[3].Archive = false, config.Genesis.Committee.Members[:3], true
+			test.archive.certifyBatches(config.Genesis, 0)
+			rowCount := 0
+			_, err := newTestClient(t, config).StreamStatement(t.Context(), 1, time.UnixMilli(test.fromMs), time.UnixMilli(test.toMs), func(rows []*cairnv1.StatementRow) error {
+				rowCount += len(rows)
+				return nil
+			})
+			require.Equal(t, test.expectedRowCount < 0, err != nil, "error: %v", err)
+			require.Equal(t, max(test.expectedRowCount, 0), rowCount)
+		})
+	}
+}
+
+func TestUnattestedStateOfVersion1NeedsTheLaterBatches(t *testing.T) {
+	for name, test := range map[string]struct {
+		stateHeight uint64
+		age         time.Duration
+		isAccepted  bool
+	}{
+		"latest state": {age: -time.Hour, isAccepted: true},
+		"old state":    {age: -time.Hour, stateHeight: 40},
+		"old position": {age: time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := &certifiedNode{stateHeight: test.stateHeight}
+			config := newScriptedConfig(t, node)
+			config.TrustNodes, config.Genesis.Committee.ProtocolVersion, config.Genesis.MaxClockSkew = false, protocol.Version1, 100*time.Millisecond
+			config.Nodes[1].Key, config.Nodes[2].Key = config.Nodes[2].Key, config.Nodes[1].Key // No attestation is valid.
+			node.certifyBatches(config.Genesis, protocol.NewTimestamp(time.Now().Add(-test.age)))
+			_, err := newTestClient(t, config).GetChain(t.Context(), 1, ReadOptions{})
+			require.Equal(t, test.isAccepted, err == nil, "error: %v", err)
+		})
+	}
+}
