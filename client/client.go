@@ -32,7 +32,8 @@ type Config struct {
 	Nodes []Node
 	// Addresses lists nodes or load balancers from which the other nodes are discovered.
 	Addresses []string
-	// DisableDiscovery limits the client to Nodes and Addresses. If those are fewer than f+1 members, a read needs all of them.
+	// DisableDiscovery limits the client to Nodes and Addresses. If those are fewer than f+1, a read needs all of them.
+	// A validator in Nodes that has left the committee attests nothing.
 	DisableDiscovery bool
 	// Token is the secret from "cairn credential issue". Nodes beyond loopback require it.
 	Token string

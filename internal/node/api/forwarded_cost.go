@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 )
@@ -26,14 +27,19 @@ func computeChargedBytes(receivedBytes int64, isComplete bool) int64 {
 }
 
 // runChargedForwarding runs forward with a context that calls charge while it reads a large response of another node.
-// A refusal cancels that context, because it is no failure of that node, and another cannot help.
-func runChargedForwarding(ctx context.Context, charge chargeFunc, forward func(context.Context) error) error {
+// A refusal cancels that context, because it is no failure of that node, and another cannot help. But if
+// isHedged, each response is an alternative to the others, and one that has been charged in full may still succeed.
+func runChargedForwarding(ctx context.Context, charge chargeFunc, isHedged bool, forward func(context.Context) error) error {
 	forwardCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var hasResponse atomic.Bool
 	err := forward(nodepool.WithSizeCheck(forwardCtx, func(previousBytes, receivedBytes int64, isComplete bool) (err error) {
 		if wireBytes := computeChargedBytes(receivedBytes, isComplete); wireBytes > 0 {
-			if err = charge(forwardCtx, computeChargedBytes(previousBytes, false), wireBytes); err != nil {
+			if err = charge(forwardCtx, computeChargedBytes(previousBytes, false), wireBytes); err != nil && !hasResponse.Load() {
 				cancel(err)
+			}
+			if err == nil && isComplete && isHedged {
+				hasResponse.Store(true)
 			}
 		}
 		return err

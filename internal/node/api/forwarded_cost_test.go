@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/node/budget"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -68,4 +70,29 @@ func TestAnnouncedResponseIsChargedOnlyAsItArrives(t *testing.T) {
 		return usedBytes >= sentBytes
 	}, time.Minute, time.Millisecond)
 	require.LessOrEqual(t, usedBytes, int64(4*sentBytes))
+}
+
+type largeBlockStub struct{ stubNode }
+
+func (largeBlockStub) GetBlock(context.Context, *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {
+	return &cairnv1.GetBlockResponse{Proof: make([]byte, 2*maxUnchargedBytes)}, nil
+}
+
+func TestRefusalOfAHedgedResponseDoesNotCancelACompleteOne(t *testing.T) {
+	t.Parallel()
+	f := newForwardingFixture(4)
+	f.addMembers(t, largeBlockStub{stubNode{fixture: f}})
+	server, _ := f.startForwarder(t, forwarderSigner)
+	var refusal error
+	charge := func(context.Context, int64, int64) error { return refusal }
+	err := runChargedForwarding(t.Context(), charge, true, func(ctx context.Context) error {
+		members := server.listOtherMembers(destination{}, forwarderSigner.PublicKey())
+		_, err := members[0].Service.GetBlock(ctx, &cairnv1.GetBlockRequest{})
+		require.NoError(t, err)
+		refusal = budget.ErrExhausted
+		_, err = members[1].Service.GetBlock(ctx, &cairnv1.GetBlockRequest{})
+		require.Error(t, err)
+		return ctx.Err() // The first attempt needs ctx to acknowledge its height.
+	})
+	require.NoError(t, err)
 }

@@ -73,7 +73,7 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 	}
 	return func(candidates []*nodepool.Endpoint) error {
 		expectGrowingResponse(ctx)
-		return runChargedForwarding(ctx, reserveStreamMessage, func(ctx context.Context) error { return receive(ctx, candidates) })
+		return runChargedForwarding(ctx, reserveStreamMessage, false, func(ctx context.Context) error { return receive(ctx, candidates) })
 	}
 }
 

@@ -167,7 +167,7 @@ func routeCall[Request, Response any](ctx context.Context, s *Server, to destina
 			if err := reserveForwardedBlock(ctx, request); err != nil {
 				return err
 			}
-			return runChargedForwarding(ctx, reserveUnaryMessage, func(ctx context.Context) (err error) {
+			return runChargedForwarding(ctx, reserveUnaryMessage, true, func(ctx context.Context) (err error) {
 				response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(ctx, s, to, request, method))
 				return err
 			})

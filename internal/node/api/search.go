@@ -38,7 +38,7 @@ func (s *Server) routeBlockSearch(ctx context.Context, to destination, request *
 		},
 		func(candidates []*nodepool.Endpoint) error {
 			response = &cairnv1.FindBlockResponse{}
-			return runChargedForwarding(ctx, reserveUnaryMessage, func(ctx context.Context) (err error) {
+			return runChargedForwarding(ctx, reserveUnaryMessage, true, func(ctx context.Context) (err error) {
 				_, response.Proof, err = s.forwardBlockSearch(ctx, to, candidates, request)
 				return err
 			})
@@ -83,7 +83,7 @@ func (s *Server) fetchChargedBlock(ctx context.Context, request *cairnv1.FindBlo
 			return err
 		},
 		func(candidates []*nodepool.Endpoint) error {
-			return runChargedForwarding(ctx, charge, func(ctx context.Context) (err error) {
+			return runChargedForwarding(ctx, charge, true, func(ctx context.Context) (err error) {
 				proof, encoded, err = s.forwardBlockSearch(ctx, to, candidates, request)
 				return err
 			})
