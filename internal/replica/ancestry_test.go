@@ -212,3 +212,26 @@ func TestTrustRootThatNoPeerProvesIsReported(t *testing.T) {
 	n.restartWithTrustRoot(nil)
 	c.waitUntilReady()
 }
+
+func TestNewTrustRootExpeditesTheCheckpointsOfThePreviousEpoch(t *testing.T) {
+	for name, hasNewRoot := range map[string]bool{"new trust root": true, "genesis": false} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, nil, func(c *testCluster) { c.committee.Genesis.CheckpointInterval = time.Minute })
+			n := c.nodes[1]
+			payment := n.submitOperation(c.newTransfer(2, 3, 0))
+			require.NoError(t, payment.Err)
+			n.startNextEpoch()
+			c.RunFor(time.Second)
+			var root *protocol.EpochRecord
+			if hasNewRoot {
+				root = n.config.Verifier.LatestEpoch()
+			}
+
+			n.restartWithTrustRoot(root)
+			c.waitUntilReady()
+			c.RunFor(3 * time.Second)
+
+			require.Equal(t, hasNewRoot, n.follower.applied.Header.ReplayFrom > payment.Outcome.BatchHeight)
+		})
+	}
+}

@@ -56,7 +56,22 @@ func (r *Replica) addCheckpointWaiter(waiter checkpointWaiter) {
 	r.sendCheckpointRequest([]checkpointWaiter{waiter})
 }
 
-func (r *Replica) forwardCheckpointRequests() { r.sendCheckpointRequest(r.checkpoints.waiters) }
+func (r *Replica) forwardCheckpointRequests() {
+	r.sendCheckpointRequest(r.checkpoints.waiters)
+	if r.hasUncoveredBatchBeforeTrustRoot() {
+		r.sendCheckpointRequest([]checkpointWaiter{{height: r.follower.applied.Header.Height}})
+	}
+}
+
+// hasUncoveredBatchBeforeTrustRoot reports that messages may wait for a checkpoint, because the node cannot prove them from their batch.
+func (r *Replica) hasUncoveredBatchBeforeTrustRoot() bool {
+	tip := &r.follower.applied.Header
+	if _, isKnown := r.config.Verifier.FindEpoch(tip.Epoch - 1); tip.Epoch == 0 || isKnown {
+		return false
+	}
+	oldest, found := r.ledger.FindOldestUncovered(r.machine.IsChainBlocked)
+	return found && oldest <= tip.EpochStart
+}
 
 func (r *Replica) sendCheckpointRequest(waiters []checkpointWaiter) {
 	if len(waiters) == 0 {

@@ -88,3 +88,25 @@ func TestKnownBugForgedCommitteeIsKeptWhileTheNodesFileListsIt(t *testing.T) {
 
 	require.True(t, misled.Status().Serving, "the bug is fixed: require that the node returns to the real committee")
 }
+
+// See journal/bug-backdated-fork-survives-below-a-gap.md.
+func TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing.T) {
+	c := launchCluster(t, func(config *Config) {
+		config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey()
+		config.PruneWithoutArchive = !config.Archive
+	})
+	archive := c.addObserver()
+	forged := c.misleadObserver(archive)
+	for _, n := range c.nodes {
+		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > forged.Height+1 })
+	}
+
+	c.nodes = append(c.nodes, archive)
+	archive.restartProcess()
+	isServed := c.RunUntil(virtualTimeout, func() bool {
+		batch, err := archive.ReadBatch(forged.Height)
+		return err == nil && batch.Certificate.Header == forged && archive.Status().Serving && archive.follower.applied.Header.Epoch == 1
+	})
+
+	require.True(t, isServed, "the bug is fixed: require that the restored archive never serves the forged batch")
+}
