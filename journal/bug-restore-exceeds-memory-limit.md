@@ -17,4 +17,7 @@
   | Smaller chunks | 119 to 127 | 128 to 134 |
   | A smaller block cache | 116 to 122 | 119 to 126 |
 - **Cost** (estimated). At 128 MiB the chain caches have 5% of the limit instead of 30%, so more chains are loaded from disk. From 512 MiB, chunks and chain caches are unchanged at up to 8 partitions.
-- **Left.** The manifest takes about 75 bytes for each chain outside every budget, so enough chains exceed any limit.
+- **The manifest** took about 75 bytes for each chain outside every budget. It now counts toward its partition's chain cache, up to half of that (`TestManifestCountsTowardTheCacheBudget`).
+  The cost (computed) is up to half as many loaded chains at a small limit, and 1.5% fewer with 250,000 chains at 4 GiB.
+- **Left.** It is never evicted, so enough chains still exceed any limit: the budget covers about 8 million at 4 GiB, and 40,000 at 128 MiB. Execution hashes it for every batch, and paging it was not built.
+  `TestKnownBugManifestStaysInMemoryBeyondTheCacheBudget` is expected to fail.

@@ -76,7 +76,11 @@ func (c *chainCache) registerPreloaded(loaded *chainSlot) {
 	}
 }
 
-func (c *chainCache) measureBytes() int { return c.residentBytes + c.slots.count*slotOverheadBytes }
+// measureBytes includes the manifest, up to half of the budget. A partition without loaded chains would read each one for each block.
+func (c *chainCache) measureBytes() int {
+	manifestBytes := min(int(c.committed.manifest.Count())*manifestBytesPerChain, c.config.CacheBytes/2)
+	return c.residentBytes + c.slots.count*slotOverheadBytes + manifestBytes
+}
 
 // trimCache examines at most scanLimit slots, by the CLOCK algorithm, while the
 // cache exceeds its budget.

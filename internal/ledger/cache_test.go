@@ -146,3 +146,26 @@ func TestBacklogStaysInMemoryWhileTheCacheHasRoom(t *testing.T) {
 	backlogBytes := savePayments(1000)
 	require.GreaterOrEqual(t, savePayments(1), backlogBytes)
 }
+
+func TestManifestCountsTowardTheCacheBudget(t *testing.T) {
+	const chainCount, cacheBytes = 1000, 200_000
+	n := newChannelNetwork(t, chainCount, cacheBytes)
+	for id := range protocol.ChainID(chainCount) {
+		_, err := n.subject.ReadChain(id)
+		require.NoError(t, err)
+	}
+	status := n.subject.Status()
+	// The latest chain is loaded after the eviction.
+	require.Less(t, status.ResidentBytes+status.LoadedChains*slotOverheadBytes+chainCount*manifestBytesPerChain, cacheBytes*11/10)
+}
+
+// This test is expected to fail: it passes while the bug shows. See journal/bug-restore-exceeds-memory-limit.md.
+func TestKnownBugManifestStaysInMemoryBeyondTheCacheBudget(t *testing.T) {
+	const chainCount = 1000
+	n := newChannelNetwork(t, chainCount, chainCount*manifestBytesPerChain/10)
+	root := n.subject.store.LocateManifestPage(n.subject.Manifest().Root())
+	require.NoError(t, n.subject.engine.Write([]storage.Mutation{{Key: root[:]}}))
+	ids, err := n.subject.ListChains(0, chainCount)
+	require.NoError(t, err, "the bug is fixed: the manifest is read from the store")
+	require.Len(t, ids, chainCount)
+}

@@ -55,6 +55,8 @@ const (
 	preloadPercent = 75
 	// slotOverheadBytes estimates the memory of a slot beside its current version.
 	slotOverheadBytes = 640
+	// manifestBytesPerChain estimates the memory of an entry of the manifest, which is always loaded.
+	manifestBytesPerChain = 75
 	// evictionScanFactor is the number of slots examined for each chain used.
 	evictionScanFactor = 4
 	// maxSlotsPerArray bounds the arrays of a slotSlab.
@@ -69,7 +71,7 @@ const (
 
 // Options are the tunable limits of a Ledger.
 type Options struct {
-	// CacheBytes is the memory budget of the partition's loaded chains. Chains
+	// CacheBytes is the memory budget of the partition's manifest and loaded chains. Chains
 	// with unsaved changes or undelivered messages stay loaded beyond it.
 	CacheBytes int
 	// MaxBatchBytes limits the blocks and emitted acks of a built batch. One
