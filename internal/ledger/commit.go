@@ -73,6 +73,9 @@ func (l *Ledger) commitChange(context *chain.Context, c *change) {
 	if slot.state == StateRunning {
 		l.cache.applyUpdate(slot, &c.next)
 	}
+	if slot.state == StateStopped {
+		l.states.stoppedEffects.addHeight(context.BatchHeight)
+	}
 	switch {
 	case c.checkpoint != nil:
 		slot.unsavedSince = cmp.Or(slot.unsavedSince, context.BatchHeight)

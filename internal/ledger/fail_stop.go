@@ -15,6 +15,8 @@ type failStop struct {
 
 	// unsaved holds the slots that are not running, or were not at the last savepoint.
 	unsaved map[protocol.ChainID]*chainSlot
+	// stoppedEffects tells which batches the restart of a stopped chain needs.
+	stoppedEffects stoppedEffects
 	// failure has stopped every chain.
 	failure  error
 	isClosed bool

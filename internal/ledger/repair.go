@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 var errCheckpointNotReached = errors.New("replay did not reach the checkpoint in the manifest")
@@ -115,6 +116,10 @@ func (p *repairer) runRepairStep(repairs []*repair, first, last protocol.BatchHe
 				continue
 			}
 			r.setNextHeight(height + 1)
+			// The log releases the batches that leave a stopped chain unchanged. If this one did not, the replay misses the checkpoint.
+			if height < r.checkpointHeight && errors.Is(err, storage.ErrReleased) {
+				continue
+			}
 			r.err = err
 			if index, found := findChange(changes, r.id); found {
 				p.applyRepairChange(r, context, &changes[index])

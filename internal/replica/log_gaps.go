@@ -57,7 +57,7 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), firstNeeded-1)))
 		released := r.config.Log.ListReleasedRanges()
 		if r.ledger != nil {
-			released = released.Intersect(protocol.NewBatchRanges(1, r.ledger.RetentionFloor()-1))
+			released = released.Intersect(r.ledger.ListUnneededBatches())
 		}
 		missing = missing.Subtract(released)
 	}

@@ -156,19 +156,22 @@ func (r *Replica) pruneStorage() {
 	}
 	oldest := r.findOldestRetainedSavepoint()
 	garbageHeight := min(oldest.Height(), r.ledger.Status().SavepointHeight)
-	firstNeeded := min(oldest.Certificate.Header.ReplayFrom, r.ledger.RetentionFloor(), r.log.DurableHeight())
+	firstNeeded := min(oldest.Certificate.Header.ReplayFrom, r.log.DurableHeight())
 	if r.isParticipating() {
 		firstNeeded = min(firstNeeded, r.delivery.FindRetentionFloor())
 	}
-	logHeight := min(firstNeeded, r.findArchivedHeight()+1)
+	logHeight := min(firstNeeded, r.ledger.RetentionFloor(), r.findArchivedHeight()+1)
 	if garbageHeight <= retention.collectedHeight && logHeight <= r.log.FirstHeight() {
 		return
 	}
 	retention.isPruning, retention.collectedHeight = true, garbageHeight
 	r.log.RecordPruning(logHeight)
-	// A batch that the archives cannot get must not keep the later ones.
+	// A batch that the archives cannot get, or that a stopped chain needs, must not keep the later ones.
 	first, _ := r.config.Log.Bounds()
-	released := r.listArchivedRanges().Intersect(protocol.NewBatchRanges(max(first, logHeight), max(firstNeeded, 1)-1))
+	released := r.ledger.ListUnneededBatches().Intersect(protocol.NewBatchRanges(max(first, logHeight), max(firstNeeded, 1)-1))
+	if r.config.Archive || r.config.History != nil || !r.config.PruneWithoutArchive {
+		released = released.Intersect(r.listArchivedRanges())
+	}
 	if len(released) > 0 {
 		r.log.RecordPruning(released[len(released)-1].Last + 1)
 	}

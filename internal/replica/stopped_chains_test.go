@@ -72,14 +72,51 @@ func TestStoppedChainPinsTheLogOnlyWithoutAQuorum(t *testing.T) {
 	}
 }
 
+func (n *testNode) countLoggedBatches() uint64 { return n.ListReadableRanges().CountBatches() }
+
+func TestLogKeepsOnlyTheBatchesThatChangeAStoppedChain(t *testing.T) {
+	for name, stoppedCount := range map[string]int{"one validator": 1, "all validators": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
+			c.loseChainSave(c.nodes[:stoppedCount]...)
+			n := c.nodes[0]
+			c.nodes[1].payOtherChains(30 * time.Second)
+			if stoppedCount == 1 {
+				require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)).Err)
+			}
+			c.nodes[1].payOtherChains(30 * time.Second)
+			batchCount, height := n.countLoggedBatches(), n.Status().AppliedHeight
+			c.nodes[1].payOtherChains(30 * time.Second)
+			require.Less(t, n.countLoggedBatches(), batchCount+uint64(n.Status().AppliedHeight-height)/4)
+			require.Empty(t, n.Status().MissingRanges)
+			_, err := n.ReadChainBlocks(height, 2)
+			require.ErrorIs(t, err, storage.ErrReleased)
+
+			for _, other := range c.nodes[stoppedCount:] {
+				other.eraseLogAndStore()
+			}
+			c.restartAndPay()
+			c.waitUntil("complete log", func() bool { return len(n.Status().MissingRanges) == 0 })
+		})
+	}
+}
+
 // This test is expected to fail: it passes while the bug shows. See journal/bug-stopped-chain-pins-log.md.
-func TestKnownBugStoppedChainPinsTheLogUntilARestart(t *testing.T) {
+func TestKnownBugBusyStoppedChainPinsTheLogUntilARestart(t *testing.T) {
 	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
 	c.loseChainSave(c.nodes[0])
-	stopHeight := c.nodes[0].Status().AppliedHeight
-	c.nodes[1].payOtherChains(stoppedChainRetention + 30*time.Second)
-	require.Greater(t, c.nodes[1].Status().FirstLogHeight, stopHeight)
-	require.LessOrEqual(t, c.nodes[0].Status().FirstLogHeight, stopHeight, "the bug is fixed: require the pruning instead")
+	var heights []protocol.BatchHeight
+	for end := c.Now().Add(stoppedChainRetention + 30*time.Second); c.Now().Before(end); c.RunFor(time.Second) {
+		// A transfer can expire while the first node leads.
+		if result := c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)); result.Err == nil {
+			heights = append(heights, result.Outcome.BatchHeight)
+		}
+	}
+	require.Greater(t, len(heights), 50)
+	require.Greater(t, c.nodes[1].Status().FirstLogHeight, heights[0])
+	for _, height := range heights {
+		require.True(t, c.nodes[0].ListReadableRanges().Contains(height), "the bug is fixed: require the pruning instead")
+	}
 }
 
 func TestSurvivorOfMassWipeRebuildsItsStoppedChain(t *testing.T) {

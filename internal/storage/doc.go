@@ -16,6 +16,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrPruned reports a batch below the log's first.
 	ErrPruned = errors.New("batch is pruned")
+	// ErrReleased reports a batch that Log.ReleaseSegments has deleted. Such an error also wraps ErrCorrupt, like any gap in the log.
+	ErrReleased = errors.New("batch is pruned, although earlier ones are kept")
 	// ErrCorrupt reports stored bytes that fail their checksum or cannot be decoded.
 	ErrCorrupt = errors.New("stored data is corrupt")
 	// ErrIncompatible reports data of another network or of an unknown format version.

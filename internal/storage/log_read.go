@@ -108,6 +108,9 @@ func (l *Log) useSegment(height protocol.BatchHeight, read segmentReader) error 
 		if !errors.Is(err, ErrCorrupt) {
 			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
+		if l.ListReleasedRanges().Contains(height) {
+			err = fmt.Errorf("%w: %w", ErrReleased, err)
+		}
 	}
 	return fmt.Errorf("read batch %d of %s: %w", height, l.files.PathBase(l.directory), err)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -118,12 +119,18 @@ func (p *partition) readChainBlocks(height protocol.BatchHeight, id protocol.Cha
 }
 
 func (p *partition) convertLogError(height protocol.BatchHeight, err error) error {
-	if !errors.Is(err, storage.ErrPruned) {
+	if !errors.Is(err, storage.ErrPruned) && !errors.Is(err, storage.ErrReleased) {
 		return err
 	}
-	first := uint64(p.replica.Status().FirstLogHeight)
+	first, verb := uint64(p.replica.Status().FirstLogHeight), "starts"
+	if errors.Is(err, storage.ErrReleased) {
+		readable := p.replica.ListReadableRanges()
+		if index := slices.IndexFunc(readable, func(held protocol.BatchRange) bool { return held.First > height }); index >= 0 {
+			first, verb = uint64(readable[index].First), "continues"
+		}
+	}
 	failure := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PRUNED,
-		"batch %d of partition %d is pruned: the log of %s starts at batch %d", height, p.id, p.validator, first)
+		"batch %d of partition %d is pruned: the log of %s %s at batch %d", height, p.id, p.validator, verb, first)
 	failure.FirstAvailableBatchHeight = first
 	return failure
 }
