@@ -9,6 +9,14 @@ record, because nothing shows that they are current.
 
 **Test.** `TestHungProgressFileDoesNotBlockTheStart`. No process-level run was made.
 
-**Cost.** If this happens on every member in one restart, the partition waits until the files respond and the nodes restart (by reading).
-
 **Not covered.** A node cannot start while its key file itself does not respond.
+
+## Slow reads on every member needed a resume statement
+
+**Found by** reading, and shown on separate processes with reads that blocked for 9 s: the network stayed down after they had returned.
+
+**Fix.** The node repeats the read without a timeout, and gives the record to a replica that has no fence result yet. That judges its log again, as at a start.
+
+**Tests.** `TestLateRecordsEndTheWaitForAResumeStatement`, `TestLateRecordsShowThatTheLogsAreOld`, `TestProgressFileIsReadAfterItsTimeout`.
+
+**Cost** (estimated). None without a timeout. The partition still waits for as long as the reads do.

@@ -7,3 +7,4 @@
 - **Test.** `TestRecoveryRefusesAStoreWithoutBatches`.
 - **Cost.** A store that really is empty must be removed from `store_urls` for the command.
 - **Limit.** An archive without a marker record that is started before the mount, on a machine that does not configure that mount, fills the directory below it. The command cannot tell that from a store.
+- **Same mistake.** From a tester's lead, `resume propose` took the empty store of a wiped archive for one without later batches. That archive now fails the survey (`TestWipedArchiveWithAnEmptyStoreDescribesNoRecoveryLog`), within the same limit.

@@ -16,5 +16,11 @@ the record, or a resume statement that discards the batch, ends that.
 member does the fence wait for that, for up to 3 s.
 
 **Not covered.** The loss itself remains if every first node stays down for over 30 s. An unlimited wait was rejected by reasoning: siblings
-that are dead or run f5c4ce1 would halt a partition whose data is current. A node that learns only after its fence that its own record was
-replaced has overwritten that record, so a restart still clears that report.
+that are dead or run f5c4ce1 would halt a partition whose data is current.
+
+## The node's own record
+
+A node that learned only after its fence that its record was replaced had overwritten that record, so a restart cleared the report.
+It now writes the replaced record back before it stops the partition (`TestMemberStopsIfItLearnsLateThatItsRecordWasReplaced`), which delays the stop by one write.
+Keeping the old record until the comparison ends was rejected by reasoning: one dead peer would keep it old for good. So a node that
+restarts after its fence, and before any peer has returned the recorded height, never learns of the conflict.

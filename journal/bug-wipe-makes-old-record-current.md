@@ -19,3 +19,9 @@ needs a resume statement if the survivors have restarted too.
 
 **Not covered.** A machine that stayed stopped while another hosted its partition, unless a [sibling](bug-second-split-resumes-from-old-data.md) has the later record,
 and a directory that was read-only while the record fell behind. Neither leaves a trace.
+
+## A sibling with the same paths
+
+From a tester's lead: two nodes that share the key directory and have the same `data_directory` path, as in two containers, remove each other's file
+at a start. The owner now notices that at its next sync, and writes it again (`TestHostClaimThatASiblingHasRemovedIsAcquiredAgain`), for one more read a second.
+If both start at once, the record can still count as outdated for that start. That can only demand a resume statement.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,8 @@ type progressFile struct {
 	// writeErr holds the result of the latest write.
 	writeErr      atomic.Pointer[error]
 	writes, syncs callSlot
+	// isUnread reports that the read at the start has timed out.
+	isUnread bool
 }
 
 // callSlot runs one system call at a time, and stops waiting for one that hangs.
@@ -281,7 +284,13 @@ func (p *progressFile) syncFile() error {
 	if err := *p.writeErr.Load(); err != nil || !p.isDirty.Swap(false) {
 		return err
 	}
-	return p.syncs.runCall(func() error { return syncPath(p.path) })
+	return p.syncs.runCall(func() error {
+		// A sibling with the same key directory and data_directory path, as in another container, removes the claim at its start.
+		if p.claim != nil && !p.claim.IsHeld() {
+			p.isClaimed.Store(false)
+		}
+		return syncPath(p.path)
+	})
 }
 
 func syncPath(path string) error {
@@ -356,9 +365,23 @@ func (n *node) loadProgressFile(partition protocol.PartitionID) (*progressFile, 
 		return file, progress, hasLaunched
 	}
 	unread := newProgressFile(prefix)
-	unread.claim = &claim
+	unread.claim, unread.isUnread = &claim, true
 	unread.writeErr.Store(&err)
 	return unread, consensus.Progress{IsDamaged: true, Err: newProgressError(err)}, false
+}
+
+// readLateProgress reads an unread file without a timeout, and reports whether it has a valid record. It must not write, because writeRecord may be running.
+func (p *progressFile) readLateProgress() (progress consensus.Progress, hasRecord bool) {
+	initial := p.stored.Load()
+	_, progress, _ = readProgressFile(strings.TrimSuffix(p.path, progressFileSuffix))
+	progress.IsOutdated = !p.claim.IsHeld()
+	if err := unix.Access(p.path, unix.W_OK); err != nil {
+		progress.Err = newProgressError(err)
+	}
+	if initial.Record.Height == 0 {
+		p.stored.CompareAndSwap(initial, new(progress))
+	}
+	return progress, progress.Record.Height > 0
 }
 
 func (n *node) getHostClaim(partition protocol.PartitionID) config.HostClaim {
@@ -425,9 +448,18 @@ func (n *node) configureProgress(set *replicaSet, config *replica.Config) error 
 	return nil
 }
 
-// syncProgressFiles runs until ctx ends.
+// syncProgressFiles runs until ctx ends. It also gives the replicas the records whose reads have timed out.
 func (n *node) syncProgressFiles(ctx context.Context) error {
 	set := n.replicas.Load()
+	for index, hosted := range n.listPartitions() {
+		if file := set.progressFiles[index]; file.isUnread {
+			go func() { // A system call cannot be cancelled, so nothing waits for this goroutine.
+				if progress, hasRecord := file.readLateProgress(); hasRecord && ctx.Err() == nil {
+					hosted.replica.RestoreLateProgress(progress)
+				}
+			}()
+		}
+	}
 	for isRunning := set != nil; isRunning; {
 		isRunning = async.Sleep(ctx, progressSyncInterval) == nil
 		var warning error

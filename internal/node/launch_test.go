@@ -113,6 +113,40 @@ func TestHungProgressFileDoesNotBlockTheStart(t *testing.T) {
 	}
 }
 
+func TestProgressFileIsReadAfterItsTimeout(t *testing.T) {
+	n := &node{config: createNode(t, 1).config, logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, n.loadFiles())
+	record := consensus.ProgressRecord{Height: 7}
+	file, _, _ := n.loadProgressFile(0)
+	file.writeRecord(record)
+	require.False(t, file.isUnread)
+
+	n.launchCalls.result = make(chan error, 1) // An earlier call hangs.
+	file, _, _ = n.loadProgressFile(0)
+	require.True(t, file.isUnread)
+	progress, hasRecord := file.readLateProgress()
+	require.True(t, hasRecord)
+	require.Equal(t, consensus.Progress{Record: record}, progress)
+}
+
+func TestHostClaimThatASiblingHasRemovedIsAcquiredAgain(t *testing.T) {
+	n := &node{config: createNode(t, 1).config, logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, n.loadFiles())
+	file, _, _ := n.loadProgressFile(0)
+	file.writeRecord(consensus.ProgressRecord{Height: 7})
+	require.NoError(t, n.getHostClaim(0).Release())
+	require.NoError(t, file.syncFile())
+	file.writeRecord(consensus.ProgressRecord{Height: 8})
+	require.True(t, n.getHostClaim(0).IsHeld())
+}
+
+func TestDirectoryTimeOutlastsARestartUnlessItIsInTheFuture(t *testing.T) {
+	path := t.TempDir()
+	for _, step := range [][2]protocol.Timestamp{{2001, 2001}, {3000, 2001}, {1000, 1000}, {3000, 1000}} {
+		require.Equal(t, step[1], loadDirectoryTime(path, step[0]))
+	}
+}
+
 func TestSlowWriteAtTheStartDoesNotDamageARecord(t *testing.T) {
 	n := &node{config: createNode(t, 1).config, logger: slog.New(slog.DiscardHandler)}
 	require.NoError(t, n.loadFiles())

@@ -176,6 +176,10 @@ func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.Parti
 			_, maxHeight = log.Bounds() // Any later batch is of a discarded history.
 			segment, err = historystore.FindLastSegment(ctx, h.stores, partition)
 		}
+		// An intact log has every batch that this archive has stored.
+		for index := 0; index < len(h.stores) && err == nil && !hosted.Status().Consensus.Intact; index++ {
+			err = offline.CheckStoreUsed(ctx, h.stores[index], n.genesis.PartitionCount)
+		}
 		if err != nil {
 			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "find the end of the history stores: %v", err)
 		}

@@ -36,6 +36,22 @@ func (r *Replica) startRecordCheck(record consensus.ProgressRecord) {
 	r.compareLog(&r.recordCheck)
 }
 
+// RestoreLateProgress supplies the valid record that Config.Progress lacks because its read has timed out. It has
+// no effect once the replica may have written a record. It is safe for concurrent use.
+func (r *Replica) RestoreLateProgress(late consensus.Progress) {
+	r.config.Loop.Post(func() {
+		r.runTask(func() {
+			if r.machine.Fence() != consensus.FenceQuerying {
+				return
+			}
+			if late.Record.Timestamp >= r.recordCheck.record.Timestamp {
+				r.startRecordCheck(late.Record)
+			}
+			r.machine.RestoreLateProgress(r.config.Loop.Now(), late)
+		})
+	})
+}
+
 // addOlderRecordCheck checks a sibling's record once per process. The replica's own record
 // can be later only because the replica has extended a history that lacks the sibling's batch.
 func (r *Replica) addOlderRecordCheck(record consensus.ProgressRecord) {
@@ -173,7 +189,13 @@ func (r *Replica) reportReplacedRecord(check *recordCheck) {
 	case r.machine.Fence() == consensus.FenceQuerying && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
 		r.machine.MarkRecordReplaced(r.config.Loop.Now())
 	case record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
-		r.stopPartition(err)
+		// Later batches have overwritten the record, and the next start must find the conflict again.
+		if r.config.RecordProgress != nil {
+			r.log.PinProgress(*record)
+		}
+		r.log.RunWhenDurable(func() {
+			r.stopPartition(fmt.Errorf("%w, then delete this partition's progress file beside key_file and restart", err))
+		})
 	default:
 		r.config.Logger.Error("the history lacks a batch of an earlier committee", "error", err)
 	}

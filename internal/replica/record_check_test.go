@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -101,6 +102,28 @@ func TestSiblingsDelayOnlyARestartOfEveryMember(t *testing.T) {
 	c.waitUntilReady()
 }
 
+func TestRunningPartitionConfirmsNothingWhileAnotherMayHaveLostBatches(t *testing.T) {
+	c, siblings := launchWithSiblings(t)
+	report := func(continuation consensus.Continuation, nodes ...*testNode) {
+		for _, n := range nodes {
+			siblings[n.self].isDown = true
+			n.Send(n.self, 0, peer.LaneReplica, encodeMessage(kindSiblingReport, &siblingReport{partition: 1, continuation: continuation}))
+		}
+		c.RunFor(time.Second)
+	}
+	n := c.nodes[0]
+	isAdvancing := func() bool {
+		height := n.log.NextHeight()
+		return c.RunUntil(10*time.Second, func() bool { return n.log.NextHeight() > height+1 })
+	}
+	report(consensus.ContinuationInDoubt, c.nodes[3])
+	require.True(t, isAdvancing(), "one member is in doubt")
+	report(consensus.ContinuationInDoubt, c.nodes[2:]...)
+	require.False(t, isAdvancing())
+	report(consensus.ContinuationAllowed, c.nodes...)
+	require.True(t, isAdvancing())
+}
+
 func TestRestartDoesNotHideThatTheRecordOfASiblingWasReplaced(t *testing.T) {
 	c, siblings := launchWithSiblings(t)
 	var images []func()
@@ -182,7 +205,7 @@ func (f *rangeFilter) Send(to protocol.PublicKey, partition protocol.PartitionID
 
 func TestMemberStopsIfItLearnsLateThatItsRecordWasReplaced(t *testing.T) {
 	c, n := replaceRecordedBatch(t)
-	sender := &rangeFilter{n, true}
+	sender, record := &rangeFilter{n, true}, n.progress.Record
 	c.configure = func(config *Config) { config.Sender = sender }
 	n.restartProcess()
 	c.waitUntilReady()
@@ -190,6 +213,55 @@ func TestMemberStopsIfItLearnsLateThatItsRecordWasReplaced(t *testing.T) {
 	sender.isDropping = false
 	c.waitUntil("report", func() bool { return n.Status().Err != nil })
 	require.ErrorContains(t, n.Status().Err, "which the other nodes have replaced")
+	require.Equal(t, record, n.progress.Record)
+
+	n.restartProcess()
+	require.False(t, c.RunUntil(10*time.Second, func() bool { return n.Status().Serving }))
+	require.ErrorContains(t, n.Status().Err, "which the other nodes have replaced")
+}
+
+// restartWithUnreadRecords restarts nodes as if the reads of their progress files had timed out, and supplies the records later.
+func (c *testCluster) restartWithUnreadRecords(nodes []*testNode) {
+	c.configure = func(config *Config) {
+		config.Progress = consensus.Progress{IsDamaged: true, Err: os.ErrDeadlineExceeded}
+	}
+	for _, n := range nodes {
+		n.restartProcess()
+	}
+	c.RunFor(10 * time.Second)
+	for _, n := range nodes {
+		require.False(c.t, n.Status().Serving)
+		n.RestoreLateProgress(n.progress)
+	}
+}
+
+func TestLateRecordsEndTheWaitForAResumeStatement(t *testing.T) {
+	c := launchCluster(t, nil)
+	c.restartWithUnreadRecords(c.nodes)
+	c.waitUntilReady()
+
+	c.nodes[3].loop.Stop()
+	c.restartWithUnreadRecords(c.nodes[:3])
+	c.RunFor(c.nodes[0].options.Consensus.LongFenceGrace)
+	c.waitUntil("vote without the stopped member", func() bool { return c.nodes[0].Status().Consensus.Voting })
+}
+
+func TestLateRecordsShowThatTheLogsAreOld(t *testing.T) {
+	c := launchCluster(t, nil)
+	var images []func()
+	for _, n := range c.nodes {
+		images = append(images, n.captureImage())
+	}
+	c.RunFor(5 * time.Second)
+	for index, n := range c.nodes {
+		progress := n.progress
+		images[index]()
+		n.progress = progress
+	}
+	c.restartWithUnreadRecords(c.nodes)
+	require.False(t, c.RunUntil(virtualTimeout, func() bool { return c.nodes[0].Status().Serving }))
+	require.ErrorContains(t, c.nodes[0].Status().Err, "this node once logged batch")
+	require.False(t, c.nodes[0].Status().Consensus.Intact)
 }
 
 func TestUnlistedValidatorDoesNotWaitForItsSiblings(t *testing.T) {

@@ -181,8 +181,10 @@ func (r *Replica) checkSiblings() error {
 		case report.continuation == consensus.ContinuationRefused && now.Sub(report.receiveTime) < grace:
 			return fmt.Errorf(`partition %d: %w: partition %d may have lost batches that this one has used: `+
 				`bring back a disk with them, or give them up with "cairn resume"`, r.config.Partition, ErrPartitionSuspended, partition)
-		case err != nil || report.continuation == consensus.ContinuationAllowed || r.machine.IsPartitionRunning():
-		case report.continuation == consensus.ContinuationInDoubt && now.Sub(report.receiveTime) < grace || now.Sub(r.siblings.startTime) < grace:
+		case err != nil || report.continuation == consensus.ContinuationAllowed:
+		case report.continuation == consensus.ContinuationInDoubt && now.Sub(report.receiveTime) < grace:
+			err = fmt.Errorf("this validator's node of partition %d has no intact log, and cannot tell yet whether that partition has lost batches", partition)
+		case !r.machine.IsPartitionRunning() && now.Sub(r.siblings.startTime) < grace:
 			err = fmt.Errorf("every member has restarted, and this validator's node of partition %d cannot tell yet whether that has lost batches", partition)
 		}
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
@@ -160,4 +162,21 @@ func TestResumeKeepsTheBatchesThatOnlyAStoreHolds(t *testing.T) {
 	require.NoError(t, n.Start(n.NewContext(), lost))
 	n.WaitUntilReady(n.ListNodes())
 	require.Equal(t, keptBalance+1, n.payAcrossPartitions())
+}
+
+// An empty store of a wiped archive may be a directory without its mount.
+func TestWipedArchiveWithAnEmptyStoreDescribesNoRecoveryLog(t *testing.T) {
+	storePath := t.TempDir()
+	n := launchNetwork(t, func(spec *testnet.Spec) { useHistoryStores(spec, "file://"+storePath) })
+	archives := n.ListArchiveNodes()[:1]
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	require.NoError(t, n.EraseData(n.NewContext(), archives))
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(n.loadFiles(archives[0]).Config.KeyFile), config.LaunchDirectory)))
+	require.NoError(t, errors.Join(os.RemoveAll(storePath), os.Mkdir(storePath, 0o700)))
+	require.NoError(t, n.Start(n.NewContext(), archives))
+	n.waitUntil(func() bool {
+		_, err := n.client.ConnectNode(netclient.ConvertNode(archives[0].BuildEntry())).GetRecoveryLog(n.NewContext(), &cairnv1.GetRecoveryLogRequest{})
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "holds no batch")
+	})
 }

@@ -61,7 +61,7 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 		return nil, err
 	}
 	for _, store := range stores {
-		if err := n.checkStoreUsed(ctx, store); err != nil {
+		if err := CheckStoreUsed(ctx, store, n.Genesis.PartitionCount); err != nil {
 			return nil, err
 		}
 	}
@@ -104,10 +104,10 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 	return recovery, nil
 }
 
-// checkStoreUsed returns an error if store has no segment of the network. A directory without
+// CheckStoreUsed returns an error if store has no segment of the network. A directory without
 // its mount and a mistyped URL look like that, while the real store may have the latest batches.
-func (n *Node) checkStoreUsed(ctx context.Context, store *historystore.Store) error {
-	for id := range protocol.PartitionID(n.Genesis.PartitionCount) {
+func CheckStoreUsed(ctx context.Context, store *historystore.Store, partitionCount int) error {
+	for id := range protocol.PartitionID(partitionCount) {
 		if hasSegment, err := store.HasSegmentAfter(ctx, id, 0); hasSegment || err != nil {
 			return err
 		}

@@ -48,6 +48,9 @@ type Log struct {
 	// ahead holds the certified batches with bodies from nextHeight.
 	ahead map[protocol.BatchHeight]consensus.Certified
 
+	// isProgressPinned reports a call of PinProgress.
+	isProgressPinned bool
+
 	state durableState
 	writeQueue
 }
@@ -166,7 +169,7 @@ func (l *Log) Append(batch Batch, pivot *protocol.Header) error {
 	if floor := l.state.floor; floor != nil && floor.Header.Height <= header.Height {
 		l.state.floor = nil
 	}
-	if batch.RecordsProgress {
+	if batch.RecordsProgress && !l.isProgressPinned {
 		l.getOpenWrite().progress = consensus.NewProgressRecord(batch.Certificate, batch.HeaderHash)
 	}
 	l.tip, l.nextHeight = batch.Certificate, header.Height+1
@@ -175,6 +178,11 @@ func (l *Log) Append(batch Batch, pivot *protocol.Header) error {
 		l.config.OnDurable()
 	})
 	return nil
+}
+
+// PinProgress passes record to Config.RecordProgress after the queued writes. No later batch replaces it.
+func (l *Log) PinProgress(record consensus.ProgressRecord) {
+	l.getOpenWrite().progress, l.isProgressPinned = record, true
 }
 
 // Reset makes floor durable and then discards the log, so that it can be filled from the ReplayFrom of pivot.

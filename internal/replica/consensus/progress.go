@@ -91,6 +91,8 @@ type progressCheck struct {
 	// isRolledBack reports a log that is intact, except that it ended below Record at this start or an earlier one.
 	// The voting state holds it until the node passes its fence.
 	isRolledBack bool
+	// hadIntactLog reports that the log was intact at this start, before it was compared with Progress.
+	hadIntactLog bool
 	// isRecordReplaced reports a certificate that cannot be in one history with the batch of Record.
 	isRecordReplaced bool
 	// isRecordAdopted reports that Record is from another node of the validator, and so need not be the validator's last.
@@ -120,7 +122,7 @@ func (m *Machine) ShouldRecordBatch(height protocol.BatchHeight) bool {
 
 // restoreProgress follows restoreVotingState. A log that is known to be old is not intact.
 func (f *fence) restoreProgress(progress Progress) {
-	f.progress.Progress, f.progress.initialTip = progress, &f.highest.Header
+	f.progress.Progress, f.progress.initialTip, f.progress.hadIntactLog = progress, &f.highest.Header, f.intact
 	if progress.WasUnhosted && f.progress.isRolledBack {
 		f.progress.isRolledBack, f.stateChanged = false, true
 	}
@@ -148,6 +150,24 @@ func (m *Machine) AdoptProgressRecord(now time.Time, record ProgressRecord) {
 	}
 	m.fence.progress.Record, m.fence.progress.isRecordAdopted, m.fence.guard.hasLaunched = record, true, true
 	m.fence.detectOldLog()
+	m.Tick(now)
+}
+
+// RestoreLateProgress supplies a valid record that did not arrive in time for New, and judges the log
+// again. It keeps an adopted record that is later. It has no effect after FenceQuerying.
+func (m *Machine) RestoreLateProgress(now time.Time, late Progress) {
+	fence, progress := &m.fence, &m.fence.progress
+	if fence.state != FenceQuerying {
+		return
+	}
+	progress.IsDamaged, progress.IsOutdated, progress.Err, fence.guard.hasLaunched = false, late.IsOutdated, late.Err, true
+	if late.Record.Timestamp >= progress.Record.Timestamp {
+		progress.Record, progress.EarlierCertificates, progress.isRecordAdopted = late.Record, late.EarlierCertificates, false
+	}
+	if progress.hadIntactLog {
+		fence.intact, progress.isRolledBack, fence.stateChanged = true, false, true
+	}
+	fence.detectOldLog()
 	m.Tick(now)
 }
 

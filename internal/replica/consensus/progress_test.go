@@ -344,6 +344,62 @@ func TestRollbackIsRememberedAcrossRestarts(t *testing.T) {
 	}
 }
 
+// This test passes while its bug shows. See journal/bug-rolled-back-founder-forks.md.
+func TestKnownBugIsolatedFounderOnAMachineImageCertifiesASecondHistory(t *testing.T) {
+	t.Parallel()
+	c := launchCluster(t, 1, 1, 1)
+	founder, successor := c.nodes[0], c.nodes[1]
+	backup, progress := founder.disk.createBackup(), founder.progress
+	c.targetEpoch = 1
+	require.True(t, c.runBatches(20, 5*time.Second))
+
+	successor.side, founder.progress, c.targetEpoch = 1, progress, 0
+	c.requireSecondHistory(t, func() { founder.restartWithDisk(backup) })
+}
+
+// These tests pass while their bug shows. See journal/bug-machine-images-continue-silently.md.
+func TestKnownBugImagesOfEveryMachineContinueSilently(t *testing.T) {
+	requireSecondHistoryFromImages(t, 4)
+}
+
+func TestKnownBugImagesOfAQuorumContinueWhileTheLastMemberIsDown(t *testing.T) {
+	requireSecondHistoryFromImages(t, 3)
+}
+
+func requireSecondHistoryFromImages(t *testing.T, imageCount int) {
+	t.Parallel()
+	c := launchCluster(t, 1, 4, 0)
+	backups := c.createBackups()
+	var records []Progress
+	for _, n := range c.nodes {
+		records = append(records, n.progress)
+	}
+	require.True(t, c.runBatches(20, 5*time.Second))
+	c.killAllNodes()
+	c.requireSecondHistory(t, func() {
+		for index, n := range c.nodes[:imageCount] {
+			n.progress = records[index]
+			n.restartWithDisk(backups[index])
+		}
+	})
+}
+
+// requireSecondHistory requires that, after rollBack, the first node logs another batch at a certified height and reports nothing.
+func (c *cluster) requireSecondHistory(t *testing.T, rollBack func()) {
+	t.Helper()
+	n := c.nodes[0]
+	earlier := n.disk.createBackup()
+	rollBack()
+	height := n.disk.getHeight() + 3 // The images can hold a lock on the next batch.
+	for deadline := c.now.Add(2 * c.timing.LongFenceGrace); n.disk.getHeight() < height; c.runFor(10 * time.Millisecond) {
+		require.True(t, c.now.Before(deadline), "the bug is fixed: require that no batch is certified")
+		c.violation = nil
+	}
+	c.violation = nil // The checker has seen the second votes.
+	require.NotEqual(t, earlier.batches[height-1].Certificate.Header, n.disk.batches[height-1].Certificate.Header)
+	require.NoError(t, n.machine.Err())
+}
+
 func TestSoleMemberLeavesTimeToPresentACommitteeChange(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 1, 1)
