@@ -1,14 +1,15 @@
-# Open: a leader that trickles messages is not deposed
+# Partly fixed: a leader that trickles messages was not deposed
 
 - **Found by** a model reviewer of the delivery streams, by reading.
-- **Symptom.** A faulty leader that takes one of the oldest messages per batch delays all others until its term ends, 10 s by default, instead of about 6 s.
-- **Cause.** While acks arrive, a source watches only messages that were passed over. Any ack on the watched channel also ends the wait.
-- **Test, expected to fail.** `TestKnownBugLeaderThatTricklesMessagesIsNotSuspected` passes while the bug shows.
-- **Failed attempt** (measured). I watched every overdue message, and ended a wait only with that message's own ack. All four voters then suspected the trickling leader.
-  But four also suspected the correct leader of a slow destination, and three that of a halted one (`TestCorrectLeaderIsNotSuspected`), so every large backlog would cause leader changes.
-- **Not built.** Counting only batches that have room would spare most correct leaders. A faulty one can pad its batches with its own operations, and a correct one
-  with a slow provider has room too. Voters cannot see what reached the leader.
-
-Two related limits also remain, and I attempted neither. A leader that is slow on purpose raises the round timeout to 16 s, because voters cannot tell it from a slow network.
-Colluders can name each other for up to twice their number of terms, which can exceed an operation's lifetime. Only a schedule that no leader influences would end that,
-and it would give terms to members that are down.
+- **Symptom.** A faulty leader that took one of the oldest messages per batch delayed all others until its term ended, 10 s by default, instead of about 6 s.
+- **Cause.** While acks arrived, a source watched only messages that were passed over. Any ack on the watched channel also ended the wait.
+- **Fix.** A source also reports its newest overdue message. The destination's node suspects the leader if that one waits for 3 s more while the batches together hold fewer than
+  128 messages and acks, which is what one correct batch takes from the least favorable backlog. An earlier release ignores the report.
+- **Tests.** `TestLeaderThatTricklesMessagesIsSuspected` and `TestLeaderThatDrainsALongBacklogInSlowBatchesIsNotSuspected`.
+- **Gain** (measured). All voters suspect the first test's leader within 6.5 s. In the simulator, with one batch per second and no backdating, the longest backlog fell only from 9.1 s to 8.7 s.
+- **Cost** (estimated). Two more local messages per second for each destination with an overdue message. A correct leader that gets under 43 messages per second from a backlog is replaced.
+- **Failed attempts** (measured). Watching every overdue message, without the count, made the voters suspect the correct leaders of a slow and of a halted destination.
+  With the count, they still suspected the halted one, until a gap of 1.5 s between batches ended the wait.
+- **Remains.** A leader that fills its batches with other messages can still trickle one partition's: `TestKnownBugLeaderThatPadsItsBatchesCanTrickleOnePartitionsMessages`.
+  An overloaded correct leader gives a source as little as one message per turn, so voters see no difference. A leader that backdates its batches by more than 1.5 s makes the voters take themselves for lagging,
+  which suspends every watch on delivery (by reading). In `TestBacklogOfAThrottlingLeaderEndsWithItsTerm` its backlog lasts 14 s (measured). Both end with the term.

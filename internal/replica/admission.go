@@ -22,7 +22,8 @@ func (r *Replica) newMempool() *mempool.Pool {
 		Verifier: r.config.Verifier, Self: r.self, MaxOperations: r.options.MaxPendingOperations, MaxBytes: r.options.MaxPendingBytes,
 		MaxChannelBacklog: r.options.MaxChannelBacklog, SweepInterval: r.options.MaintenanceInterval,
 		Now: r.config.Loop.Now, CheckResources: r.config.CheckResources, Forward: r.forwardOperations,
-		IsChainBlocked: func(id protocol.ChainID) bool { return r.machine.IsChainBlocked(id) },
+		IsChainBlocked:          func(id protocol.ChainID) bool { return r.machine.IsChainBlocked(id) },
+		IsChainConfirmedBlocked: func(id protocol.ChainID) bool { return r.machine.IsChainConfirmedBlocked(id) },
 	})
 }
 

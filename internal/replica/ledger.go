@@ -91,8 +91,9 @@ func (r *Replica) startDelivery() {
 	r.mempool.Open(r.ledger, &applied.Header)
 	r.delivery = delivery.Start(delivery.Config{
 		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
-		Send: r.sendDeliveryMessage, IsChainBlocked: r.machine.IsChainBlocked, MaxChannelBacklog: r.options.MaxChannelBacklog,
-		ReadBatch: r.readBatch, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
+		Send: r.sendDeliveryMessage, IsChainBlocked: r.machine.IsChainConfirmedBlocked, MaxChannelBacklog: r.options.MaxChannelBacklog,
+		GetBatchLimit: func() int { return min(r.policy.GetCostLimit(0), r.options.MaxBatchMessages) },
+		ReadBatch:     r.readBatch, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
 	}, applied, r.ledger.ListSenders())
 	r.enterStage(stageParticipating)
 	r.publishStatus()

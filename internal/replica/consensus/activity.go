@@ -28,6 +28,8 @@ type memberActivity struct {
 	activeSince time.Time
 	// isAbsent ends the member's activity window early, until it votes or times out, or a header lists it as active.
 	isAbsent bool
+	// omittingLeaders holds the leaders of the headers that have omitted the member since one listed it as active.
+	omittingLeaders protocol.MemberSet
 }
 
 func (a *activity) startEpoch() { a.members = make([]memberActivity, len(a.committee.keys)) }
@@ -100,6 +102,25 @@ func (a *activity) inheritActivity() {
 			a.recordActivity(member, header.Height)
 		}
 	}
+}
+
+// recordOmissions follows each new tip.
+func (a *activity) recordOmissions() {
+	header := &a.tip.Header
+	for member := range protocol.MemberIndex(len(a.members)) {
+		if state := &a.members[member]; isActive(header, member) {
+			state.omittingLeaders = protocol.MemberSet{}
+		} else {
+			state.omittingLeaders.Add(header.Leadership.Leader)
+		}
+	}
+}
+
+// mayBeVoting is isVoting, but trusts another leader's omission of a former voter only once f+1 leaders agree.
+func (a *activity) mayBeVoting(member protocol.MemberIndex) bool {
+	state := &a.members[member]
+	isUnconfirmed := !state.lastVoteTime.IsZero() && state.omittingLeaders.Count() <= a.committee.record.FaultLimit()
+	return a.isVoting(member) || isUnconfirmed && !a.isLeader() && !a.isUnreachable(member)
 }
 
 // recordOwnActivity follows each new tip. isVoting is Status.Voting.

@@ -57,9 +57,16 @@ func (s *memberReport) listsChain(chain protocol.ChainID) bool {
 
 // IsChainBlocked reports whether too few voting members run chain for a quorum,
 // so that a leader must leave it out of its batches.
-func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool { return m.reports.isChainBlocked(chain) }
+func (m *Machine) IsChainBlocked(chain protocol.ChainID) bool {
+	return m.reports.isChainBlocked(chain, m.activity.isVoting)
+}
 
-func (r *reportSet) isChainBlocked(chain protocol.ChainID) bool {
+// IsChainConfirmedBlocked is IsChainBlocked without trust in the active set of faulty leaders. Only such a chain excuses a leader's delay.
+func (m *Machine) IsChainConfirmedBlocked(chain protocol.ChainID) bool {
+	return m.reports.isChainBlocked(chain, m.activity.mayBeVoting)
+}
+
+func (r *reportSet) isChainBlocked(chain protocol.ChainID, isVoting func(protocol.MemberIndex) bool) bool {
 	if !r.anyUnavailable {
 		return false
 	}
@@ -67,7 +74,7 @@ func (r *reportSet) isChainBlocked(chain protocol.ChainID) bool {
 	for member := range protocol.MemberIndex(len(r.committee.keys)) {
 		if r.members[member].listsChain(chain) {
 			reported = true
-		} else if r.activity.isVoting(member) {
+		} else if isVoting(member) {
 			runningCount++
 		}
 	}

@@ -62,18 +62,26 @@ func TestLeaderKnowsTheStoppedChainsBeyondAFullReport(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-false-active-set-hides-censorship.md.
-func TestKnownBugLeaderCanMakeARunningChainLookBlocked(t *testing.T) {
+func TestOneLeadersActiveSetDoesNotConfirmThatAChainIsBlocked(t *testing.T) {
 	t.Parallel()
 	const censoredChain = 7
-	c := launchCluster(t, 1, 4, 0)
-	leader, followers := c.findLeader(), c.listFollowers()
-	c.filter = func(from, to *node, sent message) bool {
-		return from != followers[0] || to != leader || sent.getKind() != kindVote
-	}
+	c := newCluster(1, 4, 0)
+	c.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = time.Hour })
+	leader, followers := startCluster(t, c).findLeader(), c.listFollowers()
+	c.filter = func(from, _ *node, sent message) bool { return from != followers[0] || sent.getKind() != kindVote }
 	leader.scheduleInput(0, func() { leader.machine.SetUnavailableChains(c.now, []protocol.ChainID{censoredChain}) })
-	isBlocked := c.runUntil(5*time.Second, func() bool {
+	require.True(t, c.runUntil(5*time.Second, func() bool {
 		return followers[1].machine.IsChainBlocked(censoredChain) && followers[2].machine.IsChainBlocked(censoredChain)
-	})
-	require.True(t, isBlocked, "the bug is fixed: require that the chain, which a quorum runs, is not blocked")
+	}))
+	c.runFor(5 * time.Second)
+	require.True(t, leader.machine.IsChainConfirmedBlocked(censoredChain))
+	for _, n := range followers {
+		require.False(t, n.machine.IsChainConfirmedBlocked(censoredChain))
+	}
+
+	// The next leader misses the same votes, so the member is really absent.
+	leader.scheduleInput(0, leader.machine.ResignLeadership)
+	require.True(t, c.runUntil(5*time.Second, func() bool {
+		return followers[1].machine.IsChainConfirmedBlocked(censoredChain) && followers[2].machine.IsChainConfirmedBlocked(censoredChain)
+	}))
 }

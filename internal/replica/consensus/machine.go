@@ -225,6 +225,7 @@ func (m *Machine) enterHeight(tip *hashedCertificate) {
 	m.position.Height = tip.Header.Height + 1
 	m.activity.startHeight()
 	m.activity.recordOwnActivity(m.isVoting())
+	m.activity.recordOmissions()
 	m.candidates.startHeight()
 	m.locks.startHeight()
 	m.timeouts.startHeight()
@@ -247,6 +248,7 @@ func (m *Machine) startEpoch() {
 	m.fence.startEpoch()
 	m.reports.startEpoch()
 	m.leadership.startEpoch()
+	m.timer.startEpoch(m.committee.record.FaultLimit())
 }
 
 // enterRound starts the round that follows certificate, or round 0 if it is nil.

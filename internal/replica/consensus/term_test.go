@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -159,4 +160,24 @@ func TestScheduleSpreadsPartitionsEvenly(t *testing.T) {
 			require.LessOrEqual(t, ledCounts[leader], (partitionCount+memberCount-1)/memberCount)
 		}
 	})
+}
+
+// This test is expected to fail: it passes while the bug shows. See journal/bug-colluders-outlast-an-operation.md.
+func TestKnownBugColludersHoldTermsForLongerThanAnOperationLives(t *testing.T) {
+	t.Parallel()
+	const depositionTime = 6 * time.Second
+	v := newTermView(40, protocol.Version)
+	termCount := 1 // Member 0 leads, and members 0 to f-1 collude.
+	for ; termCount < 40; termCount++ {
+		header := protocol.Header{Height: v.tip.Header.Height + 1, Timestamp: v.tip.Header.Timestamp + 1, Leadership: v.tip.Header.Leadership}
+		accepted := listAcceptedTerms(v, header, 0)
+		index := slices.IndexFunc(accepted, func(term protocol.Leadership) bool { return int(term.Leader) < v.committee.record.FaultLimit() })
+		if index < 0 {
+			break
+		}
+		header.Leadership = accepted[index]
+		v.tip = hashCertificate(&protocol.Certificate{Header: header})
+	}
+	require.Greater(t, time.Duration(termCount)*depositionTime, protocol.DefaultParameters().OperationTTL,
+		"the bug is fixed: require that a correct member leads within an operation's lifetime")
 }

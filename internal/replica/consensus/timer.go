@@ -33,6 +33,19 @@ type roundTimer struct {
 	leader, slowLeader protocol.MemberIndex
 	// baseTimeout is the lowest timeout since slowLeader changed. If it is 0, the next raiseTimeout sets it.
 	baseTimeout time.Duration
+	// exceedingLeaders holds the leaders that called for more than getSharedLimit since the timeout was last below it.
+	exceedingLeaders protocol.MemberSet
+	faultLimit       int
+}
+
+// startEpoch keeps the timeout, which describes the network.
+func (t *roundTimer) startEpoch(faultLimit int) {
+	t.faultLimit, t.exceedingLeaders = faultLimit, protocol.MemberSet{}
+}
+
+// getSharedLimit returns the highest timeout that f leaders can cause together.
+func (t *roundTimer) getSharedLimit() time.Duration {
+	return maxGrowthPerLeader * t.timing.RoundTimeout
 }
 
 func (t *roundTimer) startRound(now time.Time) { t.roundStart, t.progressTime = now, now }
@@ -68,8 +81,15 @@ func (t *roundTimer) recordHeartbeat(now time.Time) {
 func (t *roundTimer) recordExpiry(now time.Time) { t.raiseTimeout(now, t.timeout+t.timeout/2) }
 
 // raiseTimeout lets the rounds of one leader multiply the timeout by at most maxGrowthPerLeader.
-// A slow network also delays the next leader, which renews that limit.
+// A slow network also delays the next leader, which renews that limit. The timeout passes
+// getSharedLimit only once f+1 leaders, and so a correct one, have called for that.
 func (t *roundTimer) raiseTimeout(now time.Time, timeout time.Duration) {
+	if limit := t.getSharedLimit(); timeout > limit && t.timeout <= limit {
+		t.exceedingLeaders.Add(t.leader)
+		if t.exceedingLeaders.Count() <= t.faultLimit {
+			timeout = limit
+		}
+	}
 	if t.baseTimeout == 0 || t.leader != t.slowLeader {
 		t.slowLeader, t.baseTimeout = t.leader, t.timeout
 	}
@@ -94,6 +114,9 @@ func (t *roundTimer) decayTimeout(now time.Time) {
 func (t *roundTimer) setTimeout(now time.Time, timeout time.Duration) {
 	t.timeout = min(max(timeout, t.timing.RoundTimeout), t.timing.MaxRoundTimeout)
 	t.baseTimeout = min(t.baseTimeout, t.timeout)
+	if t.timeout < t.getSharedLimit() {
+		t.exceedingLeaders = protocol.MemberSet{}
+	}
 	t.changeTime = now
 	t.slowestStep = 0
 	t.batchCount = 0

@@ -99,3 +99,25 @@ func TestRoundTimeoutOfASoleMemberGrowsWithItsDelays(t *testing.T) {
 
 	require.True(t, c.runBatches(3, 10*time.Minute))
 }
+
+func TestRoundTimeoutPassesItsTripleOnlyAfterMoreThanFSlowLeaders(t *testing.T) {
+	t.Parallel()
+	const faultLimit = 4
+	c := launchCluster(t, 1, 3*faultLimit+1, 0)
+	timer := c.nodes[0].machine.timer
+	delayTerm := func(leader protocol.MemberIndex) {
+		timer.setLeader(leader, false)
+		for range 5 {
+			timer.recordExpiry(c.now)
+		}
+	}
+	for term := range protocol.MemberIndex(2 * faultLimit) {
+		delayTerm(term % faultLimit)
+	}
+	require.Equal(t, 3*c.timing.RoundTimeout, timer.timeout)
+
+	delayTerm(faultLimit)
+	delayTerm(faultLimit + 1)
+	delayTerm(faultLimit + 2)
+	require.Equal(t, c.timing.MaxRoundTimeout, timer.timeout)
+}

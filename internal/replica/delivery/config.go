@@ -35,6 +35,8 @@ const (
 	senderShare, minCountedMessages = protocol.MaxBundleItems, 8
 	// maxSelectionCount bounds the certified batches that may leave out a message which a delivery offers.
 	maxSelectionCount = 8
+	// minDrainedItems is what one batch of a correct leader takes from a backlog whose deliveries have one message each.
+	minDrainedItems = 128
 )
 
 // Timeouts, in ticks.
@@ -116,6 +118,8 @@ type Config struct {
 	Send func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
 	// IsChainBlocked reports that too few validators run a chain for a quorum.
 	IsChainBlocked func(protocol.ChainID) bool
+	// GetBatchLimit returns the number of messages and acks that this node would allow in a batch of its own.
+	GetBatchLimit func() int
 	// MaxChannelBacklog determines when a relay is congested. See chain.ComputeRelayCongestionLimit.
 	MaxChannelBacklog uint64
 	// ReadBatch reads the log. It is called outside the loop.

@@ -37,6 +37,8 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 		return decodeAndApply(encoded, s.handleSubscription)
 	case kind == kindOverdueReport:
 		return decodeAndApply(encoded, s.handleOverdueReport)
+	case kind == kindQueuedReport:
+		return decodeAndApply(encoded, s.handleQueuedReport)
 	case kind == kindRecipientBlocked || kind == kindAckEmitted:
 		return decodeAndApply(encoded, func(answer *overdueNotice) { s.handleOverdueAnswer(answer, kind == kindAckEmitted) })
 	case kind == kindCertifiedAnswer:

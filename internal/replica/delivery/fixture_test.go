@@ -136,7 +136,8 @@ func (p *partition) startService(member int, senders []protocol.ChainID) {
 	p.services[member] = delivery.Start(delivery.Config{
 		Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
 		Send: send, IsChainBlocked: func(id protocol.ChainID) bool { return p.stoppedChains[id] },
-		Logger: slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(p.cluster.random.Uint64(), 0)), Options: p.options,
+		GetBatchLimit: func() int { return p.maxItems },
+		Logger:        slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(p.cluster.random.Uint64(), 0)), Options: p.options,
 	}, p.tip, senders)
 	p.services[member].SetLeader(p.cluster.keys[p.leader])
 }

@@ -73,6 +73,7 @@ func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 		s.inbox.setWindow(len(batch.Body.IncomingAcks)+len(batch.Body.EmittedAcks), s.network.PartitionCount)
 	}
 	s.checkEmittedAcks(batch.Body.EmittedAcks)
+	s.countDrainedItems(batch.Body)
 }
 
 // SetLeader records this partition's leader. A new leader needs nothing from

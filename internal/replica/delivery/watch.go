@@ -17,6 +17,7 @@ type watch struct {
 	outgoing expectation
 	// incoming is the partition's overdue message to this one.
 	incoming expectation
+	drain    drainWatch
 	// blockedRecipients holds the partition's chains that take no messages, according to its answers since blockedTick.
 	blockedRecipients map[protocol.ChainID]bool
 	blockedTick       int
@@ -44,6 +45,7 @@ func (s *Service) TakeSuspicion() bool {
 func (s *Service) restartWatches() {
 	for index := range s.watches {
 		s.watches[index].outgoing.startTime, s.watches[index].incoming.startTime = 0, 0
+		s.watches[index].drain.incoming.startTime = 0
 	}
 }
 
@@ -111,6 +113,7 @@ func (s *Service) maintainWatch(destination protocol.PartitionID) {
 		watch.blockedRecipients, watch.blockedTick = nil, s.tickCount
 	}
 	s.reportOverdue(destination)
+	s.reportQueued(destination)
 }
 
 // replaceBlockedMessage watches another message at once, because the destination's leader need not take the current one.
@@ -133,11 +136,18 @@ func (s *Service) handleOverdueReport(report *overdueNotice) {
 		s.sendMessage(s.config.Self, report.partition, kindRecipientBlocked, &overdueNotice{s.config.Partition, report.identity})
 		return
 	}
-	if incoming.identity != report.identity || incoming.startTime == 0 || s.tickCount-incoming.reportTick > leaseTicks || !s.hasRecentBatch() {
-		*incoming = expectation{identity: report.identity, startTime: s.tip.Header.Timestamp}
+	s.renewExpectation(incoming, report.identity)
+	s.enforceExpectation(report.partition, incoming)
+}
+
+// renewExpectation records a report of identity, and returns whether the wait starts anew.
+func (s *Service) renewExpectation(incoming *expectation, identity protocol.Ack) (isNew bool) {
+	isNew = incoming.identity != identity || incoming.startTime == 0 || s.tickCount-incoming.reportTick > leaseTicks || !s.hasRecentBatch()
+	if isNew {
+		*incoming = expectation{identity: identity, startTime: s.tip.Header.Timestamp}
 	}
 	incoming.reportTick = s.tickCount
-	s.enforceExpectation(report.partition, incoming)
+	return isNew
 }
 
 // checkEmittedAcks ends the wait for each watched message whose channel has an ack in acks.

@@ -118,15 +118,45 @@ func TestBacklogOfStoppedChainsDoesNotHideAWithheldMessage(t *testing.T) {
 	require.Equal(t, memberCount, c.destination.countSuspecting())
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-trickling-leader-is-not-deposed.md.
-func TestKnownBugLeaderThatTricklesMessagesIsNotSuspected(t *testing.T) {
+func TestLeaderThatTricklesMessagesIsSuspected(t *testing.T) {
 	const legCount = 2000
 	c := newClusterWithDistinctLeaders(t)
 	c.destination.alterSelection = func(selection *delivery.Selection) {
 		selection.Messages = selection.Messages[:min(len(selection.Messages), 1)]
 	}
 	c.source.submitTransfer(c.source.addChains(1)[0], slices.Repeat(c.destination.addChains(1), legCount)...)
-	c.RunFor(10 * time.Second)
-	require.Less(t, c.destination.countCredits(), legCount/10)
+	c.RunFor(6500 * time.Millisecond)
+	require.Equal(t, memberCount, c.destination.countSuspecting())
+	require.Zero(t, c.source.countSuspecting())
+}
+
+func TestLeaderThatDrainsALongBacklogInSlowBatchesIsNotSuspected(t *testing.T) {
+	c := newClusterWithDistinctLeaders(t)
+	c.destination.maxItems, c.destination.interval = 256, time.Second
+	c.source.submitTransfer(c.source.addChains(1)[0], slices.Repeat(c.destination.addChains(1), 5000)...)
+	c.requireDelivered(5000, time.Minute)
+	require.Zero(t, c.source.countSuspecting()+c.destination.countSuspecting())
+}
+
+// This test is expected to fail: it passes while the bug shows. See journal/bug-trickling-leader-is-not-deposed.md.
+func TestKnownBugLeaderThatPadsItsBatchesCanTrickleOnePartitionsMessages(t *testing.T) {
+	const legCount = 2000
+	c := newClusterWithDistinctLeaders(t)
+	victim, own := c.source.addChains(1)[0], c.destination.addChains(1)[0]
+	c.destination.alterSelection = func(selection *delivery.Selection) {
+		victimCount := 0
+		selection.Messages = slices.DeleteFunc(selection.Messages, func(message protocol.Message) bool {
+			if message.Sender == victim {
+				victimCount++
+			}
+			return message.Sender == victim && victimCount > 1
+		})
+	}
+	c.source.submitTransfer(victim, slices.Repeat(c.destination.addChains(1), legCount)...)
+	for range 10 {
+		c.destination.submitTransfer(own, slices.Repeat([]protocol.ChainID{own}, 256)...)
+		c.RunFor(time.Second)
+	}
+	require.Greater(t, c.source.countUndelivered(), uint64(legCount/2))
 	require.LessOrEqual(t, c.destination.countSuspecting(), 1, "the bug is fixed: require the suspicion instead")
 }

@@ -30,12 +30,15 @@ const (
 	kindCertifiedAnswer
 	kindCertificateRequest
 	kindCertificates
+
+	// kindQueuedReport is kindOverdueReport for a message that may only wait behind others. It has no answer.
+	kindQueuedReport
 )
 
 // IsStreamMessage reports whether payload carries, requests or reports messages between
 // chains. Any other payload concerns the evidence of a proposal.
 func IsStreamMessage(payload []byte) bool {
-	return len(payload) > 0 && messageKind(payload[0]) <= kindComplaint
+	return len(payload) > 0 && (messageKind(payload[0]) <= kindComplaint || messageKind(payload[0]) == kindQueuedReport)
 }
 
 func readOffset(reader *codec.Reader) int64 {

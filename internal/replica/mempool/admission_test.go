@@ -136,3 +136,21 @@ func TestPoolLimitsTheMemoryOfDecodedLegs(t *testing.T) {
 	require.Positive(t, pool.CountOperations())
 	require.Less(t, pool.CountOperations()*protocol.MaxLegs*decodedLegBytes, maxBytes)
 }
+
+func TestOnlyAConfirmedBlockExcusesALeaderThatLeavesOutAnOperation(t *testing.T) {
+	const censorshipTimeout = 3 * time.Second
+	pool := newTestPool(t, 100, 1<<20)
+	start, isConfirmed := protocoltest.GenesisTime.Time(), true
+	pool.config.Forward = func(protocol.PublicKey, []*protocol.Operation) {}
+	pool.config.IsChainBlocked = func(protocol.ChainID) bool { return true }
+	pool.config.IsChainConfirmedBlocked = func(protocol.ChainID) bool { return isConfirmed }
+	transfer := &protocol.Operation{Chain: 1, ID: pool.newID(), Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 2, Amount: 1}}}
+	pool.Submit([]*protocol.Operation{transfer}, func(int, Result) {})
+	require.Len(t, pool.StartCheck(1).Requests, 1)
+	pool.FinishCheck([]error{nil})
+	pool.config.Now = func() time.Time { return start.Add(censorshipTimeout) }
+
+	require.Zero(t, pool.Sweep(100, start, censorshipTimeout))
+	isConfirmed = false
+	require.NotZero(t, pool.Sweep(100, start, censorshipTimeout))
+}

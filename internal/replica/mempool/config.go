@@ -53,6 +53,8 @@ type Config struct {
 	Now func() time.Time
 	// IsChainBlocked reports that too few validators run a chain for a quorum.
 	IsChainBlocked func(protocol.ChainID) bool
+	// IsChainConfirmedBlocked implies IsChainBlocked, and does not depend on the word of faulty leaders.
+	IsChainConfirmedBlocked func(protocol.ChainID) bool
 	// CheckResources, if set, returns an error while the node is short of disk or memory.
 	CheckResources func() error
 	// Forward sends operations to AddForwarded of another member's Pool.

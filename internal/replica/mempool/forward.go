@@ -48,6 +48,9 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 		case isOverdue && p.finishIfDecided(waiting):
 		case p.config.IsChainBlocked(waiting.Operation.Chain):
 			p.blockedCount++
+			if isOverdue && !p.config.IsChainConfirmedBlocked(waiting.Operation.Chain) {
+				overdue = append(overdue, waiting)
+			}
 		case (isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation):
 			// The leader drops it until the backlog shrinks. A later sweep then forwards it as lost.
 			p.blockedCount++
