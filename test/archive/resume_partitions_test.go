@@ -151,6 +151,8 @@ func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
 	n.signProposal("committee", path)
 	n.runCommand(0, nil, "committee", "submit", path, "--network", n.Path)
 	n.payAcrossPartitions()
+	_, err := n.client.SyncEpochs(n.NewContext(), 1)
+	require.NoError(t, err)
 	lost, _ := n.splitNodes(protocol.AdminChain)
 	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
 	require.NoError(t, n.EraseData(n.NewContext(), lost))
@@ -174,6 +176,10 @@ func TestResumeUndoesACommitteeChangeWhoseBatchIsLost(t *testing.T) {
 		require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
 	}
 	n.WaitUntilReady(n.ListNodes())
+	n.waitUntil(func() bool { // The running client drops the change too.
+		committee, err := n.client.SyncEpochs(n.NewContext(), 0)
+		return err == nil && committee.Epoch == 0
+	})
 	require.LessOrEqual(t, keptBalance+1, n.payAcrossPartitions())
 	n.WaitUntilDrained(n.ListNodes())
 	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
