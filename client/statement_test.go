@@ -80,14 +80,14 @@ func TestOneValidatorCannotForgeAStatementThroughDiscovery(t *testing.T) {
 }
 
 func TestDiscoveredArchiveCountsOnlyIfEnoughMembersListIt(t *testing.T) {
-	pruned, lister := &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, &statementNode{amount: trueAmount}
-	config := newStatementConfig(t, pruned, lister, &statementNode{amount: trueAmount})
+	overloaded, lister := &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_OVERLOADED}, &statementNode{amount: trueAmount}
+	config := newStatementConfig(t, overloaded, lister, &statementNode{amount: trueAmount})
 	discovering := Config{Genesis: config.Genesis, Addresses: []string{config.Nodes[3].Address}}
 	amount, err := readStatementAmount(t, discovering)
 	require.NoError(t, err)
 	require.EqualValues(t, trueAmount, amount)
 
-	pruned.listNodes(config, config.Nodes[:4]...)
+	overloaded.listNodes(config, config.Nodes[:4]...)
 	_, err = readStatementAmount(t, discovering)
 	require.Error(t, err)
 }
