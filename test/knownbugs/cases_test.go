@@ -4,8 +4,6 @@ package knownbugs
 var knownBugs = []knownBug{
 	{script: "api/concurrent_forwarded_reads_starve_each_other.py", dependsOnTiming: true},
 	{script: "known/k13_private_key_accepted_as_owner.py"},
-	{script: "ledger/stopped_subscribers_slow_sent_payroll.py"},
 	{script: "operations/isolated_founder_image_forks.py"},
 	{script: "record/mass_wipe_loses_confirmed_payment.py"},
-	{script: "resume/resume_trusts_rolled_back_holder.py", dependsOnTiming: true},
 }
