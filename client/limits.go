@@ -61,6 +61,8 @@ const (
 	maxConcurrentLegLookups = 4
 	// maxCreditConfirmations bounds the retries of the confirmation of a credit whose block no node has.
 	maxCreditConfirmations = 4
+	// maxRefusedLookups bounds the retries of a lookup that is refused for overload, to about 35 s. One faulty node can refuse forever.
+	maxRefusedLookups = 32
 	// maxAgreementRounds bounds the attempts of a read whose answers differ, and
 	// maxTimelyAgreementRounds those of them in which no node was beyond the requested batch.
 	maxAgreementRounds       = 64

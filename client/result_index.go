@@ -66,8 +66,12 @@ type resultCache struct {
 	entries [cachedBatchCount]resultCacheEntry
 	// deniedAt is when a node last refused a block to the client's credential, in Unix nanoseconds.
 	deniedAt atomic.Int64
-	// overloadedAt is when the proofs of a result last timed out, in Unix nanoseconds.
+	// overloadedAt is when the proofs of a result last timed out or every lookup slot was taken, in Unix nanoseconds.
 	overloadedAt atomic.Int64
+}
+
+func (c *resultCache) isOverloaded() bool {
+	return time.Since(time.Unix(0, c.overloadedAt.Load())) < overloadedProofInterval
 }
 
 func (c *resultCache) clearEntries() {

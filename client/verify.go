@@ -41,6 +41,9 @@ func (s *submission) verifyAnswer() *cairnv1.SubmitResult {
 			case <-s.client.ctx.Done():
 			}
 		}
+		if s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED && s.answer.Error.Is(ErrOutcomeUnknown) && s.answer.Error.Effect == EffectUnknown {
+			return s.answer
+		}
 		return &cairnv1.SubmitResult{Error: newProofError("the answer of %s for operation %v is neither proven nor confirmed by f+1 validators: %v",
 			s.validator, s.operation.ID, err)}
 	}
@@ -76,14 +79,17 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 	}
 	isAcceptable := isUnknown && s.answer.Error.Effect == EffectUnknown
 	if s.answer.Status != cairnv1.Status_STATUS_UNSPECIFIED {
-		isOverloaded := time.Since(time.Unix(0, cache.overloadedAt.Load())) < overloadedProofInterval
-		if confirmed := s.confirmInOverload(isOverloaded); confirmed != nil {
+		wasOverloaded := cache.isOverloaded()
+		if confirmed := s.confirmInOverload(wasOverloaded); confirmed != nil {
 			return confirmed, nil
 		}
-		err := s.verifyBlocks()
-		if errors.Is(err, errProofTimeout) {
-			cache.overloadedAt.Store(time.Now().UnixNano())
-			if confirmed := s.confirmInOverload(!isOverloaded); confirmed != nil {
+		err := s.verifyBlocks(func() bool { return !wasOverloaded && cache.isOverloaded() })
+		// The validators drop an outcome after a while, so a result must not wait in a queue while they can confirm it.
+		if err != nil && !errors.Is(err, errProvenConflict) {
+			if errors.Is(err, errProofTimeout) || len(s.client.lookupSlots) == cap(s.client.lookupSlots) {
+				cache.overloadedAt.Store(time.Now().UnixNano())
+			}
+			if confirmed := s.confirmInOverload(!wasOverloaded && cache.isOverloaded()); confirmed != nil {
 				return confirmed, nil
 			}
 		}
@@ -98,8 +104,12 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 	if isAcceptable && !isUnknown {
 		return s.answer, nil
 	}
-	if found := s.lookUpAnswer(); found != nil {
+	found, err := s.lookUpAnswer()
+	if found != nil {
 		return found, nil
+	}
+	if isAcceptable && (errors.Is(err, ErrOverloaded) || errors.Is(err, ErrRateLimited)) && retryCount < maxRefusedLookups {
+		return nil, err // History may have the answer.
 	}
 	if isAcceptable {
 		return s.answer, nil
@@ -134,11 +144,15 @@ func (s *submission) confirmInOverload(isOverloaded bool) *cairnv1.SubmitResult 
 	return nil
 }
 
-func (s *submission) verifyBlocks() error {
+// verifyBlocks requests no proof if an overload has begun while it waited for its slot.
+func (s *submission) verifyBlocks(hasOverloadBegun func() bool) error {
 	if s.client.config.TrustNodes {
 		return nil
 	}
 	return s.client.runInSlot(s.ctx, s.client.proofSlots, s.estimateProofBytes(), func(ctx context.Context) error {
+		if hasOverloadBegun() && s.answer.Error == nil && !s.needsBlockProof() {
+			return ErrOverloaded
+		}
 		err := s.checkProofs(ctx)
 		if err != nil && !errors.Is(err, errProvenConflict) && ctx.Err() != nil {
 			err = errors.Join(errProofTimeout, err)
@@ -154,10 +168,9 @@ func (s *submission) isBlockPruned() bool {
 	return s.answer.BatchHeight > 0 && s.client.pool.IsPruned(s.client.network.PartitionOf(s.operation.Chain), BatchHeight(s.answer.BatchHeight))
 }
 
-// lookUpAnswer answers a submission from history. It returns nil unless a receipt proves that the requested
+// lookUpAnswer answers a submission from history. Its answer is nil unless a receipt proves that the requested
 // wait has ended or more than the validators know, or f+1 members attest an expiry.
-func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult) {
-	var err error
+func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult, err error) {
 	if !s.isLargeTransfer() {
 		err = s.client.runInSlot(s.ctx, s.client.lookupSlots, 0, func(ctx context.Context) error {
 			response, err := s.fetchPayment(ctx)
@@ -171,13 +184,13 @@ func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult) {
 	if s.answer.Error.Is(ErrOutcomeUnknown) && (s.isLargeTransfer() || errors.Is(err, ErrPermissionDenied) && len(s.operation.Legs) > 0) {
 		if answer, err = s.lookUpLegs(); answer != nil && err != nil {
 			answer.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "not every credit could be proven: %v", err)
-			return answer
+			return answer, nil
 		}
 	}
 	if errors.Is(err, ErrExpired) && s.isExpiryProven() {
-		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "%v", err)}
+		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "%v", err)}, nil
 	}
-	return answer
+	return answer, err
 }
 
 // isExpiryProven reports whether the expiry that a lookup has returned permits a new ID. Before version 3, members may be
