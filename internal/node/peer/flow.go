@@ -51,6 +51,8 @@ type FlowController struct {
 	minResponseTime time.Duration
 	samples         map[protocol.PublicKey]responseSample
 	demotedUntil    map[protocol.PublicKey]time.Time
+	// retainedSamples is samples without expiry, so that the only source in use is still compared with the others.
+	retainedSamples map[protocol.PublicKey]responseSample
 }
 
 // responseSample describes the latest response of a source.
@@ -70,6 +72,7 @@ func NewFlowController(countBulkBytes func(protocol.PublicKey) uint64) *FlowCont
 	return &FlowController{
 		countBulkBytes: countBulkBytes, windowBytes: initialWindowBytes,
 		samples: map[protocol.PublicKey]responseSample{}, demotedUntil: map[protocol.PublicKey]time.Time{},
+		retainedSamples: map[protocol.PublicKey]responseSample{},
 	}
 }
 
@@ -123,6 +126,34 @@ func (f *FlowController) RecordResponse(transfer *Transfer, arrivalTime time.Tim
 	}
 	maps.DeleteFunc(f.samples, func(_ protocol.PublicKey, sample responseSample) bool { return sample.isExpired(arrivalTime) })
 	f.samples[transfer.Source] = responseSample{arrivalTime, duration, computeRate(verifiedBytes, duration)}
+	f.retainedSamples[transfer.Source] = f.samples[transfer.Source]
+}
+
+// ForgetSource removes source, which has failed a request, from GetRate and LimitTimeout until its next response.
+func (f *FlowController) ForgetSource(source protocol.PublicKey) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.retainedSamples, source)
+}
+
+// LimitTimeout returns the longest timeout that the response times of more than faultLimit sources justify, or 0.
+func (f *FlowController) LimitTimeout(faultLimit int) time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	durations := sortDurations(f.retainedSamples)
+	if len(durations) <= faultLimit {
+		return 0
+	}
+	return medianMultiple * durations[len(durations)-1-faultLimit]
+}
+
+func sortDurations(samples map[protocol.PublicKey]responseSample) []time.Duration {
+	durations := make([]time.Duration, 0, len(samples))
+	for _, sample := range samples {
+		durations = append(durations, sample.duration)
+	}
+	slices.Sort(durations)
+	return durations
 }
 
 func (s responseSample) isExpired(now time.Time) bool {
@@ -137,11 +168,7 @@ func (f *FlowController) ComputeTimeout(minimum time.Duration) time.Duration {
 	if len(f.samples) == 0 {
 		return minimum
 	}
-	durations := make([]time.Duration, 0, len(f.samples))
-	for _, sample := range f.samples {
-		durations = append(durations, sample.duration)
-	}
-	slices.Sort(durations)
+	durations := sortDurations(f.samples)
 	return max(minimum, min(medianMultiple*durations[(len(durations)-1)/2], maxTimeout))
 }
 
@@ -215,11 +242,11 @@ func (f *FlowController) ComputeRequestLimits() RequestLimits {
 	}
 }
 
-// GetRate returns the verified bytes per second of the latest response of source, or 0 if there is none.
+// GetRate returns the verified bytes per second of the latest response of source, however old, or 0 if there is none.
 func (f *FlowController) GetRate(source protocol.PublicKey) float64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.samples[source].bytesPerSecond
+	return f.retainedSamples[source].bytesPerSecond
 }
 
 // EstimateResponseTime returns the duration of the latest response of source, or 0 if there is none.

@@ -20,6 +20,8 @@ const (
 	fetchDemotionTimeouts = 10
 	// maxExtendedWait bounds the time for which the data of one source extends the timeouts of all requests for one batch.
 	maxExtendedWait = time.Minute
+	// maxKeptResponseTime is the longest response after which a short download keeps its source.
+	maxKeptResponseTime = 500 * time.Millisecond
 )
 
 // Fetcher decides which peer to ask for the batches that follow the log, for how
@@ -38,7 +40,7 @@ type Fetcher struct {
 
 // fetchAttempt is the search for one batch.
 type fetchAttempt struct {
-	// source is kept until it fails.
+	// source is kept until it fails or is slow.
 	source protocol.PublicKey
 	// untried lists the peers that have not been asked since the last progress.
 	untried []protocol.PublicKey
@@ -56,6 +58,8 @@ type fetchAttempt struct {
 	failedPasses int
 	// extendedWaits holds the time by which the data of each source has extended its timeouts.
 	extendedWaits map[protocol.PublicKey]time.Duration
+	// lateDeadline is when the first request with a shortened timeout would have expired. No pass fails before it.
+	lateDeadline time.Time
 }
 
 // NewFetcher returns an idle Fetcher.
@@ -116,7 +120,7 @@ func (f *Fetcher) handleTimeout(now time.Time) {
 			if f.extendedWaits == nil {
 				f.extendedWaits = map[protocol.PublicKey]time.Duration{}
 			}
-			timeout := f.config.Flow.ComputeTimeout(f.config.MinTimeout)
+			timeout := f.computeTimeout(now)
 			f.deadline, f.extendedWaits[f.source] = now.Add(timeout), f.extendedWaits[f.source]+timeout
 			return
 		}
@@ -124,6 +128,19 @@ func (f *Fetcher) handleTimeout(now time.Time) {
 		f.config.Flow.SetDemotion(f.source, now.Add(fetchDemotionTimeouts*f.config.MinTimeout))
 	}
 	f.AbandonSource(f.source, now)
+}
+
+// computeTimeout keeps f sources from raising their own timeout while the other peers may have the batch.
+func (f *Fetcher) computeTimeout(now time.Time) time.Duration {
+	timeout := f.config.Flow.ComputeTimeout(f.config.MinTimeout)
+	limit := max(f.config.Flow.LimitTimeout(f.getFaultLimit()), f.config.MinTimeout)
+	if timeout <= limit || f.denialCount > 0 {
+		return timeout
+	}
+	if f.lateDeadline.IsZero() {
+		f.lateDeadline = now.Add(timeout)
+	}
+	return limit
 }
 
 // StartRequest returns the request to send to Source. isLastBatch reports that no batch above next is known.
@@ -141,14 +158,16 @@ func (f *Fetcher) StartRequest(next protocol.BatchHeight, isLastBatch bool, now 
 		maxBytes *= distantFetchFactor
 	}
 	f.requestBytes = min(f.requestBytes, maxBytes)
-	f.deadline, f.requested[f.source] = now.Add(f.config.Flow.ComputeTimeout(f.config.MinTimeout)), new(f.config.Flow.StartTransfer(f.source, now))
+	f.deadline, f.requested[f.source] = now.Add(f.computeTimeout(now)), new(f.config.Flow.StartTransfer(f.source, now))
 	return &Request{From: next, MaxBytes: uint32(f.requestBytes)}
 }
 
 // chooseSource spreads the requests over the peers. Over a long round trip it prefers the
-// fastest, because each new source costs a handshake and TCP's slow start.
+// fastest, because each new source costs a handshake and TCP's slow start. Until most
+// peers have a rate, the fastest may be slow or faulty, so each pass begins with one that has none.
 func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicKey {
-	if f.untried == nil {
+	isNewPass := f.untried == nil
+	if isNewPass {
 		f.untried = f.config.ListPeers()
 	}
 	if len(f.untried) == 0 {
@@ -159,9 +178,12 @@ func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicK
 		candidates = f.untried
 	}
 	source := candidates[f.config.Rand.IntN(len(candidates))]
+	unmeasured := f.selectUnmeasured(candidates)
 	switch {
 	case isLastBatch && slices.Contains(candidates, f.hint):
 		source = f.hint
+	case f.config.Flow.IsDistant() && isNewPass && len(unmeasured) > 0 && 2*len(f.selectUnmeasured(f.untried)) >= len(f.untried):
+		source = unmeasured[f.config.Rand.IntN(len(unmeasured))]
 	case f.config.Flow.IsDistant() && f.config.Rand.IntN(requestsPerExploration) != 0:
 		source = slices.MaxFunc(append([]protocol.PublicKey{source}, candidates...), func(a, b protocol.PublicKey) int {
 			return cmp.Compare(f.config.Flow.GetRate(a), f.config.Flow.GetRate(b))
@@ -171,11 +193,16 @@ func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicK
 	return source
 }
 
+func (f *Fetcher) selectUnmeasured(keys []protocol.PublicKey) []protocol.PublicKey {
+	return slices.DeleteFunc(slices.Clone(keys), func(key protocol.PublicKey) bool { return f.config.Flow.GetRate(key) > 0 })
+}
+
 // AbandonSource ends the request to source, and pauses if every peer has failed.
 func (f *Fetcher) AbandonSource(source protocol.PublicKey, now time.Time) {
 	if source != f.source {
 		return
 	}
+	f.config.Flow.ForgetSource(source)
 	f.source, f.deadline = protocol.PublicKey{}, time.Time{}
 	if f.untried == nil || len(f.untried) > 0 {
 		return
@@ -190,7 +217,7 @@ func (f *Fetcher) AbandonSource(source protocol.PublicKey, now time.Time) {
 		}
 	}
 	isConclusive := senderCount == 0 || len(f.prunedSources) > 0 || senderCount <= faultLimit && f.denialCount > faultLimit
-	if isConclusive && !f.config.IsRestoreQueued() {
+	if isConclusive && !now.Before(f.lateDeadline) && !f.config.IsRestoreQueued() {
 		f.failedPasses++
 	}
 	f.untried, f.denialCount, f.deadline = nil, 0, now.Add(f.config.MinTimeout/10)
@@ -248,7 +275,7 @@ func (f *Fetcher) FinishResponse(transfer *peer.Transfer, outcome Outcome, now t
 	f.config.Flow.RecordResponse(transfer, arrivalTime, verifiedBytes)
 	f.requestBytes = max(f.config.Flow.ResizeRequest(f.requestBytes, verifiedBytes, arrivalTime.Sub(transfer.StartTime)), minFetchBytes)
 	f.RecordProgress()
-	if outcome.IsFarBehind {
-		f.source = protocol.PublicKey{} // A long download chooses its source for each request.
+	if outcome.IsFarBehind || arrivalTime.Sub(transfer.StartTime) > maxKeptResponseTime {
+		f.source = protocol.PublicKey{} // A long or slow download chooses its source for each request.
 	}
 }

@@ -103,3 +103,67 @@ func TestDataFromOnePeerExtendsOnlyOnePass(t *testing.T) {
 	require.WithinRange(t, f.now, start.Add(time.Minute), start.Add(2*time.Minute))
 	require.NotNil(t, f.AcceptResponse(protocol.PublicKey{1}, &Response{From: 1, Batches: make([]Batch, 1)}, 1, f.now), "a late response counts")
 }
+
+// fetchBatches returns the time taken for batchCount batches. getResponse returns a source's delay and number of batches.
+func (f *fetcherFixture) fetchBatches(batchCount int, getResponse func(source byte) (time.Duration, int)) time.Duration {
+	start := f.now
+	for remainingCount := batchCount; remainingCount > 0; {
+		for !f.IsRequestDue(f.now) {
+			f.now = f.Deadline()
+		}
+		f.StartRequest(1, remainingCount == 1, f.now)
+		delay, count := getResponse(f.Source()[0])
+		if f.now.Add(delay).After(f.Deadline()) {
+			continue
+		}
+		f.now, remainingCount = f.now.Add(delay), remainingCount-count
+		if transfer := f.AcceptResponse(f.Source(), &Response{From: 1, Batches: make([]Batch, count)}, 1, f.now); transfer != nil {
+			f.FinishResponse(transfer, Outcome{ArrivalTime: f.now, AppendedBytes: count << 10, IsFarBehind: remainingCount > 16}, f.now)
+		}
+	}
+	return f.now.Sub(start)
+}
+
+func TestSlowFirstSourceDoesNotRemainTheOnlySource(t *testing.T) {
+	for _, batchCount := range []int{15, 200} {
+		for seed := range uint64(20) {
+			f := newFetcherFixture(t)
+			f.config.Rand, f.source = rand.New(rand.NewPCG(seed, 1)), protocol.PublicKey{1}
+			duration := f.fetchBatches(batchCount, func(source byte) (time.Duration, int) {
+				if source == 1 {
+					return 900 * time.Millisecond, 1
+				}
+				return 50 * time.Millisecond, 50
+			})
+			require.Less(t, duration, 2*time.Second, "batchCount %d, seed %d", batchCount, seed)
+		}
+	}
+}
+
+func TestSourceCannotRaiseItsOwnTimeout(t *testing.T) {
+	f := newFetcherFixture(t)
+	for range 10 {
+		f.SetHint(protocol.PublicKey{1})
+		duration := f.fetchBatches(1, func(source byte) (time.Duration, int) {
+			if source == 1 {
+				return f.Deadline().Sub(f.now), 1
+			}
+			return 50 * time.Millisecond, 1
+		})
+		require.Less(t, duration, 2*f.config.MinTimeout)
+	}
+}
+
+func TestSlowSoleHolderCausesNoFailedPass(t *testing.T) {
+	f := newFetcherFixture(t)
+	f.config.Flow.RecordResponse(&peer.Transfer{Source: protocol.PublicKey{1}, StartTime: f.now.Add(-2 * time.Second)}, f.now, 1<<10)
+	f.source = protocol.PublicKey{1}
+	duration := f.fetchBatches(20, func(source byte) (time.Duration, int) {
+		require.Zero(t, f.FailedPasses())
+		if source == 1 {
+			return 2 * time.Second, 1
+		}
+		return time.Millisecond, 0
+	})
+	require.Less(t, duration, 45*time.Second)
+}
