@@ -20,9 +20,11 @@ const (
 	minDeliveryBytes       = 256
 	// messageOverheadBytes is what a message counts for beside its payload.
 	messageOverheadBytes = 256
-	// maxPostedPeerMessages bounds how many of one peer's consensus messages, or of its epoch responses,
-	// can precede another peer's in the loop's queue. Each can cost the signature checks of a certificate.
+	// maxPostedPeerMessages bounds how many of one peer's consensus messages, or of its epoch requests and responses,
+	// can precede another peer's in the loop's queue. Each can cost the signature checks or the encoding of certificates.
 	maxPostedPeerMessages = 8
+	// maxPostedLaneMessages is that bound for its other messages on one lane. It must cover those that arrive during an execution.
+	maxPostedLaneMessages = 256
 )
 
 // messageQueue counts the bytes that wait for the loop. It is safe for concurrent use.
@@ -36,6 +38,8 @@ type messageQueue struct {
 type peerLane struct {
 	peer protocol.PublicKey
 	lane peer.Lane
+	// maxPostedCount also separates the epoch messages from the others of their lane.
+	maxPostedCount int
 }
 
 // peerBacklog holds the tasks of one peerLane that wait for their turn to be posted.
@@ -44,7 +48,7 @@ type peerBacklog struct {
 	tasks       []func()
 }
 
-// postInTurn passes task to post once fewer than maxPostedPeerMessages of the tasks of from
+// postInTurn passes task to post once fewer than from.maxPostedCount of the tasks of from
 // wait there. It keeps their order. post must not run a task before it returns.
 func (q *messageQueue) postInTurn(from peerLane, post func(func()), task func()) {
 	q.mutex.Lock()
@@ -61,7 +65,7 @@ func (q *messageQueue) postInTurn(from peerLane, post func(func()), task func())
 		q.postNextTask(backlog, post)
 		task()
 	}
-	if backlog.postedCount == maxPostedPeerMessages {
+	if backlog.postedCount == from.maxPostedCount {
 		backlog.tasks = append(backlog.tasks, runTask)
 		return
 	}
@@ -108,8 +112,9 @@ func (q *messageQueue) countBytes() int {
 	return q.totalBytes
 }
 
-func isEpochResponse(lane peer.Lane, payload []byte) bool {
-	return lane != peer.LaneSnapshots && lane != peer.LaneDelivery && len(payload) > 0 && messageKind(payload[0]) == kindEpochResponse
+func isEpochMessage(lane peer.Lane, payload []byte) bool {
+	return lane != peer.LaneSnapshots && lane != peer.LaneDelivery && len(payload) > 0 &&
+		(messageKind(payload[0]) == kindEpochRequest || messageKind(payload[0]) == kindEpochResponse)
 }
 
 // HandleMessage processes a payload from an authenticated peer and retains it.
@@ -136,9 +141,12 @@ func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload
 			}
 		})
 	}
-	if lane == peer.LaneConsensus || isEpochResponse(lane, payload) {
-		r.queue.postInTurn(peerLane{from, lane}, loop.Post, task)
-	} else {
+	switch {
+	case lane == peer.LaneConsensus || isEpochMessage(lane, payload):
+		r.queue.postInTurn(peerLane{from, lane, maxPostedPeerMessages}, loop.Post, task)
+	case from != r.self:
+		r.queue.postInTurn(peerLane{from, lane, maxPostedLaneMessages}, loop.Post, task)
+	default:
 		loop.Post(task)
 	}
 }

@@ -94,3 +94,30 @@ func TestEpochResponsesOfOnePeerDoNotDelayOtherTasks(t *testing.T) {
 	require.GreaterOrEqual(t, waitingCount, floodCount-maxPostedPeerMessages)
 	require.Zero(t, flooded.queue.countBytes())
 }
+
+func TestRequestsOfOnePeerDoNotDelayOtherTasks(t *testing.T) {
+	const floodCount = 5000
+	for name, test := range map[string]struct {
+		lane         peer.Lane
+		payload      []byte
+		allowedCount int
+	}{
+		"epoch requests": {peer.LaneReplica, encodeMessage(kindEpochRequest, &epochRequest{}), 8},
+		"range requests": {peer.LaneReplica, encodeMessage(kindRangeRequest, &rangeRequest{protocol.BatchRange{First: 1, Last: 1}}), 256},
+		"offer requests": {peer.LaneSnapshots, []byte{1, 0, 0}, 256},
+		"deliveries":     {peer.LaneDelivery, []byte{0}, 256},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := launchCluster(t, nil)
+			flooded, faulty := c.nodes[0], c.nodes[1]
+			for range floodCount {
+				flooded.HandleMessage(faulty.self, test.lane, test.payload)
+			}
+			waitingCount := 0
+			flooded.loop.Post(func() { waitingCount = flooded.queue.countBytes() / (len(test.payload) + messageOverheadBytes) })
+			c.waitUntil("empty queue", func() bool { return flooded.queue.countBytes() == 0 })
+			c.RunFor(time.Millisecond)
+			require.GreaterOrEqual(t, waitingCount, floodCount-test.allowedCount)
+		})
+	}
+}
