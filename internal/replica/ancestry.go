@@ -98,9 +98,11 @@ func (r *Replica) fetchAncestors() {
 
 // selectLinkedBatches removes from certificates, the verified batches that follow the log, those below the pivot
 // that only a retired committee vouches for. It then starts to authenticate them by parent hashes.
+// It does the same above the pivot for the first batches of a log, which authenticate the refill below them.
 func (r *Replica) selectLinkedBatches(certificates []*protocol.Certificate) []*protocol.Certificate {
 	next, pivot := r.log.NextHeight(), r.startup.pivot
-	if len(certificates) == 0 || next > pivot.Header.Height ||
+	hasParent := r.log.Tip() != nil || next > r.log.FirstHeight()
+	if len(certificates) == 0 || next > pivot.Header.Height && hasParent ||
 		certificates[len(certificates)-1].Header.Epoch >= max(pivot.Header.Epoch, r.machine.HighestCertificate().Header.Epoch) {
 		return certificates
 	}
@@ -109,7 +111,9 @@ func (r *Replica) selectLinkedBatches(certificates []*protocol.Certificate) []*p
 			return certificates[:index+1]
 		}
 	}
-	if anchor := r.ancestry.Anchor; anchor == nil || anchor.Height < next {
+	if next > pivot.Header.Height {
+		r.anchorAncestry(next)
+	} else if anchor := r.ancestry.Anchor; anchor == nil || anchor.Height < next {
 		r.ancestry.SetAnchor(&pivot.Header)
 	}
 	r.ancestry.batchHeight = next

@@ -21,7 +21,7 @@ func (r *Replica) openLedger() error {
 		r.stopPartition(err) // No other savepoint can help.
 		return err
 	}
-	if !r.canLogReplay(pivot) {
+	if !r.canLogReplay(pivot) && pivot.Header.ReplayFrom >= r.startup.restoredLogEnd {
 		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
 			savepoint.Height(), pivot.Header.ReplayFrom, r.log.FirstHeight(), r.log.NextHeight()-1)
 	}
@@ -68,7 +68,7 @@ func (r *Replica) closeLedger(cause error) {
 	}
 	r.ledger, r.delivery, r.follower.applied, r.leader.current = nil, nil, nil, protocol.PublicKey{}
 	r.publishLedger()
-	r.startup.replay, r.follower.isReading = replayState{}, false
+	r.startup.replay, r.startup.restoredLogEnd, r.follower.isReading = replayState{}, 0, false
 	r.config.Store.DiscardPrefetch()
 	clear(r.follower.decoded)
 	r.candidates.clear()

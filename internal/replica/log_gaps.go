@@ -40,10 +40,11 @@ func newLogRefiller(r *Replica) logRefiller {
 
 // listLogRanges returns the batches that count as a copy, and those that the log must have and cannot read.
 // An archive must have every batch, in its log or, if that is a cache, in the history store.
-// A validator must have those from its first that it may not prune.
+// A validator must have those from its first that it may not prune, and the earlier ones that its ledger has yet to apply.
 func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 	integrity := r.refiller.storedVotes.getIntegrity()
-	switch first, _ := r.config.Log.Bounds(); {
+	first, _ := r.config.Log.Bounds()
+	switch {
 	case r.config.Archive:
 		missing = integrity.Missing.Union(protocol.NewBatchRanges(1, first-1))
 		if history := r.config.History; history != nil && history.IsLogCache() {
@@ -61,6 +62,9 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 		}
 		missing = missing.Subtract(released)
 	}
+	if r.ledger != nil && r.ledger.NextHeight() < min(first, r.startup.restoredLogEnd) {
+		missing = missing.Union(protocol.NewBatchRanges(r.ledger.NextHeight(), first-1))
+	}
 	return integrity.Intact, missing
 }
 
@@ -68,13 +72,14 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 // later savepoint instead if no peer has the batch, or if it starts a long gap of archived batches. An archive
 // does so after maxFailedPasses attempts. The log is kept.
 func (r *Replica) handleFailedReplayRead(height protocol.BatchHeight, cause error) {
-	isMissing := errors.Is(cause, storage.ErrCorrupt) || r.config.Archive && errors.Is(cause, storage.ErrPruned)
+	isNeededByRestore := height < r.startup.restoredLogEnd
+	isMissing := errors.Is(cause, storage.ErrCorrupt) || (r.config.Archive || isNeededByRestore) && errors.Is(cause, storage.ErrPruned)
 	if !isMissing && !storage.IsTransient(cause) {
 		r.discardLog(cause)
 		return
 	}
 	gapEnd := r.config.Log.GetIntegrity().Missing.FindFirstAbsent(height)
-	isLongArchivedGap := gapEnd-height > catchup.MaxBatches && gapEnd-1 <= r.findArchivedHeight()
+	isLongArchivedGap := !isNeededByRestore && gapEnd-height > catchup.MaxBatches && gapEnd-1 <= r.findArchivedHeight()
 	isUnavailable := r.refiller.unavailable.Contains(height)
 	r.refiller.blockedReadCount++
 	if !isUnavailable {

@@ -22,6 +22,9 @@ type startupState struct {
 	// pivot is the certificate of the savepoint that is open or being downloaded.
 	pivot  *protocol.Certificate
 	replay replayState
+	// restoredLogEnd is the log's next height when the open savepoint was restored, or 0 for a local one.
+	// The ledger waits for the refill of the batches below it, since another restore would choose the same pivot.
+	restoredLogEnd protocol.BatchHeight
 	// heads holds those of the pivot that is being downloaded.
 	heads *ledger.VerifiedHeads
 	// isRestoring covers the search for a pivot and its download.
@@ -95,6 +98,12 @@ func (r *Replica) canLogReplay(pivot *protocol.Certificate) bool {
 	return (r.config.Archive || r.log.FirstHeight() <= pivot.Header.ReplayFrom) && pivot.Header.ReplayFrom <= r.log.NextHeight()
 }
 
+// needsRefill reports whether the log must be kept and extended downward for pivot, because it has later batches.
+// The unfinished restore of a later pivot, which one faulty peer can offer, leaves such a log.
+func (r *Replica) needsRefill(pivot *protocol.Certificate) bool {
+	return pivot.Header.Height+1 < r.log.NextHeight() && !r.canLogReplay(pivot) && !r.isLogAtCut()
+}
+
 // continueStartup chooses where a replica without a ledger gets its savepoint.
 func (r *Replica) continueStartup() {
 	startup := &r.startup
@@ -152,7 +161,7 @@ func (r *Replica) startRestore() {
 				r.closeLedger(ErrNotReady)
 				r.startup.heads.Clear()
 				r.startup.pivot = pivot
-				if !r.canLogReplay(pivot) {
+				if !r.canLogReplay(pivot) && !r.needsRefill(pivot) {
 					r.resetLog()
 				}
 				r.fetcher.Reset()
@@ -164,6 +173,7 @@ func (r *Replica) startRestore() {
 				r.publishStatus()
 				r.startup.isRestoring = false
 				if err == nil {
+					r.startup.restoredLogEnd = r.log.NextHeight()
 					err = r.openLedger()
 				}
 				if errors.Is(err, merkle.ErrInvalidPage) {
@@ -195,8 +205,12 @@ func (r *Replica) canContinueFrom(pivot *protocol.Certificate) bool {
 	switch {
 	case r.ledger != nil:
 		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
+	case r.needsRefill(pivot):
+		// The refill may fail, so pivot must not replace a later savepoint.
+		savepoints := r.config.Store.ListSavepoints()
+		return len(savepoints) == 0 || savepoints[len(savepoints)-1].Height() <= height
 	default:
-		return height+1 >= r.log.NextHeight() || r.canLogReplay(pivot) || r.isLogAtCut()
+		return true
 	}
 }
 
