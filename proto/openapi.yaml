@@ -3514,7 +3514,7 @@ components:
           title: not_serving
           description: |-
             Whether the node hosts the monitored partition but is restoring, stale or
-             stopped, so that it could only forward requests.
+             stopped, or this response refuses a stopped chain. Another node may do better.
         lagMs:
           type: integer
           title: lag_ms

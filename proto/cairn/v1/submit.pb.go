@@ -821,7 +821,7 @@ type SubmitStreamResponse struct {
 	// value shows that the node is cut off or that there is no quorum.
 	IdleMs uint32 `protobuf:"varint,3,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	// Whether the node hosts the monitored partition but is restoring, stale or
-	// stopped, so that it could only forward requests.
+	// stopped, or this response refuses a stopped chain. Another node may do better.
 	NotServing bool `protobuf:"varint,4,opt,name=not_serving,json=notServing,proto3" json:"not_serving,omitempty"`
 	// The certified time from the node's latest applied batch to the latest that it knows of.
 	LagMs         uint32 `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`
