@@ -9,5 +9,7 @@
 - **Tests.** `TestStatementOfTheOnlyReachableArchiveIsComparedWithTheBlocks`, `TestStatementOfOneArchiveIsRefusedWithoutItsBlocks`.
 - **Cost** (estimated). Only while a single node has the period: about 25 short streams, and every block of the chain from the period's start until now. The statement fails if those
   blocks precede the trust root. It needs `read-all` if the validators are down, or if the archive lacks the last block before the period.
+- **Measured** on a loaded machine. Twenty statements of 10 s under load took 2.6 s with only the archive, and 0.9 s with the validators; the rows were equal. The 64 statements of the promise check,
+  which has one archive, took 31 s at a load average of 147.
 - **Failed attempt.** Refusing such a statement broke the failover between archives, and [statements while only an archive runs](bug-statement-with-unreachable-nodes.md).
 - **Wrong guess.** We had assumed that a fix needs an API to find a block by time. `WatchChain` from a cursor is enough for a search.

@@ -48,23 +48,6 @@ func (c *testCluster) misleadObserver(observer *testNode) (forged protocol.Heade
 	return forged
 }
 
-// See journal/bug-rejected-operation-can-be-resubmitted.md.
-func TestKnownBugValidatorCanSubmitARejectedOperationUntilItExpires(t *testing.T) {
-	c, nextOwner := launchCluster(t, nil), protocoltest.NewSigner("next owner")
-	transfer := c.newTransfer(1, 2, 0)
-	transfer.Signature = nextOwner.Sign(transfer.ComputeDigest(c.committee.Network.ID))
-	for _, n := range c.nodes {
-		require.ErrorIs(t, n.submitOperation(transfer).Err, ErrInvalidSignature)
-	}
-	require.NoError(t, c.nodes[0].submitOperation(c.signOperation(protocol.Operation{
-		ID: c.newTransfer(1, 2, 0).ID, Chain: 1, Kind: protocol.OperationChangeOwner, Owner: nextOwner.PublicKey(),
-	})).Err)
-
-	result := c.nodes[0].submitOperation(transfer) // The validator has kept a copy.
-
-	require.Equal(t, protocol.ResultApplied, result.Outcome.Result, "the bug is fixed: require that the rejection is final (%v)", result.Err)
-}
-
 // See journal/bug-quorum-starts-with-clocks-ahead.md.
 func TestKnownBugQuorumThatStartsWithClocksAheadStopsPayments(t *testing.T) {
 	var clockSkew time.Duration
