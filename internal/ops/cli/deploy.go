@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -62,7 +63,9 @@ func newDeployGenerateCommand() *cobra.Command {
 		}
 		options.Spec.Config.DataDirectory = *dataRoot
 		if !options.IsTestNetwork {
-			options.Committee = findCurrentCommittee(command.Context(), *path)
+			if options.Committee, options.UnconfirmedCommittee, err = findCurrentCommittee(command.Context(), *path); err != nil {
+				return err
+			}
 		}
 		report, err := deploy.Generate(*path, options)
 		if err != nil {
@@ -80,21 +83,33 @@ func newDeployGenerateCommand() *cobra.Command {
 	return command
 }
 
-// findCurrentCommittee returns nil if the network directory at path lists no node that serves the admin chain, as before a launch.
-func findCurrentCommittee(ctx context.Context, path string) *protocol.EpochRecord {
-	ctx, cancel := context.WithTimeout(ctx, nodeStatusTimeout)
+// findCurrentCommittee returns the epoch that a certificate confirms or, without a quorum, the latest that any node
+// proves. Both are nil if no node of the network directory at path answers, as before a launch.
+func findCurrentCommittee(ctx context.Context, path string) (confirmed, unconfirmed *protocol.EpochRecord, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*nodeStatusTimeout)
 	defer cancel()
 	directory, err := netdir.Open(path)
 	if err != nil {
-		return nil
+		return nil, nil, nil // deploy.Generate needs no nodes file, and reports invalid files.
 	}
-	network, err := netclient.Connect(ctx, directory)
+	confirmationCtx, cancelConfirmation := context.WithTimeout(ctx, nodeStatusTimeout)
+	defer cancelConfirmation()
+	network, err := netclient.Connect(confirmationCtx, directory)
 	if err != nil {
-		return nil
+		return nil, nil, nil // No node can be asked.
 	}
 	defer network.Close()
-	committee, _ := governance.ConfirmCommittee(ctx, network, client.ReadOptions{})
-	return committee
+	if confirmed, err = governance.ConfirmCommittee(confirmationCtx, network, client.ReadOptions{}); err == nil {
+		return confirmed, nil, nil
+	}
+	// The survey asks every node, because the first to answer may have missed a change.
+	survey, err := netstatus.CollectSurvey(ctx, network, nodeStatusTimeout)
+	if err != nil || survey.CountAnswers() == 0 {
+		return nil, nil, err
+	}
+	// A node can know a change before it takes part in that epoch.
+	unconfirmed, err = network.SyncEpochs(ctx, 0)
+	return nil, unconfirmed, err
 }
 
 func newDeployRunCommand() *cobra.Command {

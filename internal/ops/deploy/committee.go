@@ -10,17 +10,19 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// selectCommittee returns the latest known committee: reported, which may be nil, the trusted
+// selectCommittee returns the latest known committee: reported or unconfirmed, which may be nil, the trusted
 // epoch of directory, or that of genesis. It refuses one that could have a retired key.
-func selectCommittee(directory string, genesis *protocol.Genesis, entries []netdir.Node, reported *protocol.EpochRecord) (*protocol.EpochRecord, error) {
+func selectCommittee(
+	directory string, genesis *protocol.Genesis, entries []netdir.Node, reported, unconfirmed *protocol.EpochRecord,
+) (*protocol.EpochRecord, error) {
 	const advice = `write the current epoch to ` + netdir.TrustedEpochFile + ` with "cairn committee show --output"`
 	trusted, err := netdir.ReadTrustedEpoch(directory)
 	if err != nil {
 		return nil, err
 	}
-	committee := cmp.Or(reported, trusted, &genesis.Committee)
+	committee := cmp.Or(reported, unconfirmed, trusted, &genesis.Committee)
 	if !slices.ContainsFunc(entries, func(entry netdir.Node) bool { return !entry.Archive }) {
-		if committee == &genesis.Committee && time.Now().After(genesis.LaunchDeadline.Time()) {
+		if reported == nil && trusted == nil && time.Now().After(genesis.LaunchDeadline.Time()) {
 			return nil, fmt.Errorf("the launch window has ended, so keys of the genesis committee may have been retired: %s", advice)
 		}
 		return committee, nil

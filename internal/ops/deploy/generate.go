@@ -26,8 +26,10 @@ type Options struct {
 	// IsTestNetwork also creates genesis, accounts and keys from Spec. Otherwise the
 	// directory must hold a genesis file, and each operator adds the node's key file.
 	IsTestNetwork bool
-	// Committee is the epoch that the running network reports, or nil if no node answers.
+	// Committee is the epoch that the running network reports, or nil if no certificate confirms one.
 	Committee *protocol.EpochRecord
+	// UnconfirmedCommittee, if not nil, is the latest epoch that any node proves. A later one may exist.
+	UnconfirmedCommittee *protocol.EpochRecord
 }
 
 // Report summarizes a layout.
@@ -104,7 +106,7 @@ func generateForGenesis(directory string, options Options) ([]testnet.Node, erro
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	committee, err := selectCommittee(directory, genesis, entries, options.Committee)
+	committee, err := selectCommittee(directory, genesis, entries, options.Committee, options.UnconfirmedCommittee)
 	if err != nil {
 		return nil, err
 	}

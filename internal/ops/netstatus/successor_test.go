@@ -3,9 +3,11 @@ package netstatus
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -15,6 +17,7 @@ const joinerIndex = 4
 // newReplacementSurvey returns four members and a ready joiner, and the committee in which it replaces node-3.
 func newReplacementSurvey() (*Survey, *protocol.EpochRecord) {
 	survey := newHealthySurvey(5)
+	survey.MaxClockSkew = 5 * time.Second
 	members := survey.Committee.Members
 	survey.Committee.Members, getPartition(survey, joinerIndex).Consensus.Voting = members[:joinerIndex], false
 	return survey, &protocol.EpochRecord{Epoch: 1, Members: slices.Concat(members[:3], members[joinerIndex:])}
@@ -41,6 +44,21 @@ func TestSuccessorNeedsAQuorumOfVotersForEveryChain(t *testing.T) {
 		"joiner's stopped chain":  {func(s *Survey) { stopChain(s, joinerIndex, 5) }, "is not ready"},
 		"member's stopped chain":  {func(s *Survey) { stopChain(s, 1, 5); s.Nodes[0].Status = nil }, "no quorum"},
 		"silent member":           {func(s *Survey) { getPartition(s, 1).Consensus.InactiveMs = 5000; s.Nodes[0].Status = nil }, "no quorum"},
+		"joiner's slow clock":     {func(s *Survey) { s.Nodes[joinerIndex].Status.TimeMs -= 20_000 }, "clock of new member"},
+		"joiner's slow clock in an idle partition": {func(s *Survey) {
+			s.Nodes[joinerIndex].Status.TimeMs -= 5500
+			getPartition(s, joinerIndex).BatchTimestampMs -= 900
+		}, "clock of new member"},
+		"joiner's slow clock beside a correct system clock": {func(s *Survey) {
+			s.Nodes[joinerIndex].Status.WarningsByKind = map[string]string{health.WarningCertifiedTime: "20s ahead"}
+		}, "clock of new member"},
+		"joiner's tolerated clock": {func(s *Survey) { s.Nodes[joinerIndex].Status.TimeMs -= 4500 }, ""},
+		"certified time is ahead of every clock": {func(s *Survey) {
+			for _, report := range s.Nodes {
+				report.Status.TimeMs -= 20_000
+				report.Status.WarningsByKind = map[string]string{health.WarningCertifiedTime: "20s ahead"}
+			}
+		}, ""},
 		"one node listed twice": {func(s *Survey) {
 			s.PartitionCount, s.Nodes = 2, append(s.Nodes, s.Nodes[joinerIndex])
 			for _, report := range s.Nodes[:joinerIndex] {

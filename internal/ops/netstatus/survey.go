@@ -31,14 +31,18 @@ type NodeReport struct {
 type Survey struct {
 	Committee      *protocol.EpochRecord
 	PartitionCount int
-	// CheckpointInterval is that of the genesis file.
+	// CheckpointInterval and MaxClockSkew are those of the genesis file.
 	CheckpointInterval time.Duration
+	MaxClockSkew       time.Duration
 	Nodes              []NodeReport
 }
 
 // NewSurvey returns a Survey of network without any report.
 func NewSurvey(network *client.Client) *Survey {
-	return &Survey{Committee: network.LatestEpoch(), PartitionCount: network.Network().PartitionCount, CheckpointInterval: network.Network().CheckpointInterval}
+	return &Survey{
+		Committee: network.LatestEpoch(), PartitionCount: network.Network().PartitionCount,
+		CheckpointInterval: network.Network().CheckpointInterval, MaxClockSkew: network.Network().MaxClockSkew,
+	}
 }
 
 // CollectSurvey asks all known nodes concurrently, and waits at most timeout for each.
