@@ -56,7 +56,11 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 	if len(n.Config.History.StoreURLs) == 0 {
 		return nil, errors.New("history.store_urls is empty")
 	}
-	stores, err := n.openHistoryStores(ctx)
+	stores, err := historystore.OpenStores(n.Config.History.StoreURLs, n.Verifier)
+	if err != nil {
+		return nil, err
+	}
+	epochDamage, err := historystore.LoadValidEpochChanges(ctx, stores)
 	if err != nil {
 		return nil, err
 	}
@@ -70,16 +74,13 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 		end = protocol.NewTimestamp(before)
 	}
 	recovery := &Recovery{stores: stores, Partitions: make([]RecoveredPartition, n.Genesis.PartitionCount)}
-	storedHeights, sources := make([]protocol.BatchHeight, len(recovery.Partitions)), make([]protocol.CutSource, len(recovery.Partitions))
-	for id := range protocol.PartitionID(len(storedHeights)) {
-		last, err := historystore.FindLastSegment(ctx, stores, id)
-		if err != nil {
-			return nil, fmt.Errorf("%w\nmake every store reachable, and repair or remove each damaged object; the batches that only it holds are lost", err)
-		} else if last == nil {
-			return nil, fmt.Errorf("the history stores hold no batch of partition %d of network %s", id, n.Verifier.Network().ID)
-		}
-		storedHeights[id] = last.Heights.Last
-		if recovery.Partitions[id], err = n.planPartitionRecovery(ctx, stores, id, storedHeights[id], end); err != nil {
+	storedEnds, err := n.findStoredEnds(ctx, stores, end, epochDamage)
+	if err != nil {
+		return nil, err
+	}
+	sources := make([]protocol.CutSource, len(storedEnds))
+	for id := range protocol.PartitionID(len(storedEnds)) {
+		if recovery.Partitions[id], err = n.planPartitionRecovery(ctx, stores, id, storedEnds[id].Last.Heights.Last, end); err != nil {
 			return nil, fmt.Errorf("partition %d: %w", id, err)
 		}
 		sources[id] = n.newCutSource(ctx, historystore.NewReader(stores, id), recovery.Partitions[id].BatchHeight)
@@ -97,11 +98,38 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 				return nil, fmt.Errorf("partition %d: %w", id, err)
 			}
 		}
-		partition.DiscardedBatchCount = uint64(storedHeights[id] - partition.BatchHeight)
+		partition.DiscardedBatchCount = uint64(storedEnds[id].ListedHeight - partition.BatchHeight)
 		latestTimestamp = max(latestTimestamp, header.Timestamp)
 	}
 	recovery.Time, recovery.CompleteBefore, recovery.Epoch = (latestTimestamp + 1).Time(), cut.CompleteBefore.Time(), n.selectRecoveredEpoch(recovery)
 	return recovery, nil
+}
+
+// findStoredEnds returns the end of each partition. It accepts unverifiable segments, and epochDamage, only if a valid batch
+// before them is at or after end, which proves that the recovery needs none of them. Otherwise the error gives such a time.
+func (n *Node) findStoredEnds(ctx context.Context, stores []*historystore.Store, end protocol.Timestamp, epochDamage error) ([]historystore.StoredEnd, error) {
+	storedEnds := make([]historystore.StoredEnd, n.Genesis.PartitionCount)
+	var firstDamage error
+	for id := range protocol.PartitionID(len(storedEnds)) {
+		stored, err := historystore.FindStoredEnd(ctx, stores, id)
+		if err != nil {
+			return nil, fmt.Errorf("%w\nmake every store reachable", err)
+		}
+		if id == n.Verifier.Network().PartitionOf(protocol.AdminChain) {
+			stored.Damage = errors.Join(epochDamage, stored.Damage)
+		}
+		if stored.Last == nil {
+			return nil, errors.Join(stored.Damage, fmt.Errorf("the history stores hold no batch of partition %d of network %s", id, n.Verifier.Network().ID))
+		}
+		if timestamp := stored.Last.GetHeader(stored.Last.Heights.Last).Timestamp; stored.Damage != nil && timestamp < end {
+			end, firstDamage = timestamp, stored.Damage
+		}
+		storedEnds[id] = stored
+	}
+	if firstDamage != nil {
+		return nil, fmt.Errorf("%w\nrestore it, or give up all later payments with --before %s", firstDamage, end.Time().Format(time.RFC3339Nano))
+	}
+	return storedEnds, nil
 }
 
 // CheckStoreUsed returns an error if store has no segment of the network. A directory without

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,6 +83,83 @@ func TestRepeatedRecoveryDiscardsNothingMore(t *testing.T) {
 			require.EqualValues(t, 4, partition.BatchHeight)
 		}
 	}
+}
+
+func TestRecoveryCanGiveUpAnUnverifiableEnd(t *testing.T) {
+	for name, expectedHeight := range map[string]protocol.BatchHeight{"absent epoch": 2, "damaged epoch": 2, "empty last segment": 6} {
+		t.Run(name, func(t *testing.T) {
+			node, directory := createGenesisNode(t, 1), t.TempDir()
+			node.Config.History.StoreURLs = []string{"file://" + directory}
+			writeObject := func(name string, content []byte) string {
+				path := filepath.Join(directory, node.Verifier.Network().ID.String(), name)
+				require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+				require.NoError(t, os.WriteFile(path, content, 0o600))
+				return path
+			}
+			for _, id := range node.Partitions {
+				history := executeIdleHistory(t, node, id, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+				if strings.HasSuffix(name, "epoch") {
+					history = history.recertifyInNextEpoch(t, 4)
+				}
+				history.uploadSegments(t, "file://"+directory)
+			}
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, node.Verifier.Network().ID.String(), "epochs")))
+			var damagedPaths []string
+			switch name {
+			case "damaged epoch":
+				damagedPaths = append(damagedPaths, writeObject("epochs/000000000001.epoch", nil), writeObject("epochs/000000000002.epoch", nil))
+			case "empty last segment":
+				damagedPaths = append(damagedPaths, writeObject(historystore.FormatSegmentName(0, protocol.BatchRange{First: 8, Last: 8}), nil))
+			}
+
+			before := node.Genesis.Timestamp.Add(time.Duration(expectedHeight+1) * node.Genesis.CheckpointInterval).Time()
+			for _, tooLate := range []time.Time{{}, before.Add(time.Millisecond)} {
+				_, err := node.PlanRecovery(t.Context(), tooLate)
+				require.ErrorContains(t, err, "--before "+before.Format(time.RFC3339Nano))
+			}
+			for _, before := range []time.Time{before, {}} {
+				recovery, err := node.PlanRecovery(t.Context(), before)
+				require.NoError(t, err)
+				require.Equal(t, expectedHeight, recovery.Partitions[0].BatchHeight)
+				require.Equal(t, !before.IsZero(), recovery.Partitions[0].DiscardedBatchCount == uint64(8-expectedHeight))
+				_, err = recovery.Apply(t.Context())
+				require.NoError(t, err)
+			}
+			for _, path := range damagedPaths {
+				require.NoFileExists(t, path)
+			}
+		})
+	}
+}
+
+// recertifyInNextEpoch returns h with the batches from height first on certified in an epoch that only the result's node knows.
+func (h *idleHistory) recertifyInNextEpoch(t *testing.T, first protocol.BatchHeight) *idleHistory {
+	key, err := netdir.ReadKeyFile(h.node.Config.KeyFile)
+	require.NoError(t, err)
+	committee := &protocoltest.Committee{Network: h.node.Verifier.Network(), Record: *h.node.Verifier.LatestEpoch(), Members: []protocol.Signer{key.NewSigner()}}
+	keyring, err := netdir.OpenKeyring(filepath.Dir(h.node.Config.GenesisFile))
+	require.NoError(t, err)
+	for _, key := range keyring.GovernanceKeys {
+		committee.Governance = append(committee.Governance, key.NewSigner())
+	}
+	next, change := committee.ProposeSuccessor()
+	node := &Node{Genesis: h.node.Genesis}
+	node.Verifier, err = protocol.NewVerifier(node.Genesis, protocol.Ed25519, nil)
+	require.NoError(t, err)
+	require.NoError(t, node.Verifier.AddEpochChange(committee.CertifyChange(change, protocol.ResultApplied)))
+	target, parent := &importTarget{log: createEmptyLog(t)}, node.Genesis.Certificate(h.Partition).Header.ComputeHash()
+	for height := protocol.BatchHeight(1); height <= h.BatchHeight; height++ {
+		header, err := h.log.ReadHeader(height)
+		require.NoError(t, err)
+		if header.Parent = parent; height == first {
+			committee = next
+		}
+		batch := committee.CertifyBatch(*header, &protocol.Body{})
+		require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
+		parent = batch.Certificate.Header.ComputeHash()
+	}
+	require.NoError(t, target.flushEntries())
+	return &idleHistory{h.partitionReplay, node, target.log}
 }
 
 // No store has a resume record in the following tests, as after a recovery with an earlier release.

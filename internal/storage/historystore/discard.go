@@ -78,10 +78,25 @@ func (s *Store) writeSegmentPrefix(ctx context.Context, partition protocol.Parti
 	return err
 }
 
-// DiscardEpochsAfter moves to directory the committee changes to the epochs after last.
+// DiscardEpochsAfter moves to directory the committee changes to the epochs after last, also those that cannot be verified.
 func (s *Store) DiscardEpochsAfter(ctx context.Context, last protocol.Epoch, directory string) error {
-	for _, change := range slices.Backward(s.verifier.ListEpochChanges(last)) {
-		if err := s.moveObject(ctx, formatEpochName(change.Certificate.Header.Epoch+1), directory); err != nil {
+	names, err := s.listNames(ctx, "epochs")
+	if err != nil {
+		return err
+	}
+	var epochs []protocol.Epoch
+	for _, name := range names {
+		var epoch protocol.Epoch
+		if _, err := fmt.Sscanf(path.Join("epochs", name), epochNameFormat, &epoch); err == nil && epoch > last {
+			epochs = append(epochs, epoch)
+		}
+	}
+	for _, change := range s.verifier.ListEpochChanges(last) {
+		epochs = append(epochs, change.Certificate.Header.Epoch+1)
+	}
+	slices.Sort(epochs)
+	for _, epoch := range slices.Backward(slices.Compact(epochs)) {
+		if err := s.moveObject(ctx, formatEpochName(epoch), directory); err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,9 @@ import (
 // An epoch object is epochMagic and the committee change that starts the epoch.
 const epochMagic = "cairn epoch 1\n"
 
-func formatEpochName(epoch protocol.Epoch) string { return fmt.Sprintf("epochs/%012d.epoch", epoch) }
+const epochNameFormat = "epochs/%012d.epoch"
+
+func formatEpochName(epoch protocol.Epoch) string { return fmt.Sprintf(epochNameFormat, epoch) }
 
 // readEpochChange verifies the change that starts epoch, and gives it to the verifier.
 func (s *Store) readEpochChange(ctx context.Context, epoch protocol.Epoch) error {
@@ -44,20 +46,28 @@ func (s *Store) readEpochChange(ctx context.Context, epoch protocol.Epoch) error
 // LoadEpochChanges gives the verifier of stores the stored committee changes that follow its latest epoch, and
 // the stored resume statements. It takes them in turn, because either can be needed to judge the other.
 func LoadEpochChanges(ctx context.Context, stores []*Store) error {
+	damage, failures := LoadValidEpochChanges(ctx, stores)
+	return errors.Join(failures, damage)
+}
+
+// LoadValidEpochChanges is LoadEpochChanges, but returns the error for a damaged change to the next epoch apart from all others.
+func LoadValidEpochChanges(ctx context.Context, stores []*Store) (damage, failures error) {
 	statements, statementErr := listResumeStatements(ctx, stores)
 	for {
-		failures := statementErr
+		damage, failures = nil, statementErr
 		isLoaded := false
 		for index := 0; index < len(stores) && !isLoaded; index++ {
 			stores[index].acceptSignedStatements(statements)
 			err := stores[index].readEpochChange(ctx, stores[index].verifier.LatestEpoch().Epoch+1)
 			isLoaded = err == nil
-			if !errors.Is(err, fs.ErrNotExist) {
+			if errors.Is(err, ErrDamaged) {
+				damage = errors.Join(damage, err)
+			} else if !errors.Is(err, fs.ErrNotExist) {
 				failures = errors.Join(failures, err)
 			}
 		}
 		if !isLoaded {
-			return failures
+			return damage, failures
 		}
 	}
 }

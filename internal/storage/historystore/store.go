@@ -157,6 +157,11 @@ func (s *Store) listGroupSegments(ctx context.Context, partition protocol.Partit
 
 // visitSegmentsBackward calls visit for each listed segment, from the last, until it returns false.
 func (s *Store) visitSegmentsBackward(ctx context.Context, partition protocol.PartitionID, visit func(protocol.BatchRange) bool) error {
+	return s.visitSegmentsBackwardFrom(ctx, partition, 0, visit)
+}
+
+// visitSegmentsBackwardFrom is visitSegmentsBackward without the segments that start after height, unless that is 0.
+func (s *Store) visitSegmentsBackwardFrom(ctx context.Context, partition protocol.PartitionID, height protocol.BatchHeight, visit func(protocol.BatchRange) bool) error {
 	root := formatSegmentsDirectory(partition)
 	parents, err := s.listNames(ctx, root)
 	for _, parent := range slices.Backward(filterNumbers(parents)) {
@@ -165,12 +170,16 @@ func (s *Store) visitSegmentsBackward(ctx context.Context, partition protocol.Pa
 			return err
 		}
 		for _, group := range slices.Backward(filterNumbers(groups)) {
-			listed, err := s.listDirectorySegments(ctx, partition, path.Join(root, parent, group))
+			directory := path.Join(root, parent, group)
+			if height > 0 && directory > formatGroupDirectory(partition, height) {
+				continue
+			}
+			listed, err := s.listDirectorySegments(ctx, partition, directory)
 			if err != nil {
 				return err
 			}
 			for _, heights := range slices.Backward(listed) {
-				if !visit(heights) {
+				if (height == 0 || heights.First <= height) && !visit(heights) {
 					return nil
 				}
 			}
