@@ -23,6 +23,8 @@ type HistoryStore interface {
 	// IsLogCache reports whether the log may lack stored batches. It deletes those up to GetReleasedHeight.
 	IsLogCache() bool
 	GetReleasedHeight() protocol.BatchHeight
+	// GetReleaseTarget returns the height that GetReleasedHeight reaches without a further batch, once every store works.
+	GetReleaseTarget() protocol.BatchHeight
 	// GetPinnedHeight returns a savepoint that is being uploaded, or 0.
 	GetPinnedHeight() protocol.BatchHeight
 }

@@ -13,7 +13,7 @@ const maxStalledWait = 5 * time.Second
 // spaceState keeps a replica that starts on a nearly full disk from using up the released
 // reserve before it has pruned. See docs/operating/disk.md#a-full-disk.
 type spaceState struct {
-	// isAwaitingPruning suspends appends, fetches and restores. It is set at the start, and by resumePruningWait.
+	// isAwaitingPruning suspends appends, fetches and restores. It is set at the start, by resumePruningWait and by updateEvictionWait.
 	isAwaitingPruning bool
 	// suspendedHeight, if not 0, is the log's next height when a stall suspended the wait.
 	suspendedHeight protocol.BatchHeight
@@ -22,6 +22,10 @@ type spaceState struct {
 	// That counts maintenance intervals, so that a pause of the process is no stall.
 	certifiedHeight protocol.BatchHeight
 	stalledDuration time.Duration
+	// hasCaughtUp reports that an archive has stored every known batch since its start, and so waits no more.
+	hasCaughtUp bool
+	// releasedHeight is that of the history stores at the previous maintenance, which pruneStorage has seen since.
+	releasedHeight protocol.BatchHeight
 }
 
 func (r *Replica) isPartitionStalled() bool {
@@ -35,12 +39,36 @@ func (r *Replica) updatePruningWait() {
 	if space.stalledDuration += r.options.MaintenanceInterval; height > space.certifiedHeight {
 		space.certifiedHeight, space.stalledDuration = height, 0
 	}
-	if space.isAwaitingPruning {
+	if r.config.History != nil {
+		r.updateEvictionWait()
+	} else if space.isAwaitingPruning {
 		r.checkPruningWait()
 	}
 	// A replica that is current and has reached its peers is about to vote, and must store the result.
 	if r.log.NextHeight() > height && r.machine.Fence() != consensus.FenceQuerying {
-		space.suspendedHeight = 0
+		space.suspendedHeight, space.hasCaughtUp = 0, space.hasCaughtUp || !space.isAwaitingPruning
+	}
+}
+
+// updateEvictionWait makes an archive that catches up on a nearly full disk wait until it has evicted the batches above its
+// cache size. It can wait repeatedly, because fetches can be faster than evictions. No quorum needs it, so a stall ends no wait.
+func (r *Replica) updateEvictionWait() {
+	space, history := &r.space, r.config.History
+	if space.hasCaughtUp {
+		return
+	}
+	canWait := r.ledger != nil && r.config.Store.IsLowOnSpace()
+	needsStores := canWait && max(space.releasedHeight+1, r.log.FirstHeight()) <
+		min(history.GetReleaseTarget()+1, r.findOldestRetainedSavepoint().Certificate.Header.ReplayFrom)
+	space.releasedHeight = history.GetReleasedHeight()
+	if needsStores && !space.hasLoggedWait {
+		space.hasLoggedWait = true
+		r.config.Logger.Warn("the disk is nearly full; storing no new batch until the log is read back from every history store and evicted, or space is freed")
+	}
+	wasWaiting := space.isAwaitingPruning
+	space.isAwaitingPruning = needsStores || wasWaiting && canWait && r.retention.isPruning
+	if wasWaiting && !space.isAwaitingPruning {
+		r.appendBufferedBatches()
 	}
 }
 

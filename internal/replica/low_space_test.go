@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 func TestStartOnAFullDiskAppendsNothingUntilSpaceIsFreed(t *testing.T) {
@@ -108,6 +111,61 @@ func TestFullDiskFetchesNoBatchDuringTheSearchForAPivot(t *testing.T) {
 			require.True(t, n.ledger == nil, "batch %d was fetched before the restore", expectedHeight)
 			c.nodes[slowIndex].sendDelay = 0
 			c.waitUntilReady()
+		})
+	}
+}
+
+// releasingHistory has the batches of source, and the release heights that a test sets.
+type releasingHistory struct {
+	halfAvailableHistory
+	releasedHeight, targetHeight protocol.BatchHeight
+	source                       *storage.Log
+}
+
+func (h *releasingHistory) ReadBatches(height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error) {
+	return h.source.ReadBatches(height, maxCount, maxBytes)
+}
+
+func (h *releasingHistory) GetReleasedHeight() protocol.BatchHeight { return h.releasedHeight }
+func (h *releasingHistory) GetReleaseTarget() protocol.BatchHeight  { return h.targetHeight }
+
+func TestArchiveOnAFullDiskEvictsBeforeItFetches(t *testing.T) {
+	for _, remedy := range []string{"release", "larger disk", "no excess"} {
+		t.Run(remedy, func(t *testing.T) {
+			signer, history, isLow := protocoltest.NewSigner("archive"), &releasingHistory{}, false
+			var archives []protocol.PublicKey
+			c := launchCluster(t, func(config *Config) {
+				if config.Archive = config.Signer.PublicKey() == signer.PublicKey(); config.Archive {
+					config.History, config.Store.IsLowOnSpace = history, func() bool { return isLow }
+				}
+				config.ArchiveQuorum, config.ListArchives = 2, func() []protocol.PublicKey { return archives }
+			})
+			archive := &testNode{cluster: c, signer: signer, files: vfs.NewMem(), engine: storage.NewMemoryEngine(nil)}
+			c.nodes, archives = append(c.nodes, archive), append(archives, signer.PublicKey())
+			history.source = c.nodes[0].config.Log
+			archive.restartProcess()
+			c.RunFor(30 * time.Second)
+			archive.loop.Stop()
+			c.RunFor(10 * time.Second)
+
+			isLow, history.targetHeight = true, 10
+			archive.restartProcess()
+			expectedHeight := archive.log.NextHeight()
+			history.releasedHeight = 5
+			c.RunFor(2 * maxStalledWait)
+			require.Equal(t, expectedHeight, archive.log.NextHeight())
+
+			switch remedy {
+			case "release":
+				history.releasedHeight = history.targetHeight
+			case "larger disk":
+				isLow = false
+			case "no excess":
+				history.targetHeight = 0
+			}
+			c.waitUntil("fetched batch", func() bool { return archive.log.NextHeight() > expectedHeight })
+			require.Equal(t, history.releasedHeight+1, archive.log.FirstHeight())
+			c.waitUntil("ready archive", func() bool { return archive.Status().Phase == PhaseReady })
 		})
 	}
 }

@@ -165,6 +165,7 @@ func (halfAvailableHistory) ListCopiedRanges() protocol.BatchRanges {
 func (h halfAvailableHistory) ListStoredRanges() protocol.BatchRanges { return h.ListCopiedRanges() }
 func (halfAvailableHistory) IsLogCache() bool                         { return false }
 func (halfAvailableHistory) GetReleasedHeight() protocol.BatchHeight  { return 0 }
+func (halfAvailableHistory) GetReleaseTarget() protocol.BatchHeight   { return 0 }
 func (halfAvailableHistory) GetPinnedHeight() protocol.BatchHeight    { return 0 }
 
 func TestArchiveCountsAsACopyWhileOneOfItsStoresIsDown(t *testing.T) {

@@ -35,6 +35,8 @@ type mirror struct {
 	mutex sync.Mutex
 	// uploadedHeight is the last batch that the uploads have passed. Scrubs cover the batches up to it.
 	uploadedHeight protocol.BatchHeight
+	// isAwaitingBatches reports that the log's batches after uploadedHeight seal no segment.
+	isAwaitingBatches bool
 	// confirmed holds the batches that were read back and verified, and lost those that were found
 	// in no valid object. suspect holds those that a reader failed to read. They await a scrub.
 	confirmed, lost, suspect protocol.BatchRanges

@@ -87,6 +87,7 @@ func (m *mirror) runUploads() {
 	for m.ctx.Err() == nil {
 		first := builder.first
 		err := m.fillSegment(builder)
+		m.updateState(func() { m.isAwaitingBatches = err == nil && !builder.isSealed && builder.first == first })
 		if err == nil {
 			savedStatementCount, err = m.store.saveResumeStatements(m.ctx, savedStatementCount)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,8 @@ type Partition struct {
 	mirrors []*mirror
 	// releasedHeight is the last batch that the log may delete.
 	releasedHeight atomic.Uint64
+	// excessHeight is the last batch that must leave the log for it to fit CacheBytes. It is math.MaxInt64 before the first measurement.
+	excessHeight atomic.Uint64
 	// pinnedHeights maps each *Store to the protocol.BatchHeight of the savepoint that is being uploaded to it.
 	pinnedHeights sync.Map
 	// distinctStoreCount is 0 until every store has answered, if the count matters.
@@ -75,6 +78,7 @@ func StartPartition(ctx context.Context, config Config) *Partition {
 		p.tasks.Go(m.runUploads)
 	}
 	if config.CacheBytes > 0 {
+		p.excessHeight.Store(math.MaxInt64)
 		p.tasks.Go(p.runReleases)
 	}
 	return p
@@ -149,6 +153,22 @@ func (p *Partition) GetReleasedHeight() protocol.BatchHeight {
 	return protocol.BatchHeight(p.releasedHeight.Load())
 }
 
+// GetReleaseTarget returns the height that GetReleasedHeight reaches without a further batch, once every store works.
+func (p *Partition) GetReleaseTarget() protocol.BatchHeight {
+	if !p.IsLogCache() {
+		return 0
+	}
+	target := protocol.BatchHeight(p.excessHeight.Load())
+	for _, m := range p.mirrors {
+		m.updateState(func() {
+			if m.isAwaitingBatches {
+				target = min(target, m.uploadedHeight)
+			}
+		})
+	}
+	return target
+}
+
 // PinSavepoint keeps the savepoint at height for an upload to store, until the caller calls unpin.
 func (p *Partition) PinSavepoint(store *Store, height protocol.BatchHeight) (unpin func()) {
 	p.pinnedHeights.Store(store, height)
@@ -183,6 +203,7 @@ func (p *Partition) listLoggedRanges() protocol.BatchRanges {
 
 func (p *Partition) runReleases() {
 	for p.distinctStoreCount.Load() == 0 {
+		_, _ = p.measureExcess() // releaseExcess reports a lasting failure.
 		count, err := countDistinctStores(p.ctx, p.config.Stores)
 		p.cacheFailure.Store(&err)
 		p.distinctStoreCount.Store(int64(count))
@@ -197,11 +218,29 @@ func (p *Partition) runReleases() {
 	}
 }
 
+// measureExcess returns the oldest batches of the log above CacheBytes, and sets excessHeight.
+func (p *Partition) measureExcess() (excess protocol.BatchRanges, _ error) {
+	size, err := p.config.Log.MeasureSize()
+	var last protocol.BatchHeight
+	if err == nil && size > p.config.CacheBytes {
+		logged := p.listLoggedRanges()
+		excessCount := protocol.BatchHeight(float64(logged.CountBatches()) * (1 - float64(p.config.CacheBytes)/float64(size)))
+		for _, run := range logged {
+			if count := min(excessCount, run.Last-run.First+1); count > 0 {
+				last, excessCount = run.First+count-1, excessCount-count
+				excess = append(excess, protocol.BatchRange{First: run.First, Last: last})
+			}
+		}
+	}
+	p.excessHeight.Store(uint64(last))
+	return excess, err
+}
+
 // releaseExcess releases the oldest batches above CacheBytes. It first reads them again from every
 // store, because the last scrub can be months old and the log may be the only other copy.
 func (p *Partition) releaseExcess() error {
-	size, err := p.config.Log.MeasureSize()
-	if err != nil || size <= p.config.CacheBytes {
+	runs, err := p.measureExcess()
+	if len(runs) == 0 {
 		return err
 	}
 	if !p.IsLogCache() {
@@ -209,11 +248,8 @@ func (p *Partition) releaseExcess() error {
 			p.config.Partition, p.distinctStoreCount.Load(), p.config.MinStoreCount)))
 		return nil
 	}
-	logged := p.listLoggedRanges()
-	excessCount := protocol.BatchHeight(float64(logged.CountBatches()) * (1 - float64(p.config.CacheBytes)/float64(size)))
-	for _, run := range logged {
-		excess := protocol.BatchRange{First: max(run.First, p.GetReleasedHeight()+1), Last: min(run.Last, run.First+excessCount-1)}
-		excessCount -= min(excessCount, run.Last-run.First+1)
+	for _, excess := range runs {
+		excess.First = max(excess.First, p.GetReleasedHeight()+1)
 		for excess.First <= excess.Last {
 			step := protocol.BatchRange{First: excess.First, Last: min(excess.Last, findGroup(excess.First).Last)}
 			if step.Last = min(step.Last, p.ListConfirmedRanges().FindFirstAbsent(step.First)-1); step.Last < step.First {

@@ -164,6 +164,16 @@ func TestLogReleasesOnlyWhatEveryStoreStillHas(t *testing.T) {
 	h.requireStoredBatches(addresses[1])
 }
 
+func TestReleaseTargetNeedsNoFurtherBatch(t *testing.T) {
+	t.Parallel()
+	for cacheBytes, expected := range map[uint64]protocol.BatchHeight{0: 0, 1: 20, 1 << 30: 0} {
+		h := newTestHistory(t, 0, 24)
+		p := h.startPartition(h.createLog(1), cacheBytes, "file://"+t.TempDir(), "file://"+t.TempDir())
+		require.GreaterOrEqual(t, p.GetReleaseTarget(), expected)
+		h.waitUntil(func() bool { return p.GetReleaseTarget() == expected && p.GetReleasedHeight() == expected })
+	}
+}
+
 func TestCommitteeChangesAreStoredAndVerified(t *testing.T) {
 	t.Parallel()
 	h, address := newTestHistory(t, 0, 6), "file://"+t.TempDir()
