@@ -35,6 +35,9 @@ func (c *Client) GetBlock(ctx context.Context, id ChainID, height BlockHeight, b
 		if err == nil && proof.Block.Height != height {
 			err = newProofError("proof is for height %d of chain %d, expected %d", proof.Block.Height, id, height)
 		}
+		if err == nil {
+			c.observeHeight(c.network.PartitionOf(id), uint64(batchHeight))
+		}
 		return proof, err
 	}
 	return shareFetch(ctx, c, fmt.Sprintln("block", id, height, batchHeight), func(context.Context) (*BlockProof, error) {
@@ -338,7 +341,7 @@ func receiveStream[Response, T any](ctx context.Context, c *Client, partition Pa
 		switch {
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
-		case !mayNeedOtherNodes(err) && !errors.Is(err, ErrUnauthenticated):
+		case !mayNeedOtherNodes(err) && !isCredentialError(err):
 			return err
 		case getCursor() != cursor: // The failures may be older than that progress.
 			hasNewNodes = false

@@ -41,14 +41,14 @@ func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.
 		query.minToMs = response.Position.TimestampMs + 1
 	}
 	agreed, err := callWithDiscovery(ctx, c, query.findAgreedStatement)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case len(agreed.pageHashes) == 1:
-		return agreed.period, visit(agreed.lastPage)
-	default:
-		return agreed.period, query.streamAgreed(ctx, agreed.pageHashes, visit)
 	}
+	c.observeUnnamedBatch(id)
+	if len(agreed.pageHashes) == 1 {
+		return agreed.period, visit(agreed.lastPage)
+	}
+	return agreed.period, query.streamAgreed(ctx, agreed.pageHashes, visit)
 }
 
 // statementQuery is one call of StreamStatement.
@@ -75,6 +75,9 @@ func (q *statementQuery) streamUnverified(ctx context.Context, visit func([]*cai
 		func(response *cairnv1.StreamStatementResponse) ([]*cairnv1.StatementRow, error) {
 			if period = cmp.Or(period, response.Period); response.Period != nil && !proto.Equal(period, response.Period) {
 				return nil, newProofError("statement of chain %d resumed with another period or opening balance", q.chain)
+			}
+			if response.Period != nil { // The node has every batch of the period.
+				q.client.observeUnnamedBatch(q.chain)
 			}
 			q.toMs.CompareAndSwap(0, period.GetToMs())
 			rowCount += len(response.Rows)

@@ -30,10 +30,10 @@ func (c *Client) explainStreamFailures(ctx context.Context, failures map[*nodepo
 			final := proto.CloneOf(cause)
 			final.Retryable = false
 			unverifiable, unverifiableSources[endpoint.Identity()] = endpoint.WrapError(final), true
-		case cause.Is(ErrUnauthenticated):
+		case isCredentialError(cause):
 			unauthenticated, refusingSources[endpoint.Identity()] = endpoint.WrapError(cause), true
 		default:
-			if errors.Is(err, ErrUnauthenticated) { // Fewer than f+1 nodes may lack the latest credentials file.
+			if isCredentialError(err) { // Fewer than f+1 nodes may lack the latest credentials file.
 				err = endpoint.WrapError(cause)
 			}
 			failedNodes = append(failedNodes, endpoint)

@@ -116,7 +116,7 @@ func TestOneNodeCannotDenyAWatchedChain(t *testing.T) {
 func TestStreamFailureDoesNotDependOnTheOrderOfAMap(t *testing.T) {
 	c := newTestClient(t, newScriptedConfig(t, &batchNode{}))
 	endpoints := c.pool.ListEndpoints()
-	failures := map[*nodepool.Endpoint]error{endpoints[0]: ErrPruned, endpoints[1]: ErrPermissionDenied, endpoints[2]: ErrUnavailable}
+	failures := map[*nodepool.Endpoint]error{endpoints[0]: ErrPruned, endpoints[1]: ErrInvalidRequest, endpoints[2]: ErrUnavailable}
 	for range 32 {
 		require.ErrorIs(t, c.explainStreamFailures(t.Context(), failures, ErrPruned), ErrUnavailable)
 	}

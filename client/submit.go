@@ -229,7 +229,13 @@ func (s *submission) finish() {
 		return
 	}
 	s.client.tasks.Go(func() {
+		reported := s.answer
 		s.answer = s.verifyAnswer()
+		// The validators have dropped the outcome since one of them reported it. Verifying their answer consults history.
+		if reported.Status != cairnv1.Status_STATUS_UNSPECIFIED && s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED && s.answer.Error.Is(ErrOutcomeUnknown) {
+			s.answer = s.verifyAnswer()
+			s.answer.Repeated = reported.Repeated
+		}
 		s.reportResult()
 	})
 }

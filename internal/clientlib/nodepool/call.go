@@ -32,6 +32,7 @@ var ErrUnconfirmed = errors.New("unconfirmed answer")
 // for hedgeDelay. So a paused node costs hedgeDelay, and a slow answer is never
 // discarded. The delay doubles each time to bound the extra load. Every error wraps
 // a *cairnv1.Error. Each ErrUnconfirmed starts two candidates, so n answers take log n round trips.
+// So does a denied permission, which is final once a third of the candidates have denied it.
 func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) (T, error) {
@@ -66,7 +67,7 @@ func callHedged[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay t
 		archiveFailure error
 		zero           T
 	)
-	started, width := 0, 1
+	started, width, denialCount := 0, 1, 0
 	startCall := func() {
 		if index := started; index < len(candidates) {
 			started++
@@ -108,7 +109,12 @@ func callHedged[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay t
 			if !allowsFailover(cause) || ctx.Err() != nil {
 				return zero, failure
 			}
-			if errors.Is(result.err, ErrUnconfirmed) {
+			if isPermissionDenied(cause) { // That is the usual answer to a narrow scope, so it must not wait for every node.
+				if denialCount++; 3*denialCount >= len(candidates) {
+					return zero, failure
+				}
+			}
+			if errors.Is(result.err, ErrUnconfirmed) || isPermissionDenied(cause) {
 				startCall()
 				continue
 			}

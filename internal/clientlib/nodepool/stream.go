@@ -43,7 +43,7 @@ func (s Stream[T]) Receive(ctx context.Context, candidates []*Endpoint) error {
 			PreferArchives(candidates[index+1:])
 		case !allowsFailover(cause) || ctx.Err() != nil:
 			return endpoint.WrapError(cause)
-		case errors.Is(err, ErrUnconfirmed):
+		case errors.Is(err, ErrUnconfirmed) || isPermissionDenied(cause):
 			transient = endpoint.WrapError(cause)
 		default:
 			endpoint.MarkFailed()

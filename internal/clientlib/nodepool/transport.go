@@ -62,7 +62,11 @@ func (s *transportSet) keepOnly(nodes []Node) {
 }
 
 // allowsFailover reports whether another node may answer a call that failed with cause.
-// Each node has its own credentials file, so one that refuses a token does not speak for the others.
+// Each node has its own credentials file, so one that refuses a token or a permission does not speak for the others.
 func allowsFailover(cause *cairnv1.Error) bool {
-	return cause.Retryable || cause.Reason == cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED
+	return cause.Retryable || cause.Reason == cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED || isPermissionDenied(cause)
+}
+
+func isPermissionDenied(cause *cairnv1.Error) bool {
+	return cause.Reason == cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED
 }
