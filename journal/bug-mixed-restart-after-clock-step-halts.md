@@ -15,3 +15,6 @@ with or without the restarts, until a quorum has restarted.
 **Tests.** `TestRestartsOnTheEarlierReleaseAfterAClockStepHaltNoPayments` fails without the fix. `TestSmallClockStepOfMembersOfAnEarlierReleaseIsFollowed` covers the bounds.
 
 **Cost.** Four more pings a second to each member while a step is ignored (counted, not timed). During an upgrade, certified time can get ahead by that half lifetime.
+
+**Open.** After a larger step, those restarts still halt the network until a quorum has restarted, as a tester showed with 90 s. If the step is wrong, payments would have continued without them.
+`TestKnownBugLargeClockStepOfAnEarlierReleaseLeavesNoTimeWithAQuorum` shows the rule behind it.

@@ -81,3 +81,21 @@ func TestSmallClockStepOfMembersOfAnEarlierReleaseIsFollowed(t *testing.T) {
 		require.Equal(t, test.isFollowed, isStepForcedByEarlierRelease(committee, offsets, test.step, operationTTL), name)
 	}
 }
+
+// See journal/bug-mixed-restart-after-clock-step-halts.md.
+func TestKnownBugLargeClockStepOfAnEarlierReleaseLeavesNoTimeWithAQuorum(t *testing.T) {
+	const step = 90 * time.Second
+	committee := &protocoltest.NewCommittee(4, 1).Record
+	witnesses, offsets := clockWitnesses{}, map[peer.Process]time.Duration{}
+	for _, member := range committee.Members[1:] {
+		witnesses[member.Key] = []uint64{1}
+	}
+	for _, member := range committee.Members[2:] {
+		offsets[peer.Process{Key: member.Key, Incarnation: 2}] = step
+	}
+
+	isFollowed := witnesses.isStepConfirmed(committee, offsets, step) || hasQuorumStartedWithStep(committee, offsets, step, nil) ||
+		isStepForcedByEarlierRelease(committee, offsets, step, time.Minute)
+
+	require.False(t, isFollowed, "the bug is fixed: require that a quorum has one time")
+}

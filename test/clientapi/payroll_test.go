@@ -100,3 +100,19 @@ func TestDryRunAppliesTheConfiguredBacklogLimit(t *testing.T) {
 	n.requireFailure("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n2,1\n"), "nodes admit no more at 50")
 	n.requireReport("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n3,1\n"), 0, `{"payments": 1}`)
 }
+
+func TestDryRunAppliesTheLimitOnAllOfAPayersMessages(t *testing.T) {
+	n := startNetwork(t, useOnePartition)
+	const recipientCount = 8
+	var legs []client.Leg
+	for recipient := range client.ChainID(recipientCount) {
+		legs = append(legs, client.Leg{Recipient: 10 + recipient, Amount: 1})
+	}
+	n.requireStatus(client.StatusCredited, client.NewTransfer(5, legs...))
+	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
+	for range 7 {
+		n.requireStatus(client.StatusSent, client.NewTransfer(5, slices.Repeat(legs, protocol.MaxLegs/recipientCount)...))
+	}
+
+	n.requireFailure("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n10,1\n"), "undelivered messages in all")
+}

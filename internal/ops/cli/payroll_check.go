@@ -102,7 +102,7 @@ func checkRelayState(query *cairnv1.ChannelQuery, state *cairnv1.ChannelState, l
 	return nil
 }
 
-// checkBacklogs applies the limit on the undelivered messages of a channel.
+// checkBacklogs applies the limits on the undelivered messages of sender and of each of its channels.
 func (c *connection) checkBacklogs(ctx context.Context, sender *cairnv1.Chain, rows *payroll) error {
 	limit := uint64(1) // The first response has the limit.
 	for start := 0; start < len(rows.legs) && sender.OutboxMessages >= limit; start += cairnv1.MaxReadItems {
@@ -115,6 +115,9 @@ func (c *connection) checkBacklogs(ctx context.Context, sender *cairnv1.Chain, r
 			return err
 		}
 		limit = getBacklogLimit(response)
+		if outboxLimit := chain.ComputeOutboxLimit(limit); sender.OutboxMessages >= outboxLimit {
+			return fmt.Errorf("backpressure: chain %d has %d undelivered messages in all, and nodes admit no more at %d", sender.Id, sender.OutboxMessages, outboxLimit)
+		}
 		for index, channel := range response.States[:min(len(queries), len(response.States))] {
 			if channel.Error != nil {
 				return fmt.Errorf("read chain %d: %w", sender.Id, channel.Error)

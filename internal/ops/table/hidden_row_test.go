@@ -70,6 +70,7 @@ func TestCurrencyNamesInTitlesAreToldFromOtherNames(t *testing.T) {
 		"Sterling Logistics payroll in sterling", "Payroll in Sterling Acme Ltd",
 		"Dollar Payroll Acme GmbH", "Sterling Payroll Group A", "Sterling Salaries Engineering", "Sterling March Acme Ltd",
 		"Sterling Engineering Salaries", "Sterling Logistics payroll", "DOLLAR GENERAL PAYROLL", "Sterling Group A",
+		"Sterling Limited-Term Contracts", "Sterling Co-workers Payroll", "Sterling Engineering Co-op Students",
 	} {
 		require.ErrorContains(t, checkTitleCurrency(title, "EUR"), "the currency is", title)
 	}
