@@ -11,4 +11,4 @@
 - **Who chooses the route.** The payer: `via` is part of the signed leg. The client, `pay` and `payroll` set it only from the caller's field, flag or column.
 - **Why it stays.** To order two routes, the recipient would have to refuse a certified direct message until a third chain has acted. A stopped relay would then stall
   its payers' direct payments. Sending a relay's own legs directly would change this one case only, and also what receipts and audits expect.
-- **Change.** The manual now says which payments keep their order. `TestPaymentsKeepTheirOrderOnEachRouteWhileARelayIsStopped` shows the order on each route, and the overtaking.
+- **Change.** The manual now says which payments keep their order. `TestKnownBugDirectPaymentsOvertakeThoseThroughAStoppedRelay` shows the order on each route, and the overtaking.

@@ -12,3 +12,5 @@ Existing scripts need no change.
 **Test.** `TestEndTellsARepeatedJobFromALateOneOnAValidatorWithTwoNodes`.
 
 **Cost.** None. If `begin` and `end` have different parents, as over separate SSH calls, or one parent runs both jobs, a second `end` is still needed.
+
+`TestKnownBugRepeatedJobOfTheSameParentNeedsASecondEnd` shows what remains.

@@ -24,3 +24,5 @@ A node that learned only after its fence that its record was replaced had overwr
 It now writes the replaced record back before it stops the partition (`TestMemberStopsIfItLearnsLateThatItsRecordWasReplaced`), which delays the stop by one write.
 Keeping the old record until the comparison ends was rejected by reasoning: one dead peer would keep it old for good. So a node that
 restarts after its fence, and before any peer has returned the recorded height, never learns of the conflict.
+
+`TestKnownBugRestartBeforeAnyAnswerForgetsAReplacedRecord` shows what remains.

@@ -19,3 +19,5 @@ the search for a pivot, unless the partition stalls.
 **Tests.** `TestWaitForArchivesOutlastsASlowStart`, `TestFullDiskFetchesNoBatchDuringTheSearchForAPivot`.
 
 **Cost** (estimated). If the quorum needs such a node that had been cut off, payments pause for 5 s more. A node that the quorum needs while its archives are down can still fill its disk.
+
+`TestKnownBugFullDiskIsFilledAgainIfTheQuorumNeedsTheReplica` shows what remains.

@@ -11,3 +11,5 @@
 - **Remains.** The exemption ends at a tenth of `memory_limit`, at an estimated 512 bytes of live heap per event. Beyond it the payroll advances by 16 legs per retry, as the test's second case shows.
   New transfers through the relay still get `BACKPRESSURE` once a subscriber is 10,000 events behind. Every forwarded credit must store its events, so some limit has to apply.
 - **Rejected, by reasoning.** Dropping a subscriber that is far behind loses events that it was promised. Storing an event once for all subscribers changes the outbox, its proofs and snapshots.
+
+`TestKnownBugStoppedSubscribersSlowASentPayrollBeyondTheMemoryLimit` shows what remains.

@@ -16,3 +16,5 @@ a discovered node with a certificate from a public authority can claim any key. 
 
 **Left.** A token of an earlier release cannot be protected, since the nodes hold only a hash that every validator knows. It stays valid, so that wipe jobs keep running, and must be issued again.
 A client that sends the private form itself, such as curl, gives it to that node.
+
+`TestKnownBugReceivedTokenOfAnEarlierReleaseOrAPlainClientAuthorizesAnyReservation` shows what remains.

@@ -169,3 +169,15 @@ func TestArchiveOnAFullDiskEvictsBeforeItFetches(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownBugFullDiskIsFilledAgainIfTheQuorumNeedsTheReplica(t *testing.T) {
+	c := launchWithFullDisk(t, protocol.PublicKey{1})
+	n := c.nodes[0]
+	c.nodes[1].loop.Stop()
+	n.restartProcess()
+	firstHeight, nextHeight := n.log.FirstHeight(), n.log.NextHeight()
+
+	hasFetched := c.RunUntil(virtualTimeout, func() bool { return n.log.NextHeight() > nextHeight })
+
+	require.True(t, hasFetched && n.log.FirstHeight() == firstHeight, "the bug is fixed: require that the node frees space before it fetches")
+}

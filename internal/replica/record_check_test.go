@@ -275,3 +275,17 @@ func TestUnlistedValidatorDoesNotWaitForItsSiblings(t *testing.T) {
 	require.Equal(t, consensus.FenceWaiting, n.Status().Consensus.Fence)
 	require.Equal(t, consensus.FenceQuerying, c.nodes[1].Status().Consensus.Fence, "a listed validator waits")
 }
+
+func TestKnownBugRestartBeforeAnyAnswerForgetsAReplacedRecord(t *testing.T) {
+	c, n := replaceRecordedBatch(t)
+	sender := &rangeFilter{n, true}
+	c.configure = func(config *Config) { config.Sender = sender }
+	n.restartProcess()
+	c.waitUntilReady()
+	c.RunFor(5 * time.Second)
+
+	sender.isDropping = false
+	n.restartProcess()
+
+	require.False(t, c.RunUntil(virtualTimeout, func() bool { return n.Status().Err != nil }), "the bug is fixed: require the report of the replaced batch")
+}

@@ -68,37 +68,39 @@ func TestEndEndsTheDrainOfANodeThatMissedItsRelease(t *testing.T) {
 	})
 }
 
-func TestEndTellsARepeatedJobFromALateOneOnAValidatorWithTwoNodes(t *testing.T) {
-	for _, test := range []struct {
-		name, firstJob, endingJob string
-		expected                  EndResult
-	}{
-		{"repeated job", "-first", "-second", ReleasedReservation},
-		{"late job", "-first", "-first", EndedExpiredOutage},
-		{"one parent of both jobs", "-second", "-second", EndedExpiredOutage},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			n := newMockNetwork(t, 7, 1)
-			n.members = append(n.members, &mockMember{node: n.members[0].node})
-			n.members[7].node.Address = "second"
-			n.restartMember(7, true)
-			newOperator := func(jobID string) *Operator {
-				operator := n.newOperator()
-				operator.jobID = jobID
-				return operator
-			}
-			_, err := newOperator(test.firstJob).Begin(t.Context(), "member-0", time.Hour, 0)
-			require.NoError(t, err)
-			n.members[7].isDeaf = true
-			time.Sleep(2 * time.Hour)
-			_, err = newOperator("-second").Begin(t.Context(), "member-0", time.Hour, 0)
-			require.NoError(t, err)
-			n.members[7].isDeaf = false
-			n.restartMember(7, false)
+// requireEndOfARepeatedJob lets firstJob die with one of a validator's two nodes stopped. Job "-second" repeats its begin, and endingJob ends it.
+func requireEndOfARepeatedJob(t *testing.T, firstJob, endingJob string, expected EndResult) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newMockNetwork(t, 7, 1)
+		n.members = append(n.members, &mockMember{node: n.members[0].node})
+		n.members[7].node.Address = "second"
+		n.restartMember(7, true)
+		newOperator := func(jobID string) *Operator {
+			operator := n.newOperator()
+			operator.jobID = jobID
+			return operator
+		}
+		_, err := newOperator(firstJob).Begin(t.Context(), "member-0", time.Hour, 0)
+		require.NoError(t, err)
+		n.members[7].isDeaf = true
+		time.Sleep(2 * time.Hour)
+		_, err = newOperator("-second").Begin(t.Context(), "member-0", time.Hour, 0)
+		require.NoError(t, err)
+		n.members[7].isDeaf = false
+		n.restartMember(7, false)
 
-			result, err := newOperator(test.endingJob).End(t.Context(), "member-0", true)
-			require.NoError(t, err)
-			require.Equal(t, test.expected, result, test.name)
-		})
-	}
+		result, err := newOperator(endingJob).End(t.Context(), "member-0", true)
+		require.NoError(t, err)
+		require.Equal(t, expected, result, "first job %s, ending job %s", firstJob, endingJob)
+	})
+}
+
+func TestEndTellsARepeatedJobFromALateOneOnAValidatorWithTwoNodes(t *testing.T) {
+	requireEndOfARepeatedJob(t, "-first", "-second", ReleasedReservation)
+	requireEndOfARepeatedJob(t, "-first", "-first", EndedExpiredOutage)
+}
+
+// Once the bug is fixed, the result is ReleasedReservation.
+func TestKnownBugRepeatedJobOfTheSameParentNeedsASecondEnd(t *testing.T) {
+	requireEndOfARepeatedJob(t, "-second", "-second", EndedExpiredOutage)
 }

@@ -100,27 +100,32 @@ func TestCreditsForACongestedRelayAreNotTheQueueOfItsPartition(t *testing.T) {
 	}
 }
 
-func TestStoppedSubscribersDoNotSlowASentPayrollWithinTheMemoryLimit(t *testing.T) {
+// isPayrollCreditedPastStoppedSubscribers sends 2,000 legs through a relay whose subscribers are all stopped.
+func isPayrollCreditedPastStoppedSubscribers(t *testing.T, maxStalledEvents uint64) bool {
 	const legCount, outboxLimit = 2000, 1 << 16
-	for name, maxStalledEvents := range map[string]uint64{"within the limit": legCount * protocol.MaxSubscribers, "beyond it": 20_000} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newClusterWithDistinctLeaders(t)
-			c.destination.options.MaxStalledEvents = maxStalledEvents
-			c.destination.restartServices()
-			payer, recipient, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0], c.destination.addChains(1)[0]
-			c.createRelayWithStoppedSubscribers(relay)
+	t.Parallel()
+	c := newClusterWithDistinctLeaders(t)
+	c.destination.options.MaxStalledEvents = maxStalledEvents
+	c.destination.restartServices()
+	payer, recipient, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0], c.destination.addChains(1)[0]
+	c.createRelayWithStoppedSubscribers(relay)
 
-			c.source.submitRelayedTransfer(payer, relay, recipient, legCount)
-			c.RunFor(3 * time.Second)
-			require.Less(t, c.destination.chains[relay].OutboxCount(), uint64(outboxLimit), "the channels have not stalled yet")
-			c.RunFor(12 * time.Second)
+	c.source.submitRelayedTransfer(payer, relay, recipient, legCount)
+	c.RunFor(3 * time.Second)
+	require.Less(t, c.destination.chains[relay].OutboxCount(), uint64(outboxLimit), "the channels have not stalled yet")
+	c.RunFor(12 * time.Second)
 
-			require.Less(t, c.destination.chains[relay].OutboxCount(), outboxLimit+maxStalledEvents)
-			require.Equal(t, maxStalledEvents > outboxLimit, c.destination.chains[recipient].State().Balance == initialBalance+legCount)
-			require.Zero(t, c.source.countSuspecting()+c.destination.countSuspecting())
-		})
-	}
+	require.Less(t, c.destination.chains[relay].OutboxCount(), outboxLimit+maxStalledEvents)
+	require.Zero(t, c.source.countSuspecting()+c.destination.countSuspecting())
+	return c.destination.chains[recipient].State().Balance == initialBalance+legCount
+}
+
+func TestStoppedSubscribersDoNotSlowASentPayrollWithinTheMemoryLimit(t *testing.T) {
+	require.True(t, isPayrollCreditedPastStoppedSubscribers(t, 2000*protocol.MaxSubscribers))
+}
+
+func TestKnownBugStoppedSubscribersSlowASentPayrollBeyondTheMemoryLimit(t *testing.T) {
+	require.False(t, isPayrollCreditedPastStoppedSubscribers(t, 20_000), "the bug is fixed: require the credit")
 }
 
 func (c *cluster) createRelay() protocol.ChainID {
@@ -173,7 +178,8 @@ func TestRelayOpensOnlyOneTransfersChannelsForAPayerWithoutAnAck(t *testing.T) {
 }
 
 // The order of a sender holds for each channel. A relayed payment is one message to the relay and another from it.
-func TestPaymentsKeepTheirOrderOnEachRouteWhileARelayIsStopped(t *testing.T) {
+// Each route keeps its order. See journal/bug-relayed-payment-overtaken.md.
+func TestKnownBugDirectPaymentsOvertakeThoseThroughAStoppedRelay(t *testing.T) {
 	c := newClusterWithDistinctLeaders(t)
 	payer, recipient, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0], c.createRelay()
 	c.destination.stoppedChains[relay] = true
