@@ -11,5 +11,4 @@
 - **Failed attempts** (measured). Watching every overdue message, without the count, made the voters suspect the correct leaders of a slow and of a halted destination.
   With the count, they still suspected the halted one, until a gap of 1.5 s between batches ended the wait.
 - **Remains.** A leader that fills its batches with other messages can still trickle one partition's: `TestKnownBugLeaderThatPadsItsBatchesCanTrickleOnePartitionsMessages`.
-  An overloaded correct leader gives a source as little as one message per turn, so voters see no difference. A leader that backdates its batches by more than 1.5 s makes the voters take themselves for lagging,
-  which suspends every watch on delivery (by reading). In `TestBacklogOfAThrottlingLeaderEndsWithItsTerm` its backlog lasts 14 s (measured). Both end with the term.
+  An overloaded correct leader gives a source as little as one message per turn, so voters see no difference. That ends with the term. See also [backdating](bug-backdating-suspends-delivery-watches.md).

@@ -20,7 +20,7 @@ type drainWatch struct {
 func (s *Service) reportQueued(destination protocol.PartitionID) {
 	watch, queue := &s.watches[destination], &s.backlog.queues[destination]
 	now, interval, queued := s.tip.Header.Timestamp, s.config.Options.RetryInterval, &watch.drain.outgoing
-	if !s.hasRecentBatch() {
+	if !s.isWatchClockRecent() {
 		return
 	}
 	if !s.canWatch(*queued) || watch.blockedRecipients[queued.Recipient] {
@@ -39,7 +39,7 @@ func (s *Service) handleQueuedReport(report *overdueNotice) {
 	drain, id := &s.watches[report.partition].drain, channelID{report.identity.Sender, report.identity.Recipient}
 	position := s.readChannelPosition(id)
 	isWaiting := position.isAvailable && position.consumed < report.identity.Sequence
-	if !isWaiting || !s.hasRecentBatch() || s.config.IsChainBlocked(id.recipient) || s.isChannelPaced(id) {
+	if !isWaiting || !s.isWatchClockRecent() || s.config.IsChainBlocked(id.recipient) || s.isChannelPaced(id) {
 		drain.incoming = expectation{}
 		return
 	}
@@ -47,9 +47,9 @@ func (s *Service) handleQueuedReport(report *overdueNotice) {
 		drain.itemCount = 0
 	}
 	if drain.itemCount >= min(s.config.GetBatchLimit(), minDrainedItems) {
-		drain.incoming.startTime, drain.itemCount = s.tip.Header.Timestamp, 0
+		drain.incoming.startTime, drain.itemCount = s.watchClock.batchTime, 0
 	}
-	if s.tip.Header.Timestamp.Sub(drain.incoming.startTime) >= s.config.Options.RetryInterval {
+	if s.watchClock.proposalTime.Sub(drain.incoming.startTime) >= s.config.Options.RetryInterval {
 		s.enforceExpectation(report.partition, &drain.incoming)
 	}
 }

@@ -64,6 +64,8 @@ type partition struct {
 	leader      int
 	maxItems    int
 	interval    time.Duration
+	// backdating is subtracted from the leader's clock.
+	backdating time.Duration
 	// options applies to the services that start later.
 	options delivery.Options
 
@@ -236,7 +238,7 @@ func (p *partition) submitTransfer(payer protocol.ChainID, recipients ...protoco
 
 func (p *partition) runBatchTick() {
 	p.cluster.Schedule(p.interval, p.runBatchTick)
-	leader, isIdleBatchDue := p.services[p.leader], p.cluster.Now().Sub(p.tip.Header.Timestamp.Time()) >= time.Second
+	leader, isIdleBatchDue := p.services[p.leader], p.cluster.Now().Sub(p.tip.Header.Timestamp.Time()) >= time.Second+p.backdating
 	if leader != nil && (leader.HasWork() || len(p.requests) > 0 || p.isCheckpointDue || isIdleBatchDue) {
 		p.certifyBatch(nil)
 	}
@@ -249,7 +251,7 @@ func (p *partition) certifyBatch(change *protocol.EpochChange) {
 	if p.alterSelection != nil {
 		p.alterSelection(selection)
 	}
-	header.Height, header.Timestamp = header.Height+1, max(protocol.NewTimestamp(c.Now()), selection.MinimumTimestamp)
+	header.Height, header.Timestamp = header.Height+1, max(protocol.NewTimestamp(c.Now().Add(-p.backdating)), header.Timestamp, selection.MinimumTimestamp)
 	body := p.executeSelection(selection, &chain.Context{
 		Network: c.committee.Network, Epoch: &c.committee.Record, BatchHeight: header.Height, Timestamp: header.Timestamp,
 	})

@@ -24,6 +24,7 @@ type Service struct {
 	// As a destination. watches is indexed by the other partition.
 	inbox              inbox
 	watches            []watch
+	watchClock         watchClock
 	fetches            []*certificateFetch
 	latestSelection    *Selection
 	isRegistrySilent   bool
@@ -47,6 +48,7 @@ func Start(config Config, tip *protocol.Certificate, senders []protocol.ChainID)
 			queues: make([]messageQueue, network.PartitionCount), unreadSenders: senders,
 		},
 	}
+	s.watchClock = watchClock{proposalTime: tip.Header.Timestamp, batchTime: tip.Header.Timestamp}
 	for index := range s.streams {
 		s.streams[index] = stream{service: s, destination: protocol.PartitionID(index), queue: &s.backlog.queues[index]}
 		s.sendMessage(config.Self, protocol.PartitionID(index), kindStreamStatus, &streamStatus{streamHeader: s.streams[index].newHeader()})
@@ -61,6 +63,7 @@ func (s *Service) Close() { s.isClosed = true }
 // HandleBatch must be called for each batch once the ledger has applied it.
 func (s *Service) HandleBatch(batch *protocol.CertifiedBatch) {
 	s.tip = batch.Certificate
+	s.advanceWatchClock()
 	s.updateBacklog(batch)
 	s.batches.addBatch(batch, s.tip.Header.Timestamp.Add(-retainedIntervals*s.config.Options.RetryInterval))
 	for index := range s.streams {
@@ -117,8 +120,10 @@ func (s *Service) runTick() {
 }
 
 // hasRecentBatch reports whether the node is about current. An idle partition has a batch every second.
-func (s *Service) hasRecentBatch() bool {
-	return s.config.Loop.Now().Sub(s.tip.Header.Timestamp.Time()) < max(s.config.Options.RetryInterval, time.Second)*3/2
+func (s *Service) hasRecentBatch() bool { return s.isRecent(s.tip.Header.Timestamp) }
+
+func (s *Service) isRecent(batchTime protocol.Timestamp) bool {
+	return s.config.Loop.Now().Sub(batchTime.Time()) < max(s.config.Options.RetryInterval, time.Second)*3/2
 }
 
 // isVoting reports whether the latest header lists validator as active, or lists nobody yet.

@@ -28,7 +28,7 @@ type watch struct {
 type expectation struct {
 	// identity has sequence 0 if there is no message.
 	identity protocol.Ack
-	// startTime, unless 0, is the certified time from which the leader owes a batch for the message.
+	// startTime, unless 0, is the time on the watchClock from which the leader owes a batch for the message.
 	startTime protocol.Timestamp
 	// reportTick is when the message was last reported.
 	reportTick int
@@ -53,7 +53,7 @@ func (s *Service) restartWatches() {
 // reached yet are only queued, however old they are.
 func (s *Service) reportOverdue(destination protocol.PartitionID) {
 	outgoing, queue := &s.watches[destination].outgoing, &s.backlog.queues[destination]
-	if len(queue.batches) == 0 || !s.hasRecentBatch() {
+	if len(queue.batches) == 0 || !s.isWatchClockRecent() {
 		*outgoing = expectation{}
 		return
 	}
@@ -142,9 +142,9 @@ func (s *Service) handleOverdueReport(report *overdueNotice) {
 
 // renewExpectation records a report of identity, and returns whether the wait starts anew.
 func (s *Service) renewExpectation(incoming *expectation, identity protocol.Ack) (isNew bool) {
-	isNew = incoming.identity != identity || incoming.startTime == 0 || s.tickCount-incoming.reportTick > leaseTicks || !s.hasRecentBatch()
+	isNew = incoming.identity != identity || incoming.startTime == 0 || s.tickCount-incoming.reportTick > leaseTicks || !s.isWatchClockRecent()
 	if isNew {
-		*incoming = expectation{identity: identity, startTime: s.tip.Header.Timestamp}
+		*incoming = expectation{identity: identity, startTime: s.getWatchStart()}
 	}
 	incoming.reportTick = s.tickCount
 	return isNew
@@ -172,14 +172,14 @@ func (s *Service) handleOverdueAnswer(answer *overdueNotice, isAckEmitted bool) 
 	case !isAckEmitted:
 		s.replaceBlockedMessage(answer.partition)
 	case outgoing.startTime == 0:
-		outgoing.startTime = s.tip.Header.Timestamp
+		outgoing.startTime = s.getWatchStart()
 	}
 }
 
-// enforceExpectation measures the wait in certified time, so only batches that left the item out count as evidence.
+// enforceExpectation measures the wait in the time of batches, so only batches that left the item out count as evidence.
 func (s *Service) enforceExpectation(source protocol.PartitionID, expected *expectation) {
 	s.sendMessage(s.leader, s.config.Partition, kindComplaint, &overdueNotice{source, expected.identity})
-	if !s.isSuspecting && s.tip.Header.Timestamp.Sub(expected.startTime) >= suspicionIntervals*s.config.Options.RetryInterval {
+	if !s.isSuspecting && expected.startTime != 0 && s.watchClock.proposalTime.Sub(expected.startTime) >= suspicionIntervals*s.config.Options.RetryInterval {
 		s.isSuspecting = true
 		s.counters.Suspicions++
 	}
