@@ -146,12 +146,16 @@ func (c *Client) confirmSubmissions(ctx context.Context, partition PartitionID, 
 	for _, each := range confirmations {
 		byteCount += len(each.submission.EncodedOperation)
 	}
+	isLarge := byteCount > maxHedgedUploadBytes
+	if isLarge {
+		byteCount *= c.LatestEpoch().FaultLimit() + 1
+	}
 	return c.runInSlot(ctx, c.confirmationSlots, byteCount, func(ctx context.Context) error {
 		_, err := callWithDiscovery(ctx, c, func(ctx context.Context) (struct{}, error) {
 			for _, each := range confirmations {
 				clear(each.counts) // A member must not count once for each attempt.
 			}
-			return struct{}{}, c.collectConfirmations(ctx, partition, confirmations)
+			return struct{}{}, c.collectConfirmations(ctx, partition, confirmations, isLarge)
 		})
 		return err
 	})
@@ -159,7 +163,7 @@ func (c *Client) confirmSubmissions(ctx context.Context, partition PartitionID, 
 
 // collectConfirmations repeats the submissions of confirmations on f+1 committee
 // members, and on more while they disagree. It returns nil once each has its answer.
-func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID, confirmations []*confirmation) error {
+func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID, confirmations []*confirmation, isLarge bool) error {
 	committee, err := c.SyncEpochs(ctx, 0)
 	if err != nil {
 		return err
@@ -171,6 +175,9 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 	}
 	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
 		return c.repeatSubmissions(ctx, endpoint, confirmations)
+	}
+	if isLarge {
+		invoke = nodepool.LimitUploads(committee.FaultLimit()+1, invoke)
 	}
 	for answer := range nodepool.CallKeys(ctx, members, committee.FaultLimit()+1, nodepool.ReadHedgeDelay, invoke) {
 		if answer.Err != nil {

@@ -118,6 +118,8 @@ const (
 	// A session assumes an upload rate of maxUploadRate bytes per second, and a quarter of it after each silent session.
 	maxUploadRate   = 4 << 20
 	minTransferRate = 32 << 10
+	// maxHedgedUploadBytes is the size of a confirmation above which its hedges wait for a first answer.
+	maxHedgedUploadBytes = 2 * targetGroupBytes
 	// creditQueryBytes is the approximate size of a credit query.
 	creditQueryBytes = 48
 	// proofBytesPerOperationByte is about the size of a transfer's blocks, relative to its own.

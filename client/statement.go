@@ -232,7 +232,8 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 		count, _ := c.countSources(refusals, func(other *statementDigest) bool { return errors.Is(other.refusal, target) })
 		return count
 	}
-	for answer := range nodepool.CallKeys(ctx, slices.Clone(candidates), minStatementSources, statementHedgeDelay, q.fetchDigest) {
+	fetchDigest := nodepool.LimitDownloads(minStatementSources, q.fetchDigest)
+	for answer := range nodepool.CallKeys(ctx, slices.Clone(candidates), minStatementSources, statementHedgeDelay, fetchDigest) {
 		if failure = answer.Err; failure != nil {
 			break
 		}

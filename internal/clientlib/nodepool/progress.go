@@ -13,8 +13,14 @@ const progressBytes = 16 << 10
 type progressKey struct{}
 
 // WithProgress returns a context whose calls invoke report for each progressBytes of a response, in the
-// goroutine that reads it. A timeout that report extends lets a large message pass a slow link.
+// goroutine that reads it. A timeout that report extends lets a large message pass a slow link. Any report of ctx is invoked too.
 func WithProgress(ctx context.Context, report func()) context.Context {
+	if reportOuter, ok := ctx.Value(progressKey{}).(func()); ok {
+		return context.WithValue(ctx, progressKey{}, func() {
+			reportOuter()
+			report()
+		})
+	}
 	return context.WithValue(ctx, progressKey{}, report)
 }
 

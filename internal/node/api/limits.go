@@ -59,11 +59,12 @@ const (
 // Timeouts and intervals.
 const (
 	headerTimeout = 10 * time.Second
-	// messageTimeout bounds the arrival of one request message.
+	// messageTimeout is how far the arrival of a request message may fall behind minUploadRate, in bytes per second.
 	messageTimeout = 30 * time.Second
-	// writeTimeout is how long a client may take to read writeChunkBytes of a response.
+	minUploadRate  = 4 << 10
+	// writeTimeout is how long a client may take to read writeChunkBytes of a response. Several responses may share a slow link.
 	writeTimeout    = 10 * time.Second
-	writeChunkBytes = 256 << 10
+	writeChunkBytes = 32 << 10
 	// budgetTimeout is how long a message waits for memory. streamBudgetTimeout applies
 	// on a SubmitStream, whose client would have to repeat everything unanswered.
 	budgetTimeout       = time.Second

@@ -17,7 +17,7 @@ import (
 const envelopeBytes = 5
 
 // requestBody reserves the memory for each message before it yields the message's bytes,
-// and fails if a message takes longer than messageTimeout to arrive.
+// and fails if a message falls behind minUploadRate by messageTimeout.
 type requestBody struct {
 	io.ReadCloser
 	call         *call
@@ -26,7 +26,9 @@ type requestBody struct {
 	contentLength int64
 	// waitTimeout is how long a message waits for room in the budget.
 	waitTimeout time.Duration
-	watchdog    *time.Timer
+	// watchdog fires at deadline while a message is arriving.
+	watchdog *time.Timer
+	deadline time.Time
 
 	envelope [envelopeBytes]byte
 	// unreadEnvelope and unreadBytes are what Read may yield before it reserves more.
@@ -47,9 +49,14 @@ func newRequestBody(c *call, request *http.Request, isSubmitStream bool) *reques
 	}
 	if !isSubmitStream {
 		b.waitTimeout = budgetTimeout
-		b.watchdog.Reset(messageTimeout)
+		b.resetTimeout(messageTimeout)
 	}
 	return b
+}
+
+func (b *requestBody) resetTimeout(timeout time.Duration) {
+	b.deadline = time.Now().Add(timeout)
+	b.watchdog.Reset(timeout)
 }
 
 func (b *requestBody) Read(buffer []byte) (int, error) {
@@ -65,6 +72,9 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	}
 	count, err := b.ReadCloser.Read(buffer[:min(int64(len(buffer)), b.unreadBytes)])
 	b.unreadBytes -= int64(count)
+	if count > 0 && b.unreadBytes > 0 {
+		b.resetTimeout(min(time.Until(b.deadline)+time.Duration(count)*time.Second/minUploadRate, messageTimeout))
+	}
 	return count, err
 }
 
@@ -96,7 +106,7 @@ func (b *requestBody) reserveNextPart() error {
 	b.unreadBytes = size
 	if b.hasEnvelopes {
 		b.unreadEnvelope = b.envelope[:]
-		b.watchdog.Reset(messageTimeout)
+		b.resetTimeout(messageTimeout)
 	}
 	return nil
 }

@@ -38,9 +38,10 @@ const (
 	exportHistoryFile = "history.txt"
 	// exportReplacedFile is the summary of an export without exportHistoryFile, while that export is repeated.
 	exportReplacedFile = "summary.replaced"
-	// exportConcurrency is the number of statements in progress.
-	exportConcurrency     = 16
-	periodEndPollInterval = 100 * time.Millisecond
+	// exportConcurrency is the number of statements in progress, which each failure divides by exportConcurrencyDivisor.
+	exportConcurrency        = 16
+	exportConcurrencyDivisor = 4
+	periodEndPollInterval    = 100 * time.Millisecond
 )
 
 var summaryLinePattern = regexp.MustCompile(`^\d+,\d+(,\d+(\.\d+)?){2}\n$`)
@@ -235,29 +236,47 @@ func exportStatements(ctx context.Context, network *connection, from, to time.Ti
 	var mutex sync.Mutex
 	appendLine := newLineAppender(progress)
 	showProgress, scale := newProgressPrinter(network.command, "statements"), network.Genesis().Scale
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(exportConcurrency)
-	for index := 0; index < len(ids) && groupContext.Err() == nil; index++ {
-		id := ids[index]
-		group.Go(func() error {
-			written, err := writeAtomically(filepath.Join(directory, fmt.Sprintf("%d.csv", id)), config.PublicFileMode, func(output io.Writer) (*statementReport, error) {
-				return writeStatement(groupContext, network, id, from, to, output)
-			})
-			if err != nil {
-				return fmt.Errorf("chain %d: %w; repeat the command to resume", id, err)
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			lines[id] = fmt.Sprintf("%d,%d,%s,%s\n", id, written.RowCount, formatDecimal(uint64(written.OpeningBalance), scale), formatDecimal(uint64(written.ClosingBalance), scale))
-			showProgress(uint64(len(lines)-report.ResumedCount), uint64(len(ids)))
-			return appendLine(lines[id])
+	err = exportChains(ctx, ids, func(ctx context.Context, id client.ChainID) error {
+		written, err := writeAtomically(filepath.Join(directory, fmt.Sprintf("%d.csv", id)), config.PublicFileMode, func(output io.Writer) (*statementReport, error) {
+			return writeStatement(ctx, network, id, from, to, output)
 		})
-	}
-	if err := errors.Join(group.Wait(), ctx.Err(), progress.Close()); err != nil {
+		if err != nil {
+			return fmt.Errorf("chain %d: %w; repeat the command to resume", id, err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		lines[id] = fmt.Sprintf("%d,%d,%s,%s\n", id, written.RowCount, formatDecimal(uint64(written.OpeningBalance), scale), formatDecimal(uint64(written.ClosingBalance), scale))
+		showProgress(uint64(len(lines)-report.ResumedCount), uint64(len(ids)))
+		return appendLine(lines[id])
+	})
+	if err := errors.Join(err, ctx.Err(), progress.Close()); err != nil {
 		return nil, err
 	}
 	if err := config.WriteFile(report.Summary, formatSummary(lines), config.PublicFileMode); err != nil {
 		return nil, err
 	}
 	return report, errors.Join(os.Remove(progressPath), os.RemoveAll(filepath.Join(directory, exportReplacedFile)))
+}
+
+// exportChains calls exportChain until it has succeeded for each of ids. Concurrent streams can time out on a slow link,
+// so after a node's retryable failure it continues with fewer, down to one.
+func exportChains(ctx context.Context, ids []client.ChainID, exportChain func(context.Context, client.ChainID) error) error {
+	isExported := make([]bool, len(ids))
+	for concurrency := exportConcurrency; ; concurrency /= exportConcurrencyDivisor {
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(concurrency)
+		for index := 0; index < len(ids) && groupContext.Err() == nil; index++ {
+			if !isExported[index] {
+				group.Go(func() error {
+					err := exportChain(groupContext, ids[index])
+					isExported[index] = err == nil
+					return err
+				})
+			}
+		}
+		err := group.Wait()
+		if failure, _ := errors.AsType[*cairnv1.Error](err); !failure.GetRetryable() || concurrency < exportConcurrencyDivisor || ctx.Err() != nil {
+			return err
+		}
+	}
 }

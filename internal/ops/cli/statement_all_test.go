@@ -2,16 +2,20 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -105,4 +109,29 @@ func TestExportFromBeforeTheTrustRootIsWrittenAgain(t *testing.T) {
 	report, err := exportStatements(t.Context(), network, time.Time{}, time.UnixMilli(4), directory)
 	require.NoError(t, err)
 	require.Zero(t, report.ResumedCount)
+}
+
+func TestExportContinuesWithFewerStatementsAfterATimeout(t *testing.T) {
+	ids := []client.ChainID{1, 2, 3, 4, 5, 6, 7, 8}
+	for _, failure := range []error{client.ErrPruned, cairnv1.ConvertError(context.Canceled)} {
+		synctest.Test(t, func(t *testing.T) {
+			var activeCount, exportedCount atomic.Int64
+			err := exportChains(t.Context(), ids, func(_ context.Context, id client.ChainID) error {
+				isShared := activeCount.Add(1) > 1
+				defer activeCount.Add(-1)
+				time.Sleep(time.Duration(id) * time.Second)
+				if isShared {
+					return failure
+				}
+				exportedCount.Add(1)
+				return nil
+			})
+			if errors.Is(failure, client.ErrPruned) {
+				require.ErrorIs(t, err, failure)
+			} else {
+				require.NoError(t, err)
+				require.EqualValues(t, len(ids), exportedCount.Load())
+			}
+		})
+	}
 }
