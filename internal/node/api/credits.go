@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -116,7 +117,15 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 	if waiters = forwarded; len(waiters) == 0 {
 		return
 	}
-	results, failure := forwardItems(ctx, s, to, len(waiters), localFailure,
+	forwardContext, cancel := context.WithCancel(ctx)
+	var tracing sync.WaitGroup
+	if waiters[0].isSent && waiters[0].query.Retry {
+		tracing.Go(func() {
+			s.traceOverdueCredits(forwardContext, slices.Clone(waiters))
+			cancel()
+		})
+	}
+	results, failure := forwardItems(forwardContext, s, to, len(waiters), localFailure,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.CreditResult, error) {
 			response, err := endpoint.Service.WaitCredits(ctx, request)
 			for _, result := range response.GetResults() {
@@ -127,6 +136,8 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 			}
 			return response.GetResults(), err
 		})
+	cancel()
+	tracing.Wait()
 	var pruned, unavailable []*creditWaiter
 	var refusals []*cairnv1.CreditResult
 	for index, waiter := range waiters {
@@ -135,6 +146,7 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 			result = results[index]
 		}
 		switch reason := result.Error.GetReason(); {
+		case waiter.isResolved():
 		case waiter.isSent && reason == cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN:
 			pruned = append(pruned, waiter)
 		case waiter.isSent && reason == cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE && ctx.Err() == nil:
@@ -144,15 +156,29 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 		}
 	}
 	// An archive that is down may have the blocks. So unless one trace finds the credit, the caller must retry.
-	creditTracer{s.network.OperationTTL, s.lookUpChannels}.traceCredits(unavailable, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
-		if result.Error == nil {
-			resolveTracedCredit(waiter, result)
-		}
-	})
+	s.resolveSettledCredits(unavailable)
 	for index, waiter := range unavailable {
 		waiter.resolve(refusals[index])
 	}
 	s.traceSentCredits(ctx, pruned)
+}
+
+// traceOverdueCredits answers waiters from state while their forwarded call searches history, which may wait
+// for a paused node. It returns when ctx ends or all are resolved. It modifies waiters, which must have isSent.
+func (s *Server) traceOverdueCredits(ctx context.Context, waiters []*creditWaiter) {
+	for len(waiters) > 0 && async.Sleep(ctx, historySearchTimeout) == nil {
+		s.resolveSettledCredits(waiters)
+		waiters = slices.DeleteFunc(waiters, (*creditWaiter).isResolved)
+	}
+}
+
+// resolveSettledCredits answers those of waiters whose credit or refund one trace finds.
+func (s *Server) resolveSettledCredits(waiters []*creditWaiter) {
+	creditTracer{s.network.OperationTTL, s.lookUpChannels}.traceCredits(waiters, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+		if result.Error == nil {
+			resolveTracedCredit(waiter, result)
+		}
+	})
 }
 
 func resolveTracedCredit(waiter *creditWaiter, result *cairnv1.CreditResult) {

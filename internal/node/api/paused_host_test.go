@@ -1,0 +1,43 @@
+package api
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+// blockedSearchNode never answers a credit query. Its state shows that every credit has been consumed.
+type blockedSearchNode struct{ stubNode }
+
+func (blockedSearchNode) WaitCredits(ctx context.Context, _ *cairnv1.WaitCreditsRequest) (*cairnv1.WaitCreditsResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (n blockedSearchNode) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	response, err := n.stubNode.GetChannels(ctx, request)
+	for range request.Queries {
+		response.States = append(response.States, &cairnv1.ChannelState{Kind: cairnv1.ChainKind_CHAIN_KIND_ACCOUNT, CreditSequence: 1, Received: 1})
+	}
+	return response, err
+}
+
+func TestRepeatedTransferIsTracedWhileItsForwardedQueryIsUnanswered(t *testing.T) {
+	t.Parallel()
+	fixture := newForwardingFixture(4)
+	fixture.addMembers(t, blockedSearchNode{stubNode{fixture: fixture}})
+	server, _ := fixture.startForwarder(t, forwarderSigner)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	results := make(chan *cairnv1.SubmitResult, 1)
+	sent := &cairnv1.SubmitResult{Status: cairnv1.Status_STATUS_SENT, BatchHeight: 1, Repeated: true}
+
+	server.waitForLegs(ctx, newTransfer(time.Now(), payerID+1), cairnv1.Routing_ROUTING_UNSPECIFIED, sent, func(result *cairnv1.SubmitResult) { results <- result })
+
+	result := <-results
+	require.Equal(t, cairnv1.Status_STATUS_CREDITED, result.Status, "error: %v", result.Error)
+}
