@@ -2,10 +2,12 @@ package clientapi
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -88,14 +90,32 @@ func listKeys(nodes []client.Node) (keys []client.PublicKey) {
 }
 
 // A node that forwards a read asks for the batch after the highest one that a quorum reports.
+// On a starved machine, a batch can be later than the documented wait. A read that has waited that long
+// may be refused, as may one on a node that has become stale. Any earlier refusal fails the test.
 func TestReadWaitsForTheNextBatchOfAnIdlePartition(t *testing.T) {
+	const documentedWait, expectedIntervalCount = 2 * time.Second, 7
 	n := startNetwork(t, useOnePartition)
 	service := n.connectNode(n.ListNodes()[0])
 	options := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}
-	for range 8 {
+	// Only a read that follows a successful one starts at a batch, and so waits for a whole interval.
+	for intervalCount, followsSuccess := 0, false; intervalCount < expectedIntervalCount; {
+		start := time.Now()
 		response, err := service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: options})
-		require.NoError(t, err)
-		options.MinBatchHeight = response.Position.BatchHeight + 1
+		if err != nil {
+			t.Logf("refused after %v: %v", time.Since(start), err)
+			require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ConvertError(err).GetReason(), "error: %v", err)
+			if time.Since(start) < documentedWait {
+				require.ErrorContains(t, err, "is stale")
+			}
+			require.NoError(t, async.Sleep(n.ctx, 100*time.Millisecond))
+			followsSuccess = false
+			continue
+		}
+		require.GreaterOrEqual(t, response.Position.BatchHeight, options.MinBatchHeight)
+		if followsSuccess {
+			intervalCount++
+		}
+		options.MinBatchHeight, followsSuccess = response.Position.BatchHeight+1, true
 	}
 }
 

@@ -1,0 +1,16 @@
+# A test assumed that an idle partition's batch is never a second late
+
+**Found by** a model developer: `TestReadWaitsForTheNextBatchOfAnIdlePartition` failed once at a load average of 145.
+
+**Cause.** The test was wrong. An idle partition certifies a batch each second, a read waits two seconds for its minimum height, and then fails with `NOT_READY`,
+as documented. The test allowed no refusal, so it also required the machine to certify each batch within a second.
+
+**Fix.** The test still needs seven reads that each wait for a whole interval. It accepts `NOT_READY` only after the documented two seconds, or from a stale node.
+
+**Measured**, with all nodes on one core:
+
+| Set-up | Old test | New test |
+|---|---|---|
+| 40 busy processes on the core | Passed 6 of 6 | Not run |
+| 3 busy processes, and the test at nice 19 | Failed its first 3 runs, with the reported message | Passed its first 2 runs, with refusals after 2.4 s and 2.2 s |
+| A wait of 1 s, which is the bug that the test is for; no starvation | Not run | Failed |
