@@ -17,6 +17,13 @@ func recordCredentialAnswer(endpoint *nodepool.Endpoint, err error) {
 	}
 }
 
+// clearCredentialRefusals discards the refusals of endpoints, which may have received the credential by the next attempt.
+func clearCredentialRefusals(endpoints []*nodepool.Endpoint) {
+	for _, endpoint := range endpoints {
+		endpoint.RefusesCredential.Store(false)
+	}
+}
+
 // isCredentialRefused reports whether a session ended with err because most of candidates refuse
 // the client's credential. Fewer may be faulty, or may not have received the credentials file yet.
 func isCredentialRefused(err error, candidates []*nodepool.Endpoint) bool {

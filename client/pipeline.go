@@ -120,6 +120,7 @@ func (p *pipeline) runSessions(ctx context.Context) {
 		}
 		failedSessions := p.endSession(err)
 		if isCredentialRefused(err, candidates) {
+			clearCredentialRefusals(candidates)
 			p.abandonRequests(func(*request) error { return err })
 		}
 		if failedSessions >= len(candidates) {

@@ -87,6 +87,7 @@ func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoi
 		cancel(err)
 		return err
 	}
+	clearCredentialRefusals(candidates)
 	p.handleResponse(stream.endpoint, stream.firstResponse)
 	tasks.Go(func() { cancel(p.sendRequests(ctx, stream.submitStream)) })
 	cancel(p.receiveResponses(stream))
