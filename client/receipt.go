@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -18,9 +19,19 @@ type ReceiptOptions struct {
 	FirstEpoch uint64
 }
 
-// getPaymentStatus proves any operation by its blocks, and discards them.
+// getPaymentStatus proves any operation by its blocks, and discards them. If the credential
+// may not read them all, it proves a transfer one leg at a time.
 func (c *Client) getPaymentStatus(ctx context.Context, sender ChainID, id OperationID) (*cairnv1.GetPaymentResponse, error) {
 	response, err := c.GetReceipt(ctx, sender, id, ReceiptOptions{DiscloseBlocks: true, FirstEpoch: uint64(c.LatestEpoch().Epoch)})
+	if errors.Is(err, ErrPermissionDenied) {
+		payment, legErr := c.fetchPaymentByLegs(ctx, sender, id)
+		if legErr == nil {
+			return &cairnv1.GetPaymentResponse{Payment: payment}, nil
+		}
+		if !errors.Is(legErr, ErrInvalidRequest) { // Otherwise only whole blocks can prove it.
+			err = legErr
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

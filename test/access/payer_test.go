@@ -3,7 +3,9 @@ package access
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,4 +33,37 @@ func TestPayerCommandsWithATokenForOneChain(t *testing.T) {
 	_, stderr, exitCode = harness.RunCommand(n.ctx, "delivery", "explain", "--chain", "1", "--network", n.Path)
 	assert.Equal(t, 1, exitCode)
 	assert.Contains(t, stderr, "lacks the permission read-all")
+}
+
+func TestPayerLooksUpItsOwnPayroll(t *testing.T) {
+	n := startExposedNetwork(t, useOneValidator)
+	n.issueToken("api", "submit,read:1")
+	path := filepath.Join(t.TempDir(), "payroll.csv")
+	require.NoError(t, os.WriteFile(path, []byte("to,amount\n2,5\n3,6\n"), 0o600))
+	flags := " --from 1 --id " + protocol.ComposeOperationID(protocol.NewTimestamp(time.Now()), [16]byte{15: 1}).String()
+	n.requireCommand("payroll " + path + flags)
+
+	t.Run("receipt", func(t *testing.T) {
+		stdout, stderr, exitCode := harness.RunCommand(n.ctx, append(strings.Fields("receipt"+flags), "--network", n.Path)...)
+		require.Zero(t, exitCode, stderr)
+		require.Regexp(t, `(?s)status\s+credited.*leg 0.*to chain 2.*: credited.*received.*leg 1.*to chain 3.*: credited.*received`, stdout)
+	})
+	t.Run("dry run", func(t *testing.T) {
+		arguments := append(strings.Fields("payroll --dry-run"+flags), path, "--network", n.Path)
+		_, stderr, exitCode := harness.RunCommand(n.ctx, arguments...)
+		require.Zero(t, exitCode, stderr)
+		require.Contains(t, stderr, "has already been sent")
+		require.NoError(t, os.WriteFile(path, []byte("to,amount\n2,5\n3,7\n"), 0o600))
+		_, stderr, _ = harness.RunCommand(n.ctx, arguments...)
+		require.Contains(t, stderr, "was used with other fields")
+	})
+}
+
+func TestSubmitOnlyTokenPaysWithSeveralKeysInTheKeyring(t *testing.T) {
+	n := startExposedNetwork(t, nil)
+	n.issueToken("api", "submit")
+	for range 2 { // The command adds its new key before it signs, so the newest key is not the owner.
+		n.requireCommand("chain change-owner 1")
+		require.Contains(t, n.requireCommand("pay --from 1 --to 2 --amount 5 --wait credited"), "credited")
+	}
 }

@@ -45,11 +45,18 @@ func addOperationIDFlag(command *cobra.Command) {
 
 // submitAsOwner is submitOperation with the keyring's key for the operation's chain.
 func (c *connection) submitAsOwner(ctx context.Context, operation *client.Operation, options client.SubmitOptions) error {
-	key, err := c.findOwnerKey(ctx, operation.Chain)
+	keyring, err := netdir.OpenKeyring(c.directory.Path)
 	if err != nil {
 		return err
 	}
-	return c.submitOperation(ctx, operation, key, options)
+	switch key, err := netclient.FindOwnerKey(ctx, c, keyring, operation.Chain); {
+	case errors.Is(err, client.ErrPermissionDenied): // The token may submit, but not read the owner.
+		return c.submitWithKeys(ctx, operation, keyring.ListOwnerKeys(operation.Chain), options)
+	case err != nil:
+		return err
+	default:
+		return c.submitOperation(ctx, operation, key, options)
+	}
 }
 
 // findOwnerKey returns the keyring's key for chain.
@@ -74,11 +81,24 @@ func (c *connection) applyOperationID(operation *client.Operation) error {
 // submitOperation signs and submits operation, and prints the result. It returns an
 // error unless the operation had its full effect.
 func (c *connection) submitOperation(ctx context.Context, operation *client.Operation, key netdir.PrivateKey, options client.SubmitOptions) error {
-	if err := c.applyOperationID(operation); err != nil {
+	return c.submitWithKeys(ctx, operation, []netdir.PrivateKey{key}, options)
+}
+
+// submitWithKeys is submitOperation with the first of keys whose signature the network accepts.
+// All attempts have one ID, so the operation executes at most once.
+func (c *connection) submitWithKeys(ctx context.Context, operation *client.Operation, keys []netdir.PrivateKey, options client.SubmitOptions) error {
+	err := c.applyOperationID(operation)
+	if err != nil {
 		return err
 	}
-	c.SignOperation(operation, key.NewSigner())
-	result, err := c.Submit(ctx, operation, options)
+	var result client.Result
+	for _, key := range keys {
+		signed := *operation
+		c.SignOperation(&signed, key.NewSigner())
+		if result, err = c.Submit(ctx, &signed, options); !errors.Is(err, client.ErrInvalidSignature) {
+			break
+		}
+	}
 	report := operationReport{
 		ID: operation.ID, Status: result.Status, Chain: operation.Chain, Height: uint64(result.BlockHeight),
 		BatchHeight: uint64(result.BatchHeight), Repeated: result.Repeated, DeclineReason: result.DeclineReason,

@@ -184,7 +184,7 @@ func (c *connection) checkRoutes(ctx context.Context, transfer *client.Operation
 
 // checkOperationID reports whether transfer has already executed, and returns an error if its ID rules out a success.
 func (c *connection) checkOperationID(ctx context.Context, transfer *client.Operation) (isExecuted bool, err error) {
-	response, err := c.GetPayment(ctx, transfer.Chain, transfer.ID)
+	payment, err := c.GetSentPayment(ctx, transfer.Chain, transfer.ID)
 	switch {
 	case errors.Is(err, client.ErrExpired):
 		return false, fmt.Errorf("--id %v has expired: %w", transfer.ID, err)
@@ -196,7 +196,7 @@ func (c *connection) checkOperationID(ctx context.Context, transfer *client.Oper
 	case err != nil:
 		return false, fmt.Errorf("look up the payroll: %w (the outcome is unknown: retry only with --id %v)", err, transfer.ID)
 	}
-	switch payment := response.Payment; {
+	switch {
 	case payment.Digest != transfer.ComputeDigest(c.Network().ID).String():
 		return true, fmt.Errorf("--id %v was used with other fields", transfer.ID)
 	case payment.Status == cairnv1.Status_STATUS_DECLINED:
