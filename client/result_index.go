@@ -132,7 +132,7 @@ func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (r
 			err = fmt.Errorf("%w: %w", errProofTimeout, err)
 		}
 	}()
-	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*resultIndex, error) {
+	fetchBatch := nodepool.LimitDownloads(1, func(ctx context.Context, endpoint *nodepool.Endpoint) (*resultIndex, error) {
 		stream, err := openBatchStream(ctx, endpoint, partition, StreamOptions{After: height - 1, Last: height}, 0)
 		if err != nil {
 			return nil, err
@@ -148,4 +148,5 @@ func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (r
 		}
 		return indexBlocks(batch.Body.Blocks...), nil
 	})
+	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.ReadHedgeDelay, fetchBatch)
 }

@@ -258,9 +258,10 @@ func (s *submission) checkProofs(ctx context.Context) error {
 	if err := s.checkOperationProof(ctx, s.answer); err != nil || len(s.answer.Credits) == 0 {
 		return err
 	}
-	var checks errgroup.Group
+	// One failure decides the result, and further downloads would delay the confirmation that replaces them.
+	checks, groupContext := errgroup.WithContext(context.WithoutCancel(ctx))
 	checks.SetLimit(maxConcurrentProofs)
-	for leg := 1; leg < len(s.answer.Credits); leg++ {
+	for leg := 1; leg < len(s.answer.Credits) && groupContext.Err() == nil; leg++ {
 		checks.Go(func() error { return s.checkCreditProof(ctx, leg) })
 	}
 	return cmp.Or(s.checkCreditProof(ctx, 0), checks.Wait())
