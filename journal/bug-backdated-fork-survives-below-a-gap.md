@@ -3,7 +3,7 @@
 - **Found by** the model that wrote [the fix for misled nodes](bug-misled-node-keeps-forged-batches.md), by reading.
 - **Symptom.** A validator that retired keys had misled restored the real state, and still served the forged batch from its log until it pruned it.
 - **Cause.** Neither the fork's height nor its timestamp contradicts the current committee's certificate. Only the parent hash of the next real batch would, and the peers have pruned that.
-- **Fix.** The log records each gap that a restore leaves in the file `SKIPPED`, which earlier releases ignore. If the batch before a gap is of a retired epoch, a validator
+- **Fix.** The log records a gap that a restore leaves in the file `SKIPPED`, which earlier releases ignore, if the batch before it is of a retired epoch [at that time](bug-committee-change-hides-batches-below-a-gap.md). A validator
   answers no client from below that gap until a refill has linked the two sides. Peers still get those batches, which may be a last copy, and check them by hash.
 - **Test.** `TestBackdatedForkBelowTheGapOfARestoreIsNotServed`, `TestGapOfAResetIsKnownAfterACrashUntilItIsRefilled`.
 - **Cost** (estimated). An honest validator that was down during a committee change forwards the reads of its old batches. One more synced write for each restore with a gap, and each refill of one.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
@@ -42,21 +43,29 @@ func (n *node) removeForkedIndexes(directory *storage.Directory) error {
 }
 
 // removeForkedHistory waits for every history store, because one that kept the forked batches would return them.
-func (n *node) removeForkedHistory(id protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight) error {
+// If the stores continue those batches, it extends log instead, and the next replica decides again.
+func (n *node) removeForkedHistory(id protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight) (isRemoved bool, _ error) {
 	if n.history == nil {
-		return nil
+		return true, nil
 	}
 	directory := historystore.FormatDiscardedDirectory()
 	for {
-		err := historystore.DiscardForkedBatches(n.history.ctx, n.history.stores, id, log, forkHeight, directory)
+		isExtended, err := offline.ExtendForkedLog(n.history.ctx, n.history.stores, log, forkHeight)
+		if isExtended {
+			n.logger.Warn("the history stores continue the forked batches; examining those too", "partition", id)
+			return false, nil
+		}
+		if err == nil {
+			err = historystore.DiscardForkedBatches(n.history.ctx, n.history.stores, id, log, forkHeight, directory)
+		}
 		if err == nil {
 			n.logger.Warn("moved the forked objects of the history stores", "partition", id, "directory", directory)
-			return nil
+			return true, nil
 		}
 		n.warnings.setWarning(warningHistoryStore, fmt.Errorf("partition %d cannot move the batches after %d, which retired keys have certified, "+
 			"and waits until the store works or is removed from history.store_urls: %w", id, forkHeight, err))
 		if err := async.Sleep(n.history.ctx, storeRetryDelay); err != nil {
-			return err
+			return false, err
 		}
 	}
 }

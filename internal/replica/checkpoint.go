@@ -58,9 +58,29 @@ func (r *Replica) addCheckpointWaiter(waiter checkpointWaiter) {
 
 func (r *Replica) forwardCheckpointRequests() {
 	r.sendCheckpointRequest(r.checkpoints.waiters)
+	r.requestDeliveryCheckpoints()
 	if r.hasUncoveredBatchBeforeTrustRoot() {
 		r.sendCheckpointRequest([]checkpointWaiter{{height: r.follower.applied.Header.Height}})
 	}
+}
+
+// requestDeliveryCheckpoints expedites the checkpoints that undelivered messages need. It also names
+// the first senders, because a request for all chains is slower, and is refused while one is blocked.
+func (r *Replica) requestDeliveryCheckpoints() {
+	if r.delivery == nil {
+		return
+	}
+	height, senders := r.delivery.FindUnprovableMessages(smallQuota)
+	if height == 0 {
+		return
+	}
+	waiters := []checkpointWaiter{{height: height}}
+	for _, id := range senders {
+		if entry, _, err := r.ledger.FindManifestEntry(id); err == nil && entry.BatchHeight <= height {
+			waiters = append(waiters, checkpointWaiter{chain: &id})
+		}
+	}
+	r.sendCheckpointRequest(waiters)
 }
 
 // hasUncoveredBatchBeforeTrustRoot reports that messages may wait for a checkpoint, because the node cannot prove them from their batch.

@@ -98,7 +98,7 @@ func (r *Replica) handleDurableBatch() {
 
 // resetLog discards the log, so that it can be filled from the pivot's ReplayFrom.
 func (r *Replica) resetLog() {
-	r.log.Reset(r.startup.pivot, selectHighest(r.log.Floor(), r.follower.machineTip, r.log.Tip()))
+	r.log.Reset(r.startup.pivot, selectHighest(r.log.Floor(), r.follower.machineTip, r.log.Tip()), r.config.Verifier.LatestEpoch().Epoch)
 }
 
 // selectHighest returns the highest of the certificates that are not nil.

@@ -210,9 +210,14 @@ func (r *Replica) checkFork() error {
 		return fmt.Errorf("partition %d holds batches that retired keys have certified, and needs batch %d from a peer to find the first",
 			r.config.Partition, search.nextHeight+1)
 	case search.confirmedHeight > 0:
+		remedy := "replace the disk"
+		if r.config.History != nil {
+			remedy = fmt.Sprintf("stop the archive, move the objects with those batches out of partition-%d/ of each history store, "+
+				"as docs/operating/recovery.md describes, and only then replace the disk", r.config.Partition)
+		}
 		return fmt.Errorf("%w: the current committee's history of partition %d lacks this archive's batches after %d, and batch %d has blocks from before "+
-			"its committee retired: keep this disk if the validators were rolled back, and replace it if retired keys have backdated that batch",
-			consensus.ErrConflictingCertificates, r.config.Partition, *search.sharedHeight, search.confirmedHeight)
+			"its committee retired: if the validators were rolled back, keep all of this archive's data; if retired keys have backdated that batch, %s",
+			consensus.ErrConflictingCertificates, r.config.Partition, *search.sharedHeight, search.confirmedHeight, remedy)
 	default:
 		return fmt.Errorf("retired keys have certified the batches of partition %d after %d", r.config.Partition, *search.sharedHeight)
 	}

@@ -219,6 +219,11 @@ func TestArchiveKeepsConfirmedBatchesAfterARollbackOfTheValidators(t *testing.T)
 			require.Nil(t, archive.Status().ForkHeight)
 			require.False(t, archive.Status().Serving)
 			require.ErrorIs(t, archive.Status().Err, consensus.ErrConflictingCertificates)
+			if changesCommittee {
+				require.ErrorContains(t, archive.checkFork(), "backdated that batch, replace the disk")
+				archive.config.History = halfAvailableHistory{}
+				require.ErrorContains(t, archive.checkFork(), "out of partition-0/ of each history store")
+			}
 		})
 	}
 }
@@ -319,4 +324,32 @@ func TestNodeWithAForgedCommitteeStopsServingOnceItReachesTheConfiguredOne(t *te
 	require.ErrorContains(t, misled.Status().Err, "another committee for epoch 1")
 	require.Empty(t, misled.Status().IntactRanges)
 	require.Nil(t, misled.Status().ForkHeight)
+}
+
+func TestLaterCommitteeChangeDoesNotHideTheBatchesBelowAGap(t *testing.T) {
+	c := launchCluster(t, func(config *Config) {
+		config.PruneWithoutArchive = config.Signer.PublicKey() != observerSigner.PublicKey()
+	})
+	members := c.nodes
+	holder := c.addObserver()
+	payment := members[0].submitOperation(c.newTransfer(2, 3, 0))
+	require.NoError(t, payment.Err)
+	c.waitUntil("logged payment", func() bool { return holder.Status().IntactRanges.Contains(payment.Outcome.BatchHeight) })
+	holder.loop.Stop()
+	last := holder.log.NextHeight()
+	for _, n := range members {
+		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > last+1 })
+	}
+	holder.restartProcess()
+	c.waitUntilReady()
+	require.False(t, holder.Status().IntactRanges.Contains(last+1), "the restore leaves a gap")
+
+	members[0].startNextEpoch()
+
+	for range 2 {
+		c.waitUntil("next epoch", func() bool { return holder.Status().Serving && holder.follower.applied.Header.Epoch == 1 })
+		_, err := holder.ReadBatch(payment.Outcome.BatchHeight)
+		require.NoError(t, err)
+		holder.restartProcess()
+	}
 }

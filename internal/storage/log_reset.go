@@ -3,14 +3,15 @@ package storage
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// skippedName is the file of a log that lists the gaps which Reset has left.
+// skippedName is the file of a log that lists the gaps which a reset has left above batches of a retired epoch.
 const skippedName = "SKIPPED"
 
-// ListSkippedRanges returns the gaps that Reset has left and that are not known to be refilled. Unlike
+// ListSkippedRanges returns the gaps that ResetInEpoch has listed and that are not known to be refilled. Unlike
 // Integrity.Missing, it is complete before the first scrub. It does no I/O.
 func (l *Log) ListSkippedRanges() protocol.BatchRanges {
 	return l.getSkippedRanges().Subtract(l.GetIntegrity().Intact)
@@ -38,7 +39,32 @@ func (l *Log) saveSkippedRanges(skipped protocol.BatchRanges) error {
 
 // Reset makes next the height of the next batch. It discards the batches from next, and keeps
 // those below. If the log has batches and ends below next - 1, the heights between become missing.
-func (l *Log) Reset(next protocol.BatchHeight) error {
+func (l *Log) Reset(next protocol.BatchHeight) error { return l.ResetInEpoch(next, math.MaxInt64) }
+
+// findLastHeader returns the header of the last readable batch, or nil. Segments can be empty, or end before a gap.
+func (l *Log) findLastHeader() *protocol.Header {
+	_, last := l.Bounds()
+	for _, first := range slices.Backward(l.view.Load().firsts) {
+		var header *protocol.Header
+		sort.Search(int(last+1-first), func(offset int) bool {
+			read, err := l.ReadHeader(first + protocol.BatchHeight(offset))
+			if err == nil {
+				header = read
+			}
+			return err != nil
+		})
+		if header != nil {
+			return header
+		}
+		last = first - 1
+	}
+	return nil
+}
+
+// ResetInEpoch is Reset that omits the gap from ListSkippedRanges if the log ends in latestEpoch, whose keys are not retired.
+func (l *Log) ResetInEpoch(next protocol.BatchHeight, latestEpoch protocol.Epoch) error {
+	header := l.findLastHeader()
+	isRetired := header == nil || header.Epoch < latestEpoch
 	l.layoutMutex.Lock()
 	defer l.layoutMutex.Unlock()
 	return l.runWrite(func() error {
@@ -49,8 +75,10 @@ func (l *Log) Reset(next protocol.BatchHeight) error {
 				return err
 			}
 			view.firsts = nil
-		} else if err := l.saveSkippedRanges(l.getSkippedRanges().Union(protocol.NewBatchRanges(previousNext, next-1))); err != nil {
-			return err
+		} else if isRetired {
+			if err := l.saveSkippedRanges(l.getSkippedRanges().Union(protocol.NewBatchRanges(previousNext, next-1))); err != nil {
+				return err
+			}
 		}
 		keptCount, _ := slices.BinarySearch(view.firsts, next)
 		firstObsolete, _ := slices.BinarySearch(view.firsts, next+1)

@@ -36,7 +36,8 @@ type Config struct {
 	// ForkHeights holds each replica.Status.ForkHeight that the previous replicas of the process have reported.
 	ForkHeights map[protocol.PartitionID]protocol.BatchHeight
 	// RemoveForkedHistory, if set, removes the batches of log after forkHeight from the history stores.
-	RemoveForkedHistory func(partition protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight) error
+	// Unless isRemoved, the log keeps them too.
+	RemoveForkedHistory func(partition protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight) (isRemoved bool, _ error)
 	// Faults may be nil.
 	Faults *fault.Injector
 	// ConfigureReplica sets the fields that the others do not determine: the loop, the signer,
@@ -122,12 +123,14 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 	if err := replica.RemoveDiscardedBatches(&config); err != nil {
 		return nil, err
 	}
-	if height, isForked := shared.ForkHeights[partition]; isForked {
-		if shared.RemoveForkedHistory != nil {
-			if err := shared.RemoveForkedHistory(partition, files.log, height); err != nil {
-				return nil, err
-			}
+	height, needsRollback := shared.ForkHeights[partition]
+	if needsRollback && shared.RemoveForkedHistory != nil {
+		var err error
+		if needsRollback, err = shared.RemoveForkedHistory(partition, files.log, height); err != nil {
+			return nil, err
 		}
+	}
+	if needsRollback {
 		if err := replica.RemoveForkedBatches(&config, height); err != nil {
 			return nil, err
 		}

@@ -131,6 +131,14 @@ func (n *Node) LoadHistory(
 	if err != nil {
 		logger.Warn("cannot read the end of the history store", "error", err)
 	}
+	if segment != nil {
+		if err := n.checkContinuation(ctx, stores, log, segment); err != nil {
+			logger.Warn("continuing the log from peers instead of the history store", "error", err)
+			if segment = nil; IsStoreOutage(err) && !errors.Is(err, errForkedLog) {
+				outages = errors.Join(outages, err)
+			}
+		}
+	}
 	if _, last := log.Bounds(); segment != nil {
 		logger.Info("continuing the log from the history store", "last_height", last, "stored_height", segment.Heights.Last)
 		if err := appendSegment(log, segment); err != nil {
@@ -168,6 +176,56 @@ func (n *Node) LoadHistory(
 	return store.Err()
 }
 
+// checkContinuation returns an error if log ends in a retired epoch, and segment may be of another history. Either can then be forged,
+// and a log with both would hide the fork from the replica.
+func (n *Node) checkContinuation(ctx context.Context, stores []*historystore.Store, log *storage.Log, segment *historystore.Segment) error {
+	_, last := log.Bounds()
+	tip, _ := log.ReadHeader(last)
+	forkErr := fmt.Errorf("%w: batch %d is of a retired epoch, and no ancestor of %s", errForkedLog, last, segment.URL)
+	// The stores can hold more of the fork than the log does.
+	for tip != nil && tip.Epoch < n.Verifier.LatestEpoch().Epoch {
+		if tip.Height+1 >= segment.Heights.First {
+			if segment.GetHeader(tip.Height+1).Parent != tip.ComputeHash() {
+				return forkErr
+			}
+			return nil
+		}
+		child, hasOtherHistory, err := historystore.FindChildSegment(ctx, stores, tip, false)
+		if child == nil {
+			if hasOtherHistory || segment.GetHeader(segment.Heights.Last).RefutesEarlierEpoch(tip) {
+				return forkErr
+			}
+			return err
+		}
+		tip = child.GetHeader(min(child.Heights.Last, segment.Heights.First-1))
+	}
+	return nil
+}
+
+// errForkedLog reports that the log and a history store hold different histories.
+var errForkedLog = errors.New("the history store continues another history than the log")
+
+// ExtendForkedLog appends the stored descendants of the last batch of log, if that is after forkHeight. Another archive may have uploaded
+// them, and clients may have seen them confirmed. So if isExtended, a replica must examine log again before anything is discarded.
+func ExtendForkedLog(ctx context.Context, stores []*historystore.Store, log *storage.Log, forkHeight protocol.BatchHeight) (isExtended bool, _ error) {
+	for ; ; isExtended = true {
+		_, last := log.Bounds()
+		tip, err := log.ReadHeader(last)
+		if storage.IsTransient(err) {
+			return isExtended, err
+		} else if tip == nil || last <= forkHeight {
+			return isExtended, nil
+		}
+		segment, _, err := historystore.FindChildSegment(ctx, stores, tip, true)
+		if segment == nil {
+			return isExtended, err
+		}
+		if err := appendSegment(log, segment); err != nil {
+			return isExtended, err
+		}
+	}
+}
+
 // appendSegment adds the batches of segment that follow the log, after a gap if necessary.
 func appendSegment(log *storage.Log, segment *historystore.Segment) error {
 	_, last := log.Bounds()
@@ -178,7 +236,7 @@ func appendSegment(log *storage.Log, segment *historystore.Segment) error {
 	} else if encoded, _, err := log.ReadBatch(last); err == nil {
 		if tip, err := codec.Decode[protocol.Certificate](encoded); err == nil {
 			if err := checkParent(segment.GetHeader(last+1), &tip.Header); err != nil {
-				return fmt.Errorf("%w: the history store continues another history than the log: %w", storage.ErrIncompatible, err)
+				return fmt.Errorf("%w: %w: %w", storage.ErrIncompatible, errForkedLog, err)
 			}
 		}
 	}

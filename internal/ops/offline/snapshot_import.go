@@ -177,7 +177,7 @@ func (n *Node) checkEpochIsProven(certificate *protocol.Certificate) error {
 func importPartition(ctx context.Context, target *importTarget, walker partitionWalker, source fileSource) (result SnapshotPartition, err error) {
 	pivot := walker.pivot
 	if err = target.store.DeleteAll(); err == nil && target.log != nil {
-		err = target.log.Reset(pivot.Header.ReplayFrom)
+		err = target.log.ResetInEpoch(pivot.Header.ReplayFrom, walker.verifier.LatestEpoch().Epoch)
 	}
 	if err != nil {
 		return result, err

@@ -186,12 +186,12 @@ func (l *Log) PinProgress(record consensus.ProgressRecord) {
 }
 
 // Reset makes floor durable and then discards the log, so that it can be filled from the ReplayFrom of pivot.
-func (l *Log) Reset(pivot, floor *protocol.Certificate) {
+func (l *Log) Reset(pivot, floor *protocol.Certificate, latestEpoch protocol.Epoch) {
 	first := pivot.Header.ReplayFrom
 	l.state.floor = floor
 	l.appendState()
 	write := l.getOpenWrite()
-	write.resetHeight = first
+	write.resetHeight, write.resetEpoch = first, latestEpoch
 	l.pendingResets++
 	write.callbacks = append(write.callbacks, func() {
 		l.durableHeight = first - 1

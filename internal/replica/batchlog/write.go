@@ -23,6 +23,7 @@ type writeQueue struct {
 type logWrite struct {
 	entries     []storage.Entry
 	resetHeight protocol.BatchHeight
+	resetEpoch  protocol.Epoch
 	messages    []consensus.Message
 	callbacks   []func()
 	// progress is recorded after the entries, unless its height is 0.
@@ -121,7 +122,7 @@ func (l *Log) Flush() {
 			err = l.config.RecordProgress(write.progress)
 		}
 		if err == nil && write.resetHeight != 0 {
-			err = l.config.Storage.Reset(write.resetHeight)
+			err = l.config.Storage.ResetInEpoch(write.resetHeight, write.resetEpoch)
 		}
 	}, func() {
 		if err != nil {

@@ -21,7 +21,8 @@ type forkedObjects struct {
 
 // DiscardForkedBatches moves to directory the objects of stores that depend on the batches of log after forkHeight, which
 // are forged. It keeps the segments and snapshots of another history, which an archive that shares a store has uploaded.
-// It must succeed before log loses those batches, and can be repeated after a failure.
+// It must succeed before log loses those batches, and can be repeated after a failure. It moves nothing if a segment continues
+// them with a batch that log lacks, because only the batches of the log are known not to have been confirmed.
 func DiscardForkedBatches(ctx context.Context, stores []*Store, partition protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight, directory string) error {
 	// The log may be a cache, so the segments of any store can be needed to recognize the earlier ones of another.
 	forked := map[protocol.Hash]protocol.KnownBatch{}
@@ -39,7 +40,7 @@ func DiscardForkedBatches(ctx context.Context, stores []*Store, partition protoc
 		previousCount = len(forked)
 		for index, store := range stores {
 			var err error
-			if objects[index], err = store.findForkedObjects(ctx, partition, protocol.BatchRange{First: forkHeight + 1, Last: last}, forked); err != nil {
+			if objects[index], err = store.findForkedObjects(ctx, partition, log, protocol.BatchRange{First: forkHeight + 1, Last: last}, forked); err != nil {
 				return err
 			}
 		}
@@ -87,7 +88,7 @@ func addForkedHeader(forked map[protocol.Hash]protocol.KnownBatch, header *proto
 
 // findForkedObjects returns the objects with a batch of forked, and adds the batches of those segments to forked. logged holds the forked heights of the log.
 func (s *Store) findForkedObjects(
-	ctx context.Context, partition protocol.PartitionID, logged protocol.BatchRange, forked map[protocol.Hash]protocol.KnownBatch,
+	ctx context.Context, partition protocol.PartitionID, log *storage.Log, logged protocol.BatchRange, forked map[protocol.Hash]protocol.KnownBatch,
 ) (objects forkedObjects, _ error) {
 	var readErr error
 	listErr := s.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
@@ -103,6 +104,11 @@ func (s *Store) findForkedObjects(
 		if slices.ContainsFunc(segment.Certificates, func(certificate *protocol.Certificate) bool {
 			return forked[certificate.Header.ComputeHash()].Height > 0
 		}) {
+			end := segment.GetHeader(segment.Heights.Last)
+			if own, err := log.ReadHeader(end.Height); end.Height > logged.Last || err == nil && *own != *end {
+				readErr = fmt.Errorf("%s continues the forked batches with batch %d, which the log lacks and which may be confirmed", segment.URL, end.Height)
+				return false
+			}
 			objects.segments = append(objects.segments, heights)
 			for height := max(heights.First, logged.First); height <= segment.Heights.Last; height++ {
 				addForkedHeader(forked, segment.GetHeader(height), logged.First-1)
@@ -125,4 +131,29 @@ func (s *Store) findForkedObjects(
 		}
 	}
 	return objects, errors.Join(readErr, listErr, snapshotErr, indexErr)
+}
+
+// FindChildSegment returns a segment of stores with a child of tip. Without one, hasOtherHistory reports a segment with another batch at that height.
+func FindChildSegment(ctx context.Context, stores []*Store, tip *protocol.Header, checksAllVotes bool) (_ *Segment, hasOtherHistory bool, failures error) {
+	height := tip.Height + 1
+	for _, store := range stores {
+		listed, err := store.listGroupSegments(ctx, tip.Partition, height)
+		failures = errors.Join(failures, err)
+		for _, heights := range listed {
+			if !containsHeight(heights, height) {
+				continue
+			}
+			switch segment, err := store.readSegment(ctx, tip.Partition, heights, checksAllVotes); {
+			case errors.Is(err, ErrDamaged), errors.Is(err, protocol.ErrDiscardedBatch), errors.Is(err, fs.ErrNotExist):
+			case err != nil:
+				failures = errors.Join(failures, err)
+			case !containsHeight(segment.Heights, height):
+			case segment.GetHeader(height).Parent == tip.ComputeHash():
+				return segment, false, nil
+			default:
+				hasOtherHistory = true
+			}
+		}
+	}
+	return nil, hasOtherHistory, failures
 }

@@ -55,3 +55,16 @@ func TestForkIsMovedAsideAndTheRealHistoryOfASharedStoreStays(t *testing.T) {
 		require.Equal(t, []string{"1-5"}, parts)
 	})
 }
+
+func TestSegmentThatContinuesTheForkedLogIsNotMoved(t *testing.T) {
+	history, address := newTestHistory(t, 0, 8), "file://"+t.TempDir()
+	log := history.createLog(1)
+	history.addBatches(3)
+	history.uploadAll(address)
+	stores := history.openStores(address)
+
+	err := DiscardForkedBatches(t.Context(), stores, 0, log, 7, "discarded")
+
+	require.ErrorContains(t, err, "batch 10, which the log lacks")
+	history.requireStoredBatches(address)
+}

@@ -1,0 +1,59 @@
+package offline
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
+)
+
+func TestForkedLogOfARetiredEpochIsNotContinuedWithAnotherHistory(t *testing.T) {
+	for name, test := range map[string]struct {
+		loggedIntervals []int
+		// storedFork is the history of a second store.
+		storedFork     []int
+		expectedHeight protocol.BatchHeight
+	}{
+		"fork below a gap":       {[]int{1, 3}, nil, 2},
+		"longer fork in a store": {[]int{1, 3}, []int{1, 3, 4, 5, 6}, 2},
+		"fork without a gap":     {[]int{1, 3, 4, 5, 6}, nil, 5},
+		"no fork":                {[]int{1, 2}, nil, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node := createGenesisNode(t, 1)
+			stored := executeIdleHistory(t, node, 0, 1, 2, 3, 4, 5, 6, 7)
+			stores := []*historystore.Store{stored.uploadSegments(t, "file://"+t.TempDir())}
+			if test.storedFork != nil {
+				stores = append(stores, executeIdleHistory(t, node, 0, test.storedFork...).uploadSegments(t, "file://"+t.TempDir()))
+			}
+			logged := executeIdleHistory(t, node, 0, test.loggedIntervals...)
+			laterNode := stored.recertifyInNextEpoch(t, 7).node
+
+			require.NoError(t, laterNode.LoadHistory(t.Context(), stores, 0, logged.store, logged.log, slog.New(slog.DiscardHandler)))
+
+			_, last := logged.log.Bounds()
+			require.Equal(t, test.expectedHeight, last)
+		})
+	}
+}
+
+func TestForkedLogIsExtendedOnlyWithItsStoredDescendants(t *testing.T) {
+	node := createGenesisNode(t, 1)
+	stores := []*historystore.Store{
+		executeIdleHistory(t, node, 0, 1, 3, 4, 5, 6, 7, 8).uploadSegments(t, "file://"+t.TempDir()),
+		executeIdleHistory(t, node, 0, 1, 2, 3, 4, 5).uploadSegments(t, "file://"+t.TempDir()),
+	}
+	log := executeIdleHistory(t, node, 0, 1, 2).log
+
+	for _, expected := range []bool{true, false} {
+		isExtended, err := ExtendForkedLog(t.Context(), stores, log, 1)
+
+		require.NoError(t, err)
+		require.Equal(t, expected, isExtended)
+		_, last := log.Bounds()
+		require.EqualValues(t, 4, last)
+	}
+}
