@@ -6,3 +6,5 @@
 - **Fix.** A reset lists its gap only if the log's last readable batch is of a retired epoch at that time.
 - **Test.** `TestLaterCommitteeChangeDoesNotHideTheBatchesBelowAGap`.
 - **Cost** (estimated). A binary search of one log segment for each reset. A validator that restores across a committee change still withholds its earlier batches until the gap is refilled.
+- **Open.** If no node has the gap's batches, that lasts for good, also for an only copy. Nothing on the node tells its log from a backdated fork, so serving it would bring that bug back.
+  No other fix was built. `TestKnownBugRestoreAcrossACommitteeChangeWithholdsTheOnlyCopy` is expected to fail.

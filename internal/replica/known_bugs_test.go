@@ -93,3 +93,24 @@ func TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing
 
 	require.True(t, isServed, "the bug is fixed: require that the restored archive never serves the forged batch")
 }
+
+// See journal/bug-committee-change-hides-batches-below-a-gap.md.
+func TestKnownBugRestoreAcrossACommitteeChangeWithholdsTheOnlyCopy(t *testing.T) {
+	c := launchCluster(t, func(config *Config) {
+		config.PruneWithoutArchive = config.Signer.PublicKey() != observerSigner.PublicKey()
+	})
+	members := c.nodes
+	holder := c.addObserver()
+	holder.loop.Stop()
+	last := holder.log.DurableHeight()
+	members[0].startNextEpoch()
+	for _, n := range members {
+		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > last+2 })
+	}
+	holder.restartProcess()
+	c.waitUntilReady()
+
+	_, err := holder.ReadBatch(last)
+
+	require.ErrorContains(t, err, "is unverified", "the bug is fixed: require the batch, which no other node has")
+}
