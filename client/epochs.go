@@ -97,3 +97,8 @@ func (c *Client) verifyWithEpochs(ctx context.Context, certificate *protocol.Cer
 	}
 	return nil
 }
+
+// FindEpoch returns the record of epoch, if the client has verified it or has it as its trust root.
+func (c *Client) FindEpoch(epoch uint64) (record *EpochRecord, found bool) {
+	return c.verifier.FindEpoch(protocol.Epoch(epoch))
+}

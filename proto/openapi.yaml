@@ -2507,6 +2507,10 @@ components:
             $ref: '#/components/schemas/cairn.v1.Reservation'
           title: expired_reservations
           description: The node's own granted outages that expired within the last day without a release, oldest first.
+        maxProtocolVersion:
+          type: integer
+          title: max_protocol_version
+          description: The highest protocol version that the node's build executes. Builds without version 3 report 0.
       title: NodeStatus
       additionalProperties: false
       description: NodeStatus is what one node reports about itself.

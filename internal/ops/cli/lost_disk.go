@@ -40,12 +40,16 @@ func newLostDiskProposeCommand() *cobra.Command {
 	archiveName := command.Flags().String("archive", "", "`name` of the archive")
 	command.MarkFlagsOneRequired("validator", "archive")
 	command.MarkFlagsMutuallyExclusive("validator", "archive")
-	return withStatementProposal(command, readTimeout, func(_ context.Context, _ *connection, survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
+	return withStatementProposal(command, readTimeout, func(_ context.Context, network *connection, survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
 		var lost protocol.Member
 		var err error
 		if command.Flags().Changed("archive") {
 			lost.Key, err = survey.FindArchiveKey(*archiveName)
 		} else {
+			// The nodes file may list only a successor of the same name, whose disk is not lost.
+			if previous, found := network.FindEpoch(uint64(survey.Committee.Epoch) - 1); found {
+				survey.OutgoingMembers = previous.Members
+			}
 			lost.Key, err = survey.FindValidatorKey(*memberName)
 		}
 		return &governance.Proposal{LostDisk: &governance.LostDisk{Member: lost.Key, NotBefore: notBefore, NotAfter: notAfter}}, err

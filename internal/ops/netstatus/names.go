@@ -33,7 +33,7 @@ func (s *Survey) FindValidatorKey(text string) (key protocol.PublicKey, err erro
 // by name or by index among the validators. It fails if text could mean two keys, as
 // the name or index of a replaced member does while its successor has the same name.
 func (s *Survey) ResolveKey(text string) (protocol.PublicKey, error) {
-	known, names := slices.Clone(s.Committee.Members), []string{text}
+	known, names := slices.Concat(s.Committee.Members, s.OutgoingMembers), []string{text}
 	var validatorKeys []protocol.PublicKey
 	for _, report := range s.Nodes {
 		known = append(known, protocol.Member{Name: report.Node.Name, Key: report.Node.Key})

@@ -27,3 +27,12 @@ func TestValidatorOutsideTheLatestCommitteeCanBeNamed(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestNameOfAnUnlistedOutgoingMemberIsAmbiguous(t *testing.T) {
+	survey := newHealthySurvey(4)
+	survey.OutgoingMembers = []protocol.Member{survey.Committee.Members[0], {Name: "node-1", Key: protocoltest.DeriveKey(9)}}
+	_, err := survey.FindValidatorKey("node-0")
+	require.NoError(t, err)
+	_, err = survey.FindValidatorKey("node-1")
+	require.ErrorContains(t, err, protocoltest.DeriveKey(9).String())
+}

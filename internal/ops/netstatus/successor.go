@@ -1,8 +1,10 @@
 package netstatus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/node/health"
@@ -22,7 +24,7 @@ func (s *Survey) CheckSuccessor(next *protocol.EpochRecord) error {
 	}
 	wouldVote := func(report *NodeReport, status *cairnv1.PartitionStatus) bool {
 		key := report.Node.Key
-		if _, isMember := next.FindMember(key); !isMember || report.Node.Archive || findReservation(key) >= 0 {
+		if _, isMember := next.FindMember(key); !isMember || report.Node.Archive || findReservation(key) >= 0 || lacksVersion(report, next) {
 			return false
 		}
 		return s.IsVoter(report, status) || !s.isMember(key) && status.Ready && measureBatchAge(report, status) <= maxBatchAge
@@ -46,7 +48,7 @@ func (s *Survey) CheckSuccessor(next *protocol.EpochRecord) error {
 				return report.Node.Key == member.Key && wouldVote(report, status)
 			}) < 1 {
 				return fmt.Errorf("new member %q is not ready in every partition: list its nodes in the nodes file and start them first; "+
-					"it does not run every chain of partition %d", member.Name, partition)
+					"it does not run every chain of partition %d%s", member.Name, partition, s.describeOutdatedMembers(next))
 			}
 		}
 	}
@@ -55,8 +57,8 @@ func (s *Survey) CheckSuccessor(next *protocol.EpochRecord) error {
 			absent := s.listAbsentMembers(partition, func(report *NodeReport, status *cairnv1.PartitionStatus) bool {
 				return s.IsVoter(report, status) && findReservation(report.Node.Key) < 0 && status.Ledger.GetUnavailableChainCount() == 0
 			})
-			return fmt.Errorf("epoch %d would have no quorum: partition %d would have %d voters for some chain, expected %d; not ready or reserved: %s",
-				next.Epoch, partition, count, next.Quorum(), absent)
+			return fmt.Errorf("epoch %d would have no quorum: partition %d would have %d voters for some chain, expected %d; not ready or reserved: %s%s",
+				next.Epoch, partition, count, next.Quorum(), cmp.Or(absent, "none"), s.describeOutdatedMembers(next))
 		}
 	}
 	return nil
@@ -98,4 +100,23 @@ func (s *Survey) findOwnTimeWarning(key protocol.PublicKey) (own string) {
 		return ""
 	}
 	return own
+}
+
+// lacksVersion reports whether a node has answered with a build that would stop at next. One that reports no version has at most Version2.
+func lacksVersion(report *NodeReport, next *protocol.EpochRecord) bool {
+	return report.Status != nil && cmp.Or(report.Status.MaxProtocolVersion, protocol.Version2) < next.ProtocolVersion
+}
+
+// describeOutdatedMembers returns a clause that names the members of next for which lacksVersion holds, or "".
+func (s *Survey) describeOutdatedMembers(next *protocol.EpochRecord) string {
+	var names []string
+	for _, member := range next.Members {
+		if slices.ContainsFunc(s.Nodes, func(report NodeReport) bool { return report.Node.Key == member.Key && lacksVersion(&report, next) }) {
+			names = append(names, member.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("; builds without protocol version %d: %s", next.ProtocolVersion, strings.Join(names, ", "))
 }

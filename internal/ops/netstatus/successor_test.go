@@ -77,3 +77,15 @@ func TestSuccessorNeedsAQuorumOfVotersForEveryChain(t *testing.T) {
 		}
 	}
 }
+
+func TestSuccessorNeedsAQuorumThatKnowsItsProtocolVersion(t *testing.T) {
+	survey := newHealthySurvey(4)
+	next := &protocol.EpochRecord{Epoch: 1, Members: survey.Committee.Members, ProtocolVersion: protocol.Version2}
+	require.NoError(t, survey.CheckSuccessor(next))
+	next.ProtocolVersion = protocol.Version3
+	for index := range next.Quorum() {
+		require.ErrorContains(t, survey.CheckSuccessor(next), "without protocol version 3: "+survey.Nodes[index].Node.Name)
+		survey.Nodes[index].Status.MaxProtocolVersion = protocol.Version3
+	}
+	require.NoError(t, survey.CheckSuccessor(next))
+}

@@ -34,7 +34,9 @@ type Survey struct {
 	// CheckpointInterval and MaxClockSkew are those of the genesis file.
 	CheckpointInterval time.Duration
 	MaxClockSkew       time.Duration
-	Nodes              []NodeReport
+	// OutgoingMembers, if set, are those of the epoch before Committee.
+	OutgoingMembers []protocol.Member
+	Nodes           []NodeReport
 }
 
 // NewSurvey returns a Survey of network without any report.

@@ -128,8 +128,10 @@ type NodeStatus struct {
 	Draining bool `protobuf:"varint,35,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The node's own granted outages that expired within the last day without a release, oldest first.
 	ExpiredReservations []*Reservation `protobuf:"bytes,46,rep,name=expired_reservations,json=expiredReservations,proto3" json:"expired_reservations,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest protocol version that the node's build executes. Builds without version 3 report 0.
+	MaxProtocolVersion uint32 `protobuf:"varint,47,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -265,6 +267,13 @@ func (x *NodeStatus) GetExpiredReservations() []*Reservation {
 		return x.ExpiredReservations
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMaxProtocolVersion() uint32 {
+	if x != nil {
+		return x.MaxProtocolVersion
+	}
+	return 0
 }
 
 // PartitionStatus is the state of one partition on one node.
@@ -1136,7 +1145,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x15cairn/v1/status.proto\x12\bcairn.v1\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\"\x12\n" +
 	"\x10GetStatusRequest\"A\n" +
 	"\x11GetStatusResponse\x12,\n" +
-	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\"\xc2\x05\n" +
+	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\"\xf4\x05\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x04node\x18\x01 \x01(\v2\x0e.cairn.v1.NodeR\x04node\x12\x1d\n" +
@@ -1156,7 +1165,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x0fdisk_size_bytes\x18! \x01(\x04R\rdiskSizeBytes\x129\n" +
 	"\freservations\x18\" \x03(\v2\x15.cairn.v1.ReservationR\freservations\x12\x1a\n" +
 	"\bdraining\x18# \x01(\bR\bdraining\x12H\n" +
-	"\x14expired_reservations\x18. \x03(\v2\x15.cairn.v1.ReservationR\x13expiredReservations\x1aA\n" +
+	"\x14expired_reservations\x18. \x03(\v2\x15.cairn.v1.ReservationR\x13expiredReservations\x120\n" +
+	"\x14max_protocol_version\x18/ \x01(\rR\x12maxProtocolVersion\x1aA\n" +
 	"\x13WarningsByKindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x05\n" +
