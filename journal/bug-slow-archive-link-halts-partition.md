@@ -11,4 +11,5 @@
   A response that is still arriving is not interrupted, so a large batch from the slow source is still waited for.
 - **Cost** (estimated). A distant node of 40 sends its first 20 requests over cold connections, unless a snapshot download has measured the peers.
   If most peers lack the batches, each response costs one more round trip.
+- **Failed attempt.** Without a pause after a timeout, a silent majority of peers cost a timeout for most responses: `TestSilentMajorityOfPeersTakesABoundedShareOfTheTime`.
 - **Rejected.** Measuring only f+1 sources: two archives behind one slow link would be enough to hide the validators.

@@ -20,6 +20,8 @@ const (
 	fetchDemotionTimeouts = 10
 	// maxExtendedWait bounds the time for which the data of one source extends the timeouts of all requests for one batch.
 	maxExtendedWait = time.Minute
+	// explorationPauseTimeouts is how long a timeout suspends the requests that measure new sources. Retired peers may never answer.
+	explorationPauseTimeouts = 4
 	// maxKeptResponseTime is the longest response after which a short download keeps its source.
 	maxKeptResponseTime = 500 * time.Millisecond
 )
@@ -35,6 +37,8 @@ type Fetcher struct {
 	isVerifying  bool
 	// passBytes is the count of bulk bytes from each peer at the end of the last pass.
 	passBytes map[protocol.PublicKey]uint64
+	// explorationTime ends the pause after a timeout.
+	explorationTime time.Time
 	fetchAttempt
 }
 
@@ -124,6 +128,7 @@ func (f *Fetcher) handleTimeout(now time.Time) {
 			f.deadline, f.extendedWaits[f.source] = now.Add(timeout), f.extendedWaits[f.source]+timeout
 			return
 		}
+		f.explorationTime = now.Add(explorationPauseTimeouts * min(f.config.Flow.ComputeTimeout(f.config.MinTimeout), f.computeTimeoutLimit()))
 		f.requestBytes = max(f.requestBytes/2, minFetchBytes)
 		f.config.Flow.SetDemotion(f.source, now.Add(fetchDemotionTimeouts*f.config.MinTimeout))
 	}
@@ -133,7 +138,7 @@ func (f *Fetcher) handleTimeout(now time.Time) {
 // computeTimeout keeps f sources from raising their own timeout while the other peers may have the batch.
 func (f *Fetcher) computeTimeout(now time.Time) time.Duration {
 	timeout := f.config.Flow.ComputeTimeout(f.config.MinTimeout)
-	limit := max(f.config.Flow.LimitTimeout(f.getFaultLimit()), f.config.MinTimeout)
+	limit := f.computeTimeoutLimit()
 	if timeout <= limit || f.denialCount > 0 {
 		return timeout
 	}
@@ -141,6 +146,10 @@ func (f *Fetcher) computeTimeout(now time.Time) time.Duration {
 		f.lateDeadline = now.Add(timeout)
 	}
 	return limit
+}
+
+func (f *Fetcher) computeTimeoutLimit() time.Duration {
+	return max(f.config.Flow.LimitTimeout(f.getFaultLimit()), f.config.MinTimeout)
 }
 
 // StartRequest returns the request to send to Source. isLastBatch reports that no batch above next is known.
@@ -178,11 +187,11 @@ func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicK
 		candidates = f.untried
 	}
 	source := candidates[f.config.Rand.IntN(len(candidates))]
-	unmeasured := f.selectUnmeasured(candidates)
+	unmeasured, mayExplore := f.selectUnmeasured(candidates), isNewPass && !now.Before(f.explorationTime)
 	switch {
 	case isLastBatch && slices.Contains(candidates, f.hint):
 		source = f.hint
-	case f.config.Flow.IsDistant() && isNewPass && len(unmeasured) > 0 && 2*len(f.selectUnmeasured(f.untried)) >= len(f.untried):
+	case f.config.Flow.IsDistant() && mayExplore && len(unmeasured) > 0 && 2*len(f.selectUnmeasured(f.untried)) >= len(f.untried):
 		source = unmeasured[f.config.Rand.IntN(len(unmeasured))]
 	case f.config.Flow.IsDistant() && f.config.Rand.IntN(requestsPerExploration) != 0:
 		source = slices.MaxFunc(append([]protocol.PublicKey{source}, candidates...), func(a, b protocol.PublicKey) int {

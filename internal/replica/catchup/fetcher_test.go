@@ -167,3 +167,22 @@ func TestSlowSoleHolderCausesNoFailedPass(t *testing.T) {
 	})
 	require.Less(t, duration, 45*time.Second)
 }
+
+func TestSilentMajorityOfPeersTakesABoundedShareOfTheTime(t *testing.T) {
+	const batchCount, responseTime = 400, 200 * time.Millisecond
+	f := newFetcherFixture(t)
+	f.config.Flow = peer.NewFlowController(nil)
+	f.config.ListPeers = func() (keys []protocol.PublicKey) {
+		for index := range byte(30) {
+			keys = append(keys, protocol.PublicKey{1 + index})
+		}
+		return keys
+	}
+	duration := f.fetchBatches(batchCount, func(source byte) (time.Duration, int) {
+		if source > 14 {
+			return time.Hour, 0
+		}
+		return responseTime, 1
+	})
+	require.Less(t, duration, batchCount*responseTime*3/2)
+}

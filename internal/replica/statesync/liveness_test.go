@@ -150,3 +150,17 @@ func TestQueuedRequestsOfOnePeerTakeBoundedMemory(t *testing.T) {
 	require.Less(t, measureHeap()-initialBytes, int64(2*maxQueuedRequestBytes))
 	runtime.KeepAlive(network)
 }
+
+// The peers include the previous committee, whose machines may be gone.
+func TestRetiredPeersDoNotKeepAJoinerOnAPrivatePivot(t *testing.T) {
+	network := newSmallNetwork(t)
+	private := network.addPrivateSource(2)
+	private.bytesPerSecond /= 100
+	for range 4 {
+		network.addNode(storage.NewMemoryEngine(nil)).filterPayload = func([]byte) []byte { return nil }
+	}
+	joiner := network.addJoiner()
+
+	require.Less(t, joiner.waitForRestore(), 10*time.Second)
+	require.Equal(t, getLatestSavepoint(private.stores[0]).Height(), joiner.pivots[0])
+}

@@ -169,8 +169,10 @@ func (s *Service) abandonMinorityPivot(attempt *restore) bool {
 		return false // No peer delays the current step.
 	}
 	isAuthentic := func(pivot *protocol.Certificate) bool { return s.isPivotAuthentic(attempt, pivot) }
+	// The peers include retired members and archives, so a third of them can be more than the correct holders.
+	faultLimit := min(s.getFaultLimit(), s.config.Verifier.LatestEpoch().FaultLimit())
 	for _, offered := range candidates {
-		if count := len(offered.sources); count > s.getFaultLimit() && len(d.sources) < s.computeSourceThreshold(count) &&
+		if count := len(offered.sources); count > faultLimit && len(d.sources) < s.computeSourceThreshold(count) &&
 			attempt.callbacks.IsAcceptable(offered.certificates[0]) && slices.ContainsFunc(offered.certificates, isAuthentic) {
 			d.finishFetch(fmt.Errorf("%w: the pivot has %d sources, and batch %d has %d", ErrNoSource, len(d.sources), offered.header.Height, count))
 			return true
