@@ -39,6 +39,9 @@ type budgets struct {
 	requestBytes, responseBytes                    *budget.Budget
 	readSlots                                      *budget.TaskLimiter
 	creditWaiters                                  *budget.Budget
+	// laggingReadSlots replaces readSlots while isArchiveLagging, so that reads do not take the time of the replay.
+	laggingReadSlots *budget.TaskLimiter
+	isArchiveLagging func() bool
 	// These count the calls that wait on other nodes. Credits can wait without end, so they cannot displace submissions.
 	forwardedSubmissions, forwardedCreditWaits *budget.Budget
 }
@@ -55,9 +58,11 @@ func newBudgets(limits Limits, isArchive bool) *budgets {
 		readSlotCount = max(readSlotCount/readSlotDivisor, 1)
 	}
 	return &budgets{
-		readSlots:       budget.NewTaskLimiter(readSlotCount),
-		maxConnections:  maxConnections,
-		maxMessageBytes: min(maxRequestBytes, max(requestBytes/decodedBytesPerByte, minRequestBytes)),
+		readSlots:        budget.NewTaskLimiter(readSlotCount),
+		laggingReadSlots: budget.NewTaskLimiter(1),
+		isArchiveLagging: func() bool { return false },
+		maxConnections:   maxConnections,
+		maxMessageBytes:  min(maxRequestBytes, max(requestBytes/decodedBytesPerByte, minRequestBytes)),
 		// A stream to a partition without a quorum leaves most of its client's share to other streams.
 		maxStreamItems: min(maxStreamItems, max(requestBytes/4/itemBytes, maxRequestItems)),
 		calls:          budget.New("calls", countSlots(callBytes)),

@@ -15,7 +15,22 @@ func acquireReadSlot(ctx context.Context) (release func(), err error) {
 	if !isRemote {
 		return func() {}, ctx.Err()
 	}
-	return c.budgets.readSlots.Acquire(ctx, c.client)
+	release, err = c.budgets.readSlots.Acquire(ctx, c.client)
+	if err != nil || !c.budgets.isArchiveLagging() {
+		return release, err
+	}
+	release()
+	return c.budgets.laggingReadSlots.Acquire(ctx, c.client)
+}
+
+// isArchiveLagging reports whether the node is an archive that has a backlog of batches to apply.
+func (s *Server) isArchiveLagging() bool {
+	for _, p := range s.partitions {
+		if s.config.Self.Archive && p.replica.Status().Lag > maxStreamLag {
+			return true
+		}
+	}
+	return false
 }
 
 // lazyReadSlot is a read slot that a call keeps from its first use until releaseSlot.

@@ -109,6 +109,7 @@ func NewServer(config Config) *Server {
 		s.partitions[id].isDraining = config.IsDraining
 		s.partitions[id].loadEarlierVerifier = s.loadEarlierVerifier
 	}
+	s.budgets.isArchiveLagging = s.isArchiveLagging
 	for _, p := range s.partitions {
 		s.startLeaseRenewal(p)
 		unsubscribe := p.replica.Subscribe(p.handleBatch)
