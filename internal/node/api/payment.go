@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -143,6 +144,12 @@ func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairn
 	}
 	if err != nil || proof == nil {
 		return err
+	}
+	// restrictResponse would refuse this receipt too, but only after a search for each recipient.
+	if remote, isRemote := ctx.Value(callKey{}).(*call); isRemote && c.keepsBlocks {
+		if err := remote.caller.RequireChains(search.Chain); err != nil {
+			return fmt.Errorf("the receipt consists of whole blocks: %w", err)
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
