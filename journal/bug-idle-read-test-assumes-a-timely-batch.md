@@ -12,5 +12,5 @@ as documented. The test allowed no refusal, so it also required the machine to c
 | Set-up | Old test | New test |
 |---|---|---|
 | 40 busy processes on the core | Passed 6 of 6 | Not run |
-| 3 busy processes, and the test at nice 19 | Failed its first 3 runs, with the reported message | Passed its first 2 runs, with refusals after 2.4 s and 2.2 s |
+| 3 busy processes, and the test at nice 19 | Failed 4 of 4, with the reported message | Passed 4 of 4; the first had refusals after 2.4 s and 2.2 s |
 | A wait of 1 s, which is the bug that the test is for; no starvation | Not run | Failed |

@@ -27,6 +27,10 @@ Race builds on five shared cores, at load averages of 60 to 145. The seed and th
 |---|---|
 | Before; moved to other cores midway | Every node became ready after each fault. 199 comparisons of an ID's results failed, and the audit timed out while listing chains. |
 | After | 74 comparisons failed. After the rollback of one validator and a kill of all nodes, one partition certified nothing for two minutes. |
+| After, second run | 18 comparisons failed. After a mass wipe and a full disk, the same partition certified a batch so rarely that its nodes were stale for two minutes. |
 
-**The cause of that stall was not established.** All four members were "waiting to pass the signing fence". Their voting states show about seven rounds in that time, and
+**The cause of those stalls was not established.** In the first, all four members were "waiting to pass the signing fence". Their voting states show about seven rounds in that time, and
 their traces no vote. Two minutes are far too long for seven rounds. A plain build, started on a copy of the disks without load, certified the batch within a second.
+
+In the second, one member's profile of 3 s is a lead. Nearly all of the time that it attributes to the event loops is in `delivery.(*stream).proveSender`, which reads
+outbox pages from the store for a checkpoint proof. A race build makes those reads expensive. No test shows this yet.

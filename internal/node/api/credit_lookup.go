@@ -190,6 +190,7 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 		payment  *cairnv1.Payment
 		failure  *cairnv1.Error
 		pruned   = map[protocol.PartitionID]prunedPayment{}
+		timedOut timedOutSearch
 	)
 	for _, waiter := range waiters {
 		query := waiter.query
@@ -201,11 +202,19 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 			previous, payment, failure = query, nil, pruned[partition].failure
 		case previous != nil && previous.Payer == query.Payer && bytes.Equal(previous.OperationId, query.OperationId) &&
 			(previous.Leg == query.Leg || failure != nil):
+		case timedOut.coversQuery(partition, query):
+			previous, payment, failure = query, nil, timedOut.failure
+		case time.Since(start) > historyPassDuration && timedOut.failure != nil:
+			continue
 		case time.Since(start) > historyPassDuration:
 			return
 		default:
+			searchStart := time.Now()
 			payment, failure = fetchPayment(query)
 			previous = query
+			if failure.GetRetryable() && time.Since(searchStart) >= historySearchTimeout {
+				timedOut = timedOutSearch{partition, query.SentBatchHeight, failure}
+			}
 			if failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
 				pruned[partition] = prunedPayment{waiter, failure}
 			}
@@ -214,6 +223,19 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 		result.Indirect = waiter.progress.isIndirect
 		resolve(waiter, result)
 	}
+}
+
+// timedOutSearch is a search that no node has answered within historySearchTimeout. Its zero value covers no query.
+type timedOutSearch struct {
+	partition       protocol.PartitionID
+	sentBatchHeight uint64
+	failure         *cairnv1.Error
+}
+
+// coversQuery reports whether query, whose payer is in partition, is for the same batch or an earlier one, and would
+// thus wait for the same node. The failure is retryable, so unlike a prunedPayment it also counts for other calls.
+func (t timedOutSearch) coversQuery(partition protocol.PartitionID, query *cairnv1.CreditQuery) bool {
+	return t.failure != nil && partition == t.partition && query.SentBatchHeight <= t.sentBatchHeight
 }
 
 // prunedPayment is a waiter whose operation is in a batch that no node has.

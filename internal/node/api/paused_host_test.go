@@ -3,10 +3,13 @@ package api
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -40,4 +43,25 @@ func TestRepeatedTransferIsTracedWhileItsForwardedQueryIsUnanswered(t *testing.T
 
 	result := <-results
 	require.Equal(t, cairnv1.Status_STATUS_CREDITED, result.Status, "error: %v", result.Error)
+}
+
+func TestTimedOutSearchAnswersTheQueriesForEarlierBatches(t *testing.T) {
+	network := protocoltest.NewCommittee(1, 1).Network
+	synctest.Test(t, func(t *testing.T) {
+		reasons := map[uint64]cairnv1.ErrorReason{}
+		var waiters []*creditWaiter
+		for index, height := range []uint64{1, 2, 9, 3, 4} { // The search is for the last.
+			id := protocol.OperationID{byte(index)}
+			waiters = append(waiters, &creditWaiter{query: &cairnv1.CreditQuery{OperationId: id[:], SentBatchHeight: height}})
+		}
+		fetchPayment := func(*cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
+			time.Sleep(historySearchTimeout)
+			return nil, convertError(context.DeadlineExceeded)
+		}
+		searchPayments(network, waiters, fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
+			reasons[waiter.query.SentBatchHeight] = result.Error.GetReason()
+		})
+		const unavailable = cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+		require.Equal(t, map[uint64]cairnv1.ErrorReason{1: unavailable, 2: unavailable, 3: unavailable, 4: unavailable}, reasons)
+	})
 }
