@@ -1,7 +1,6 @@
 package nodepool
 
 import (
-	"net"
 	"net/http"
 	"sync"
 
@@ -32,13 +31,13 @@ func (s *transportSet) getClient(node Node) *http.Client {
 		var protocols http.Protocols
 		protocols.SetHTTP2(true)
 		protocols.SetUnencryptedHTTP2(true)
-		client := s.credentials.NewHTTPClient(&http.Transport{
-			Protocols:           &protocols,
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-			TLSHandshakeTimeout: dialTimeout,
-			DisableCompression:  true,
-			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReadFrameSize: progressBytes},
-		}, node.Address, node.Key)
+		transport := &http.Transport{
+			Protocols:          &protocols,
+			DisableCompression: true,
+			HTTP2:              &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, MaxReadFrameSize: progressBytes},
+		}
+		client := s.credentials.NewHTTPClient(transport, node.Address, node.Key)
+		client.Transport = newDialLimiter(*client, transport)
 		client.Transport = &progressTransport{*client}
 		s.clients[target] = client
 	}
