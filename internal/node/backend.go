@@ -59,7 +59,15 @@ func (n *node) AddResumeStatement(statement *protocol.ResumeStatement) error {
 	if err := n.acceptResumeStatement(statement); err != nil {
 		return fmt.Errorf("resume statement: %w", err)
 	}
-	return n.callStartedPartitions(func(hosted hostedPartition, done func(error)) { hosted.replica.AddResumeStatement(statement, done) })
+	// The statement has taken effect, so an error would misreport the submission. The status shows a partition that still waits.
+	return n.callStartedPartitions(func(hosted hostedPartition, done func(error)) {
+		hosted.replica.AddResumeStatement(statement, func(err error) {
+			if err != nil {
+				n.logger.Warn("a partition does not continue on the accepted resume statement", "error", err)
+			}
+		})
+		done(nil)
+	})
 }
 
 func (n *node) waitUntilStarted() error {

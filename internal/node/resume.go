@@ -74,15 +74,23 @@ func (s *submittedStatements) getResume() (statement *protocol.ResumeStatement, 
 }
 
 // acceptResumeStatement checks statement against the batches of every partition, and makes it durable.
+// Every check precedes that, because the other nodes then learn the statement and discard batches.
 func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error {
 	if err := n.verifier.VerifyResumeStatement(statement, protocol.NewTimestamp(n.clock.Now())); err != nil {
 		return err
 	}
 	// A process that has started since the proposal cannot know what has happened to the other members meanwhile.
-	if !n.verifier.HasResumeStatement(statement) || n.submitted.startTime > statement.NotBefore {
+	isUnchecked := !n.verifier.HasResumeStatement(statement) || n.submitted.startTime > statement.NotBefore
+	if isUnchecked {
 		if err := n.checkResumeCut(statement); err != nil {
 			return err
 		}
+	}
+	err := n.callStartedPartitions(func(hosted hostedPartition, done func(error)) { hosted.replica.CheckResumeStatement(statement, done) })
+	if err != nil {
+		return err
+	}
+	if isUnchecked {
 		if err := n.replicas.Load().directory.SaveResumeStatement(statement); err != nil {
 			return err
 		}
@@ -109,7 +117,11 @@ func (n *node) checkResumeCut(statement *protocol.ResumeStatement) error {
 	if survey.Committee, err = network.SyncEpochs(ctx, uint64(survey.Committee.Epoch)); err != nil {
 		return err
 	}
-	return netstatus.CollectResumeSurvey(ctx, network, survey).CheckStatement(ctx, statement)
+	logs := netstatus.CollectResumeSurvey(ctx, network, survey)
+	if err := logs.CheckStatement(ctx, statement); err != nil {
+		return err
+	}
+	return logs.CheckRecipient(n.signer.PublicKey(), statement)
 }
 
 // repeatSubmissions gives the replicas the statements that they had before a rollback.

@@ -28,6 +28,11 @@ func (r *Replica) AddResumeStatement(statement *protocol.ResumeStatement, done f
 	r.postMachineCall(func(now time.Time) error { return r.machine.AddResumeStatement(now, statement) }, done)
 }
 
+// CheckResumeStatement gives done the error with which AddResumeStatement would refuse statement, or nil. It changes nothing.
+func (r *Replica) CheckResumeStatement(statement *protocol.ResumeStatement, done func(error)) {
+	r.postMachineCall(func(now time.Time) error { return r.machine.CheckResumeStatement(now, statement) }, done)
+}
+
 // AddLostDiskStatement lets the signing fence proceed without the member or archive
 // that statement names. done receives the result of its verification.
 func (r *Replica) AddLostDiskStatement(statement *protocol.LostDiskStatement, done func(error)) {

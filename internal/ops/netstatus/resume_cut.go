@@ -102,6 +102,12 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 	cut, err := protocol.FindCut(s.network.Network(), sources)
 	if running, isRunning := errors.AsType[*protocol.RunningPartitionError](err); isRunning {
 		if last, isSuspended := s.findSuspendedBatch(running.Partition); isSuspended {
+			// If only the locked batch has a lost dependency, a higher lock can be on a batch without one.
+			if running.Heights[running.Partition] >= last.Height {
+				if err := s.checkLocksReadable(last); err != nil {
+					return nil, fmt.Errorf("the last batch of partition %d is not known: %w", last.Partition, err)
+				}
+			}
 			lastBatches = append(slices.Clone(lastBatches), last)
 			slices.SortFunc(lastBatches, func(a, b protocol.KnownBatch) int { return cmp.Compare(a.Partition, b.Partition) })
 			return s.FindCut(ctx, lastBatches, notBefore)
@@ -115,7 +121,7 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 	for index, last := range lastBatches {
 		batches[index] = protocol.NewKnownBatch(&cut.Headers[last.Partition])
 		end := batches[index].Height
-		if end < sources[last.Partition].LastHeight && !slices.ContainsFunc(s.logs[last.Partition], func(log *recoveryLog) bool { return log.canRebuildState(end) }) {
+		if end < min(last.Height, sources[last.Partition].LastHeight) && !slices.ContainsFunc(s.logs[last.Partition], func(log *recoveryLog) bool { return log.canRebuildState(end) }) {
 			return nil, fmt.Errorf("partition %d must end at batch %s, because it has used a batch that another partition has lost, "+
 				"but no node can rebuild that state: %s", last.Partition, batches[index], rollbackRemedy)
 		}
@@ -136,10 +142,11 @@ func (s *ResumeSurvey) addSuspendedBatches(batches []protocol.KnownBatch, notBef
 			continue
 		}
 		err := s.checkNoLaterBatch(last)
+		if err == nil {
+			err = s.checkLocksReadable(last)
+		}
 		if locked := s.findLockedBatch(last); locked != nil {
 			last = protocol.NewKnownBatch(&locked.Certificate.Header)
-		} else if err == nil {
-			err = s.checkLocksReadable(last)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the last batch of partition %d is not known: %w", partition, err)
@@ -177,6 +184,12 @@ func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protoco
 			appendLockedBatch(source, s.findLockedBatch(last))
 		}
 	}
+	// A waiting partition may have certified another batch than its locked one, unless a statement has chosen that.
+	for _, last := range lastBatches {
+		if locked := s.findLockedBatch(last); locked != nil && sources[last.Partition].LastHeight == last.Height && s.isBatchNamed(locked) {
+			appendLockedBatch(&sources[last.Partition], locked)
+		}
+	}
 	return sources, nil
 }
 
@@ -206,6 +219,13 @@ func (s *ResumeSurvey) findLockedBatch(last protocol.KnownBatch) (highest *proto
 		}
 	}
 	return highest
+}
+
+// isBatchNamed reports whether an accepted statement names batch.
+func (s *ResumeSurvey) isBatchNamed(batch *protocol.CertifiedBatch) bool {
+	return slices.ContainsFunc(s.Accepted, func(statement *protocol.ResumeStatement) bool {
+		return slices.Contains(statement.Batches, protocol.NewKnownBatch(&batch.Certificate.Header))
+	})
 }
 
 func (s *ResumeSurvey) isLockExcluded(log *recoveryLog) bool {
@@ -267,8 +287,11 @@ func (s *ResumeSurvey) checkNoLaterBatch(last protocol.KnownBatch) error {
 // It applies to a partition that keeps every batch. For the others, the statement itself gives up the later ones.
 func (s *ResumeSurvey) checkLocksReadable(last protocol.KnownBatch) error {
 	for _, log := range s.logs[last.Partition] {
+		if log.locked != nil && log.locked.Certificate.Header.Height == last.Height+1 {
+			continue
+		}
 		if log.description.GetLockedBatchHeight() > uint64(last.Height) && !s.isLockExcluded(log) && !s.isDiskLost(log.node, last.Partition) {
-			return fmt.Errorf("%s holds a lock on batch %d, which may have been confirmed, but no node has returned that batch", log.node.Name, last.Height+1)
+			return fmt.Errorf("%s holds a lock on batch %d, which may have been confirmed, but has not returned that batch", log.node.Name, last.Height+1)
 		}
 	}
 	return nil
@@ -343,16 +366,40 @@ func (s *ResumeSurvey) checkNoLaterLoss(statement *protocol.ResumeStatement) err
 		if _, isNamed := statement.FindBatch(protocol.PartitionID(partition)); !isNamed || s.isRunning(partition) {
 			continue
 		}
-		lostCount := 0
+		lostCount, unknownCount := 0, 0
 		for _, member := range s.Committee.Members {
 			if s.isDiskLost(client.Node{Key: member.Key}, protocol.PartitionID(partition)) || slices.ContainsFunc(logs, func(log *recoveryLog) bool {
 				return log.node.Key == member.Key && log.description.GetDataDirectoryTimeMs() > int64(statement.NotBefore)
 			}) {
 				lostCount++
+			} else if !slices.ContainsFunc(logs, func(log *recoveryLog) bool { return log.node.Key == member.Key && log.description != nil }) {
+				unknownCount++
 			}
 		}
 		if lostCount >= s.Committee.Quorum() {
 			return fmt.Errorf(`%d members of partition %d have lost their data directories since it was proposed: run "cairn resume propose" again`, lostCount, partition)
+		}
+		if lostCount+unknownCount >= s.Committee.Quorum() {
+			return fmt.Errorf("%d members of partition %d have not reported their logs, and may have lost them since it was proposed: start them, and submit again",
+				unknownCount, partition)
+		}
+	}
+	return nil
+}
+
+// CheckRecipient returns an error if a node of validator would refuse statement because of its data directory.
+// The others must not accept it first, because one acceptance takes effect in every partition.
+func (s *ResumeSurvey) CheckRecipient(validator protocol.PublicKey, statement *protocol.ResumeStatement) error {
+	if slices.ContainsFunc(s.Accepted, statement.HasEqualContent) {
+		return nil
+	}
+	for partition, logs := range s.logs {
+		_, isNamed := statement.FindBatch(protocol.PartitionID(partition))
+		for _, log := range logs {
+			if isNamed && log.node.Key == validator && log.status.Consensus.GetFence() == queryingFence &&
+				log.description.GetDataDirectoryTimeMs() > int64(statement.NotBefore) {
+				return fmt.Errorf(`%s: its data directory is newer than the resume statement: run "cairn resume propose" again`, log.node.Name)
+			}
 		}
 	}
 	return nil

@@ -40,25 +40,30 @@ func newSuspendedSurvey(base *Survey) *ResumeSurvey {
 	return survey
 }
 
+// TestMembersContinueFromTheLockedBatchThatAStatementNames, in package consensus, covers what follows the statement.
 func TestSuspendedPartitionIsNamedOnceNoNodeCanHoldALaterBatch(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasLock, lacksBody, hasLaterLog bool
 		isMemberDown, isDiskLost        bool
 		hasNoLog, isWiped               bool
+		hasUnreadableLock               bool
 		expectedError                   string
 	}{
-		"a lock":                          {hasLock: true},
-		"a lock without its body":         {hasLock: true, lacksBody: true, expectedError: "no node has returned that batch"},
-		"a member is down":                {isMemberDown: true},
-		"a lock, and a member is down":    {hasLock: true, isMemberDown: true, expectedError: "has not answered"},
-		"a lock, and a lost disk":         {hasLock: true, isMemberDown: true, isDiskLost: true},
-		"a member has no log":             {hasNoLog: true},
-		"a lock, and a member has no log": {hasLock: true, hasNoLog: true, expectedError: "has not reported its log"},
-		"a lock, no log, and a lost disk": {hasLock: true, hasNoLog: true, isDiskLost: true},
-		"a member is wiped":               {isWiped: true},
-		"a lock, and a member is wiped":   {hasLock: true, isWiped: true},
-		"a lock, a wipe, and a lost disk": {hasLock: true, isWiped: true, isDiskLost: true},
-		"a batch that is only in a log":   {hasLaterLog: true, expectedError: ErrUnappliedBatch.Error()},
+		"a lock":                                     {hasLock: true},
+		"a lock without its body":                    {hasLock: true, lacksBody: true, expectedError: "has not returned that batch"},
+		"a lock, and an unreadable one":              {hasLock: true, hasUnreadableLock: true, expectedError: "has not returned that batch"},
+		"a lock, an unreadable one, and a lost disk": {hasLock: true, hasUnreadableLock: true, isDiskLost: true},
+		"an unreadable lock on a lost disk":          {hasUnreadableLock: true, isDiskLost: true},
+		"a member is down":                           {isMemberDown: true},
+		"a lock, and a member is down":               {hasLock: true, isMemberDown: true, expectedError: "has not answered"},
+		"a lock, and a lost disk":                    {hasLock: true, isMemberDown: true, isDiskLost: true},
+		"a member has no log":                        {hasNoLog: true},
+		"a lock, and a member has no log":            {hasLock: true, hasNoLog: true, expectedError: "has not reported its log"},
+		"a lock, no log, and a lost disk":            {hasLock: true, hasNoLog: true, isDiskLost: true},
+		"a member is wiped":                          {isWiped: true},
+		"a lock, and a member is wiped":              {hasLock: true, isWiped: true},
+		"a lock, a wipe, and a lost disk":            {hasLock: true, isWiped: true, isDiskLost: true},
+		"a batch that is only in a log":              {hasLaterLog: true, expectedError: ErrUnappliedBatch.Error()},
 	} {
 		base := newHealthySurvey(4)
 		if report := &base.Nodes[3]; test.isMemberDown {
@@ -75,6 +80,9 @@ func TestSuspendedPartitionIsNamedOnceNoNodeCanHoldALaterBatch(t *testing.T) {
 		}
 		if test.hasLock && !test.lacksBody {
 			log.locked = newLockedBatch(0, 2)
+		}
+		if test.hasUnreadableLock {
+			survey.logs[0][3].description.LockedBatchHeight = 101
 		}
 		if test.hasLaterLog {
 			log.status.Log.LastBatchHeight = 101
@@ -133,4 +141,54 @@ func TestAcceptedStatementIsRefusedOnceAQuorumHasLostItsDisksAgain(t *testing.T)
 		log.description.DataDirectoryTimeMs = 6
 	}
 	require.ErrorContains(t, survey.CheckStatement(t.Context(), statement), "3 members of partition 0 have lost their data directories")
+}
+
+// newWaitingSurvey returns a survey of one partition that waits for a statement after batch 100.
+func newWaitingSurvey() *ResumeSurvey {
+	survey := newSuspendedSurvey(newHealthySurvey(4))
+	for _, log := range survey.logs[0] {
+		log.status.Consensus.Fence, log.status.Failure = queryingFence, "the state may be old"
+	}
+	return survey
+}
+
+func getCutSourceHeight(t *testing.T, survey *ResumeSurvey) protocol.BatchHeight {
+	sources, err := survey.listCutSources(t.Context(), []protocol.KnownBatch{{Height: 100, Timestamp: 1}})
+	require.NoError(t, err)
+	return sources[0].LastHeight
+}
+
+func TestSecondStatementKeepsTheLockedBatchThatTheFirstNames(t *testing.T) {
+	survey := newWaitingSurvey()
+	survey.logs[0][0].locked = newLockedBatch(0, 2)
+	survey.Accepted = []*protocol.ResumeStatement{{Batches: []protocol.KnownBatch{{Height: 101, Timestamp: 2}}, NotBefore: 5}}
+	require.EqualValues(t, 101, getCutSourceHeight(t, survey))
+	survey.Accepted = append(survey.Accepted, &protocol.ResumeStatement{Batches: []protocol.KnownBatch{{Height: 100, Timestamp: 1}}, NotBefore: 6})
+	require.EqualValues(t, 100, getCutSourceHeight(t, survey), "a later statement has discarded it")
+}
+
+// This test passes while its bug shows. See journal/bug-resume-discards-lock-of-waiting-partition.md.
+func TestKnownBugStatementDiscardsTheLockedBatchOfAWaitingPartition(t *testing.T) {
+	survey := newWaitingSurvey()
+	survey.logs[0][0].locked = newLockedBatch(0, 2)
+	require.EqualValues(t, 100, getCutSourceHeight(t, survey), "the bug is fixed: require 101")
+}
+
+func TestStatementIsRefusedWhileAQuorumMayHaveLostItsDisksAgain(t *testing.T) {
+	survey := newWaitingSurvey()
+	statement := &protocol.ResumeStatement{Batches: []protocol.KnownBatch{{Height: 100, Timestamp: 1}}, NotBefore: 5}
+	survey.Accepted = append(survey.Accepted, statement)
+	survey.logs[0][0].description.DataDirectoryTimeMs = 6
+	survey.logs[0] = survey.logs[0][:3]
+	require.NoError(t, survey.CheckStatement(t.Context(), statement))
+	survey.logs[0][2].description = nil
+	require.ErrorContains(t, survey.CheckStatement(t.Context(), statement), "2 members of partition 0 have not reported their logs")
+}
+
+func TestNoNodeOfAValidatorAcceptsAStatementThatAnotherWouldRefuse(t *testing.T) {
+	survey := newWaitingSurvey()
+	statement, logs := &protocol.ResumeStatement{Batches: []protocol.KnownBatch{{Height: 100, Timestamp: 1}}, NotBefore: 5}, survey.logs[0]
+	logs[0].description.DataDirectoryTimeMs = 6
+	require.ErrorContains(t, survey.CheckRecipient(logs[0].node.Key, statement), "data directory is newer")
+	require.NoError(t, survey.CheckRecipient(logs[1].node.Key, statement))
 }

@@ -314,7 +314,7 @@ func (f *fence) recordNonce(member protocol.MemberIndex, nonce Nonce) bool {
 func (f *fence) answerQuery(from protocol.PublicKey, query *fenceQuery) {
 	answer := &fenceAnswer{
 		nonce: query.nonce, intact: f.intact, passed: f.state == FencePassed,
-		authorized:  f.guard.isAuthorized(&f.highest.Header, f.now),
+		authorized:  f.claimsAuthorization(),
 		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate, recorded: f.listLostCertificates(),
 	}
 	if f.isCurrent() {

@@ -318,7 +318,7 @@ func (f *fence) checkContinuation(summary *answerSummary) (usesAuthorization boo
 	}
 	// A peer's authorization to complete a launch gives up no batch.
 	isPeerAuthorized := summary.anyAuthorized && (highest.Height > launchBatchCount || !f.isRecordedBatchLost() && f.findLostPeerRecord().Height == 0)
-	err = f.guard.checkAuthorization(highest, f.now, isPeerAuthorized)
+	err = f.checkAuthorization(isPeerAuthorized)
 	if err == nil && highest.Height == 0 && f.progress.Err != nil {
 		return true, fmt.Errorf("partition %d: refusing to start from genesis, because the node could not recognize a second launch: %w",
 			highest.Partition, f.progress.Err)

@@ -27,7 +27,6 @@ const launchBatchCount = 1
 // committee cannot know what it has certified before, so it needs an authorization:
 // the launch window for height 0, and a resume statement for any later height.
 type resumeGuard struct {
-	verifier       *protocol.Verifier
 	launchDeadline protocol.Timestamp
 	hasLaunched    bool
 	statement      *protocol.ResumeStatement
@@ -47,7 +46,7 @@ type resumeGuard struct {
 
 func newResumeGuard(config *Config, recovered *Recovered) resumeGuard {
 	guard := resumeGuard{
-		verifier: config.Verifier, launchDeadline: config.LaunchDeadline, hasLaunched: config.LaunchDeadline == 0,
+		launchDeadline: config.LaunchDeadline, hasLaunched: config.LaunchDeadline == 0,
 		senders: map[protocol.Hash][]protocol.PublicKey{},
 	}
 	if len(recovered.VotingState) > 0 && !recovered.Damaged {
@@ -57,69 +56,112 @@ func newResumeGuard(config *Config, recovered *Recovered) resumeGuard {
 	return guard
 }
 
-// isAuthorized reports whether this node has an authorization to continue after highest.
-func (g *resumeGuard) isAuthorized(highest *protocol.Header, now time.Time) bool {
-	if highest.Height > 0 && highest.Height <= g.authorizedHeight {
+// namesLastBatch reports whether statement names the highest known batch, or a successor of it that has a
+// verified lock. Lock adoption makes the committee certify that successor again.
+func (f *fence) namesLastBatch(statement *protocol.ResumeStatement) bool {
+	named, _ := statement.FindBatch(f.config.Partition)
+	isNamed := func(lock *hashedCertificate) bool {
+		return lock != nil && lock.Header.Parent == f.highest.hash && protocol.NewKnownBatch(&lock.Header) == named
+	}
+	if named == protocol.NewKnownBatch(&f.highest.Header) || isNamed(f.locks.lock) {
 		return true
 	}
-	if g.statement == nil || protocol.NewTimestamp(now) > g.statement.NotAfter {
-		return false
+	for _, lock := range f.progress.peerLocks {
+		if isNamed(lock) && f.isBatchLocked(lock.hash) {
+			return true
+		}
 	}
-	named, _ := g.statement.FindBatch(highest.Partition)
-	return named == protocol.NewKnownBatch(highest)
+	return false
 }
 
-// isPeerClaimCovered reports whether another member can have an authorization to continue after highest. A faulty
+// isAuthorized reports whether this node has an authorization to continue after the highest known batch.
+func (f *fence) isAuthorized() bool {
+	height, statement := f.highest.Header.Height, f.guard.statement
+	if height > 0 && height <= f.guard.authorizedHeight {
+		return true
+	}
+	return statement != nil && protocol.NewTimestamp(f.now) <= statement.NotAfter && f.namesLastBatch(statement)
+}
+
+// claimsAuthorization is isAuthorized for a fence answer. After FenceQuerying the node does not keep
+// the locks of its peers, so it leaves the check of a named successor to isPeerClaimCovered of the recipient.
+func (f *fence) claimsAuthorization() bool {
+	if statement := f.guard.statement; statement != nil && f.state == FenceWaiting && protocol.NewTimestamp(f.now) <= statement.NotAfter {
+		if named, _ := statement.FindBatch(f.config.Partition); named.Height == f.highest.Header.Height+1 {
+			return true
+		}
+	}
+	return f.isAuthorized()
+}
+
+// isPeerClaimCovered reports whether another member can have an authorization to continue after the highest known batch. A faulty
 // one can claim it, so it needs a statement that this node has verified. Members become intact one batch after that.
-func (g *resumeGuard) isPeerClaimCovered(highest *protocol.Header, now time.Time) bool {
-	return highest.Height <= launchBatchCount || slices.ContainsFunc(g.verifier.ListResumeStatements(), func(statement *protocol.ResumeStatement) bool {
+func (f *fence) isPeerClaimCovered() bool {
+	highest, verifier := &f.highest.Header, f.config.Verifier
+	return highest.Height <= launchBatchCount || slices.ContainsFunc(verifier.ListResumeStatements(), func(statement *protocol.ResumeStatement) bool {
 		named, found := statement.FindBatch(highest.Partition)
-		return found && protocol.NewTimestamp(now) <= statement.NotAfter &&
-			(named == protocol.NewKnownBatch(highest) || named.Height+1 == highest.Height && g.verifier.CheckBatchRetained(highest) == nil)
+		return found && protocol.NewTimestamp(f.now) <= statement.NotAfter &&
+			(f.namesLastBatch(statement) || named.Height+1 == highest.Height && verifier.CheckBatchRetained(highest) == nil)
 	})
 }
 
-// checkAuthorization returns an error unless the committee may continue after
-// highest. isPeerAuthorized reports that another member claims an authorization.
-func (g *resumeGuard) checkAuthorization(highest *protocol.Header, now time.Time, isPeerAuthorized bool) error {
+// checkAuthorization returns an error unless the committee may continue after the highest
+// known batch. isPeerAuthorized reports that another member claims an authorization.
+func (f *fence) checkAuthorization(isPeerAuthorized bool) error {
+	g, highest := &f.guard, &f.highest.Header
 	switch {
-	case highest.Height == 0 && !g.hasLaunched && protocol.NewTimestamp(now) > g.launchDeadline:
+	case highest.Height == 0 && !g.hasLaunched && protocol.NewTimestamp(f.now) > g.launchDeadline:
 		return fmt.Errorf("partition %d: no member has a certified batch: %w", highest.Partition, ErrLaunchWindowClosed)
 	case highest.Height == 0 && g.hasLaunched:
 		return fmt.Errorf("partition %d: no member has a certified batch: %w", highest.Partition, ErrAlreadyLaunched)
-	case highest.Height == 0 || isPeerAuthorized && g.isPeerClaimCovered(highest, now) || g.isAuthorized(highest, now):
+	case highest.Height == 0 || isPeerAuthorized && f.isPeerClaimCovered() || f.isAuthorized():
 		return nil
 	}
 	return fmt.Errorf(`partition %d: %w, and the last known batch is %s: bring back a member's disk, or give up any later batch with "cairn resume"`,
 		highest.Partition, ErrResumeStatementRequired, protocol.NewKnownBatch(highest))
 }
 
-// AddResumeStatement verifies statement. While it is valid and names the highest
-// known batch, the members may establish their fences although none is intact. The caller must have checked
+// AddResumeStatement verifies statement. While it is valid and names the highest known batch or its locked
+// successor, the members may establish their fences although none is intact. The caller must have checked
 // that it names a consistent cut, and must give one that discards a known batch to the Verifier first.
 func (m *Machine) AddResumeStatement(now time.Time, statement *protocol.ResumeStatement) error {
+	isApplicable, err := m.judgeResumeStatement(now, statement, m.config.Verifier.HasResumeStatement(statement))
+	if isApplicable {
+		m.now = now
+		m.config.Verifier.AcceptResumeStatement(statement)
+		m.fence.guard.statement = statement
+		m.applyRules()
+	}
+	return err
+}
+
+// CheckResumeStatement returns the error that AddResumeStatement would return once the Verifier has statement. It changes nothing.
+func (m *Machine) CheckResumeStatement(now time.Time, statement *protocol.ResumeStatement) error {
+	_, err := m.judgeResumeStatement(now, statement, true)
+	return err
+}
+
+// judgeResumeStatement reports whether statement authorizes this node. isAccepted reports that the Verifier has it.
+func (m *Machine) judgeResumeStatement(now time.Time, statement *protocol.ResumeStatement, isAccepted bool) (isApplicable bool, err error) {
 	if err := m.config.Verifier.VerifyResumeStatement(statement, protocol.NewTimestamp(now)); err != nil {
-		return fmt.Errorf("resume statement: %w", err)
+		return false, fmt.Errorf("resume statement: %w", err)
 	}
 	known := protocol.NewKnownBatch(&m.highest.Header)
 	named, found := statement.FindBatch(m.config.Partition)
 	switch {
 	case errors.Is(m.fence.err, ErrResumeStatementRequired) && m.fence.hasLostBatchAfter(statement):
-		return errors.New(`a batch from after the resume statement is lost, so the partition needs a new statement: run "cairn resume propose" again`)
+		return false, errors.New(`a batch from after the resume statement is lost, so the partition needs a new statement: run "cairn resume propose" again`)
 	case found && m.fence.state == FenceQuerying && m.fence.isDirectoryNewerThan(statement):
-		return errors.New(`this node's data directory is newer than the resume statement, so the partition may have lost batches again: ` +
+		return false, errors.New(`this node's data directory is newer than the resume statement, so the partition may have lost batches again: ` +
 			`run "cairn resume propose" again`)
-	case named == known || found && m.config.Verifier.HasResumeStatement(statement) && m.fence.state != FencePassed && known.Timestamp < statement.NotBefore:
-		m.now = now
-		m.config.Verifier.AcceptResumeStatement(statement)
-		m.fence.guard.statement = statement
-		m.applyRules()
+	case named == known || found && isAccepted && m.fence.state != FencePassed && known.Timestamp < statement.NotBefore:
+		return true, nil
 	case found && m.fence.state == FenceQuerying:
-		return fmt.Errorf("resume statement names batch %s, but the last known batch is %s", named, known)
+		return false, fmt.Errorf("resume statement names batch %s, but the last known batch is %s", named, known)
 	case errors.Is(m.fence.err, ErrResumeStatementRequired):
-		return fmt.Errorf("resume statement names no batch of this partition, expected batch %s", known)
+		return false, fmt.Errorf("resume statement names no batch of this partition, expected batch %s", known)
 	}
-	return nil
+	return false, nil
 }
 
 // hasLostBatchAfter reports whether a progress record names a lost batch that statement is too old to discard.
@@ -157,8 +199,7 @@ func (m *Machine) GetContinuation() Continuation {
 		return ContinuationAllowed
 	case errors.Is(fence.err, ErrResumeStatementRequired):
 		for _, statement := range m.config.Verifier.ListResumeStatements() {
-			named, _ := statement.FindBatch(m.config.Partition)
-			if named == protocol.NewKnownBatch(&m.highest.Header) && protocol.NewTimestamp(m.now) <= statement.NotAfter &&
+			if fence.namesLastBatch(statement) && protocol.NewTimestamp(m.now) <= statement.NotAfter &&
 				!fence.hasLostBatchAfter(statement) && !fence.isDirectoryNewerThan(statement) {
 				return ContinuationAllowed
 			}
@@ -266,9 +307,8 @@ func (m *Machine) handleResumeMessage(from protocol.PublicKey, statement *protoc
 		senders[digest] = append(senders[digest], from)
 	}
 	known := protocol.NewKnownBatch(&m.highest.Header)
-	named, _ := statement.FindBatch(m.config.Partition)
 	isAwaited := (m.fence.state == FenceWaiting || errors.Is(m.fence.err, ErrResumeStatementRequired)) &&
-		(named == known || statement.DiscardsBatch(known)) && protocol.NewTimestamp(m.now) <= statement.NotAfter
+		(m.fence.namesLastBatch(statement) || statement.DiscardsBatch(known)) && protocol.NewTimestamp(m.now) <= statement.NotAfter
 	if isAwaited || len(senders[digest]) > committee.FaultLimit() {
 		verifier.AcceptResumeStatement(statement)
 		delete(senders, digest)

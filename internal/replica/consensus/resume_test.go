@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -289,4 +290,89 @@ func TestStatementKeepsOnlyTheLockedBatchThatItNames(t *testing.T) {
 			require.Equal(t, lock.Header, c.certified[height].Header)
 		}
 	}
+}
+
+// lockNextBatch makes every member lock a batch that none certifies, and returns its header. It leaves c.filter set.
+func (c *cluster) lockNextBatch(t *testing.T) protocol.Header {
+	height := c.certifiedHeight + 1
+	c.filter = func(_, _ *node, sent message) bool {
+		vote, isVote := sent.(*voteMessage)
+		return !isVote || vote.phase == protocol.PhasePrepare || vote.position.Height < height
+	}
+	require.True(t, c.runUntil(time.Second, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.machine.Status().LockedHeight != height })
+	}))
+	c.runFor(20 * time.Millisecond)
+	lock, _ := c.nodes[0].machine.FindLockedBatch()
+	return lock.Header
+}
+
+// Member 0 survives. Each of the others is wiped (w), rolled back (r) or survives (s). Only one member receives the statement.
+func TestMembersContinueFromTheLockedBatchThatAStatementNames(t *testing.T) {
+	t.Parallel()
+	for _, faults := range []string{"www", "wwr", "wrr", "rrr", "wws", "wrs", "rrs", "wss", "rss"} {
+		for recipient := range 4 {
+			for _, isRecipientFirst := range []bool{false, true} {
+				name := fmt.Sprintf("faults %s, recipient %d, isRecipientFirst %t", faults, recipient, isRecipientFirst)
+				c := launchCluster(t, 1, 4, 0)
+				var images []disk
+				for _, n := range c.nodes {
+					images = append(images, n.disk.createBackup())
+				}
+				require.True(t, c.runBatches(3, time.Second))
+				locked := c.lockNextBatch(t)
+				// No member of a suspended partition votes. A wiped one must not learn the body before the statement.
+				c.filter = func(_, _ *node, sent message) bool {
+					return sent.getKind() != kindVote && sent.getKind() != kindBodyResponse
+				}
+				for index, fault := range faults {
+					if n := c.nodes[index+1]; fault != 's' {
+						n.progress = Progress{}
+						n.restartWithDisk(map[rune]disk{'r': images[index+1]}[fault])
+					}
+				}
+				c.runFor(time.Second)
+				statement := c.signResumeStatement(protocol.NewKnownBatch(&locked))
+				submit := func() {
+					machine := c.nodes[recipient].machine
+					require.NoError(t, machine.CheckResumeStatement(c.now, statement), name)
+					machine.config.Verifier.AcceptResumeStatement(statement)
+					require.NoError(t, machine.AddResumeStatement(c.now, statement), name)
+				}
+				// Acceptance restarts the services of every node, so the survivor has not stayed up.
+				if isRecipientFirst {
+					c.nodes[recipient].restartWithDisk(c.nodes[recipient].disk)
+					submit()
+					c.runFor(time.Second)
+				}
+				for index, n := range c.nodes {
+					if index != recipient || !isRecipientFirst {
+						n.restartWithDisk(n.disk)
+					}
+				}
+				if !isRecipientFirst {
+					submit()
+				}
+				c.filter = nil
+				require.NoError(t, c.runUntilVoting(20*time.Second), name)
+				require.Equal(t, locked, c.certified[locked.Height].Header, name)
+			}
+		}
+	}
+}
+
+func TestStatementAuthorizesNoMemberOnceItsLockedBatchIsLost(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	c.waitUntilStored(t, archive)
+	wipeNodes(members)
+	named := c.requireWaitForResumeStatement(t, members)
+	named.Height++
+	statement := c.signResumeStatement(named)
+	for _, n := range members {
+		n.machine.config.Verifier.AcceptResumeStatement(statement)
+		require.NoError(t, n.machine.AddResumeStatement(c.now, statement))
+	}
+	c.requireWaitForResumeStatement(t, members)
+	require.Equal(t, ContinuationRefused, members[0].machine.GetContinuation())
 }
