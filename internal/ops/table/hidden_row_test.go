@@ -74,7 +74,8 @@ func TestCurrencyNamesInTitlesAreToldFromOtherNames(t *testing.T) {
 	} {
 		require.ErrorContains(t, checkTitleCurrency(title, "EUR"), "the currency is", title)
 	}
-	for _, title := range []string{"Sterling Logistics Ltd payroll", "DOLLAR GENERAL CORPORATION", "Sterling GmbH", "Franc & Sons", "Prepared by Jane Sterling", "Real Madrid", "Paid in real time", "Mark", "Dong Li"} {
+	for _, title := range []string{"Sterling Logistics Ltd payroll", "DOLLAR GENERAL CORPORATION", "Sterling GmbH",
+		"Sterling Logistics Limited", "Sterling Foods Limited - Payroll March", "Sterling & Co.", "Franc & Sons", "Prepared by Jane Sterling", "Real Madrid", "Paid in real time", "Mark", "Dong Li"} {
 		require.NoError(t, checkTitleCurrency(title, "EUR"), title)
 	}
 	for title, isAccepted := range map[string]bool{"In US$": true, "In $": true, "In U.S. dollars": true, "In A$": false, "In R$": false, "In Jamaican dollars": false} {
