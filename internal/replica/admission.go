@@ -24,6 +24,12 @@ func (r *Replica) newMempool() *mempool.Pool {
 		Now: r.config.Loop.Now, CheckResources: r.config.CheckResources, Forward: r.forwardOperations,
 		IsChainBlocked:          func(id protocol.ChainID) bool { return r.machine.IsChainBlocked(id) },
 		IsChainConfirmedBlocked: func(id protocol.ChainID) bool { return r.machine.IsChainConfirmedBlocked(id) },
+		CountExemptEvents: func(id protocol.ChainID) uint64 {
+			if r.delivery == nil {
+				return 0
+			}
+			return r.delivery.CountExemptEvents(id)
+		},
 	})
 }
 

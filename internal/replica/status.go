@@ -51,6 +51,8 @@ type Status struct {
 	// Equivocations counts the conflicting proposals and votes received.
 	Equivocations     uint64
 	UnavailableChains []ledger.UnavailableChain
+	// StalledEvents holds, for each congested relay, the events for stalled subscribers that count toward no limit of its outbox.
+	StalledEvents map[protocol.ChainID]uint64
 
 	Consensus consensus.Status
 	Ledger    ledger.Status
@@ -102,7 +104,7 @@ func (r *Replica) publishStatus() {
 		status.clampOldestUncovered(r.status.Load(), r.config.Loop.Now())
 	}
 	if r.isParticipating() {
-		status.Delivery = r.delivery.Status()
+		status.Delivery, status.StalledEvents = r.delivery.Status(), r.delivery.SampleStalledEvents()
 	}
 	if status.Err == nil && r.fetcher.FailedPasses() >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())

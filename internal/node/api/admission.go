@@ -156,7 +156,7 @@ func (c *recipientCache) recordLookups(network *protocol.Network, lookups []*cha
 		}
 		evictIfFull(c.opened, maxCachedChains)
 		c.opened[id] = true
-		if backlogLimit > 0 && state.CountRelayLoad() >= backlogLimit {
+		if backlogLimit > 0 && max(state.CountRelayLoad(), state.SubscriberBacklog) >= backlogLimit {
 			delete(c.uncongestedUntil, id)
 		} else if state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY {
 			evictIfFull(c.uncongestedUntil, maxCachedChains)

@@ -57,3 +57,35 @@ func TestRelayAdmitsTransfersBesideEventsForRemovedSubscribers(t *testing.T) {
 	}}}
 	require.Nil(t, check.findRefusal(channelLimit, true))
 }
+
+// findRefusalBesideStalledEvents checks a single payment through a relay whose 16 subscribers are each subscriberBacklog events behind.
+func findRefusalBesideStalledEvents(subscriberBacklog uint64) (failure *cairnv1.Error, isCachedAsUncongested bool) {
+	const channelLimit, viaID = 10_000, 2
+	operation := &protocol.Operation{Legs: []protocol.Leg{{Recipient: 1, HasVia: true, Via: viaID}}}
+	check := admissionCheck{&submission{request: &cairnv1.Submission{}, operation: operation}, []*channelLookup{{
+		query: &cairnv1.ChannelQuery{Chain: viaID, Recipient: new(uint64(1))},
+		state: &cairnv1.ChannelState{
+			Kind: cairnv1.ChainKind_CHAIN_KIND_RELAY, SubscriberBacklog: subscriberBacklog,
+			OutboxMessages: 16 * subscriberBacklog, StalledSubscriberEvents: 16 * subscriberBacklog,
+		},
+	}}}
+	cache := newRecipientCache()
+	cache.recordLookups(protocoltest.NewCommittee(4, 1).Network, check.lookups, channelLimit)
+	return check.findRefusal(channelLimit, false), !cache.uncongestedUntil[viaID].IsZero()
+}
+
+func TestRelayAdmitsTransfersBesideEventsForStalledSubscribers(t *testing.T) {
+	failure, _ := findRefusalBesideStalledEvents(6000)
+	require.Nil(t, failure)
+}
+
+func TestRelayWithAFullSubscriberChannelIsNotCachedAsUncongested(t *testing.T) {
+	_, isCachedAsUncongested := findRefusalBesideStalledEvents(10_000)
+	require.False(t, isCachedAsUncongested)
+}
+
+// Expected to fail: it passes while the bug shows. See journal/bug-one-payroll-blocks-relay.md.
+func TestKnownBugFullPayrollPastAStoppedSubscriberBlocksTheRelayForAllPayers(t *testing.T) {
+	failure, _ := findRefusalBesideStalledEvents(protocol.MaxLegs)
+	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE, failure.GetReason(), "the bug is fixed: require the admission")
+}

@@ -204,6 +204,7 @@ func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannel
 				states[index], err = describeChannels(current, query)
 			}
 			if err == nil && current.State().Kind == protocol.ChainRelay && query.Recipient != nil && len(query.OperationId) == 0 {
+				states[index].StalledSubscriberEvents = p.replica.Status().StalledEvents[id]
 				states[index].SubscriberBacklog, err = countSubscriberBacklog()
 				if err == nil {
 					states[index].RemovedSubscriberEvents, err = p.removedSubscribers.CountEvents(current, time.Now())

@@ -115,8 +115,12 @@ func (c *connection) checkBacklogs(ctx context.Context, sender *cairnv1.Chain, r
 			return err
 		}
 		limit = getBacklogLimit(response)
-		if outboxLimit := chain.ComputeOutboxLimit(limit); sender.OutboxMessages >= outboxLimit {
-			return fmt.Errorf("backpressure: chain %d has %d undelivered messages in all, and nodes admit no more at %d", sender.Id, sender.OutboxMessages, outboxLimit)
+		outboxCount := sender.OutboxMessages
+		if len(response.States) > 0 && response.States[0].Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY {
+			outboxCount = response.States[0].CountRelayLoad()
+		}
+		if outboxLimit := chain.ComputeOutboxLimit(limit); outboxCount >= outboxLimit {
+			return fmt.Errorf("backpressure: chain %d has %d undelivered messages in all, and nodes admit no more at %d", sender.Id, outboxCount, outboxLimit)
 		}
 		for index, channel := range response.States[:min(len(queries), len(response.States))] {
 			if channel.Error != nil {

@@ -18,8 +18,8 @@ type relayPacer struct {
 }
 
 // relayLoad is the outbox that a relay will have after the selection, and what one more credit adds.
-// outboxCount includes stalledCount.
-type relayLoad struct{ outboxCount, stalledCount, messagesPerCredit uint64 }
+// outboxCount includes stalledCount, but not removedCount.
+type relayLoad struct{ outboxCount, stalledCount, removedCount, messagesPerCredit uint64 }
 
 // admitMessage reports whether the selection takes message, and then counts it.
 func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
@@ -55,10 +55,13 @@ func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
 
 // mustAwaitRefunds reports whether credit would open another channel of a relay that has opened protocol.MaxLegs for its payer
 // without an ack. The credit then stays in the payer's outbox, where it defers that payer's next transfers as it would
-// without a relay. A partition that acknowledges those credits is exempt. selectedCount credits precede it in the selection.
+// without a relay. selectedCount credits precede it in the selection. Each partition gets chain.RelayShare such credits
+// regardless, and its acks for those show that it runs. See countCompetingCredits.
 func (s *Service) mustAwaitRefunds(credit *protocol.Message, selectedCount int) bool {
 	count := s.backlog.firstCredits.getCount(channelID{credit.Sender, credit.Recipient})
-	if count.total+selectedCount < protocol.MaxLegs || count.byPartition[s.network.PartitionOf(credit.FinalRecipient)]+selectedCount < chain.RelayShare {
+	destination := s.network.PartitionOf(credit.FinalRecipient)
+	if count.total+selectedCount < protocol.MaxLegs || count.byPartition[destination]+selectedCount < chain.RelayShare ||
+		s.countCompetingCredits(count, destination)+selectedCount < protocol.MaxLegs {
 		return false
 	}
 	relay, err := s.config.Ledger.ReadChainOrPlaceholder(credit.Recipient)
@@ -67,6 +70,20 @@ func (s *Service) mustAwaitRefunds(credit *protocol.Message, selectedCount int) 
 	}
 	channel, err := relay.ReadChannel(credit.FinalRecipient)
 	return err == nil && channel.Sent == 0
+}
+
+// countCompetingCredits returns count.total without the credits for each other partition that had been
+// stalled for stallIntervals when destination last acknowledged a message. So a halted partition does not
+// limit the credits for a running one, while partitions that all run, or have all halted, share one limit.
+func (s *Service) countCompetingCredits(count firstCreditCount, destination protocol.PartitionID) int {
+	competingCount, ackTime := count.total, s.backlog.queues[destination].ackTime
+	for partition, creditCount := range count.byPartition {
+		queue := &s.backlog.queues[partition]
+		if creditCount > 0 && ackTime.Sub(max(queue.ackTime, queue.batches[0].timestamp)) >= stallIntervals*s.config.Options.RetryInterval {
+			competingCount -= creditCount
+		}
+	}
+	return competingCount
 }
 
 // isChannelPaced reports whether a correct leader may leave out the messages of a channel to a relay.
@@ -85,7 +102,7 @@ func (s *Service) readRelayLoad(id protocol.ChainID) relayLoad {
 	if err != nil {
 		removedCount = 0 // An unreadable outbox counts in full.
 	}
-	load := relayLoad{outboxCount: relay.OutboxCount() - removedCount, messagesPerCredit: 1 + uint64(len(relay.State().Subscribers))}
+	load := relayLoad{outboxCount: relay.OutboxCount() - removedCount, removedCount: removedCount, messagesPerCredit: 1 + uint64(len(relay.State().Subscribers))}
 	if s.isRelayCongested(load.outboxCount) {
 		load.stalledCount = min(s.countStalledEvents(relay), load.outboxCount)
 	}

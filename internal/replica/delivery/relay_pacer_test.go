@@ -177,6 +177,68 @@ func TestRelayOpensOnlyOneTransfersChannelsForAPayerWithoutAnAck(t *testing.T) {
 	require.True(t, c.RunUntil(4*withRetries, func() bool { return c.source.chains[payers[0]].State().Balance == initialBalance-1 }), "every leg is refunded")
 }
 
+func TestPayrollToAHaltedPartitionDoesNotSlowOneToARunningPartition(t *testing.T) {
+	const legCount = 2000
+	c := newClusterWithDistinctLeaders(t)
+	payer, relay := c.destination.addChains(1)[0], c.createRelay()
+	submitPayroll := func(recipients []protocol.ChainID) {
+		c.destination.submitRelayedTransfer(payer, relay, 0, len(recipients))
+		for index, recipient := range recipients {
+			c.destination.requests[payer][0].Operation.Legs[index].Recipient = recipient
+		}
+	}
+	var haltedRecipients []protocol.ChainID
+	for id := protocol.ChainID(1 << 20); len(haltedRecipients) < protocol.MaxLegs; id++ {
+		if c.committee.Network.PartitionOf(id) == c.source.id {
+			haltedRecipients = append(haltedRecipients, id)
+		}
+	}
+	recipients := c.destination.addChains(legCount)
+	c.source.isIsolated = true
+	submitPayroll(haltedRecipients)
+	c.RunFor(5 * time.Second)
+	require.EqualValues(t, protocol.MaxLegs, c.destination.chains[relay].OutboxCount())
+
+	submitPayroll(recipients)
+	c.RunFor(withRetries)
+	require.EqualValues(t, initialBalance+1, c.destination.chains[recipients[legCount-1]].State().Balance)
+
+	submitPayroll([]protocol.ChainID{c.source.addChains(1)[0]})
+	c.RunFor(withRetries)
+	require.EqualValues(t, protocol.MaxLegs, c.destination.chains[relay].OutboxCount(), "the halted partition gets no further channel")
+}
+
+// sendPayrollPastStoppedSubscribers returns a relay that has forwarded legCount credits while every node sampled its channels.
+func (c *cluster) sendPayrollPastStoppedSubscribers(legCount int) protocol.ChainID {
+	payer, recipient, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0], c.destination.addChains(1)[0]
+	c.createRelayWithStoppedSubscribers(relay)
+	c.source.submitRelayedTransfer(payer, relay, recipient, legCount)
+	require.True(c.t, c.RunUntil(15*time.Second, func() bool {
+		for _, service := range c.destination.services {
+			service.SampleStalledEvents()
+		}
+		return c.destination.chains[recipient].State().Balance == initialBalance+protocol.Amount(legCount)
+	}))
+	return relay
+}
+
+func TestEveryNodeExemptsTheStalledEventsThatTheLeaderLetPass(t *testing.T) {
+	c := newClusterWithDistinctLeaders(t)
+	c.destination.options.MaxStalledEvents = 60_000
+	c.destination.restartServices()
+	relay := c.sendPayrollPastStoppedSubscribers(1200)
+	c.RunFor(withoutRetry)
+
+	outboxCount, limit := c.destination.chains[relay].OutboxCount(), chain.ComputeOutboxLimit(protocol.MaxLegs)
+	require.Greater(t, outboxCount, limit)
+	for _, service := range c.destination.services {
+		stalledCount := service.SampleStalledEvents()[relay]
+		require.Less(t, outboxCount-stalledCount, limit)
+		require.LessOrEqual(t, stalledCount, c.destination.options.MaxStalledEvents)
+		require.Equal(t, stalledCount, service.CountExemptEvents(relay))
+	}
+}
+
 // The order of a sender holds for each channel. A relayed payment is one message to the relay and another from it.
 // Each route keeps its order. See journal/bug-relayed-payment-overtaken.md.
 func TestKnownBugDirectPaymentsOvertakeThoseThroughAStoppedRelay(t *testing.T) {

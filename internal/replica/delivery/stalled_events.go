@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -13,6 +14,9 @@ type stalledEventCounter struct {
 	samples map[channelID]*channelSample
 	// totalCount is the sum of the samples' stalledCount.
 	totalCount uint64
+	// relayCounts is the result of SampleStalledEvents at sampleTick.
+	relayCounts map[protocol.ChainID]uint64
+	sampleTick  int
 }
 
 // channelSample describes a channel at a certified time.
@@ -21,6 +25,40 @@ type channelSample struct {
 	oldestSequence protocol.Sequence
 	// stalledCount is the channel's backlog, within the partition's limit, if an earlier sample had the same oldestSequence.
 	stalledCount uint64
+}
+
+// SampleStalledEvents returns the stalled events of each congested relay, as of the latest tick. The result is never modified.
+// Every node must call it regularly, so that its admission leaves out the same events as the leader's pacing.
+func (s *Service) SampleStalledEvents() map[protocol.ChainID]uint64 {
+	counter := &s.stalledEvents
+	if counter.sampleTick == s.tickCount {
+		return counter.relayCounts
+	}
+	counter.sampleTick, counter.relayCounts = s.tickCount, nil
+	if !s.isRelayCongested(uint64(len(s.backlog.messages))) {
+		return nil
+	}
+	var senders []protocol.ChainID
+	for id, count := range s.backlog.senderCounts {
+		if count > senderShare {
+			senders = append(senders, id)
+		}
+	}
+	slices.Sort(senders) // The order decides which relays get the rest of Options.MaxStalledEvents.
+	counter.relayCounts = map[protocol.ChainID]uint64{}
+	for _, id := range senders {
+		relay, err := s.config.Ledger.ReadChainOrPlaceholder(id)
+		if err == nil && relay.State().Kind == protocol.ChainRelay && s.isRelayCongested(relay.OutboxCount()) {
+			counter.relayCounts[id] = s.countStalledEvents(relay)
+		}
+	}
+	return counter.relayCounts
+}
+
+// CountExemptEvents returns the number of events for the stalled and the removed subscribers of relay, or 0 for another chain.
+func (s *Service) CountExemptEvents(relay protocol.ChainID) uint64 {
+	load := s.readRelayLoad(relay)
+	return load.removedCount + load.stalledCount
 }
 
 // countStalledEvents treats an unreadable channel as one that advances.

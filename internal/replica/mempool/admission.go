@@ -124,7 +124,7 @@ func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chain
 			return err
 		}
 	}
-	return p.checkBackpressure(sender, recipients, backlog)
+	return p.checkBackpressure(operation, sender, recipients, backlog)
 }
 
 // isBackpressured reports whether the certified state makes a leader refuse operation, if it is forwarded now.
@@ -133,12 +133,16 @@ func (p *Pool) isBackpressured(operation *protocol.Operation) bool {
 	if err != nil || sender.OutboxCount() < p.config.MaxChannelBacklog {
 		return false
 	}
-	return errors.Is(p.checkBackpressure(sender, appendRecipients(nil, operation, sender), sender.OutboxCount()), ErrBackpressure)
+	return errors.Is(p.checkBackpressure(operation, sender, appendRecipients(nil, operation, sender), sender.OutboxCount()), ErrBackpressure)
 }
 
 // checkBackpressure applies the fixed limits to a sender that has backlog messages without an ack.
-func (p *Pool) checkBackpressure(sender *chain.Chain, recipients []protocol.ChainID, backlog uint64) error {
-	if limit := chain.ComputeOutboxLimit(p.config.MaxChannelBacklog); len(recipients) > 0 && backlog >= limit {
+func (p *Pool) checkBackpressure(operation *protocol.Operation, sender *chain.Chain, recipients []protocol.ChainID, backlog uint64) error {
+	limit := chain.ComputeOutboxLimit(p.config.MaxChannelBacklog)
+	if backlog >= limit && operation.Kind == protocol.OperationTransfer && p.config.CountExemptEvents != nil {
+		backlog -= min(p.config.CountExemptEvents(sender.ID()), backlog)
+	}
+	if len(recipients) > 0 && backlog >= limit {
 		return fmt.Errorf("%w: %d from chain %d to all recipients, expected fewer than %d", ErrBackpressure, backlog, sender.ID(), limit)
 	}
 	if sender.OutboxCount() < p.config.MaxChannelBacklog {

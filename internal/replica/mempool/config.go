@@ -55,6 +55,8 @@ type Config struct {
 	IsChainBlocked func(protocol.ChainID) bool
 	// IsChainConfirmedBlocked implies IsChainBlocked, and does not depend on the word of faulty leaders.
 	IsChainConfirmedBlocked func(protocol.ChainID) bool
+	// CountExemptEvents, if set, returns the number of a relay's outbox entries that do not count toward the limit for its transfers.
+	CountExemptEvents func(protocol.ChainID) uint64
 	// CheckResources, if set, returns an error while the node is short of disk or memory.
 	CheckResources func() error
 	// Forward sends operations to AddForwarded of another member's Pool.

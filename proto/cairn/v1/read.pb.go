@@ -1063,6 +1063,9 @@ type ChannelState struct {
 	// With subscriber_backlog: how many of outbox_messages are events for chains that
 	// no longer subscribe. It may be a second old, and is 0 below 10,000 outbox_messages.
 	RemovedSubscriberEvents uint64 `protobuf:"varint,10,opt,name=removed_subscriber_events,json=removedSubscriberEvents,proto3" json:"removed_subscriber_events,omitempty"`
+	// With subscriber_backlog: how many of outbox_messages wait for subscribers that have
+	// acknowledged nothing for 4 s, and fit the node's memory for them. It is 0 until the relay is congested.
+	StalledSubscriberEvents uint64 `protobuf:"varint,11,opt,name=stalled_subscriber_events,json=stalledSubscriberEvents,proto3" json:"stalled_subscriber_events,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -1163,6 +1166,13 @@ func (x *ChannelState) GetSubscriberBacklog() uint64 {
 func (x *ChannelState) GetRemovedSubscriberEvents() uint64 {
 	if x != nil {
 		return x.RemovedSubscriberEvents
+	}
+	return 0
+}
+
+func (x *ChannelState) GetStalledSubscriberEvents() uint64 {
+	if x != nil {
+		return x.StalledSubscriberEvents
 	}
 	return 0
 }
@@ -1605,7 +1615,7 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x03leg\x18\x06 \x01(\rR\x03legB\t\n" +
 	"\a_senderB\f\n" +
 	"\n" +
-	"_recipient\"\x8b\x03\n" +
+	"_recipient\"\xc7\x03\n" +
 	"\fChannelState\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12$\n" +
@@ -1617,7 +1627,8 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x0fcredit_sequence\x18\b \x01(\x04R\x0ecreditSequence\x12-\n" +
 	"\x12subscriber_backlog\x18\t \x01(\x04R\x11subscriberBacklog\x12:\n" +
 	"\x19removed_subscriber_events\x18\n" +
-	" \x01(\x04R\x17removedSubscriberEvents\"\x95\x01\n" +
+	" \x01(\x04R\x17removedSubscriberEvents\x12:\n" +
+	"\x19stalled_subscriber_events\x18\v \x01(\x04R\x17stalledSubscriberEvents\"\x95\x01\n" +
 	"\x12GetChannelsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.cairn.v1.ChannelQueryR\aqueries\x12/\n" +
