@@ -86,8 +86,15 @@ func TestLateRetryIsAnsweredOneLegAtATime(t *testing.T) {
 		result, err := connected.Submit(ctx, transfer, client.SubmitOptions{Wait: client.WaitCredited})
 		require.NoError(t, err, name)
 		require.Equal(t, client.StatusCredited, result.Status, name)
+		// The first result has no block height for a credit that follows from sequence numbers.
+		stored, err := n.client.GetPayment(ctx, transfer.Chain, transfer.ID)
+		require.NoError(t, err, name)
+		require.Len(t, result.Credits, len(legs), name)
 		for leg, credit := range result.Credits {
-			require.Equal(t, first.Credits[leg].BlockHeight, credit.BlockHeight, name)
+			steps := stored.Payment.Legs[leg].Steps
+			require.Equal(t, cairnv1.EntryKind_ENTRY_KIND_RECEIVED, steps[len(steps)-1].Kind, name)
+			require.EqualValues(t, steps[len(steps)-1].BlockHeight, credit.BlockHeight, name)
+			require.Contains(t, []uint64{0, credit.BlockHeight}, first.Credits[leg].BlockHeight, name)
 		}
 		transfer.Legs[len(legs)-1].Amount++
 		_, err = connected.Submit(ctx, transfer, client.SubmitOptions{Wait: client.WaitCredited})
