@@ -30,6 +30,8 @@ const (
 
 	// offerInterval is the wait for offers before a pivot is chosen.
 	offerInterval = 100 * time.Millisecond
+	// minPivotTimeout is the time after which a pivot whose sources may all be faulty yields to another peer's.
+	minPivotTimeout = 30 * time.Second
 	// maxLeaseAge bounds the certified time between a leased savepoint and the
 	// latest one, and with it the disk space that joiners can pin.
 	maxLeaseAge = 10 * time.Minute

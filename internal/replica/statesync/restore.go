@@ -47,6 +47,9 @@ type restore struct {
 	isAnnounced bool
 	// preliminary is set for a late pivot.
 	preliminary *preliminaryState
+	// history passes from each failed attempt to the next. pivotTime is when this one chose its pivot.
+	history   sourceHistory
+	pivotTime time.Time
 }
 
 // candidate is an offered pivot and the peers that hold it.
@@ -154,6 +157,12 @@ func (r *restore) countOffers(source protocol.PublicKey) (count int) {
 // getFaultLimit returns the number of peers that may be faulty.
 func (s *Service) getFaultLimit() int { return len(s.config.Sender.ListPeers()) / 3 }
 
+// getCommitteeFaultLimit is getFaultLimit without the effect of retired members and archives,
+// with which a third of the peers can be more than the correct holders.
+func (s *Service) getCommitteeFaultLimit() int {
+	return min(s.getFaultLimit(), s.config.Verifier.LatestEpoch().FaultLimit())
+}
+
 // computeSourceThreshold returns the number of sources with which a pivot ranks like one that has mostSources:
 // more than half as many, and more than may be faulty if that one has. So a few peers cannot force theirs.
 func (s *Service) computeSourceThreshold(mostSources int) int {
@@ -162,6 +171,7 @@ func (s *Service) computeSourceThreshold(mostSources int) int {
 
 // abandonMinorityPivot starts another search, and reports so, if the offers since the previous poll would have outranked
 // the pivot. The first offers can all come from faulty peers, which could then serve as slowly as they like.
+// Correct holders can be too few to outrank it, so after a timeout any other peer's offer suffices.
 func (s *Service) abandonMinorityPivot(attempt *restore) bool {
 	d, candidates := attempt.download, attempt.candidates
 	attempt.candidates = nil
@@ -169,19 +179,28 @@ func (s *Service) abandonMinorityPivot(attempt *restore) bool {
 		return false // No peer delays the current step.
 	}
 	isAuthentic := func(pivot *protocol.Certificate) bool { return s.isPivotAuthentic(attempt, pivot) }
-	// The peers include retired members and archives, so a third of them can be more than the correct holders.
-	faultLimit := min(s.getFaultLimit(), s.config.Verifier.LatestEpoch().FaultLimit())
+	timeout := attempt.history.computeTimeout(d.sources)
+	isTimedOut := s.mayAllBeFaulty(len(d.sources)) && s.config.Loop.Now().Sub(attempt.pivotTime) >= timeout
 	for _, offered := range candidates {
-		if count := len(offered.sources); count > faultLimit && len(d.sources) < s.computeSourceThreshold(count) &&
+		count := len(offered.sources)
+		isOutranked := count > s.getCommitteeFaultLimit() && len(d.sources) < s.computeSourceThreshold(count)
+		hasOtherSource := slices.ContainsFunc(offered.sources, func(key protocol.PublicKey) bool { return !d.hasSource(key) })
+		if (isOutranked || isTimedOut && hasOtherSource) &&
 			attempt.callbacks.IsAcceptable(offered.certificates[0]) && slices.ContainsFunc(offered.certificates, isAuthentic) {
-			d.finishFetch(fmt.Errorf("%w: the pivot has %d sources, and batch %d has %d", ErrNoSource, len(d.sources), offered.header.Height, count))
+			err := fmt.Errorf("%w: the pivot has %d sources, and batch %d has %d", ErrNoSource, len(d.sources), offered.header.Height, count)
+			if isTimedOut {
+				attempt.history.recordTimeout(d.sources, s.config.Loop.Now())
+				err = fmt.Errorf("%w; the download has exceeded its timeout of %s", err, timeout)
+			}
+			d.finishFetch(err)
 			return true
 		}
 	}
 	return false
 }
 
-// choosePivot takes the newest valid pivot that reaches computeSourceThreshold.
+// choosePivot takes the newest valid pivot that reaches computeSourceThreshold. After a failure,
+// the pivots whose sources may all be faulty take turns.
 func (s *Service) choosePivot(attempt *restore) {
 	var pivots []*protocol.Certificate
 	for _, offered := range attempt.candidates {
@@ -201,12 +220,19 @@ func (s *Service) choosePivot(attempt *restore) {
 	slices.SortStableFunc(candidates, func(a, b *candidate) int {
 		return cmp.Or(min(len(b.sources), threshold)-min(len(a.sources), threshold), cmp.Compare(b.header.Height, a.header.Height))
 	})
-	for _, offered := range candidates {
+	ranked := slices.Clone(candidates)
+	slices.SortStableFunc(candidates, func(a, b *candidate) int { return s.getFailureRank(attempt, a) - s.getFailureRank(attempt, b) })
+	for index, offered := range candidates {
 		for _, pivot := range offered.certificates {
 			if s.isPivotAuthentic(attempt, pivot) {
 				attempt.download = s.newDownload(&offered.header, offered.sources)
 				attempt.download.canRefuse, s.latestDownload = canRefuse, attempt.download
-				if !attempt.isRetry { // A full poll may find a pivot with more sources.
+				attempt.pivotTime = s.config.Loop.Now()
+				// A full poll may find a pivot with more sources, and a pivot that was passed over may have every chain.
+				hasPassedOver := slices.ContainsFunc(candidates[index+1:], func(other *candidate) bool {
+					return slices.Index(ranked, other) < slices.Index(ranked, offered)
+				})
+				if !attempt.isRetry || hasPassedOver || attempt.history.hasRecentTimeout(attempt.pivotTime) {
 					attempt.download.minRefusalSources = s.getFaultLimit() + 1
 				}
 				s.stopRepairs()
@@ -317,7 +343,8 @@ func (s *Service) finishRestore(attempt *restore, err error) {
 	case errors.Is(err, ErrNoSource):
 		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.download.pivot.Height, "error", err)
 		// The longer wait lets more peers answer, and bounds the rate of attempts.
-		s.restore = &restore{callbacks: attempt.callbacks, isRetry: true}
+		attempt.history.recordFailure(attempt.download.sources)
+		s.restore = &restore{callbacks: attempt.callbacks, isRetry: true, history: attempt.history}
 		s.pollOffers(s.restore, minChunkTimeout)
 	default:
 		s.progress, s.latestDownload = s.Progress(), nil

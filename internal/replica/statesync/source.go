@@ -26,8 +26,12 @@ type source struct {
 	wasIncomplete bool
 }
 
+func (d *download) hasSource(key protocol.PublicKey) bool {
+	return slices.ContainsFunc(d.sources, func(known *source) bool { return known.key == key })
+}
+
 func (d *download) addSource(key protocol.PublicKey) {
-	if !slices.ContainsFunc(d.sources, func(known *source) bool { return known.key == key }) {
+	if !d.hasSource(key) {
 		d.sources = append(d.sources, &source{key: key})
 		d.requestChunks()
 	}

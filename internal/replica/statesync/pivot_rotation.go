@@ -1,0 +1,72 @@
+package statesync
+
+import (
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// After a mass wipe, every pivot can have so few holders that all of them may be faulty. Such pivots are
+// tried in round-robin order, and a source's timeout doubles when it expires, so a correct one gets enough time.
+
+// maxTimeoutDoublings keeps the timeout within the range of time.Duration.
+const maxTimeoutDoublings = 20
+
+// sourceHistory records the failed attempts of one restore.
+type sourceHistory struct {
+	failureCount int
+	// latestFailures holds the failureCount after the latest failed attempt of each source.
+	latestFailures map[protocol.PublicKey]int
+	timeoutCounts  map[protocol.PublicKey]int
+	latestTimeout  time.Time
+}
+
+func (h *sourceHistory) recordFailure(sources []*source) {
+	if h.latestFailures == nil {
+		h.latestFailures = map[protocol.PublicKey]int{}
+	}
+	h.failureCount++
+	for _, failed := range sources {
+		h.latestFailures[failed.key] = h.failureCount
+	}
+}
+
+func (h *sourceHistory) recordTimeout(sources []*source, now time.Time) {
+	h.latestTimeout = now
+	if h.timeoutCounts == nil {
+		h.timeoutCounts = map[protocol.PublicKey]int{}
+	}
+	for _, slow := range sources {
+		h.timeoutCounts[slow.key]++
+	}
+}
+
+// hasRecentTimeout reports that a slow source's offer may still be queued behind its chunks, and so miss a poll.
+func (h *sourceHistory) hasRecentTimeout(now time.Time) bool {
+	return now.Sub(h.latestTimeout).Abs() < minPivotTimeout
+}
+
+func (h *sourceHistory) computeTimeout(sources []*source) time.Duration {
+	timeoutCount := 0
+	for _, known := range sources {
+		timeoutCount = max(timeoutCount, h.timeoutCounts[known.key])
+	}
+	return minPivotTimeout << min(timeoutCount, maxTimeoutDoublings)
+}
+
+// mayAllBeFaulty is true for a single source even if the committee tolerates no fault, because it may be an archive.
+func (s *Service) mayAllBeFaulty(sourceCount int) bool {
+	return sourceCount <= max(s.getCommitteeFaultLimit(), 1)
+}
+
+// getFailureRank returns 0 if offered has a source that is correct or untried, and otherwise more for a later failure.
+func (s *Service) getFailureRank(attempt *restore, offered *candidate) int {
+	if !s.mayAllBeFaulty(len(offered.sources)) {
+		return 0
+	}
+	rank := attempt.history.failureCount
+	for _, key := range offered.sources {
+		rank = min(rank, attempt.history.latestFailures[key])
+	}
+	return rank
+}
