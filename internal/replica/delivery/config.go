@@ -72,6 +72,8 @@ const (
 	maxScannedMessages = 1 << 14
 	// stepsPerInterval is the rate of steps while each uses all of that budget.
 	stepsPerInterval = 200
+	// proofSlicesPerInterval gives the part of an interval for which a node builds checkpoint proofs before it pauses.
+	proofSlicesPerInterval = 20
 	// maxCollectedMessages is the number of messages at which a pass starts to prove their senders.
 	maxCollectedMessages = maxScannedMessages / 2
 	// After seekThresholdMessages of a channel that a stream cannot send, a checkpoint proof seeks to the next channel.

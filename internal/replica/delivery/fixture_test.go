@@ -68,6 +68,8 @@ type partition struct {
 	backdating time.Duration
 	// options applies to the services that start later.
 	options delivery.Options
+	// adjustConfig, if set, does too.
+	adjustConfig func(*delivery.Config)
 
 	stoppedChains   map[protocol.ChainID]bool
 	isCheckpointDue bool
@@ -135,12 +137,16 @@ func (p *partition) startService(member int, senders []protocol.ChainID) {
 		p.cluster.Schedule(delay, func() { p.cluster.receivePayload(self, to, id, payload) })
 	}
 	p.registries[member] = delivery.NewRegistry(verifier, self, send)
-	p.services[member] = delivery.Start(delivery.Config{
+	config := delivery.Config{
 		Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
 		Send: send, IsChainBlocked: func(id protocol.ChainID) bool { return p.stoppedChains[id] },
 		GetBatchLimit: func() int { return p.maxItems },
 		Logger:        slog.New(slog.DiscardHandler), Rand: rand.New(rand.NewPCG(p.cluster.random.Uint64(), 0)), Options: p.options,
-	}, p.tip, senders)
+	}
+	if p.adjustConfig != nil {
+		p.adjustConfig(&config)
+	}
+	p.services[member] = delivery.Start(config, p.tip, senders)
 	p.services[member].SetLeader(p.cluster.keys[p.leader])
 }
 

@@ -35,6 +35,9 @@ func (t *stream) advanceRepair(scanBudget *int) bool {
 		return false
 	}
 	if pass.senders.isProving() {
+		if t.service.proofs.isPaused {
+			return false
+		}
 		t.sendCheckpointProof(scanBudget)
 		return true
 	}

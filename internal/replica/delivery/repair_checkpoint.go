@@ -52,6 +52,8 @@ func (t *stream) sendCheckpointProof(scanBudget *int) {
 		*queue = senderQueue{}
 		return
 	}
+	startTime := s.config.Loop.Now()
+	defer s.recordProofTime(t.destination, startTime)
 	var builder checkpointBuilder
 	var err error
 	for err == nil && queue.isProving() && *scanBudget > 0 && builder.canAddSender(s, queue.remaining[0]) {
@@ -61,6 +63,9 @@ func (t *stream) sendCheckpointProof(scanBudget *int) {
 			break
 		}
 		queue.remaining, queue.next = queue.remaining[1:], outboxPosition{}
+		if s.isProofSliceUsed(s.config.Loop.Now().Sub(startTime)) {
+			break
+		}
 	}
 	if err == nil && len(builder.proof.Senders) == 0 {
 		return

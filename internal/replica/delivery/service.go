@@ -20,6 +20,7 @@ type Service struct {
 	backlog backlog
 	batches batchSource
 	streams []stream
+	proofs  proofThrottle
 
 	// As a destination. watches is indexed by the other partition.
 	inbox              inbox

@@ -77,7 +77,7 @@ func (s *Service) handleSubscription(request *subscription) {
 	t.limitOffset = min(max(t.limitOffset, t.baseOffset+request.limitOffset), t.releasedOffset+maxWindow)
 	t.sendDeliveries()
 	s.sendMessage(s.config.Self, t.destination, kindStreamStatus, &streamStatus{
-		streamHeader: t.newHeader(), hasBacklog: t.sentOffset >= t.limitOffset || t.repair.isReading,
+		streamHeader: t.newHeader(), hasBacklog: t.sentOffset >= t.limitOffset || t.repair.isReading || s.proofs.isPaused && t.repair.senders.isProving(),
 		isStale: t.destination != s.config.Partition && (!s.hasRecentBatch() || !s.isVoting(s.config.Self)),
 	})
 }
