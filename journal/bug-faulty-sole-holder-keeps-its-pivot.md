@@ -10,4 +10,5 @@
 - **Cost** (estimated). Another peer's offer interrupts a long download from a sole correct holder, once for each doubling of its time. A slow peer can take as long as that holder for each turn. Stored pages are reused.
 - **Failed attempt.** At first, refusals were forbidden only while a better ranked pivot was on offer. The slow correct holder's offer waited behind its own chunks and missed the poll,
   so the faulty peer made the joiner refuse a chain. Refusals now also need f+1 sources for 30 s after a timeout.
-- **Limit.** A sole correct holder that lacks a chain cannot displace a faulty peer that keeps offering a newer pivot.
+- **Still open.** A sole correct holder that lacks a chain cannot displace a faulty peer that keeps offering a newer pivot.
+  It is the price of the rule on refusals: the joiner cannot tell that holder from a faulty one. `TestKnownBugSoleHolderThatLacksAChainCannotDisplaceAFaultyPeer` shows it.

@@ -59,3 +59,18 @@ func TestFaultyHolderOfAnEarlierPivotOnlyDelaysALongDownload(t *testing.T) {
 		})
 	}
 }
+
+// This test is expected to fail: it passes while its bug shows. See journal/bug-faulty-sole-holder-keeps-its-pivot.md.
+func TestKnownBugSoleHolderThatLacksAChainCannotDisplaceAFaultyPeer(t *testing.T) {
+	network := newSmallNetwork(t)
+	correct, faulty := network.addMassWipePeers()
+	correct.services[0].SetUnavailableChains([]protocol.ChainID{1})
+	faulty.filterPayload = dropChunks
+	joiner := network.addJoiner()
+
+	require.False(t, network.scheduler.RunUntil(3*time.Minute, joiner.isDone), "the bug is fixed: require a restore of the other chains")
+
+	faulty.killProcess(0)
+	joiner.waitForRestore()
+	require.Equal(t, []protocol.ChainID{1}, joiner.listRefusedChains())
+}
