@@ -30,7 +30,8 @@ func (n *Node) Identity() Identity {
 // hedgeDelay without an answer, and whenever the caller needs more than the started ones.
 //
 // No single node's error ends it. If the candidates run out after a failure, the last Answer has
-// an error, whose effect is never final. CallKeys may reorder candidates.
+// an error, whose effect is never final. So it has once more than a third of the identities, and at least two,
+// have denied the permission: a narrow scope must not wait for a paused node. CallKeys may reorder candidates.
 func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) iter.Seq[Answer[T]] {
@@ -47,6 +48,10 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 
 		attempts := make(chan attempt, len(candidates))
 		running, answered := map[*Endpoint]bool{}, map[Identity]bool{}
+		identities, denied := map[Identity]bool{}, map[Identity]bool{}
+		for _, endpoint := range candidates {
+			identities[endpoint.Identity()] = true
+		}
 		startCall := func() {
 			for len(candidates) > 0 && answered[candidates[0].Identity()] {
 				candidates = candidates[1:]
@@ -78,6 +83,12 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 				isCounted := result.err == nil && !answered[result.endpoint.Identity()]
 				if result.err != nil {
 					failures = append(failures, recordFailure(ctx, result.endpoint, result.err, candidates))
+					if isPermissionDenied(cairnv1.ConvertError(result.err)) {
+						if denied[result.endpoint.Identity()] = true; len(denied) > max(1, len(identities)/3) {
+							yield(Answer[T]{Err: failures[len(failures)-1].err})
+							return
+						}
+					}
 				}
 				if isCounted {
 					answered[result.endpoint.Identity()] = true

@@ -1,0 +1,46 @@
+package nodepool
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func TestDeniedKeyCallDoesNotWaitForAPausedNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		denyingKeys    []byte
+		expectedReason cairnv1.ErrorReason
+	}{
+		"both nodes of one validator deny": {[]byte{2}, cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED},
+		"all deny":                         {[]byte{2, 3, 4}, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var candidates []*Endpoint
+			for _, key := range []byte{1, 2, 2, 3, 4} {
+				candidates = append(candidates, &Endpoint{Node: Node{Key: protocol.PublicKey{key}}})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			invoke := func(ctx context.Context, endpoint *Endpoint) (int, error) {
+				if endpoint.Key[0] == 1 {
+					<-ctx.Done()
+				} else if slices.Contains(test.denyingKeys, endpoint.Key[0]) {
+					return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "scripted").BuildStatus()
+				}
+				return 0, ctx.Err()
+			}
+			for answer := range CallKeys(ctx, candidates, 1, WaitHedgeDelay, invoke) {
+				require.Equal(t, test.expectedReason, cairnv1.ConvertError(answer.Err).GetReason(), name)
+				break
+			}
+			require.NoError(t, ctx.Err(), name)
+		})
+	}
+}
