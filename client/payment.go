@@ -62,9 +62,9 @@ func (c *Client) fetchReceipt(ctx context.Context, sender ChainID, id OperationI
 // findPayment returns the first proven answer to request, or the error on which enough members agree.
 func (c *Client) findPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
 	partition := c.network.PartitionOf(ChainID(request.Sender))
-	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
+	invoke := nodepool.LimitDownloads(1, func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
 		return c.lookUpPayment(ctx, endpoint, request)
-	}
+	})
 	c.discoverMembers(ctx, partition)
 	attesters := c.newAttesterSet(partition)
 	var notFound, rejection error
