@@ -8,7 +8,7 @@ The recipient's host searched history for one payment at a time, and each search
 
 **Fix.** While such a call for a repeated transfer is unanswered, the payer's node traces the credits every 5 s, and cancels the call once it has found them all.
 So the answer depends on no node's history, as `docs/reference/api.md` says of `WAIT_CREDITED`.
-On the host, a search that has timed out also refuses, with `UNAVAILABLE`, the pass's queries for the same partition's earlier batches. That bounds the wait of plain credit queries.
+On the host, a search that has timed out also refuses, with `UNAVAILABLE`, the pass's queries for the same partition's earlier batches and IDs. That bounds the wait of plain credit queries.
 
 **Test.** `TestRepeatedTransferIsTracedWhileItsForwardedQueryIsUnanswered` and `TestTimedOutSearchAnswersTheQueriesForEarlierBatches`. The tester's case takes 5.0 s (measured, with the first change alone).
 

@@ -213,7 +213,7 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 			payment, failure = fetchPayment(query)
 			previous = query
 			if failure.GetRetryable() && time.Since(searchStart) >= historySearchTimeout {
-				timedOut = timedOutSearch{partition, query.SentBatchHeight, failure}
+				timedOut = timedOutSearch{partition, query, failure}
 			}
 			if failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
 				pruned[partition] = prunedPayment{waiter, failure}
@@ -227,15 +227,17 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 
 // timedOutSearch is a search that no node has answered within historySearchTimeout. Its zero value covers no query.
 type timedOutSearch struct {
-	partition       protocol.PartitionID
-	sentBatchHeight uint64
-	failure         *cairnv1.Error
+	partition protocol.PartitionID
+	query     *cairnv1.CreditQuery
+	failure   *cairnv1.Error
 }
 
 // coversQuery reports whether query, whose payer is in partition, is for the same batch or an earlier one, and would
 // thus wait for the same node. The failure is retryable, so unlike a prunedPayment it also counts for other calls.
+// The height is the caller's claim, but the ID's timestamp selects the history that was searched, so query's ID must not be later either.
 func (t timedOutSearch) coversQuery(partition protocol.PartitionID, query *cairnv1.CreditQuery) bool {
-	return t.failure != nil && partition == t.partition && query.SentBatchHeight <= t.sentBatchHeight
+	return t.failure != nil && partition == t.partition && query.SentBatchHeight <= t.query.SentBatchHeight &&
+		bytes.Compare(query.OperationId, t.query.OperationId) <= 0
 }
 
 // prunedPayment is a waiter whose operation is in a batch that no node has.

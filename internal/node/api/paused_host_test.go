@@ -65,3 +65,19 @@ func TestTimedOutSearchAnswersTheQueriesForEarlierBatches(t *testing.T) {
 		require.Equal(t, map[uint64]cairnv1.ErrorReason{1: unavailable, 2: unavailable, 3: unavailable, 4: unavailable}, reasons)
 	})
 }
+
+func TestTimedOutSearchDoesNotAnswerTheQueriesForLaterOperations(t *testing.T) {
+	network := protocoltest.NewCommittee(1, 1).Network
+	synctest.Test(t, func(t *testing.T) {
+		oldID, recentID := protocol.OperationID{1}, protocol.OperationID{2}
+		inflated := &creditWaiter{query: &cairnv1.CreditQuery{OperationId: oldID[:], SentBatchHeight: 9}, searchDueTime: time.Now().Add(-time.Second)}
+		recent := &creditWaiter{query: &cairnv1.CreditQuery{OperationId: recentID[:], SentBatchHeight: 8}}
+		fetchPayment := func(*cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
+			time.Sleep(historySearchTimeout)
+			return nil, convertError(context.DeadlineExceeded)
+		}
+		searchPayments(network, []*creditWaiter{inflated, recent}, fetchPayment, func(waiter *creditWaiter, _ *cairnv1.CreditResult) {
+			require.Same(t, inflated, waiter)
+		})
+	})
+}
