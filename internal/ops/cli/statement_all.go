@@ -41,7 +41,9 @@ const (
 	// exportConcurrency is the number of statements in progress, which each failure divides by exportConcurrencyDivisor.
 	exportConcurrency        = 16
 	exportConcurrencyDivisor = 4
-	periodEndPollInterval    = 100 * time.Millisecond
+	// exportRetryDelay follows each such failure, so that one brief refusal does not use up every attempt.
+	exportRetryDelay      = 2 * time.Second
+	periodEndPollInterval = 100 * time.Millisecond
 )
 
 var summaryLinePattern = regexp.MustCompile(`^\d+,\d+(,\d+(\.\d+)?){2}\n$`)
@@ -275,7 +277,7 @@ func exportChains(ctx context.Context, ids []client.ChainID, exportChain func(co
 			}
 		}
 		err := group.Wait()
-		if failure, _ := errors.AsType[*cairnv1.Error](err); !failure.GetRetryable() || concurrency < exportConcurrencyDivisor || ctx.Err() != nil {
+		if failure, _ := errors.AsType[*cairnv1.Error](err); !failure.GetRetryable() || concurrency < exportConcurrencyDivisor || async.Sleep(ctx, exportRetryDelay) != nil {
 			return err
 		}
 	}

@@ -135,3 +135,15 @@ func TestExportContinuesWithFewerStatementsAfterATimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestExportOutlastsABriefRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		readyTime := time.Now().Add(2 * time.Second)
+		require.NoError(t, exportChains(t.Context(), []client.ChainID{1}, func(context.Context, client.ChainID) error {
+			if time.Now().Before(readyTime) {
+				return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "scripted")
+			}
+			return nil
+		}))
+	})
+}
