@@ -88,6 +88,10 @@ type StreamOptions struct {
 
 	// checkError, if not nil, replaces the result of each node's stream.
 	checkError func(error) error
+	// fromMs lets WatchChain without a cursor start with any block before that time.
+	fromMs int64
+	// allowStale lets a stale node serve WatchChain without Follow.
+	allowStale bool
 }
 
 func (o *StreamOptions) resolveCursor(scope apiconv.CursorScope) (apiconv.Cursor, error) {
@@ -228,11 +232,11 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 			unchecked = endpoint
 			return endpoint.Service.WatchChain(ctx, &cairnv1.WatchChainRequest{
 				Chain: uint64(id), AfterBatchHeight: cursor.Height, Follow: options.Follow, MinBatchHeight: minHeight,
-				Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(),
+				Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: endpoint.SelectRouting(), FromMs: options.fromMs, AllowStale: options.allowStale,
 			})
 		},
 		func(response *cairnv1.WatchChainResponse) (ChainUpdate, error) {
-			update, next, err := c.decodeChainUpdate(ctx, id, cursor, response)
+			update, next, err := c.decodeChainUpdate(ctx, id, cursor, options.fromMs, response)
 			switch {
 			case err != nil || len(update.Blocks) > 0:
 				unchecked = nil
@@ -255,7 +259,8 @@ func (c *Client) WatchChain(ctx context.Context, id ChainID, options StreamOptio
 }
 
 // decodeChainUpdate returns the blocks of response, which must follow cursor, and the cursor after them.
-func (c *Client) decodeChainUpdate(ctx context.Context, id ChainID, cursor apiconv.Cursor, response *cairnv1.WatchChainResponse,
+// Any block before fromMs may follow cursor 0.
+func (c *Client) decodeChainUpdate(ctx context.Context, id ChainID, cursor apiconv.Cursor, fromMs int64, response *cairnv1.WatchChainResponse,
 ) (update ChainUpdate, next apiconv.Cursor, err error) {
 	next, height := cursor, response.BatchHeight
 	for _, encoded := range response.Proofs {
@@ -264,7 +269,8 @@ func (c *Client) decodeChainUpdate(ctx context.Context, id ChainID, cursor apico
 			return update, next, err
 		}
 		block, count := proof.Block, len(update.Blocks)
-		if height <= cursor.Height || uint64(block.PreviousBatch) > next.Height || count > 0 && uint64(block.Height) != update.Blocks[count-1].Height+1 {
+		isLinked := uint64(block.PreviousBatch) <= next.Height || next.Height == 0 && int64(proof.Certificate.Header.Timestamp) < fromMs
+		if height <= cursor.Height || !isLinked || count > 0 && uint64(block.Height) != update.Blocks[count-1].Height+1 {
 			return update, next, newProofError("block %d of chain %d in batch %d does not follow cursor %d", block.Height, id, height, cursor.Height)
 		}
 		if err := next.CheckHash(block.Previous.String()); err != nil {

@@ -37,26 +37,15 @@ func (q *statementQuery) proveStatement(ctx context.Context, digest *statementDi
 	if err != nil {
 		return err
 	}
-	cursor := q.searchCursor(ctx, BatchHeight(state.BatchHeight), func(after BatchHeight, visit func(*protocol.Header) error) error {
-		return q.client.WatchChain(ctx, q.chain, StreamOptions{After: after, Validator: source}, func(update ChainUpdate) error {
-			if len(update.proofs) == 0 {
-				return nil
-			}
-			return visit(&update.proofs[0].Certificate.Header)
-		})
-	})
-	if err = q.compareBlocks(ctx, digest, cursor, state); err == nil || errors.Is(err, ErrInvalidProof) || ctx.Err() != nil {
+	if err = q.compareBlocks(ctx, digest, 0, state); err == nil || errors.Is(err, ErrInvalidProof) || ctx.Err() != nil {
 		return err
 	}
 	// The source may lack the last block before the period. Any later batch before the period can replace it.
-	later := q.searchCursor(ctx, endHeight, func(after BatchHeight, visit func(*protocol.Header) error) error {
-		return q.client.StreamBatches(ctx, q.partition, StreamOptions{After: after, Last: after + 1, Validator: source},
-			func(batch *CertifiedBatch) error { return visit(&batch.Certificate.Header) })
-	})
-	if later <= cursor {
+	cursor := q.searchCursor(ctx, source, endHeight)
+	if cursor == 0 {
 		return err
 	}
-	return q.compareBlocks(ctx, digest, later, state)
+	return q.compareBlocks(ctx, digest, cursor, state)
 }
 
 // readStateAfterPeriod returns a batch height that follows the period, and the chain's state at or after it, which source has too.
@@ -76,8 +65,11 @@ func (q *statementQuery) readStateAfterPeriod(ctx context.Context, source *Publi
 		if local.MinBatchHeight = BatchHeight(attested.Chain.BatchHeight); local.MinBatchHeight > endHeight {
 			_, err = c.GetChannels(ctx, q.partition, nil, local)
 		}
-		return attested.Chain, endHeight, err
+		if err == nil {
+			return attested.Chain, endHeight, nil
+		}
 	}
+	// The validators are down, or source lacks the chain's latest block.
 	local.MinBatchHeight = endHeight
 	state, err := c.GetChain(ctx, q.chain, local)
 	if err != nil {
@@ -87,15 +79,14 @@ func (q *statementQuery) readStateAfterPeriod(ctx context.Context, source *Publi
 	return state.Chain, endHeight, c.checkLatestStates(ctx, q.partition, source, page)
 }
 
-// searchCursor returns the highest batch before the period that a binary search up to high finds, or 0. streamHeaders
-// visits verified headers after a height. If it fails, the source may lack those batches, so the search continues above them.
-func (q *statementQuery) searchCursor(ctx context.Context, high BatchHeight, streamHeaders func(after BatchHeight, visit func(*protocol.Header) error) error,
-) (cursor BatchHeight) {
+// searchCursor returns the highest batch before the period that a binary search up to high finds, or 0.
+// If a probe fails, source may lack that batch, so the search continues above it.
+func (q *statementQuery) searchCursor(ctx context.Context, source *PublicKey, high BatchHeight) (cursor BatchHeight) {
 	for low := BatchHeight(0); low < high && q.fromMs > 0 && ctx.Err() == nil; {
 		middle := low + (high-low)/2
 		var first *protocol.Header
-		_ = streamHeaders(middle, func(header *protocol.Header) error {
-			first = header
+		_ = q.client.StreamBatches(ctx, q.partition, StreamOptions{After: middle, Last: middle + 1, Validator: source}, func(batch *CertifiedBatch) error {
+			first = &batch.Certificate.Header
 			return errStreamComplete
 		})
 		switch {
@@ -111,6 +102,7 @@ func (q *statementQuery) searchCursor(ctx context.Context, high BatchHeight, str
 }
 
 // compareBlocks returns nil if the blocks from the batch after cursor to state give the rows and the opening balance of digest.
+// With cursor 0, they start with the last block before the period.
 func (q *statementQuery) compareBlocks(ctx context.Context, digest *statementDigest, cursor BatchHeight, state *cairnv1.Chain) error {
 	var rows []*cairnv1.StatementRow
 	var pageHashes []Hash
@@ -131,7 +123,8 @@ func (q *statementQuery) compareBlocks(ctx context.Context, digest *statementDig
 		}
 	}
 	if uint64(cursor) < state.BatchHeight {
-		err := q.client.WatchChain(ctx, q.chain, StreamOptions{After: cursor, Validator: &digest.source.Key}, func(update ChainUpdate) error {
+		options := StreamOptions{After: cursor, Validator: &digest.source.Key, fromMs: q.fromMs, allowStale: true}
+		err := q.client.WatchChain(ctx, q.chain, options, func(update ChainUpdate) error {
 			for index, proof := range update.proofs {
 				if addBlock(proof); update.Blocks[index].Hash == state.BlockHash {
 					return errStreamComplete

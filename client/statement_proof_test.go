@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -28,6 +29,14 @@ type certifiedNode struct {
 	// stateHeight is the batch of the block that it presents as the latest.
 	stateHeight    uint64
 	alterStatement func(*cairnv1.StreamStatementResponse)
+	// isStale refuses WatchChain without allow_stale. ignoresFromMs is the behaviour of earlier releases.
+	isStale, ignoresFromMs bool
+	// lag is the number of batches that it has yet to apply.
+	lag uint64
+	// fromMsOffset is added to the from_ms of WatchChain.
+	fromMsOffset int64
+	// readBlockCount is the number of blocks from each cursor of WatchChain to the latest.
+	readBlockCount atomic.Int64
 }
 
 // certifyBatches gives each batch its height, in milliseconds after start, as its timestamp.
@@ -54,8 +63,8 @@ func (n *certifiedNode) certifyBatches(genesis *Genesis, start protocol.Timestam
 }
 
 func (n *certifiedNode) getPosition() *cairnv1.Position {
-	certificate := n.batches[lastBatchHeight].Certificate
-	return &cairnv1.Position{BatchHeight: lastBatchHeight, TimestampMs: int64(certificate.Header.Timestamp), Certificate: codec.Encode(certificate)}
+	certificate := n.batches[lastBatchHeight-n.lag].Certificate
+	return &cairnv1.Position{BatchHeight: lastBatchHeight - n.lag, TimestampMs: int64(certificate.Header.Timestamp), Certificate: codec.Encode(certificate)}
 }
 
 func (n *certifiedNode) GetChannels(context.Context, *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
@@ -83,7 +92,15 @@ func (n *certifiedNode) StreamBatches(_ context.Context, request *cairnv1.Stream
 }
 
 func (n *certifiedNode) WatchChain(_ context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) (err error) {
-	for height := request.AfterBatchHeight + 1; height <= n.stateHeight && err == nil; height++ {
+	if n.isStale && !request.AllowStale {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "partition 0 is stale").BuildStatus()
+	}
+	first := request.AfterBatchHeight + 1
+	if first == 1 && request.FromMs > blockInterval && !n.ignoresFromMs {
+		first = min(uint64(request.FromMs+n.fromMsOffset-1)/blockInterval*blockInterval, n.stateHeight)
+	}
+	n.readBlockCount.Add(int64(n.stateHeight/blockInterval) - int64((first-1)/blockInterval))
+	for height := first; height <= n.stateHeight && err == nil; height++ {
 		switch {
 		case height%blockInterval != 0 || height == n.omittedHeight:
 		case height < n.firstHeight:
@@ -111,6 +128,49 @@ func (n *certifiedNode) StreamStatement(_ context.Context, request *cairnv1.Stre
 	return stream.Send(response)
 }
 
+// newSoleArchiveConfig has a dead member, two that serve validator, and archive.
+func newSoleArchiveConfig(t *testing.T, validator cairnv1.CairnServiceHandler, archive *certifiedNode) Config {
+	t.Helper()
+	config := newScriptedConfig(t, validator)
+	addScriptedMember(t, &config, archive)
+	config.TrustNodes, config.Genesis.Committee.Members, config.Nodes[3].Archive = false, config.Genesis.Committee.Members[:3], true
+	archive.certifyBatches(config.Genesis, 0)
+	return config
+}
+
+func countStatementRows(t *testing.T, config Config, fromMs, toMs int64) (rowCount int, err error) {
+	t.Helper()
+	_, err = newTestClient(t, config).StreamStatement(t.Context(), 1, time.UnixMilli(fromMs), time.UnixMilli(toMs), func(rows []*cairnv1.StatementRow) error {
+		rowCount += len(rows)
+		return nil
+	})
+	return rowCount, err
+}
+
+func TestProofOfAStatementReadsOneBlockBeforeThePeriod(t *testing.T) {
+	archive := &certifiedNode{}
+	rowCount, err := countStatementRows(t, newSoleArchiveConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, archive), 85, 95)
+	require.NoError(t, err)
+	require.Equal(t, 2, rowCount)
+	require.EqualValues(t, 2, archive.readBlockCount.Load())
+}
+
+// prunedValidator attests the chain's latest state, and has no statement.
+type prunedValidator struct{ certifiedNode }
+
+func (*prunedValidator) StreamStatement(context.Context, *cairnv1.StreamStatementRequest, *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	return newPrunedError()
+}
+
+func TestArchiveThatLacksTheLatestBlockProvesAClosedPeriod(t *testing.T) {
+	validator := &prunedValidator{}
+	config := newSoleArchiveConfig(t, validator, &certifiedNode{isStale: true, lag: 25, stateHeight: 70})
+	validator.certifyBatches(config.Genesis, 0)
+	rowCount, err := countStatementRows(t, config, 30, 60)
+	require.NoError(t, err)
+	require.Equal(t, 6, rowCount)
+}
+
 func TestStatementOfTheOnlyReachableArchiveIsComparedWithTheBlocks(t *testing.T) {
 	for name, test := range map[string]struct {
 		archive      *certifiedNode
@@ -122,6 +182,9 @@ func TestStatementOfTheOnlyReachableArchiveIsComparedWithTheBlocks(t *testing.T)
 		"period":                   {&certifiedNode{}, 30, 60, 6},
 		"period without blocks":    {&certifiedNode{}, 91, 100, 0},
 		"previous block is pruned": {&certifiedNode{firstHeight: 23}, 25, 60, 6},
+		"stale archive":            {&certifiedNode{isStale: true}, 30, 60, 6},
+		"earlier release":          {&certifiedNode{ignoresFromMs: true}, 30, 60, 6},
+		"start inside the period":  {&certifiedNode{omittedHeight: 30, fromMsOffset: 20}, 25, 60, -1},
 		"omitted first block":      {&certifiedNode{omittedHeight: 30}, 25, 60, -1},
 		"omitted last block":       {&certifiedNode{omittedHeight: 50}, 25, 60, -1},
 		"old state":                {&certifiedNode{stateHeight: 40}, 25, 60, -1},
@@ -136,15 +199,8 @@ func TestStatementOfTheOnlyReachableArchiveIsComparedWithTheBlocks(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			config := newScriptedConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE})
-			addScriptedMember(t, &config, test.archive)
-			config.TrustNodes, config.Genesis.Committee.Members, config.Nodes[3].Archive = false, config.Genesis.Committee.Members[:3], true
-			test.archive.certifyBatches(config.Genesis, 0)
-			rowCount := 0
-			_, err := newTestClient(t, config).StreamStatement(t.Context(), 1, time.UnixMilli(test.fromMs), time.UnixMilli(test.toMs), func(rows []*cairnv1.StatementRow) error {
-				rowCount += len(rows)
-				return nil
-			})
+			config := newSoleArchiveConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE}, test.archive)
+			rowCount, err := countStatementRows(t, config, test.fromMs, test.toMs)
 			require.Equal(t, test.expectedRowCount < 0, err != nil, "error: %v", err)
 			require.Equal(t, max(test.expectedRowCount, 0), rowCount)
 		})

@@ -90,6 +90,34 @@ func TestDiscoveredArchiveCountsOnlyIfEnoughMembersListIt(t *testing.T) {
 	overloaded.listNodes(config, config.Nodes[:4]...)
 	_, err = readStatementAmount(t, discovering)
 	require.Error(t, err)
+
+	// As the only source, the archive counts through its blocks alone, whoever lists it.
+	for name, test := range map[string]struct{ isListed, isHonest bool }{
+		"listed and honest": {true, true}, "listed and faulty": {true, false}, "unlisted and honest": {false, true}, "unlisted and faulty": {false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			pruned, archive := &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, &certifiedNode{}
+			if !test.isHonest {
+				archive.alterStatement = func(response *cairnv1.StreamStatementResponse) { response.Rows[0].Amount = falseAmount }
+			}
+			config := newSoleArchiveConfig(t, pruned, archive)
+			archive.listNodes(config, config.Nodes...)
+			address := config.Nodes[3].Address
+			if pruned.listNodes(config, config.Nodes[:3]...); test.isListed {
+				pruned.listNodes(config, config.Nodes...)
+				address = config.Nodes[1].Address
+			}
+			rowCount, err := countStatementRows(t, Config{Genesis: config.Genesis, Addresses: []string{address}}, 30, 60)
+			if test.isHonest {
+				require.NoError(t, err)
+				require.Equal(t, 6, rowCount)
+			} else {
+				require.ErrorIs(t, err, ErrInvalidProof)
+				require.Zero(t, rowCount)
+			}
+		})
+	}
 }
 
 func TestStatementOfOneArchiveIsRefusedWithoutItsBlocks(t *testing.T) {

@@ -12,4 +12,4 @@
 - **Measured** on a loaded machine. Twenty statements of 10 s under load took 2.6 s with only the archive, and 0.9 s with the validators; the rows were equal. The 64 statements of the promise check,
   which has one archive, took 31 s at a load average of 147.
 - **Failed attempt.** Refusing such a statement broke the failover between archives, and [statements while only an archive runs](bug-statement-with-unreachable-nodes.md).
-- **Wrong guess.** We had assumed that a fix needs an API to find a block by time. `WatchChain` from a cursor is enough for a search.
+- **Wrong guess.** We took `WatchChain` from a cursor to be enough for the search. It [read the whole history](bug-proven-statement-reads-whole-history.md), and has since been replaced.

@@ -8,7 +8,7 @@
 - **Fix.** The ledger records which batches change a stopped chain, and the log releases the segments without one, under the usual rule for archives. The repair skips released batches
   below the chain's latest checkpoint, which it must still reach. A chain without a quorum gets no blocks, so it no longer makes the log grow.
 - **Test.** `TestLogKeepsOnlyTheBatchesThatChangeAStoppedChain` also wipes every other node, and requires the repair across the gaps.
-- **Cost** (by reading). From the restart until the first savepoint after the repair, the released batches are reported as missing, and an archive may be asked for them.
-  A release that does not know this rule cannot repair the chain across such a gap, and fetches it from peers.
+- **Cost** (by reading). A release that does not know this rule cannot repair the chain across such a gap, and fetches it from peers.
+  The first version also [reported the released batches as missing](bug-restart-reports-released-batches-missing.md) after a restart.
 - **Open.** With `prune_without_archive`, a stopped chain that the others keep changing pins each segment with one of its blocks. Only a save of the chain, which P3 forbids, or the loss above could free those.
   `TestKnownBugBusyStoppedChainPinsTheLogUntilARestart` passes while that shows.

@@ -3655,6 +3655,19 @@ components:
           title: min_batch_height
           format: int64
           description: As in ReadOptions.
+        fromMs:
+          type:
+            - integer
+            - string
+          title: from_ms
+          format: int64
+          description: |-
+            If positive and the cursor is 0, the node may omit the blocks that precede
+             the chain's last block before this time.
+        allowStale:
+          type: boolean
+          title: allow_stale
+          description: As in ReadOptions. It has no effect with follow.
       title: WatchChainRequest
       additionalProperties: false
     cairn.v1.WatchChainResponse:

@@ -42,6 +42,20 @@ func (l *Ledger) ListUnneededBatches() protocol.BatchRanges {
 	return protocol.NewBatchRanges(1, last).Subtract(protocol.MergeBatchRanges(needed...)).Subtract(changes)
 }
 
+// ListSkippableBatches returns the batches that need no refill if the log has released them. A repair skips
+// those, so a chain needs them only once it is refused. Unlike ListUnneededBatches, the result survives a restart.
+func (l *Ledger) ListSkippableBatches() protocol.BatchRanges {
+	durable := l.saver.durable
+	floor := durable.Certificate.Header.ReplayFrom
+	for _, unsaved := range durable.Unsaved {
+		slot := l.states.unsaved[unsaved.Chain]
+		if unsaved.ReplayFrom > 0 && slot != nil && slot.state == StateRefused && (l.config.MayDropLog == nil || !l.config.MayDropLog(unsaved.Chain)) {
+			floor = min(floor, unsaved.ReplayFrom)
+		}
+	}
+	return protocol.NewBatchRanges(1, max(floor, 1)-1)
+}
+
 // startTracking returns the height that was current at the first call for id, which is stopped.
 func (e *stoppedEffects) startTracking(id protocol.ChainID, height protocol.BatchHeight) protocol.BatchHeight {
 	if e.trackedAfter == nil {

@@ -58,7 +58,7 @@ func (r *Replica) listLogRanges() (intact, missing protocol.BatchRanges) {
 		missing = integrity.Missing.Subtract(protocol.NewBatchRanges(1, min(r.findArchivedHeight(), firstNeeded-1)))
 		released := r.config.Log.ListReleasedRanges()
 		if r.ledger != nil {
-			released = released.Intersect(r.ledger.ListUnneededBatches())
+			released = released.Intersect(r.ledger.ListSkippableBatches())
 		}
 		missing = missing.Subtract(released)
 	}

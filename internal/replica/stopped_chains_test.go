@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -99,6 +100,30 @@ func TestLogKeepsOnlyTheBatchesThatChangeAStoppedChain(t *testing.T) {
 			c.waitUntil("complete log", func() bool { return len(n.Status().MissingRanges) == 0 })
 		})
 	}
+}
+
+func TestReleasedBatchesAreNotMissingAfterARestart(t *testing.T) {
+	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
+	n := c.nodes[0]
+	c.loseChainSave(n)
+	c.nodes[1].payOtherChains(30 * time.Second)
+	require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(0, 1, 0)).Err)
+	c.nodes[1].payOtherChains(60 * time.Second)
+	require.NotEmpty(t, n.config.Log.ListReleasedRanges())
+
+	n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(0))}})
+	n.restartProcess()
+	for range 300 {
+		c.RunFor(100 * time.Millisecond)
+		if n.ledger != nil {
+			require.Empty(t, n.Status().MissingRanges)
+		}
+	}
+	require.Len(t, n.Status().UnavailableChains, 1)
+	require.ErrorIs(t, n.CheckChain(0), ledger.ErrChainStopped)
+
+	n.faults.Set(fault.Settings{})
+	c.restartNodesAndPay(c.nodes[:1])
 }
 
 // This test is expected to fail: it passes while the bug shows. See journal/bug-stopped-chain-pins-log.md.

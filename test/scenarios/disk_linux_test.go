@@ -52,7 +52,7 @@ func TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt(t *testing.T) {
 			require.Contains(c, stdout, expected)
 		})
 	}
-	waitForStatusText("is not pruned past a stopped chain until a quorum has run that chain for 2 minutes")
+	waitForStatusText("keeps those that change a stopped chain until the node restarts or, unless it prunes without an archive, a quorum has run that chain for 2 minutes")
 	usage, err := vfs.Default.GetDiskUsage(filler.Name())
 	require.NoError(t, err)
 

@@ -3,6 +3,7 @@ package nodepool
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,8 @@ import (
 // streamIdleTimeout ends a history stream that carries neither a message nor progressBytes. A healthy node
 // sends about one per second even when its partition is idle.
 const streamIdleTimeout = 3 * time.Second
+
+var errStreamIdle = fmt.Errorf("idle timeout: the stream received no data for %v", streamIdleTimeout)
 
 // Stream is a server stream that can resume on any node.
 type Stream[T any] struct {
@@ -61,16 +64,22 @@ func (s Stream[T]) Receive(ctx context.Context, candidates []*Endpoint) error {
 }
 
 func (s Stream[T]) receiveFrom(ctx context.Context, endpoint *Endpoint) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watchdog := time.AfterFunc(streamIdleTimeout, cancel)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(streamIdleTimeout, func() { cancel(errStreamIdle) })
 	defer watchdog.Stop()
-	stream, err := s.Open(WithProgress(ctx, func() { watchdog.Reset(streamIdleTimeout) }), endpoint)
-	if err != nil {
+	explainError := func(err error) error {
+		if err != nil && errors.Is(context.Cause(ctx), errStreamIdle) {
+			return errStreamIdle
+		}
 		return err
 	}
+	stream, err := s.Open(WithProgress(ctx, func() { watchdog.Reset(streamIdleTimeout) }), endpoint)
+	if err != nil {
+		return explainError(err)
+	}
 	defer func() {
-		cancel() // Close would otherwise wait for the end of the stream.
+		cancel(nil) // Close would otherwise wait for the end of the stream.
 		_ = stream.Close()
 	}()
 	for stream.Receive() {
@@ -80,5 +89,5 @@ func (s Stream[T]) receiveFrom(ctx context.Context, endpoint *Endpoint) error {
 		}
 		watchdog.Reset(streamIdleTimeout)
 	}
-	return stream.Err()
+	return explainError(stream.Err())
 }

@@ -277,8 +277,14 @@ func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequ
 // watchChain relies on send to advance request.AfterBatchHeight and to limit the
 // rate of responses without blocks.
 func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainRequest, cursor *streamCursor, send func(*cairnv1.WatchChainResponse) error) error {
+	readContext, allowsStale := ctx, request.AllowStale && !request.Follow
+	if allowsStale {
+		readContext = exemptFromLease(ctx, exemptIfStale)
+	}
 	for {
-		current, position, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight)})
+		current, position, err := p.readChain(readContext, request.Chain, &cairnv1.ReadOptions{
+			MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight), AllowStale: allowsStale,
+		})
 		if err != nil {
 			return err
 		}
@@ -317,6 +323,9 @@ func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchC
 			return fmt.Errorf("batch %d of partition %d lacks the linked block of chain %d", height, p.id, request.Chain)
 		}
 		heights, height, hashAtCursor = append(heights, height), blocks[0].Block.PreviousBatch, blocks[0].Block.Previous
+		if request.AfterBatchHeight == 0 && int64(blocks[0].Certificate.Header.Timestamp) < request.FromMs {
+			break // This block proves that the earlier ones precede FromMs too.
+		}
 		// The client sees that the node is alive while a long search runs.
 		if err := send(&cairnv1.WatchChainResponse{BatchHeight: request.AfterBatchHeight, ResumeToken: request.ResumeToken}); err != nil {
 			return err

@@ -3,10 +3,13 @@ package api
 import (
 	"context"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -70,5 +73,59 @@ func TestForwardedStreamFailsIfMessageCannotBeSent(t *testing.T) {
 			err := readStream(t.Context())
 			require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_OVERLOADED, cairnv1.ConvertError(err).GetReason(), "%v", err)
 		})
+	}
+}
+
+// listWatchedBlocks returns the timestamps of the blocks of request, and the number of steps of the search for them.
+func (f *readFixture) listWatchedBlocks(t *testing.T, request *cairnv1.WatchChainRequest) (timestamps []int64, stepCount int, err error) {
+	forwarding := newForwardingFixture(4)
+	forwarding.addMembers(t, stubNode{fixture: forwarding})
+	server, _ := forwarding.startForwarder(t, forwarderSigner)
+	ctx := context.WithValue(t.Context(), callKey{}, &call{budgets: server.budgets, writer: &responseWriter{releaseReadSlot: func() {}}})
+	scope := apiconv.NewChainScope(f.partition.network.ID, protocol.ChainID(request.Chain))
+	cursor := &streamCursor{scope: scope, height: &request.AfterBatchHeight, token: &request.ResumeToken}
+	err = f.partition.watchChain(ctx, request, cursor, func(response *cairnv1.WatchChainResponse) error {
+		if len(response.Blocks) > 0 {
+			timestamps = append(timestamps, response.TimestampMs)
+		} else if response.TimestampMs == 0 {
+			stepCount++
+		}
+		return nil
+	})
+	return timestamps, stepCount, err
+}
+
+func TestWatchChainStartsWithTheLastBlockBeforeFromMs(t *testing.T) {
+	f := newReadFixture(t)
+	for range 3 {
+		f.saveChannels(t, 1)
+	}
+	f.runLoopInline()
+	all, _, err := f.listWatchedBlocks(t, &cairnv1.WatchChainRequest{Chain: uint64(payerID)})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(all), 3)
+	for index, fromMs := range append(all, all[len(all)-1]+1) {
+		timestamps, stepCount, err := f.listWatchedBlocks(t, &cairnv1.WatchChainRequest{Chain: uint64(payerID), FromMs: fromMs})
+		require.NoError(t, err)
+		require.Equal(t, all[max(index-1, 0):], timestamps)
+		require.LessOrEqual(t, stepCount, len(timestamps))
+	}
+	timestamps, _, err := f.listWatchedBlocks(t, &cairnv1.WatchChainRequest{Chain: uint64(payerID), AfterBatchHeight: 1, FromMs: all[len(all)-1] + 1})
+	require.NoError(t, err)
+	require.Equal(t, all, timestamps, "a stream with a cursor must skip no block")
+}
+
+func TestStaleNodeServesWatchChainOnlyWithAllowStale(t *testing.T) {
+	f := newReadFixture(t)
+	f.saveChannels(t, 1)
+	f.loop.interceptTask = func(func()) {}
+	require.True(t, f.scheduler.RunUntil(time.Minute, func() bool { return f.partition.replica.Status().Staleness != nil }))
+	f.runLoopInline()
+	timestamps, _, err := f.listWatchedBlocks(t, &cairnv1.WatchChainRequest{Chain: uint64(payerID), AllowStale: true})
+	require.NoError(t, err)
+	require.NotEmpty(t, timestamps)
+	for _, request := range []*cairnv1.WatchChainRequest{{Chain: uint64(payerID)}, {Chain: uint64(payerID), AllowStale: true, Follow: true}} {
+		_, _, err = f.listWatchedBlocks(t, request)
+		requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, convertError(err))
 	}
 }

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -28,4 +30,10 @@ func TestCertificateWithInvalidVotesIsLeftToAnotherNode(t *testing.T) {
 		require.True(t, isNodeFailure(convertError(err)), "%s: error %v", name, err)
 		batch.Certificate.Votes[0].Signature[0]--
 	}
+}
+
+func TestReleasedBatchIsReportedAsPruned(t *testing.T) {
+	p := newReadFixture(t).partition
+	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_PRUNED, convertError(p.convertLogError(1, errors.Join(storage.ErrReleased, storage.ErrCorrupt))))
+	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, convertError(p.convertLogError(1, storage.ErrCorrupt)))
 }

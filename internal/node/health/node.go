@@ -143,7 +143,7 @@ func addLedgerCauses(partition *cairnv1.PartitionStatus, addCause func(Kind, str
 		addCause(kind, "%d more chains are unavailable", count-uint64(len(unavailable)))
 	}
 	if hasStoppedChain {
-		addCause(ChainsStopped, "the log holds batches %d to %d, and is not pruned past a stopped chain until a quorum has run that chain for 2 minutes or the node restarts",
+		addCause(ChainsStopped, "the log holds batches %d to %d, and keeps those that change a stopped chain until the node restarts or, unless it prunes without an archive, a quorum has run that chain for 2 minutes",
 			partition.Log.GetFirstBatchHeight(), partition.Log.GetLastBatchHeight())
 	}
 	if missing := partition.Log.GetMissingRanges(); len(missing) > 0 {

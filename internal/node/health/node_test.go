@@ -52,7 +52,7 @@ func TestStoppedChainCauseNamesBothEndsOfTheLogRetention(t *testing.T) {
 		Ledger: &cairnv1.LedgerStatus{UnavailableChains: []*cairnv1.UnavailableChain{{Chain: 1, State: "stopped", Cause: "EIO"}}},
 	}}}, nil)
 	require.Contains(t, problems[0].Causes,
-		"partition 0: the log holds batches 5 to 9, and is not pruned past a stopped chain until a quorum has run that chain for 2 minutes or the node restarts")
+		"partition 0: the log holds batches 5 to 9, and keeps those that change a stopped chain until the node restarts or, unless it prunes without an archive, a quorum has run that chain for 2 minutes")
 }
 
 func TestMemberWhoseVotesAreNotRecordedIsNotReady(t *testing.T) {

@@ -411,8 +411,13 @@ type WatchChainRequest struct {
 	ResumeToken string `protobuf:"bytes,6,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// As in ReadOptions.
 	MinBatchHeight uint64 `protobuf:"varint,7,opt,name=min_batch_height,json=minBatchHeight,proto3" json:"min_batch_height,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If positive and the cursor is 0, the node may omit the blocks that precede
+	// the chain's last block before this time.
+	FromMs int64 `protobuf:"varint,8,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	// As in ReadOptions. It has no effect with follow.
+	AllowStale    bool `protobuf:"varint,9,opt,name=allow_stale,json=allowStale,proto3" json:"allow_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchChainRequest) Reset() {
@@ -492,6 +497,20 @@ func (x *WatchChainRequest) GetMinBatchHeight() uint64 {
 		return x.MinBatchHeight
 	}
 	return 0
+}
+
+func (x *WatchChainRequest) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *WatchChainRequest) GetAllowStale() bool {
+	if x != nil {
+		return x.AllowStale
+	}
+	return false
 }
 
 // WatchChainResponse holds all of the chain's blocks in one batch. A response
@@ -604,7 +623,7 @@ const file_cairn_v1_history_proto_rawDesc = "" +
 	"\x05batch\x18\x02 \x01(\v2\x0f.cairn.v1.BatchR\x05batch\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12!\n" +
-	"\fresume_token\x18\x05 \x01(\tR\vresumeToken\"\x99\x02\n" +
+	"\fresume_token\x18\x05 \x01(\tR\vresumeToken\"\xd3\x02\n" +
 	"\x11WatchChainRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12,\n" +
 	"\x12after_batch_height\x18\x02 \x01(\x04R\x10afterBatchHeight\x12\x16\n" +
@@ -612,7 +631,10 @@ const file_cairn_v1_history_proto_rawDesc = "" +
 	"\bencoding\x18\x04 \x01(\x0e2\x12.cairn.v1.EncodingR\bencoding\x12+\n" +
 	"\arouting\x18\x05 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12!\n" +
 	"\fresume_token\x18\x06 \x01(\tR\vresumeToken\x12(\n" +
-	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\"\xbe\x01\n" +
+	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\x12\x17\n" +
+	"\afrom_ms\x18\b \x01(\x03R\x06fromMs\x12\x1f\n" +
+	"\vallow_stale\x18\t \x01(\bR\n" +
+	"allowStale\"\xbe\x01\n" +
 	"\x12WatchChainResponse\x12!\n" +
 	"\fbatch_height\x18\x01 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x12'\n" +
