@@ -1084,6 +1084,15 @@ components:
           description: |-
             With subscriber_backlog: how many of outbox_messages are events for chains that
              no longer subscribe. It may be a second old, and is 0 below 10,000 outbox_messages.
+        stalledSubscriberEvents:
+          type:
+            - integer
+            - string
+          title: stalled_subscriber_events
+          format: int64
+          description: |-
+            With subscriber_backlog: how many of outbox_messages wait for subscribers that have
+             acknowledged nothing for 4 s, and fit the node's memory for them. It is 0 until the relay is congested.
       title: ChannelState
       additionalProperties: false
       description: ChannelState answers one ChannelQuery.
