@@ -5,11 +5,15 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // newTestCandidates returns an endpoint that never answers, one that closes its connections, and two healthy ones.
@@ -69,4 +73,38 @@ func TestOpenStreamsWaitsForEveryPartition(t *testing.T) {
 	}
 	c.Close()
 	require.ErrorIs(t, c.OpenStreams(t.Context()), errClosed)
+}
+
+// slowOpeningNode answers no stream until maxOpenAttempts have arrived, or 5 s have passed.
+type slowOpeningNode struct {
+	scriptedNode
+	arrivalCount atomic.Int64
+	allArrived   chan struct{}
+}
+
+func (n *slowOpeningNode) SubmitStream(ctx context.Context, stream *connect.BidiStream[cairnv1.SubmitStreamRequest, cairnv1.SubmitStreamResponse]) error {
+	if n.arrivalCount.Add(1) == maxOpenAttempts {
+		close(n.allArrived)
+	}
+	select {
+	case <-n.allArrived:
+	case <-time.After(5 * time.Second):
+	}
+	return n.scriptedNode.SubmitStream(ctx, stream)
+}
+
+// This test is expected to fail: it passes while the bug shows. To a process that is short of CPU time all nodes
+// seem slow, so it makes the most handshakes. See journal/bug-many-clients-stall-after-a-heal.md.
+func TestKnownBugSlowSessionOpeningMultipliesTheHandshakes(t *testing.T) {
+	node := &slowOpeningNode{allArrived: make(chan struct{})}
+	config := newScriptedConfig(t, node)
+	for len(config.Nodes) <= maxOpenAttempts {
+		addScriptedMember(t, &config, node)
+	}
+	pool := nodepool.New(nil, nil)
+	t.Cleanup(pool.Close)
+	pool.SetNodes(config.Nodes[1:])
+	_, err := findNearestEndpoint(t, pool.ListEndpoints())
+	require.NoError(t, err)
+	require.EqualValues(t, maxOpenAttempts, node.arrivalCount.Load(), "the bug is fixed: require few connections for one session")
 }

@@ -21,13 +21,29 @@ const (
 	// probeTimeout limits the TCP handshake of one further dial, the probe. It detects the end of
 	// an outage while the others are in the kernel's retransmission backoff.
 	probeTimeout = time.Second
+	// maxHandshakesForEndedRequests is the number of TLS handshakes in the process above which a dial whose request has ended
+	// starts none. When an outage ends, all pending dials connect at once, and their handshakes would delay those that are needed.
+	maxHandshakesForEndedRequests = 8
 )
+
+// processHandshakeCount counts the running TLS handshakes of all pools, which share the CPU.
+var processHandshakeCount atomic.Int64
 
 // errRequestEnded ends a dial that no request waits for.
 var errRequestEnded = errors.New("the request ended before its dial started")
 
 // requestEndKey maps to a channel that is closed when the RoundTrip of the request returns.
 type requestEndKey struct{}
+
+func hasRequestEnded(ctx context.Context) bool {
+	requestEnded, _ := ctx.Value(requestEndKey{}).(chan struct{})
+	select {
+	case <-requestEnded:
+		return true
+	default:
+		return false
+	}
+}
 
 // dialFailure passes the error of one dial to those that wait for a slot. err is set before done is closed.
 type dialFailure struct {
@@ -42,14 +58,15 @@ type dialLimiter struct {
 	transport        *http.Transport
 	slots, probeSlot chan struct{}
 	nextFailure      atomic.Pointer[dialFailure]
-	// connectTCP is replaced by tests.
-	connectTCP func(ctx context.Context, network, address string) (net.Conn, error)
+	// handshakeCount and connectTCP are replaced by tests.
+	handshakeCount *atomic.Int64
+	connectTCP     func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // newDialLimiter sets the dial functions of transport, which client must use.
 func newDialLimiter(client http.Client, transport *http.Transport) *dialLimiter {
 	l := &dialLimiter{
-		client: client, transport: transport, connectTCP: new(net.Dialer).DialContext,
+		client: client, transport: transport, handshakeCount: &processHandshakeCount, connectTCP: new(net.Dialer).DialContext,
 		slots: make(chan struct{}, maxPendingDials), probeSlot: make(chan struct{}, 1),
 	}
 	l.nextFailure.Store(&dialFailure{done: make(chan struct{})})
@@ -119,12 +136,12 @@ func (l *dialLimiter) dialTCP(ctx context.Context, network, address string) (net
 			return nil, nil, err
 		}
 		<-slots
-		requestEnded, _ := ctx.Value(requestEndKey{}).(chan struct{})
+		if hasRequestEnded(ctx) {
+			return nil, nil, errRequestEnded
+		}
 		select {
 		case <-failure.done:
 			return nil, nil, failure.err
-		case <-requestEnded:
-			return nil, nil, errRequestEnded
 		default:
 		}
 	}
@@ -141,6 +158,11 @@ func (l *dialLimiter) dialTLS(ctx context.Context, network, address string) (net
 		return nil, err
 	}
 	defer releaseSlot()
+	defer l.handshakeCount.Add(-1)
+	if l.handshakeCount.Add(1) > maxHandshakesForEndedRequests && hasRequestEnded(ctx) {
+		_ = connection.Close()
+		return nil, errRequestEnded
+	}
 	config := l.transport.TLSClientConfig.Clone()
 	config.ServerName = cmp.Or(config.ServerName, host)
 	handshakeCtx, cancel := context.WithTimeoutCause(ctx, dialTimeout, errHandshakeTimeout)

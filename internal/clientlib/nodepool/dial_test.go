@@ -2,6 +2,7 @@ package nodepool
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -126,4 +127,29 @@ func TestWaitingDialsShareAFailureOnASlowLink(t *testing.T) {
 		calls.Wait()
 		require.LessOrEqual(t, time.Since(startedAt), 2*roundTripTime)
 	})
+}
+
+func TestDialOfAnEndedRequestSkipsItsHandshakeOnlyInABusyProcess(t *testing.T) {
+	for _, runningCount := range []int64{0, maxHandshakesForEndedRequests} {
+		transport := &http.Transport{TLSClientConfig: &tls.Config{}}
+		limiter := newDialLimiter(http.Client{Transport: transport}, transport)
+		limiter.handshakeCount = new(atomic.Int64)
+		limiter.handshakeCount.Store(runningCount)
+		local, remote := net.Pipe()
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan struct{})
+		limiter.connectTCP = func(context.Context, string, string) (net.Conn, error) {
+			cancel()
+			<-ended
+			return local, nil
+		}
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://127.0.0.1/", nil)
+		require.NoError(t, err)
+		_, err = limiter.RoundTrip(request) //nolint:bodyclose // There is no response.
+		require.ErrorIs(t, err, context.Canceled)
+		close(ended)
+		byteCount, _ := remote.Read(make([]byte, 1))
+		require.NoError(t, remote.Close())
+		require.Equal(t, runningCount == 0, byteCount > 0, "handshake started with %d running", runningCount)
+	}
 }
