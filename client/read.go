@@ -22,6 +22,8 @@ type ReadOptions struct {
 	// AllowStale accepts the state of a single node that is cut off or behind, if the read fails
 	// otherwise. The response's Position says whether that happened, and has the state's age.
 	AllowStale bool
+	// skipsSurvey marks an internal read that needs only MinBatchHeight, and so need not show the batches of observeUnnamedBatch.
+	skipsSurvey bool
 }
 
 // listCandidates returns the nodes that may answer for partition.
@@ -88,7 +90,7 @@ func attemptRead[T positionedResponse](ctx context.Context, c *Client, partition
 	}
 	current := options
 	current.AllowStale = false
-	if options.Validator == nil {
+	if options.Validator == nil && !options.skipsSurvey {
 		var surveyed uint64
 		surveyed, err = c.findSurveyedHeight(ctx, partition)
 		current.MinBatchHeight = max(current.MinBatchHeight, BatchHeight(surveyed))

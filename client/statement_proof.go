@@ -61,7 +61,7 @@ func (q *statementQuery) readStateAfterPeriod(ctx context.Context, source *Publi
 	endHeight := BatchHeight(latest.Position.BatchHeight)
 	attestationContext, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	if attested, err := c.GetChain(attestationContext, q.chain, ReadOptions{MinBatchHeight: endHeight}); err == nil {
+	if attested, err := c.GetChain(attestationContext, q.chain, ReadOptions{MinBatchHeight: endHeight, skipsSurvey: true}); err == nil {
 		if local.MinBatchHeight = BatchHeight(attested.Chain.BatchHeight); local.MinBatchHeight > endHeight {
 			_, err = c.GetChannels(ctx, q.partition, nil, local)
 		}
