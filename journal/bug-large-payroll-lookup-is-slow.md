@@ -10,4 +10,4 @@
 `TestKnownBugPayrollLookupSearchesOneBatchForEachRecipient` is expected to fail.
 
 With a payer's token, the node made all those searches before it refused the blocks. It now refuses at the first block outside the scope
-(`TestWholeBlocksOutsideTheScopeAreRefusedAtTheFirstRecipient`). The lookups of 10,000 single legs that follow were not measured.
+(`TestWholeBlocksOutsideTheScopeAreRefusedAtTheFirstRecipient`). The lookups of single legs that follow have [their own entry](bug-payer-lookup-of-payroll-is-quadratic.md).

@@ -38,6 +38,8 @@ type consumption struct {
 type Evidence struct {
 	sender protocol.ChainID
 	id     protocol.OperationID
+	// onlyLeg is the argument of LimitToLeg.
+	onlyLeg *uint32
 
 	origin   *protocol.BlockProof
 	executed *protocol.ExecutedOperation
@@ -50,6 +52,9 @@ type Evidence struct {
 func NewEvidence(sender protocol.ChainID, id protocol.OperationID) *Evidence {
 	return &Evidence{sender: sender, id: id, consumptions: map[Hop]consumption{}}
 }
+
+// LimitToLeg makes AddBlock ignore the messages of all other legs, unless index is nil. DerivePayment then needs the same index.
+func (e *Evidence) LimitToLeg(index *uint32) { e.onlyLeg = index }
 
 // AddBlock records what the block shows. Blocks may be added in any order.
 func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
@@ -87,6 +92,9 @@ func (e *Evidence) iteratePayments(messages []protocol.Message) iter.Seq[*protoc
 	return func(yield func(*protocol.Message) bool) {
 		for index := range messages {
 			message := &messages[index]
+			if e.onlyLeg != nil && uint32(message.Leg) != *e.onlyLeg {
+				continue
+			}
 			if message.IsPayment() && message.Payer == e.sender && message.OperationID == e.id && !yield(message) {
 				return
 			}
@@ -113,14 +121,18 @@ func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHo
 		return nil, nil, fmt.Errorf("%w %v of chain %d", ErrNoOperation, e.id, e.sender)
 	}
 	header, operation := &e.origin.Certificate.Header, &e.executed.Operation
-	payment := describePayment(operation, e.executed.Result)
+	described := *operation
+	if onlyLeg != nil {
+		if uint64(*onlyLeg) >= uint64(len(operation.Legs)) {
+			return nil, nil, fmt.Errorf("%w %d: operation %v has %d legs, numbered from 0", ErrNoLeg, *onlyLeg, e.id, len(operation.Legs))
+		}
+		described.Legs = operation.Legs[*onlyLeg:][:1]
+	}
+	payment := describePayment(&described, e.executed.Result)
 	payment.BlockHeight, payment.BatchHeight, payment.TimestampMs = uint64(e.origin.Block.Height), uint64(header.Height), int64(header.Timestamp)
 	payment.Digest = operation.ComputeDigest(header.Network).String()
 	if onlyLeg != nil {
-		if uint64(*onlyLeg) >= uint64(len(payment.Legs)) {
-			return nil, nil, fmt.Errorf("%w %d: operation %v has %d legs, numbered from 0", ErrNoLeg, *onlyLeg, e.id, len(payment.Legs))
-		}
-		payment.Legs = payment.Legs[*onlyLeg:][:1]
+		payment.Legs[0].Index = *onlyLeg
 	}
 	var pending []PendingHop
 	statusCounts := map[cairnv1.Status]int{}

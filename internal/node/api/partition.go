@@ -33,6 +33,7 @@ type partition struct {
 	consumed fingerprintRing
 	floor    heightFloor
 	lease    heldLease
+	provers  proverCache
 	// removedSubscribers serves the queries of relays.
 	removedSubscribers chain.RemovedSubscriberCounter
 	// surveyHeight is Server.surveyHeight for this partition.
@@ -92,6 +93,9 @@ func (p *partition) measureIdleTime() time.Duration {
 
 // findRecentBatch returns nil unless the batch is in memory.
 func (p *partition) findRecentBatch(height protocol.BatchHeight) *protocol.CertifiedBatch {
+	if prover := p.provers.findProver(height); prover != nil {
+		return prover.Batch
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if batch := p.recent[height%recentBatchCount]; batch != nil && batch.Certificate.Header.Height == height {

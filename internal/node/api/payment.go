@@ -50,6 +50,7 @@ func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentR
 		keepsBlocks:     request.IncludeReceipt && request.DiscloseBlocks,
 		minBatchHeights: request.MinBatchHeights, routing: request.Routing,
 	}
+	collector.evidence.LimitToLeg(request.Leg)
 	for searches := []*cairnv1.FindBlockRequest{{Chain: request.Sender, OperationId: id[:]}}; len(searches) > 0; {
 		if err := collector.runSearches(ctx, s, searches); err != nil {
 			return nil, err

@@ -48,7 +48,7 @@ func (p *partition) encodeEntryProof(proof *protocol.BlockProof, selector *cairn
 		return nil, err
 	}
 	leg := protocol.LegID{Payer: protocol.ChainID(selector.Payer), OperationID: protocol.OperationID(selector.OperationId), Index: uint16(selector.Index)}
-	entry := batch.ProveEntry(proof.Block.Chain, leg)
+	entry := p.provers.proveEntry(batch, proof.Block.Chain, leg)
 	if entry == nil {
 		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
 			"block %d of chain %d has no entry for leg %d of payment %v", proof.Block.Height, proof.Block.Chain, leg.Index, leg.OperationID)
