@@ -18,7 +18,10 @@ The table has the slowest of the payments that followed. All figures are measure
 |---|---|---|---|
 | Race build, 5 cores | 532 | 2.1 s | 0.6 s |
 | Race build, 2 cores | 1,261, of which 547 expired in the run without the limit | 4.0 s | 2.8 s |
-| Plain build, patched to sleep 5 ms for each sender's proof | 532 | **Timed out after 30 s** | 2.9 s |
+| Plain build, patched to sleep 5 ms for each sender's proof | 532 | **No batch for 3 minutes**, until the test ended | 2.9 s |
 
 Only the patched build reproduced the halt. Seed 8803 itself got through all of its faults in one run without the fix and in one with it; both were then stopped, with failed comparisons of results.
 So the match with the original stalls rests on the profile and on this experiment.
+
+**The seed still fails in a race build on 5 cores.** In a complete run with the fix, every node became ready after every fault. The audit under load then timed out
+reading a batch of partition 2, and 44 comparisons of an ID's results failed. Those failures were not diagnosed.
