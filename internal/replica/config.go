@@ -127,6 +127,8 @@ type Config struct {
 	CheckResources func() error
 	// IsRejoining, if set, reports that a partition of the node has not caught up since it started.
 	IsRejoining func() bool
+	// IsNodePruningPending, if set, reports that IsPruningPending holds for a partition of the node.
+	IsNodePruningPending func() bool
 	// ListHostedTips, if set, returns the latest applied header of each partition of the node, in a new slice.
 	ListHostedTips func() []*protocol.Header
 	// IsKeyUnlisted, if set, reports that the nodes file has no entry with the node's key, for any partition.

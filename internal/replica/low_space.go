@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -15,6 +16,8 @@ const maxStalledWait = 5 * time.Second
 type spaceState struct {
 	// isAwaitingPruning suspends appends, fetches and restores. It is set at the start, by resumePruningWait and by updateEvictionWait.
 	isAwaitingPruning bool
+	// isPruningPending reports that the wait, even if suspended, has a cause in this partition. It is true until the first maintenance.
+	isPruningPending atomic.Bool
 	// suspendedHeight, if not 0, is the log's next height when a stall suspended the wait.
 	suspendedHeight protocol.BatchHeight
 	hasLoggedWait   bool
@@ -28,6 +31,16 @@ type spaceState struct {
 	releasedHeight protocol.BatchHeight
 }
 
+// IsPruningPending reports that the partition has yet to free space on a nearly full disk. It is safe for concurrent use.
+func (r *Replica) IsPruningPending() bool {
+	return r.space.isPruningPending.Load() && r.Status().Phase != PhaseStopped
+}
+
+// isNodePruningPending reports that new batches would use up the space that a partition on the same disk needs for its pruning.
+func (r *Replica) isNodePruningPending() bool {
+	return r.config.IsNodePruningPending != nil && r.config.IsNodePruningPending()
+}
+
 func (r *Replica) isPartitionStalled() bool {
 	return r.space.stalledDuration >= maxStalledWait && r.machine.HighestCertificate().Header.Height <= r.space.certifiedHeight
 }
@@ -39,10 +52,13 @@ func (r *Replica) updatePruningWait() {
 	if space.stalledDuration += r.options.MaintenanceInterval; height > space.certifiedHeight {
 		space.certifiedHeight, space.stalledDuration = height, 0
 	}
-	if r.config.History != nil {
+	switch {
+	case r.config.History != nil:
 		r.updateEvictionWait()
-	} else if space.isAwaitingPruning {
+	case space.isAwaitingPruning:
 		r.checkPruningWait()
+	default:
+		space.isPruningPending.Store(space.suspendedHeight != 0 && r.ledger != nil && r.isLogRetainedForArchives())
 	}
 	// A replica that is current and has reached its peers is about to vote, and must store the result.
 	if r.log.NextHeight() > height && r.machine.Fence() != consensus.FenceQuerying {
@@ -66,7 +82,9 @@ func (r *Replica) updateEvictionWait() {
 		r.config.Logger.Warn("the disk is nearly full; storing no new batch until the log is read back from every history store and evicted, or space is freed")
 	}
 	wasWaiting := space.isAwaitingPruning
-	space.isAwaitingPruning = needsStores || wasWaiting && canWait && r.retention.isPruning
+	isPending := needsStores || wasWaiting && canWait && r.retention.isPruning
+	space.isPruningPending.Store(isPending)
+	space.isAwaitingPruning = isPending || canWait && r.isNodePruningPending()
 	if wasWaiting && !space.isAwaitingPruning {
 		r.appendBufferedBatches()
 	}
@@ -80,10 +98,13 @@ func (r *Replica) checkPruningWait() {
 		space.hasLoggedWait = true
 		r.config.Logger.Warn("the disk is nearly full; storing no new batch until the archives hold the log, or space is freed")
 	}
-	if needsArchives && !r.isPartitionStalled() || canWait && r.retention.isPruning {
+	isPruning := canWait && r.retention.isPruning
+	space.isPruningPending.Store(needsArchives || isPruning)
+	needsWait := needsArchives || canWait && r.isNodePruningPending()
+	if needsWait && !r.isPartitionStalled() || isPruning {
 		return
 	}
-	if space.isAwaitingPruning = false; needsArchives {
+	if space.isAwaitingPruning = false; needsWait {
 		space.suspendedHeight = r.log.NextHeight()
 	}
 	r.appendBufferedBatches()

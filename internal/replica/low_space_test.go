@@ -154,6 +154,7 @@ func TestArchiveOnAFullDiskEvictsBeforeItFetches(t *testing.T) {
 			history.releasedHeight = 5
 			c.RunFor(2 * maxStalledWait)
 			require.Equal(t, expectedHeight, archive.log.NextHeight())
+			require.True(t, archive.IsPruningPending())
 
 			switch remedy {
 			case "release":
@@ -180,4 +181,36 @@ func TestKnownBugFullDiskIsFilledAgainIfTheQuorumNeedsTheReplica(t *testing.T) {
 	hasFetched := c.RunUntil(virtualTimeout, func() bool { return n.log.NextHeight() > nextHeight })
 
 	require.True(t, hasFetched && n.log.FirstHeight() == firstHeight, "the bug is fixed: require that the node frees space before it fetches")
+}
+
+func TestReplicaOnAFullDiskWaitsForTheOtherPartitions(t *testing.T) {
+	for _, role := range []string{"validator", "archive"} {
+		t.Run(role, func(t *testing.T) {
+			signer, history, isLow, isPending := protocoltest.NewSigner("archive"), &releasingHistory{}, false, true
+			var archives []protocol.PublicKey
+			c := launchCluster(t, func(config *Config) {
+				if config.Archive = config.Signer.PublicKey() == signer.PublicKey(); config.Archive {
+					config.History = history
+				}
+				config.Store.IsLowOnSpace, config.IsNodePruningPending = func() bool { return isLow }, func() bool { return isPending }
+				config.ArchiveQuorum, config.ListArchives = 2, func() []protocol.PublicKey { return archives }
+			})
+			n := c.nodes[0]
+			if role == "archive" {
+				history.source, n = n.config.Log, &testNode{cluster: c, signer: signer, files: vfs.NewMem(), engine: storage.NewMemoryEngine(nil)}
+				c.nodes, archives = append(c.nodes, n), append(archives, signer.PublicKey())
+				n.restartProcess()
+			}
+			c.RunFor(30 * time.Second)
+			isLow = true
+			n.restartProcess()
+			expectedHeight := n.log.NextHeight()
+			c.RunFor(2 * maxStalledWait)
+			require.Equal(t, expectedHeight, n.log.NextHeight())
+			require.False(t, n.IsPruningPending(), "two partitions would wait for each other")
+
+			isPending = false
+			c.waitUntil("fetched batch", func() bool { return n.log.NextHeight() > expectedHeight })
+		})
+	}
 }

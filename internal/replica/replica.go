@@ -105,6 +105,7 @@ func New(config Config) (*Replica, error) {
 	if err := r.recoverLog(); err != nil {
 		return nil, fmt.Errorf("recover partition %d: %w", config.Partition, err)
 	}
+	r.space.isPruningPending.Store(true)
 	r.publishStatus()
 	return r, nil
 }

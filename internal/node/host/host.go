@@ -117,7 +117,7 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 			defer func() { <-h.importSlots }()
 			return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, files.store)
 		},
-		IsRejoining: h.IsRejoining, ListHostedTips: h.listTips,
+		IsRejoining: h.IsRejoining, IsNodePruningPending: h.isPruningPending, ListHostedTips: h.listTips,
 		AdmitsForgeries: func() bool { return shared.Faults.Settings().AdmitForgeries },
 	}
 	if err := replica.RemoveDiscardedBatches(&config); err != nil {
@@ -165,6 +165,10 @@ func (h *Host) IsRejoining() bool {
 	}
 	h.hasRejoined.Store(true)
 	return false
+}
+
+func (h *Host) isPruningPending() bool {
+	return slices.ContainsFunc(h.replicas, (*replica.Replica).IsPruningPending)
 }
 
 // listTips returns the latest applied header of each partition that has one.

@@ -89,3 +89,12 @@ func TestSuccessorNeedsAQuorumThatKnowsItsProtocolVersion(t *testing.T) {
 	}
 	require.NoError(t, survey.CheckSuccessor(next))
 }
+
+func TestBuildWithoutDiskSizeOrIntactRangesLacksVersion2(t *testing.T) {
+	survey := newHealthySurvey(4)
+	next := &protocol.EpochRecord{Epoch: 1, Members: survey.Committee.Members, ProtocolVersion: protocol.Version2}
+	getPartition(survey, 0).Log.IntactRanges, getPartition(survey, 1).Log.IntactRanges = nil, nil
+	require.ErrorContains(t, survey.CheckSuccessor(next), "without protocol version 2: node-0, node-1")
+	survey.Nodes[0].Status.DiskSizeBytes = 1
+	require.NoError(t, survey.CheckSuccessor(next))
+}

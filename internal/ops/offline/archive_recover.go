@@ -27,6 +27,8 @@ type Recovery struct {
 	Partitions     []RecoveredPartition `json:"partitions"`
 
 	stores []*historystore.Store
+	// verifiedEpoch is the latest epoch that the stores prove.
+	verifiedEpoch protocol.Epoch
 }
 
 // RecoveredPartition describes the end of one partition in a Recovery.
@@ -73,7 +75,7 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 	if !before.IsZero() {
 		end = protocol.NewTimestamp(before)
 	}
-	recovery := &Recovery{stores: stores, Partitions: make([]RecoveredPartition, n.Genesis.PartitionCount)}
+	recovery := &Recovery{stores: stores, verifiedEpoch: n.Verifier.LatestEpoch().Epoch, Partitions: make([]RecoveredPartition, n.Genesis.PartitionCount)}
 	storedEnds, err := n.findStoredEnds(ctx, stores, end, epochDamage)
 	if err != nil {
 		return nil, err
@@ -127,9 +129,13 @@ func (n *Node) findStoredEnds(ctx context.Context, stores []*historystore.Store,
 		storedEnds[id] = stored
 	}
 	if firstDamage != nil {
-		return nil, fmt.Errorf("%w\nrestore it, or give up all later payments with --before %s", firstDamage, end.Time().Format(time.RFC3339Nano))
+		return nil, addBeforeAdvice(firstDamage, end.Time())
 	}
 	return storedEnds, nil
+}
+
+func addBeforeAdvice(damage error, before time.Time) error {
+	return fmt.Errorf("%w\nrestore it, or give up all later payments with --before %s", damage, before.Format(time.RFC3339Nano))
 }
 
 // CheckStoreUsed returns an error if store has no segment of the network. A directory without
@@ -173,6 +179,17 @@ func (n *Node) planPartitionRecovery(
 	if err != nil {
 		return result, err
 	}
+	// explainSnapshotDamage plans without the snapshot, which needs the unreadable batch at height, to find a time for --before.
+	explainSnapshotDamage := func(height protocol.BatchHeight, damage error) error {
+		if height <= 1 {
+			return damage
+		}
+		earlier, err := n.planPartitionRecovery(ctx, stores, id, height-1, end)
+		if err != nil {
+			return errors.Join(damage, err)
+		}
+		return addBeforeAdvice(damage, earlier.Time)
+	}
 	next, parent := protocol.BatchHeight(1), &n.Genesis.Certificate(id).Header
 	for _, snapshot := range slices.Backward(snapshots) {
 		if snapshot.Timestamp >= end || snapshot.Height > last {
@@ -180,7 +197,7 @@ func (n *Node) planPartitionRecovery(
 		}
 		segment, err := reader.ReadSegment(ctx, snapshot.Height)
 		if err != nil {
-			return result, err
+			return result, explainSnapshotDamage(snapshot.Height, err)
 		}
 		if _, err := n.VerifyStoredSnapshot(ctx, snapshot, segment.GetHeader(snapshot.Height)); errors.Is(err, errForeignSnapshot) {
 			continue
@@ -195,8 +212,10 @@ func (n *Node) planPartitionRecovery(
 		if err != nil && next > 1 {
 			err = errors.Join(err, describeSegmentConflict(ctx, reader, next))
 		}
-		if err != nil && parent != nil && next > result.SnapshotHeight {
-			err = fmt.Errorf("%w\nrestore it, or give up all later payments with --before %s", err, parent.Timestamp.Time().Format(time.RFC3339Nano))
+		if err != nil && next <= result.SnapshotHeight {
+			err = explainSnapshotDamage(next, err)
+		} else if err != nil && parent != nil {
+			err = addBeforeAdvice(err, parent.Timestamp.Time())
 		}
 		if err != nil {
 			return result, fmt.Errorf("batch %d: %w", next, err)
@@ -272,6 +291,12 @@ func (r *Recovery) ListLastBatches() (batches []protocol.KnownBatch) {
 // each store, whose name it returns. No archive may be running. After an interruption, plan again.
 func (r *Recovery) Apply(ctx context.Context) (directory string, err error) {
 	directory = historystore.FormatDiscardedDirectory()
+	// Unverifiable epoch objects move first: a repeated plan accepts them only while a valid batch follows its end.
+	for _, store := range r.stores {
+		if err := store.DiscardEpochsAfter(ctx, r.verifiedEpoch, directory); err != nil {
+			return "", err
+		}
+	}
 	for _, store := range r.stores {
 		for _, partition := range r.Partitions {
 			if err := store.SplitDamagedSegments(ctx, r.stores, partition.Partition, partition.BatchHeight, directory); err != nil {

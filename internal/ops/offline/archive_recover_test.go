@@ -235,3 +235,49 @@ func TestRecoveryRefusesAStoreWithoutBatches(t *testing.T) {
 
 	require.ErrorContains(t, err, unmounted)
 }
+
+func TestRecoveryGivesATimeForDamageUpToTheSnapshot(t *testing.T) {
+	node, directory := createGenesisNode(t, 1), t.TempDir()
+	node.Config.History.StoreURLs = []string{"file://" + directory}
+	var store *historystore.Store
+	for _, id := range node.Partitions {
+		store = executeIdleHistory(t, node, id, 1, 2, 3, 4, 5, 6, 7, 8).uploadSegments(t, "file://"+directory)
+	}
+	earlier := executeIdleHistory(t, node, 0, 1, 2, 3, 4, 5)
+	pivot := earlier.store.ListSavepoints()[0].Certificate
+	snapshot := historystore.Snapshot{Store: store, KnownBatch: protocol.NewKnownBatch(&pivot.Header)}
+	require.NoError(t, node.UploadSnapshot(t.Context(), snapshot, pivot, earlier.store, earlier.log))
+	name := historystore.FormatSegmentName(0, protocol.BatchRange{First: snapshot.Height, Last: snapshot.Height})
+	require.NoError(t, os.Truncate(filepath.Join(directory, node.Verifier.Network().ID.String(), name), 20))
+
+	before := node.Genesis.Timestamp.Add(time.Duration(snapshot.Height-1) * node.Genesis.CheckpointInterval).Time()
+	_, err := node.PlanRecovery(t.Context(), time.Time{})
+	require.ErrorContains(t, err, name)
+	require.ErrorContains(t, err, "--before "+before.Format(time.RFC3339Nano))
+	_, err = node.PlanRecovery(t.Context(), before)
+	require.NoError(t, err)
+}
+
+func TestInterruptedRecoveryWithADamagedEpochCanBeRepeated(t *testing.T) {
+	node, directory := createGenesisNode(t, 1), t.TempDir()
+	node.Config.History.StoreURLs = []string{"file://" + directory}
+	for _, id := range node.Partitions {
+		executeIdleHistory(t, node, id, 1, 2, 3, 4, 5, 6).recertifyInNextEpoch(t, 4).uploadSegments(t, "file://"+directory)
+	}
+	root := filepath.Join(directory, node.Verifier.Network().ID.String())
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "epochs"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "epochs/000000000001.epoch"), nil, 0o600))
+	before := node.Genesis.Timestamp.Add(3 * node.Genesis.CheckpointInterval).Time()
+	interrupted, err := node.PlanRecovery(t.Context(), before)
+	require.NoError(t, err)
+	// An additional partition that cannot be listed stops Apply after all segments have moved.
+	require.NoError(t, os.Symlink("partition-9", filepath.Join(root, "partition-9")))
+	interrupted.Partitions = append(interrupted.Partitions, RecoveredPartition{Partition: 9})
+	_, err = interrupted.Apply(t.Context())
+	require.Error(t, err)
+
+	repeated, err := node.PlanRecovery(t.Context(), before)
+
+	require.NoError(t, err)
+	require.Equal(t, interrupted.ListLastBatches()[:len(node.Partitions)], repeated.ListLastBatches())
+}

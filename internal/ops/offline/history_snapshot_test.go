@@ -57,3 +57,21 @@ func TestForkedLogIsExtendedOnlyWithItsStoredDescendants(t *testing.T) {
 		require.EqualValues(t, 4, last)
 	}
 }
+
+func TestStartWithoutTimeForTheForkCheckLeavesTheLogToPeers(t *testing.T) {
+	for _, hasState := range []bool{true, false} {
+		node := createGenesisNode(t, 1)
+		stored, logged := executeIdleHistory(t, node, 0, 1, 2, 3, 4, 5, 6, 7), executeIdleHistory(t, node, 0, 1, 2)
+		stores := []*historystore.Store{stored.uploadSegments(t, "file://"+t.TempDir())}
+		laterNode := stored.recertifyInNextEpoch(t, 7).node
+		laterNode.continuationCheckDuration = continuationCheckTimeout
+		if !hasState {
+			require.NoError(t, logged.store.DeleteAll())
+		}
+
+		require.NoError(t, laterNode.LoadHistory(t.Context(), stores, 0, logged.store, logged.log, slog.New(slog.DiscardHandler)))
+
+		_, last := logged.log.Bounds()
+		require.EqualValues(t, 2, last)
+	}
+}
