@@ -6,4 +6,4 @@
 - **Fix.** `Apply` first moves the epoch objects that cannot be verified.
 - **Test.** `TestInterruptedRecoveryWithADamagedEpochCanBeRepeated`.
 - **Cost** (estimated). One more listing of each store.
-- **Limit** (by reading, not reproduced). With several stores, an interruption between two of them can have the same effect, if the first held the only valid copy of what is damaged in the second.
+- **Still open**, with no fix attempted for lack of time. With several stores, an interruption between two of them has the same effect, if the first held the only valid copy of what is damaged at the end of the second. Moving the named object out of the store by hand should avoid it (not tested). See `TestKnownBugRecoveryInterruptedBeforeADamagedStoreAsksForAnEarlierTime`.

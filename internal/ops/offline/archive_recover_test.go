@@ -281,3 +281,26 @@ func TestInterruptedRecoveryWithADamagedEpochCanBeRepeated(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, interrupted.ListLastBatches()[:len(node.Partitions)], repeated.ListLastBatches())
 }
+
+// See journal/bug-interrupted-recovery-asks-for-an-earlier-time.md.
+func TestKnownBugRecoveryInterruptedBeforeADamagedStoreAsksForAnEarlierTime(t *testing.T) {
+	node, directory := createGenesisNode(t, 1), t.TempDir()
+	node.Config.History.StoreURLs = []string{"file://" + t.TempDir(), "file://" + directory}
+	for _, id := range node.Partitions {
+		for _, address := range node.Config.History.StoreURLs {
+			executeIdleHistory(t, node, id, 1, 2, 3, 4, 5).uploadSegments(t, address)
+		}
+	}
+	name := historystore.FormatSegmentName(0, protocol.BatchRange{First: 4, Last: 4})
+	require.NoError(t, os.Truncate(filepath.Join(directory, node.Verifier.Network().ID.String(), name), 20))
+	before := node.Genesis.Timestamp.Add(4 * node.Genesis.CheckpointInterval).Time()
+	interrupted, err := node.PlanRecovery(t.Context(), before)
+	require.NoError(t, err)
+	interrupted.stores = interrupted.stores[:1]
+	_, err = interrupted.Apply(t.Context())
+	require.NoError(t, err)
+
+	_, err = node.PlanRecovery(t.Context(), before)
+
+	require.ErrorContains(t, err, "--before", "the bug is fixed: require the same plan")
+}
