@@ -72,7 +72,7 @@ var mutations = []mutation{
 	{
 		"a sibling's later progress record is ignored",
 		Substitution{replicaDirectory, `record != nil && record\.Timestamp > `, `false && ${0}`},
-		replicaDirectory, "TestOldNodesRefuseIfTheirSiblingsHaveHostedThePartitionLater", `a node serves the old state`,
+		replicaDirectory, "TestOldNodesRefuseIfTheirSiblingsHaveHostedThePartitionLater", `a node serves the old state|expected: "no member's log is intact"`,
 	},
 
 	// Stored data and answers.
@@ -89,7 +89,7 @@ var mutations = []mutation{
 	{
 		"a forwarded retry says not applied",
 		Substitution{"internal/node/api", `entry\.attempted \|\| attemptCount\.Load\(\) > 1`, `false && (${0})`},
-		"test/answers", "TestForwardedRetryNeverSaysNotApplied", `Not equal`,
+		"internal/node/api", "TestOwnValidatorsRefusalHasAnUnknownEffectAfterAnotherAttempt", `Not equal`,
 	},
 	{
 		"a forwarded answer raises no floor",
@@ -104,7 +104,7 @@ var mutations = []mutation{
 	{
 		"a refusal is passed on whatever its repetitions return",
 		Substitution{"internal/node/api", `case tally\.agreementCount < requiredCount:`, `case isNotApplied: ; ${0}`},
-		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `executed, although Submit`,
+		"internal/node/api", "TestEffectOfForwardedRefusal", `Not equal`,
 	},
 	{
 		"the client reports an abandoned attempt as not applied",
@@ -119,7 +119,7 @@ var mutations = []mutation{
 	{
 		"a statement does not wait for the end of its period",
 		Substitution{"internal/node/api", `position\.TimestampMs < to`, `false`},
-		"test/clientapi", "TestStatementWaitsForTheEndOfItsPeriod", `Not equal`,
+		"test/clientapi", "TestStatementWaitsForTheEndOfItsPeriod", `Not equal|before the period's end`,
 	},
 	{
 		"a receipt of blocks ignores the executing chain",

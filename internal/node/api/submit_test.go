@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -67,6 +68,24 @@ func TestEffectOfForwardedRefusal(t *testing.T) {
 			result := submitTransfer(t, service)
 			require.Equal(t, test.expected, result.Error.GetEffect(), "%v", result)
 		})
+	}
+}
+
+func TestOwnValidatorsRefusalHasAnUnknownEffectAfterAnotherAttempt(t *testing.T) {
+	refused, broken := newRefusal(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE), submitAnswer{err: errors.New("connection reset")}
+	for expected, answers := range map[cairnv1.ErrorEffect][]submitAnswer{
+		cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED: {refused},
+		cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN:     {broken, refused},
+	} {
+		f := newForwardingFixture(4)
+		stub, member := &submitStub{stubNode: stubNode{fixture: f}, answers: answers}, f.committee.Members[0]
+		for range 2 {
+			f.addNode(t, nodepool.Node{Key: member.PublicKey()}, stub)
+		}
+		_, service := f.startForwarder(t, member)
+		result := submitTransfer(t, service)
+		require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE, result.Error.GetReason(), "%v", result)
+		require.Equal(t, expected, result.Error.GetEffect(), "%v", result)
 	}
 }
 
