@@ -290,9 +290,6 @@ func prepareRequest[Request any](s *Server, id protocol.PartitionID, endpoint *n
 	case *cairnv1.FindBlockRequest:
 		field = &prepared.MinBatchHeight
 	case *cairnv1.WatchChainRequest:
-		if prepared.AllowStale && !prepared.Follow {
-			return request, nil
-		}
 		field = &prepared.MinBatchHeight
 	case *cairnv1.StreamBatchesRequest:
 		if prepared.LastBatchHeight > 0 {

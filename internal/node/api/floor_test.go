@@ -95,3 +95,15 @@ func TestForwardedResultWaitsUntilTheHostHasTheFloor(t *testing.T) {
 	require.Equal(t, cairnv1.Status_STATUS_SENT, submitTransfer(t, service).Status)
 	require.Greater(t, host.callCount.Load(), host.failureCount)
 }
+
+func TestForwardedWatchWithAllowStaleCarriesTheFloor(t *testing.T) {
+	f := newForwardingFixture(4)
+	f.addMembers(t, stubNode{fixture: f})
+	server, _ := f.startForwarder(t, forwarderSigner)
+	floor := f.height.Load() + 50
+	server.getFloor(0).raiseTo(floor)
+	archive := &nodepool.Endpoint{Node: nodepool.Node{Archive: true}}
+	prepared, err := prepareRequest(server, 0, archive, time.Now(), &cairnv1.WatchChainRequest{AllowStale: true})
+	require.NoError(t, err)
+	require.Equal(t, floor, prepared.MinBatchHeight)
+}
