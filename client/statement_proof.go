@@ -37,10 +37,10 @@ func (q *statementQuery) proveStatement(ctx context.Context, digest *statementDi
 	if err != nil {
 		return err
 	}
-	if err = q.compareBlocks(ctx, digest, 0, state); err == nil || errors.Is(err, ErrInvalidProof) || ctx.Err() != nil {
+	if err = q.compareBlocks(ctx, digest, 0, state); err == nil || ctx.Err() != nil {
 		return err
 	}
-	// The source may lack the last block before the period. Any later batch before the period can replace it.
+	// The last block before the period may be pruned, or precede the trust root. Any later batch before the period can replace it.
 	cursor := q.searchCursor(ctx, source, endHeight)
 	if cursor == 0 {
 		return err

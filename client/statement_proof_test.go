@@ -31,6 +31,8 @@ type certifiedNode struct {
 	alterStatement func(*cairnv1.StreamStatementResponse)
 	// isStale refuses WatchChain without allow_stale. ignoresFromMs is the behaviour of earlier releases.
 	isStale, ignoresFromMs bool
+	// epochHeight, if not 0, is the first batch of epoch 1.
+	epochHeight BatchHeight
 	// lag is the number of batches that it has yet to apply.
 	lag uint64
 	// fromMsOffset is added to the from_ms of WatchChain.
@@ -52,6 +54,9 @@ func (n *certifiedNode) certifyBatches(genesis *Genesis, start protocol.Timestam
 				Outgoing: []protocol.Message{{Sender: 1, Recipient: 2, Sequence: 1, Kind: protocol.MessageRefund, Payer: 2, Amount: trueAmount}},
 			}
 			body.Blocks, previousBatch = []protocol.Block{previous}, height
+		}
+		if n.epochHeight > 0 && header.Height == n.epochHeight {
+			committee.Record.Epoch, header.Epoch = 1, 1
 		}
 		header.Timestamp = start + protocol.Timestamp(header.Height)
 		n.batches = append(n.batches, committee.CertifyBatch(header, body))
@@ -153,6 +158,17 @@ func TestProofOfAStatementReadsOneBlockBeforeThePeriod(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, rowCount)
 	require.EqualValues(t, 2, archive.readBlockCount.Load())
+}
+
+func TestStatementIsProvenIfThePreviousBlockPrecedesTheTrustRoot(t *testing.T) {
+	config := newSoleArchiveConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, &certifiedNode{epochHeight: 22})
+	trusted := config.Genesis.Committee
+	trusted.Epoch, config.TrustedEpoch = 1, &trusted
+	rowCount, err := countStatementRows(t, config, 25, 60)
+	require.NoError(t, err)
+	require.Equal(t, 6, rowCount)
+	_, err = countStatementRows(t, config, 15, 60)
+	require.ErrorContains(t, err, "before the trusted epoch 1")
 }
 
 // prunedValidator attests the chain's latest state, and has no statement.
