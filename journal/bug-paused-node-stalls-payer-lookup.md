@@ -10,3 +10,4 @@ An [earlier fix](bug-one-old-scope-ended-a-read.md) covered only `Call`. Each re
 **Test.** `TestDeniedKeyCallDoesNotWaitForAPausedNode`. The tester's case takes 0.3 to 1.0 s (measured).
 
 **Cost** (by reading). While a wider scope has reached fewer than two thirds of the nodes, such a read can be denied. It used to try every node.
+A [later fix](bug-two-old-scopes-denied-reads.md) gives the other nodes 1 s to answer.

@@ -25,13 +25,17 @@ func (n *Node) Identity() Identity {
 	return Identity{key: n.Key}
 }
 
+// denialTimeout is how long CallKeys waits for the other nodes after several have denied the permission.
+const denialTimeout = time.Second
+
 // CallKeys yields at most one answer for each Identity of candidates, so that a validator with several
 // nodes counts once. It starts width calls at once, and one more after each failure, after each
 // hedgeDelay without an answer, and whenever the caller needs more than the started ones.
 //
 // No single node's error ends it. If the candidates run out after a failure, the last Answer has
-// an error, whose effect is never final. So it has once more than a third of the identities, and at least two,
-// have denied the permission: a narrow scope must not wait for a paused node. CallKeys may reorder candidates.
+// an error, whose effect is never final. Once more than a third of the identities, and at least two, have denied
+// the permission, it calls all the others and ends with the denial after denialTimeout: they may have a wider scope,
+// but a narrow scope must not wait for a paused node. CallKeys may reorder candidates.
 func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) iter.Seq[Answer[T]] {
@@ -70,6 +74,8 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 			startCall()
 		}
 		var failures []nodeFailure
+		var denial error
+		var denialDeadline <-chan time.Time
 		for delay := hedgeDelay; len(running) > 0; {
 			select {
 			case <-time.After(delay):
@@ -78,15 +84,24 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 					endpoint.MarkFailed()
 				}
 				startCall()
+			case <-denialDeadline:
+				if len(attempts) > 0 { // They arrived while the caller processed an answer.
+					denialDeadline = time.After(denialTimeout)
+					continue
+				}
+				yield(Answer[T]{Err: denial})
+				return
 			case result := <-attempts:
 				delete(running, result.endpoint)
 				isCounted := result.err == nil && !answered[result.endpoint.Identity()]
 				if result.err != nil {
 					failures = append(failures, recordFailure(ctx, result.endpoint, result.err, candidates))
 					if isPermissionDenied(cairnv1.ConvertError(result.err)) {
-						if denied[result.endpoint.Identity()] = true; len(denied) > max(1, len(identities)/3) {
-							yield(Answer[T]{Err: failures[len(failures)-1].err})
-							return
+						if denied[result.endpoint.Identity()] = true; denial == nil && len(denied) > max(1, len(identities)/3) {
+							denial, denialDeadline = failures[len(failures)-1].err, time.After(denialTimeout)
+							for len(candidates) > 0 {
+								startCall()
+							}
 						}
 					}
 				}
@@ -101,9 +116,12 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 				}
 			}
 		}
-		if len(failures) > 0 {
+		switch {
+		case denial != nil:
+			yield(Answer[T]{Err: denial})
+		case len(failures) > 0:
 			yield(Answer[T]{Err: slices.MaxFunc(failures, func(a, b nodeFailure) int { return a.priority - b.priority }).err})
-		} else if len(answered) == 0 {
+		case len(answered) == 0:
 			yield(Answer[T]{Err: errNoCandidates})
 		}
 	}

@@ -19,6 +19,7 @@ func TestDeniedKeyCallDoesNotWaitForAPausedNode(t *testing.T) {
 		expectedReason cairnv1.ErrorReason
 	}{
 		"both nodes of one validator deny": {[]byte{2}, cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED},
+		"two validators deny":              {[]byte{2, 3}, cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED},
 		"all deny":                         {[]byte{2, 3, 4}, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED},
 	} {
 		synctest.Test(t, func(t *testing.T) {
