@@ -2,7 +2,8 @@
 
 - **Found by** an independent model tester of the fixes to payrolls.
 - **Cause.** `Limited` and `Co` counted as a company's legal form, also as the start of another term.
-- **Fix.** They count only if no word follows directly or after a hyphen.
-- **Failed attempt.** Never counting them refused `Sterling Logistics Limited`, as another model tester showed.
+- **Fix.** They count only at the end of the title, or before punctuation, a separate dash or `Ltd`.
+- **Failed attempt.** Never counting them refused `Sterling Logistics Limited`, as another model tester showed. Listing the characters after which they do not count
+  missed `Euro CO2 Bonus` and refused `Sterling Logistics Co Ltd`, as a third showed.
 - **Test.** `TestCurrencyNamesInTitlesAreToldFromOtherNames`.
 - **Cost.** `Sterling Limited payroll` in a title is refused, with advice.

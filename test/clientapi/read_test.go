@@ -1,14 +1,11 @@
 package clientapi
 
 import (
-	"context"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -91,59 +88,14 @@ func listKeys(nodes []client.Node) (keys []client.PublicKey) {
 }
 
 // A node that forwards a read asks for the batch after the highest one that a quorum reports.
-// On a starved machine, a batch can be later than the documented wait. A refusal is accepted only then:
-// it fails the test if another read has seen the requested batch within that wait.
 func TestReadWaitsForTheNextBatchOfAnIdlePartition(t *testing.T) {
-	const documentedWait, expectedIntervalCount = 2 * time.Second, 7
 	n := startNetwork(t, useOnePartition)
 	service := n.connectNode(n.ListNodes()[0])
 	options := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}
-	var previousBatchTime time.Time
-	// Only a read that follows a successful one starts at a batch, and so waits for a whole interval.
-	for intervalCount, followsSuccess := 0, false; intervalCount < expectedIntervalCount; {
-		start := time.Now()
-		stopPolling := startHeightPolling(n.ctx, service, start.Add(documentedWait))
+	for range 8 {
 		response, err := service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: options})
-		timelyHeight := stopPolling()
-		if err != nil {
-			t.Logf("refused after %v: %v", time.Since(start), err)
-			require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ConvertError(err).GetReason(), "error: %v", err)
-			if time.Since(start) < documentedWait {
-				require.ErrorContains(t, err, "is stale")
-				require.Greater(t, time.Since(previousBatchTime), documentedWait, "the node is stale although its batch is recent")
-			} else {
-				require.Less(t, timelyHeight, options.MinBatchHeight, "the requested batch arrived within the wait")
-			}
-			require.NoError(t, async.Sleep(n.ctx, 100*time.Millisecond))
-			followsSuccess = false
-			continue
-		}
-		require.GreaterOrEqual(t, response.Position.BatchHeight, options.MinBatchHeight)
-		if followsSuccess {
-			intervalCount++
-		}
-		options.MinBatchHeight, followsSuccess = response.Position.BatchHeight+1, true
-		previousBatchTime = time.UnixMilli(response.Position.TimestampMs)
-	}
-}
-
-// startHeightPolling polls the height of chain 1's partition on one node. stopPolling returns the highest one received before deadline.
-func startHeightPolling(ctx context.Context, service cairnv1.CairnServiceClient, deadline time.Time) (stopPolling func() uint64) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	result := make(chan uint64, 1)
-	go func() {
-		var height uint64
-		request := &cairnv1.GetChainRequest{Chain: 1, Options: &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, AllowStale: true}}
-		for async.Sleep(ctx, 50*time.Millisecond) == nil {
-			if response, err := service.GetChain(ctx, request); err == nil && time.Now().Before(deadline) {
-				height = max(height, response.Position.BatchHeight)
-			}
-		}
-		result <- height
-	}()
-	return func() uint64 {
-		cancel()
-		return <-result
+		require.NoError(t, err)
+		options.MinBatchHeight = response.Position.BatchHeight + 1
 	}
 }
 

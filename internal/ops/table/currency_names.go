@@ -49,13 +49,13 @@ var (
 		bangladeshi:BDT georgian:GEL armenian:AMD albanian:ALL lao:LAK botswana:BWP rican:CRC nicaraguan:NIO paraguayan:PYG venezuelan:VES
 		uzbek,uzbekistani:UZS kyrgyz,kyrgyzstani:KGS samoan:WST bosnian,convertible:BAM afghan:AFN leonean:SLE lesotho:LSL`)
 	// legalForms end the name of a company, as in "Sterling Ltd".
-	legalForms = strings.Fields("ltd limited inc incorporated llc llp plc gmbh ag sa bv nv ab oy pty co corp corporation holdings sons brothers")
+	legalForms = strings.Fields("ltd inc incorporated llc llp plc gmbh ag sa bv nv ab oy pty corp corporation holdings sons brothers")
 	// companyWords name a company before a legal form. Alone they can name a department, as in "Euro Engineering Salaries".
 	companyWords = strings.Fields(`company group partners associates logistics industries enterprises ventures systems solutions technologies software consulting construction engineering
 		manufacturing motors foods pharma healthcare hospital hotel hotels stores shop general tree academy school university foundation media`)
-	// falseLegalForm matches the start of a term such as "Limited-Term", "Limited Term" or "Co-workers".
-	falseLegalForm = regexp.MustCompile(`(?i)\b(limited|co)[- ](\pL)`)
-	titleWord      = regexp.MustCompile(`(?i)u\.s\b|\pL+|[^\pL\s.]`)
+	// ambiguousLegalForm matches "Limited" and "Co" where they end a name. Elsewhere they can start a term, such as "Limited-Term" or "CO2".
+	ambiguousLegalForm = regexp.MustCompile(`\b(?:Limited|LIMITED|Co|CO)(?: (?i:ltd|limited)\b)?(\s*$|\s*[.,;:|)"]| [-–] )`)
+	titleWord          = regexp.MustCompile(`(?i)u\.s\b|\pL+|[^\pL\s.]`)
 )
 
 func findCodes(codesByWord map[string][]string, word string) []string {
@@ -79,7 +79,7 @@ type namedCurrency struct {
 
 // findCurrencyNames returns the currencies that text names.
 func findCurrencyNames(text string) (names []namedCurrency) {
-	words := titleWord.FindAllString(falseLegalForm.ReplaceAllString(text, "- $2"), -1)
+	words := titleWord.FindAllString(ambiguousLegalForm.ReplaceAllString(text, "Ltd$1"), -1)
 	getWord := func(index int) string {
 		if index < 0 || index >= len(words) {
 			return ""

@@ -71,11 +71,13 @@ func TestCurrencyNamesInTitlesAreToldFromOtherNames(t *testing.T) {
 		"Dollar Payroll Acme GmbH", "Sterling Payroll Group A", "Sterling Salaries Engineering", "Sterling March Acme Ltd",
 		"Sterling Engineering Salaries", "Sterling Logistics payroll", "DOLLAR GENERAL PAYROLL", "Sterling Group A",
 		"Sterling Limited-Term Contracts", "Sterling Co-workers Payroll", "Sterling Engineering Co-op Students",
+		"Sterling CO2 Bonus", "Sterling Limited 12-Month Contracts", "Sterling Limited\u2013Term Contracts", "Sterling Co\u2011workers", "Sterling Limited\u00a0Term",
 	} {
 		require.ErrorContains(t, checkTitleCurrency(title, "EUR"), "the currency is", title)
 	}
 	for _, title := range []string{"Sterling Logistics Ltd payroll", "DOLLAR GENERAL CORPORATION", "Sterling GmbH",
-		"Sterling Logistics Limited", "Sterling Foods Limited - Payroll March", "Sterling & Co.", "Franc & Sons", "Prepared by Jane Sterling", "Real Madrid", "Paid in real time", "Mark", "Dong Li"} {
+		"Sterling Logistics Limited", "Sterling Foods Limited - Payroll March", "Sterling & Co.", "Sterling Logistics Co Ltd", "Sterling Foods Co Limited",
+		"Franc & Sons", "Prepared by Jane Sterling", "Real Madrid", "Paid in real time", "Mark", "Dong Li"} {
 		require.NoError(t, checkTitleCurrency(title, "EUR"), title)
 	}
 	for title, isAccepted := range map[string]bool{"In US$": true, "In $": true, "In U.S. dollars": true, "In A$": false, "In R$": false, "In Jamaican dollars": false} {
