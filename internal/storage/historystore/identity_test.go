@@ -19,12 +19,17 @@ import (
 
 // startBoundPartition starts an archive that keeps as few batches as it may, and its marker records in recordDirectory.
 func (h *testHistory) startBoundPartition(log *storage.Log, recordDirectory string, addresses ...string) *Partition {
+	// With one store, a cache limit would set Partition.Err after retryDelay.
+	return h.startBoundPartitionWithCache(log, recordDirectory, uint64(min(len(addresses)-1, 1)), addresses...)
+}
+
+func (h *testHistory) startBoundPartitionWithCache(log *storage.Log, recordDirectory string, cacheBytes uint64, addresses ...string) *Partition {
 	stores := h.openStores(addresses...)
 	for _, store := range stores {
 		store.BindIdentity(recordDirectory)
 	}
 	p := StartPartition(h.t.Context(), Config{
-		Stores: stores, Log: log, CacheBytes: 1, MinStoreCount: 2, ScrubInterval: time.Hour, Logger: slog.New(slog.DiscardHandler),
+		Stores: stores, Log: log, CacheBytes: cacheBytes, MinStoreCount: 2, ScrubInterval: time.Hour, Logger: slog.New(slog.DiscardHandler),
 	})
 	h.t.Cleanup(p.Stop)
 	return p
@@ -87,7 +92,7 @@ func TestLogIsACacheOnlyWithDistinctStores(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := newTestHistory(t, 0, 11)
-			p := h.startBoundPartition(h.createLog(1), t.TempDir(), addresses...)
+			p := h.startBoundPartitionWithCache(h.createLog(1), t.TempDir(), 1, addresses...)
 			h.waitUntil(func() bool { return p.GetConfirmedHeight() == 10 && (p.Err() != nil || p.GetReleasedHeight() > 0) })
 			require.Zero(t, p.GetReleasedHeight())
 			require.False(t, p.IsLogCache())
