@@ -10,4 +10,5 @@
 - **Tests.** `TestMembersContinueFromTheLockedBatchThatAStatementNames` (one survivor, each mix of wiped, rolled-back and surviving
   others, each recipient, two restart orders), `TestStatementAuthorizesNoMemberOnceItsLockedBatchIsLost`, `TestSecondStatementKeepsTheLockedBatchThatTheFirstNames`.
 - **Cost.** None (estimated). Members of an older build still refuse such a statement.
-- **Open.** [A lock that no statement has named](bug-resume-discards-lock-of-waiting-partition.md).
+- **Open.** [A lock that no statement has named](bug-resume-discards-lock-of-waiting-partition.md). With three of four members wiped, a first statement
+  [no longer names the lock](bug-resume-names-a-stale-lock.md).

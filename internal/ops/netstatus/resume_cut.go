@@ -25,6 +25,8 @@ const (
 	recoveryLogBatchCount     = 16
 	maxConcurrentDescriptions = 64
 
+	// waitingFence is the ConsensusStatus.Fence of a node that has established its fence, but has not passed it.
+	waitingFence = "waiting"
 	// suspendedFailure is the text of replica.ErrPartitionSuspended.
 	suspendedFailure = "voting is suspended until another partition can resume"
 	rollbackRemedy   = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
@@ -129,8 +131,8 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 	return s.addSuspendedBatches(batches, notBefore)
 }
 
-// addSuspendedBatches adds the last batch of each suspended partition that batches lacks. That is its locked batch if it has
-// one, which FindCut has checked and which may have been confirmed. The statement excludes every other uncertified batch. Those
+// addSuspendedBatches adds the last batch of each suspended partition that batches lacks. That is the result of findLockedBatch,
+// if any, which FindCut has checked and which may have been confirmed. The statement excludes every other uncertified batch. Those
 // can use a lost batch too, and voters accept a locked batch without checking its sources.
 func (s *ResumeSurvey) addSuspendedBatches(batches []protocol.KnownBatch, notBefore protocol.Timestamp) ([]protocol.KnownBatch, error) {
 	for partition := range protocol.PartitionID(len(s.logs)) {
@@ -147,6 +149,8 @@ func (s *ResumeSurvey) addSuspendedBatches(batches []protocol.KnownBatch, notBef
 		}
 		if locked := s.findLockedBatch(last); locked != nil {
 			last = protocol.NewKnownBatch(&locked.Certificate.Header)
+		} else if err == nil && s.mayLocksBeStale(last) {
+			err = s.checkNoLostCertificate(last)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the last batch of partition %d is not known: %w", partition, err)
@@ -209,9 +213,14 @@ func appendLockedBatch(source *protocol.CutSource, locked *protocol.CertifiedBat
 }
 
 // findLockedBatch returns the successor of last that has the highest lock, or nil. If a successor has been certified, it is that one.
+// It ignores a lock that may be stale, unless an accepted statement names its batch: a statement discards no certified batch at the named height.
 func (s *ResumeSurvey) findLockedBatch(last protocol.KnownBatch) (highest *protocol.CertifiedBatch) {
+	mayBeStale := s.mayLocksBeStale(last)
 	for _, log := range s.logs[last.Partition] {
 		if log.locked == nil || log.locked.Certificate.Header.Height != last.Height+1 || s.isLockExcluded(log) {
+			continue
+		}
+		if mayBeStale && !s.isBatchNamed(log.locked) {
 			continue
 		}
 		if highest == nil || log.locked.Certificate.Round > highest.Certificate.Round {
@@ -219,6 +228,21 @@ func (s *ResumeSurvey) findLockedBatch(last protocol.KnownBatch) (highest *proto
 		}
 	}
 	return highest
+}
+
+// mayLocksBeStale reports whether the members whose logs or locks are unknown form a quorum.
+// They can have certified a successor of last on which no other member holds a lock.
+func (s *ResumeSurvey) mayLocksBeStale(last protocol.KnownBatch) bool {
+	unknownCount := 0
+	for _, member := range s.Committee.Members {
+		if !slices.ContainsFunc(s.logs[last.Partition], func(log *recoveryLog) bool {
+			isLockKnown := log.locked != nil || log.description.GetLockedBatchHeight() <= uint64(last.Height)
+			return log.node.Key == member.Key && log.err == nil && log.status.Consensus.GetIntact() && isLockKnown
+		}) {
+			unknownCount++
+		}
+	}
+	return unknownCount >= s.Committee.Quorum()
 }
 
 // isBatchNamed reports whether an accepted statement names batch.
@@ -292,6 +316,17 @@ func (s *ResumeSurvey) checkLocksReadable(last protocol.KnownBatch) error {
 		}
 		if log.description.GetLockedBatchHeight() > uint64(last.Height) && !s.isLockExcluded(log) && !s.isDiskLost(log.node, last.Partition) {
 			return fmt.Errorf("%s holds a lock on batch %d, which may have been confirmed, but has not returned that batch", log.node.Name, last.Height+1)
+		}
+	}
+	return nil
+}
+
+// checkNoLostCertificate returns an error if a node may have confirmed the batch after last, and lost its certificate with its log.
+func (s *ResumeSurvey) checkNoLostCertificate(last protocol.KnownBatch) error {
+	for _, log := range s.logs[last.Partition] {
+		_, isMember := s.Committee.FindMember(log.node.Key)
+		if (isMember || log.node.Archive) && !log.status.Consensus.GetIntact() && s.mayHaveLaterCertificate(last) && !s.isDiskLost(log.node, last.Partition) {
+			return fmt.Errorf("%s may have lost the certificate of batch %d with its log, and no lost-disk statement names it", log.node.Name, last.Height+1)
 		}
 	}
 	return nil
@@ -396,7 +431,8 @@ func (s *ResumeSurvey) CheckRecipient(validator protocol.PublicKey, statement *p
 	for partition, logs := range s.logs {
 		_, isNamed := statement.FindBatch(protocol.PartitionID(partition))
 		for _, log := range logs {
-			if isNamed && log.node.Key == validator && log.status.Consensus.GetFence() == queryingFence &&
+			fence := log.status.Consensus.GetFence()
+			if isNamed && log.node.Key == validator && (fence == queryingFence || fence == waitingFence) &&
 				log.description.GetDataDirectoryTimeMs() > int64(statement.NotBefore) {
 				return fmt.Errorf(`%s: its data directory is newer than the resume statement: run "cairn resume propose" again`, log.node.Name)
 			}

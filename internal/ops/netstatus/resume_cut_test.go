@@ -2,6 +2,7 @@ package netstatus
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -98,6 +99,55 @@ func TestSuspendedPartitionIsNamedOnceNoNodeCanHoldALaterBatch(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, []protocol.KnownBatch{expected}, batches, name)
 	}
+
+	certified, locked := protocol.KnownBatch{Height: 100, Timestamp: 1}, protocol.KnownBatch{Height: 101, Timestamp: 2}
+	requireNamedBatch := func(survey *ResumeSurvey, expected protocol.KnownBatch, name string) {
+		batches, err := survey.addSuspendedBatches(nil, 6)
+		require.NoError(t, err, name)
+		require.Equal(t, []protocol.KnownBatch{expected}, batches, name)
+		sources, err := survey.listCutSources(t.Context(), nil)
+		require.NoError(t, err, name)
+		require.Equal(t, expected.Height, sources[0].LastHeight, name)
+	}
+	requireNamedBatch(newWipedSurvey(2), locked, "fewer wiped members than a quorum")
+
+	survey := newWipedSurvey(3)
+	for lostDiskCount := range 3 {
+		addLostDisks(survey, lostDiskCount)
+		_, err := survey.addSuspendedBatches(nil, 6)
+		require.ErrorContains(t, err, "may have lost the certificate of batch 101", "a wiped quorum, %d lost disks", lostDiskCount)
+	}
+	addLostDisks(survey, 3)
+	requireNamedBatch(survey, certified, "a wiped quorum with lost disks")
+
+	survey = newWipedSurvey(0)
+	addLostDisks(survey, 3)
+	survey.logs[0][1].status.Consensus.Intact, survey.logs[0][2].description.LockedBatchHeight = false, 101
+	survey.logs[0] = slices.Delete(survey.logs[0], 3, 4)
+	requireNamedBatch(survey, certified, "a wipe, an unreadable lock, and no log")
+
+	survey = newWipedSurvey(3)
+	survey.Accepted = []*protocol.ResumeStatement{{Batches: []protocol.KnownBatch{locked}, NotBefore: 5}}
+	requireNamedBatch(survey, locked, "a wiped quorum, and a lock that an accepted statement names")
+}
+
+// newWipedSurvey returns a suspended partition whose first member holds a lock on batch 101, and whose last wipedCount members have lost their logs.
+func newWipedSurvey(wipedCount int) *ResumeSurvey {
+	survey := newSuspendedSurvey(newHealthySurvey(4))
+	logs := survey.logs[0]
+	logs[0].locked, logs[0].description.LockedBatchHeight = newLockedBatch(0, 2), 101
+	for _, log := range logs[4-wipedCount : 4] {
+		log.status.Consensus.Intact = false
+	}
+	return survey
+}
+
+// addLostDisks adds a lost-disk statement for each of the last count members.
+func addLostDisks(survey *ResumeSurvey, count int) {
+	description := survey.logs[0][0].description
+	for _, report := range survey.Nodes[4-count : 4] {
+		description.LostDiskKeys = append(description.LostDiskKeys, report.Node.Key.String())
+	}
 }
 
 func TestCutChecksTheHighestLockThatNoStatementExcludes(t *testing.T) {
@@ -172,6 +222,12 @@ func TestKnownBugStatementDiscardsTheLockedBatchOfAWaitingPartition(t *testing.T
 	survey := newWaitingSurvey()
 	survey.logs[0][0].locked = newLockedBatch(0, 2)
 	require.EqualValues(t, 100, getCutSourceHeight(t, survey), "the bug is fixed: require 101")
+
+	survey = newWipedSurvey(3)
+	addLostDisks(survey, 3)
+	batches, err := survey.addSuspendedBatches(nil, 3)
+	require.NoError(t, err)
+	require.EqualValues(t, 100, batches[0].Height, "the bug is fixed for a suspended partition with a wiped quorum: require 101")
 }
 
 func TestStatementIsRefusedWhileAQuorumMayHaveLostItsDisksAgain(t *testing.T) {
@@ -191,4 +247,6 @@ func TestNoNodeOfAValidatorAcceptsAStatementThatAnotherWouldRefuse(t *testing.T)
 	logs[0].description.DataDirectoryTimeMs = 6
 	require.ErrorContains(t, survey.CheckRecipient(logs[0].node.Key, statement), "data directory is newer")
 	require.NoError(t, survey.CheckRecipient(logs[1].node.Key, statement))
+	logs[0].status.Consensus.Fence = "waiting"
+	require.ErrorContains(t, survey.CheckRecipient(logs[0].node.Key, statement), "data directory is newer")
 }

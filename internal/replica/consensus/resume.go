@@ -151,7 +151,7 @@ func (m *Machine) judgeResumeStatement(now time.Time, statement *protocol.Resume
 	switch {
 	case errors.Is(m.fence.err, ErrResumeStatementRequired) && m.fence.hasLostBatchAfter(statement):
 		return false, errors.New(`a batch from after the resume statement is lost, so the partition needs a new statement: run "cairn resume propose" again`)
-	case found && m.fence.state == FenceQuerying && m.fence.isDirectoryNewerThan(statement):
+	case found && m.fence.state != FencePassed && m.fence.isDirectoryNewerThan(statement):
 		return false, errors.New(`this node's data directory is newer than the resume statement, so the partition may have lost batches again: ` +
 			`run "cairn resume propose" again`)
 	case named == known || found && isAccepted && m.fence.state != FencePassed && known.Timestamp < statement.NotBefore:

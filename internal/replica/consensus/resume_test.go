@@ -251,6 +251,9 @@ func TestStatementDoesNotCoverASecondLossWithoutProgressRecords(t *testing.T) {
 
 	require.Equal(t, ContinuationRefused, machine.GetContinuation())
 	require.ErrorContains(t, machine.AddResumeStatement(c.now, statement), "data directory is newer than the resume statement")
+	machine.fence.state = FenceWaiting // The state of a wiped member beside a running survivor.
+	require.ErrorContains(t, machine.CheckResumeStatement(c.now, statement), "data directory is newer than the resume statement")
+	machine.fence.state = FenceQuerying
 
 	require.NoError(t, machine.AddResumeStatement(c.now, c.signResumeStatement(statement.Batches...)))
 	require.Equal(t, ContinuationAllowed, machine.GetContinuation())
