@@ -17,3 +17,18 @@ cairn bench rejoin --validators 7 --chains 100000 --state-bytes 500MB --rate 100
 
 Every run was valid. Only the p99 during the rejoin differs by more than the earlier release's range: by about 20 ms. Which fix causes that was not isolated.
 The run has one node per validator and no archive, so it does not show the cost of the leases between a validator's nodes, or of the history stores' checks.
+
+## Repeated at fe3aec2
+
+The same command and method, with three new runs of each. Every run was valid.
+
+| Measure | f5c4ce1 | fe3aec2 |
+|---|---|---|
+| Rejoin | 2.64, 2.22, 2.03 s | 2.23, 2.03, 2.23 s |
+| Settlement p50, whole run | 32.3, 27.5, 27.5 ms | 36.1, 26.1, 28.7 ms |
+| Settlement p99, whole run | 80.7, 65.9, 77.1 ms | 80.7, 58.3, 69.9 ms |
+| Settlement p99 during the rejoin | 103, 126, 128 ms | 138, 107, 126 ms |
+| CPU time of the whole command | 771, 750, 737 s | 759, 762, 780 s |
+| Duration of the whole command | 75.7, 71.6, 72.5 s | 80.1, 76.7, 78.5 s |
+
+Only the duration differs by more than the ranges, by about 6 s outside the 54 s of load. Its cause was not isolated. The first run of each waited for the host's cores.

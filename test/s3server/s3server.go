@@ -45,6 +45,8 @@ const (
 	FaultLostReplies
 	// FaultBrokenSnapshots closes the connection of each download of a snapshot after half of its body.
 	FaultBrokenSnapshots
+	// FaultSlowSegments delays each download of a segment by a second.
+	FaultSlowSegments
 )
 
 // Server is an S3 server with one bucket. It ends with its test.
@@ -147,6 +149,9 @@ func (s *Server) handleRequest(upstream http.Handler, writer http.ResponseWriter
 		_, _ = writer.Write(response.Body.Next(response.Body.Len() / 2))
 		_ = http.NewResponseController(writer).Flush()
 		panic(http.ErrAbortHandler)
+	case fault == FaultSlowSegments && request.Method == http.MethodGet && strings.Contains(request.URL.Path, ".segment"):
+		time.Sleep(time.Second)
+		upstream.ServeHTTP(writer, request)
 	default:
 		upstream.ServeHTTP(writer, request)
 	}

@@ -8,16 +8,12 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
-
-// continuationCheckTimeout bounds the downloads of checkContinuation for all partitions together, because the node answers no peer meanwhile.
-const continuationCheckTimeout = 3 * time.Second
 
 // UploadSnapshot verifies the savepoint of pivot, which must not be deleted meanwhile, and writes it to target.
 func (n *Node) UploadSnapshot(
@@ -124,7 +120,6 @@ func IsStoreOutage(err error) bool {
 // LoadHistory prepares a partition of a starting archive. It continues a log that is behind with the last
 // segment of stores, and imports the latest valid snapshot if store has no savepoint. The replica
 // reads the batches between the two from stores. It fails with ErrSnapshotUnavailable, or if the local disk does.
-// It is not safe for concurrent use.
 func (n *Node) LoadHistory(
 	ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger,
 ) error {
@@ -139,7 +134,7 @@ func (n *Node) LoadHistory(
 	if segment != nil {
 		if err := n.checkContinuation(ctx, stores, log, segment); err != nil {
 			logger.Warn("continuing the log from peers instead of the history store", "error", err)
-			if segment = nil; IsStoreOutage(err) && !errors.Is(err, errForkedLog) && !errors.Is(err, errContinuationUnchecked) {
+			if segment = nil; IsStoreOutage(err) && !errors.Is(err, errForkedLog) {
 				outages = errors.Join(outages, err)
 			}
 		}
@@ -184,9 +179,6 @@ func (n *Node) LoadHistory(
 // checkContinuation returns an error if log ends in a retired epoch, and segment may be of another history. Either can then be forged,
 // and a log with both would hide the fork from the replica.
 func (n *Node) checkContinuation(ctx context.Context, stores []*historystore.Store, log *storage.Log, segment *historystore.Segment) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, continuationCheckTimeout-n.continuationCheckDuration, errContinuationUnchecked)
-	defer cancel()
-	defer func(start time.Time) { n.continuationCheckDuration += time.Since(start) }(time.Now())
 	_, last := log.Bounds()
 	tip, _ := log.ReadHeader(last)
 	forkErr := fmt.Errorf("%w: batch %d is of a retired epoch, and no ancestor of %s", errForkedLog, last, segment.URL)
@@ -199,9 +191,6 @@ func (n *Node) checkContinuation(ctx context.Context, stores []*historystore.Sto
 			return nil
 		}
 		child, hasOtherHistory, err := historystore.FindChildSegment(ctx, stores, tip, false)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		}
 		if child == nil {
 			if hasOtherHistory || segment.GetHeader(segment.Heights.Last).RefutesEarlierEpoch(tip) {
 				return forkErr
@@ -215,9 +204,6 @@ func (n *Node) checkContinuation(ctx context.Context, stores []*historystore.Sto
 
 // errForkedLog reports that the log and a history store hold different histories.
 var errForkedLog = errors.New("the history store continues another history than the log")
-
-// errContinuationUnchecked reports that checkContinuation has reached continuationCheckTimeout.
-var errContinuationUnchecked = errors.New("the log ends before a committee change, and the stored segments up to that change take too long to check")
 
 // ExtendForkedLog appends the stored descendants of the last batch of log, if that is after forkHeight. Another archive may have uploaded
 // them, and clients may have seen them confirmed. So if isExtended, a replica must examine log again before anything is discarded.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
+	"github.com/corvane-pay/cairn/test/s3server"
 )
 
 func TestForkedLogOfARetiredEpochIsNotContinuedWithAnotherHistory(t *testing.T) {
@@ -58,20 +59,17 @@ func TestForkedLogIsExtendedOnlyWithItsStoredDescendants(t *testing.T) {
 	}
 }
 
-func TestStartWithoutTimeForTheForkCheckLeavesTheLogToPeers(t *testing.T) {
-	for _, hasState := range []bool{true, false} {
-		node := createGenesisNode(t, 1)
-		stored, logged := executeIdleHistory(t, node, 0, 1, 2, 3, 4, 5, 6, 7), executeIdleHistory(t, node, 0, 1, 2)
-		stores := []*historystore.Store{stored.uploadSegments(t, "file://"+t.TempDir())}
-		laterNode := stored.recertifyInNextEpoch(t, 7).node
-		laterNode.continuationCheckDuration = continuationCheckTimeout
-		if !hasState {
-			require.NoError(t, logged.store.DeleteAll())
-		}
+// An archive that presented its old log as its latest state could let one partition continue from a backup, and another from the store.
+func TestLogOfARetiredEpochIsContinuedFromASlowStore(t *testing.T) {
+	s3server.SetEnvironment()
+	node, server := createGenesisNode(t, 1), s3server.Start(t)
+	stored, logged := executeIdleHistory(t, node, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9), executeIdleHistory(t, node, 0, 1, 2)
+	stores := []*historystore.Store{stored.uploadSegments(t, server.URL)}
+	laterNode := stored.recertifyInNextEpoch(t, 9).node
+	server.SetFault(s3server.FaultSlowSegments)
 
-		require.NoError(t, laterNode.LoadHistory(t.Context(), stores, 0, logged.store, logged.log, slog.New(slog.DiscardHandler)))
+	require.NoError(t, laterNode.LoadHistory(t.Context(), stores, 0, logged.store, logged.log, slog.New(slog.DiscardHandler)))
 
-		_, last := logged.log.Bounds()
-		require.EqualValues(t, 2, last)
-	}
+	_, last := logged.log.Bounds()
+	require.EqualValues(t, 8, last)
 }

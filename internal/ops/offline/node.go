@@ -35,9 +35,6 @@ type Node struct {
 	Partitions []protocol.PartitionID
 	// Files holds the data directory.
 	Files vfs.FS
-
-	// continuationCheckDuration is the part of continuationCheckTimeout that LoadHistory has used.
-	continuationCheckDuration time.Duration
 }
 
 // LoadNode reads the configuration file at path and the trust root that it names.
