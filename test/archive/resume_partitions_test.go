@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -50,8 +52,24 @@ func (n *testNetwork) payWithoutArchive() protocol.Amount {
 func (n *testNetwork) requireConsistentLedger(keptBalance protocol.Amount) {
 	n.WaitUntilReady(n.ListNodes())
 	require.Equal(n.t, keptBalance+1, n.payAcrossPartitions())
+	n.waitUntilRolledBack()
 	n.WaitUntilDrained(n.ListNodes())
 	require.True(n.t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
+}
+
+// waitUntilRolledBack returns once every node has applied batches from after any restart of its services.
+// A node that holds discarded state restarts them a second after it has learned the statement, and is ready until then.
+func (n *testNetwork) waitUntilRolledBack() {
+	minTimestampMs := time.Now().Add(2 * time.Second).UnixMilli()
+	for _, node := range n.ListNodes() {
+		n.waitUntil(func() bool {
+			status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+			return err == nil && !slices.ContainsFunc(status.Partitions, func(partition *cairnv1.PartitionStatus) bool {
+				return partition.BatchTimestampMs < minTimestampMs
+			})
+		})
+	}
+	n.WaitUntilReady(n.ListNodes())
 }
 
 func TestIntactPartitionIsCutIfItHasUsedALostBatch(t *testing.T) {
