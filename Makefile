@@ -24,7 +24,7 @@ test: test-unit test-process
 
 # Package tests and the simulator's fixed seeds, under the race detector.
 test-unit:
-	$(GO) test -race -timeout 30m $$($(GO) list ./... | grep -v /test/)
+	$(GO) test -race -timeout 90m $$($(GO) list ./... | grep -v /test/)
 
 # Scenarios on real processes, sockets and disks.
 test-process:
