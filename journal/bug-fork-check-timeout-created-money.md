@@ -7,4 +7,4 @@
 - **Fix.** The limit is removed.
 - **Test.** `TestLogOfARetiredEpochIsContinuedFromASlowStore`.
 - **Cost.** The slow start is back.
-- **Not examined.** A store that fails during the check also leaves the old log, as one that is unreachable at the start does. After a rollback of every machine, that can affect only some partitions.
+- **[Open](bug-store-outage-at-start-changes-supply.md).** A store that fails during the check also leaves the old log, as one that is unreachable at the start does. After a rollback of every machine, that can affect only some partitions.

@@ -7,3 +7,4 @@
   missed `Euro CO2 Bonus` and refused `Sterling Logistics Co Ltd`, as a third showed.
 - **Test.** `TestCurrencyNamesInTitlesAreToldFromOtherNames`.
 - **Cost.** `Sterling Limited payroll` in a title is refused, with advice.
+- **Open.** So is `Sterling Foods Limited 2027`, as a fourth tester showed: `TestKnownBugTitleWithLimitedBeforeADateIsRefused`.

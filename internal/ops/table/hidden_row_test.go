@@ -94,3 +94,8 @@ func TestCountryAndLanguageCodesAreNotCurrencies(t *testing.T) {
 		require.ErrorContains(t, readAmounts("to,amount,"+column[0]+"\n2,5,"+column[1]+"\n", 2), "the currency is", column)
 	}
 }
+
+// See journal/bug-hyphenated-title-hid-foreign-currency.md.
+func TestKnownBugTitleWithLimitedBeforeADateIsRefused(t *testing.T) {
+	require.Error(t, checkTitleCurrency("Sterling Foods Limited 2027", "EUR"), "the bug is fixed: require that the title is accepted")
+}

@@ -6,10 +6,12 @@ import time
 
 
 class StoreProxy:
-    """get_delay(method, path) returns the seconds before the request is forwarded. get_rate(method, path) returns the response's bytes per second, or 0."""
+    """get_delay(method, path) returns the seconds before the request is forwarded. get_rate(method, path) returns the response's bytes per second, or 0.
+    is_unavailable(method, path) selects the requests that get status 503."""
 
     def __init__(self, target_port):
         self.get_delay = self.get_rate = lambda method, path: 0
+        self.is_unavailable = lambda method, path: False
         self.requests, self.sizes, proxy = [], {}, self
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -26,6 +28,10 @@ class StoreProxy:
                     if int(line, 16) == 0:
                         break
                 proxy.requests.append((time.time(), self.command, self.path))
+                if proxy.is_unavailable(self.command, self.path):
+                    self.send_response_only(503)
+                    self.send_header("Content-Length", 0)
+                    return self.end_headers()
                 time.sleep(proxy.get_delay(self.command, self.path))
                 connection = http.client.HTTPConnection("127.0.0.1", target_port)
                 try:
