@@ -8,3 +8,4 @@
 - **Test.** `TestCurrencyNamesInTitlesAreToldFromOtherNames`.
 - **Cost.** `Sterling Limited payroll` in a title is refused, with advice.
 - **Open.** So is `Sterling Foods Limited 2027`, as a fourth tester showed: `TestKnownBugTitleWithLimitedBeforeADateIsRefused`.
+  `STERLING INC VAT` still reads as a company: `TestKnownBugIncBeforeATaxHidesAForeignCurrency`.

@@ -99,3 +99,7 @@ func TestCountryAndLanguageCodesAreNotCurrencies(t *testing.T) {
 func TestKnownBugTitleWithLimitedBeforeADateIsRefused(t *testing.T) {
 	require.Error(t, checkTitleCurrency("Sterling Foods Limited 2027", "EUR"), "the bug is fixed: require that the title is accepted")
 }
+
+func TestKnownBugIncBeforeATaxHidesAForeignCurrency(t *testing.T) {
+	require.NoError(t, checkTitleCurrency("STERLING INC VAT", "EUR"), "the bug is fixed: require that the title is refused")
+}
