@@ -1,11 +1,10 @@
-# `Euro Limited-Term Contracts` was paid in the network's currency
+# `Euro Limited-Term Contracts` and `STERLING INC VAT` were paid in the network's currency
 
-- **Found by** an independent model tester of the fixes to payrolls.
-- **Cause.** `Limited` and `Co` counted as a company's legal form, also as the start of another term.
-- **Fix.** They count only at the end of the title, or before punctuation, a separate dash or `Ltd`.
-- **Failed attempt.** Never counting them refused `Sterling Logistics Limited`, as another model tester showed. Listing the characters after which they do not count
-  missed `Euro CO2 Bonus` and refused `Sterling Logistics Co Ltd`, as a third showed.
-- **Test.** `TestCurrencyNamesInTitlesAreToldFromOtherNames`.
-- **Cost.** `Sterling Limited payroll` in a title is refused, with advice.
-- **Open.** So is `Sterling Foods Limited 2027`, as a fourth tester showed: `TestKnownBugTitleWithLimitedBeforeADateIsRefused`.
-  `STERLING INC VAT` still reads as a company: `TestKnownBugIncBeforeATaxHidesAForeignCurrency`.
+- **Found by** independent model testers of the fixes to payrolls.
+- **Cause.** `Limited`, `Co`, `Inc` and others counted as a company's legal form, also as the start of another term.
+- **Fix.** One rule covers every legal form that has a second meaning. It counts only before another legal form, or if the rest of its phrase
+  is empty, a date or `payroll`. The rule lists what may follow, so a word that it lacks causes a refusal and no payment.
+- **Failed attempts.** Never counting `Limited` and `Co` refused `Sterling Logistics Limited`. Listing the characters after which they do not count
+  missed `Euro CO2 Bonus` and refused `Sterling Logistics Co Ltd`. Counting those two only before punctuation refused `Sterling Foods Limited 2027`, and missed `STERLING INC VAT`.
+- **Tests.** `TestCurrencyNamesInTitlesAreToldFromOtherNames`, `TestAmbiguousLegalFormCountsOnlyAtTheEndOfAName`.
+- **Cost.** `Sterling Foods Inc. Staff` is refused, with the word to remove. It has the same form as `Euro Engineering Inc. Overtime`.

@@ -20,6 +20,15 @@ func parseCodeTable(text string) map[string][]string {
 	return codesByWord
 }
 
+// Parts of ambiguousLegalForm.
+const (
+	ambiguousLegalWord = `\b(?:L(?i:imited)|C(?i:o|orp|orporation)|I(?i:nc|ncorporated)|H(?i:oldings)|A(?i:g|b)|S(?i:a)|N(?i:v))\.?`
+	dateWord           = `(?:q|fy)?\d+(?:[-/.]\d+)*(?:st|nd|rd|th)?|` +
+		`(?:jan|january|feb|february|mar|march|apr|april|may|june?|july?|aug|august|sept?|september|oct|october|nov|november|dec|december)(?:-\d+)?`
+	// phraseEnd excludes the comma of a number.
+	phraseEnd = `(?:\s*$| *[;:|()"\t]| *,(?:\D|$|\d{4}\b)| +[-–—] )`
+)
+
 var (
 	// codesByName lists the currencies that each name can mean. A plural in "s" needs no entry.
 	codesByName = parseCodeTable(`
@@ -48,14 +57,16 @@ var (
 		azerbaijani:AZN turkmen:TMT brazilian:BRL korean:KRW,KPW african:ZAR,XAF,XOF peruvian:PEN romanian:RON moldovan:MDL bulgarian:BGN vietnamese:VND
 		bangladeshi:BDT georgian:GEL armenian:AMD albanian:ALL lao:LAK botswana:BWP rican:CRC nicaraguan:NIO paraguayan:PYG venezuelan:VES
 		uzbek,uzbekistani:UZS kyrgyz,kyrgyzstani:KGS samoan:WST bosnian,convertible:BAM afghan:AFN leonean:SLE lesotho:LSL`)
-	// legalForms end the name of a company, as in "Sterling Ltd".
-	legalForms = strings.Fields("ltd inc incorporated llc llp plc gmbh ag sa bv nv ab oy pty corp corporation holdings sons brothers")
+	// legalForms end the name of a company, as in "Sterling Ltd", and have no other meaning.
+	legalForms = strings.Fields("ltd llc llp plc gmbh bv oy pty sons brothers")
 	// companyWords name a company before a legal form. Alone they can name a department, as in "Euro Engineering Salaries".
 	companyWords = strings.Fields(`company group partners associates logistics industries enterprises ventures systems solutions technologies software consulting construction engineering
 		manufacturing motors foods pharma healthcare hospital hotel hotels stores shop general tree academy school university foundation media`)
-	// ambiguousLegalForm matches "Limited" and "Co" where they end a name. Elsewhere they can start a term, such as "Limited-Term" or "CO2".
-	ambiguousLegalForm = regexp.MustCompile(`\b(?:Limited|LIMITED|Co|CO)(?: (?i:ltd|limited)\b)?(\s*$|\s*[.,;:|)"]| [-–] )`)
-	titleWord          = regexp.MustCompile(`(?i)u\.s\b|\pL+|[^\pL\s.]`)
+	// ambiguousLegalForm matches the legal forms that can also start a term, such as "INC VAT", "Limited-Term" or "CO2", where they
+	// end a name: before another legal form, or with nothing but "payroll" and a date up to the end of the phrase.
+	ambiguousLegalForm = regexp.MustCompile(`(?:` + ambiguousLegalWord + ` +)*` + ambiguousLegalWord +
+		`( +(?i:` + strings.Join(legalForms, "|") + `)\b|(?: +(?i:payroll|for|` + dateWord + `)\.?)*` + phraseEnd + `)`)
+	titleWord = regexp.MustCompile(`(?i)u\.s\b|\pL+|[^\pL\s.]`)
 )
 
 func findCodes(codesByWord map[string][]string, word string) []string {

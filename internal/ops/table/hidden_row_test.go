@@ -3,6 +3,7 @@ package table
 import (
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -95,11 +96,19 @@ func TestCountryAndLanguageCodesAreNotCurrencies(t *testing.T) {
 	}
 }
 
-// See journal/bug-hyphenated-title-hid-foreign-currency.md.
-func TestKnownBugTitleWithLimitedBeforeADateIsRefused(t *testing.T) {
-	require.Error(t, checkTitleCurrency("Sterling Foods Limited 2027", "EUR"), "the bug is fixed: require that the title is accepted")
-}
-
-func TestKnownBugIncBeforeATaxHidesAForeignCurrency(t *testing.T) {
-	require.NoError(t, checkTitleCurrency("STERLING INC VAT", "EUR"), "the bug is fixed: require that the title is refused")
+func TestAmbiguousLegalFormCountsOnlyAtTheEndOfAName(t *testing.T) {
+	for _, title := range []string{
+		"STERLING INC VAT", "Sterling Inc. VAT", "Sterling Inc 20% VAT", "Sterling Inc 12,5% VAT", "Sterling Inc 2027 Bonus", "Sterling Inc Payroll Tax",
+		"Sterling Engineering Inc. Overtime", "Sterling Corporation Tax", "Sterling Co. Cars", "Dollar NV Employees", "Sterling SA Staff", "Sterling CO2",
+		"Sterling Limited 12 Months", "Sterling Inc Marketing", "Sterling Holdings Summary",
+	} {
+		assert.ErrorContains(t, checkTitleCurrency(title, "EUR"), "remove that word from the title", title)
+	}
+	for _, title := range []string{
+		"Sterling Foods Limited 2027", "Sterling Foods Limited March 2027", "STERLING FOODS LIMITED 31/03/2027,,", "Sterling Foods Limited (March)",
+		"Sterling Foods Limited payroll", "Sterling Foods Inc. Payroll for Q1 2027", "Sterling Foods Inc.", "Sterling Inc\tBonuses", "Sterling AG 2027-03",
+		"Sterling Holdings Ltd staff", "Sterling Holdings Inc. - staff", "Sterling Foods Co., Ltd.", "Sterling Foods Limited Mar 31, 2027\r\n",
+	} {
+		assert.NoError(t, checkTitleCurrency(title, "EUR"), title)
+	}
 }
