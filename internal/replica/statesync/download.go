@@ -23,7 +23,9 @@ type download struct {
 	// canRefuse lets a download with minRefusalSources continue without the chains that no source serves.
 	canRefuse         bool
 	minRefusalSources int
-	isPreliminary     bool
+	// maxSilentSources silent sources do not prevent a refusal, even if the others are no majority.
+	maxSilentSources int
+	isPreliminary    bool
 	// filterRoots, if set, replaces the items that the next round discovers. It runs outside the loop.
 	filterRoots func([]item) ([]item, error)
 	sources     []*source

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -12,38 +13,52 @@ import (
 // maxTimeoutDoublings keeps the timeout within the range of time.Duration.
 const maxTimeoutDoublings = 20
 
+// maxAwaitedAttempts is the number of failed attempts after which a source no longer keeps the joiner from refusing a chain
+// that the others lack. A faulty source could otherwise withhold that chain forever. The ledger fetches it from a correct one later.
+const maxAwaitedAttempts = 3
+
 // sourceHistory records the failed attempts of one restore.
 type sourceHistory struct {
 	failureCount int
 	// latestFailures holds the failureCount after the latest failed attempt of each source.
 	latestFailures map[protocol.PublicKey]int
+	failureCounts  map[protocol.PublicKey]int
 	timeoutCounts  map[protocol.PublicKey]int
-	latestTimeout  time.Time
+	// timedOutSources are those of the attempt that ended at latestTimeout.
+	timedOutSources []protocol.PublicKey
+	latestTimeout   time.Time
 }
 
 func (h *sourceHistory) recordFailure(sources []*source) {
 	if h.latestFailures == nil {
-		h.latestFailures = map[protocol.PublicKey]int{}
+		h.latestFailures, h.failureCounts = map[protocol.PublicKey]int{}, map[protocol.PublicKey]int{}
 	}
 	h.failureCount++
 	for _, failed := range sources {
 		h.latestFailures[failed.key] = h.failureCount
+		h.failureCounts[failed.key]++
 	}
 }
 
+// hasAwaitedSource reports whether one of sources has failed fewer than maxAwaitedAttempts.
+func (h *sourceHistory) hasAwaitedSource(sources []protocol.PublicKey) bool {
+	return slices.ContainsFunc(sources, func(key protocol.PublicKey) bool { return h.failureCounts[key] < maxAwaitedAttempts })
+}
+
 func (h *sourceHistory) recordTimeout(sources []*source, now time.Time) {
-	h.latestTimeout = now
+	h.latestTimeout, h.timedOutSources = now, nil
 	if h.timeoutCounts == nil {
 		h.timeoutCounts = map[protocol.PublicKey]int{}
 	}
 	for _, slow := range sources {
 		h.timeoutCounts[slow.key]++
+		h.timedOutSources = append(h.timedOutSources, slow.key)
 	}
 }
 
-// hasRecentTimeout reports that a slow source's offer may still be queued behind its chunks, and so miss a poll.
+// hasRecentTimeout reports that a slow, awaited source's offer may still be queued behind its chunks, and so miss a poll.
 func (h *sourceHistory) hasRecentTimeout(now time.Time) bool {
-	return now.Sub(h.latestTimeout).Abs() < minPivotTimeout
+	return now.Sub(h.latestTimeout).Abs() < minPivotTimeout && h.hasAwaitedSource(h.timedOutSources)
 }
 
 func (h *sourceHistory) computeTimeout(sources []*source) time.Duration {

@@ -60,17 +60,49 @@ func TestFaultyHolderOfAnEarlierPivotOnlyDelaysALongDownload(t *testing.T) {
 	}
 }
 
-// This test is expected to fail: it passes while its bug shows. See journal/bug-faulty-sole-holder-keeps-its-pivot.md.
-func TestKnownBugSoleHolderThatLacksAChainCannotDisplaceAFaultyPeer(t *testing.T) {
+func TestSoleHolderThatLacksAChainDisplacesAFaultyPeer(t *testing.T) {
+	for name, injectFault := range map[string]func(*testNode){
+		"slow chunks": func(faulty *testNode) { faulty.bytesPerSecond /= 100 },
+		"no chunks":   func(faulty *testNode) { faulty.filterPayload = dropChunks },
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := newSmallNetwork(t)
+			correct, faulty := network.addMassWipePeers()
+			correct.services[0].SetUnavailableChains([]protocol.ChainID{1})
+			injectFault(faulty)
+			joiner := network.addJoiner()
+
+			require.Less(t, joiner.waitForRestore(), 5*time.Minute)
+			require.Equal(t, getLatestSavepoint(correct.stores[0]).Height(), getLatestSavepoint(joiner.stores[0]).Height())
+			require.Equal(t, []protocol.ChainID{1}, joiner.listRefusedChains())
+		})
+	}
+}
+
+func TestSilentSourceOnlyDelaysARestoreFromAHolderThatLacksAChain(t *testing.T) {
 	network := newSmallNetwork(t)
-	correct, faulty := network.addMassWipePeers()
-	correct.services[0].SetUnavailableChains([]protocol.ChainID{1})
-	faulty.filterPayload = dropChunks
+	holders := network.addSources(2)
+	network.addNode(storage.NewMemoryEngine(nil))
+	network.addNode(storage.NewMemoryEngine(nil))
+	holders[0].services[0].SetUnavailableChains([]protocol.ChainID{1})
+	holders[1].filterPayload = dropChunks
 	joiner := network.addJoiner()
 
-	require.False(t, network.scheduler.RunUntil(3*time.Minute, joiner.isDone), "the bug is fixed: require a restore of the other chains")
-
-	faulty.killProcess(0)
-	joiner.waitForRestore()
+	require.Less(t, joiner.waitForRestore(), 5*time.Minute)
 	require.Equal(t, []protocol.ChainID{1}, joiner.listRefusedChains())
+}
+
+func TestChainThatAFaultyPeerWithholdsIsRepairedFromAVerySlowHolder(t *testing.T) {
+	network := newSmallNetwork(t)
+	faulty, correct := network.addMassWipePeers()
+	correct.bytesPerSecond /= 100
+	faulty.services[0].SetUnavailableChains([]protocol.ChainID{1})
+	joiner := network.addJoiner()
+
+	require.Greater(t, joiner.waitForRestore(), 7*minPivotTimeout, "the correct holder gets three turns")
+	require.Equal(t, []protocol.ChainID{1}, joiner.listRefusedChains())
+	// The first attempts can wait behind the chunks of the abandoned pivot. The ledger repeats them too.
+	for deadline := network.scheduler.Now().Add(time.Minute); joiner.repairChain(1) != nil; network.scheduler.RunFor(time.Second) {
+		require.True(t, network.scheduler.Now().Before(deadline), "chain 1 was not repaired")
+	}
 }

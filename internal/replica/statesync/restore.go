@@ -230,10 +230,13 @@ func (s *Service) choosePivot(attempt *restore) {
 				attempt.pivotTime = s.config.Loop.Now()
 				// A full poll may find a pivot with more sources, and a pivot that was passed over may have every chain.
 				hasPassedOver := slices.ContainsFunc(candidates[index+1:], func(other *candidate) bool {
-					return slices.Index(ranked, other) < slices.Index(ranked, offered)
+					return slices.Index(ranked, other) < slices.Index(ranked, offered) && attempt.history.hasAwaitedSource(other.sources)
 				})
 				if !attempt.isRetry || hasPassedOver || attempt.history.hasRecentTimeout(attempt.pivotTime) {
 					attempt.download.minRefusalSources = s.getFaultLimit() + 1
+				}
+				if !attempt.history.hasAwaitedSource(offered.sources) {
+					attempt.download.maxSilentSources = max(s.getCommitteeFaultLimit(), 1)
 				}
 				s.stopRepairs()
 				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)

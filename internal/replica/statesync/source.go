@@ -97,7 +97,8 @@ func (d *download) isMajority(sourceCount int) bool { return 2*sourceCount > len
 // areSourcesExhausted reports whether to abandon the items that failedSources did
 // not serve. A silent minority must not block a refusal, and so delay all other chains.
 func (d *download) areSourcesExhausted(failedSources []*source) bool {
-	return d.isMajority(len(failedSources)) &&
+	failedCount := len(failedSources)
+	return (d.isMajority(failedCount) || failedCount > 0 && len(d.sources)-failedCount <= d.maxSilentSources) &&
 		!slices.ContainsFunc(d.sources, func(known *source) bool { return !known.isSilent && !slices.Contains(failedSources, known) })
 }
 
