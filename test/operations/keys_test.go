@@ -93,6 +93,20 @@ func TestCommitteeCommandsPreventIrreversibleMistakes(t *testing.T) {
 	t.Run("a private key of the keyring is no owner", func(t *testing.T) {
 		require.NoError(t, network.Keyring.AddOwnerKeys(netdir.OwnerKey{Chain: 6, Key: secret}))
 		requireFailure(t, "is a private key", "chain change-owner 5 --owner", digits)
+		file := filepath.Join(t.TempDir(), "chains.csv")
+		writeUTF16(t, file, "id,owner\n900000,"+digits+"\n")
+		requireFailure(t, "line 2: owner: the value is a private key", "chain open --file", file)
+	})
+	t.Run("a private key that only the committee knows is no owner", func(t *testing.T) {
+		registrar, registrarDigits := generateAmbiguousKey()
+		keyPath := filepath.Join(t.TempDir(), "registrar.key")
+		writeUTF16(t, keyPath, registrarDigits)
+		publicKey := strings.TrimSpace(requireSuccess(t, "keygen --show", keyPath))
+		require.Contains(t, publicKey, registrar.NewSigner().PublicKey().String())
+		requireSuccess(t, "committee propose --output", path, "--registrar-key", publicKey)
+		signProposal(t)
+		requireSuccess(t, "committee submit", path)
+		requireFailure(t, "is a private key", "chain change-owner 5 --owner", registrarDigits)
 	})
 	t.Run("submit does not reduce fault tolerance unasked", func(t *testing.T) {
 		requireSuccess(t, "committee propose --remove validator-1 --remove validator-2 --remove validator-3 --output", path)

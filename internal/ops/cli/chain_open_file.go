@@ -9,11 +9,11 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/ops/table"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -35,12 +35,24 @@ type openReport struct {
 	Remaining int64 `json:"remaining"`
 }
 
-func readChainRows(command *cobra.Command, path string) (rows []chainRow, err error) {
-	lines := map[client.ChainID]int{}
-	err = readTable(command, path, chainColumns, func(row *table.Row) error {
+func readChainRows(network *connection, path string) (rows []chainRow, err error) {
+	keyring, err := netdir.OpenKeyring(network.directory.Path)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := network.applyTimeout(network.command.Context())
+	defer cancel()
+	lines, detector := map[client.ChainID]int{}, network.newPrivateKeyDetector(ctx, keyring)
+	err = readTable(network.command, path, chainColumns, func(row *table.Row) error {
 		parsed, err := parseChainRow(row, lines)
+		if err != nil {
+			return err
+		}
+		if err := detector.checkPublicKey(parsed.owner); err != nil {
+			return fmt.Errorf("owner: %w", err)
+		}
 		rows = append(rows, parsed)
-		return err
+		return nil
 	})
 	if err == nil && len(rows) == 0 {
 		err = fmt.Errorf("%s has no chains", path)
@@ -53,7 +65,7 @@ func readChainRows(command *cobra.Command, path string) (rows []chainRow, err er
 // completes the work. The timeout applies to each call, so that it does not limit the
 // size of the file.
 func openChainsFromFile(network *connection, path string, registrar client.Signer, concurrency int) error {
-	rows, err := readChainRows(network.command, path)
+	rows, err := readChainRows(network, path)
 	if err != nil {
 		return err
 	}

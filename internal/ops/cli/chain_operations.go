@@ -88,7 +88,7 @@ func newChainOpenCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		id, owner, err := network.resolveNewOwner(arguments[0], *ownerText)
+		id, owner, err := network.resolveNewOwner(ctx, arguments[0], *ownerText)
 		if err != nil {
 			return err
 		}
@@ -100,7 +100,7 @@ func newChainChangeOwnerCommand() *cobra.Command {
 	command := &cobra.Command{Use: "change-owner ID", Short: "Replace a chain's owner key", Args: cobra.ExactArgs(1)}
 	ownerText := addOwnerFlags(command)
 	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
-		id, owner, err := network.resolveNewOwner(arguments[0], *ownerText)
+		id, owner, err := network.resolveNewOwner(ctx, arguments[0], *ownerText)
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func addOwnerFlags(command *cobra.Command) *string {
 
 // resolveNewOwner parses a chain ID and its new owner. Without --owner, it
 // generates a key and makes it durable in the keyring before it returns.
-func (c *connection) resolveNewOwner(idText, ownerText string) (id client.ChainID, owner client.PublicKey, err error) {
+func (c *connection) resolveNewOwner(ctx context.Context, idText, ownerText string) (id client.ChainID, owner client.PublicKey, err error) {
 	if id, err = parseChainID(idText); err != nil {
 		return id, owner, err
 	}
@@ -126,8 +126,8 @@ func (c *connection) resolveNewOwner(idText, ownerText string) (id client.ChainI
 	}
 	if c.command.Flags().Changed("owner") {
 		proven, err := protocol.ParseProvenKey(ownerText)
-		if err == nil && keyring.ContainsKey(netdir.PrivateKey(proven.Key)) {
-			err = protocol.ErrPrivateKey
+		if err == nil {
+			err = c.newPrivateKeyDetector(ctx, keyring).checkPublicKey(proven.Key)
 		}
 		if err != nil {
 			return id, owner, fmt.Errorf("--owner: %w", err)

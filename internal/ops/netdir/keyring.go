@@ -85,16 +85,25 @@ func (k *Keyring) ListOwnerKeys(chain protocol.ChainID) []PrivateKey {
 	return keys
 }
 
-// ContainsKey reports whether key is in one of the keyring's files.
-func (k *Keyring) ContainsKey(key PrivateKey) bool {
+// BuildKeySet returns the keys and the seed in the keyring's files.
+func (k *Keyring) BuildKeySet() map[PrivateKey]bool {
 	k.mutex.RLock()
 	defer k.mutex.RUnlock()
+	set := map[PrivateKey]bool{}
 	for _, keys := range k.ownerKeys {
-		if slices.Contains(keys, key) {
-			return true
+		for _, key := range keys {
+			set[key] = true
 		}
 	}
-	return slices.Contains(k.GovernanceKeys, key) || k.RegistrarKey != nil && *k.RegistrarKey == key
+	for _, key := range k.GovernanceKeys {
+		set[key] = true
+	}
+	for _, key := range []*PrivateKey{k.RegistrarKey, k.OwnerSeed} {
+		if key != nil {
+			set[*key] = true
+		}
+	}
+	return set
 }
 
 // FindRegistrarKey returns the key that opens chains.
