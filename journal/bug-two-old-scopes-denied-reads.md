@@ -4,8 +4,13 @@
 
 **Cause.** An [earlier fix](bug-paused-node-stalls-payer-lookup.md) ended `nodepool.CallKeys` at the second denial.
 
-**Fix.** After those denials it calls all the other nodes at once, and gives them 1 s.
+**Fix.** After those denials it calls all the other nodes at once. Only when at most a third of the validators and archives have not failed, as many as may be paused,
+does it limit their time to 1 s.
 
-**Test.** `TestDeniedKeyCallDoesNotWaitForAPausedNode`, case "two validators deny". The tester's case has no failure in 60 commands (measured).
+**Failed attempt.** Starting that second at the second denial passed the tester's case, with no failure in 60 commands (measured). But any read that takes longer
+was still denied, also if the denials came from one faulty validator and one faulty archive. By reading, no caller took such a denial for an answer about the ledger.
 
-**Cost** (by reading). With a paused node, each denied call takes 1 s longer. During such a rollout, a read is still denied if the nodes with the wider scope need more than 1 s.
+**Tests.** `TestDeniedKeyCallDoesNotWaitForAPausedNode`, case "two validators deny", and `TestDenialsDoNotEndAKeyCallThatMostNodesCanStillAnswer`.
+
+**Cost** (by reading). With a paused node, each denied call takes 1 s longer. With more than a third paused, it waits for their connections to time out.
+A slow read is still denied while the wider scope has reached at most a third of the nodes, which look like paused ones.

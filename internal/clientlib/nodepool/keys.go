@@ -3,6 +3,7 @@ package nodepool
 import (
 	"context"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -25,7 +26,7 @@ func (n *Node) Identity() Identity {
 	return Identity{key: n.Key}
 }
 
-// denialTimeout is how long CallKeys waits for the other nodes after several have denied the permission.
+// denialTimeout is how long CallKeys waits for the last nodes after several have denied the permission.
 const denialTimeout = time.Second
 
 // CallKeys yields at most one answer for each Identity of candidates, so that a validator with several
@@ -34,8 +35,8 @@ const denialTimeout = time.Second
 //
 // No single node's error ends it. If the candidates run out after a failure, the last Answer has
 // an error, whose effect is never final. Once more than a third of the identities, and at least two, have denied
-// the permission, it calls all the others and ends with the denial after denialTimeout: they may have a wider scope,
-// but a narrow scope must not wait for a paused node. CallKeys may reorder candidates.
+// the permission, it calls all the others, which may have a wider scope. Once all but a third have failed, it ends
+// with the denial after denialTimeout, because a narrow scope must not wait for a paused node. CallKeys may reorder candidates.
 func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) iter.Seq[Answer[T]] {
@@ -75,6 +76,7 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 		}
 		var failures []nodeFailure
 		var denial error
+		minorityCount := max(1, len(identities)/3)
 		var denialDeadline <-chan time.Time
 		for delay := hedgeDelay; len(running) > 0; {
 			select {
@@ -97,13 +99,16 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 				if result.err != nil {
 					failures = append(failures, recordFailure(ctx, result.endpoint, result.err, candidates))
 					if isPermissionDenied(cairnv1.ConvertError(result.err)) {
-						if denied[result.endpoint.Identity()] = true; denial == nil && len(denied) > max(1, len(identities)/3) {
-							denial, denialDeadline = failures[len(failures)-1].err, time.After(denialTimeout)
+						if denied[result.endpoint.Identity()] = true; denial == nil && len(denied) > minorityCount {
+							denial = failures[len(failures)-1].err
 							for len(candidates) > 0 {
 								startCall()
 							}
 						}
 					}
+				}
+				if denial != nil && denialDeadline == nil && !isCounted && countUsableIdentities(running, answered) <= minorityCount {
+					denialDeadline = time.After(denialTimeout)
 				}
 				if isCounted {
 					answered[result.endpoint.Identity()] = true
@@ -125,6 +130,15 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 			yield(Answer[T]{Err: errNoCandidates})
 		}
 	}
+}
+
+// countUsableIdentities counts the identities that have answered or have a running call.
+func countUsableIdentities(running map[*Endpoint]bool, answered map[Identity]bool) int {
+	usable := maps.Clone(answered)
+	for endpoint := range running {
+		usable[endpoint.Identity()] = true
+	}
+	return len(usable)
 }
 
 // The priorities with which failures are reported, lowest first.

@@ -13,6 +13,29 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
+func TestDenialsDoNotEndAKeyCallThatMostNodesCanStillAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var candidates []*Endpoint
+		for key := range byte(5) {
+			candidates = append(candidates, &Endpoint{Node: Node{Key: protocol.PublicKey{key + 1}}})
+		}
+		invoke := func(_ context.Context, endpoint *Endpoint) (int, error) {
+			if endpoint.Key[0] <= 2 { // A faulty validator and a faulty archive, or two nodes with an old scope.
+				return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "scripted").BuildStatus()
+			}
+			time.Sleep(time.Duration(endpoint.Key[0]) * 5 * denialTimeout)
+			return 0, nil
+		}
+		answerCount := 0
+		for answer := range CallKeys(t.Context(), candidates, 1, WaitHedgeDelay, invoke) {
+			if answer.Err == nil {
+				answerCount++
+			}
+		}
+		require.Equal(t, 3, answerCount)
+	})
+}
+
 func TestDeniedKeyCallDoesNotWaitForAPausedNode(t *testing.T) {
 	for name, test := range map[string]struct {
 		denyingKeys    []byte
