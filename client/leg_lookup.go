@@ -54,7 +54,7 @@ func (s *submission) lookUpLegs() (answer *cairnv1.SubmitResult, err error) {
 // fetchLeg returns a payment that has at least the leg with index.
 func (l *legLookup) fetchLeg(index int) (payment *cairnv1.Payment, err error) {
 	c, operation := l.submission.client, l.submission.operation
-	err = c.runInSlot(l.submission.ctx, c.lookupSlots, 0, func(ctx context.Context) error {
+	err = l.submission.runLookup(metadataTimeout, func(ctx context.Context) error {
 		options := ReceiptOptions{Leg: new(uint32(index)), FirstEpoch: uint64(c.LatestEpoch().Epoch)}
 		response, err := c.GetReceipt(ctx, operation.Chain, operation.ID, options)
 		if errors.Is(err, ErrInvalidRequest) { // A batch of protocol version 1 cannot prove one leg alone.

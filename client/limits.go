@@ -63,6 +63,10 @@ const (
 	maxCreditConfirmations = 4
 	// maxRefusedLookups bounds the retries of a lookup that is refused for overload, to about 35 s. One faulty node can refuse forever.
 	maxRefusedLookups = 32
+	// maxLookupTimeoutRetries bounds the retries of a lookup that times out, to 35 s in all for a whole payment. A paused node never answers.
+	maxLookupTimeoutRetries = 2
+	// deadlineTolerance covers the rounding of the timeout that a node receives with a call.
+	deadlineTolerance = 10 * time.Millisecond
 	// maxAgreementRounds bounds the attempts of a read whose answers differ, and
 	// maxTimelyAgreementRounds those of them in which no node was beyond the requested batch.
 	maxAgreementRounds       = 64

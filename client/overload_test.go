@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -70,12 +71,37 @@ func TestLookupIsRepeatedAfterARefusalForOverload(t *testing.T) {
 	}))
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-verification-collapsed-under-overload.md.
-func TestKnownBugOneSlowLookupLeavesAResultUnknown(t *testing.T) {
+func TestLookupIsRepeatedAfterATimeout(t *testing.T) {
 	t.Parallel()
 	status := submitLateRetry(t, func(ctx context.Context) error {
 		<-ctx.Done()
 		return ctx.Err()
 	})
-	require.Equal(t, StatusUnknown, status, "the bug is fixed: require the expiry that a later lookup finds")
+	require.Equal(t, StatusExpired, status)
+}
+
+func TestLookupTimeoutDoublesOnlyWhileHistoryIsTheLastSource(t *testing.T) {
+	unknown := &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "scripted")}
+	for name, test := range map[string]struct {
+		answer           *cairnv1.SubmitResult
+		callerTimeout    time.Duration
+		expectedDuration time.Duration
+	}{
+		"outcome dropped":      {unknown, time.Hour, (5 + 10 + 20) * time.Second},
+		"caller has timed out": {unknown, time.Second, 5 * time.Second},
+		"outcome retained":     {answerSent(1), time.Hour, 5 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), test.callerTimeout)
+			defer cancel()
+			s := &submission{client: &Client{ctx: t.Context(), lookupSlots: make(chan struct{}, 1)}, ctx: ctx, answer: test.answer}
+			startedAt := time.Now()
+			err := s.runLookup(5*time.Second, func(ctx context.Context) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+			require.ErrorIs(t, err, context.DeadlineExceeded, name)
+			require.Equal(t, test.expectedDuration, time.Since(startedAt), name)
+		})
+	}
 }

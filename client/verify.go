@@ -172,7 +172,7 @@ func (s *submission) isBlockPruned() bool {
 // wait has ended or more than the validators know, or f+1 members attest an expiry.
 func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult, err error) {
 	if !s.isLargeTransfer() {
-		err = s.client.runInSlot(s.ctx, s.client.lookupSlots, 0, func(ctx context.Context) error {
+		err = s.runLookup(metadataTimeout/2, func(ctx context.Context) error {
 			response, err := s.fetchPayment(ctx)
 			if response.GetPayment() != nil {
 				answer = s.convertPayment(response.Payment)
@@ -203,7 +203,7 @@ func (s *submission) isExpiryProven() bool {
 	request := &cairnv1.GetPaymentRequest{
 		Sender: uint64(s.operation.Chain), Id: s.operation.ID.String(), IncludeReceipt: true, DiscloseBlocks: true, AttestProvenExpiry: true,
 	}
-	return !c.config.TrustNodes && errors.Is(c.runInSlot(s.ctx, c.lookupSlots, 0, func(ctx context.Context) error {
+	return !c.config.TrustNodes && errors.Is(s.runLookup(metadataTimeout, func(ctx context.Context) error {
 		_, err := c.findPayment(ctx, request)
 		return err
 	}), ErrExpired)
@@ -216,8 +216,6 @@ func (s *submission) fetchPayment(ctx context.Context) (*cairnv1.GetPaymentRespo
 	if isPruned && time.Since(time.Unix(0, failedAt.Load())) < prunedLookupInterval {
 		return nil, ErrPruned
 	}
-	ctx, cancel := context.WithTimeout(ctx, metadataTimeout/2)
-	defer cancel()
 	response, err := s.client.getPaymentStatus(ctx, s.operation.Chain, s.operation.ID)
 	if err != nil && isPruned {
 		failedAt.Store(time.Now().UnixNano())
@@ -225,10 +223,31 @@ func (s *submission) fetchPayment(ctx context.Context) (*cairnv1.GetPaymentRespo
 	return response, err
 }
 
-// runInSlot calls run with a timeout that starts once one of slots is free. Without that limit,
-// the results of a backlog would time out together, in every attempt. Until callerContext ends, run also gets
-// the time to transfer byteCount over a slow link.
+// runLookup calls lookUp in a lookup slot. Once the validators have dropped the outcome, history is
+// its only source, so an attempt that times out queues again with twice the timeout.
+func (s *submission) runLookup(timeout time.Duration, lookUp func(context.Context) error) error {
+	for retryCount := 0; ; retryCount++ {
+		hasTimedOut := false
+		err := s.client.runInSlotWithTimeout(s.ctx, s.client.lookupSlots, timeout<<retryCount, func(ctx context.Context) error {
+			err := lookUp(ctx)
+			deadline, _ := ctx.Deadline() // A node's report of the deadline can precede ctx.Err.
+			hasTimedOut = err != nil && time.Until(deadline) < deadlineTolerance
+			return err
+		})
+		if !hasTimedOut || retryCount == maxLookupTimeoutRetries || s.ctx.Err() != nil || !s.answer.Error.Is(ErrOutcomeUnknown) {
+			return err
+		}
+	}
+}
+
+// runInSlot is runInSlotWithTimeout with metadataTimeout and the time to transfer byteCount over a slow link.
 func (c *Client) runInSlot(callerContext context.Context, slots chan struct{}, byteCount int, run func(context.Context) error) error {
+	return c.runInSlotWithTimeout(callerContext, slots, metadataTimeout+computeTransferTime(byteCount, minTransferRate), run)
+}
+
+// runInSlotWithTimeout calls run with a timeout that starts once one of slots is free. Without that limit, the results
+// of a backlog would time out together, in every attempt. After metadataTimeout, run also ends with callerContext.
+func (c *Client) runInSlotWithTimeout(callerContext context.Context, slots chan struct{}, timeout time.Duration, run func(context.Context) error) error {
 	select {
 	case slots <- struct{}{}:
 	case <-callerContext.Done():
@@ -240,7 +259,7 @@ func (c *Client) runInSlot(callerContext context.Context, slots chan struct{}, b
 		}
 	}
 	defer func() { <-slots }()
-	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout+computeTransferTime(byteCount, minTransferRate))
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
 	defer cancel()
 	extension := time.AfterFunc(metadataTimeout, func() {
 		select {

@@ -35,4 +35,15 @@ Validators drop an outcome after a while, so a result that waits in a queue of t
 
 The runs were far beyond their capacity, by different amounts, so they show no gain. The archive's replay was not changed.
 
-**Left.** A lookup that times out is not retried (`TestKnownBugOneSlowLookupLeavesAResultUnknown`, expected to fail). Each retry would hold one of the 64 slots for another 5 s.
+## Third attempt: a lookup that times out is repeated
+
+**Cause.** After the validators had dropped an outcome, one lookup of over 5 s made the result `unknown`, although the caller still waited and history had the answer.
+
+**Fix.** Such a lookup queues again with twice the timeout, up to three attempts. That also covers the lookups of single legs and the proof of an expiry.
+A repetition with the same timeout would discard the same work again. While the validators retain the outcome, nothing is repeated, because they are the cheaper source.
+
+**Tests.** `TestLookupIsRepeatedAfterATimeout`, `TestLookupTimeoutDoublesOnlyWhileHistoryIsTheLastSource`.
+
+**Cost** (by reading). If no node has the history and one is paused, `unknown` takes up to 35 s instead of 5 s, and occupies a lookup slot for that time.
+
+**Left.** A result is still `unknown` if its caller's deadline passes first, or all three attempts time out, as they can under a load far beyond the network's capacity.
