@@ -21,7 +21,8 @@ func TestRelayRefusesTransfersByWhatItHasToSend(t *testing.T) {
 		legCount                       int
 		isRefused                      bool
 	}{
-		"stopped subscriber":              {channelLimit, channelLimit, openedID, 1, true},
+		"stopped subscriber":              {channelLimit, channelLimit, openedID, 1, false},
+		"subscriber that fills the relay": {1 << 16, 1 << 16, openedID, 1, true},
 		"payroll beside a full channel":   {channelLimit, 0, openedID, 1000, false},
 		"payroll to unknown recipients":   {channelLimit, 0, unknownID, 1000, true},
 		"payment to an unknown recipient": {channelLimit, 0, unknownID, 1, false},
@@ -75,17 +76,13 @@ func findRefusalBesideStalledEvents(subscriberBacklog uint64) (failure *cairnv1.
 }
 
 func TestRelayAdmitsTransfersBesideEventsForStalledSubscribers(t *testing.T) {
-	failure, _ := findRefusalBesideStalledEvents(6000)
-	require.Nil(t, failure)
+	for _, subscriberBacklog := range []uint64{6000, protocol.MaxLegs, 2 * protocol.MaxLegs} {
+		failure, _ := findRefusalBesideStalledEvents(subscriberBacklog)
+		require.Nil(t, failure, "subscriberBacklog %d", subscriberBacklog)
+	}
 }
 
 func TestRelayWithAFullSubscriberChannelIsNotCachedAsUncongested(t *testing.T) {
 	_, isCachedAsUncongested := findRefusalBesideStalledEvents(10_000)
 	require.False(t, isCachedAsUncongested)
-}
-
-// Expected to fail: it passes while the bug shows. See journal/bug-one-payroll-blocks-relay.md.
-func TestKnownBugFullPayrollPastAStoppedSubscriberBlocksTheRelayForAllPayers(t *testing.T) {
-	failure, _ := findRefusalBesideStalledEvents(protocol.MaxLegs)
-	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE, failure.GetReason(), "the bug is fixed: require the admission")
 }

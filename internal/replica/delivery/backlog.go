@@ -19,6 +19,8 @@ type backlog struct {
 	peakCount int
 	// senderCounts holds the number of each chain's messages that have isCounted set.
 	senderCounts map[protocol.ChainID]int
+	// eventCounts holds the number of each chain's messages that have isEvent set.
+	eventCounts  map[protocol.ChainID]int
 	firstCredits firstCreditIndex
 	// queues is indexed by destination partition.
 	queues []messageQueue
@@ -37,6 +39,7 @@ type pendingMessage struct {
 	isCounted, isExcess bool
 	// isForRelay marks a credit that its recipient is to forward. isPaced is set by markPacedMessages.
 	isForRelay, isPaced bool
+	isEvent             bool
 }
 
 // pendingBatch is what one source batch sent to one destination.
@@ -97,6 +100,10 @@ func (q *messageQueue) countBatchesUntil(deadline protocol.Timestamp) int {
 // it, and expectedCount is the number of messages in its pendingBatch, or 0.
 func (s *Service) addPendingMessage(sent *protocol.Message, height protocol.BatchHeight, timestamp protocol.Timestamp, position, expectedCount int) {
 	identity, message := identifyMessage(sent), pendingMessage{height: height, isForRelay: isCreditForRelay(sent)}
+	if sent.Kind == protocol.MessageEvent {
+		message.isEvent = true
+		s.backlog.eventCounts[identity.Sender]++
+	}
 	if count := s.backlog.senderCounts[identity.Sender]; count > 0 || position >= minCountedMessages {
 		message.isCounted, message.isExcess, s.backlog.senderCounts[identity.Sender] = true, count >= senderShare, count+1
 	}
@@ -144,10 +151,10 @@ func (s *Service) removeAckedMessages(ack protocol.Ack) {
 			batch.excessCount--
 		}
 		if message.isCounted {
-			s.backlog.senderCounts[ack.Sender]--
-			if s.backlog.senderCounts[ack.Sender] == 0 {
-				delete(s.backlog.senderCounts, ack.Sender)
-			}
+			decrementCount(s.backlog.senderCounts, ack.Sender)
+		}
+		if message.isEvent {
+			decrementCount(s.backlog.eventCounts, ack.Sender)
 		}
 		switch batch.pendingCount--; {
 		case batch.pendingCount > 0:
@@ -156,6 +163,14 @@ func (s *Service) removeAckedMessages(ack protocol.Ack) {
 		default:
 			queue.batches = slices.Delete(queue.batches, index, index+1)
 		}
+	}
+}
+
+// decrementCount deletes an entry that reaches 0.
+func decrementCount(counts map[protocol.ChainID]int, id protocol.ChainID) {
+	counts[id]--
+	if counts[id] == 0 {
+		delete(counts, id)
 	}
 }
 

@@ -19,20 +19,25 @@ func (p *partition) submitRelayedTransfer(payer, relay, recipient protocol.Chain
 }
 
 func (c *cluster) createRelayWithStoppedSubscribers(relay protocol.ChainID) []protocol.ChainID {
+	return c.createRelayWithSubscriberCount(relay, protocol.MaxSubscribers)
+}
+
+// createRelayWithSubscriberCount also stops the subscribers.
+func (c *cluster) createRelayWithSubscriberCount(relay protocol.ChainID, subscriberCount int) []protocol.ChainID {
 	c.destination.recordCheckpoint(chain.NewGenesis(chain.Account{ID: relay, Owner: protocol.PublicKey{1}, Kind: protocol.ChainRelay, Balance: initialBalance}, merkle.Ref{}, nil))
 	c.destination.requests[relay] = []chain.Request{{Key: protocol.PublicKey{1}, Operation: &protocol.Operation{
 		Chain: relay, ID: protocol.ComposeOperationID(protocol.NewTimestamp(c.Now()), [16]byte{}),
 		Kind: protocol.OperationSetSubscriptionPolicy, Policy: protocol.SubscriptionsOpen,
 	}}}
 	c.RunFor(5 * batchInterval)
-	subscribers := c.source.addChains(protocol.MaxSubscribers)
+	subscribers := c.source.addChains(subscriberCount)
 	for _, subscriber := range subscribers {
 		c.source.submitTransfer(subscriber)
 		subscription := c.source.requests[subscriber][0].Operation
 		subscription.Kind, subscription.Target = protocol.OperationSubscribe, relay
 	}
 	c.RunFor(withoutRetry)
-	require.Len(c.t, c.destination.chains[relay].State().Subscribers, protocol.MaxSubscribers)
+	require.Len(c.t, c.destination.chains[relay].State().Subscribers, subscriberCount)
 	for _, subscriber := range subscribers {
 		c.source.stoppedChains[subscriber] = true
 	}
@@ -237,6 +242,33 @@ func TestEveryNodeExemptsTheStalledEventsThatTheLeaderLetPass(t *testing.T) {
 		require.LessOrEqual(t, stalledCount, c.destination.options.MaxStalledEvents)
 		require.Equal(t, stalledCount, service.CountExemptEvents(relay))
 	}
+}
+
+// No batch has enough of the relay's messages for one destination to count toward its sender's share.
+func TestStalledEventsOfASlowStreamOfPaymentsAreExempt(t *testing.T) {
+	const legCount = 8
+	t.Parallel()
+	c := newClusterWithDistinctLeaders(t)
+	c.destination.options.MaxStalledEvents = 1 << 20
+	c.destination.restartServices()
+	chains := c.destination.addChains(3)
+	payer, recipient, relay := chains[0], chains[1], chains[2]
+	c.createRelayWithSubscriberCount(relay, 1)
+	congestionLimit := chain.ComputeRelayCongestionLimit(protocol.MaxLegs)
+	for c.destination.chains[relay].OutboxCount() < congestionLimit+100 {
+		c.destination.submitRelayedTransfer(payer, relay, recipient, legCount)
+		c.RunFor(batchInterval)
+	}
+
+	require.True(t, c.RunUntil(withRetries, func() bool {
+		exemptCount := 0
+		for _, service := range c.destination.services {
+			if service.SampleStalledEvents()[relay] >= congestionLimit {
+				exemptCount++
+			}
+		}
+		return exemptCount == len(c.destination.services)
+	}))
 }
 
 // The order of a sender holds for each channel. A relayed payment is one message to the relay and another from it.

@@ -45,7 +45,7 @@ func Start(config Config, tip *protocol.Certificate, senders []protocol.ChainID)
 		config: config, network: network, tip: tip, streams: make([]stream, network.PartitionCount), watches: make([]watch, network.PartitionCount),
 		inbox: inbox{sources: make([]inboxSource, network.PartitionCount), window: minWindow},
 		backlog: backlog{
-			messages: map[protocol.Ack]pendingMessage{}, senderCounts: map[protocol.ChainID]int{},
+			messages: map[protocol.Ack]pendingMessage{}, senderCounts: map[protocol.ChainID]int{}, eventCounts: map[protocol.ChainID]int{},
 			queues: make([]messageQueue, network.PartitionCount), unreadSenders: senders,
 		},
 	}

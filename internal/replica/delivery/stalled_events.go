@@ -39,7 +39,7 @@ func (s *Service) SampleStalledEvents() map[protocol.ChainID]uint64 {
 		return nil
 	}
 	var senders []protocol.ChainID
-	for id, count := range s.backlog.senderCounts {
+	for id, count := range s.backlog.eventCounts {
 		if count > senderShare {
 			senders = append(senders, id)
 		}
