@@ -22,7 +22,16 @@ that are dead or run f5c4ce1 would halt a partition whose data is current.
 
 A node that learned only after its fence that its record was replaced had overwritten that record, so a restart cleared the report.
 It now writes the replaced record back before it stops the partition (`TestMemberStopsIfItLearnsLateThatItsRecordWasReplaced`), which delays the stop by one write.
-Keeping the old record until the comparison ends was rejected by reasoning: one dead peer would keep it old for good. So a node that
-restarts after its fence, and before any peer has returned the recorded height, never learns of the conflict.
 
-`TestKnownBugRestartBeforeAnyAnswerForgetsAReplacedRecord` shows what remains.
+## A restart before any answer
+
+- **Found by** the model that wrote that fix, by reading. A package test then showed it.
+- **Symptom.** A node that restarted after its fence, and before any peer had returned the recorded height, never learned of the conflict.
+- **Cause.** The unfinished comparison existed only in memory, and later batches had overwritten the record.
+- **Fix.** Each record carries the earlier ones whose comparison is unfinished or has found a conflict, in the same disk sector. The next process
+  continues those comparisons, and so does a sibling to which the partition moves. Deleting the file still ends the report.
+- **Tests.** `TestRestartBeforeAnyAnswerKeepsCheckingAReplacedRecord` and `TestUncheckedRecordOfASiblingIsChecked` fail without the fix.
+  `TestUncheckedRecordIsDroppedOnceTheHistoryShowsIt` and `TestProgressFileHoldsOnlyTheUncheckedRecordsOfTheLatestWrite` cover the rest.
+- **Cost** (counted). 61 more bytes in the same write for each unchecked record. No release has this file or this message.
+- **Limit.** At most 7 records are carried. Each needs a restore that skips a recorded height, with no answer for it since.
+- **Rejected by reasoning.** Keeping only the old record until the comparison ends: one dead peer would keep it old for good.

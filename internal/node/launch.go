@@ -47,8 +47,8 @@ const (
 	repeatedWriteTimeout = 100 * time.Millisecond
 )
 
-// progressContent is the start of a progress file, before its CRC-32. It fits in one disk sector. The certificate
-// follows with a CRC-32 of its own, because a power loss can tear it. The rest of the file is left from earlier records.
+// progressContent, with its CRC-32, is the start of a progress file. One more follows for each unchecked record, and all fit in one disk
+// sector. The certificate follows with a CRC-32 of its own, because a power loss can tear it. The rest of the file is left from earlier records.
 type progressContent struct {
 	Version    uint8
 	Height     protocol.BatchHeight
@@ -138,24 +138,42 @@ func appendChecksum(content []byte) []byte {
 	return binary.BigEndian.AppendUint32(content, crc32.ChecksumIEEE(content))
 }
 
-func encodeProgressRecord(record consensus.ProgressRecord) []byte {
+func encodeProgressContent(record consensus.ProgressRecord) []byte {
 	content := progressContent{progressFormatVersion, record.Height, record.Epoch, record.Timestamp, record.HeaderHash}
 	encoded, _ := binary.Append(nil, binary.BigEndian, content) // Every field has a fixed size.
-	encoded = appendChecksum(encoded)
-	if record.Certificate != nil {
-		encoded = append(encoded, appendChecksum(codec.Encode(record.Certificate))...)
+	return appendChecksum(encoded)
+}
+
+// cutProgressContent decodes the progressContent at the start of encoded, and returns what follows it.
+func cutProgressContent(encoded []byte) (record consensus.ProgressRecord, rest []byte, isValid bool) {
+	var content progressContent
+	_, err := binary.Decode(encoded, binary.BigEndian, &content)
+	record = consensus.ProgressRecord{Height: content.Height, Epoch: content.Epoch, Timestamp: content.Timestamp, HeaderHash: content.HeaderHash}
+	rest, isValid = bytes.CutPrefix(encoded, encodeProgressContent(record))
+	return record, rest, err == nil && isValid
+}
+
+func encodeProgressRecord(record consensus.ProgressRecord) []byte {
+	encoded := encodeProgressContent(record)
+	for _, unchecked := range record.Unchecked {
+		encoded = append(encoded, encodeProgressContent(unchecked)...)
 	}
-	return encoded
+	if record.Certificate == nil {
+		return append(encoded, 0) // This overwrites the version of an unchecked record that is left from an earlier write.
+	}
+	return append(encoded, appendChecksum(codec.Encode(record.Certificate))...)
 }
 
 // decodeProgressRecord omits a certificate that is damaged or that belongs to another record.
 func decodeProgressRecord(encoded []byte) (record consensus.ProgressRecord, isValid bool) {
-	var content progressContent
-	_, err := binary.Decode(encoded, binary.BigEndian, &content)
-	record = consensus.ProgressRecord{Height: content.Height, Epoch: content.Epoch, Timestamp: content.Timestamp, HeaderHash: content.HeaderHash}
-	rest, isValid := bytes.CutPrefix(encoded, encodeProgressRecord(record))
-	if err != nil || !isValid {
+	record, rest, isValid := cutProgressContent(encoded)
+	if !isValid {
 		return consensus.ProgressRecord{}, false
+	}
+	for range consensus.MaxUncheckedRecords {
+		if unchecked, remainder, isPresent := cutProgressContent(rest); isPresent {
+			record.Unchecked, rest = append(record.Unchecked, unchecked), remainder
+		}
 	}
 	var certificate protocol.Certificate
 	certificate.Decode(codec.NewReader(rest))

@@ -53,13 +53,33 @@ func TestTornCertificateDoesNotInvalidateTheProgressRecord(t *testing.T) {
 	require.Equal(t, encoded, encodeProgressRecord(decoded))
 
 	record.Certificate = nil
-	for index := len(encodeProgressRecord(record)); index < len(encoded); index++ {
+	for index := len(encodeProgressContent(record)); index < len(encoded); index++ {
 		damaged := slices.Clone(encoded)
 		damaged[index] ^= 1
 		for _, content := range [][]byte{damaged, encoded[:index]} {
 			decoded, isValid = decodeProgressRecord(content)
 			require.True(t, isValid)
 			require.Equal(t, record, decoded)
+		}
+	}
+}
+
+func TestProgressFileHoldsOnlyTheUncheckedRecordsOfTheLatestWrite(t *testing.T) {
+	const sectorSize = 512
+	prefix := filepath.Join(t.TempDir(), launchDirectory, "network-0")
+	file, _, _ := openProgressFile(prefix)
+	header := protocol.Header{Height: 70}
+	for _, certificate := range []*protocol.Certificate{nil, {Header: header, Phase: protocol.PhaseCommit, Votes: []protocol.Vote{{Member: 1}}}} {
+		for _, count := range []int{consensus.MaxUncheckedRecords, 1, 0} {
+			record := consensus.ProgressRecord{Height: header.Height, HeaderHash: header.ComputeHash()}
+			for index := range count {
+				record.Unchecked = append(record.Unchecked, consensus.ProgressRecord{Height: protocol.BatchHeight(index + 1), Epoch: 2, Timestamp: 9})
+			}
+			require.LessOrEqual(t, len(encodeProgressRecord(record)), sectorSize)
+			record.Certificate = certificate
+			file.writeRecord(record)
+			_, progress, _ := openProgressFile(prefix)
+			require.Equal(t, record, progress.Record)
 		}
 	}
 }

@@ -74,6 +74,7 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 		check.compareHeader(&batch.Certificate.Header)
 	}
 	batch.RecordsProgress = batch.RecordsProgress && !r.recordCheck.isReplaced
+	batch.UncheckedRecords = r.listUncheckedRecords()
 	err := r.log.Append(batch, pivot)
 	if err == nil && r.config.Verifier.IsBeforeTrustRoot(batch.Certificate.Header.Epoch) {
 		r.refiller.storedVotes.addUnchecked(height, height)

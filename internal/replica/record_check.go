@@ -25,8 +25,11 @@ type recordCheck struct {
 	requestDeadline             time.Time
 	// fenceDeadline is zero until the fence has waited for the result.
 	fenceDeadline time.Time
-	// isOlder marks a sibling's record that is not later than the replica's own, and that the signing fence does not know.
-	isOlder bool
+	// isOlder marks a record that is not later than the replica's own, and that the signing fence does not know.
+	// It is a sibling's, unless isInherited: an earlier process of this node has then left its check unfinished.
+	isOlder, isInherited bool
+	// hasDelayedFence reports that the fence has had sufficient answers since the check has found a conflict.
+	hasDelayedFence bool
 	// next is the check of another such record, or nil.
 	next *recordCheck
 }
@@ -47,20 +50,41 @@ func (r *Replica) RestoreLateProgress(late consensus.Progress) {
 			if late.Record.Timestamp >= r.recordCheck.record.Timestamp {
 				r.startRecordCheck(late.Record)
 			}
+			r.continueUncheckedRecords(late.Record, true)
 			r.machine.RestoreLateProgress(r.config.Loop.Now(), late)
 		})
 	})
 }
 
-// addOlderRecordCheck checks a sibling's record once per process. The replica's own record
-// can be later only because the replica has extended a history that lacks the sibling's batch.
-func (r *Replica) addOlderRecordCheck(record consensus.ProgressRecord) {
+// continueUncheckedRecords checks the Unchecked records of record, which is this node's if isInherited, or else a sibling's.
+func (r *Replica) continueUncheckedRecords(record consensus.ProgressRecord, isInherited bool) {
+	for _, unchecked := range record.Unchecked {
+		r.addOlderRecordCheck(unchecked, isInherited)
+	}
+}
+
+// listUncheckedRecords returns what the next progress record must carry, so that a restart ends no check.
+// A sibling reports its older record at every start, and a conflict with one of an earlier epoch stops nothing.
+func (r *Replica) listUncheckedRecords() (records []consensus.ProgressRecord) {
+	for check := &r.recordCheck; check != nil && len(records) < consensus.MaxUncheckedRecords; check = check.next {
+		record, isOpen := check.record, !check.isDone || check.isReplaced
+		if isOpen && (!check.isOlder || check.isInherited) && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch && !r.isRecordDiscarded(&record) {
+			record.Certificate, record.Unchecked = nil, nil
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// addOlderRecordCheck checks record once per process. The replica's own record can
+// be later although the replica has extended a history that lacks the batch of record.
+func (r *Replica) addOlderRecordCheck(record consensus.ProgressRecord, isInherited bool) {
 	for check := &r.recordCheck; check != nil; check = check.next {
 		if check.record.HeaderHash == record.HeaderHash {
 			return
 		}
 	}
-	r.recordCheck.next = &recordCheck{record: record, isDone: record.Height == 0, isOlder: true, next: r.recordCheck.next}
+	r.recordCheck.next = &recordCheck{record: record, isDone: record.Height == 0, isOlder: true, isInherited: isInherited, next: r.recordCheck.next}
 	r.compareLog(r.recordCheck.next)
 }
 
@@ -101,7 +125,8 @@ func (r *Replica) describeFenceDelay(highest *protocol.Header, hasRunningMembers
 		return fmt.Sprintf("every member has restarted, and this validator's node of partition %d may have hosted this partition later", partition)
 	}
 	for check := &r.recordCheck; check != nil; check = check.next {
-		// A sibling keeps its record for good, so its check must not delay every rolling restart.
+		check.hasDelayedFence = check.isReplaced
+		// An older record can stay for good, so its check must not delay every rolling restart.
 		isPending := r.isRecordCheckPending(check, highest) && (!check.isOlder || !hasRunningMembers)
 		if isPending && check.fenceDeadline.IsZero() {
 			check.fenceDeadline = now.Add(recordCheckIntervals * r.options.MaintenanceInterval)
@@ -124,7 +149,8 @@ func (r *Replica) continueRecordCheck() {
 func (r *Replica) advanceRecordCheck(check *recordCheck) {
 	now := r.config.Loop.Now()
 	isPending := r.isRecordCheckPending(check, &r.machine.HighestCertificate().Header)
-	if check.isReplaced {
+	// A resume statement that discards an inherited record precedes the fence answers.
+	if check.isReplaced && (!check.isInherited || check.hasDelayedFence || r.machine.Fence() != consensus.FenceQuerying) {
 		r.reportReplacedRecord(check)
 	}
 	if !isPending || now.Before(check.requestDeadline) || !r.startup.isRestoring && r.log.NextHeight() <= check.record.Height+1 {
@@ -183,7 +209,10 @@ func (r *Replica) reportReplacedRecord(check *recordCheck) {
 	}
 	err := fmt.Errorf("this validator once logged batch %s in epoch %d, which the other nodes have replaced: audit the loss",
 		protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp}, record.Epoch)
+	remedyErr := fmt.Errorf("%w, then delete this partition's progress file beside key_file and restart", err)
 	switch {
+	case check.isInherited && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
+		r.stopPartition(remedyErr)
 	case check.isOlder && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
 		r.stopPartition(fmt.Errorf("%w, then delete this partition's progress file on the validator's other nodes, and restart those and this one", err))
 	case r.machine.Fence() == consensus.FenceQuerying && record.Epoch >= r.config.Verifier.LatestEpoch().Epoch:
@@ -193,9 +222,7 @@ func (r *Replica) reportReplacedRecord(check *recordCheck) {
 		if r.config.RecordProgress != nil {
 			r.log.PinProgress(*record)
 		}
-		r.log.RunWhenDurable(func() {
-			r.stopPartition(fmt.Errorf("%w, then delete this partition's progress file beside key_file and restart", err))
-		})
+		r.log.RunWhenDurable(func() { r.stopPartition(remedyErr) })
 	default:
 		r.config.Logger.Error("the history lacks a batch of an earlier committee", "error", err)
 	}

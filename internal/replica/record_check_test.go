@@ -276,16 +276,60 @@ func TestUnlistedValidatorDoesNotWaitForItsSiblings(t *testing.T) {
 	require.Equal(t, consensus.FenceQuerying, c.nodes[1].Status().Consensus.Fence, "a listed validator waits")
 }
 
-func TestKnownBugRestartBeforeAnyAnswerForgetsAReplacedRecord(t *testing.T) {
-	c, n := replaceRecordedBatch(t)
-	sender := &rangeFilter{n, true}
+// leaveRecordUnchecked lets n overwrite its progress record in two processes whose range requests are dropped.
+func (n *testNode) leaveRecordUnchecked() {
+	c, sender, initial := n.cluster, &rangeFilter{n, true}, n.progress.Record
 	c.configure = func(config *Config) { config.Sender = sender }
+	for range 2 {
+		n.restartProcess()
+		c.waitUntilReady()
+		c.RunFor(5 * time.Second)
+	}
+	require.Greater(c.t, n.progress.Record.Height, initial.Height)
+	c.configure = nil
+}
+
+func TestRestartBeforeAnyAnswerKeepsCheckingAReplacedRecord(t *testing.T) {
+	c, n := replaceRecordedBatch(t)
+	n.leaveRecordUnchecked()
+
+	for range 2 {
+		n.restartProcess()
+		c.waitUntil("report", func() bool { return n.Status().Err != nil })
+		require.ErrorContains(t, n.Status().Err, "which the other nodes have replaced: audit the loss, then delete this partition's progress file beside key_file")
+		require.False(t, n.Status().Serving)
+	}
+
+	n.progress = consensus.Progress{}
 	n.restartProcess()
 	c.waitUntilReady()
-	c.RunFor(5 * time.Second)
+}
 
-	sender.isDropping = false
+func TestUncheckedRecordIsDroppedOnceTheHistoryShowsIt(t *testing.T) {
+	c := launchCluster(t, nil)
+	n := c.nodes[0]
+	n.loop.Stop()
+	n.eraseLogAndStore()
+	c.RunFor(3 * n.options.Consensus.LongFenceGrace)
+	n.leaveRecordUnchecked()
+	require.Len(t, n.progress.Record.Unchecked, 1)
+
+	n.restartProcess()
+	c.waitUntil("checked record", func() bool { return len(n.progress.Record.Unchecked) == 0 })
+	c.waitUntilReady()
+}
+
+func TestUncheckedRecordOfASiblingIsChecked(t *testing.T) {
+	c, siblings := launchWithSiblings(t)
+	n := c.nodes[0]
+	replaced := n.progress.Record
+	replaced.HeaderHash[0] ^= 1
+	c.RunFor(time.Second)
+	record := n.progress.Record
+	record.Unchecked, siblings[n.self].record = []consensus.ProgressRecord{replaced}, &record
+
 	n.restartProcess()
 
-	require.False(t, c.RunUntil(virtualTimeout, func() bool { return n.Status().Err != nil }), "the bug is fixed: require the report of the replaced batch")
+	c.waitUntil("report", func() bool { return n.Status().Err != nil })
+	require.ErrorContains(t, n.Status().Err, "which the other nodes have replaced")
 }

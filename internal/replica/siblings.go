@@ -133,7 +133,10 @@ func (r *Replica) handleSiblingReport(from protocol.PublicKey, report *siblingRe
 		r.startRecordCheck(*record)
 		r.machine.AdoptProgressRecord(now, *record)
 	} else if record != nil && areStatementsKnown {
-		r.addOlderRecordCheck(*record)
+		r.addOlderRecordCheck(*record, false)
+	}
+	if record := report.unhostedRecord; record != nil && areStatementsKnown {
+		r.continueUncheckedRecords(*record, false)
 	}
 	isFirstReport := r.siblings.reports[report.partition].receiveTime.IsZero()
 	r.siblings.reports[report.partition] = receivedSiblingReport{*report, now}

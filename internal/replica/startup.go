@@ -73,6 +73,7 @@ func (r *Replica) recoverLog() error {
 	follower.machineTip = selectHighest(known...)
 
 	r.startRecordCheck(config.Progress.Record)
+	r.continueUncheckedRecords(config.Progress.Record, true)
 	launchDeadline := config.Genesis.LaunchDeadline
 	if config.HasLaunched && protocol.NewTimestamp(config.Loop.Now()) <= launchDeadline {
 		launchDeadline = 0

@@ -64,6 +64,8 @@ type Batch struct {
 	Body []byte
 	// RecordsProgress selects the batch for Config.RecordProgress.
 	RecordsProgress bool
+	// UncheckedRecords becomes the Unchecked field of that record.
+	UncheckedRecords []consensus.ProgressRecord
 }
 
 // Open returns a Log that continues config.Storage, whose latest voting state entry is
@@ -170,7 +172,9 @@ func (l *Log) Append(batch Batch, pivot *protocol.Header) error {
 		l.state.floor = nil
 	}
 	if batch.RecordsProgress && !l.isProgressPinned {
-		l.getOpenWrite().progress = consensus.NewProgressRecord(batch.Certificate, batch.HeaderHash)
+		write := l.getOpenWrite()
+		write.progress = consensus.NewProgressRecord(batch.Certificate, batch.HeaderHash)
+		write.progress.Unchecked = batch.UncheckedRecords
 	}
 	l.tip, l.nextHeight = batch.Certificate, header.Height+1
 	l.RunWhenDurable(func() {

@@ -19,7 +19,13 @@ type ProgressRecord struct {
 	HeaderHash protocol.Hash
 	// Certificate proves the record to other nodes. It is nil if it has been lost.
 	Certificate *protocol.Certificate
+	// Unchecked holds at most MaxUncheckedRecords earlier records that the node has not found in
+	// the history yet. They have neither a Certificate nor Unchecked records of their own.
+	Unchecked []ProgressRecord
 }
+
+// MaxUncheckedRecords bounds ProgressRecord.Unchecked, so that a record without its certificate fits in one disk sector.
+const MaxUncheckedRecords = 7
 
 // NewProgressRecord returns the record of the batch that certificate, whose header hash is headerHash, certifies.
 func NewProgressRecord(certificate *protocol.Certificate, headerHash protocol.Hash) ProgressRecord {
@@ -29,16 +35,33 @@ func NewProgressRecord(certificate *protocol.Certificate, headerHash protocol.Ha
 
 // AppendTo appends the encoding with which a validator's nodes exchange a record.
 func (r *ProgressRecord) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(codec.AppendOptional(r.appendBatchFields(buffer), r.Certificate), len(r.Unchecked))
+	for index := range r.Unchecked {
+		buffer = r.Unchecked[index].appendBatchFields(buffer)
+	}
+	return buffer
+}
+
+func (r *ProgressRecord) appendBatchFields(buffer []byte) []byte {
 	buffer = codec.AppendInt64(codec.AppendUvarint(codec.AppendUvarint(buffer, r.Height), r.Epoch), r.Timestamp)
-	return codec.AppendOptional(append(buffer, r.HeaderHash[:]...), r.Certificate)
+	return append(buffer, r.HeaderHash[:]...)
 }
 
 // Decode is the inverse of AppendTo.
 func (r *ProgressRecord) Decode(reader *codec.Reader) {
+	r.decodeBatchFields(reader)
+	r.Certificate, r.Unchecked = codec.ReadOptional[protocol.Certificate](reader), nil
+	for range reader.ReadCount(MaxUncheckedRecords) {
+		var unchecked ProgressRecord
+		unchecked.decodeBatchFields(reader)
+		r.Unchecked = append(r.Unchecked, unchecked)
+	}
+}
+
+func (r *ProgressRecord) decodeBatchFields(reader *codec.Reader) {
 	r.Height, r.Epoch = codec.ReadUnsigned[protocol.BatchHeight](reader), codec.ReadUnsigned[protocol.Epoch](reader)
 	r.Timestamp = protocol.Timestamp(reader.ReadInt64())
 	reader.ReadFixed(r.HeaderHash[:])
-	r.Certificate = codec.ReadOptional[protocol.Certificate](reader)
 }
 
 // ConflictsWithHeader reports whether header shows that it cannot be in one history with the recorded batch.
