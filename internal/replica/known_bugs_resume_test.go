@@ -6,9 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // This test passes while its bug shows. See journal/bug-intact-partition-spends-a-lost-credit.md.
@@ -45,23 +43,4 @@ func TestKnownBugPartitionConfirmsPaymentsThatALaterResumeDiscards(t *testing.T)
 	})
 	require.NoError(t, err)
 	require.Equal(t, creditHeight-1, cut.Headers[0].Height, "the bug is fixed: require that the cut keeps the payment")
-}
-
-// This test passes while its bug shows. See journal/bug-isolated-wiped-node-suspends-its-siblings.md.
-func TestKnownBugIsolatedWipedNodeAndOneCrashHaltAnotherPartition(t *testing.T) {
-	c, siblings := launchWithSiblings(t)
-	n, isolated := c.nodes[0], c.nodes[3]
-	siblings[isolated.self].isDown = true
-	c.nodes[2].loop.Stop()
-	reportDoubt := func() {
-		report := &siblingReport{partition: 1, continuation: consensus.ContinuationInDoubt}
-		isolated.Send(isolated.self, 0, peer.LaneReplica, encodeMessage(kindSiblingReport, report))
-		c.RunFor(time.Second)
-	}
-	reportDoubt()
-	height := n.log.NextHeight()
-	for range 3 * n.options.Consensus.LongFenceGrace / time.Second {
-		reportDoubt()
-	}
-	require.Equal(t, height, n.log.NextHeight(), "the bug is fixed: require that the partition advances")
 }

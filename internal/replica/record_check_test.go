@@ -29,6 +29,8 @@ type siblingMock struct {
 	isDown bool
 	// isUnlisted is the result of Config.IsKeyUnlisted.
 	isUnlisted bool
+	// isRunning makes the mock report that it has passed its fence once the node reports so.
+	isRunning bool
 }
 
 func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
@@ -39,6 +41,7 @@ func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID
 	content, _ := decodeMessage(payload)
 	if report, isReport := content.(*siblingReport); isReport && lane == peer.LaneReplica && report.expectsReply && !s.isDown {
 		reply := &siblingReport{partition: 1, continuation: consensus.ContinuationAllowed, unhostedRecord: s.record}
+		reply.hasPassedFence = s.isRunning && report.hasPassedFence
 		s.testNode.Send(to, 0, lane, encodeMessage(kindSiblingReport, reply))
 	}
 }

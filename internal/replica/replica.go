@@ -91,6 +91,7 @@ func New(config Config) (*Replica, error) {
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
 	r.siblings = siblingState{reports: make([]receivedSiblingReport, r.network.PartitionCount), startTime: config.Loop.Now()}
+	r.siblings.evidence = make([]runningEvidence, r.network.PartitionCount)
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.catchUp = r.newCatchUp()
@@ -128,6 +129,7 @@ func (r *Replica) runMaintenance() {
 	r.acceptOutgoingEpoch()
 	r.pollEpochs()
 	r.pollSiblings()
+	r.pollRunningPartitions()
 	r.announceIntactRanges()
 	r.expireArchiveReports()
 	r.refiller.continueRefill()

@@ -30,11 +30,13 @@ type siblingReport struct {
 	expectsReply         bool
 	// unhostedRecord, which may be nil, is the sending node's record of the recipient's partition.
 	unhostedRecord *consensus.ProgressRecord
+	hasPassedFence bool
 }
 
 func (m *siblingReport) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendList(codec.AppendUvarint(codec.AppendUvarint(buffer, m.partition), m.continuation), m.statements)
-	return codec.AppendOptional(codec.AppendBool(codec.AppendBool(buffer, m.areStatementsApplied), m.expectsReply), m.unhostedRecord)
+	buffer = codec.AppendOptional(codec.AppendBool(codec.AppendBool(buffer, m.areStatementsApplied), m.expectsReply), m.unhostedRecord)
+	return codec.AppendBool(buffer, m.hasPassedFence)
 }
 
 func (m *siblingReport) Decode(reader *codec.Reader) {
@@ -43,6 +45,7 @@ func (m *siblingReport) Decode(reader *codec.Reader) {
 	m.statements = codec.ReadList[protocol.ResumeStatement](reader, protocol.MaxListItems)
 	m.areStatementsApplied, m.expectsReply = reader.ReadBool(), reader.ReadBool()
 	m.unhostedRecord = codec.ReadOptional[consensus.ProgressRecord](reader)
+	m.hasPassedFence = reader.ReadBool()
 }
 
 func (m *siblingReport) hasAppliedStatement(statement *protocol.ResumeStatement) bool {
@@ -56,7 +59,9 @@ type receivedSiblingReport struct {
 
 type siblingState struct {
 	// reports holds the latest report of each partition, or the zero value.
-	reports   []receivedSiblingReport
+	reports []receivedSiblingReport
+	// evidence has one element for each partition.
+	evidence  []runningEvidence
 	startTime time.Time
 	// sentContinuation is that of the latest report to all siblings.
 	sentContinuation consensus.Continuation
@@ -70,6 +75,7 @@ type siblingState struct {
 
 func (r *Replica) sendSiblingReport(partition protocol.PartitionID, expectsReply bool) {
 	report := &siblingReport{partition: r.config.Partition, continuation: r.machine.GetContinuation(), expectsReply: expectsReply}
+	report.hasPassedFence = r.machine.Fence() == consensus.FencePassed
 	for _, statement := range r.config.Verifier.ListResumeStatements() {
 		report.statements = append(report.statements, *statement)
 	}
@@ -185,7 +191,7 @@ func (r *Replica) checkSiblings() error {
 			return fmt.Errorf(`partition %d: %w: partition %d may have lost batches that this one has used: `+
 				`bring back a disk with them, or give them up with "cairn resume"`, r.config.Partition, ErrPartitionSuspended, partition)
 		case err != nil || report.continuation == consensus.ContinuationAllowed:
-		case report.continuation == consensus.ContinuationInDoubt && now.Sub(report.receiveTime) < grace:
+		case r.isSiblingInDoubt(partition) && !r.hasRunningMembers(partition):
 			err = fmt.Errorf("this validator's node of partition %d has no intact log, and cannot tell yet whether that partition has lost batches", partition)
 		case !r.machine.IsPartitionRunning() && now.Sub(r.siblings.startTime) < grace:
 			err = fmt.Errorf("every member has restarted, and this validator's node of partition %d cannot tell yet whether that has lost batches", partition)

@@ -34,6 +34,8 @@ const (
 	kindPauseRequest
 	kindSiblingReport
 	kindCommitteeNotice
+	kindRunningQuery
+	kindRunningAnswer
 )
 
 type message interface {
@@ -55,6 +57,10 @@ func decodeMessage(payload []byte) (message, error) {
 		content = &pauseRequest{}
 	case kindSiblingReport:
 		content = &siblingReport{}
+	case kindRunningQuery:
+		content = &runningQuery{}
+	case kindRunningAnswer:
+		content = &runningAnswer{}
 	case kindCheckpointRequest:
 		content = &checkpointRequest{}
 	case kindBatchRequest:
