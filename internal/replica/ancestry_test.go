@@ -21,8 +21,13 @@ func (n *testNode) startNextEpoch() {
 
 // certifyCommitteeChange returns the next epoch's record before the partition has switched to it.
 func (n *testNode) certifyCommitteeChange() *protocol.EpochRecord {
-	c, record := n.cluster, *n.config.Verifier.LatestEpoch()
+	record := *n.config.Verifier.LatestEpoch()
 	record.Epoch++
+	return n.certifyEpochRecord(record)
+}
+
+func (n *testNode) certifyEpochRecord(record protocol.EpochRecord) *protocol.EpochRecord {
+	c := n.cluster
 	require.NoError(c.t, n.submitOperation(&protocol.Operation{
 		Chain: protocol.AdminChain, ID: c.newTransfer(0, 1, 0).ID, Kind: protocol.OperationChangeCommittee,
 		Change: &protocol.CommitteeChange{

@@ -95,22 +95,45 @@ func TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing
 }
 
 // See journal/bug-committee-change-hides-batches-below-a-gap.md.
-func TestKnownBugRestoreAcrossACommitteeChangeWithholdsTheOnlyCopy(t *testing.T) {
-	c := launchCluster(t, func(config *Config) {
-		config.PruneWithoutArchive = config.Signer.PublicKey() != observerSigner.PublicKey()
-	})
-	members := c.nodes
-	holder := c.addObserver()
-	holder.loop.Stop()
-	last := holder.log.DurableHeight()
-	members[0].startNextEpoch()
-	for _, n := range members {
-		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > last+2 })
-	}
-	holder.restartProcess()
-	c.waitUntilReady()
+func TestKnownBugRestoreAcrossACommitteeChangeWithholdsTheLastBatch(t *testing.T) {
+	holder, _, last := restoreAcrossReplacement(t, 0)
 
 	_, err := holder.ReadBatch(last)
 
 	require.ErrorContains(t, err, "is unverified", "the bug is fixed: require the batch, which no other node has")
+}
+
+// See journal/bug-archive-follows-rolled-back-committee.md.
+func TestKnownBugArchiveMisledWithABackdatedPaymentStaysStopped(t *testing.T) {
+	c := launchCluster(t, func(config *Config) { config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey() })
+	members := c.nodes
+	archive := c.addObserver()
+	var images []func()
+	for _, n := range members {
+		images = append(images, n.captureImage())
+	}
+	// The forger executes a payment on copies of the members' keys and disks, so its certificates are from before the retirement.
+	forged := members[0].submitOperation(c.newTransfer(2, 3, 0))
+	require.NoError(t, forged.Err)
+	c.waitUntil("archived payment", func() bool { return archive.Status().IntactRanges.Contains(forged.Outcome.BatchHeight) })
+	archive.loop.Stop()
+	c.nodes = members
+	for _, n := range members {
+		n.loop.Stop()
+	}
+	c.RunFor(time.Second)
+	for index, n := range members {
+		images[index]()
+		n.restartProcess()
+	}
+	c.waitUntilReady()
+	members[0].startNextEpoch()
+
+	c.nodes = append(c.nodes, archive)
+	archive.restartProcess()
+	c.RunFor(virtualTimeout)
+
+	require.Nil(t, archive.Status().ForkHeight, "the bug is fixed: require that the archive returns to the real history")
+	require.ErrorContains(t, archive.checkFork(), "if retired keys have backdated that batch, replace the disk")
+	require.False(t, archive.Status().Serving)
 }

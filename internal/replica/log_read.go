@@ -19,7 +19,7 @@ func (r *Replica) ReadBatch(height protocol.BatchHeight) (*protocol.CertifiedBat
 }
 
 // checkBatchLinked returns an error for a validator's batch below the gap of a restore, if a retired committee has certified
-// the last batch before that gap. Only the missing parent hashes could show that it is not forged. It blocks.
+// the last batch before that gap. Unless it is endorsed, only the missing parent hashes could show that it is not forged. It blocks.
 func (r *Replica) checkBatchLinked(height protocol.BatchHeight) error {
 	if r.config.Archive {
 		return nil
@@ -28,7 +28,8 @@ func (r *Replica) checkBatchLinked(height protocol.BatchHeight) error {
 		if first, _ := r.config.Log.Bounds(); gap.First <= height || height < first {
 			continue
 		}
-		if header, err := r.config.Log.ReadHeader(gap.First - 1); err != nil || header.Epoch < r.config.Verifier.LatestEpoch().Epoch {
+		header, err := r.config.Log.ReadHeader(gap.First - 1)
+		if err != nil || header.Epoch < r.config.Verifier.LatestEpoch().Epoch && height > r.findEndorsedHeight(header) {
 			return gapError{fmt.Errorf("batch %d of partition %d is unverified: this node lacks batches %s, which link it to the current committee",
 				height, r.config.Partition, protocol.BatchRanges{gap})}
 		}

@@ -76,6 +76,7 @@ type Replica struct {
 	servingLedger atomic.Pointer[ledger.Ledger]
 	status        atomic.Pointer[Status]
 	queue         messageQueue
+	endorsements  endorsementCache
 }
 
 // New returns a Replica that continues from config.Log. It does nothing until Start.
