@@ -11,3 +11,4 @@
   so any rule is wrong in one of the two cases. An earlier version of this entry concluded that no fix is possible; but only one of the two errors loses data.
 - **Rejected without building.** The local time at which the archive stored a batch would expose backdating, but a member that was not rolled back can also deliver real batches late.
 - **Limit.** A validator still sets such batches aside as remnants, because it must return to the current history unattended.
+- **Open.** `TestKnownBugArchiveMisledWithABackdatedPaymentStaysStopped` shows the cost, and is expected to fail. Its archive has the same inputs as one after a rollback.

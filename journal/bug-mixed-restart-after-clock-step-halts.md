@@ -18,3 +18,6 @@ with or without the restarts, until a quorum has restarted.
 
 **Open.** After a larger step, those restarts still halt the network until a quorum has restarted, as a tester showed with 90 s. If the step is wrong, payments would have continued without them.
 `TestKnownBugLargeClockStepOfAnEarlierReleaseLeavesNoTimeWithAQuorum` shows the rule behind it.
+
+**Why no rule can fix that.** Every quorum then has a member on f5c4ce1, which votes only for timestamps near its stepped clock. So the upgraded members
+can either certify that time or nothing. They cannot tell a correct step from a wrong one, and a wrong certified time cannot be undone, while the halt can.

@@ -9,4 +9,8 @@
   A statement discards by height, so it would not discard that batch on a returning disk, in a progress record or in a receipt, and other
   partitions could keep credits from it. A fix must first make a statement discard the alternatives at the named height.
 - **Failed attempt.** Naming the lock was built for the suspended case, and withdrawn: [a returning disk kept another batch at that height](bug-resume-names-a-stale-lock.md).
+- **Discarding by hash is not enough** (by reasoning; not built). The survivor's disk is the same in two executions. In one, its locked batch was confirmed.
+  In the other, the wiped members certified other batches, and a payment of the locked batch was reported as `declined` or `expired`, which is final, so its payer pays again.
+  Naming the lock then executes the first payment too. Giving it up loses only what the statement says it gives up. A fix needs the batch's commit
+  certificate, or a record of its child, and in this bug both are lost.
 - **Test.** `TestKnownBugStatementDiscardsTheLockedBatchOfAWaitingPartition`.
