@@ -16,6 +16,13 @@
 
 **Cost** (by reading). Each partition keeps up to four more decoded batches and their indexes, each for 5 s. No memory budget counts them.
 
-**Still open.** The time is still quadratic, with a smaller factor: each lookup computes the digest of the whole operation and scans its block.
-`TestKnownBugLookupOfOneLegEncodesTheWholePayroll` is expected to fail. By reading, a node that does not host the payer's partition also downloads the payer's block for each leg,
-and credits in more than four batches of one partition can miss the cache. Linear time needs a request for the receipts of many legs, which was not attempted.
+## The sender's block
+
+**Cause.** The time was still quadratic: each lookup computed the digest of the whole operation and scanned its block. A node that had pruned that block downloaded it for each leg.
+
+**Fix.** The node keeps the digest and the credits of the sender's block for the next legs (`originCache`). It still searches for each leg's entry, so a stopped chain answers nothing.
+The receipts of 10,000 legs to as many recipients, in pruned batches, took 9.8 s instead of 46 s (measured, one run each on four shared cores).
+
+**Tests.** `TestReceiptsOfAPayrollsLegsShareOneDownloadOfTheSendersBlock`, `TestLookupOfOneLegDoesNotEncodeTheWholePayroll`.
+
+**Cost** (by reading). Each node keeps up to four such blocks for 5 s, outside its budgets. The lookups of further payrolls in that time are as slow as before.

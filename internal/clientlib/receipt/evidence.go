@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -43,6 +44,7 @@ type Evidence struct {
 
 	origin   *protocol.BlockProof
 	executed *protocol.ExecutedOperation
+	digest   protocol.Hash
 	// credits holds the messages that the operation itself sent, by leg.
 	credits      map[uint16]*protocol.Message
 	consumptions map[Hop]consumption
@@ -56,6 +58,13 @@ func NewEvidence(sender protocol.ChainID, id protocol.OperationID) *Evidence {
 // LimitToLeg makes AddBlock ignore the messages of all other legs, unless index is nil. DerivePayment then needs the same index.
 func (e *Evidence) LimitToLeg(index *uint32) { e.onlyLeg = index }
 
+// Clone returns evidence to which blocks can be added without changing e.
+func (e *Evidence) Clone() *Evidence {
+	clone := *e
+	clone.consumptions = maps.Clone(e.consumptions)
+	return &clone
+}
+
 // AddBlock records what the block shows. Blocks may be added in any order.
 func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
 	// A leg's money is in one message at a time, and a message is consumed in a later
@@ -67,6 +76,7 @@ func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
 	for index := range proof.Block.Operations {
 		if executed := &proof.Block.Operations[index]; proof.Block.Chain == e.sender && executed.Operation.ID == e.id {
 			e.origin, e.executed, e.credits = proof, executed, outgoing
+			e.digest = executed.Operation.ComputeDigest(proof.Certificate.Header.Network)
 		}
 	}
 	for message := range e.iteratePayments(proof.Block.Consumed) {
@@ -130,7 +140,7 @@ func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHo
 	}
 	payment := describePayment(&described, e.executed.Result)
 	payment.BlockHeight, payment.BatchHeight, payment.TimestampMs = uint64(e.origin.Block.Height), uint64(header.Height), int64(header.Timestamp)
-	payment.Digest = operation.ComputeDigest(header.Network).String()
+	payment.Digest = e.digest.String()
 	if onlyLeg != nil {
 		payment.Legs[0].Index = *onlyLeg
 	}

@@ -94,7 +94,7 @@ func (p *partition) measureIdleTime() time.Duration {
 // findRecentBatch returns nil unless the batch is in memory.
 func (p *partition) findRecentBatch(height protocol.BatchHeight) *protocol.CertifiedBatch {
 	if prover := p.provers.findProver(height); prover != nil {
-		return prover.Batch
+		return prover.batch
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -115,6 +115,9 @@ func (p *partition) readBatch(height protocol.BatchHeight) (*protocol.CertifiedB
 
 // readChainBlocks returns, in height order, the blocks of chain id in a batch that has been applied.
 func (p *partition) readChainBlocks(height protocol.BatchHeight, id protocol.ChainID) ([]*protocol.BlockProof, error) {
+	if prover := p.provers.findProver(height); prover != nil {
+		return prover.proveChainBlocks(id), nil
+	}
 	if batch := p.findRecentBatch(height); batch != nil {
 		return batch.ProveChainBlocks(id), nil
 	}

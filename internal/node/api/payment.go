@@ -50,11 +50,10 @@ func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentR
 		keepsBlocks:     request.IncludeReceipt && request.DiscloseBlocks,
 		minBatchHeights: request.MinBatchHeights, routing: request.Routing,
 	}
-	collector.evidence.LimitToLeg(request.Leg)
-	for searches := []*cairnv1.FindBlockRequest{{Chain: request.Sender, OperationId: id[:]}}; len(searches) > 0; {
-		if err := collector.runSearches(ctx, s, searches); err != nil {
-			return nil, err
-		}
+	if err := collector.findOrigin(ctx, s, request, id); err != nil {
+		return nil, err
+	}
+	for {
 		payment, pending, err := collector.evidence.DerivePayment(request.Leg)
 		if errors.Is(err, receipt.ErrNoLeg) {
 			return nil, err
@@ -62,7 +61,14 @@ func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentR
 		if err != nil {
 			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "%v yet; it can execute until %v", err, id.Timestamp().Add(s.network.OperationTTL).Time())
 		}
-		response.Payment, searches = payment, collector.planSearches(pending)
+		response.Payment = payment
+		searches := collector.planSearches(pending)
+		if len(searches) == 0 {
+			break
+		}
+		if err := collector.runSearches(ctx, s, searches); err != nil {
+			return nil, err
+		}
 	}
 	if !request.IncludeReceipt {
 		return response, nil
@@ -93,6 +99,26 @@ type proofCollector struct {
 	blocks      [][]byte                    // their encoded proofs, if keepsBlocks
 	byteCount   int
 	latestEpoch protocol.Epoch
+	origin      *protocol.BlockProof // the block of the operation, if a search has found it
+}
+
+// findOrigin adds the block that executed operation id, if there is one. Only the receipt of one leg uses the
+// originCache, because proveLeg then repeats the search, with its checks of the sender's chain.
+func (c *proofCollector) findOrigin(ctx context.Context, s *Server, request *cairnv1.GetPaymentRequest, id protocol.OperationID) error {
+	key, search := originKey{protocol.ChainID(request.Sender), id}, &cairnv1.FindBlockRequest{Chain: request.Sender, OperationId: id[:]}
+	usesCache := request.IncludeReceipt && !request.DiscloseBlocks && request.GetLeg() >= minCachedLegIndex
+	if cached := s.origins.findOrigin(key); usesCache && cached != nil {
+		search.Routing, search.MinBatchHeight = c.routing, uint64(cached.height)
+		c.evidence, c.answered, c.latestEpoch = cached.evidence.Clone(), []*cairnv1.FindBlockRequest{search}, cached.epoch
+		c.evidence.LimitToLeg(request.Leg)
+		return nil
+	}
+	c.evidence.LimitToLeg(request.Leg)
+	err := c.runSearch(ctx, s, search)
+	if err == nil && usesCache && c.origin != nil {
+		s.origins.offerOrigin(key, c.origin)
+	}
+	return err
 }
 
 // planSearches returns a search for the first pending message of each channel,
@@ -155,6 +181,9 @@ func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairn
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.evidence.AddBlock(proof)
+	if len(search.OperationId) > 0 {
+		c.origin = proof
+	}
 	search.MinBatchHeight = uint64(proof.Certificate.Header.Height)
 	c.answered, c.latestEpoch = append(c.answered, search), max(c.latestEpoch, proof.Certificate.Header.Epoch)
 	if !c.keepsBlocks {

@@ -53,8 +53,7 @@ func TestReceiptsOfAPayrollsLegsShareOneReadOfItsBatch(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-payer-lookup-of-payroll-is-quadratic.md.
-func TestKnownBugLookupOfOneLegEncodesTheWholePayroll(t *testing.T) {
+func TestLookupOfOneLegDoesNotEncodeTheWholePayroll(t *testing.T) {
 	const legCount, lookupCount = 10_000, 100
 	_, batch, _ := startPayrollProver(t, legCount)
 	evidence := receipt.NewEvidence(payerID, batch.Body.Blocks[0].Operations[0].Operation.ID)
@@ -66,5 +65,5 @@ func TestKnownBugLookupOfOneLegEncodesTheWholePayroll(t *testing.T) {
 		require.NoError(t, err)
 	}
 	runtime.ReadMemStats(&after)
-	require.Greater(t, (after.TotalAlloc-before.TotalAlloc)/lookupCount, uint64(legCount), "the bug is fixed: require a constant size")
+	require.Less(t, (after.TotalAlloc-before.TotalAlloc)/lookupCount, uint64(legCount))
 }

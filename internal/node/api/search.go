@@ -119,7 +119,11 @@ func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.Fi
 			Hop:    receipt.Hop{Sender: protocol.ChainID(request.Sender), Recipient: current.ID(), Sequence: protocol.Sequence(request.Sequence)},
 			SentAt: protocol.Timestamp(request.SentMs),
 		}
+		search.reader.ReadBatch = p.readSearchedBatch
 		err = search.findMessage(hop, p.consumed.iterateCandidates(hop, search.reader.LastHeight))
+		if err == nil && search.found != nil && hasPayrollLeg(search.found.Block) {
+			p.provers.offerBatch(search.found.Certificate.Header.Height, p.readBatch)
+		}
 	}
 	if err == nil && search.found == nil && position.Stale {
 		err = cmp.Or(p.checkFreshness(nil), replica.ErrNotReady)

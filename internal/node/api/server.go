@@ -79,6 +79,7 @@ type Server struct {
 	httpServer    *http.Server
 
 	batchSummaries summaryCache
+	origins        originCache
 
 	ctx    context.Context
 	cancel context.CancelFunc
