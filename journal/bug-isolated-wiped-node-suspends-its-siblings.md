@@ -9,7 +9,7 @@
 - **Fix.** A member with a sibling in doubt asks the members of its own partition, and each relays whether its node of the other partition has passed
   its fence (`replica/running_partitions.go`). More than f such answers lift the suspension. That is the sibling's own condition, on another route.
   Reports and answers expire after 1.5 s, so a later mass wipe suspends the votes again.
-- **Test.** `TestSiblingInDoubtSuspendsVotesUnlessItsPartitionHasRunningMembers` fails without the fix.
+- **Tests.** `TestSiblingInDoubtSuspendsVotesUnlessItsPartitionHasRunningMembers` and, on real processes, `TestIsolatedWipedNodeAndOneCrashHaltNoOtherPartition` fail without the fix.
 - **Cost** (counted, not timed). While a sibling is in doubt, two queries a second to each member, each of which polls its own sibling twice a second.
   The suspension still lasts about 1.5 s. Members on f5c4ce1 do not answer.
 - **Rejected by reasoning.** A time limit would let the healthy partition confirm payments that a later resume discards whenever the answers take longer.
