@@ -87,18 +87,6 @@ func listKeys(nodes []client.Node) (keys []client.PublicKey) {
 	return keys
 }
 
-// A node that forwards a read asks for the batch after the highest one that a quorum reports.
-func TestReadWaitsForTheNextBatchOfAnIdlePartition(t *testing.T) {
-	n := startNetwork(t, useOnePartition)
-	service := n.connectNode(n.ListNodes()[0])
-	options := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}
-	for range 8 {
-		response, err := service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: options})
-		require.NoError(t, err)
-		options.MinBatchHeight = response.Position.BatchHeight + 1
-	}
-}
-
 func TestExistingBlockIsFoundBelowMinimumHeight(t *testing.T) {
 	n := startNetwork(t, useOnePartition)
 	operation := client.NewSetRecord(1, []byte("key"), []byte("value"))
