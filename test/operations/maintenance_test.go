@@ -148,26 +148,54 @@ func countRoundTimeouts(t *testing.T, nodes []localnet.Node) (total int) {
 	return total
 }
 
+// findLeader returns the nodes of the leader of partition 0, and those of the other validators.
+func findLeader(t *testing.T, network *harness.Network, connection *client.Client) (leader, others []localnet.Node) {
+	survey, err := netstatus.CollectSurvey(t.Context(), connection, time.Minute)
+	require.NoError(t, err)
+	name := survey.SummarizePartitions()[0].Leader
+	for _, node := range network.ListValidatorNodes() {
+		if node.Name == name {
+			leader = append(leader, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return leader, others
+}
+
+// pauseIfLeading pauses leader, so that it cannot end its term. It resumes it and returns false unless it still leads partition 0 for all others.
+func pauseIfLeading(t *testing.T, network *harness.Network, connection *client.Client, leader, others []localnet.Node) bool {
+	require.NoError(t, network.Pause(network.NewContext(), leader))
+	for _, node := range others {
+		status, err := connection.GetNodeStatus(network.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+		require.NoError(t, err)
+		if status.Partitions[0].Consensus.GetLeader() != leader[0].Key.String() {
+			require.NoError(t, network.Resume(network.NewContext(), leader))
+			return false
+		}
+	}
+	return true
+}
+
 func TestPlannedWipeOfALeaderCausesNoRoundTimeout(t *testing.T) {
 	spec := harness.DefaultSpec()
 	// A busy machine then causes no timeout of its own. A leader's closed connections cause one at once.
 	spec.Config.Tuning.Set("replica.consensus.round_timeout", "5s")
 	network := launchSevenValidators(t, spec)
-	finishLoad := startLoad(t, network)
+	connection, finishLoad := network.NewClient(), startLoad(t, network)
 	wipeLeader := func(isPlanned bool) (timeoutCount int) {
-		waitUntilWipeIsApproved(t, network.Path, "validator-0")
-		survey, err := netstatus.CollectSurvey(t.Context(), network.NewClient(), time.Minute)
-		require.NoError(t, err)
-		name := survey.SummarizePartitions()[0].Leader
 		var leader, others []localnet.Node
-		for _, node := range network.ListValidatorNodes() {
-			if node.Name == name {
-				leader = append(leader, node)
-			} else {
-				others = append(others, node)
+		var before int
+		// A busy machine has short terms, and the wipe of a former leader causes no timeout.
+		for range 10 {
+			waitUntilWipeIsApproved(t, network.Path, "validator-0")
+			leader, others = findLeader(t, network, connection)
+			before = countRoundTimeouts(t, others)
+			if isPlanned || pauseIfLeading(t, network, connection, leader, others) {
+				break
 			}
 		}
-		before := countRoundTimeouts(t, others)
+		name := leader[0].Name
 		if isPlanned {
 			requireExitCode(t, 0, `"drained": true`, "maintenance begin --wait 1m --json", name, "--network", network.Path)
 		}
@@ -178,7 +206,7 @@ func TestPlannedWipeOfALeaderCausesNoRoundTimeout(t *testing.T) {
 	for range 3 {
 		require.Zero(t, wipeLeader(true))
 	}
-	// The leader can change between the survey and the wipe.
+	// A handover that the paused leader had already proposed can still be certified.
 	timeoutCount := wipeLeader(false)
 	require.Positive(t, timeoutCount+wipeLeader(false), "an unplanned wipe of a leader causes a timeout")
 	finishLoad()

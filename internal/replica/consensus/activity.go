@@ -24,7 +24,9 @@ type memberActivity struct {
 	lastVoteHeight   protocol.BatchHeight
 	lastVoteTime     time.Time
 	unreachableUntil time.Time
-	// activeSince is when the member last resumed voting.
+	// unreachableHeight is the highest height that was open when the member was last marked unreachable.
+	unreachableHeight protocol.BatchHeight
+	// activeSince is when the member last resumed voting, or was last marked unreachable.
 	activeSince time.Time
 	// isAbsent ends the member's activity window early, until it votes or times out, or a header lists it as active.
 	isAbsent bool
@@ -71,8 +73,24 @@ func (a *activity) recordTimeout(member protocol.MemberIndex) {
 	a.members[member].isAbsent = false
 }
 
+// markUnreachable also records a gap in the member's voting, which can be shorter than its activity window.
 func (a *activity) markUnreachable(member protocol.MemberIndex) {
-	a.members[member].unreachableUntil = a.now.Add(a.config.Timing.ActivityWindow)
+	state := &a.members[member]
+	state.unreachableUntil, state.unreachableHeight = a.now.Add(a.config.Timing.ActivityWindow), a.getKnownPosition().Height
+	state.activeSince = a.now
+}
+
+// recordSigners follows each new tip. Only leaders receive votes, so the other members learn from the certificates that
+// an unreachable member has returned. It may have voted up to one height above unreachableHeight before it failed.
+func (a *activity) recordSigners() {
+	if a.tip.Header.Epoch != a.committee.epoch {
+		return
+	}
+	for _, vote := range a.tip.Votes {
+		if int(vote.Member) < len(a.members) && a.tip.Header.Height > a.members[vote.Member].unreachableHeight+1 {
+			a.markReachable(vote.Member)
+		}
+	}
 }
 
 func (a *activity) markReachable(member protocol.MemberIndex) {

@@ -150,6 +150,9 @@ func (l *leadership) chooseLeader(choices []protocol.MemberIndex) protocol.Membe
 		if order == 0 && rank == rankSlow {
 			return cmp.Compare(l.missRates[first], l.missRates[second])
 		}
+		if order == 0 && rank == rankRecentlyReturned { // The latest to restart may not have passed its fence.
+			return cmp.Compare(l.activity.members[first].unreachableHeight, l.activity.members[second].unreachableHeight)
+		}
 		return order
 	})
 }

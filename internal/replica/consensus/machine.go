@@ -226,6 +226,7 @@ func (m *Machine) enterHeight(tip *hashedCertificate) {
 	m.activity.startHeight()
 	m.activity.recordOwnActivity(m.isVoting())
 	m.activity.recordOmissions()
+	m.activity.recordSigners()
 	m.candidates.startHeight()
 	m.locks.startHeight()
 	m.timeouts.startHeight()

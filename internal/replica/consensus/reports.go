@@ -22,6 +22,8 @@ type reportSet struct {
 	sendTime    time.Time
 	// withdrawalTime is when the node first sent its current withdrawal, or zero.
 	withdrawalTime time.Time
+	// withdrawalHeight is the last height whose proposal may precede the arrival of that withdrawal, or which follows one that this node leads.
+	withdrawalHeight protocol.BatchHeight
 	// knowsOwnChains reports that a ledger has set own.unavailable.
 	knowsOwnChains bool
 	// anyUnavailable is set while some member's report lists a chain.
@@ -90,9 +92,10 @@ func (r *reportSet) recordVoter(member protocol.MemberIndex) {
 	}
 }
 
-// isWithdrawalKnown reports whether the node has sent its withdrawal twice. A proposal that named it before is then decided.
+// isWithdrawalKnown reports whether the node has sent its withdrawal twice, and withdrawalHeight is certified.
+// No open proposal then names it, and the next leader has the last certificate that it has collected.
 func (r *reportSet) isWithdrawalKnown() bool {
-	return !r.withdrawalTime.IsZero() && r.sendTime.After(r.withdrawalTime)
+	return !r.withdrawalTime.IsZero() && r.sendTime.After(r.withdrawalTime) && r.highest.Header.Height >= r.withdrawalHeight
 }
 
 // SetLoad declares the CPU utilization of the node's host, in percent. Leaders avoid a
@@ -212,6 +215,9 @@ func (r *reportSet) updateReports() {
 	}
 
 	own, interval := &r.own, timing.ReportInterval
+	if own.withdrawn && r.isLeader() {
+		r.withdrawalHeight = max(r.withdrawalHeight, r.position.Height+1)
+	}
 	if r.changed {
 		interval = timing.HeartbeatInterval
 	}
@@ -222,7 +228,7 @@ func (r *reportSet) updateReports() {
 		return
 	}
 	if own.withdrawn && r.withdrawalTime.IsZero() {
-		r.withdrawalTime = r.now
+		r.withdrawalTime, r.withdrawalHeight = r.now, r.getKnownPosition().Height+1
 	}
 	r.changed = false
 	var recipients []protocol.PublicKey
