@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 const (
 	// storeProbeTimeout is what a store that does not answer, or is too slow, adds to a start.
 	storeProbeTimeout = 5 * time.Second
-	// storeRetryDelay separates two attempts to import a snapshot.
+	// storeRetryDelay separates two attempts to load the history.
 	storeRetryDelay = 2 * time.Second
 )
 
@@ -55,7 +54,7 @@ func (n *node) openHistoryStores(ctx context.Context) error {
 		store.BindIdentity(n.config.ListMarkerRecordDirectories()...)
 	}
 	n.history.probeStores()
-	// Only a partition without state waits for a slow store, in its second attempt.
+	// Only the second attempt of loadHistoryWithRetries waits for a slow store.
 	n.history.startStores = historystore.LimitRequests(n.history.startStores, storeProbeTimeout)
 	if n.history.probeErr != nil {
 		n.logger.Warn("starting without a history store", "error", n.history.probeErr)
@@ -63,14 +62,11 @@ func (n *node) openHistoryStores(ctx context.Context) error {
 	return errors.Join(err, historystore.LoadResumeStatements(ctx, n.history.startStores, n.genesis))
 }
 
-// openPartitionHistory brings the disk up to the history stores, and starts the uploads. It returns nil without stores.
-func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.PartitionStore, log *storage.Log) (replica.HistoryStore, error) {
+// openPartitionHistory starts the uploads. It returns nil without stores.
+func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.PartitionStore, log *storage.Log) replica.HistoryStore {
 	h, logger := n.history, n.logger.With("partition", id)
 	if h == nil {
-		return nil, nil
-	}
-	if err := n.loadHistoryWithRetries(id, store, log, logger); err != nil {
-		return nil, err
+		return nil
 	}
 	options := &n.tuning.Replica
 	partition := historystore.StartPartition(h.ctx, historystore.Config{
@@ -82,49 +78,33 @@ func (n *node) openPartitionHistory(id protocol.PartitionID, store *storage.Part
 	h.partitions[id] = &historyPartition{Partition: partition, store: store, log: log, snapshotState: snapshotState{
 		nextUploadTimes: make([]protocol.Timestamp, len(h.stores)), uploadErrs: make([]error, len(h.stores)),
 	}}
-	return partition, nil
+	return partition
 }
 
-// loadHistoryWithRetries waits for a failed store if the partition has no state. An execution from genesis
-// instead would take days, and no later start would import a snapshot. It is short only in the launch window.
-func (n *node) loadHistoryWithRetries(id protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger) error {
+// loadHistoryWithRetries brings the disk up to the history stores. It waits for a failed store that
+// is known to have later batches than the logs and the other stores, or if a partition has no state.
+func (n *node) loadHistoryWithRetries(configs []*replica.Config) error {
 	h := n.history
-	canUseGenesis := n.config.AccountsFile != "" && protocol.NewTimestamp(n.clock.Now()) <= n.genesis.LaunchDeadline
+	if h == nil {
+		return nil
+	}
+	loader := &offline.HistoryLoader{Node: h.files, DataDirectory: n.config.DataDirectory, Logger: n.logger}
+	for _, config := range configs {
+		loader.Partitions = append(loader.Partitions, &offline.StartingPartition{ID: config.Partition, Store: config.Store, Log: config.Log})
+	}
+	// An execution from genesis would take days, and no later start would import a snapshot. It is short only in the launch window.
+	loader.CanUseGenesis = n.config.AccountsFile != "" && protocol.NewTimestamp(n.clock.Now()) <= n.genesis.LaunchDeadline
 	for {
-		err := n.loadHistory(id, store, log, logger)
-		if !errors.Is(err, offline.ErrSnapshotUnavailable) {
+		err := loader.LoadHistory(h.ctx, h.startStores, h.probeErr)
+		if !errors.Is(err, offline.ErrSnapshotUnavailable) && !errors.Is(err, offline.ErrContinuationUnavailable) {
 			return err
 		}
-		if canUseGenesis {
-			return nil
-		}
-		n.warnings.setWarning(warningHistoryStore, fmt.Errorf("partition %d has no state, and waits until the store answers or is removed from history.store_urls: %w", id, err))
+		n.warnings.setWarning(warningHistoryStore, fmt.Errorf("the archive waits until the store answers or is removed from history.store_urls: %w", err))
 		if err := async.Sleep(h.ctx, storeRetryDelay); err != nil {
 			return err
 		}
 		h.probeStores()
 	}
-}
-
-func (n *node) loadHistory(id protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger) error {
-	h, savedEpoch := n.history, n.verifier.LatestEpoch().Epoch
-	outages := h.probeErr
-	if err := historystore.LoadEpochChanges(h.ctx, h.startStores); err != nil {
-		logger.Warn("cannot read the committee changes of the history store", "error", err)
-		if offline.IsStoreOutage(err) {
-			outages = errors.Join(outages, err)
-		}
-	}
-	for _, change := range n.verifier.ListEpochChanges(savedEpoch) {
-		if err := store.SaveEpochChange(change); err != nil {
-			return err
-		}
-	}
-	err := h.files.LoadHistory(h.ctx, h.startStores, id, store, log, logger)
-	if err == nil && outages != nil && len(store.ListSavepoints()) == 0 {
-		return fmt.Errorf("%w: %w", offline.ErrSnapshotUnavailable, outages)
-	}
-	return err
 }
 
 // probeStores sets startStores and probeErr.

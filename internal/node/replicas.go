@@ -69,6 +69,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget, ForkHeights: n.forkHeights,
 		RecoveryConcurrency: int(n.config.MemoryLimit / memoryPerRecoveryBytes),
 		RemoveForkedHistory: n.removeForkedHistory,
+		LoadHistory:         n.loadHistoryWithRetries,
 		ConfigureReplica:    func(config *replica.Config) error { return n.configureReplica(set, config) },
 	})
 	if err != nil {
@@ -88,10 +89,8 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	return set, nil
 }
 
-func (n *node) configureReplica(set *replicaSet, config *replica.Config) (err error) {
-	if config.History, err = n.openPartitionHistory(config.Partition, config.Store, config.Log); err != nil {
-		return err
-	}
+func (n *node) configureReplica(set *replicaSet, config *replica.Config) error {
+	config.History = n.openPartitionHistory(config.Partition, config.Store, config.Log)
 	partition, loop := config.Partition, eventloop.NewRunner(set.limiter, n.clock.Now)
 	n.addStopper(loop.Stop)
 	set.partitions[partition] = hostedPartition{loop: loop}

@@ -38,6 +38,8 @@ type Config struct {
 	// RemoveForkedHistory, if set, removes the batches of log after forkHeight from the history stores.
 	// Unless isRemoved, the log keeps them too.
 	RemoveForkedHistory func(partition protocol.PartitionID, log *storage.Log, forkHeight protocol.BatchHeight) (isRemoved bool, _ error)
+	// LoadHistory, if set, extends the logs and stores of all partitions, after their rollbacks and before any ConfigureReplica.
+	LoadHistory func([]*replica.Config) error
 	// Faults may be nil.
 	Faults *fault.Injector
 	// ConfigureReplica sets the fields that the others do not determine: the loop, the signer,
@@ -69,11 +71,22 @@ func Open(config Config) (*Host, error) {
 		h.faults = newFaultySender(config.Sender, config.Faults)
 		config.Sender = h.faults
 	}
+	configs := make([]*replica.Config, len(config.Partitions))
 	for index, files := range recoverPartitions(&config) {
-		partition := config.Partitions[index]
-		opened, err := h.openReplica(&config, partition, files)
+		var err error
+		if configs[index], err = h.preparePartition(&config, config.Partitions[index], files); err != nil {
+			return nil, fmt.Errorf("partition %d: %w", config.Partitions[index], err)
+		}
+	}
+	if config.LoadHistory != nil {
+		if err := config.LoadHistory(configs); err != nil {
+			return nil, err
+		}
+	}
+	for _, replicaConfig := range configs {
+		opened, err := openReplica(&config, replicaConfig)
 		if err != nil {
-			return nil, fmt.Errorf("partition %d: %w", partition, err)
+			return nil, fmt.Errorf("partition %d: %w", replicaConfig.Partition, err)
 		}
 		h.replicas = append(h.replicas, opened)
 	}
@@ -105,7 +118,8 @@ func recoverPartitions(config *Config) []partitionFiles {
 	return results
 }
 
-func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files partitionFiles) (*replica.Replica, error) {
+// preparePartition removes the discarded and the forked batches from files, and returns the fields that shared determines.
+func (h *Host) preparePartition(shared *Config, partition protocol.PartitionID, files partitionFiles) (*replica.Config, error) {
 	if files.err != nil {
 		return nil, files.err
 	}
@@ -135,10 +149,14 @@ func (h *Host) openReplica(shared *Config, partition protocol.PartitionID, files
 			return nil, err
 		}
 	}
-	if err := shared.ConfigureReplica(&config); err != nil {
+	return &config, nil
+}
+
+func openReplica(shared *Config, config *replica.Config) (*replica.Replica, error) {
+	if err := shared.ConfigureReplica(config); err != nil {
 		return nil, err
 	}
-	return replica.New(config)
+	return replica.New(*config)
 }
 
 // ListReplicas returns the replicas in the order of Config.Partitions. The caller must not modify the slice.

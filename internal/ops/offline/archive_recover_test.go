@@ -148,12 +148,14 @@ func (h *idleHistory) recertifyInNextEpoch(t *testing.T, first protocol.BatchHei
 	require.NoError(t, err)
 	require.NoError(t, node.Verifier.AddEpochChange(committee.CertifyChange(change, protocol.ResultApplied)))
 	target, parent := &importTarget{log: createEmptyLog(t)}, node.Genesis.Certificate(h.Partition).Header.ComputeHash()
+	var epochStart protocol.Timestamp
 	for height := protocol.BatchHeight(1); height <= h.BatchHeight; height++ {
 		header, err := h.log.ReadHeader(height)
 		require.NoError(t, err)
 		if header.Parent = parent; height == first {
-			committee = next
+			committee, epochStart = next, header.Timestamp
 		}
+		header.EpochStart = epochStart
 		batch := committee.CertifyBatch(*header, &protocol.Body{})
 		require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
 		parent = batch.Certificate.Header.ComputeHash()
@@ -169,8 +171,8 @@ func TestLogIsNotContinuedWithADiscardedHistory(t *testing.T) {
 	stores := []*historystore.Store{discarded.uploadSegments(t, "file://"+t.TempDir()), resumed.uploadSegments(t, "file://"+t.TempDir())}
 	emptyLog := createEmptyLog(t)
 
-	require.NoError(t, node.LoadHistory(t.Context(), stores[:1], 0, resumed.store, resumed.log, slog.Default()))
-	require.NoError(t, node.LoadHistory(t.Context(), stores, 0, resumed.store, emptyLog, slog.Default()))
+	loadPartitionHistory(t, node, stores[:1], resumed.store, resumed.log)
+	loadPartitionHistory(t, node, stores, resumed.store, emptyLog)
 
 	for log, expected := range map[*storage.Log]protocol.BatchHeight{resumed.log: 4, emptyLog: 3} {
 		_, last := log.Bounds()
@@ -197,7 +199,7 @@ func TestSnapshotOfADiscardedHistoryIsNotUsed(t *testing.T) {
 
 	empty, err := storage.NewStore(storage.NewMemoryEngine(nil), nil).OpenPartition(0)
 	require.NoError(t, err)
-	require.NoError(t, node.LoadHistory(t.Context(), []*historystore.Store{store}, 0, empty, createEmptyLog(t), slog.New(slog.DiscardHandler)))
+	loadPartitionHistory(t, node, []*historystore.Store{store}, empty, createEmptyLog(t))
 	require.Empty(t, empty.ListSavepoints())
 }
 

@@ -110,41 +110,18 @@ func FindContinuation(ctx context.Context, stores []*historystore.Store, partiti
 }
 
 // ErrSnapshotUnavailable reports that LoadHistory has imported no snapshot, and that a store which failed may have one.
-var ErrSnapshotUnavailable = errors.New("a history store that may have a snapshot is unavailable")
+var ErrSnapshotUnavailable = errors.New("it has no state, and a history store that may have a snapshot is unavailable")
 
-// IsStoreOutage reports whether err, from a read of history stores, may end without a repair of their objects.
-func IsStoreOutage(err error) bool {
+// isStoreOutage reports whether err, from a read of history stores, may end without a repair of their objects.
+func isStoreOutage(err error) bool {
 	return err != nil && !errors.Is(err, historystore.ErrDamaged) && !errors.Is(err, protocol.ErrUnknownEpoch)
 }
 
-// LoadHistory prepares a partition of a starting archive. It continues a log that is behind with the last
-// segment of stores, and imports the latest valid snapshot if store has no savepoint. The replica
-// reads the batches between the two from stores. It fails with ErrSnapshotUnavailable, or if the local disk does.
-func (n *Node) LoadHistory(
-	ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, logger *slog.Logger,
+// importLatestSnapshot imports the latest valid snapshot that log reaches, if store has no savepoint. The replica reads the batches between
+// the two from stores. outages holds the earlier failures of stores. It fails with ErrSnapshotUnavailable, or if the local disk does.
+func (n *Node) importLatestSnapshot(
+	ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, outages error, logger *slog.Logger,
 ) error {
-	segment, err := FindContinuation(ctx, stores, partition, log)
-	var outages error
-	if IsStoreOutage(err) {
-		outages = err
-	}
-	if err != nil {
-		logger.Warn("cannot read the end of the history store", "error", err)
-	}
-	if segment != nil {
-		if err := n.checkContinuation(ctx, stores, log, segment); err != nil {
-			logger.Warn("continuing the log from peers instead of the history store", "error", err)
-			if segment = nil; IsStoreOutage(err) && !errors.Is(err, errForkedLog) {
-				outages = errors.Join(outages, err)
-			}
-		}
-	}
-	if _, last := log.Bounds(); segment != nil {
-		logger.Info("continuing the log from the history store", "last_height", last, "stored_height", segment.Heights.Last)
-		if err := appendSegment(log, segment); err != nil {
-			return err
-		}
-	}
 	if len(store.ListSavepoints()) > 0 {
 		return nil
 	}

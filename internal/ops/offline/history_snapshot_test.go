@@ -1,7 +1,6 @@
 package offline
 
 import (
-	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,7 +32,7 @@ func TestForkedLogOfARetiredEpochIsNotContinuedWithAnotherHistory(t *testing.T) 
 			logged := executeIdleHistory(t, node, 0, test.loggedIntervals...)
 			laterNode := stored.recertifyInNextEpoch(t, 7).node
 
-			require.NoError(t, laterNode.LoadHistory(t.Context(), stores, 0, logged.store, logged.log, slog.New(slog.DiscardHandler)))
+			loadPartitionHistory(t, laterNode, stores, logged.store, logged.log)
 
 			_, last := logged.log.Bounds()
 			require.Equal(t, test.expectedHeight, last)
@@ -68,7 +67,7 @@ func TestLogOfARetiredEpochIsContinuedFromASlowStore(t *testing.T) {
 	laterNode := stored.recertifyInNextEpoch(t, 9).node
 	server.SetFault(s3server.FaultSlowSegments)
 
-	require.NoError(t, laterNode.LoadHistory(t.Context(), stores, 0, logged.store, logged.log, slog.New(slog.DiscardHandler)))
+	loadPartitionHistory(t, laterNode, stores, logged.store, logged.log)
 
 	_, last := logged.log.Bounds()
 	require.EqualValues(t, 8, last)

@@ -75,7 +75,26 @@ func (s *Store) wrapError(action, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%s %s: %w", action, s.FormatURL(name), err)
+	return fmt.Errorf("%s %s: %w", action, s.FormatURL(name), requestError{err, s.address})
+}
+
+// requestError is the failure of a request to the store at address.
+type requestError struct {
+	error
+	address string
+}
+
+func (e requestError) Unwrap() error { return e.error }
+
+func (e requestError) Is(target error) bool {
+	other, isRequest := target.(requestError)
+	return isRequest && other.address == e.address
+}
+
+// HasFailedRequest reports whether err, which may join the errors of several stores, has a failed
+// request to s. An object that was read and cannot be verified is no such failure.
+func (s *Store) HasFailedRequest(err error) bool {
+	return errors.Is(err, requestError{address: s.address})
 }
 
 func (s *Store) listNames(ctx context.Context, directory string) ([]string, error) {
@@ -270,8 +289,8 @@ func (s *Store) verifySegment(object []byte, partition protocol.PartitionID, hei
 	for _, certificate := range certificates {
 		if err := s.verifier.VerifyOldCertificate(certificate); errors.Is(err, protocol.ErrUnknownEpoch) {
 			// The object may be valid, so it must not be replaced.
-			return nil, fmt.Errorf("restore the committee change %s, and keep the segment that needs it: %w",
-				s.FormatURL(formatEpochName(s.verifier.LatestEpoch().Epoch+1)), s.wrapError("verify", name, err))
+			return nil, fmt.Errorf("restore the committee change %s, and keep the segment that needs it: verify %s: %w",
+				s.FormatURL(formatEpochName(s.verifier.LatestEpoch().Epoch+1)), s.FormatURL(name), err)
 		} else if err != nil {
 			return nil, s.newDamageError(name, err)
 		}

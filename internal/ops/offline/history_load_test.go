@@ -1,0 +1,148 @@
+package offline
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
+)
+
+func loadPartitionHistory(t *testing.T, node *Node, stores []*historystore.Store, store *storage.PartitionStore, log *storage.Log) {
+	t.Helper()
+	loader := &HistoryLoader{
+		Node: node, Partitions: []*StartingPartition{{Store: store, Log: log}}, DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	}
+	require.NoError(t, loader.LoadHistory(t.Context(), stores, nil))
+}
+
+// rolledBackArchive has two partitions whose logs end at batch 2, and directory stores with later batches.
+type rolledBackArchive struct {
+	t      *testing.T
+	loader *HistoryLoader
+	stores []*historystore.Store
+	roots  []string
+}
+
+// createRolledBackArchive creates one store for each of storedHeights. Each partition's batches from its switchHeights on are of the next epoch.
+func createRolledBackArchive(t *testing.T, switchHeights [2]protocol.BatchHeight, storedHeights ...int) *rolledBackArchive {
+	node := createGenesisNode(t, 1)
+	a := &rolledBackArchive{t: t, loader: &HistoryLoader{Node: node, DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}}
+	var addresses []string
+	for _, height := range storedHeights {
+		directory := t.TempDir()
+		addresses, a.roots = append(addresses, "file://"+directory), append(a.roots, filepath.Join(directory, node.Verifier.Network().ID.String()))
+		for _, id := range node.Partitions {
+			stored := executeIdleHistory(t, node, id, []int{1, 2, 3, 4, 5, 6, 7, 8}[:height+1]...)
+			stored.recertifyInNextEpoch(t, switchHeights[id]).uploadSegments(t, "file://"+directory)
+		}
+	}
+	for _, id := range node.Partitions {
+		logged := executeIdleHistory(t, node, id, 1, 2)
+		a.loader.Partitions = append(a.loader.Partitions, &StartingPartition{ID: id, Store: logged.store, Log: logged.log})
+	}
+	var err error
+	a.stores, err = historystore.OpenStores(addresses, node.Verifier)
+	require.NoError(t, err)
+	return a
+}
+
+// startOutage makes every request for the object or directory name of one store fail.
+func (a *rolledBackArchive) startOutage(storeIndex int, name string) (endOutage func()) {
+	path, hiddenPath := filepath.Join(a.roots[storeIndex], name), filepath.Join(a.t.TempDir(), "hidden")
+	require.NoError(a.t, os.Rename(path, hiddenPath))
+	require.NoError(a.t, os.Symlink(path, path))
+	return func() {
+		require.NoError(a.t, os.Remove(path))
+		require.NoError(a.t, os.Rename(hiddenPath, path))
+	}
+}
+
+// requireLoad requires the error of LoadHistory, and that every log then ends at expectedHeight.
+func (a *rolledBackArchive) requireLoad(expectedErr error, expectedHeight protocol.BatchHeight) {
+	a.t.Helper()
+	err := a.loader.LoadHistory(a.t.Context(), a.stores, nil)
+	for _, p := range a.loader.Partitions {
+		_, last := p.Log.Bounds()
+		require.Equal(a.t, expectedHeight, last, "partition %d", p.ID)
+	}
+	require.ErrorIs(a.t, err, expectedErr)
+}
+
+func TestOutageOfOnePartitionsObjectsDelaysTheContinuationOfAllLogs(t *testing.T) {
+	for id := range protocol.PartitionID(2) {
+		for _, name := range []string{
+			fmt.Sprint("partition-", id),
+			historystore.FormatSegmentName(id, protocol.BatchRange{First: 7, Last: 7}),
+			historystore.FormatSegmentName(id, protocol.BatchRange{First: 4, Last: 4}), // Only the fork check reads it.
+		} {
+			t.Run(name, func(t *testing.T) {
+				a := createRolledBackArchive(t, [2]protocol.BatchHeight{6, 6}, 7)
+				endOutage := a.startOutage(0, name)
+				a.requireLoad(ErrContinuationUnavailable, 2)
+
+				endCompleteOutage := a.startOutage(0, "")
+				a.requireLoad(ErrContinuationUnavailable, 2)
+
+				endCompleteOutage()
+				endOutage()
+				a.requireLoad(nil, 7)
+			})
+		}
+	}
+}
+
+func TestOutageOfACommitteeChangeDelaysTheContinuationOfAllLogs(t *testing.T) {
+	a := createRolledBackArchive(t, [2]protocol.BatchHeight{6, 8}, 7)
+	endOutage := a.startOutage(0, "epochs")
+	a.requireLoad(ErrContinuationUnavailable, 2)
+
+	endOutage()
+	a.requireLoad(nil, 7)
+}
+
+func TestFailingStoreDelaysTheStartOnlyIfItIsKnownToBeAhead(t *testing.T) {
+	for name, test := range map[string]struct {
+		storedHeights  []int
+		failingName    string
+		expectedErr    error
+		expectedHeight protocol.BatchHeight
+	}{
+		"only store is down":              {[]int{7}, "", nil, 2},
+		"only store is not ahead":         {[]int{2}, "partition-1", nil, 2},
+		"first store is down":             {[]int{7, 5}, "", nil, 5},
+		"second store has the same end":   {[]int{7, 7}, "partition-1", nil, 7},
+		"second store has an earlier end": {[]int{7, 5}, "partition-1", ErrContinuationUnavailable, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := createRolledBackArchive(t, [2]protocol.BatchHeight{4, 4}, test.storedHeights...)
+			a.startOutage(0, test.failingName)
+
+			a.requireLoad(test.expectedErr, test.expectedHeight)
+		})
+	}
+}
+
+func TestInterruptedContinuationWaitsForAStore(t *testing.T) {
+	a := createRolledBackArchive(t, [2]protocol.BatchHeight{4, 4}, 7)
+	partitions := a.loader.Partitions
+	closed := executeIdleHistory(t, a.loader.Node, 1, 1, 2).log
+	require.NoError(t, closed.Close())
+	a.loader.Partitions = []*StartingPartition{{Store: partitions[0].Store, Log: partitions[0].Log}, {ID: 1, Store: partitions[1].Store, Log: closed}}
+	require.ErrorContains(t, a.loader.LoadHistory(t.Context(), a.stores, nil), "partition 1")
+	a.loader.Partitions = partitions
+
+	endOutage := a.startOutage(0, "")
+	require.ErrorIs(t, a.loader.LoadHistory(t.Context(), a.stores, nil), ErrContinuationUnavailable)
+
+	endOutage()
+	a.requireLoad(nil, 7)
+	a.startOutage(0, "")
+	a.requireLoad(nil, 7)
+}
