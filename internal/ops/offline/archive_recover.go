@@ -297,14 +297,9 @@ func (r *Recovery) Apply(ctx context.Context) (directory string, err error) {
 			return "", err
 		}
 	}
-	for _, store := range r.stores {
-		for _, partition := range r.Partitions {
-			if err := store.SplitDamagedSegments(ctx, r.stores, partition.Partition, partition.BatchHeight, directory); err != nil {
-				return "", err
-			}
-			if err := store.DiscardBatchesAfter(ctx, partition.Partition, partition.BatchHeight, directory); err != nil {
-				return "", err
-			}
+	for _, partition := range r.Partitions {
+		if err := historystore.DiscardBatchesAfter(ctx, r.stores, partition.Partition, partition.BatchHeight, directory); err != nil {
+			return "", err
 		}
 	}
 	for _, store := range r.stores {

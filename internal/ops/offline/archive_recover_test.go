@@ -1,6 +1,8 @@
 package offline
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -284,25 +286,72 @@ func TestInterruptedRecoveryWithADamagedEpochCanBeRepeated(t *testing.T) {
 	require.Equal(t, interrupted.ListLastBatches()[:len(node.Partitions)], repeated.ListLastBatches())
 }
 
-// See journal/bug-interrupted-recovery-asks-for-an-earlier-time.md.
-func TestKnownBugRecoveryInterruptedBeforeADamagedStoreAsksForAnEarlierTime(t *testing.T) {
-	node, directory := createGenesisNode(t, 1), t.TempDir()
-	node.Config.History.StoreURLs = []string{"file://" + t.TempDir(), "file://" + directory}
-	for _, id := range node.Partitions {
-		for _, address := range node.Config.History.StoreURLs {
-			executeIdleHistory(t, node, id, 1, 2, 3, 4, 5).uploadSegments(t, address)
+// interruptingContext is canceled by its first use after more than movedCount of paths have been moved.
+type interruptingContext struct {
+	context.Context
+	cancel     context.CancelFunc
+	paths      []string
+	movedCount int
+}
+
+func (c *interruptingContext) Done() <-chan struct{} {
+	absentCount := 0
+	for _, path := range c.paths {
+		if _, err := os.Stat(path); err != nil {
+			absentCount++
 		}
 	}
-	name := historystore.FormatSegmentName(0, protocol.BatchRange{First: 4, Last: 4})
-	require.NoError(t, os.Truncate(filepath.Join(directory, node.Verifier.Network().ID.String(), name), 20))
+	if absentCount > c.movedCount {
+		c.cancel()
+	}
+	return c.Context.Done()
+}
+
+func TestRecoveryWithADamagedStoreCanBeRepeatedAfterEachMove(t *testing.T) {
+	node, originals := createGenesisNode(t, 1), t.TempDir()
+	for _, id := range node.Partitions {
+		executeIdleHistory(t, node, id, 1, 2, 3, 4, 5, 6).uploadSegments(t, "file://"+originals)
+	}
 	before := node.Genesis.Timestamp.Add(4 * node.Genesis.CheckpointInterval).Time()
-	interrupted, err := node.PlanRecovery(t.Context(), before)
-	require.NoError(t, err)
-	interrupted.stores = interrupted.stores[:1]
-	_, err = interrupted.Apply(t.Context())
-	require.NoError(t, err)
+	getPath := func(directory string, height protocol.BatchHeight) string {
+		return filepath.Join(directory, node.Verifier.Network().ID.String(), historystore.FormatSegmentName(0, protocol.BatchRange{First: height, Last: height}))
+	}
+	for name, damagedHeights := range map[string][2][]protocol.BatchHeight{
+		"end of the second store":    {nil, {4, 5}},
+		"middle of the second store": {nil, {4}},
+		"middle of the first store":  {{4}, nil},
+		"both stores":                {{5}, {4}},
+	} {
+		for movedCount := range 4 {
+			t.Run(fmt.Sprintf("%s/%d", name, movedCount), func(t *testing.T) {
+				ctx := &interruptingContext{movedCount: movedCount}
+				ctx.Context, ctx.cancel = context.WithCancel(t.Context())
+				defer ctx.cancel()
+				node.Config.History.StoreURLs = nil
+				for _, heights := range damagedHeights {
+					directory := t.TempDir()
+					require.NoError(t, os.CopyFS(directory, os.DirFS(originals)))
+					for _, height := range heights {
+						require.NoError(t, os.Truncate(getPath(directory, height), 20))
+					}
+					node.Config.History.StoreURLs = append(node.Config.History.StoreURLs, "file://"+directory)
+					ctx.paths = append(ctx.paths, getPath(directory, 4), getPath(directory, 5))
+				}
+				interrupted, err := node.PlanRecovery(t.Context(), before)
+				require.NoError(t, err)
+				_, err = interrupted.Apply(ctx)
+				require.ErrorIs(t, err, context.Canceled)
 
-	_, err = node.PlanRecovery(t.Context(), before)
+				repeated, err := node.PlanRecovery(t.Context(), before)
 
-	require.ErrorContains(t, err, "--before", "the bug is fixed: require the same plan")
+				require.NoError(t, err)
+				require.Equal(t, interrupted.ListLastBatches(), repeated.ListLastBatches())
+				_, err = repeated.Apply(t.Context())
+				require.NoError(t, err)
+				for _, path := range ctx.paths {
+					require.NoFileExists(t, path)
+				}
+			})
+		}
+	}
 }

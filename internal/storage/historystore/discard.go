@@ -2,6 +2,7 @@ package historystore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -20,9 +21,58 @@ func FormatDiscardedDirectory() string {
 	return "discarded/" + time.Now().UTC().Format("20060102T150405.000Z")
 }
 
-// DiscardBatchesAfter moves to directory every object of partition that depends on a batch after last. The earlier
-// batches of a segment stay. It works from the end, so that an interruption leaves a shorter history without a gap.
-func (s *Store) DiscardBatchesAfter(ctx context.Context, partition protocol.PartitionID, last protocol.BatchHeight, directory string) error {
+// storedSegment is one store's object with the batches of heights.
+type storedSegment struct {
+	store   *Store
+	heights protocol.BatchRange
+}
+
+// DiscardBatchesAfter moves to directory every object of partition in stores that depends on a batch after last. The earlier batches of
+// a segment stay. After an interruption, stores together hold a shorter history without a gap, and no damage has lost its valid copy.
+func DiscardBatchesAfter(ctx context.Context, stores []*Store, partition protocol.PartitionID, last protocol.BatchHeight, directory string) error {
+	var segments []storedSegment
+	for _, store := range stores {
+		if err := store.discardDamagedSegments(ctx, stores, partition, last, directory); err != nil {
+			return err
+		}
+		if err := store.discardDerivedObjects(ctx, partition, last, directory); err != nil {
+			return err
+		}
+		listed, err := store.listSegmentsAfter(ctx, partition, last)
+		if err != nil {
+			return err
+		}
+		for _, heights := range listed {
+			segments = append(segments, storedSegment{store, heights})
+		}
+	}
+	slices.SortStableFunc(segments, func(a, b storedSegment) int { return cmp.Compare(b.heights.First, a.heights.First) })
+	for _, segment := range segments {
+		if segment.heights.First <= last {
+			if err := segment.store.writeSegmentPrefix(ctx, partition, segment.heights, last); err != nil {
+				return err
+			}
+		}
+		if err := segment.store.moveObject(ctx, FormatSegmentName(partition, segment.heights), directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listSegmentsAfter returns, in descending order, the segments with a batch after last.
+func (s *Store) listSegmentsAfter(ctx context.Context, partition protocol.PartitionID, last protocol.BatchHeight) (segments []protocol.BatchRange, err error) {
+	err = s.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
+		if heights.Last > last {
+			segments = append(segments, heights)
+		}
+		return heights.Last >= findGroup(last).First
+	})
+	return segments, err
+}
+
+// discardDerivedObjects moves to directory the snapshots and index parts that depend on a batch after last.
+func (s *Store) discardDerivedObjects(ctx context.Context, partition protocol.PartitionID, last protocol.BatchHeight, directory string) error {
 	var names []string
 	snapshots, snapshotErr := s.ListSnapshots(ctx, partition)
 	for _, snapshot := range snapshots {
@@ -37,24 +87,9 @@ func (s *Store) DiscardBatchesAfter(ctx context.Context, partition protocol.Part
 			names = append(names, formatIndexName(partition, part))
 		}
 	}
-	var segments []protocol.BatchRange
-	segmentErr := s.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
-		if heights.Last > last {
-			segments = append(segments, heights)
-		}
-		return heights.Last >= findGroup(last).First
-	})
-	err := errors.Join(snapshotErr, indexErr, segmentErr)
+	err := errors.Join(snapshotErr, indexErr)
 	for index := 0; err == nil && index < len(names); index++ {
 		err = s.moveObject(ctx, names[index], directory)
-	}
-	for index := 0; err == nil && index < len(segments); index++ {
-		if segments[index].First <= last {
-			err = s.writeSegmentPrefix(ctx, partition, segments[index], last)
-		}
-		if err == nil {
-			err = s.moveObject(ctx, FormatSegmentName(partition, segments[index]), directory)
-		}
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package historystore
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"sort"
 
@@ -85,22 +86,24 @@ func (s *Store) findUnknownEpochStart(ctx context.Context, partition protocol.Pa
 	}))
 }
 
-// SplitDamagedSegments precedes DiscardBatchesAfter, which cannot split a damaged segment at last. It
-// stores the earlier batches of such a segment from any of sources, and moves the segment to directory.
-func (s *Store) SplitDamagedSegments(ctx context.Context, sources []*Store, partition protocol.PartitionID, last protocol.BatchHeight, directory string) error {
-	listed, err := s.listGroupSegments(ctx, partition, last)
+// discardDamagedSegments moves to directory the unverifiable segments with a batch after last. It
+// first stores the earlier batches of such a segment from any of sources.
+func (s *Store) discardDamagedSegments(ctx context.Context, sources []*Store, partition protocol.PartitionID, last protocol.BatchHeight, directory string) error {
+	listed, err := s.listSegmentsAfter(ctx, partition, last)
 	if err != nil {
 		return err
 	}
 	for _, heights := range listed {
-		if heights.First > last || heights.Last <= last {
+		switch _, err := s.readSegment(ctx, partition, heights, true); {
+		case err == nil, errors.Is(err, protocol.ErrDiscardedBatch), errors.Is(err, fs.ErrNotExist):
 			continue
-		}
-		if _, err := s.readSegment(ctx, partition, heights, true); !isUnverifiable(err) {
-			continue
-		}
-		if err := s.copyBatches(ctx, NewReader(sources, partition), protocol.BatchRange{First: heights.First, Last: last}); err != nil {
+		case !isUnverifiable(err):
 			return err
+		}
+		if heights.First <= last {
+			if err := s.copyBatches(ctx, NewReader(sources, partition), protocol.BatchRange{First: heights.First, Last: last}); err != nil {
+				return err
+			}
 		}
 		if err := s.moveObject(ctx, FormatSegmentName(partition, heights), directory); err != nil {
 			return err
