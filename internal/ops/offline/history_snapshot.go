@@ -167,6 +167,10 @@ func (n *Node) checkContinuation(ctx context.Context, stores []*historystore.Sto
 			}
 			return nil
 		}
+		if descendant := historystore.FindDescendant(ctx, stores, tip, segment.Heights.First-1, n.Verifier.LatestEpoch().Epoch); descendant != nil {
+			tip = descendant
+			continue
+		}
 		child, hasOtherHistory, err := historystore.FindChildSegment(ctx, stores, tip, false)
 		if child == nil {
 			if hasOtherHistory || segment.GetHeader(segment.Heights.Last).RefutesEarlierEpoch(tip) {

@@ -1,6 +1,11 @@
 package offline
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +76,32 @@ func TestLogOfARetiredEpochIsContinuedFromASlowStore(t *testing.T) {
 
 	_, last := logged.log.Bounds()
 	require.EqualValues(t, 8, last)
+}
+
+func TestForkCheckDoesNotAskTheFirstStoreForEachSegment(t *testing.T) {
+	const segmentCount = 30
+	var requestCount atomic.Int64
+	empty := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if strings.Contains(request.URL.Query().Get("prefix"), "segments") {
+			requestCount.Add(1)
+		}
+		_, _ = io.WriteString(writer, "<ListBucketResult></ListBucketResult>")
+	}))
+	defer empty.Close()
+	s3server.SetEnvironment()
+	node, address := createGenesisNode(t, 1), "file://"+t.TempDir()
+	var intervals []int
+	for index := range segmentCount + 1 {
+		intervals = append(intervals, index+1)
+	}
+	stored, logged := executeIdleHistory(t, node, 0, intervals...), executeIdleHistory(t, node, 0, 1, 2)
+	last, err := historystore.FindLastSegment(t.Context(), []*historystore.Store{stored.uploadSegments(t, address)}, 0)
+	require.NoError(t, err)
+	laterNode := stored.recertifyInNextEpoch(t, segmentCount+1).node
+	stores, err := historystore.OpenStores([]string{"s3://history?region=us-east-1&use_path_style=true&endpoint=" + empty.URL, address}, laterNode.Verifier)
+	require.NoError(t, err)
+
+	require.NoError(t, laterNode.checkContinuation(t.Context(), stores, logged.log, last))
+
+	require.LessOrEqual(t, requestCount.Load(), int64(1))
 }
