@@ -14,5 +14,11 @@
 
 **Not covered.** A store that needs over 5 s for a listing is still dropped, because nothing then shows what it holds.
 
-The wait remains a known issue, which `TestKnownBugStartWaitsForASlowStoreWithTheLatestBatches` shows. An archive that started without those batches could report an
-earlier end to a recovery, which would discard them. No attempt was made to move that download behind the start.
+The wait remains a known issue, which `TestKnownBugStartWaitsForASlowStoreWithTheLatestBatches` shows.
+
+**Why the download stays before the start** (by reasoning; nothing was built). After a rollback of every machine, the members act on the archive's first fence answer.
+An archive that answered during the download would present an old end, which is how [a time limit created money](bug-fork-check-timeout-created-money.md).
+One that started without answering would delay a restart of every member just as long, and could serve nothing current meanwhile.
+The wait is needless only if a peer has later batches than the store, and the archive has no peer connection before its logs are loaded.
+
+**Left to try.** Ask the peers for their heights first, and skip the slow store if one proves a later batch in every partition.

@@ -6,3 +6,17 @@
 - **Why the archive cannot detect it.** That test's set-up is also the one of every test with a new directory store: the same configuration, tables and empty directory. The difference is a mount that has not happened yet.
 - **Not built.** A fix needs a new input: an operator marks each new store once, while it is mounted, and an archive refuses an empty directory without that mark.
   Every first start that the manual describes would then run without its store until someone does that.
+
+## Failed attempt: refuse a first use on the file system of the data directory
+
+It was built as a comparison of device numbers before the first marker is written. The test above then passed as fixed. It was dropped for two reasons.
+
+- **It stops correct set-ups.** Two of the three scripts with directory stores that were run failed in their set-up: no segment was uploaded, and the validators never pruned (measured).
+  Every test network has that layout, and so have the commands in `docs/performance.md`. A store that an earlier release has used has no marker yet, so an upgrade would stop its uploads.
+- **It misses the usual case.** With the data directory on a disk of its own, the empty mount point is on the root file system, which is another device.
+  Refusing the root file system too would reject a store on the system disk, which the manual allows as "another disk".
+
+Exempting a store that already has objects, or a network on one machine, would not remove the second reason.
+
+**No rule without a new input is sound.** Take one machine whose store is meant to be an empty directory on its system disk, and one that will later mount a volume there.
+Until that mount, the archive sees the same configuration, tables, devices and files on both. It must use the first, so it uses the second.
