@@ -6,5 +6,5 @@
 - **Cause.** After the timeout, the archive presented its old log as its latest state.
 - **Fix.** The limit is removed.
 - **Test.** `TestLogOfARetiredEpochIsContinuedFromASlowStore`.
-- **Cost.** The slow start is back.
-- **[Open](bug-store-outage-at-start-changes-supply.md).** A store that fails during the check also leaves the old log, as one that is unreachable at the start does. After a rollback of every machine, that can affect only some partitions.
+- **Cost.** The slow start came back, until the check [read in parallel](bug-archive-start-reads-all-missed-segments.md).
+- **The same cause.** A store that failed during the check also [left the old log](bug-store-outage-at-start-changes-supply.md).

@@ -2,8 +2,6 @@ package knownbugs
 
 // knownBugs lists the slowest scripts first.
 var knownBugs = []knownBug{
-	{script: "operations/archive_start_reads_all_missed_segments.py", dependsOnTiming: true},
-	{script: "operations/store_outage_at_start_changes_supply.py", dependsOnTiming: true},
 	{script: "known/k13_private_key_accepted_as_owner.py"},
 	{script: "operations/isolated_founder_image_forks.py"},
 	{script: "record/mass_wipe_loses_confirmed_payment.py"},
