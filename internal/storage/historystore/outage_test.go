@@ -140,7 +140,8 @@ func TestSlowStoreIsReadOnlyIfItAloneHasTheLatestBatches(t *testing.T) {
 
 		hasLaterSegment, _ := limited[1].HasSegmentAfter(t.Context(), 0, expected.Heights.Last-1)
 		require.True(t, hasLaterSegment)
-		segment, _ := FindLastSegment(t.Context(), limited, 0)
+		segment, err := FindLastSegment(t.Context(), limited, 0)
+		require.NoError(t, err)
 		require.Equal(t, expected.Heights, segment.Heights)
 		slowSegment, _ := findSlowLastSegment(t.Context(), limited, limited[1], 0)
 		require.Equal(t, other == older, slowSegment != nil)

@@ -225,6 +225,7 @@ func filterNumbers(names []string) []string {
 // names the stores and later objects that could not be read, and can accompany a segment.
 func FindLastSegment(ctx context.Context, stores []*Store, partition protocol.PartitionID) (last *Segment, failures error) {
 	for _, store := range stores {
+		var readErrs error
 		err := store.visitSegmentsBackward(ctx, partition, func(heights protocol.BatchRange) bool {
 			segment, err := store.readSegment(ctx, partition, heights, true)
 			switch {
@@ -238,10 +239,12 @@ func FindLastSegment(ctx context.Context, stores []*Store, partition protocol.Pa
 			case last != nil && heights.Last <= last.Heights.Last:
 				return false
 			}
-			failures = errors.Join(failures, err)
+			readErrs = errors.Join(readErrs, err)
 			return errors.Is(err, ErrDamaged)
 		})
-		failures = errors.Join(failures, err)
+		if store.reopenAfterSlowSegment() == store || store.limiter.group.storeCount == 1 { // Otherwise findSlowLastSegment gives the result.
+			failures = errors.Join(failures, readErrs, err)
+		}
 	}
 	for _, store := range stores {
 		if store.limiter == nil || store.limiter.group.storeCount == 1 {
