@@ -30,6 +30,8 @@ type historyService struct {
 	startStores []*historystore.Store
 	probeErr    error
 	files       *offline.Node
+	// loaded holds the result of loadHistoryWithRetries, in the order of the node's partitions.
+	loaded []*offline.StartingPartition
 	// partitions is complete once the replicas have started.
 	partitions map[protocol.PartitionID]*historyPartition
 }
@@ -92,6 +94,7 @@ func (n *node) loadHistoryWithRetries(configs []*replica.Config) error {
 	for _, config := range configs {
 		loader.Partitions = append(loader.Partitions, &offline.StartingPartition{ID: config.Partition, Store: config.Store, Log: config.Log})
 	}
+	h.loaded = loader.Partitions
 	// An execution from genesis would take days, and no later start would import a snapshot. It is short only in the launch window.
 	loader.CanUseGenesis = n.config.AccountsFile != "" && protocol.NewTimestamp(n.clock.Now()) <= n.genesis.LaunchDeadline
 	for {

@@ -79,6 +79,9 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	for index, opened := range set.ListReplicas() {
 		partition := n.partitionIDs[index]
 		set.partitions[partition] = hostedPartition{set.partitions[partition].loop, opened}
+		if n.history != nil && n.history.loaded[index].IsTipFromStore {
+			opened.MarkTipFromStore()
+		}
 	}
 	if err := n.markUnhostedPartitions(directory); err != nil {
 		return nil, err

@@ -13,11 +13,13 @@ var ErrBatchPruned = errors.New("no source holds the batch")
 // CutSource is what remains of one partition after a disaster.
 type CutSource struct {
 	LastHeight BatchHeight
-	// IsRunning reports that the partition has lost no batch, and can discard none.
-	IsRunning bool
+	// IsRunning reports that the partition can discard no batch. It has lost none either, unless MayBeRolledBack.
+	IsRunning, MayBeRolledBack bool
 	// ReadBatch returns a verified batch.
 	ReadBatch func(BatchHeight) (*CertifiedBatch, error)
 }
+
+func (s *CutSource) mayHaveLostBatches() bool { return !s.IsRunning || s.MayBeRolledBack }
 
 // Cut is one end for each partition, such that acknowledged <= received <= sent on every channel.
 type Cut struct {
@@ -93,7 +95,7 @@ func (s *cutSearch) locateTails() error {
 			return err
 		}
 		p.lastTimestamp = last.Certificate.Header.Timestamp
-		if !p.IsRunning {
+		if p.mayHaveLostBatches() {
 			earliestEnd = min(earliestEnd, p.lastTimestamp)
 		}
 	}
@@ -167,7 +169,7 @@ func (s *cutSearch) addTailBatch(batch KnownBatch, body *Body) {
 // isChannelAffected reports whether the channel of message connects two partitions, of which at least one can lose batches.
 func (s *cutSearch) isChannelAffected(message Ack) bool {
 	sender, recipient := s.network.PartitionOf(message.Sender), s.network.PartitionOf(message.Recipient)
-	return sender != recipient && (!s.partitions[sender].IsRunning || !s.partitions[recipient].IsRunning)
+	return sender != recipient && (s.partitions[sender].mayHaveLostBatches() || s.partitions[recipient].mayHaveLostBatches())
 }
 
 func (s *cutSearch) locateEvent(event channelEvent) PartitionID {
@@ -194,7 +196,7 @@ func (s *cutSearch) visitEvents(body *Body, visit func(channelEvent)) {
 func (s *cutSearch) requireHeight(batch KnownBatch, source PartitionID, height BatchHeight) {
 	p := &s.partitions[batch.Partition]
 	required := p.requiredHeights[batch.Height-p.tailStart]
-	if !s.partitions[source].IsRunning {
+	if s.partitions[source].mayHaveLostBatches() {
 		required[source] = max(required[source], height)
 	}
 }
@@ -222,7 +224,7 @@ func (s *cutSearch) resolveEvent(event channelEvent, height BatchHeight) bool {
 func (s *cutSearch) searchBeforeTails() error {
 	ackCounts := make([]int, len(s.partitions))
 	for event, dependency := range s.unresolved {
-		if source := &s.partitions[s.locateEvent(event)]; source.IsRunning || dependency.batch.Timestamp < source.lastTimestamp {
+		if source := &s.partitions[s.locateEvent(event)]; !source.mayHaveLostBatches() || dependency.batch.Timestamp < source.lastTimestamp {
 			delete(s.unresolved, event) // No lost batch is old enough to hold it.
 		} else if event.isReceipt {
 			ackCounts[dependency.batch.Partition]++
@@ -327,7 +329,7 @@ func (s *cutSearch) describeCut(heights []BatchHeight) (*Cut, error) {
 			return nil, err
 		}
 		cut.Headers = append(cut.Headers, last.Certificate.Header)
-		if !p.IsRunning {
+		if p.mayHaveLostBatches() {
 			cut.CompleteBefore = min(cut.CompleteBefore, next.Certificate.Header.Timestamp)
 		}
 	}

@@ -131,6 +131,16 @@ func TestFindCutEqualsExhaustiveSearch(t *testing.T) {
 		sources[0].IsRunning = true
 		_, err := protocol.FindCut(network, sources)
 		require.Equal(t, h.findCutHeights(t, ends)[0] < ends[0], err != nil, "a running partition with seed %d", seed)
+
+		ends[0] = max(1, ends[0]-3)
+		sources = h.listSources(ends)
+		sources[0].IsRunning, sources[0].MayBeRolledBack = true, true
+		cut, err := protocol.FindCut(network, sources)
+		expected = h.findCutHeights(t, ends)
+		require.Equal(t, expected[0] < ends[0], err != nil, "a rolled-back partition with seed %d", seed)
+		for id := 0; err == nil && id < len(expected); id++ {
+			require.EqualValues(t, expected[id], cut.Headers[id].Height, "a rolled-back partition with seed %d", seed)
+		}
 	}
 	require.Greater(t, shortenedCount, 100)
 }

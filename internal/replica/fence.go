@@ -39,6 +39,9 @@ func (r *Replica) AddLostDiskStatement(statement *protocol.LostDiskStatement, do
 	r.postMachineCall(func(now time.Time) error { return r.machine.AddLostDiskStatement(now, statement) }, done)
 }
 
+// MarkTipFromStore reports that the log of an archive ends with the last batch of a history store. It must precede Start.
+func (r *Replica) MarkTipFromStore() { r.machine.MarkTipFromStore() }
+
 func (r *Replica) postMachineCall(call func(now time.Time) error, done func(error)) {
 	r.config.Loop.Post(func() {
 		err := r.failure

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,16 +13,20 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
 // launchWithDirectoryStore returns a network whose archives keep their whole logs, and the directory of its objects.
-func launchWithDirectoryStore(t *testing.T) (_ *testNetwork, storePath string) {
+func launchWithDirectoryStore(t *testing.T, adjustments ...func(*testnet.Spec)) (_ *testNetwork, storePath string) {
 	directory := filepath.Join(harness.CreateDirectory(t), "store")
 	n := launchNetwork(t, func(spec *testnet.Spec) {
 		spec.Archives, spec.Config.History.StoreURLs = 2, []string{"file://" + directory}
 		spec.Config.Testing.TraceFile = "" // The lost batches are certified again with other content.
+		for _, adjustSpec := range adjustments {
+			adjustSpec(spec)
+		}
 	})
 	return n, filepath.Join(directory, n.Directory.Genesis.Network().ID.String())
 }
@@ -50,7 +56,10 @@ func (n *testNetwork) saveMachineImages() (restoreImages func()) {
 
 // waitUntilUploaded returns when the stores have every batch that is certified now.
 func (n *testNetwork) waitUntilUploaded() {
-	logs := n.getLogs(n.ListValidatorNodes()[0])
+	var logs []*cairnv1.LogStatus
+	for _, node := range n.ListValidatorNodes(0) { // They host the partitions in order.
+		logs = append(logs, n.getLogs(node)...)
+	}
 	n.waitUntilLogs(n.ListArchiveNodes(), func(partition int, log *cairnv1.LogStatus) bool {
 		return log.GetStoredBatchHeight() > logs[partition].LastBatchHeight
 	})
@@ -77,13 +86,78 @@ func TestStoreOutageAfterARollbackOfEveryMachineConservesTheSupply(t *testing.T)
 	endOutage := startOutage(t, filepath.Join(storePath, "partition-1"))
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
 	for _, archive := range n.ListArchiveNodes() {
-		n.waitUntil(func() bool { return strings.Contains(n.readLog(archive), `cannot read the end of the history store" partition=1`) })
+		n.waitUntil(func() bool {
+			return strings.Contains(n.readLog(archive), `cannot read the end of the history store" partition=1`)
+		})
 	}
 	endOutage()
 
-	n.WaitUntilReady(n.ListNodes())
-	n.RequireCleanAudit(audit.Options{})
-	require.Equal(t, storedBalance+1, n.payAcrossPartitions())
+	n.resumeFromStore()
+	n.requireConsistentLedger(storedBalance)
+}
+
+// resumeFromStore requires that the network waits for a resume statement, and submits one.
+func (n *testNetwork) resumeFromStore() {
+	n.t.Helper()
+	n.waitUntil(func() bool {
+		return slices.ContainsFunc(n.ListValidatorNodes(0), func(node localnet.Node) bool { return strings.Contains(n.readLog(node), "is from a history store") })
+	})
+	n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
+	n.waitUntilRolledBack()
+}
+
+// saveStoredEnd returns a function that deletes the later segments of partition, as if its uploads had ended now.
+func (n *testNetwork) saveStoredEnd(storePath string, partition protocol.PartitionID) (deleteLaterSegments func()) {
+	listSegments := func() []string {
+		paths, err := filepath.Glob(filepath.Join(storePath, fmt.Sprint("partition-", partition), "segments", "*", "*", "*.segment"))
+		require.NoError(n.t, err)
+		return paths
+	}
+	n.waitUntilUploaded()
+	uploaded := listSegments()
+	return func() {
+		for _, path := range listSegments() {
+			if !slices.Contains(uploaded, path) {
+				require.NoError(n.t, os.Remove(path))
+			}
+		}
+	}
+}
+
+func TestRollbackOfEveryMachineEndsUnequalUploadsAtOneCut(t *testing.T) {
+	for name, test := range map[string]struct {
+		isPayerBehind, endsBeforeImages bool
+		// keptPaymentCount counts the payments after the images.
+		keptPaymentCount protocol.Amount
+	}{
+		"debit is lost":                   {true, false, 1},
+		"credit is lost":                  {false, false, 2},
+		"only one partition is continued": {true, true, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, storePath := launchWithDirectoryStore(t)
+			behind := n.client.Network().PartitionOf(1)
+			if !test.isPayerBehind {
+				behind = 1 - behind
+			}
+			balance := n.payAcrossPartitions()
+			deleteLaterSegments := n.saveStoredEnd(storePath, behind)
+			restoreImages := n.saveMachineImages()
+			n.payAcrossPartitions()
+			if !test.endsBeforeImages {
+				deleteLaterSegments = n.saveStoredEnd(storePath, behind)
+			}
+			n.payAcrossPartitions()
+			n.waitUntilUploaded()
+			restoreImages()
+			deleteLaterSegments()
+
+			require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+
+			n.resumeFromStore()
+			n.requireConsistentLedger(balance + test.keptPaymentCount)
+		})
+	}
 }
 
 func TestRestartOfEveryNodeNeedsNoStore(t *testing.T) {
@@ -97,4 +171,29 @@ func TestRestartOfEveryNodeNeedsNoStore(t *testing.T) {
 
 	n.WaitUntilReady(n.ListValidatorNodes())
 	require.Equal(t, balance+1, n.payAcrossPartitions())
+}
+
+// It is expected to fail, and passes while the bug shows. See journal/bug-unequal-uploads-change-supply.md.
+func TestKnownBugPartitionThatRunsFromItsImagesBeforeAnotherRefusesChangesTheSupply(t *testing.T) {
+	n, storePath := launchWithDirectoryStore(t, func(spec *testnet.Spec) {
+		spec.NodesPerValidator = 2
+		spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"consensus": map[string]any{"long_fence_grace": "2s"}}}
+	})
+	payerNodes, recipientNodes := n.splitNodes(1)
+	n.payAcrossPartitions()
+	deleteLaterSegments := n.saveStoredEnd(storePath, n.client.Network().PartitionOf(1))
+	restoreImages := n.saveMachineImages()
+	n.payAcrossPartitions()
+	n.waitUntilUploaded()
+	restoreImages()
+	deleteLaterSegments()
+
+	require.NoError(t, n.Start(n.NewContext(), slices.Concat(payerNodes, n.ListArchiveNodes())))
+	n.WaitUntilReady(payerNodes)
+	require.NoError(t, n.Start(n.NewContext(), recipientNodes))
+	n.resumeFromStore()
+
+	report, err := audit.Run(n.NewContext(), n.Directory, audit.Options{})
+	require.NoError(t, err)
+	require.ErrorContains(t, report.Err(), "conservation", "the bug is fixed: require a clean audit")
 }

@@ -186,6 +186,8 @@ func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protoco
 		source.ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
 		if last, isSuspended := s.findSuspendedBatch(protocol.PartitionID(partition)); isSuspended && source.IsRunning {
 			appendLockedBatch(source, s.findLockedBatch(last))
+			// Machine images look intact, and show only in a partition whose store is ahead of them.
+			source.MayBeRolledBack = slices.ContainsFunc(lastBatches, s.IsFromHistoryStore)
 		}
 	}
 	// A waiting partition may have certified another batch than its locked one, unless a statement has chosen that.

@@ -10,14 +10,20 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
-// continuationMarkerName is an empty file in the data directory. It exists while only some of the logs may have been continued.
-const continuationMarkerName = "continuing-from-store"
+// Markers are empty files in the data directory.
+const (
+	// continuationMarkerName exists while only some of the logs may have been continued.
+	continuationMarkerName = "continuing-from-store"
+	// tipMarkerPrefixFormat takes a partition, and precedes the header hash with which its latest continuation ends.
+	tipMarkerPrefixFormat = "continued-from-store-%d-"
+)
 
 // ErrContinuationUnavailable reports that LoadHistory has continued no log, although a store is known to be ahead of one.
 var ErrContinuationUnavailable = errors.New("a history store with later batches than the logs is unavailable")
@@ -27,6 +33,8 @@ type StartingPartition struct {
 	ID    protocol.PartitionID
 	Store *storage.PartitionStore
 	Log   *storage.Log
+	// IsTipFromStore, which LoadHistory sets, reports that this start or an earlier one has taken the log's last batch from the end of a store.
+	IsTipFromStore bool
 
 	// requiredHeight is the end of the first verified segment that was found above the log, or 0.
 	requiredHeight protocol.BatchHeight
@@ -39,8 +47,8 @@ type StartingPartition struct {
 
 // HistoryLoader brings the disk of a starting archive up to its history stores.
 //
-// It continues all logs from the same stores, or none. After a rollback of every machine, the members continue after the
-// archives' last batches, so one partition would otherwise keep the credit of a payment whose debit another has lost.
+// It continues all logs from the same stores, or none. After a rollback of every machine, the members rely on the
+// archives' last batches, so a partition whose log stays old would otherwise continue from its backup.
 type HistoryLoader struct {
 	Node       *Node
 	Partitions []*StartingPartition
@@ -74,6 +82,9 @@ func (l *HistoryLoader) LoadHistory(ctx context.Context, stores []*historystore.
 		return err
 	}
 	for _, p := range l.Partitions {
+		if err := l.readTipMarker(p); err != nil {
+			return err
+		}
 		err := l.Node.importLatestSnapshot(ctx, stores, p.ID, p.Store, p.Log, p.outages, l.Logger.With("partition", p.ID))
 		if err != nil && (!l.CanUseGenesis || !errors.Is(err, ErrSnapshotUnavailable)) {
 			return fmt.Errorf("partition %d: %w", p.ID, err)
@@ -99,11 +110,10 @@ func (l *HistoryLoader) continueLogs(ctx context.Context, stores []*historystore
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	_, err := os.Stat(l.getMarkerPath())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	isInterrupted, err := l.hasMarker(continuationMarkerName)
+	if err != nil {
 		return err
 	}
-	isInterrupted := err == nil
 	isBehind := slices.ContainsFunc(l.Partitions, func(p *StartingPartition) bool {
 		_, last := p.Log.Bounds()
 		return max(last, p.storedHeight) < p.requiredHeight
@@ -144,7 +154,7 @@ func (l *HistoryLoader) findContinuations(ctx context.Context, stores []*history
 }
 
 func (l *HistoryLoader) appendSegments() error {
-	if err := errors.Join(os.WriteFile(l.getMarkerPath(), nil, 0o600), syncDirectory(l.DataDirectory)); err != nil {
+	if err := l.writeMarker(continuationMarkerName); err != nil {
 		return err
 	}
 	for _, p := range l.Partitions {
@@ -153,16 +163,57 @@ func (l *HistoryLoader) appendSegments() error {
 		}
 		_, last := p.Log.Bounds()
 		l.Logger.Info("continuing the log from the history store", "partition", p.ID, "last_height", last, "stored_height", p.storedHeight)
-		if err := appendSegment(p.Log, p.segment); err != nil {
+		if err := l.appendMarkedSegment(p); err != nil {
 			return fmt.Errorf("partition %d: %w", p.ID, err)
 		}
 		p.segment = nil
 	}
-	return errors.Join(os.Remove(l.getMarkerPath()), syncDirectory(l.DataDirectory))
+	return errors.Join(os.Remove(filepath.Join(l.DataDirectory, continuationMarkerName)), syncDirectory(l.DataDirectory))
 }
 
-func (l *HistoryLoader) getMarkerPath() string {
-	return filepath.Join(l.DataDirectory, continuationMarkerName)
+// appendMarkedSegment writes the new tip marker first, and removes the earlier ones last.
+func (l *HistoryLoader) appendMarkedSegment(p *StartingPartition) error {
+	entries, err := os.ReadDir(l.DataDirectory)
+	if err != nil {
+		return err
+	}
+	name := formatTipMarkerName(p.segment.GetHeader(p.storedHeight))
+	if err := l.writeMarker(name); err != nil {
+		return err
+	}
+	if err := appendSegment(p.Log, p.segment); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if entry.Name() != name && strings.HasPrefix(entry.Name(), fmt.Sprintf(tipMarkerPrefixFormat, p.ID)) {
+			err = errors.Join(err, os.Remove(filepath.Join(l.DataDirectory, entry.Name())))
+		}
+	}
+	return err
+}
+
+func (l *HistoryLoader) readTipMarker(p *StartingPartition) (err error) {
+	_, last := p.Log.Bounds()
+	if tip, _ := p.Log.ReadHeader(last); tip != nil {
+		p.IsTipFromStore, err = l.hasMarker(formatTipMarkerName(tip))
+	}
+	return err
+}
+
+func formatTipMarkerName(tip *protocol.Header) string {
+	return fmt.Sprintf(tipMarkerPrefixFormat, tip.Partition) + tip.ComputeHash().String()
+}
+
+func (l *HistoryLoader) hasMarker(name string) (bool, error) {
+	_, err := os.Stat(filepath.Join(l.DataDirectory, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (l *HistoryLoader) writeMarker(name string) error {
+	return errors.Join(os.WriteFile(filepath.Join(l.DataDirectory, name), nil, 0o600), syncDirectory(l.DataDirectory))
 }
 
 func syncDirectory(path string) error {

@@ -146,3 +146,16 @@ func TestInterruptedContinuationWaitsForAStore(t *testing.T) {
 	a.startOutage(0, "")
 	a.requireLoad(nil, 7)
 }
+
+func TestTipFromAStoreIsRecognizedAfterARestartUntilTheLogGrows(t *testing.T) {
+	a := createRolledBackArchive(t, [2]protocol.BatchHeight{8, 8}, 5)
+	continued, grown := a.loader.Partitions[0], executeIdleHistory(t, a.loader.Node, 1, 1, 2, 3, 4, 5, 6)
+	a.requireLoad(nil, 5)
+	a.startOutage(0, "")
+	a.loader.Partitions = []*StartingPartition{{Store: continued.Store, Log: continued.Log}, {ID: 1, Store: grown.store, Log: grown.log}}
+
+	require.NoError(t, a.loader.LoadHistory(t.Context(), a.stores, nil))
+
+	require.True(t, a.loader.Partitions[0].IsTipFromStore)
+	require.False(t, a.loader.Partitions[1].IsTipFromStore)
+}

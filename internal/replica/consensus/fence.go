@@ -39,6 +39,8 @@ type fence struct {
 	statements map[protocol.PublicKey]*protocol.LostDiskStatement
 	guard      resumeGuard
 	progress   progressCheck
+	// storedTipHash is the header hash of the tip that MarkTipFromStore has marked, or zero.
+	storedTipHash protocol.Hash
 
 	queryTime, broadcastTime time.Time
 	// sufficientTime is when the answers became sufficient, or zero.
@@ -53,7 +55,11 @@ type fence struct {
 }
 
 // peerAnswer is what a peer says of itself in a fence answer or a timeout.
-type peerAnswer struct{ received, intact, passed, authorized bool }
+type peerAnswer struct {
+	received, intact, passed, authorized bool
+	// storedTipHeight is the result of fenceAnswer.findStoredTipHeight.
+	storedTipHeight protocol.BatchHeight
+}
 
 // answerSummary summarizes the answers of one committee.
 type answerSummary struct {
@@ -237,6 +243,9 @@ func (f *fence) establishFence() bool {
 	usesAuthorization := false
 	if summary.sufficient {
 		usesAuthorization, f.err = f.checkContinuation(&summary)
+		if f.err == nil && !usesAuthorization && f.isHighestOnlyStored(&summary) {
+			usesAuthorization, f.err = true, f.checkStoredTip(&summary)
+		}
 	}
 	if !summary.sufficient || f.err != nil {
 		f.sufficientTime = time.Time{}
@@ -315,7 +324,7 @@ func (f *fence) answerQuery(from protocol.PublicKey, query *fenceQuery) {
 	answer := &fenceAnswer{
 		nonce: query.nonce, intact: f.intact, passed: f.state == FencePassed,
 		authorized:  f.claimsAuthorization(),
-		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate, recorded: f.listLostCertificates(),
+		latestEpoch: f.getLatestEpoch(), certificate: *f.highest.Certificate, recorded: f.listRecordedCertificates(),
 	}
 	if f.isCurrent() {
 		answer.timeoutCertificate = f.timeouts.certificate
@@ -357,6 +366,7 @@ func (f *fence) recordAnswer(from protocol.PublicKey, answer *fenceAnswer) error
 	previous := f.answers[from]
 	f.answers[from] = peerAnswer{
 		received: true, intact: previous.intact || answer.intact, passed: previous.passed || answer.passed, authorized: answer.authorized,
+		storedTipHeight: answer.findStoredTipHeight(),
 	}
 	return nil
 }
