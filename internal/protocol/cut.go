@@ -42,7 +42,7 @@ type cutDependency struct {
 	earliestTimestamp Timestamp
 }
 
-// cutPartition is the state of one partition in FindCut. Its tail is the batches that are not older than the earliest end.
+// cutPartition is the state of one partition in FindCut. Its tail is the batches that the cut may discard.
 type cutPartition struct {
 	CutSource
 	lastTimestamp Timestamp
@@ -85,33 +85,66 @@ func (s *cutSearch) readBatch(partition int, height BatchHeight) (*CertifiedBatc
 	return batch, nil
 }
 
-// locateTails relies on the rule that no batch uses one with a later timestamp. So every batch before the tails is in the cut.
+// tailBound separates the tails from the batches that are certainly in the cut.
+type tailBound struct {
+	// timestamp is not above that of any batch that is lost or in a tail.
+	timestamp Timestamp
+	// epoch is the latest one that every partition that can lose batches has reached before its tail.
+	epoch Epoch
+}
+
+// locateTails relies on the rule that no batch uses a message or an ack with a later timestamp. A committee change and an epoch switch
+// can cite a later batch if clocks differ, so a change that is in progress at the earliest end is in the tails as a whole.
 func (s *cutSearch) locateTails() error {
-	earliestEnd := Timestamp(math.MaxInt64)
+	bound := tailBound{timestamp: math.MaxInt64, epoch: ^Epoch(0)}
 	for id := range s.partitions {
 		p := &s.partitions[id]
 		last, err := s.readBatch(id, p.LastHeight)
 		if err != nil {
 			return err
 		}
-		p.lastTimestamp = last.Certificate.Header.Timestamp
+		p.lastTimestamp, p.tailStart = last.Certificate.Header.Timestamp, p.LastHeight+1
 		if p.mayHaveLostBatches() {
-			earliestEnd = min(earliestEnd, p.lastTimestamp)
+			bound.timestamp = min(bound.timestamp, p.lastTimestamp)
 		}
 	}
-	for id := range s.partitions {
-		p := &s.partitions[id]
-		for p.tailStart = p.LastHeight + 1; p.tailStart > 1; p.tailStart-- {
-			batch, err := s.readBatch(id, p.tailStart-1)
-			if err != nil {
+	for previous := (tailBound{}); bound != previous; {
+		previous = bound
+		for id := range s.partitions {
+			if err := s.extendTail(id, &bound); err != nil {
 				return err
-			}
-			if batch.Certificate.Header.Timestamp < earliestEnd {
-				break
 			}
 		}
 	}
 	return nil
+}
+
+// extendTail adds the batches beyond bound to the tail of partition, and lowers bound to what they require of the other tails.
+func (s *cutSearch) extendTail(partition int, bound *tailBound) error {
+	p, epochBeforeTail := &s.partitions[partition], Epoch(0)
+	for ; p.tailStart > 1; p.tailStart-- {
+		batch, err := s.readBatch(partition, p.tailStart-1)
+		if err != nil {
+			return err
+		}
+		header := &batch.Certificate.Header
+		if header.Timestamp < bound.timestamp && header.NextEpoch() <= bound.epoch && !hasCommitteeChange(batch.Body) {
+			epochBeforeTail = header.NextEpoch()
+			break
+		}
+		bound.timestamp = min(bound.timestamp, header.Timestamp)
+		if change := batch.Body.EpochChange; change != nil && change.Certificate.Header.Partition == header.Partition {
+			bound.timestamp = min(bound.timestamp, change.Certificate.Header.Timestamp)
+		}
+	}
+	if p.mayHaveLostBatches() {
+		bound.epoch = min(bound.epoch, epochBeforeTail)
+	}
+	return nil
+}
+
+func hasCommitteeChange(body *Body) bool {
+	return slices.ContainsFunc(body.Blocks, func(block Block) bool { return block.FindCommitteeChange() != nil })
 }
 
 // readTails merges the tails by timestamp, so that few events are unused or unresolved at any time.
@@ -226,6 +259,9 @@ func (s *cutSearch) searchBeforeTails() error {
 	for event, dependency := range s.unresolved {
 		if source := &s.partitions[s.locateEvent(event)]; !source.mayHaveLostBatches() || dependency.batch.Timestamp < source.lastTimestamp {
 			delete(s.unresolved, event) // No lost batch is old enough to hold it.
+		} else if _, isSentInTail := s.unusedEvents[channelEvent{event.message, false}]; event.isReceipt && isSentInTail {
+			// The receipt is not older than the sending, so it is not before the tails.
+			s.unresolved[event] = cutDependency{dependency.batch, math.MaxInt64}
 		} else if event.isReceipt {
 			ackCounts[dependency.batch.Partition]++
 		}

@@ -19,13 +19,17 @@ type cutHistory struct {
 	batches [cutPartitionCount][]*protocol.CertifiedBatch
 }
 
-// generateCutHistory delays messages and acks at random. Timestamps repeat, and some steps exceed the operation TTL.
-func generateCutHistory(network *protocol.Network, random *rand.Rand) *cutHistory {
-	h := &cutHistory{network: network}
-	var chains [cutPartitionCount]protocol.ChainID
+func selectCutChains(network *protocol.Network) (chains [cutPartitionCount]protocol.ChainID) {
 	for id := protocol.ChainID(1); id < 100; id++ {
 		chains[network.PartitionOf(id)] = id
 	}
+	return chains
+}
+
+// generateCutHistory delays messages and acks at random. Timestamps repeat, and some steps exceed the operation TTL.
+func generateCutHistory(network *protocol.Network, random *rand.Rand) *cutHistory {
+	h := &cutHistory{network: network}
+	chains := selectCutChains(network)
 	var undelivered [cutPartitionCount][]protocol.Message
 	var unacknowledged [cutPartitionCount][]protocol.Ack
 	var sequences [cutPartitionCount][cutPartitionCount]protocol.Sequence
@@ -105,21 +109,27 @@ func (h *cutHistory) findCutHeights(t *testing.T, ends [cutPartitionCount]int) (
 	return heights
 }
 
+// searchLatestCut tries every combination of heights up to ends.
+func searchLatestCut(ends [cutPartitionCount]int, isConsistent func([cutPartitionCount]int) bool) (latest [cutPartitionCount]int) {
+	for index := range ends[0] * ends[1] * ends[2] {
+		heights := [...]int{index%ends[0] + 1, index/ends[0]%ends[1] + 1, index/ends[0]/ends[1] + 1}
+		if isConsistent(heights) {
+			latest = [...]int{max(latest[0], heights[0]), max(latest[1], heights[1]), max(latest[2], heights[2])}
+		}
+	}
+	return latest
+}
+
 func TestFindCutEqualsExhaustiveSearch(t *testing.T) {
 	network, shortenedCount := protocoltest.NewCommittee(1, cutPartitionCount).Network, 0
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		h := generateCutHistory(network, random)
-		var ends, expected [cutPartitionCount]int
+		var ends [cutPartitionCount]int
 		for id := range ends {
 			ends[id] = max(1, len(h.batches[id])-random.IntN(5))
 		}
-		for index := range ends[0] * ends[1] * ends[2] {
-			heights := [...]int{index%ends[0] + 1, index/ends[0]%ends[1] + 1, index/ends[0]/ends[1] + 1}
-			if h.isConsistent(heights) {
-				expected = [...]int{max(expected[0], heights[0]), max(expected[1], heights[1]), max(expected[2], heights[2])}
-			}
-		}
+		expected := searchLatestCut(ends, h.isConsistent)
 		require.Equal(t, expected, h.findCutHeights(t, ends), "seed %d", seed)
 		require.Equal(t, expected, h.findCutHeights(t, expected), "a repetition with seed %d", seed)
 		if expected != ends {
@@ -143,4 +153,35 @@ func TestFindCutEqualsExhaustiveSearch(t *testing.T) {
 		}
 	}
 	require.Greater(t, shortenedCount, 100)
+}
+
+func TestFindCutReadsNoOldBatchForAnAckOfARecentMessage(t *testing.T) {
+	const idleBatchCount = 1000
+	h := &cutHistory{network: protocoltest.NewCommittee(1, cutPartitionCount).Network}
+	appendBatch := func(id int, body *protocol.Body) {
+		height := len(h.batches[id]) + 1
+		header := protocol.Header{
+			Partition: protocol.PartitionID(id), Height: protocol.BatchHeight(height), Timestamp: protocoltest.GenesisTime.Add(time.Duration(height) * time.Hour),
+		}
+		h.batches[id] = append(h.batches[id], &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body})
+	}
+	for index := range cutPartitionCount * idleBatchCount {
+		appendBatch(index%cutPartitionCount, &protocol.Body{})
+	}
+	chains := selectCutChains(h.network)
+	appendBatch(0, &protocol.Body{Blocks: []protocol.Block{{Chain: chains[0], Outgoing: []protocol.Message{{Sender: chains[0], Recipient: chains[1], Sequence: 1}}}}})
+	appendBatch(0, &protocol.Body{IncomingAcks: []protocol.Ack{{Sender: chains[0], Recipient: chains[1], Sequence: 1}}})
+
+	sources := h.listSources([...]int{idleBatchCount + 2, idleBatchCount, idleBatchCount})
+	lowestHeight := protocol.BatchHeight(idleBatchCount)
+	for id, source := range sources {
+		sources[id].ReadBatch = func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+			lowestHeight = min(lowestHeight, height)
+			return source.ReadBatch(height)
+		}
+	}
+	cut, err := protocol.FindCut(h.network, sources)
+	require.NoError(t, err)
+	require.EqualValues(t, idleBatchCount+1, cut.Headers[0].Height, "the receipt of the acknowledged message is lost")
+	require.EqualValues(t, idleBatchCount-1, lowestHeight, "the batch before the tails")
 }
