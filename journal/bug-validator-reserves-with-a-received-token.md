@@ -17,4 +17,8 @@ a discovered node with a certificate from a public authority can claim any key. 
 **Left.** A token of an earlier release cannot be protected, since the nodes hold only a hash that every validator knows. It stays valid, so that wipe jobs keep running, and must be issued again.
 A client that sends the private form itself, such as curl, gives it to that node.
 
+**Why that stays open.** A validator that has received either token holds all that its client holds, and can send the same bytes. So no check on a node can tell them apart.
+Two refusals were rejected on paper. Refusing the private form for this method protects nothing, because its recipient can derive the public form and sign.
+Refusing every earlier token, at once or from protocol version 3, stops the wipe jobs that follow the documentation of f5c4ce1.
+
 `TestKnownBugReceivedTokenOfAnEarlierReleaseOrAPlainClientAuthorizesAnyReservation` shows what remains.
