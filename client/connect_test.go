@@ -93,8 +93,8 @@ func (n *slowOpeningNode) SubmitStream(ctx context.Context, stream *connect.Bidi
 	return n.scriptedNode.SubmitStream(ctx, stream)
 }
 
-// This test is expected to fail: it passes while the bug shows. To a process that is short of CPU time all nodes
-// seem slow, so it makes the most handshakes. See journal/bug-many-clients-stall-after-a-heal.md.
+// This test is expected to fail: it passes while the bug shows. Slow nodes look like distant ones, so a session
+// connects to each of its candidates, also if they are slow from overload. See journal/bug-many-clients-stall-after-a-heal.md.
 func TestKnownBugSlowSessionOpeningMultipliesTheHandshakes(t *testing.T) {
 	node := &slowOpeningNode{allArrived: make(chan struct{})}
 	config := newScriptedConfig(t, node)

@@ -10,7 +10,6 @@ When the link returns, the dials of attempts that have long ended make their han
 took 46% of the process's CPU time (measured). The slower the process, the more nodes each session tries.
 
 **Partial fix.** While eight handshakes run in the process, a dial whose request has ended closes its socket instead of starting another.
-A dial with a waiting request is never delayed, so paused nodes cannot block a healthy one.
 The cost (estimated) is that a later request may have to dial again. `TestDialOfAnEndedRequestSkipsItsHandshakeOnlyInABusyProcess` shows it.
 
 Measured with the tester's script on eight cores of a shared machine, whose load average was 60 to 100:
@@ -26,6 +25,27 @@ The second did so once more at about 100, but finished every payment.
 
 **Failed attempt.** The tester tried `MaxConnsPerHost: 2`, and measured 30.1 s in one run.
 
-**Open.** Waiting sessions still multiply their handshakes: `TestKnownBugSlowSessionOpeningMultipliesTheHandshakes` shows that mechanism, not the stall.
-The process still holds up to 19,400 descriptors during the cut. Slower hedging and connections shared between clients were not tried.
+## Second fix: the handshakes of a busy process take turns
+
+All pending handshakes shared the CPU, so they all finished late, and few requests had ended before their handshake began. Now a busy process starts one for each pass
+through Go's run queue, and runs one at a time for each server. The first ones finish, their sessions open, and the dials of the other candidates are skipped.
+With idle CPU time a pass takes microseconds, so a session still finds the nearest node. No turn of the process is held while a server is silent.
+
+Measured with 40 validators with TLS on three shared cores, and 200 clients that each pay once on a fourth; three alternating runs, or two with paused validators.
+A patched dial function stood in for the cut.
+
+| Case | Handshakes before | After | Longest wait before, s | After |
+|---|---|---|---|---|
+| Heal after 8 s | 6,983 to 7,103 | 2,573 to 3,382 | 7.4 to 9.9 | 4.7 to 6.5 |
+| All clients start at once | 4,444 to 5,787 | 1,100 to 1,743 | 7.5 to 10.7 | 5.8 to 7.8 |
+| The same, with 10 validators paused | 4,304 to 5,053 | 1,062 to 1,264 | 8.0 to 9.2 | 4.9 to 8.3 |
+
+**Tests.** `TestProcessWithoutCPUTimeStartsNoHandshakeForAHedgeThatEnds`, `TestPausedServerDelaysOnlyItsOwnHandshakes`.
+
+**Cost** (by reading). In a process that is short of CPU time, a handshake can start up to 2 s later.
+
+**Rejected** on paper. A fixed limit on running handshakes lets paused nodes occupy it. Slower hedging leaves a session on a distant node.
+
+**Open.** A session still connects to each of its candidates if the nodes themselves are slow: `TestKnownBugSlowSessionOpeningMultipliesTheHandshakes` shows that mechanism, not the stall.
+The process still holds up to 19,400 descriptors during the cut. Connections shared between clients were not tried, and the tester's script was not run again.
 It is not shown that this explains the earlier stalls on hundreds of machines.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,13 +22,19 @@ const (
 	// probeTimeout limits the TCP handshake of one further dial, the probe. It detects the end of
 	// an outage while the others are in the kernel's retransmission backoff.
 	probeTimeout = time.Second
-	// maxHandshakesForEndedRequests is the number of TLS handshakes in the process above which a dial whose request has ended
-	// starts none. When an outage ends, all pending dials connect at once, and their handshakes would delay those that are needed.
+	// maxHandshakesForEndedRequests is the number of TLS handshakes in the process above which a dial waits for its turn,
+	// and starts none if its request has ended. When an outage ends, all pending dials connect at once,
+	// and their handshakes would delay those that are needed.
 	maxHandshakesForEndedRequests = 8
+	// maxHandshakeDelay bounds the wait for a turn, so that other work in the process cannot starve the handshakes.
+	maxHandshakeDelay = 2 * time.Second
 )
 
 // processHandshakeCount counts the running TLS handshakes of all pools, which share the CPU.
 var processHandshakeCount atomic.Int64
+
+// processHandshakeTurn is the processTurn of all pools.
+var processHandshakeTurn = make(chan struct{}, 1)
 
 // errRequestEnded ends a dial that no request waits for.
 var errRequestEnded = errors.New("the request ended before its dial started")
@@ -58,8 +65,10 @@ type dialLimiter struct {
 	transport        *http.Transport
 	slots, probeSlot chan struct{}
 	nextFailure      atomic.Pointer[dialFailure]
-	// handshakeCount and connectTCP are replaced by tests.
+	serverTurn       chan struct{}
+	// handshakeCount, processTurn and connectTCP are replaced by tests.
 	handshakeCount *atomic.Int64
+	processTurn    chan struct{}
 	connectTCP     func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
@@ -68,6 +77,7 @@ func newDialLimiter(client http.Client, transport *http.Transport) *dialLimiter 
 	l := &dialLimiter{
 		client: client, transport: transport, handshakeCount: &processHandshakeCount, connectTCP: new(net.Dialer).DialContext,
 		slots: make(chan struct{}, maxPendingDials), probeSlot: make(chan struct{}, 1),
+		serverTurn: make(chan struct{}, 1), processTurn: processHandshakeTurn,
 	}
 	l.nextFailure.Store(&dialFailure{done: make(chan struct{})})
 	transport.DialContext, transport.DialTLSContext = l.dialUnencrypted, l.dialTLS
@@ -147,6 +157,31 @@ func (l *dialLimiter) dialTCP(ctx context.Context, network, address string) (net
 	}
 }
 
+// waitForHandshakeTurn orders the handshakes of a busy process: one at a time for each server, and one start for each pass
+// through the scheduler's run queue. So the started ones finish first, and their answers end the hedged requests of the others.
+// With idle CPU time a pass takes microseconds, and no server delays another. The caller must call release after its handshake.
+func (l *dialLimiter) waitForHandshakeTurn(ctx context.Context) (release func()) {
+	requestEnded, _ := ctx.Value(requestEndKey{}).(chan struct{})
+	timeout := time.After(maxHandshakeDelay)
+	acquireTurn := func(turn chan struct{}) bool {
+		select {
+		case turn <- struct{}{}:
+			return true
+		case <-requestEnded:
+		case <-timeout:
+		}
+		return false
+	}
+	if !acquireTurn(l.serverTurn) {
+		return func() {}
+	}
+	if acquireTurn(l.processTurn) {
+		runtime.Gosched()
+		<-l.processTurn
+	}
+	return func() { <-l.serverTurn }
+}
+
 // dialTLS holds its slot during the TLS handshake, because the kernel accepts connections for a paused process.
 func (l *dialLimiter) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
 	host, _, err := net.SplitHostPort(address)
@@ -159,9 +194,13 @@ func (l *dialLimiter) dialTLS(ctx context.Context, network, address string) (net
 	}
 	defer releaseSlot()
 	defer l.handshakeCount.Add(-1)
-	if l.handshakeCount.Add(1) > maxHandshakesForEndedRequests && hasRequestEnded(ctx) {
-		_ = connection.Close()
-		return nil, errRequestEnded
+	if l.handshakeCount.Add(1) > maxHandshakesForEndedRequests {
+		releaseTurn := l.waitForHandshakeTurn(ctx)
+		defer releaseTurn()
+		if hasRequestEnded(ctx) {
+			_ = connection.Close()
+			return nil, errRequestEnded
+		}
 	}
 	config := l.transport.TLSClientConfig.Clone()
 	config.ServerName = cmp.Or(config.ServerName, host)
