@@ -18,6 +18,21 @@ the search for a pivot, unless the partition stalls.
 
 **Tests.** `TestWaitForArchivesOutlastsASlowStart`, `TestFullDiskFetchesNoBatchDuringTheSearchForAPivot`.
 
-**Cost** (estimated). If the quorum needs such a node that had been cut off, payments pause for 5 s more. A node that the quorum needs while its archives are down can still fill its disk.
+**Cost** (estimated). If the quorum needs such a node that had been cut off, payments pause for 5 s more.
 
-`TestKnownBugFullDiskIsFilledAgainIfTheQuorumNeedsTheReplica` shows what remains.
+## If the quorum needs the node
+
+**Found by** the same model, by reading.
+
+**Symptom** (measured, on a file system of 330 MiB, with the archive and one of four validators down). The restarted node stopped again with ENOSPC. Its reserve fell from 64 to 16 MiB,
+and to 4 MiB after another restart. Payments stayed halted when the archive returned.
+
+**Cause.** Once a stall had suspended the wait, nothing limited what the node stored.
+
+**Fix.** The wait begins again when free space and reserve together are below half of `reserve_bytes`, and no stall suspends it there. No unarchived batch is deleted.
+In the same run no write failed, and payments resumed about 6 s after the archive's start, without a restart.
+
+**Tests.** `TestReplicaThatTheQuorumNeedsKeepsTheSpaceForItsNextStart` fails without the fix. `TestReserveGrowsWithTheFreeSpaceAndNeverShrinks` covers the measurement.
+
+**Cost** (computed). The partition pauses about 16 MiB before the failed write that would have stopped it. The free space is sampled every 250 ms, so a burst above those 16 MiB can still
+fail a write. The next start then stores no batch until it has pruned.
