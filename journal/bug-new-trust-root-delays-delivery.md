@@ -9,3 +9,4 @@
 - **Cost** (estimated). One early checkpoint of each changed chain, if a node starts with the new root within a checkpoint interval of the change.
 - **Left.** The messages still need that checkpoint, and voters with the new root reject the proofs of a leader with the old one.
   Trusting the previous committee would give its retired keys the power that a new root removes.
+- **Rejected, by reasoning.** Parent hashes could authenticate the old batch, but each proposal would then carry every header since that batch, in an evidence format that released nodes reject.

@@ -19,5 +19,6 @@
 - **Cost** (estimated). At 128 MiB the chain caches have 5% of the limit instead of 30%, so more chains are loaded from disk. From 512 MiB, chunks and chain caches are unchanged at up to 8 partitions.
 - **The manifest** took about 75 bytes for each chain outside every budget. It now counts toward its partition's chain cache, up to half of that (`TestManifestCountsTowardTheCacheBudget`).
   The cost (computed) is up to half as many loaded chains at a small limit, and 1.5% fewer with 250,000 chains at 4 GiB.
-- **Left.** It is never evicted, so enough chains still exceed any limit: the budget covers about 8 million at 4 GiB, and 40,000 at 128 MiB. Execution hashes it for every batch, and paging it was not built.
+- **Left.** It is never evicted, so enough chains still exceed any limit: the budget covers about 8 million at 4 GiB, and 40,000 at 128 MiB. Execution hashes it for every batch, and paging it was not built (by reading):
+  every chain lookup and every API read relies on a manifest that cannot fail, readers keep old versions whose pages the store collects, and a damaged stored manifest is repaired while the ledger runs from memory.
   `TestKnownBugManifestStaysInMemoryBeyondTheCacheBudget` is expected to fail.

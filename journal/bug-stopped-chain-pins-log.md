@@ -12,3 +12,4 @@
   The first version also [reported the released batches as missing](bug-restart-reports-released-batches-missing.md) after a restart.
 - **Open.** With `prune_without_archive`, a stopped chain that the others keep changing pins each segment with one of its blocks. Only a save of the chain, which P3 forbids, or the loss above could free those.
   `TestKnownBugBusyStoppedChainPinsTheLogUntilARestart` passes while that shows.
+- **Rejected, by reasoning.** Rewriting the pinned segments to hold only the chain's blocks would slow the growth but not bound it, and would rewrite what may be the chain's last copy.

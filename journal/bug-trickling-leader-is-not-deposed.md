@@ -12,3 +12,5 @@
   With the count, they still suspected the halted one, until a gap of 1.5 s between batches ended the wait.
 - **Remains.** A leader that fills its batches with other messages can still trickle one partition's: `TestKnownBugLeaderThatPadsItsBatchesCanTrickleOnePartitionsMessages`.
   An overloaded correct leader gives a source as little as one message per turn, so voters see no difference. That ends with the term. See also [backdating](bug-backdating-suspends-delivery-watches.md).
+- **Rejected, by reasoning.** Requiring a leader to consume every message that its evidence proves would depose correct ones: a proof covers whole bundles, of which a stream selects only the messages that are due.
+  Requiring a rate for each source would too, because an overloaded leader of many partitions reaches a source only once in several batches.
