@@ -169,21 +169,28 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 		return err
 	}
 	c.discoverMembers(ctx, partition)
-	members := slices.DeleteFunc(c.pool.ListCandidates(partition), func(e *nodepool.Endpoint) bool { return !c.isMember(e.Key) })
+	members := slices.DeleteFunc(c.pool.ListCandidates(partition), func(e *nodepool.Endpoint) bool {
+		return !c.isMember(e.Key) && (!e.Key.IsZero() || !c.config.DisableDiscovery) // An address without a key may be a member's.
+	})
 	if len(members) == 0 {
 		return errNoAgreement
 	}
-	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*memberResults, error) {
 		return c.repeatSubmissions(ctx, endpoint, confirmations)
 	}
 	if isLarge {
 		invoke = nodepool.LimitUploads(committee.FaultLimit()+1, invoke)
 	}
+	counted := map[PublicKey]bool{}
 	for answer := range nodepool.CallKeys(ctx, members, committee.FaultLimit()+1, nodepool.ReadHedgeDelay, invoke) {
 		if answer.Err != nil {
 			return answer.Err
 		}
-		for index, result := range answer.Value {
+		if counted[answer.Value.member] {
+			continue
+		}
+		counted[answer.Value.member] = true
+		for index, result := range answer.Value.results {
 			confirmations[index].countAnswer(result, committee.FaultLimit())
 		}
 		if !slices.ContainsFunc(confirmations, func(each *confirmation) bool { return each.answer == nil }) {
@@ -193,8 +200,14 @@ func (c *Client) collectConfirmations(ctx context.Context, partition PartitionID
 	return errNoAgreement
 }
 
+// memberResults is one member's attested result for each confirmation of a call.
+type memberResults struct {
+	member  PublicKey
+	results []*cairnv1.SubmitResult
+}
+
 // repeatSubmissions returns the result of endpoint for each of confirmations, or an error if it refuses all.
-func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpoint, confirmations []*confirmation) ([]*cairnv1.SubmitResult, error) {
+func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpoint, confirmations []*confirmation) (*memberResults, error) {
 	request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
 	for _, repeated := range confirmations {
 		request.Submissions = append(request.Submissions, repeated.submission)
@@ -203,14 +216,14 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 	switch {
 	case err != nil:
 		return nil, err
-	case attester != endpoint.Key:
-		return nil, newProofError("the answer is not signed with key %v", endpoint.Key)
+	case attester.IsZero():
+		return nil, newProofError("the answer is not signed with a member's key")
 	case len(response.Results) != len(confirmations):
 		return nil, newProofError("node returned %d results for %d submissions", len(response.Results), len(confirmations))
 	case !slices.ContainsFunc(response.Results, func(result *cairnv1.SubmitResult) bool { return !result.Error.GetRetryable() }):
 		return nil, response.Results[0].Error
 	}
-	return response.Results, nil
+	return &memberResults{attester, response.Results}, nil
 }
 
 // buildAgreedAnswer returns an answer with no field that only one validator vouches for, except errorMessage.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -56,6 +57,19 @@ func TestIndirectCreditIsNoConfirmation(t *testing.T) {
 		s.ctx, s.answer = t.Context(), answerSent(1)
 		_, err := s.confirmAnswer(false)
 		require.Equal(t, isIndirect, err != nil, "error: %v", err)
+	}
+}
+
+func TestAddressesConfirmAnAnswerOnceForEachMember(t *testing.T) {
+	scripted := newScriptedConfig(t, &confirmingNode{})
+	addScriptedMember(t, &scripted, &confirmingNode{})
+	first := scripted.Nodes[1].Address
+	for second, isConfirmed := range map[string]bool{scripted.Nodes[2].Address: true, strings.Replace(first, "127.0.0.1", "localhost", 1): false} {
+		c := newTestClient(t, Config{Genesis: scripted.Genesis, Addresses: []string{first, second}, DisableDiscovery: true})
+		s := &submission{client: c, operation: newTestTransfer()}
+		s.ctx, s.answer = t.Context(), answerSent(1)
+		_, err := s.confirmAnswer(false)
+		require.Equal(t, isConfirmed, err == nil, "address %s, error: %v", second, err)
 	}
 }
 

@@ -142,15 +142,6 @@ func (c *Client) GetBatchHeight(ctx context.Context, partition PartitionID, opti
 	return BatchHeight(response.GetPosition().GetBatchHeight()), err
 }
 
-// GetChannels answers queries about chains of partition. Only the position is verified.
-func (c *Client) GetChannels(ctx context.Context, partition PartitionID, queries []*cairnv1.ChannelQuery, options ReadOptions,
-) (*cairnv1.GetChannelsResponse, error) {
-	return readState(ctx, c, partition, options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChannelsResponse, error) {
-			return service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(partition), Queries: queries, Options: common})
-		})
-}
-
 // ListChains calls visit for each page of the chains of partition, in ID order. Pages
 // may be from different batch heights. f+1 members must agree on each.
 func (c *Client) ListChains(ctx context.Context, partition PartitionID, options ReadOptions, visit func(*cairnv1.ListChainsResponse) error) error {

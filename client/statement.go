@@ -226,6 +226,8 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 	archives := slices.DeleteFunc(slices.Clone(candidates), func(endpoint *nodepool.Endpoint) bool {
 		return !endpoint.Archive && (!endpoint.Key.IsZero() || !c.config.DisableDiscovery)
 	})
+	// A node that has failed before is probably silent again, so the blocks are tried without its answer.
+	silent := slices.DeleteFunc(slices.Clone(archives), func(endpoint *nodepool.Endpoint) bool { return !endpoint.HasRecentFailure() })
 	var digests, refusals []*statementDigest
 	var pruned, rejection, failure error
 	countRefusals := func(target error) int {
@@ -254,8 +256,17 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 				return nil, rejection
 			}
 		}
-		if len(archives) == 0 && countRefusals(ErrPruned) > c.LatestEpoch().FaultLimit() && len(digests) > 0 {
+		if countRefusals(ErrPruned) <= c.LatestEpoch().FaultLimit() || len(digests) == 0 {
+			continue
+		}
+		if len(archives) == 0 {
 			break
+		}
+		if !slices.ContainsFunc(archives, func(endpoint *nodepool.Endpoint) bool { return !slices.Contains(silent, endpoint) }) {
+			if proven, err := q.selectProvenStatement(ctx, digests); err == nil {
+				return proven, nil
+			}
+			silent = nil
 		}
 	}
 	if len(digests) > 0 {

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -158,6 +161,38 @@ func TestProofOfAStatementReadsOneBlockBeforeThePeriod(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, rowCount)
 	require.EqualValues(t, 2, archive.readBlockCount.Load())
+}
+
+// silentArchive never ends a statement, but sends heartbeats, so no timeout ends the call.
+type silentArchive struct{ discoverableNode }
+
+func (*silentArchive) StreamStatement(ctx context.Context, _ *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) (err error) {
+	for err == nil {
+		err = cmp.Or(stream.Send(&cairnv1.StreamStatementResponse{}), async.Sleep(ctx, timerInterval))
+	}
+	return err
+}
+
+func TestStatementDoesNotWaitForAnArchiveThatHasFailedBefore(t *testing.T) {
+	archive := &certifiedNode{}
+	config := newSoleArchiveConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, archive)
+	members := config.Genesis.Committee.Members
+	config.Genesis.Committee.Members = append(slices.Clone(members), protocol.Member{}) // The next key is the fifth.
+	addScriptedMember(t, &config, &silentArchive{})
+	config.Genesis.Committee.Members, config.Nodes[4].Archive = members, true
+	c := newTestClient(t, config)
+	for _, endpoint := range c.listCandidates(c.network.PartitionOf(1), &config.Nodes[4].Key) {
+		endpoint.MarkFailed()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	rowCount := 0
+	_, err := c.StreamStatement(ctx, 1, time.UnixMilli(30), time.UnixMilli(60), func(rows []*cairnv1.StatementRow) error {
+		rowCount += len(rows)
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 6, rowCount)
 }
 
 func TestStatementIsProvenIfThePreviousBlockPrecedesTheTrustRoot(t *testing.T) {

@@ -52,8 +52,7 @@ func (c *Client) runSurvey(ctx context.Context, partition PartitionID) (height u
 		attester PublicKey
 	}
 	fetchHeight := func(ctx context.Context, endpoint *nodepool.Endpoint) (report, error) {
-		request := &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: c.buildReadOptions(endpoint, ReadOptions{})}
-		response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChannels)
+		response, attester, err := c.fetchCurrentPosition(ctx, endpoint, partition)
 		if err == nil && !c.config.TrustNodes {
 			_, err = c.verifyPosition(ctx, response.Position, partition, 0)
 		}
@@ -101,6 +100,23 @@ func (c *Client) runSurvey(ctx context.Context, partition PartitionID) (height u
 		err = ErrNotReady
 	}
 	return 0, fmt.Errorf("%d members reported their height in partition %d, expected %d: %w", len(members), partition, c.LatestEpoch().Quorum(), err)
+}
+
+// fetchCurrentPosition also gets the position of a drained node, which still votes. That answers only with allow_stale, and does not mark the answer as stale.
+func (c *Client) fetchCurrentPosition(ctx context.Context, endpoint *nodepool.Endpoint, partition PartitionID) (*cairnv1.GetChannelsResponse, PublicKey, error) {
+	fetchPosition := func(options ReadOptions) (*cairnv1.GetChannelsResponse, PublicKey, error) {
+		request := &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: c.buildReadOptions(endpoint, options)}
+		return callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChannels)
+	}
+	response, attester, refusal := fetchPosition(ReadOptions{})
+	if cairnv1.ConvertError(refusal).GetReason() != cairnv1.ErrorReason_ERROR_REASON_NOT_READY {
+		return response, attester, refusal
+	}
+	response, attester, err := fetchPosition(ReadOptions{AllowStale: true})
+	if err != nil || response.GetPosition().GetStale() {
+		return nil, PublicKey{}, refusal
+	}
+	return response, attester, nil
 }
 
 // raiseMinBatchHeights makes request include the surveyed heights of the partitions in

@@ -52,3 +52,31 @@ func TestReadsIncludeTheRelayOfACreditedPayment(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 6, height)
 }
+
+// unreadyNode is drained or, with isStale, stale. So it answers only with allow_stale.
+type unreadyNode struct {
+	scriptedNode
+	isStale bool
+}
+
+func (n *unreadyNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	if !request.Options.AllowStale {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "scripted").BuildStatus()
+	}
+	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: 7, Stale: n.isStale}}, nil
+}
+
+func TestSurveyCountsADrainedMemberButNoStaleOne(t *testing.T) {
+	for _, isStale := range []bool{false, true} {
+		config := newScriptedConfig(t, &laggingRelayNode{})
+		addScriptedMember(t, &config, &unreadyNode{isStale: isStale})
+		config.DisableDiscovery = false
+		height, err := newTestClient(t, config).runSurvey(t.Context(), 0)
+		if isStale {
+			require.ErrorContains(t, err, "2 members reported their height")
+		} else {
+			require.NoError(t, err)
+			require.EqualValues(t, 8, height)
+		}
+	}
+}
