@@ -47,7 +47,8 @@ func (c *Client) GetBlock(ctx context.Context, id ChainID, height BlockHeight, b
 		watchdog := time.AfterFunc(metadataTimeout, func() { cancel(context.DeadlineExceeded) })
 		defer watchdog.Stop()
 		ctx = nodepool.WithProgress(ctx, func() { watchdog.Reset(metadataTimeout) })
-		return nodepool.Call(ctx, c.pool.ListCandidates(c.network.PartitionOf(id)), nodepool.ReadHedgeDelay, nodepool.LimitDownloads(1, invoke))
+		proof, err := nodepool.Call(ctx, c.pool.ListCandidates(c.network.PartitionOf(id)), nodepool.ReadHedgeDelay, nodepool.LimitDownloads(1, invoke))
+		return proof, markProofTimeout(ctx, err)
 	})
 }
 

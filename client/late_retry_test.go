@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -90,8 +91,26 @@ func (*overloadedNode) StreamBatches(ctx context.Context, _ *cairnv1.StreamBatch
 
 func TestResultsAreConfirmedInGroupsWhenProofsTimeOut(t *testing.T) {
 	t.Parallel()
-	const resultCount = 3000
 	node := &overloadedNode{pruningNode{scriptedNode: scriptedNode{answer: answerSent}}}
+	requireConfirmationInGroups(t, node, &node.lookupCount)
+}
+
+// batchRefusingNode is an overloadedNode on which only the download of a single block times out.
+type batchRefusingNode struct{ overloadedNode }
+
+func (*batchRefusingNode) StreamBatches(context.Context, *cairnv1.StreamBatchesRequest, *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
+	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "scripted").BuildStatus()
+}
+
+func TestResultsAreConfirmedInGroupsWhenABlockTimesOut(t *testing.T) {
+	t.Parallel()
+	node := &batchRefusingNode{overloadedNode{pruningNode{scriptedNode: scriptedNode{answer: answerSent}}}}
+	requireConfirmationInGroups(t, node, &node.lookupCount)
+}
+
+func requireConfirmationInGroups(t *testing.T, node cairnv1.CairnServiceHandler, lookupCount *atomic.Int64) {
+	t.Helper()
+	const resultCount = 3000
 	c, statuses := newConfirmingClient(t, node), make(chan Status, resultCount)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -101,7 +120,7 @@ func TestResultsAreConfirmedInGroupsWhenProofsTimeOut(t *testing.T) {
 	for range resultCount {
 		require.Equal(t, StatusSent, <-statuses)
 	}
-	require.Less(t, node.lookupCount.Load(), int64(maxLookedUpResults))
+	require.Less(t, lookupCount.Load(), int64(maxLookedUpResults))
 }
 
 // laterEpochNode proves a record that was set after a committee change.

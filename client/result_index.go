@@ -120,6 +120,16 @@ func (c *Client) fetchResults(ctx context.Context, id ChainID, height BlockHeigh
 	return indexBlocks(*proof.Block), nil
 }
 
+// markProofTimeout adds errProofTimeout to the error of a download whose ctx has timed out. A node gets the deadline rounded
+// down to milliseconds, so its error can arrive before ctx ends.
+func markProofTimeout(ctx context.Context, err error) error {
+	deadline, hasDeadline := ctx.Deadline()
+	if err != nil && (errors.Is(context.Cause(ctx), context.DeadlineExceeded) || hasDeadline && time.Until(deadline) <= time.Millisecond) {
+		return fmt.Errorf("%w: %w", errProofTimeout, err)
+	}
+	return err
+}
+
 // fetchBatchResults uses a hedged call, which leaves a paused node sooner than a stream does.
 func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (results *resultIndex, err error) {
 	if c.pool.IsPruned(partition, height) {
@@ -127,11 +137,7 @@ func (c *Client) fetchBatchResults(partition PartitionID, height BatchHeight) (r
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, metadataTimeout/2)
 	defer cancel()
-	defer func() {
-		if err != nil && errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			err = fmt.Errorf("%w: %w", errProofTimeout, err)
-		}
-	}()
+	defer func() { err = markProofTimeout(ctx, err) }()
 	fetchBatch := nodepool.LimitDownloads(1, func(ctx context.Context, endpoint *nodepool.Endpoint) (*resultIndex, error) {
 		stream, err := openBatchStream(ctx, endpoint, partition, StreamOptions{After: height - 1, Last: height}, 0)
 		if err != nil {
