@@ -34,6 +34,8 @@ type certifiedNode struct {
 	alterStatement func(*cairnv1.StreamStatementResponse)
 	// isStale refuses WatchChain without allow_stale. ignoresFromMs is the behaviour of earlier releases.
 	isStale, ignoresFromMs bool
+	// deniesBatches refuses StreamBatches, as a node does for a token without read-all.
+	deniesBatches bool
 	// epochHeight, if not 0, is the first batch of epoch 1.
 	epochHeight BatchHeight
 	// lag is the number of batches that it has yet to apply.
@@ -90,6 +92,9 @@ func (n *certifiedNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*ca
 }
 
 func (n *certifiedNode) StreamBatches(_ context.Context, request *cairnv1.StreamBatchesRequest, stream *connect.ServerStream[cairnv1.StreamBatchesResponse]) (err error) {
+	if n.deniesBatches {
+		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "scripted").BuildStatus()
+	}
 	if request.AfterBatchHeight+1 < n.firstHeight {
 		return newPrunedError()
 	}
@@ -204,6 +209,19 @@ func TestStatementIsProvenIfThePreviousBlockPrecedesTheTrustRoot(t *testing.T) {
 	require.Equal(t, 6, rowCount)
 	_, err = countStatementRows(t, config, 15, 60)
 	require.ErrorContains(t, err, "before the trusted epoch 1")
+}
+
+func TestKnownBugNarrowTokenCannotProveAStatementWhosePreviousBlockPrecedesTheTrustRoot(t *testing.T) {
+	validator := &prunedValidator{certifiedNode{epochHeight: 22, deniesBatches: true}}
+	config := newSoleArchiveConfig(t, validator, &certifiedNode{epochHeight: 22, deniesBatches: true})
+	validator.certifyBatches(config.Genesis, 0)
+	trusted := config.Genesis.Committee
+	trusted.Epoch, config.TrustedEpoch = 1, &trusted
+	rowCount, err := countStatementRows(t, config, 35, 60)
+	require.NoError(t, err, "the previous block follows the trust root")
+	require.Equal(t, 4, rowCount)
+	_, err = countStatementRows(t, config, 25, 60)
+	require.ErrorContains(t, err, "before the trusted epoch 1", "the bug is fixed: require 6 rows")
 }
 
 // prunedValidator attests the chain's latest state, and has no statement.
