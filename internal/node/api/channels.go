@@ -27,6 +27,11 @@ type channelLookup struct {
 	batchHeight uint64
 	// isIndirect reports that the state may be from another validator or an archive.
 	isIndirect bool
+	// needsMembers requests memberAnswers if the lookup is indirect. The caller must then disregard state.
+	needsMembers  bool
+	memberAnswers []*channelLookup
+	// faultLimit is the number of memberAnswers that may be false.
+	faultLimit int
 }
 
 func (l *channelLookup) hasState() bool { return l.state != nil && l.state.Error == nil }
@@ -39,7 +44,7 @@ func (l *channelLookup) deniesChain() bool {
 }
 
 // lookUpChannels answers lookups, with concurrent calls to their partitions. It returns
-// within lookupTimeout, or twice that if another validator denies a chain.
+// within lookupTimeout, and one more for each kind of confirmation that another validator's answers need.
 func (s *Server) lookUpChannels(lookups []*channelLookup) {
 	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
 	defer cancel()
@@ -59,7 +64,54 @@ func (s *Server) lookUpChannels(lookups []*channelLookup) {
 		})
 	}
 	calls.Wait()
-	s.confirmChainKinds(slices.DeleteFunc(slices.Clone(lookups), func(lookup *channelLookup) bool { return !lookup.isIndirect || !lookup.deniesChain() }))
+	indirect := slices.DeleteFunc(slices.Clone(lookups), func(lookup *channelLookup) bool { return !lookup.isIndirect })
+	s.collectMemberAnswers(slices.DeleteFunc(slices.Clone(indirect), func(lookup *channelLookup) bool { return !lookup.needsMembers }))
+	s.confirmChainKinds(slices.DeleteFunc(indirect, func(lookup *channelLookup) bool { return lookup.needsMembers || !lookup.deniesChain() }))
+}
+
+// collectMemberAnswers repeats lookups on a quorum, of which f+1 are honest, and keeps what arrives within lookupTimeout.
+func (s *Server) collectMemberAnswers(lookups []*channelLookup) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
+		calls.Go(func() {
+			committee, err := s.fetchCommittee(id)
+			if err != nil {
+				return
+			}
+			for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
+				s.collectChunkAnswers(id, committee, chunk)
+			}
+		})
+	}
+}
+
+func (s *Server) collectChunkAnswers(id protocol.PartitionID, committee *protocol.EpochRecord, chunk []*channelLookup) {
+	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
+	defer cancel()
+	request := s.buildChannelsRequest(id, chunk)
+	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
+		ctx, _ = newProbeContext(ctx)
+		response, err := endpoint.Service.GetChannels(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return response, checkItemResults(response.States, len(chunk))
+	}
+	members, answerCount := s.listOtherMembers(destination{partition: id}, protocol.PublicKey{}), 0
+	for answer := range nodepool.CallKeys(ctx, members, committee.Quorum(), lookupHedgeDelay, invoke) {
+		if answer.Err != nil {
+			return
+		}
+		for index, lookup := range chunk {
+			lookup.faultLimit = committee.FaultLimit()
+			lookup.memberAnswers = append(lookup.memberAnswers,
+				&channelLookup{query: lookup.query, state: answer.Value.States[index], batchHeight: answer.Value.Position.GetBatchHeight()})
+		}
+		if answerCount++; answerCount == committee.Quorum() {
+			return
+		}
+	}
 }
 
 func (s *Server) buildChannelsRequest(id protocol.PartitionID, lookups []*channelLookup) *cairnv1.GetChannelsRequest {

@@ -277,12 +277,10 @@ func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequ
 // watchChain relies on send to advance request.AfterBatchHeight and to limit the
 // rate of responses without blocks.
 func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainRequest, cursor *streamCursor, send func(*cairnv1.WatchChainResponse) error) error {
-	readContext, allowsStale := ctx, request.AllowStale && !request.Follow
-	if allowsStale {
-		readContext = exemptFromLease(ctx, exemptIfStale)
-	}
+	// The stream's end is a claim about the chain's latest block, so it needs the lease like any read of state.
+	allowsStale := request.AllowStale && !request.Follow
 	for {
-		current, position, err := p.readChain(readContext, request.Chain, &cairnv1.ReadOptions{
+		current, position, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{
 			MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight), AllowStale: allowsStale,
 		})
 		if err != nil {

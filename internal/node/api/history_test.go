@@ -129,3 +129,15 @@ func TestStaleNodeServesWatchChainOnlyWithAllowStale(t *testing.T) {
 		requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, convertError(err))
 	}
 }
+
+func TestStaleHostWithoutALeaseRefusesWatchChain(t *testing.T) {
+	f := newReadFixture(t)
+	f.saveChannels(t, 1)
+	f.loop.interceptTask = func(func()) {}
+	require.True(t, f.scheduler.RunUntil(time.Minute, func() bool { return f.partition.replica.Status().Staleness != nil }))
+	f.runLoopInline()
+	f.partition.lease.markRequired()
+	f.partition.surveyHeight = func(time.Time) (uint64, error) { return 0, context.DeadlineExceeded }
+	_, _, err := f.listWatchedBlocks(t, &cairnv1.WatchChainRequest{Chain: uint64(payerID), AllowStale: true})
+	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, convertError(err))
+}

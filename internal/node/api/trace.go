@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -41,18 +42,19 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 	for len(waiters) > 0 {
 		lookups := make([]*channelLookup, len(waiters))
 		for index, waiter := range waiters {
-			lookups[index] = &channelLookup{query: buildHopQuery(waiter.query, waiter.progress.hop)}
+			// Without isSent, a trace only starts a search for the credit's blocks, which are verified.
+			lookups[index] = &channelLookup{query: buildHopQuery(waiter.query, waiter.progress.hop), needsMembers: waiter.isSent}
 		}
 		t.lookUpChannels(lookups)
 		var advanced []*creditWaiter
 		for index, waiter := range waiters {
 			lookup, progress := lookups[index], &waiter.progress
-			if !lookup.hasState() || lookup.state.Received < progress.sequence ||
-				progress.hop == hopPayer && lookup.batchHeight < waiter.query.SentBatchHeight {
+			answer := t.selectAnswer(waiter, lookup)
+			if answer == nil {
 				continue
 			}
 			progress.isIndirect = progress.isIndirect || lookup.isIndirect
-			if result := t.findResult(waiter.query, progress.hop, lookup); result != nil {
+			if result := t.findResult(waiter.query, progress.hop, answer); result != nil {
 				result.Indirect = progress.isIndirect
 				resolve(waiter, result)
 				continue
@@ -61,11 +63,40 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 			if waiter.query.Via == nil {
 				progress.hop = hopRecipient
 			}
-			progress.sequence = lookup.state.CreditSequence
+			progress.sequence = answer.state.CreditSequence
 			advanced = append(advanced, waiter)
 		}
 		waiters = advanced
 	}
+}
+
+// selectAnswer returns an answer to lookup which shows that the credit of waiter has reached its hop, or nil. Among the
+// answers of other members, f+1 must give the same result, and the sequence number is no less than an honest one's.
+func (t creditTracer) selectAnswer(waiter *creditWaiter, lookup *channelLookup) *channelLookup {
+	answers := []*channelLookup{lookup}
+	if lookup.isIndirect && lookup.needsMembers {
+		answers = slices.Clone(lookup.memberAnswers)
+	}
+	progress := &waiter.progress
+	answers = slices.DeleteFunc(answers, func(answer *channelLookup) bool {
+		return !answer.hasState() || answer.state.Received < progress.sequence || progress.hop == hopPayer && answer.batchHeight < waiter.query.SentBatchHeight
+	})
+	slices.SortFunc(answers, func(a, b *channelLookup) int {
+		return cmp.Or(cmp.Compare(a.state.CreditSequence, b.state.CreditSequence), cmp.Compare(a.batchHeight, b.batchHeight))
+	})
+	type verdict struct {
+		status cairnv1.Status
+		reason cairnv1.ErrorReason
+	}
+	counts := map[verdict]int{}
+	for _, answer := range answers {
+		result := t.findResult(waiter.query, progress.hop, answer)
+		key := verdict{result.GetStatus(), result.GetError().GetReason()}
+		if counts[key]++; counts[key] > lookup.faultLimit {
+			return answer
+		}
+	}
+	return nil
 }
 
 func buildHopQuery(credit *cairnv1.CreditQuery, hop traceHop) *cairnv1.ChannelQuery {
