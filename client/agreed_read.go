@@ -42,45 +42,21 @@ func readAgreedState[Request, Response any, T interface {
 			})
 		}
 		c.discoverMembers(ctx, partition)
-		return repeatUntilAgreement(partition, options.MinBatchHeight, func(minimum BatchHeight, asksAll bool) (T, BatchHeight, error) {
+		response, err := nodepool.RepeatUntilAgreement(options.MinBatchHeight, func(minimum BatchHeight, asksAll bool) (T, BatchHeight, error) {
 			options.MinBatchHeight = minimum
 			return collectAgreement(ctx, c, partition, asksAll, func(ctx context.Context, endpoint *nodepool.Endpoint) (stateAnswer[T], error) {
 				return invoke(ctx, endpoint, options)
 			})
 		})
+		if errors.Is(err, nodepool.ErrAnswersDiffer) {
+			err = newProofError("%v on the state of partition %d: %v", errNoAgreement, partition, err)
+		}
+		return response, err
 	})
 }
 
-// repeatUntilAgreement calls collect, which is collectAgreement for a minimum height, while the answers differ.
-//
-// The state may change in every batch. Nodes that wait for a future batch all answer from that one. So each
-// round asks for a batch that leads the latest answer, and the lead grows by twice what a late node has exceeded it by.
-func repeatUntilAgreement[T any](partition PartitionID, minimum BatchHeight, collect func(minimum BatchHeight, asksAll bool) (T, BatchHeight, error),
-) (response T, err error) {
-	var lead BatchHeight
-	round, timelyCount := 0, 0
-	for ; round < maxAgreementRounds && timelyCount < maxTimelyAgreementRounds; round++ {
-		requested := minimum + lead
-		response, highest, err := collect(requested, round > 0)
-		switch {
-		case lead > 1 && errors.Is(err, ErrNotReady): // Batches have become rarer, and the nodes did not wait that long.
-			lead = 0
-		case !errors.Is(err, errNoAgreement):
-			return response, err
-		case lead == 0:
-			lead = 1
-		case highest > requested:
-			lead += 2 * (highest - requested)
-		default:
-			timelyCount++
-		}
-		minimum = max(minimum, highest)
-	}
-	return response, newProofError("%v on the state of partition %d in %d rounds", errNoAgreement, partition, round)
-}
-
 // collectAgreement returns the answer that enough members give. If their answers differ,
-// it returns errNoAgreement and the highest of their positions.
+// it returns nodepool.ErrAnswersDiffer and the highest of their positions.
 func collectAgreement[T positionedResponse](ctx context.Context, c *Client, partition PartitionID, asksAll bool,
 	invoke func(context.Context, *nodepool.Endpoint) (stateAnswer[T], error),
 ) (response T, highest BatchHeight, err error) {
@@ -120,7 +96,7 @@ func collectAgreement[T positionedResponse](ctx context.Context, c *Client, part
 		}
 	}
 	if len(latest) > 1 && memberCount >= attesters.countRequired() {
-		err = errNoAgreement
+		err = nodepool.ErrAnswersDiffer
 	}
 	return response, highest, err
 }

@@ -67,10 +67,6 @@ const (
 	maxLookupTimeoutRetries = 2
 	// deadlineTolerance covers the rounding of the timeout that a node receives with a call.
 	deadlineTolerance = 10 * time.Millisecond
-	// maxAgreementRounds bounds the attempts of a read whose answers differ, and
-	// maxTimelyAgreementRounds those of them in which no node was beyond the requested batch.
-	maxAgreementRounds       = 64
-	maxTimelyAgreementRounds = 8
 	// surveyGracePeriod is how long a survey without discovery waits for its last f nodes.
 	surveyGracePeriod = 500 * time.Millisecond
 	// minStatementSources is the number of nodes that must agree on a statement if one of them is an archive.

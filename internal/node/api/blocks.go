@@ -47,14 +47,20 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 	if err != nil {
 		return nil, err
 	}
-	response := &cairnv1.GetBlockResponse{TimestampMs: int64(proof.Certificate.Header.Timestamp)}
-	if includesDecoded(request.Encoding) {
-		response.Block = apiconv.DescribeBlock(proof.Block, proof.Block.ComputeHash())
-	}
+	response := buildBlockResponse(proof, request.Encoding)
 	if includesCanonical(request.Encoding) {
 		response.Proof, err = p.encodeBlockProof(proof)
 	}
 	return response, err
+}
+
+// buildBlockResponse leaves the encoded proof to its caller.
+func buildBlockResponse(proof *protocol.BlockProof, encoding cairnv1.Encoding) *cairnv1.GetBlockResponse {
+	response := &cairnv1.GetBlockResponse{TimestampMs: int64(proof.Certificate.Header.Timestamp)}
+	if includesDecoded(encoding) {
+		response.Block = apiconv.DescribeBlock(proof.Block, proof.Block.ComputeHash())
+	}
+	return response
 }
 
 // blockReader returns a block of a batch that has been applied.

@@ -90,9 +90,9 @@ func (n *lookupStub) FindBlock(context.Context, *cairnv1.FindBlockRequest) (*cai
 	return &cairnv1.FindBlockResponse{Proof: n.falseProof}, n.falseErr
 }
 
-func (n *lookupStub) GetChain(context.Context, *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+func (n *lookupStub) GetChain(_ context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
 	if n.hasAnswered.Swap(true) {
-		return &cairnv1.GetChainResponse{}, nil
+		return &cairnv1.GetChainResponse{Position: &cairnv1.Position{BatchHeight: request.Options.MinBatchHeight}, Chain: &cairnv1.Chain{}}, nil
 	}
 	return nil, newStatus(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN)
 }

@@ -285,7 +285,7 @@ func prepareRequest[Request any](s *Server, id protocol.PartitionID, endpoint *n
 	prepared := any(proto.Clone(any(request).(proto.Message)))
 	var field *uint64
 	switch prepared := prepared.(type) {
-	case interface{ GetOptions() *cairnv1.ReadOptions }:
+	case stateRequest:
 		field = &prepared.GetOptions().MinBatchHeight
 	case *cairnv1.FindBlockRequest:
 		field = &prepared.MinBatchHeight
@@ -312,6 +312,15 @@ func prepareRequest[Request any](s *Server, id protocol.PartitionID, endpoint *n
 	minimum, err := s.findMinimumHeight(id, endpoint, arrivedAt)
 	*field = max(*field, minimum)
 	return prepared.(*Request), err
+}
+
+// checkMinimumHeight returns an error if response shows a position below the minimum in the read options of request.
+func checkMinimumHeight(request, response any) error {
+	read, hasOptions := request.(stateRequest)
+	if !hasOptions || getShownHeight(response) >= read.GetOptions().GetMinBatchHeight() {
+		return nil
+	}
+	return fmt.Errorf("the answer is from batch %d, expected at least batch %d", getShownHeight(response), read.GetOptions().GetMinBatchHeight())
 }
 
 // getShownHeight returns the batch height that a response or result shows, or 0.

@@ -37,7 +37,7 @@ func TestForwardedAnswerWithoutAPositionRaisesTheFloor(t *testing.T) {
 	f.addMembers(t, stateStub{historyStub{stubNode{fixture: f}}, codec.Encode(certifyOperations(f.committee, height, operation).ProveBlock(0))})
 	for name, callMethod := range map[string]func(*testing.T, cairnv1.CairnServiceClient){
 		"GetBlock": func(t *testing.T, service cairnv1.CairnServiceClient) {
-			_, err := service.GetBlock(ctx, &cairnv1.GetBlockRequest{BatchHeight: height})
+			_, err := service.GetBlock(ctx, &cairnv1.GetBlockRequest{Height: 1, BatchHeight: height})
 			require.NoError(t, err)
 		},
 		"FindBlock": func(t *testing.T, service cairnv1.CairnServiceClient) {
@@ -63,11 +63,11 @@ func TestForwardedAnswerWithoutAPositionRaisesTheFloor(t *testing.T) {
 // TestHostKeepsTheFloorOfItsValidator also covers a restart of the forwarder, which then reads through the host.
 func TestHostKeepsTheFloorOfItsValidator(t *testing.T) {
 	f := newForwardingFixture(4)
-	f.addMembers(t, stateStub{historyStub: historyStub{stubNode{fixture: f}}})
+	f.addMembers(t, stateStub{historyStub{stubNode{fixture: f}}, codec.Encode(certifyOperations(f.committee, 50, newTransfer(time.Now(), 1)).ProveBlock(0))})
 	host, _ := f.startForwarder(t, forwarderSigner)
 	f.nodes = append(f.nodes, host.config.Self)
 	_, service := f.startForwarder(t, forwarderSigner)
-	_, err := service.GetBlock(t.Context(), &cairnv1.GetBlockRequest{BatchHeight: 50})
+	_, err := service.GetBlock(t.Context(), &cairnv1.GetBlockRequest{Height: 1, BatchHeight: 50})
 	require.NoError(t, err)
 	require.EqualValues(t, 50, host.getFloor(0).acknowledged.Load())
 }

@@ -20,11 +20,11 @@ type tokenRefusingNode struct {
 	reason cairnv1.ErrorReason
 }
 
-func (n tokenRefusingNode) WatchChain(_ context.Context, request *cairnv1.WatchChainRequest, _ *connect.ServerStream[cairnv1.WatchChainResponse]) error {
+func (n tokenRefusingNode) WatchChain(_ context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
 	if request.ResumeToken != "" {
 		return newStatus(n.reason)
 	}
-	return nil
+	return stream.Send(&cairnv1.WatchChainResponse{BatchHeight: request.MinBatchHeight})
 }
 
 func watchWithHashedToken(t *testing.T, f *forwardingFixture) error {

@@ -21,7 +21,9 @@ import (
 )
 
 // forwardStream returns a function that continues a stream on other nodes. An error of send ends it.
+// verifier, if not nil, checks the stream of every node but the validator's own.
 func forwardStream[Request, Response any](ctx context.Context, s *Server, to destination, request *Request, send func(*Response) error,
+	verifier streamVerifier[Request, Response],
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
 ) func([]*nodepool.Endpoint) error {
 	receive := func(ctx context.Context, candidates []*nodepool.Endpoint) error {
@@ -33,6 +35,7 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 		denials := s.newDenialCounter(to.partition)
 		var pruned error
 		mayAnswerLater := false
+		needsVerification := func() bool { return verifier != nil && source.Key != s.config.Self.Key }
 		err := nodepool.Stream[Response]{
 			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
 				prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
@@ -40,6 +43,9 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 					return nil, err
 				}
 				source = endpoint
+				if needsVerification() {
+					prepared = verifier.startStream(prepared)
+				}
 				return method(endpoint.Service, ctx, removeUnsupportedToken(s, prepared))
 			},
 			Handle: func(response *Response) error {
@@ -49,12 +55,22 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 				if err := s.publishFloor(ctx, to.partition); err != nil {
 					return err
 				}
+				if needsVerification() {
+					defer releaseStreamSlot(ctx)
+					var err error
+					if response, err = verifier.verifyResponse(ctx, source, response); err != nil {
+						return err
+					}
+				}
 				if sendErr = send(response); sendErr != nil {
 					cancel() // The failure is not the source's, so another node cannot help.
 				}
 				return sendErr
 			},
 			CheckError: func(endpoint *nodepool.Endpoint, err error) error {
+				if err == nil && needsVerification() {
+					err = verifier.verifyEnd(ctx, endpoint)
+				}
 				err = denials.checkError(endpoint, err)
 				switch {
 				case errors.Is(err, nodepool.ErrUnconfirmed):
@@ -184,7 +200,7 @@ func (s *Server) StreamBatches(ctx context.Context, request *cairnv1.StreamBatch
 		return nil
 	}
 	return s.serveOrForward(to, func(p *partition) error { return p.streamBatches(ctx, request, cursor, send) },
-		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.StreamBatches))
+		forwardStream(ctx, s, to, request, send, &batchStreamVerifier{server: s, request: request, cursor: cursor}, cairnv1.CairnServiceClient.StreamBatches))
 }
 
 // streamBatches relies on send to advance request.AfterBatchHeight.
@@ -226,7 +242,6 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 		}
 		response, err := p.describeBatch(batch, request.Encoding)
 		if err == nil {
-			response.ResumeToken = cursor.scope.FormatToken(apiconv.NewCursor(response.BatchHeight, header.ComputeHash().String()))
 			err = send(response)
 		}
 		if err != nil {
@@ -240,14 +255,21 @@ func (p *partition) describeBatch(batch *protocol.CertifiedBatch, encoding cairn
 	if err := p.checkCertificate(batch.Certificate); err != nil {
 		return nil, err
 	}
-	response := &cairnv1.StreamBatchesResponse{BatchHeight: uint64(batch.Certificate.Header.Height)}
+	return buildBatchResponse(batch, encoding), nil
+}
+
+// buildBatchResponse needs a batch whose certificate has been verified.
+func buildBatchResponse(batch *protocol.CertifiedBatch, encoding cairnv1.Encoding) *cairnv1.StreamBatchesResponse {
+	header := &batch.Certificate.Header
+	response := &cairnv1.StreamBatchesResponse{BatchHeight: uint64(header.Height)}
+	response.ResumeToken = apiconv.NewPartitionScope(header.Network, header.Partition).FormatToken(apiconv.NewCursor(response.BatchHeight, header.ComputeHash().String()))
 	if includesDecoded(encoding) {
 		response.Batch = apiconv.DescribeBatch(batch)
 	}
 	if includesCanonical(encoding) {
 		response.Certificate, response.Body = codec.Encode(batch.Certificate), batch.Summary.Encoded
 	}
-	return response, nil
+	return response
 }
 
 // WatchChain implements cairnv1.CairnServiceHandler.
@@ -271,7 +293,7 @@ func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequ
 		return nil
 	}
 	return s.serveOrForward(to, func(p *partition) error { return p.watchChain(ctx, request, cursor, send) },
-		forwardStream(ctx, s, to, request, send, cairnv1.CairnServiceClient.WatchChain))
+		forwardStream(ctx, s, to, request, send, &chainStreamVerifier{server: s, to: to, request: request, cursor: cursor}, cairnv1.CairnServiceClient.WatchChain))
 }
 
 // watchChain relies on send to advance request.AfterBatchHeight and to limit the

@@ -168,7 +168,7 @@ func routeCall[Request, Response any](ctx context.Context, s *Server, to destina
 				return err
 			}
 			return runChargedForwarding(ctx, reserveUnaryMessage, true, func(ctx context.Context) (err error) {
-				response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildForwardedCall(ctx, s, to, request, method))
+				response, err = forwardRead(ctx, s, to.partition, candidates, hedgeDelay, buildCheckedCall(ctx, s, to, request, method))
 				return err
 			})
 		})
@@ -186,6 +186,9 @@ func buildForwardedCall[Request, Response any](ctx context.Context, s *Server, t
 		}
 		response, err := method(endpoint.Service, ctx, prepared)
 		if err != nil {
+			return nil, err
+		}
+		if err := checkMinimumHeight(prepared, response); err != nil {
 			return nil, err
 		}
 		return response, s.acknowledgeResponse(to.partition, endpoint, request, response)

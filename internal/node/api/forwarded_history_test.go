@@ -1,0 +1,247 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const ledgerStubHeight = 7
+
+// ledgerStub serves batches 1 to ledgerStubHeight. The payer has a block in each even batch. Its zero options are honest.
+type ledgerStub struct {
+	stubNode
+	batches []*protocol.CertifiedBatch
+	// omittedHeight is a batch that no stream has, and forgedHeight one whose block differs from the certified one.
+	omittedHeight, forgedHeight uint64
+	// lastHeight, if positive, is the batch after which a stream ends.
+	lastHeight uint64
+}
+
+func newLedgerStub(f *forwardingFixture) ledgerStub {
+	f.height.Store(ledgerStubHeight - 1) // A survey adds one.
+	stub := ledgerStub{stubNode: stubNode{fixture: f}}
+	block, header := protocol.Block{Chain: payerID}, protocol.Header{}
+	for range ledgerStubHeight {
+		body := &protocol.Body{}
+		if header.Height++; header.Height%2 == 0 {
+			block = protocol.Block{Chain: payerID, Height: block.Height + 1, Previous: block.ComputeHash(), PreviousBatch: header.Height - 2}
+			body.Blocks = append(body.Blocks, block)
+		}
+		batch := f.committee.CertifyBatch(header, body)
+		stub.batches, header.Parent = append(stub.batches, batch), batch.Certificate.Header.ComputeHash()
+	}
+	return stub
+}
+
+func (n ledgerStub) listBatches(after uint64) []*protocol.CertifiedBatch {
+	return slices.DeleteFunc(slices.Clone(n.batches), func(batch *protocol.CertifiedBatch) bool {
+		height := uint64(batch.Certificate.Header.Height)
+		return height <= after || height == n.omittedHeight || n.lastHeight > 0 && height > n.lastHeight
+	})
+}
+
+func (n ledgerStub) proveBlock(batch *protocol.CertifiedBatch) (*cairnv1.Block, []byte) {
+	proof := *batch.ProveBlock(0)
+	if uint64(batch.Certificate.Header.Height) == n.forgedHeight {
+		forged := *proof.Block
+		forged.Height += 100
+		proof.Block = &forged
+	}
+	return apiconv.DescribeBlock(proof.Block, proof.Block.ComputeHash()), codec.Encode(&proof)
+}
+
+func (n ledgerStub) GetBlock(_ context.Context, request *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {
+	block, proof := n.proveBlock(n.batches[request.BatchHeight-1])
+	return &cairnv1.GetBlockResponse{Block: block, Proof: proof}, nil
+}
+
+func (n ledgerStub) WatchChain(_ context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
+	for _, batch := range n.listBatches(request.AfterBatchHeight) {
+		response := &cairnv1.WatchChainResponse{BatchHeight: uint64(batch.Certificate.Header.Height)}
+		if len(batch.Body.Blocks) > 0 {
+			block, proof := n.proveBlock(batch)
+			response.Blocks, response.Proofs = []*cairnv1.Block{block}, [][]byte{proof}
+		} else if response.BatchHeight < ledgerStubHeight {
+			continue
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n ledgerStub) StreamBatches(_ context.Context, request *cairnv1.StreamBatchesRequest, stream *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
+	for _, batch := range n.listBatches(request.AfterBatchHeight) {
+		response := buildBatchResponse(batch, cairnv1.Encoding_ENCODING_BOTH)
+		if response.BatchHeight == n.forgedHeight {
+			response.Batch, response.Body = &cairnv1.Batch{}, n.batches[0].Summary.Encoded
+		}
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n ledgerStub) StreamStatement(_ context.Context, _ *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	response := &cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: 1}}
+	for _, batch := range n.listBatches(0) {
+		for _, block := range batch.Body.Blocks {
+			response.Rows = append(response.Rows, &cairnv1.StatementRow{BlockHeight: uint64(block.Height)})
+		}
+	}
+	return stream.Send(response)
+}
+
+func listWatchedHeights(t *testing.T, service cairnv1.CairnServiceClient) (heights []uint64) {
+	stream, err := service.WatchChain(t.Context(), &cairnv1.WatchChainRequest{Chain: uint64(payerID)})
+	require.NoError(t, err)
+	for stream.Receive() {
+		require.Empty(t, stream.Msg().Proofs)
+		for _, block := range stream.Msg().Blocks {
+			heights = append(heights, block.Height)
+		}
+	}
+	require.NoError(t, stream.Err())
+	return heights
+}
+
+func TestOneMemberCannotAlterForwardedHistory(t *testing.T) {
+	for name, fault := range map[string]ledgerStub{
+		"omits a block": {omittedHeight: 4}, "omits the last block": {omittedHeight: 6}, "forges a block": {forgedHeight: 4}, "ends early": {lastHeight: 4},
+	} {
+		startForwarder := func(t *testing.T) cairnv1.CairnServiceClient {
+			f := newForwardingFixture(4)
+			honest, faulty := newLedgerStub(f), fault
+			faulty.stubNode, faulty.batches = honest.stubNode, honest.batches
+			_, service := f.startWithFaultyMember(t, faulty, honest)
+			return service
+		}
+		t.Run("WatchChain "+name, func(t *testing.T) {
+			require.Equal(t, []uint64{1, 2, 3}, listWatchedHeights(t, startForwarder(t)))
+		})
+		t.Run("StreamBatches "+name, func(t *testing.T) {
+			stream, err := startForwarder(t).StreamBatches(t.Context(), &cairnv1.StreamBatchesRequest{})
+			require.NoError(t, err)
+			var blockCounts []int
+			for stream.Receive() {
+				blockCounts = append(blockCounts, len(stream.Msg().Batch.Blocks))
+			}
+			require.NoError(t, stream.Err())
+			require.Equal(t, []int{0, 1, 0, 1, 0, 1, 0}, blockCounts)
+		})
+		t.Run("GetBlock "+name, func(t *testing.T) {
+			response, err := startForwarder(t).GetBlock(t.Context(), &cairnv1.GetBlockRequest{Chain: uint64(payerID), Height: 2, BatchHeight: 4})
+			require.NoError(t, err)
+			require.EqualValues(t, 2, response.Block.Height)
+		})
+	}
+}
+
+// prunedLedgerStub has no batch up to the last block of a ledgerStub.
+type prunedLedgerStub struct{ ledgerStub }
+
+func (n prunedLedgerStub) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
+	if request.AfterBatchHeight < ledgerStubHeight-1 {
+		return newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)
+	}
+	return n.ledgerStub.WatchChain(ctx, request, stream)
+}
+
+func TestWatchChainFromAnArchiveMayPrecedeTheTrustRoot(t *testing.T) {
+	f := newForwardingFixture(4)
+	archive := newLedgerStub(f)
+	successor, proposal := f.committee.ProposeSuccessor()
+	change := f.committee.CertifyChange(proposal, protocol.ResultApplied)
+	f.committee, f.trustRoot = successor, &successor.Record
+	f.addMembers(t, prunedLedgerStub{archive})
+	f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, epochStub{archive, change})
+	_, service := f.startForwarder(t, forwarderSigner)
+	require.Equal(t, []uint64{1, 2, 3}, listWatchedHeights(t, service))
+}
+
+// See journal/bug-one-member-altered-forwarded-history.md.
+func TestKnownBugOneMemberRemovesARowFromAForwardedStatement(t *testing.T) {
+	f := newForwardingFixture(4)
+	honest := newLedgerStub(f)
+	faulty := honest
+	faulty.omittedHeight = 4
+	// The honest members have pruned the period, so the order of the candidates does not matter.
+	_, service := f.startWithFaultyMember(t, faulty, prunedStatementStub{honest})
+	stream, err := service.StreamStatement(t.Context(), &cairnv1.StreamStatementRequest{Chain: uint64(payerID), ToMs: 1})
+	require.NoError(t, err)
+	require.True(t, stream.Receive(), "the bug is fixed: require an error, got %v", stream.Err())
+	require.Len(t, stream.Msg().Rows, 2, "the bug is fixed: require 3 rows or an error")
+}
+
+type prunedStatementStub struct{ ledgerStub }
+
+func (prunedStatementStub) StreamStatement(context.Context, *cairnv1.StreamStatementRequest, *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
+	return newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)
+}
+
+// balanceStub answers reads of state with the result of getState for the requested minimum height.
+type balanceStub struct {
+	stubNode
+	getState func(minimum uint64) (height, value uint64)
+}
+
+func (n balanceStub) GetChain(_ context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	height, value := n.getState(request.Options.MinBatchHeight)
+	return &cairnv1.GetChainResponse{Position: &cairnv1.Position{BatchHeight: height}, Chain: &cairnv1.Chain{Balance: value}}, nil
+}
+
+func (n balanceStub) GetRecord(_ context.Context, request *cairnv1.GetRecordRequest) (*cairnv1.GetRecordResponse, error) {
+	height, value := n.getState(request.Options.MinBatchHeight)
+	return &cairnv1.GetRecordResponse{Position: &cairnv1.Position{BatchHeight: height}, Value: fmt.Append(nil, value)}, nil
+}
+
+func TestOneMemberCannotAlterForwardedState(t *testing.T) {
+	for name, getFalseState := range map[string]func(uint64) (uint64, uint64){
+		"an earlier answer":                func(uint64) (uint64, uint64) { return 2, 1000 },
+		"an earlier position":              func(uint64) (uint64, uint64) { return 2, 750 },
+		"earlier state at a late position": func(minimum uint64) (uint64, uint64) { return minimum, 1000 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForwardingFixture(4)
+			_, service := f.startWithFaultyMember(t, balanceStub{stubNode{fixture: f}, getFalseState},
+				balanceStub{stubNode{fixture: f}, func(minimum uint64) (uint64, uint64) { return minimum, 750 }})
+			state, err := service.GetChain(t.Context(), &cairnv1.GetChainRequest{Options: &cairnv1.ReadOptions{MinBatchHeight: 3}})
+			require.NoError(t, err)
+			require.EqualValues(t, 750, state.Chain.Balance)
+			require.GreaterOrEqual(t, state.Position.BatchHeight, uint64(3))
+			record, err := service.GetRecord(t.Context(), &cairnv1.GetRecordRequest{})
+			require.NoError(t, err)
+			require.Equal(t, "750", string(record.Value))
+		})
+	}
+}
+
+func TestForwardedReadOfStateThatChangesInEveryBatch(t *testing.T) {
+	f := newForwardingFixture(4)
+	var latest atomic.Uint64
+	latest.Store(200)
+	// A batch is certified between any two calls, so only calls that wait for a future one agree.
+	f.addMembers(t, balanceStub{stubNode{fixture: f}, func(minimum uint64) (uint64, uint64) {
+		height := max(latest.Add(1), minimum)
+		return height, height
+	}})
+	_, service := f.startForwarder(t, forwarderSigner)
+	state, err := service.GetChain(t.Context(), &cairnv1.GetChainRequest{})
+	require.NoError(t, err)
+	require.Equal(t, state.Position.BatchHeight, state.Chain.Balance)
+}
