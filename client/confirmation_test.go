@@ -184,12 +184,15 @@ func TestPrunedBacklogIsConfirmedWithFewCalls(t *testing.T) {
 }
 
 // disagreeingNode gives the first submission of each call another block height.
-type disagreeingNode struct{ pruningNode }
+type disagreeingNode struct {
+	pruningNode
+	answerCount atomic.Uint64
+}
 
 func (n *disagreeingNode) Submit(ctx context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
 	response, err := n.pruningNode.Submit(ctx, request)
 	if err == nil {
-		response.Results[0].BlockHeight = uint64(n.confirmationCount.Load())
+		response.Results[0].BlockHeight = n.answerCount.Add(1)
 	}
 	return response, err
 }
