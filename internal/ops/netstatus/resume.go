@@ -54,6 +54,16 @@ func (s *Survey) IsFromHistoryStore(batch protocol.KnownBatch) bool {
 	return hasStore && !hasIntactHolder
 }
 
+// isUnwitnessed reports whether the members of the partition of batch know its last batch only from a node outside the committee.
+func (s *Survey) isUnwitnessed(batch protocol.KnownBatch) bool {
+	for _, status := range s.iterateReplicas(int(batch.Partition)) {
+		if strings.Contains(status.Failure, unwitnessedFailure) {
+			return true
+		}
+	}
+	return false
+}
+
 // HasIntactLog reports whether any member or archive has kept the log of any partition.
 func (s *Survey) HasIntactLog() bool {
 	for partition := range s.PartitionCount {

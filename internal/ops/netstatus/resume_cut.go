@@ -29,7 +29,9 @@ const (
 	waitingFence = "waiting"
 	// suspendedFailure is the text of replica.ErrPartitionSuspended.
 	suspendedFailure = "voting is suspended until another partition can resume"
-	rollbackRemedy   = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
+	// unwitnessedFailure is the text of consensus.unwitnessedBatchCause.
+	unwitnessedFailure = "no member has logged the last known batch before its restart"
+	rollbackRemedy     = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
 )
 
 // recoveryLog is what one reachable node holds of one partition.
@@ -186,8 +188,8 @@ func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protoco
 		source.ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
 		if last, isSuspended := s.findSuspendedBatch(protocol.PartitionID(partition)); isSuspended && source.IsRunning {
 			appendLockedBatch(source, s.findLockedBatch(last))
-			// Machine images look intact, and show only in a partition whose store is ahead of them.
-			source.MayBeRolledBack = slices.ContainsFunc(lastBatches, s.IsFromHistoryStore)
+			// Machine images look intact, and show only in a partition whose store or archive is ahead of them.
+			source.MayBeRolledBack = slices.ContainsFunc(lastBatches, s.IsFromHistoryStore) || slices.ContainsFunc(lastBatches, s.isUnwitnessed)
 		}
 	}
 	// A waiting partition may have certified another batch than its locked one, unless a statement has chosen that.

@@ -42,6 +42,8 @@ type fence struct {
 	// storedTipHash is the header hash of the tip that MarkTipFromStore has marked, or zero.
 	storedTipHash protocol.Hash
 
+	// tipTime is when the node reached its tip.
+	tipTime                  time.Time
 	queryTime, broadcastTime time.Time
 	// sufficientTime is when the answers became sufficient, or zero.
 	sufficientTime time.Time
@@ -57,8 +59,9 @@ type fence struct {
 // peerAnswer is what a peer says of itself in a fence answer or a timeout.
 type peerAnswer struct {
 	received, intact, passed, authorized bool
-	// storedTipHeight is the result of fenceAnswer.findStoredTipHeight.
-	storedTipHeight protocol.BatchHeight
+	// height is that of the fence answer's certificate, and isRelayed the result of fenceAnswer.isCertificateRelayed.
+	height    protocol.BatchHeight
+	isRelayed bool
 }
 
 // answerSummary summarizes the answers of one committee.
@@ -104,7 +107,7 @@ func newFence(shared *view, locks *lockSet, timeouts *timeoutSet) fence {
 
 func (f *fence) startEpoch() { f.nonces = make([]Nonce, len(f.committee.keys)) }
 
-func (f *fence) startHeight() { f.adopted = false }
+func (f *fence) startHeight() { f.adopted, f.tipTime = false, f.now }
 
 func (f *fence) startRound() { f.unlocked = protocol.MemberSet{} }
 
@@ -243,9 +246,6 @@ func (f *fence) establishFence() bool {
 	usesAuthorization := false
 	if summary.sufficient {
 		usesAuthorization, f.err = f.checkContinuation(&summary)
-		if f.err == nil && !usesAuthorization && f.isHighestOnlyStored(&summary) {
-			usesAuthorization, f.err = true, f.checkStoredTip(&summary)
-		}
 	}
 	if !summary.sufficient || f.err != nil {
 		f.sufficientTime = time.Time{}
@@ -366,7 +366,7 @@ func (f *fence) recordAnswer(from protocol.PublicKey, answer *fenceAnswer) error
 	previous := f.answers[from]
 	f.answers[from] = peerAnswer{
 		received: true, intact: previous.intact || answer.intact, passed: previous.passed || answer.passed, authorized: answer.authorized,
-		storedTipHeight: answer.findStoredTipHeight(),
+		height: header.Height, isRelayed: answer.isCertificateRelayed(),
 	}
 	return nil
 }

@@ -122,6 +122,8 @@ type progressCheck struct {
 	isRecordAdopted bool
 	// initialTip is the tip with which the node has started.
 	initialTip *protocol.Header
+	// votedHeight is the highest height that the recovered voting state has locked or left.
+	votedHeight protocol.BatchHeight
 	// peerRecords holds the verified records with which peers have answered.
 	peerRecords map[protocol.PublicKey]ProgressRecord
 	// peerLocks holds the latest lock of each peer. A lock is verified only when a record needs it.
@@ -326,8 +328,10 @@ func (f *fence) describeOldState(summary *answerSummary) string {
 	case summary.fewIntact && !summary.anyPassed && !f.intact && !isRecordCurrent:
 		// The intact members may have stopped long before the others lost their logs.
 		return "at most f members are intact, none has stayed up, this node has no current progress record"
+	case f.isHighestOnlyStored(summary):
+		return "an archive's last batch is from a history store, whose partitions can end at different times"
 	}
-	return ""
+	return f.describeMissingWitness(summary)
 }
 
 // checkContinuation returns an error unless the node may continue after the highest known batch.

@@ -91,6 +91,10 @@ func (m *Machine) restoreVotingState(recovered Recovered) error {
 	m.fence.intact = state.intact && provable && !recovered.Empty && !recovered.Damaged
 	m.fence.progress.isRolledBack = state.isRolledBack && provable && !recovered.Damaged && !recovered.Empty
 	m.stateChanged = m.fence.intact != state.intact || m.fence.progress.isRolledBack != state.isRolledBack
+	m.fence.progress.votedHeight = state.height
+	if state.lock == nil && state.height > 0 {
+		m.fence.progress.votedHeight--
+	}
 	if state.height == m.position.Height {
 		m.resumeRound(state)
 	}
