@@ -68,6 +68,8 @@ type Directory struct {
 	// closersMutex orders concurrent calls of OpenLog.
 	closersMutex sync.Mutex
 	closers      []io.Closer
+	// recoveriesMutex orders the writes to recoveriesName, which share one temporary file.
+	recoveriesMutex sync.Mutex
 
 	hasWriteError atomic.Bool
 	// baseFiles is the file system below files, without faults, retries or the tracking of errors.

@@ -9,8 +9,10 @@ import (
 // recoveriesName is the directory with one resume record for each recovery.
 const recoveriesName = "recoveries"
 
-// SaveResumeStatement durably records that the node has accepted statement.
+// SaveResumeStatement durably records that the node has accepted statement. It is safe for concurrent use.
 func (d *Directory) SaveResumeStatement(statement *protocol.ResumeStatement) error {
+	d.recoveriesMutex.Lock()
+	defer d.recoveriesMutex.Unlock()
 	directory := d.files.PathJoin(d.path, recoveriesName)
 	if err := createDirectory(d.files, directory); err != nil {
 		return err
@@ -22,6 +24,19 @@ func (d *Directory) SaveResumeStatement(statement *protocol.ResumeStatement) err
 // LoadResumeStatements gives the saved statements to verifier. It skips a damaged record,
 // which the node replaces once its peers or its history stores have supplied the statement.
 func (d *Directory) LoadResumeStatements(verifier *protocol.Verifier) error {
+	statements, err := d.readResumeStatements()
+	for _, statement := range statements {
+		verifier.AcceptResumeStatement(statement)
+	}
+	return err
+}
+
+// ReadResumeStatements returns the saved statements, except those whose record is damaged.
+func (r *ReadOnlyDirectory) ReadResumeStatements() ([]*protocol.ResumeStatement, error) {
+	return r.directory.readResumeStatements()
+}
+
+func (d *Directory) readResumeStatements() (statements []*protocol.ResumeStatement, _ error) {
 	directory := d.files.PathJoin(d.path, recoveriesName)
 	names, err := listIfExists(d.files, directory)
 	for _, name := range names {
@@ -30,13 +45,13 @@ func (d *Directory) LoadResumeStatements(verifier *protocol.Verifier) error {
 		}
 		content, err := readFile(d.files, d.files.PathJoin(directory, name))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if statement, err := protocol.DecodeResumeRecord(name, content); err == nil {
-			verifier.AcceptResumeStatement(statement)
+			statements = append(statements, statement)
 		}
 	}
-	return err
+	return statements, err
 }
 
 // DiscardBatchesAfter durably ends the log at batch last, with votingState. It keeps the segments
