@@ -38,19 +38,40 @@ func (n *Node) openHistoryStores(ctx context.Context) ([]*historystore.Store, er
 	return stores, historystore.LoadEpochChanges(ctx, stores)
 }
 
+// listKnownResumeStatements returns the statements of the verifier, and those of the data directory if that exists.
+func (n *Node) listKnownResumeStatements() ([]*protocol.ResumeStatement, error) {
+	var saved []*protocol.ResumeStatement
+	directory, err := n.openDirectory()
+	if err == nil {
+		defer directory.Close()
+		saved, err = directory.ReadResumeStatements()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return append(saved, n.Verifier.ListResumeStatements()...), nil
+}
+
 func (n *Node) openArchivedPartition(ctx context.Context, stores []*historystore.Store, id protocol.PartitionID) (*archivedPartition, error) {
 	p := &archivedPartition{id: id, stores: stores, storedHeights: make([]protocol.BatchHeight, len(stores))}
+	statements, err := n.listKnownResumeStatements()
+	if err != nil {
+		return nil, err
+	}
 	for index := range stores {
 		segment, err := historystore.FindLastSegment(ctx, stores[index:index+1], id)
 		if err != nil {
 			return nil, err
 		}
-		var requiredEpoch protocol.Epoch
+		var lastHeader protocol.Header
 		if segment != nil {
-			requiredEpoch = segment.GetHeader(segment.Heights.Last).Epoch
+			lastHeader = *segment.GetHeader(segment.Heights.Last)
 			p.storedHeights[index], p.lastHeight = segment.Heights.Last, max(p.lastHeight, segment.Heights.Last)
 		}
-		if err := stores[index].VerifyEpochChanges(ctx, requiredEpoch); err != nil {
+		if err := stores[index].VerifyEpochChanges(ctx, lastHeader.Epoch); err != nil {
+			return nil, err
+		}
+		if err := stores[index].VerifyResumeStatements(ctx, statements, lastHeader.Timestamp); err != nil {
 			return nil, err
 		}
 	}

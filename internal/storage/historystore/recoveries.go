@@ -3,6 +3,7 @@ package historystore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -13,6 +14,8 @@ import (
 // recoveriesDirectory holds one resume record for each recovery.
 const recoveriesDirectory = "recoveries"
 
+const resumeRecordRemedy = "copy it from another history store, or from " + recoveriesDirectory + "/ in a node's data directory"
+
 func (s *Store) readResumeStatement(ctx context.Context, name string) (*protocol.ResumeStatement, error) {
 	content, err := s.readObject(ctx, path.Join(recoveriesDirectory, name))
 	if err != nil {
@@ -20,7 +23,7 @@ func (s *Store) readResumeStatement(ctx context.Context, name string) (*protocol
 	}
 	statement, err := protocol.DecodeResumeRecord(name, content)
 	if err != nil {
-		return nil, s.newDamageError(path.Join(recoveriesDirectory, name), err)
+		return nil, s.newDamageError(path.Join(recoveriesDirectory, name), fmt.Errorf("%w: %s", err, resumeRecordRemedy))
 	}
 	return statement, nil
 }
@@ -47,6 +50,24 @@ func listResumeStatements(ctx context.Context, stores []*Store) (statements []*p
 		failures = errors.Join(failures, err)
 	}
 	return statements, failures
+}
+
+// VerifyResumeStatements reads each resume record of this store. It requires a signed copy of every statement in expected
+// that is not later than lastTimestamp, that of a stored batch. An archive uploads a statement before the batches that follow it.
+func (s *Store) VerifyResumeStatements(ctx context.Context, expected []*protocol.ResumeStatement, lastTimestamp protocol.Timestamp) error {
+	stored, err := listResumeStatements(ctx, []*Store{s})
+	if err != nil {
+		return err
+	}
+	for _, statement := range expected {
+		if statement.NotBefore <= lastTimestamp && !slices.ContainsFunc(stored, func(copied *protocol.ResumeStatement) bool {
+			return copied.HasEqualContent(statement) && s.verifier.VerifyPastResumeStatement(copied) == nil
+		}) {
+			name, _ := statement.EncodeRecord()
+			return fmt.Errorf("resume record %s is absent: %s", s.FormatURL(path.Join(recoveriesDirectory, name)), resumeRecordRemedy)
+		}
+	}
+	return nil
 }
 
 // acceptSignedStatements ignores a statement that no known governance has signed, because a store is not trusted.
