@@ -222,6 +222,7 @@ func (n *node) startServices(ctx context.Context) error {
 	}
 	n.startHistoryTasks()
 	n.repeatSubmissions()
+	n.startResubmission(ctx)
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
 	n.tasks.Go(func() error { return n.watchAccessFiles(ctx) })
 	n.tasks.Go(func() error { return n.watchWarnings(ctx) })

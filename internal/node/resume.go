@@ -32,6 +32,9 @@ var errRollbackNeeded = errors.New("a recovery has discarded batches of this nod
 type submittedStatements struct {
 	// startTime is that of the process.
 	startTime protocol.Timestamp
+	// inherited is the latest resume statement that the process had at its first start of the services, or nil.
+	inherited     *protocol.ResumeStatement
+	inheritedOnce sync.Once
 
 	mutex      sync.Mutex
 	lostDisk   map[protocol.PublicKey]*protocol.LostDiskStatement
@@ -60,6 +63,17 @@ func (s *submittedStatements) setResume(statement *protocol.ResumeStatement) {
 	s.resume, s.resumeTime = statement, time.Now()
 }
 
+// setResumeIfAbsent reports whether it has set statement. It does not replace a submission.
+func (s *submittedStatements) setResumeIfAbsent(statement *protocol.ResumeStatement) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.resume != nil {
+		return false
+	}
+	s.resume = statement
+	return true
+}
+
 // restartGrace restarts the submissionGrace for a statement that another node has supplied.
 func (s *submittedStatements) restartGrace() {
 	s.mutex.Lock()
@@ -82,7 +96,7 @@ func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error 
 	// A process that has started since the proposal cannot know what has happened to the other members meanwhile.
 	isUnchecked := !n.verifier.HasResumeStatement(statement) || n.submitted.startTime > statement.NotBefore
 	if isUnchecked {
-		if err := n.checkResumeCut(statement); err != nil {
+		if err := n.checkResumeCut(context.Background(), statement); err != nil {
 			return err
 		}
 	}
@@ -100,8 +114,8 @@ func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error 
 	return nil
 }
 
-func (n *node) checkResumeCut(statement *protocol.ResumeStatement) error {
-	ctx, cancel := context.WithTimeout(context.Background(), netstatus.ResumeTimeout)
+func (n *node) checkResumeCut(ctx context.Context, statement *protocol.ResumeStatement) error {
+	ctx, cancel := context.WithTimeout(ctx, netstatus.ResumeTimeout)
 	defer cancel()
 	network, err := client.New(ctx, client.Config{
 		Genesis: n.genesis, TrustedEpoch: n.verifier.GetTrustRoot(), Nodes: n.listPoolNodes(), DisableDiscovery: true, TLS: n.credentials.TLS,
