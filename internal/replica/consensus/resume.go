@@ -33,8 +33,10 @@ type resumeGuard struct {
 	// authorizedHeight is the highest certified height that a used authorization
 	// covers, or 0. The members are intact before they certify the next one.
 	authorizedHeight protocol.BatchHeight
-	// senders holds, by digest, the members that have sent a signed statement which this node has not accepted.
-	senders      map[protocol.Hash][]protocol.PublicKey
+	// pending holds the signed statements that members and archives have sent, and that this node has not accepted.
+	pending []*pendingStatement
+	// dataHolders is the latest result of listDataHolders in FenceQuerying.
+	dataHolders  []protocol.PublicKey
 	announceTime time.Time
 	// isTipDisputed reports that a peer has sent a signed statement that discards the tip.
 	isTipDisputed bool
@@ -45,10 +47,7 @@ type resumeGuard struct {
 }
 
 func newResumeGuard(config *Config, recovered *Recovered) resumeGuard {
-	guard := resumeGuard{
-		launchDeadline: config.LaunchDeadline, hasLaunched: config.LaunchDeadline == 0,
-		senders: map[protocol.Hash][]protocol.PublicKey{},
-	}
+	guard := resumeGuard{launchDeadline: config.LaunchDeadline, hasLaunched: config.LaunchDeadline == 0}
 	if len(recovered.VotingState) > 0 && !recovered.Damaged {
 		// The node has signed with this log, so it may complete an interrupted first launch.
 		guard.authorizedHeight = launchBatchCount
@@ -287,31 +286,34 @@ func (*resumeMessage) getKind() messageKind { return kindResume }
 
 // handleResumeMessage accepts a statement from one member while the partition awaits it. Otherwise it needs
 // f+1 members, because governance may have signed a statement that a returning disk then made unnecessary.
+// After a mass wipe there are not that many, and acceptStatementsOfDataHolders applies.
 func (m *Machine) handleResumeMessage(from protocol.PublicKey, statement *protocol.ResumeStatement) {
-	verifier, senders := m.config.Verifier, m.fence.guard.senders
+	verifier, guard := m.config.Verifier, &m.fence.guard
 	committee := verifier.LatestEpoch()
 	_, isMember := committee.FindMember(from)
 	discardsTip := statement.DiscardsBatch(protocol.NewKnownBatch(&m.tip.Header))
-	if !isMember && !discardsTip || verifier.HasResumeStatement(statement) {
+	isArchive := slices.Contains(m.config.ListArchives(), from)
+	if !isMember && !isArchive && !discardsTip || verifier.HasResumeStatement(statement) {
 		return
 	}
 	if verifier.VerifyPastResumeStatement(statement) != nil {
 		return // The node may not know the epoch of its signers. The sender repeats it.
 	}
-	m.fence.guard.isTipDisputed = m.fence.guard.isTipDisputed || discardsTip
-	if !isMember {
+	guard.isTipDisputed = guard.isTipDisputed || discardsTip
+	if !isMember && !isArchive {
 		return
 	}
-	digest := statement.ComputeDigest(m.network.ID)
-	if !slices.Contains(senders[digest], from) {
-		senders[digest] = append(senders[digest], from)
+	pending := guard.addPendingStatement(statement)
+	if !isMember {
+		pending.archives[from] = true
+		return
 	}
+	pending.members[from] = true
 	known := protocol.NewKnownBatch(&m.highest.Header)
 	isAwaited := (m.fence.state == FenceWaiting || errors.Is(m.fence.err, ErrResumeStatementRequired)) &&
 		(m.fence.namesLastBatch(statement) || statement.DiscardsBatch(known)) && protocol.NewTimestamp(m.now) <= statement.NotAfter
-	if isAwaited || len(senders[digest]) > committee.FaultLimit() {
+	if isAwaited || len(pending.members) > committee.FaultLimit() {
 		verifier.AcceptResumeStatement(statement)
-		delete(senders, digest)
 	}
 }
 
@@ -325,6 +327,7 @@ func (m *Machine) sendResumeStatements(peer protocol.PublicKey) {
 // applyResumeStatements drops each excluded batch and the locks on it, and repeats the statements that are still valid.
 func (m *Machine) applyResumeStatements() {
 	m.recordRunningMembers()
+	m.fence.acceptStatementsOfDataHolders()
 	statements := m.config.Verifier.ListResumeStatements()
 	if len(statements) == 0 {
 		return
