@@ -104,10 +104,9 @@ func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error 
 	if err != nil {
 		return err
 	}
-	if isUnchecked {
-		if err := n.replicas.Load().directory.SaveResumeStatement(statement); err != nil {
-			return err
-		}
+	// applyResumeStatements may not have saved a statement that a peer has just supplied.
+	if err := n.replicas.Load().directory.SaveResumeStatement(statement); err != nil {
+		return err
 	}
 	n.submitted.setResume(statement)
 	n.verifier.AcceptResumeStatement(statement)

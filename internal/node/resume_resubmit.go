@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -40,9 +39,7 @@ func (n *node) runResubmissions(ctx context.Context, statement *protocol.ResumeS
 		if submitted, _ := n.submitted.getResume(); submitted != nil {
 			return
 		}
-		if !slices.ContainsFunc(n.listPartitions(), func(hosted hostedPartition) bool {
-			return errors.Is(hosted.replica.Status().Consensus.Err, consensus.ErrResumeStatementRequired)
-		}) {
+		if !n.isResubmissionDue(statement) {
 			continue
 		}
 		if err := n.resubmitStatement(ctx, statement); err != nil && ctx.Err() == nil && err.Error() != loggedMessage {
@@ -50,6 +47,22 @@ func (n *node) runResubmissions(ctx context.Context, statement *protocol.ResumeS
 			n.logger.Warn("not continuing on the saved resume statement", "error", err)
 		}
 	}
+}
+
+// isResubmissionDue reports whether a hosted partition has no batch after the one that statement names, and each such one has
+// sufficient fence answers, which would show a later loss. A member with an intact log needs no statement itself, but authorizes the others.
+func (n *node) isResubmissionDue(statement *protocol.ResumeStatement) (isDue bool) {
+	for _, hosted := range n.listPartitions() {
+		status := hosted.replica.Status()
+		if named, found := statement.FindBatch(status.Partition); !found || status.Consensus.CertifiedHeight > named.Height {
+			continue
+		}
+		if status.Consensus.Fence == consensus.FenceQuerying && !errors.Is(status.Consensus.Err, consensus.ErrResumeStatementRequired) {
+			return false
+		}
+		isDue = true
+	}
+	return isDue
 }
 
 // resubmitStatement gives the saved statement to the replicas if it passes the checks of an operator's submission.
