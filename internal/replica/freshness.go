@@ -32,18 +32,28 @@ func (r *Replica) recordProgress(status, previous *Status) {
 // checkFreshness returns why the state of a serving replica must not be presented as current, or nil.
 // It runs outside the loop, which may be blocked. Only its last case depends on the wall clock.
 func (r *Replica) checkFreshness(status *Status) error {
-	now, limit := r.config.Loop.Now(), r.options.IdleInterval+staleMargin
-	idleTime, age := now.Sub(status.appliedTime), now.Sub(status.Applied.Header.Timestamp.Time())
+	idleTime, limit := r.config.Loop.Now().Sub(status.appliedTime), r.options.IdleInterval+staleMargin
 	switch {
 	case status.Lag > limit:
 		return fmt.Errorf("batch %d is %v behind the latest certified batch", status.AppliedHeight, status.Lag.Round(time.Second))
 	case idleTime > limit:
 		return fmt.Errorf("the node has applied no batch for %v", idleTime.Round(time.Second))
-	case age > limit+r.network.MaxClockSkew:
-		// After a pause, a node applies the batches in its socket buffers before it learns of later ones.
-		return fmt.Errorf("batch %d is %v old by the node's clock", status.AppliedHeight, age.Round(time.Second))
+	}
+	// After a pause, a node applies the batches in its socket buffers before it learns of later ones.
+	return r.checkAge(&status.Applied.Header)
+}
+
+func (r *Replica) checkAge(header *protocol.Header) error {
+	if age := r.config.Loop.Now().Sub(header.Timestamp.Time()); age > r.options.IdleInterval+staleMargin+r.network.MaxClockSkew {
+		return fmt.Errorf("batch %d is %v old by the node's clock", header.Height, age.Round(time.Second))
 	}
 	return nil
+}
+
+// CheckReadFreshness returns why a read that has seen certificate must not be presented as current, or nil.
+// The replica may have become stale, started to serve or caught up since the caller's check before the read.
+func (r *Replica) CheckReadFreshness(certificate *protocol.Certificate) error {
+	return cmp.Or(r.Status().Staleness, r.checkAge(&certificate.Header))
 }
 
 // ComputeStaleTimeout returns the time from the certification of a batch until every replica that lacks it is stale.

@@ -67,7 +67,8 @@ type Status struct {
 // Status returns the latest snapshot, with the Staleness at the time of the call. The caller must not modify it.
 func (r *Replica) Status() *Status {
 	status := r.status.Load()
-	if !status.Serving {
+	// The replica can start to serve between two snapshots.
+	if !status.Serving && (status.Applied == nil || r.servingLedger.Load() == nil) {
 		return status
 	}
 	err := r.checkFreshness(status)

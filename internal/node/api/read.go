@@ -159,13 +159,17 @@ func (p *partition) readPosition(ctx context.Context, options *cairnv1.ReadOptio
 }
 
 func (p *partition) describePosition(certificate *protocol.Certificate, options *cairnv1.ReadOptions) (*cairnv1.Position, error) {
+	staleness := p.replica.CheckReadFreshness(certificate)
+	if staleness != nil && !options.GetAllowStale() {
+		return nil, p.newStaleError(staleness)
+	}
 	position := &cairnv1.Position{
 		Partition:   uint32(p.id),
 		BatchHeight: uint64(certificate.Header.Height),
 		TimestampMs: int64(certificate.Header.Timestamp),
 		Validator:   p.validator,
 		AgeMs:       p.replica.MeasureAge(certificate).Milliseconds(),
-		Stale:       options.GetAllowStale() && p.replica.Status().Staleness != nil,
+		Stale:       staleness != nil,
 	}
 	p.floor.raiseTo(position.BatchHeight)
 	if options.GetIncludeProof() {

@@ -24,12 +24,16 @@ func (p *partition) checkServing() error {
 // checkFreshness refuses a read of a stale or draining replica, unless options allow stale data.
 func (p *partition) checkFreshness(options *cairnv1.ReadOptions) error {
 	if cause := p.replica.Status().Staleness; cause != nil && !options.GetAllowStale() {
-		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "partition %d is stale: %v", p.id, cause)
+		return p.newStaleError(cause)
 	}
 	if p.isDraining != nil && p.isDraining() && !options.GetAllowStale() {
 		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "%s is drained for maintenance", p.validator)
 	}
 	return nil
+}
+
+func (p *partition) newStaleError(cause error) error {
+	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "partition %d is stale: %v", p.id, cause)
 }
 
 // newHistoryOptions returns the options for a read of certified history, which is the same on a stale node.
