@@ -88,7 +88,7 @@ func Open(config Config, savepoint *storage.Savepoint) (*Ledger, error) {
 	return l, nil
 }
 
-// Close makes the ledger start no more saves or repairs.
+// Close makes the ledger start no more saves or repairs. It still reports the failure of a save in progress.
 func (l *Ledger) Close() { l.states.isClosed = true }
 
 // Err returns the failure that has stopped every chain, if any.

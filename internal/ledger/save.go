@@ -106,18 +106,24 @@ func (s *saver) startSave() {
 		s.offloadWrite(func() (err error) {
 			failed, err = s.config.Store.SaveChains(s.exportSaves(saves))
 			return err
-		}, func() { s.finishSaves(saves, failed) })
+		}, func() {
+			s.stopFailedChains(saves, failed)
+			if s.states.isActive() {
+				s.finishSaves(saves)
+			}
+		})
 	case len(s.queue) > 0:
 		s.startSavepoint(s.popSave().savepoint)
 	}
 }
 
-// offloadWrite runs write outside the loop. An error stops every chain.
+// offloadWrite runs write outside the loop. An error stops every chain. A write that
+// ends after Ledger.Close still counts, because a failure must outlast this ledger (P3).
 func (s *saver) offloadWrite(write func() error, onSuccess func()) {
 	var err error
 	s.isWriting = true
 	s.config.Loop.Offload(func() { err = write() }, func() {
-		if !s.states.isActive() {
+		if s.states.failure != nil {
 			return
 		}
 		if err != nil {
@@ -152,17 +158,26 @@ func (s *saver) exportSaves(saves []queuedSave) []storage.ChainSave {
 	return exported
 }
 
-func (s *saver) finishSaves(saves []queuedSave, failed []protocol.ChainID) {
+// stopFailedChains stops the chains of saves that failed lists.
+func (s *saver) stopFailedChains(saves []queuedSave, failed []protocol.ChainID) {
 	s.committed.peekLock.beginWrite()
 	defer s.committed.peekLock.endWrite()
 	slices.Sort(failed)
 	for i := range saves {
+		if _, hasFailed := slices.BinarySearch(failed, saves[i].slot.id); hasFailed {
+			s.states.disableChain(saves[i].slot, StateStopped, fmt.Errorf("save checkpoint %d: %w", saves[i].checkpoint.entry.Height, errWriteFailed))
+		}
+	}
+}
+
+func (s *saver) finishSaves(saves []queuedSave) {
+	s.committed.peekLock.beginWrite()
+	defer s.committed.peekLock.endWrite()
+	for i := range saves {
 		save, slot := &saves[i], saves[i].slot
 		slot.isSaving = false
-		switch _, hasFailed := slices.BinarySearch(failed, slot.id); {
-		case hasFailed:
-			s.states.disableChain(slot, StateStopped, fmt.Errorf("save checkpoint %d: %w", save.checkpoint.entry.Height, errWriteFailed))
-		case save.generation != slot.generation:
+		switch {
+		case save.generation != slot.generation || slot.state == StateStopped:
 		case save.exportErr != nil:
 			s.states.disableChain(slot, StateRefused, save.exportErr)
 			s.scheduleRepair(slot)

@@ -25,12 +25,18 @@ func (r *Replica) openLedger() error {
 		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
 			savepoint.Height(), pivot.Header.ReplayFrom, r.log.FirstHeight(), r.log.NextHeight()-1)
 	}
+	var opened *ledger.Ledger
 	ledger, err := ledger.Open(ledger.Config{
 		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
 		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
 		ReadBatch: r.readBatch, FetchSnapshot: r.stateSync.ReplaceChain, MayDropLog: r.mayDropLog,
 		OnChainStateChange: func(id protocol.ChainID, state ledger.ChainState, cause error) {
-			r.handleLedgerReport(func() { r.handleChainStateChange(id, state, cause) })
+			r.handleLedgerReport(func() {
+				if opened != nil && opened != r.ledger && state == ledger.StateStopped {
+					r.keepStoppedChains(opened, cause)
+				}
+				r.handleChainStateChange(id, state, cause)
+			})
 		},
 		OnFailure:             func(cause error) { r.handleLedgerReport(func() { r.stopPartition(cause) }) },
 		PreviouslyUnavailable: r.unavailableChains, Heads: r.startup.heads,
@@ -39,7 +45,7 @@ func (r *Replica) openLedger() error {
 		return err
 	}
 	r.enterStage(stageReplaying)
-	r.ledger, r.startup.pivot = ledger, pivot
+	opened, r.ledger, r.startup.pivot = ledger, ledger, pivot
 	r.log.RetainPivot(pivot)
 	status := ledger.Status()
 	r.config.Logger.Info("opened a savepoint", "height", savepoint.Height(), "replay_from", pivot.Header.ReplayFrom,
@@ -75,6 +81,16 @@ func (r *Replica) closeLedger(cause error) {
 	r.requests.validations, r.follower.isExecuting, r.proposal.isBuilding = nil, false, false
 	r.mempool.Close(cause)
 	r.failCheckpointRequests(cause)
+	r.publishStatus()
+}
+
+// keepStoppedChains passes a chain that a closed ledger has stopped for cause to the next ledger (P3).
+func (r *Replica) keepStoppedChains(closed *ledger.Ledger, cause error) {
+	if r.ledger != nil {
+		r.stopPartition(cause) // The next ledger already runs the chain.
+		return
+	}
+	r.unavailableChains = closed.ListUnavailable()
 	r.publishStatus()
 }
 

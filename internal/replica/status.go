@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
@@ -103,6 +104,8 @@ func (r *Replica) publishStatus() {
 	if r.ledger != nil {
 		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains
 		status.clampOldestUncovered(r.status.Load(), r.config.Loop.Now())
+	} else if r.stage == stageClosed {
+		status.UnavailableChains = slices.DeleteFunc(slices.Clone(r.unavailableChains), func(chain ledger.UnavailableChain) bool { return chain.State != ledger.StateStopped })
 	}
 	if r.isParticipating() {
 		status.Delivery, status.StalledEvents = r.delivery.Status(), r.delivery.SampleStalledEvents()
