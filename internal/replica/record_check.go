@@ -26,7 +26,7 @@ type recordCheck struct {
 	// fenceDeadline is zero until the fence has waited for the result.
 	fenceDeadline time.Time
 	// isOlder marks a record that is not later than the replica's own, and that the signing fence does not know.
-	// It is a sibling's, unless isInherited: an earlier process of this node has then left its check unfinished.
+	// It is a sibling's, unless isInherited: an earlier process of this node has then left its check unfinished, or a later record has superseded it.
 	isOlder, isInherited bool
 	// hasDelayedFence reports that the fence has had sufficient answers since the check has found a conflict.
 	hasDelayedFence bool
@@ -34,8 +34,15 @@ type recordCheck struct {
 	next *recordCheck
 }
 
+// startRecordCheck makes record the replica's own. An unfinished check of the previous one
+// continues as an inherited one, because a later record does not show that the history has its batch.
 func (r *Replica) startRecordCheck(record consensus.ProgressRecord) {
-	r.recordCheck = recordCheck{record: record, isDone: record.Height == 0, next: r.recordCheck.next}
+	previous := r.recordCheck
+	r.recordCheck = recordCheck{record: record, isDone: record.Height == 0, next: previous.next}
+	if previous.record.Height > 0 && previous.record.HeaderHash != record.HeaderHash && (!previous.isDone || previous.isReplaced) {
+		previous.isOlder, previous.isInherited = true, true
+		r.recordCheck.next = &previous
+	}
 	r.compareLog(&r.recordCheck)
 }
 
@@ -49,6 +56,8 @@ func (r *Replica) RestoreLateProgress(late consensus.Progress) {
 			}
 			if late.Record.Timestamp >= r.recordCheck.record.Timestamp {
 				r.startRecordCheck(late.Record)
+			} else {
+				r.addOlderRecordCheck(late.Record, true)
 			}
 			r.continueUncheckedRecords(late.Record, true)
 			r.machine.RestoreLateProgress(r.config.Loop.Now(), late)
