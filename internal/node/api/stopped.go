@@ -53,11 +53,11 @@ func (p *partition) checkNotStopped(coversChain chainFilter) error {
 	return nil
 }
 
-// checkBatchNotStopped refuses a batch with a block of a stopped chain.
+// checkBatchNotStopped refuses a batch with an ordinary or checkpoint block of a stopped chain.
 func (p *partition) checkBatchNotStopped(batch *protocol.CertifiedBatch) error {
-	for index := range batch.Body.Blocks {
+	for index := range batch.Body.BlockCount() {
 		// A restart would not help a refused chain, and its certified blocks do not depend on its snapshot.
-		if err := p.replica.CheckChain(batch.Body.Blocks[index].Chain); errors.Is(err, ledger.ErrChainStopped) {
+		if err := p.replica.CheckChain(batch.Body.GetBlock(index).Chain); errors.Is(err, ledger.ErrChainStopped) {
 			return err
 		}
 	}

@@ -1,0 +1,23 @@
+package api
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func TestBatchWithACheckpointOfAStoppedChainIsRefused(t *testing.T) {
+	f := newReadFixture(t)
+	f.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(payerID)}})
+	f.saveChannels(t, 1)
+	checkCheckpoint := func(id protocol.ChainID) error {
+		return f.partition.checkBatchNotStopped(&protocol.CertifiedBatch{Body: &protocol.Body{Checkpoints: []protocol.Block{{Chain: id}}}})
+	}
+
+	require.ErrorIs(t, checkCheckpoint(payerID), ledger.ErrChainStopped)
+	require.NoError(t, checkCheckpoint(payerID+1))
+}
