@@ -54,10 +54,11 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 		return Result{Err: err}, true
 	}
 	sender, result, isDecided := p.findResult(&request)
-	if isDecided {
+	isOverQuota := from == p.clients && isQuotaRefusal(result.Err)
+	if isDecided && !isOverQuota {
 		return result, true
 	}
-	offered := &entry{Request: request, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
+	offered := &entry{Request: request, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess, isOverQuota: isOverQuota}
 	if err := p.checkAdmission(offered, sender, pending); err != nil {
 		return Result{Err: err}, true
 	}
