@@ -77,6 +77,8 @@ const (
 	periodEndTimeout = 3 * time.Second
 	// statementHedgeDelay applies to a node that keeps sending. A silent one fails much earlier.
 	statementHedgeDelay = 10 * time.Second
+	// statementProofDelay is how long a further archive may take before the client also reads the blocks.
+	statementProofDelay = 3 * time.Second
 )
 
 // Failover and retries.

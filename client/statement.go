@@ -235,7 +235,9 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 		return count
 	}
 	fetchDigest := nodepool.LimitDownloads(minStatementSources, q.fetchDigest)
-	for answer := range nodepool.CallKeys(ctx, slices.Clone(candidates), minStatementSources, statementHedgeDelay, fetchDigest) {
+	callContext, prover := q.newBackgroundProver(ctx)
+	defer prover.stopProofs()
+	for answer := range nodepool.CallKeys(callContext, slices.Clone(candidates), minStatementSources, statementHedgeDelay, fetchDigest) {
 		if failure = answer.Err; failure != nil {
 			break
 		}
@@ -268,6 +270,10 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 			}
 			silent = nil
 		}
+		prover.startProofs(digests)
+	}
+	if proven := prover.stopProofs(); proven != nil {
+		return proven, nil
 	}
 	if len(digests) > 0 {
 		isUnanimous := !slices.ContainsFunc(digests, func(digest *statementDigest) bool { return !digest.isArchive || !digest.isEqual(digests[0]) })

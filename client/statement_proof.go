@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -29,6 +32,46 @@ func (q *statementQuery) selectProvenStatement(ctx context.Context, digests []*s
 		failures = append(failures, fmt.Errorf("%s: %w", digest.source.Name, err))
 	}
 	return nil, newProofError("neither another node nor the blocks confirm the statement of chain %d: %v", q.chain, errors.Join(failures...))
+}
+
+// backgroundProver compares statements with the blocks while the client
+// waits for another archive, which may send heartbeats or rows without end.
+type backgroundProver struct {
+	// startProof runs a proof in a goroutine of proofs, with the context that cancel ends.
+	startProof   func(*statementDigest)
+	cancel       context.CancelFunc
+	proofs       sync.WaitGroup
+	startedCount int
+	proven       atomic.Pointer[statementDigest]
+}
+
+// newBackgroundProver also returns a context that ends once a statement is proven, or with stopProofs.
+func (q *statementQuery) newBackgroundProver(ctx context.Context) (context.Context, *backgroundProver) {
+	ctx, cancel := context.WithCancel(ctx)
+	prover := &backgroundProver{cancel: cancel}
+	prover.startProof = func(digest *statementDigest) {
+		prover.proofs.Go(func() {
+			if async.Sleep(ctx, statementProofDelay) == nil && q.proveStatement(ctx, digest) == nil {
+				prover.proven.Store(digest)
+				cancel()
+			}
+		})
+	}
+	return ctx, prover
+}
+
+// startProofs starts a proof for each of digests that the previous call lacked.
+func (p *backgroundProver) startProofs(digests []*statementDigest) {
+	for ; p.startedCount < len(digests); p.startedCount++ {
+		p.startProof(digests[p.startedCount])
+	}
+}
+
+// stopProofs ends the proofs, and returns a proven statement or nil.
+func (p *backgroundProver) stopProofs() *statementDigest {
+	p.cancel()
+	p.proofs.Wait()
+	return p.proven.Load()
 }
 
 func (q *statementQuery) proveStatement(ctx context.Context, digest *statementDigest) error {
