@@ -32,7 +32,7 @@ var ErrUnconfirmed = errors.New("unconfirmed answer")
 // for hedgeDelay. So a paused node costs hedgeDelay, and a slow answer is never
 // discarded. The delay doubles each time to bound the extra load. Every error wraps
 // a *cairnv1.Error. Each ErrUnconfirmed starts two candidates, so n answers take log n round trips.
-// So does a denied permission, which is final once a third of the candidates have denied it.
+// So does a denied permission, which is final once more than a third of the validators among candidates have denied it.
 func Call[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
 ) (T, error) {
@@ -109,8 +109,9 @@ func callHedged[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay t
 			if !allowsFailover(cause) || ctx.Err() != nil {
 				return zero, failure
 			}
-			if isPermissionDenied(cause) { // That is the usual answer to a narrow scope, so it must not wait for every node.
-				if denialCount++; 3*denialCount >= len(candidates) {
+			// That is the usual answer to a narrow scope, so it must not wait for every node. Any number of archives may be faulty.
+			if isPermissionDenied(cause) && !endpoint.Archive {
+				if denialCount++; 3*denialCount > countValidators(candidates) {
 					return zero, failure
 				}
 			}
@@ -128,6 +129,15 @@ func callHedged[T any](ctx context.Context, candidates []*Endpoint, hedgeDelay t
 		return zero, archiveFailure // That archive may have the data, so a retry can succeed.
 	}
 	return zero, failure
+}
+
+func countValidators(candidates []*Endpoint) (count int) {
+	for _, endpoint := range candidates {
+		if !endpoint.Archive {
+			count++
+		}
+	}
+	return count
 }
 
 // Answer is the Value from a node with Key, or the error of a Call.
