@@ -14,7 +14,8 @@ import (
 func TestCertificateWithInvalidVotesIsLeftToAnotherNode(t *testing.T) {
 	f := newReadFixture(t)
 	committee, p := f.committee, f.partition
-	batch := committee.CertifyBatch(protocol.Header{Height: 1, ReplayFrom: 1}, &protocol.Body{Blocks: []protocol.Block{{Chain: 7, Height: 1}}})
+	batch := committee.CertifyBatch(protocol.Header{Height: 1, ReplayFrom: 1, Timestamp: protocol.NewTimestamp(f.scheduler.Now())},
+		&protocol.Body{Blocks: []protocol.Block{{Chain: 7, Height: 1}}})
 	for name, respond := range map[string]func() (any, error){
 		"block proof":     func() (any, error) { return p.encodeBlockProof(batch.ProveBlock(0)) },
 		"canonical batch": func() (any, error) { return p.describeBatch(batch, cairnv1.Encoding_ENCODING_CANONICAL) },
