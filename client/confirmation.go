@@ -213,9 +213,12 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 		request.Submissions = append(request.Submissions, repeated.submission)
 	}
 	response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.Submit)
+	isNotHosted := func(result *cairnv1.SubmitResult) bool { return result.Error.Is(ErrNotHosted) }
 	switch {
 	case err != nil:
 		return nil, err
+	case endpoint.Key.IsZero() && (attester.IsZero() || slices.ContainsFunc(response.Results, isNotHosted)):
+		return &memberResults{}, nil // That address can never confirm, so it is no failure that a retry could end.
 	case attester.IsZero():
 		return nil, newProofError("the answer is not signed with a member's key")
 	case len(response.Results) != len(confirmations):

@@ -73,6 +73,27 @@ func TestAddressesConfirmAnAnswerOnceForEachMember(t *testing.T) {
 	}
 }
 
+// forwardingNode does not host the partition, so it refuses a confirmation, which permits no forwarding.
+type forwardingNode struct{ confirmingNode }
+
+func (*forwardingNode) Submit(context.Context, *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
+	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_HOSTED, "scripted")}}}, nil
+}
+
+func TestAddressThatCanNeverConfirmIsNoReasonToRetry(t *testing.T) {
+	for name, node := range map[string]cairnv1.CairnServiceHandler{"another partition": &forwardingNode{}, "no member": &confirmingNode{}} {
+		scripted := newScriptedConfig(t, node)
+		if name == "no member" {
+			scripted.Genesis.Committee.Members[1].Key = protocoltest.DeriveKey(4)
+		}
+		c := newTestClient(t, Config{Genesis: scripted.Genesis, Addresses: []string{scripted.Nodes[1].Address}, DisableDiscovery: true})
+		s := &submission{client: c, operation: newTestTransfer()}
+		s.ctx, s.answer = t.Context(), answerSent(1)
+		_, err := s.confirmAnswer(false)
+		require.ErrorIs(t, err, errNoAgreement, name)
+	}
+}
+
 func TestLookupReportsAnExpiryOnlyFromEnoughNodes(t *testing.T) {
 	for expiryCount, expected := range map[int64]error{1: ErrNotFound, 2: ErrExpired} {
 		node := &confirmingNode{}

@@ -86,10 +86,12 @@ func TestLookupTimeoutDoublesOnlyWhileHistoryIsTheLastSource(t *testing.T) {
 		answer           *cairnv1.SubmitResult
 		callerTimeout    time.Duration
 		expectedDuration time.Duration
+		expectedError    error
 	}{
-		"outcome dropped":      {unknown, time.Hour, (5 + 10 + 20) * time.Second},
-		"caller has timed out": {unknown, time.Second, 5 * time.Second},
-		"outcome retained":     {answerSent(1), time.Hour, 5 * time.Second},
+		"outcome dropped":      {unknown, time.Hour, (5 + 10 + 20) * time.Second, context.DeadlineExceeded},
+		"caller has timed out": {unknown, time.Second, 5 * time.Second, context.DeadlineExceeded},
+		"timeout in a retry":   {unknown, 6 * time.Second, 6 * time.Second, context.Canceled},
+		"outcome retained":     {answerSent(1), time.Hour, 5 * time.Second, context.DeadlineExceeded},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), test.callerTimeout)
@@ -100,7 +102,7 @@ func TestLookupTimeoutDoublesOnlyWhileHistoryIsTheLastSource(t *testing.T) {
 				<-ctx.Done()
 				return ctx.Err()
 			})
-			require.ErrorIs(t, err, context.DeadlineExceeded, name)
+			require.ErrorIs(t, err, test.expectedError, name)
 			require.Equal(t, test.expectedDuration, time.Since(startedAt), name)
 		})
 	}

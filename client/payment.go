@@ -144,7 +144,7 @@ func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint,
 	if err != nil || c.config.TrustNodes {
 		return lookupAnswer{response: response}, err
 	}
-	if response.Payment, err = receipt.Verify(c.verifier, response.Receipt); err != nil {
+	if response.Payment, err = receipt.VerifyLeg(c.verifier, response.Receipt, request.Leg); err != nil {
 		return lookupAnswer{}, newProofError("receipt of operation %s: %v", request.Id, err)
 	}
 	if response.Payment.Sender != request.Sender || response.Payment.Id != request.Id {

@@ -229,6 +229,11 @@ func (s *submission) runLookup(timeout time.Duration, lookUp func(context.Contex
 	for retryCount := 0; ; retryCount++ {
 		hasTimedOut := false
 		err := s.client.runInSlotWithTimeout(s.ctx, s.client.lookupSlots, timeout<<retryCount, func(ctx context.Context) error {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			if retryCount > 0 { // Only the first attempt may outlast the caller's context.
+				defer context.AfterFunc(s.ctx, cancel)()
+			}
 			err := lookUp(ctx)
 			deadline, _ := ctx.Deadline() // A node's report of the deadline can precede ctx.Err.
 			hasTimedOut = err != nil && time.Until(deadline) < deadlineTolerance

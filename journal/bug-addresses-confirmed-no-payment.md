@@ -11,3 +11,6 @@
 **Test.** `TestAddressesConfirmAnAnswerOnceForEachMember`.
 
 **Cost.** None.
+
+**Regression**, found by an independent model tester of this fix. An address that forwards the partition, or is no member's, then failed each confirmation, so `Submit` of an
+expired transfer retried until its context ended. Such an address now counts as an answer that agrees with nothing: `TestAddressThatCanNeverConfirmIsNoReasonToRetry`.

@@ -8,3 +8,5 @@
   missed `Euro CO2 Bonus` and refused `Sterling Logistics Co Ltd`. Counting those two only before punctuation refused `Sterling Foods Limited 2027`, and missed `STERLING INC VAT`.
 - **Tests.** `TestCurrencyNamesInTitlesAreToldFromOtherNames`, `TestAmbiguousLegalFormCountsOnlyAtTheEndOfAName`.
 - **Cost.** `Sterling Foods Inc. Staff` is refused, with the word to remove. It has the same form as `Euro Engineering Inc. Overtime`.
+- **Regression**, found by an independent model tester of this fix. `Sterling Foods Limited,31/03/2027` and `Sterling Holdings UK Ltd` were refused. A comma before a date now ends
+  the phrase, and one word may stand before the next legal form. `Sterling Foods Inc. Payroll Register` stays refused.

@@ -71,3 +71,15 @@ func TestReceiptProvesOneLegOfAPayrollAndContainsNoOther(t *testing.T) {
 		require.ErrorContains(t, err, "has 10000 legs")
 	}
 }
+
+func TestReceiptWithWholeBlocksDescribesOnlyTheRequestedLeg(t *testing.T) {
+	n := startNetwork(t, nil)
+	transfer := n.signOperation(client.NewTransfer(1, client.Leg{Recipient: 4, Amount: 1}, client.Leg{Recipient: 5, Amount: 2}))
+	_, err := n.client.Submit(n.ctx, transfer, client.SubmitOptions{Wait: client.WaitCredited})
+	require.NoError(t, err)
+	found, err := n.client.GetReceipt(n.ctx, 1, transfer.ID, client.ReceiptOptions{Leg: new(uint32(1)), DiscloseBlocks: true})
+	require.NoError(t, err)
+	require.Equal(t, cairnv1.Status_STATUS_CREDITED, found.Payment.Status)
+	require.Len(t, found.Payment.Legs, 1)
+	require.EqualValues(t, 5, found.Payment.Legs[0].Recipient)
+}

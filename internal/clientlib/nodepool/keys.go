@@ -35,7 +35,7 @@ const denialTimeout = time.Second
 //
 // No single node's error ends it. If the candidates run out after a failure, the last Answer has
 // an error, whose effect is never final. Once more than a third of the identities, and at least two, have denied
-// the permission, it calls all the others, which may have a wider scope. Once all but a third have failed, it ends
+// the permission, it calls all the others, which may have a wider scope. Once all but a third of the validators have failed, it ends
 // with the denial after denialTimeout, because a narrow scope must not wait for a paused node. CallKeys may reorder candidates.
 func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hedgeDelay time.Duration,
 	invoke func(context.Context, *Endpoint) (T, error),
@@ -53,9 +53,11 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 
 		attempts := make(chan attempt, len(candidates))
 		running, answered := map[*Endpoint]bool{}, map[Identity]bool{}
-		identities, denied := map[Identity]bool{}, map[Identity]bool{}
+		identities, validators, denied := map[Identity]bool{}, map[Identity]bool{}, map[Identity]bool{}
 		for _, endpoint := range candidates {
-			identities[endpoint.Identity()] = true
+			if identities[endpoint.Identity()] = true; !endpoint.Archive {
+				validators[endpoint.Identity()] = true
+			}
 		}
 		startCall := func() {
 			for len(candidates) > 0 && answered[candidates[0].Identity()] {
@@ -107,7 +109,7 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 						}
 					}
 				}
-				if denial != nil && denialDeadline == nil && !isCounted && countUsableIdentities(running, answered) <= minorityCount {
+				if denial != nil && denialDeadline == nil && !isCounted && countUsableValidators(validators, running, answered) <= max(1, len(validators)/3) {
 					denialDeadline = time.After(denialTimeout)
 				}
 				if isCounted {
@@ -132,12 +134,13 @@ func CallKeys[T any](ctx context.Context, candidates []*Endpoint, width int, hed
 	}
 }
 
-// countUsableIdentities counts the identities that have answered or have a running call.
-func countUsableIdentities(running map[*Endpoint]bool, answered map[Identity]bool) int {
+// countUsableValidators counts those of validators that have answered or have a running call. Any number of archives may be paused.
+func countUsableValidators(validators map[Identity]bool, running map[*Endpoint]bool, answered map[Identity]bool) int {
 	usable := maps.Clone(answered)
 	for endpoint := range running {
 		usable[endpoint.Identity()] = true
 	}
+	maps.DeleteFunc(usable, func(identity Identity, _ bool) bool { return !validators[identity] })
 	return len(usable)
 }
 

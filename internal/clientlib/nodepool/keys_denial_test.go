@@ -68,3 +68,26 @@ func TestDeniedKeyCallDoesNotWaitForAPausedNode(t *testing.T) {
 		})
 	}
 }
+
+func TestDeniedKeyCallDoesNotWaitForAPausedValidatorAndArchive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var candidates []*Endpoint
+		for key := range byte(5) {
+			candidates = append(candidates, &Endpoint{Node: Node{Key: protocol.PublicKey{key + 1}, Archive: key == 0}})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		invoke := func(ctx context.Context, endpoint *Endpoint) (int, error) {
+			if endpoint.Key[0] > 2 {
+				return 0, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "scripted").BuildStatus()
+			}
+			<-ctx.Done()
+			return 0, ctx.Err()
+		}
+		startedAt := time.Now()
+		answers := slices.Collect(CallKeys(ctx, candidates, len(candidates), WaitHedgeDelay, invoke))
+		require.Len(t, answers, 1)
+		require.True(t, isPermissionDenied(cairnv1.ConvertError(answers[0].Err)))
+		require.Equal(t, denialTimeout, time.Since(startedAt))
+	})
+}

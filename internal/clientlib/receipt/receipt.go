@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -23,6 +24,11 @@ const (
 // trust root of verifier, which it extends, and returns the payment that they prove.
 // A leg with STATUS_SENT may have been credited or refunded since.
 func Verify(verifier *protocol.Verifier, receipt *cairnv1.Receipt) (*cairnv1.Payment, error) {
+	return VerifyLeg(verifier, receipt, nil)
+}
+
+// VerifyLeg is Verify, except that it limits the payment of a receipt with whole blocks to leg, if that is not nil and the operation has it.
+func VerifyLeg(verifier *protocol.Verifier, receipt *cairnv1.Receipt, leg *uint32) (*cairnv1.Payment, error) {
 	if version := receipt.GetVersion(); version != VersionBlocks && version != VersionEntries {
 		return nil, fmt.Errorf("receipt has version %d, expected %d or %d", version, VersionBlocks, VersionEntries)
 	}
@@ -60,6 +66,9 @@ func Verify(verifier *protocol.Verifier, receipt *cairnv1.Receipt) (*cairnv1.Pay
 		}
 		evidence.AddBlock(proof)
 	}
-	payment, _, err := evidence.DerivePayment(nil)
+	payment, _, err := evidence.DerivePayment(leg)
+	if errors.Is(err, ErrNoLeg) {
+		payment, _, err = evidence.DerivePayment(nil)
+	}
 	return payment, err
 }

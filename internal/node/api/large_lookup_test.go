@@ -85,9 +85,12 @@ func TestSearchesForAPayrollsRecipientsShareTheReadsOfItsBatches(t *testing.T) {
 		}
 
 		certificates := map[*protocol.Certificate]bool{} // Each read of the log decodes its own.
-		for _, leg := range operation.Legs {
+		for index, leg := range operation.Legs {
 			proof, err := p.searchBlock(t.Context(), &cairnv1.FindBlockRequest{Chain: uint64(leg.Recipient), Sender: uint64(payerID), Sequence: 1})
 			require.NoError(t, err)
+			if index == 0 && !hasFingerprints { // Its own block has no later leg, so only the scan can have cached the batch.
+				require.NotNil(t, p.provers.findProver(proof.Certificate.Header.Height))
+			}
 			expected, err := p.replica.ReadChainBlocks(proof.Certificate.Header.Height, leg.Recipient)
 			require.NoError(t, err)
 			require.Equal(t, codec.Encode(expected[0]), codec.Encode(proof))
@@ -101,6 +104,7 @@ func TestReceiptsOfAPayrollsLegsShareOneDownloadOfTheSendersBlock(t *testing.T) 
 	server, node, request := startPayrollForwarder(t)
 	whole, err := server.GetPayment(t.Context(), request)
 	require.NoError(t, err)
+	require.Equal(t, cairnv1.Status_STATUS_CREDITED, whole.Payment.Status)
 	request.IncludeReceipt = true
 	for leg := range uint32(3 * minCachedLegIndex) {
 		request.Leg = &leg

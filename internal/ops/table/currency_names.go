@@ -25,8 +25,8 @@ const (
 	ambiguousLegalWord = `\b(?:L(?i:imited)|C(?i:o|orp|orporation)|I(?i:nc|ncorporated)|H(?i:oldings)|A(?i:g|b)|S(?i:a)|N(?i:v))\.?`
 	dateWord           = `(?:q|fy)?\d+(?:[-/.]\d+)*(?:st|nd|rd|th)?|` +
 		`(?:jan|january|feb|february|mar|march|apr|april|may|june?|july?|aug|august|sept?|september|oct|october|nov|november|dec|december)(?:-\d+)?`
-	// phraseEnd excludes the comma of a number.
-	phraseEnd = `(?:\s*$| *[;:|()"\t]| *,(?:\D|$|\d{4}\b)| +[-–—] )`
+	// phraseEnd excludes the comma of a number, but not one before a date.
+	phraseEnd = `(?:\s*$| *[;:|()"\t]| *,(?:\D|$|\d{4}\b|\d+[-/.]\d+[-/.]\d)| +[-–—] )`
 )
 
 var (
@@ -63,9 +63,9 @@ var (
 	companyWords = strings.Fields(`company group partners associates logistics industries enterprises ventures systems solutions technologies software consulting construction engineering
 		manufacturing motors foods pharma healthcare hospital hotel hotels stores shop general tree academy school university foundation media`)
 	// ambiguousLegalForm matches the legal forms that can also start a term, such as "INC VAT", "Limited-Term" or "CO2", where they
-	// end a name: before another legal form, or with nothing but "payroll" and a date up to the end of the phrase.
+	// end a name: at most one word before another legal form, or with nothing but "payroll" and a date up to the end of the phrase.
 	ambiguousLegalForm = regexp.MustCompile(`(?:` + ambiguousLegalWord + ` +)*` + ambiguousLegalWord +
-		`( +(?i:` + strings.Join(legalForms, "|") + `)\b|(?: +(?i:payroll|for|` + dateWord + `)\.?)*` + phraseEnd + `)`)
+		`((?: +\p{Lu}\pL*)? +(?i:` + strings.Join(legalForms, "|") + `)\b|(?: +(?i:payroll|for|` + dateWord + `)\.?)*` + phraseEnd + `)`)
 	titleWord = regexp.MustCompile(`(?i)u\.s\b|\pL+|[^\pL\s.]`)
 )
 
