@@ -26,7 +26,7 @@ const (
 	dateWord           = `(?:q|fy)?\d+(?:[-/.]\d+)*(?:st|nd|rd|th)?|` +
 		`(?:jan|january|feb|february|mar|march|apr|april|may|june?|july?|aug|august|sept?|september|oct|october|nov|november|dec|december)(?:-\d+)?`
 	// phraseEnd excludes the comma of a number, but not one before a date.
-	phraseEnd = `(?:\s*$| *[;:|()"\t]| *,(?:\D|$|\d{4}\b|\d+[-/.]\d+[-/.]\d)| +[-–—] )`
+	phraseEnd = `(?:\s*$| *[;:|()"\t]| *,(?:\D|$|\d{4}\b|\d+[-/. ](?:\d+|\pL{3,9})[-/. ]\d)| +[-–—] )`
 )
 
 var (
