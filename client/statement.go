@@ -226,7 +226,7 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 	archives := slices.DeleteFunc(slices.Clone(candidates), func(endpoint *nodepool.Endpoint) bool {
 		return !endpoint.Archive && (!endpoint.Key.IsZero() || !c.config.DisableDiscovery)
 	})
-	// A node that has failed before is probably silent again, so the blocks are tried without its answer.
+	// A node that has failed before is probably silent again, so the blocks are read at once beside the wait for its answer.
 	silent := slices.DeleteFunc(slices.Clone(archives), func(endpoint *nodepool.Endpoint) bool { return !endpoint.HasRecentFailure() })
 	var digests, refusals []*statementDigest
 	var pruned, rejection, failure error
@@ -264,13 +264,11 @@ func (q *statementQuery) findAgreedStatement(ctx context.Context) (*statementDig
 		if len(archives) == 0 {
 			break
 		}
-		if !slices.ContainsFunc(archives, func(endpoint *nodepool.Endpoint) bool { return !slices.Contains(silent, endpoint) }) {
-			if proven, err := q.selectProvenStatement(ctx, digests); err == nil {
-				return proven, nil
-			}
-			silent = nil
+		var proofDelay time.Duration
+		if slices.ContainsFunc(archives, func(endpoint *nodepool.Endpoint) bool { return !slices.Contains(silent, endpoint) }) {
+			proofDelay = statementProofDelay
 		}
-		prover.startProofs(digests)
+		prover.startProofs(digests, proofDelay)
 	}
 	if proven := prover.stopProofs(); proven != nil {
 		return proven, nil

@@ -37,8 +37,8 @@ func (q *statementQuery) selectProvenStatement(ctx context.Context, digests []*s
 // backgroundProver compares statements with the blocks while the client
 // waits for another archive, which may send heartbeats or rows without end.
 type backgroundProver struct {
-	// startProof runs a proof in a goroutine of proofs, with the context that cancel ends.
-	startProof   func(*statementDigest)
+	// startProof runs a proof after a delay, in a goroutine of proofs, with the context that cancel ends.
+	startProof   func(*statementDigest, time.Duration)
 	cancel       context.CancelFunc
 	proofs       sync.WaitGroup
 	startedCount int
@@ -49,9 +49,9 @@ type backgroundProver struct {
 func (q *statementQuery) newBackgroundProver(ctx context.Context) (context.Context, *backgroundProver) {
 	ctx, cancel := context.WithCancel(ctx)
 	prover := &backgroundProver{cancel: cancel}
-	prover.startProof = func(digest *statementDigest) {
+	prover.startProof = func(digest *statementDigest, delay time.Duration) {
 		prover.proofs.Go(func() {
-			if async.Sleep(ctx, statementProofDelay) == nil && q.proveStatement(ctx, digest) == nil {
+			if async.Sleep(ctx, delay) == nil && q.proveStatement(ctx, digest) == nil {
 				prover.proven.Store(digest)
 				cancel()
 			}
@@ -61,9 +61,9 @@ func (q *statementQuery) newBackgroundProver(ctx context.Context) (context.Conte
 }
 
 // startProofs starts a proof for each of digests that the previous call lacked.
-func (p *backgroundProver) startProofs(digests []*statementDigest) {
+func (p *backgroundProver) startProofs(digests []*statementDigest, delay time.Duration) {
 	for ; p.startedCount < len(digests); p.startedCount++ {
-		p.startProof(digests[p.startedCount])
+		p.startProof(digests[p.startedCount], delay)
 	}
 }
 

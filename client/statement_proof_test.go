@@ -185,8 +185,35 @@ func TestStatementDoesNotWaitForAnArchiveThatHasFailedBefore(t *testing.T) {
 	config.Genesis.Committee.Members = append(slices.Clone(members), protocol.Member{}) // The next key is the fifth.
 	addScriptedMember(t, &config, &silentArchive{})
 	config.Genesis.Committee.Members, config.Nodes[4].Archive = members, true
+	requireStatementAfterFailure(t, config, config.Nodes[4].Key)
+}
+
+// longHistoryArchive never finishes the blocks of a proof.
+type longHistoryArchive struct{ *certifiedNode }
+
+func (longHistoryArchive) WatchChain(ctx context.Context, _ *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) (err error) {
+	for err == nil {
+		err = cmp.Or(stream.Send(&cairnv1.WatchChainResponse{}), async.Sleep(ctx, timerInterval))
+	}
+	return err
+}
+
+func TestArchiveThatHasRecoveredConfirmsAStatementDuringItsProof(t *testing.T) {
+	archive := &certifiedNode{}
+	config := newScriptedConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED})
+	addScriptedMember(t, &config, longHistoryArchive{archive})
+	addScriptedMember(t, &config, archive)
+	config.TrustNodes, config.Genesis.Committee.Members = false, config.Genesis.Committee.Members[:3]
+	config.Nodes[3].Archive, config.Nodes[4].Archive = true, true
+	archive.certifyBatches(config.Genesis, 0)
+	requireStatementAfterFailure(t, config, config.Nodes[4].Key)
+}
+
+// requireStatementAfterFailure reads a statement with a client whose latest call to failedNode has failed.
+func requireStatementAfterFailure(t *testing.T, config Config, failedNode PublicKey) {
+	t.Helper()
 	c := newTestClient(t, config)
-	for _, endpoint := range c.listCandidates(c.network.PartitionOf(1), &config.Nodes[4].Key) {
+	for _, endpoint := range c.listCandidates(c.network.PartitionOf(1), &failedNode) {
 		endpoint.MarkFailed()
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
