@@ -81,16 +81,31 @@ func (n *Node) openArchivedPartition(ctx context.Context, stores []*historystore
 		p.log, _, err = directory.OpenLog(id)
 	}
 	if errors.Is(err, fs.ErrNotExist) && p.lastHeight > 0 {
+		p.updateStoredHeights(ctx)
 		return p, nil
 	} else if err != nil {
 		return nil, err
 	}
 	first, last := p.log.Bounds()
-	if first > p.lastHeight+1 {
-		return nil, fmt.Errorf("the log starts at batch %d, expected %d", first, p.lastHeight+1)
-	}
 	p.lastHeight = max(p.lastHeight, last)
+	if storedHeight := p.updateStoredHeights(ctx); first > storedHeight+1 {
+		return nil, fmt.Errorf("the log starts at batch %d, expected %d", first, storedHeight+1)
+	}
 	return p, nil
+}
+
+// updateStoredHeights adds the batches up to lastHeight that a running archive has uploaded since each store was listed,
+// and returns the highest of storedHeights. A store that fails keeps its earlier height, which can only fail a check.
+func (p *archivedPartition) updateStoredHeights(ctx context.Context) (highest protocol.BatchHeight) {
+	for index, storedHeight := range p.storedHeights {
+		if storedHeight < p.lastHeight {
+			if segment, _ := historystore.FindLastSegment(ctx, p.stores[index:index+1], p.id); segment != nil {
+				p.storedHeights[index] = max(storedHeight, min(segment.Heights.Last, p.lastHeight))
+			}
+		}
+		highest = max(highest, p.storedHeights[index])
+	}
+	return highest
 }
 
 // checkCoverage returns an error unless the history, and each store by itself, extends over the period of options.

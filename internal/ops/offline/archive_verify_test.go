@@ -1,11 +1,14 @@
 package offline
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -85,4 +88,49 @@ func TestEveryStoreNeedsItsOwnCommitteeChanges(t *testing.T) {
 	require.ErrorContains(t, openPartition(), path)
 	node.Config.History.StoreURLs = node.Config.History.StoreURLs[1:]
 	require.ErrorContains(t, openPartition(), "restore the committee change file://"+path)
+}
+
+// logOpeningHook calls beforeOpening whenever the log of partition 0 is listed.
+type logOpeningHook struct {
+	vfs.FS
+	beforeOpening func()
+}
+
+func (h logOpeningHook) List(path string) ([]string, error) {
+	if filepath.Base(path) == "log-0" {
+		h.beforeOpening()
+	}
+	return h.FS.List(path)
+}
+
+func TestVerifyArchiveAcceptsUploadsThatFollowItsFirstListing(t *testing.T) {
+	for name, firstLoggedHeight := range map[string]protocol.BatchHeight{"the log has grown": 1, "the log has been evicted": 5} {
+		t.Run(name, func(t *testing.T) {
+			node, address := createGenesisNode(t, 1), "file://"+t.TempDir()
+			node.Config.History.StoreURLs, node.Partitions = []string{address}, node.Partitions[:1]
+			executeIdleHistory(t, node, 0, 1, 2, 3).uploadSegments(t, address)
+			later := executeIdleHistory(t, node, 0, 1, 2, 3, 20, 21, 22)
+			directory, err := node.openWritableDirectory()
+			require.NoError(t, err)
+			target, err := openImportTarget(directory, 0)
+			require.NoError(t, err)
+			if firstLoggedHeight > 1 {
+				require.NoError(t, target.log.Reset(firstLoggedHeight))
+			}
+			for height := firstLoggedHeight; height <= later.BatchHeight; height++ {
+				certificate, body, err := later.log.ReadBatch(height)
+				require.NoError(t, err)
+				require.NoError(t, target.appendBatch(certificate, body))
+			}
+			require.NoError(t, errors.Join(target.flushEntries(), directory.Close()))
+			_, err = node.VerifyArchive(t.Context(), VerifyOptions{ScratchPath: t.TempDir()})
+			require.Regexp(t, "lacks batch 3|the log starts at batch 5, expected 3", err, "the store stays behind")
+			node.Files = logOpeningHook{node.Files, sync.OnceFunc(func() { later.uploadSegments(t, address) })}
+
+			results, err := node.VerifyArchive(t.Context(), VerifyOptions{ScratchPath: t.TempDir()})
+
+			require.NoError(t, err)
+			require.Equal(t, later.HeaderHash, results[0].HeaderHash)
+		})
+	}
 }
