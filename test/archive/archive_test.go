@@ -89,10 +89,12 @@ func (n *testNetwork) loadFiles(node localnet.Node) *offline.Node {
 
 func TestInspectAndPruneWorkOnAFullDisk(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) {
-		spec.Archives, spec.Config.Testing.InternalOptions = 1, map[string]any{"storage": map[string]any{"segment_bytes": 2000}}
+		spec.Archives, spec.Config.History.ArchiveQuorum = 2, 2
+		spec.Config.Testing.InternalOptions = map[string]any{"storage": map[string]any{"segment_bytes": 2000}}
 	})
-	validator, archive := n.ListValidatorNodes(3), n.ListArchiveNodes()
-	require.NoError(t, n.Kill(n.NewContext(), archive))
+	// While the second archive is down, no peer prunes, and a restart needs no download however late it is.
+	validator, archive, secondArchive := n.ListValidatorNodes(3), n.ListArchiveNodes(0), n.ListArchiveNodes(1)
+	require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes()))
 	n.sendPayments(5, "credited")
 	n.waitForSavepoints()
 	n.requireRefusal("another process", validator[0], "inspect")
@@ -104,6 +106,7 @@ func TestInspectAndPruneWorkOnAFullDisk(t *testing.T) {
 	files, faults := n.loadFiles(validator[0]), fault.NewInjector(1)
 	faults.Set(fault.Settings{DiskFull: true})
 	files.Files = storage.InjectFaults(vfs.Default, faults)
+	files.Config.History.ArchiveQuorum, files.Config.History.AllowSingleCopy = 1, true
 	pruned, err := files.PruneLogs(n.NewContext())
 	require.NoError(t, err)
 	inspection, err := files.InspectData()
@@ -114,6 +117,8 @@ func TestInspectAndPruneWorkOnAFullDisk(t *testing.T) {
 		require.True(t, partition.HasVotingState)
 	}
 	n.restartWithoutDownload(validator[0])
+	require.NoError(t, n.Start(n.NewContext(), secondArchive))
+	n.WaitUntilReady(secondArchive)
 	n.RequireCleanAudit(audit.Options{})
 }
 
