@@ -18,21 +18,19 @@ the search for a pivot, unless the partition stalls.
 
 **Tests.** `TestWaitForArchivesOutlastsASlowStart`, `TestFullDiskFetchesNoBatchDuringTheSearchForAPivot`.
 
-**Cost** (estimated). If the quorum needs such a node that had been cut off, payments pause for 5 s more.
+**Cost** (estimated). If the quorum needs such a node that had been cut off, payments pause for 5 s more. A node that the quorum needs while its archives are down can still fill its disk.
 
-## If the quorum needs the node
+`TestKnownBugFullDiskIsFilledAgainIfTheQuorumNeedsTheReplica` shows what remains.
 
-**Found by** the same model, by reading.
+## Failed attempt: keep half of the reserve
 
-**Symptom** (measured, on a file system of 330 MiB, with the archive and one of four validators down). The restarted node stopped again with ENOSPC. Its reserve fell from 64 to 16 MiB,
-and to 4 MiB after another restart. Payments stayed halted when the archive returned.
+The bug that remains (measured, on a file system of 330 MiB, with the archive and one of four validators down): the restarted node stops again with ENOSPC. Its reserve falls from 64 to 16 MiB,
+and to 4 MiB after another restart. Once a stall has suspended the wait, nothing limits what the node stores.
 
-**Cause.** Once a stall had suspended the wait, nothing limited what the node stored.
-
-**Fix.** The wait begins again when free space and reserve together are below half of `reserve_bytes`, and no stall suspends it there. No unarchived batch is deleted.
-In the same run no write failed, and payments resumed about 6 s after the archive's start, without a restart.
-
-**Tests.** `TestReplicaThatTheQuorumNeedsKeepsTheSpaceForItsNextStart` fails without the fix. `TestReserveGrowsWithTheFreeSpaceAndNeverShrinks` covers the measurement.
-
-**Cost** (computed). The partition pauses about 16 MiB before the failed write that would have stopped it. The free space is sampled every 250 ms, so a burst above those 16 MiB can still
-fail a write. The next start then stores no batch until it has pruned.
+- **Tried** in 1011c222. The wait began again when free space and reserve together were below half of `reserve_bytes`, and no stall suspended it there. In the run above no write failed.
+- **Regression, found by** an independent model tester of the recent fixes. With a healthy archive that has a history store, one validator down and 22 MiB free on another, the partition halted within 30 s
+  and stayed halted. With a reserve of 1 GiB it halted with 359 MiB free (both measured by the tester).
+- **Cause.** Such an archive reports only uploaded batches, and uploads a segment only once a later batch has sealed it. The node waited for that report, and the later batch needed its vote.
+- **Reverted,** because the old bug needs a full disk and an outage of the archives, and this halt needed neither. `TestNodeWithLittleFreeSpaceKeepsVotingBesideAHistoryStore` fails with the attempt.
+- **Rejected, by reasoning.** Waiting only while too few archives report at all has the same cycle: after a committee change an archive reports nothing until it holds a batch of the new epoch.
+  It also ends the wait while a returned archive is still catching up. Waiting only if a report would release a whole log segment does not exclude the cycle either, since that segment can end in the store's open one.

@@ -14,15 +14,13 @@ const maxStalledWait = 5 * time.Second
 // spaceState keeps a replica that starts on a nearly full disk from using up the released
 // reserve before it has pruned. See docs/operating/disk.md#a-full-disk.
 type spaceState struct {
-	// isAwaitingPruning suspends appends, fetches and restores. It is set at the start, by resumePruningWait and by updatePruningWait.
+	// isAwaitingPruning suspends appends, fetches and restores. It is set at the start, by resumePruningWait and by updateEvictionWait.
 	isAwaitingPruning bool
 	// isPruningPending reports that the wait, even if suspended, has a cause in this partition. It is true until the first maintenance.
 	isPruningPending atomic.Bool
 	// suspendedHeight, if not 0, is the log's next height when a stall suspended the wait.
 	suspendedHeight protocol.BatchHeight
 	hasLoggedWait   bool
-	// wasReserveDepleted is the store's report at the latest maintenance.
-	wasReserveDepleted bool
 	// certifiedHeight is the partition's highest certified batch, which it has been for stalledDuration.
 	// That counts maintenance intervals, so that a pause of the process is no stall.
 	certifiedHeight protocol.BatchHeight
@@ -48,20 +46,15 @@ func (r *Replica) isPartitionStalled() bool {
 }
 
 // updatePruningWait follows pruneStorage. It ends the wait once there is space or no pruning is left that needs no new batch.
-// It suspends the wait if the partition makes no progress without this replica, until the reserve is depleted.
-// Further batches would then fill the disk, and leave the next start too little space to open the logs.
+// It suspends the wait if the partition makes no progress without this replica.
 func (r *Replica) updatePruningWait() {
 	space, height := &r.space, r.machine.HighestCertificate().Header.Height
 	if space.stalledDuration += r.options.MaintenanceInterval; height > space.certifiedHeight {
 		space.certifiedHeight, space.stalledDuration = height, 0
 	}
-	space.wasReserveDepleted = r.config.Store.IsReserveDepleted()
 	switch {
 	case r.config.History != nil:
 		r.updateEvictionWait()
-	case space.wasReserveDepleted:
-		space.isAwaitingPruning, space.suspendedHeight = true, 0
-		r.checkPruningWait()
 	case space.isAwaitingPruning:
 		r.checkPruningWait()
 	default:
@@ -108,23 +101,19 @@ func (r *Replica) checkPruningWait() {
 	isPruning := canWait && r.retention.isPruning
 	space.isPruningPending.Store(needsArchives || isPruning)
 	needsWait := needsArchives || canWait && r.isNodePruningPending()
-	if needsWait && (!r.isPartitionStalled() || space.wasReserveDepleted) || isPruning {
+	if needsWait && !r.isPartitionStalled() || isPruning {
 		return
 	}
 	if space.isAwaitingPruning = false; needsWait {
-		space.suspendedHeight, space.hasLoggedWait = r.log.NextHeight(), false
+		space.suspendedHeight = r.log.NextHeight()
 	}
 	r.appendBufferedBatches()
 }
 
 // resumePruningWait undoes a suspension if the replica has stored nothing since, and now learns of later
 // batches. It had then only not heard from its peers, whose archives may be about to report.
-// It also starts a wait as soon as the reserve is depleted, because the rest could fill before the next maintenance.
 func (r *Replica) resumePruningWait() {
-	switch space := &r.space; {
-	case r.config.History == nil && !space.wasReserveDepleted && r.config.Store.IsReserveDepleted():
-		space.isAwaitingPruning, space.suspendedHeight = true, 0
-	case space.suspendedHeight != 0 && !r.isPartitionStalled():
+	if space := &r.space; space.suspendedHeight != 0 && !r.isPartitionStalled() {
 		space.isAwaitingPruning, space.suspendedHeight = space.suspendedHeight == r.log.NextHeight(), 0
 	}
 }

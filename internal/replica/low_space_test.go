@@ -58,14 +58,11 @@ func TestWaitForArchivesEndsIfTheQuorumNeedsTheReplica(t *testing.T) {
 }
 
 // launchWithFullDisk returns a cluster whose first node has a nearly full disk and a log that archive has not reported, and has been down for 10 s.
-func launchWithFullDisk(t *testing.T, archive protocol.PublicKey, adjustments ...func(*Config)) *testCluster {
+func launchWithFullDisk(t *testing.T, archive protocol.PublicKey) *testCluster {
 	var archives []protocol.PublicKey
 	c := launchCluster(t, func(config *Config) {
 		config.ArchiveQuorum, config.ListArchives = 1, func() []protocol.PublicKey { return archives }
 		config.Store.IsLowOnSpace = func() bool { return true }
-		for _, adjust := range adjustments {
-			adjust(config)
-		}
 	})
 	archives = []protocol.PublicKey{archive}
 	c.RunFor(30 * time.Second)
@@ -174,41 +171,16 @@ func TestArchiveOnAFullDiskEvictsBeforeItFetches(t *testing.T) {
 	}
 }
 
-func TestReplicaThatTheQuorumNeedsKeepsTheSpaceForItsNextStart(t *testing.T) {
-	for _, remedy := range []string{"archive report", "archive report after a restart", "larger disk"} {
-		t.Run(remedy, func(t *testing.T) {
-			archive, isDepleted := protocol.PublicKey{1}, false
-			c := launchWithFullDisk(t, archive, func(config *Config) { config.Store.IsReserveDepleted = func() bool { return isDepleted } })
-			n := c.nodes[0]
-			c.nodes[1].loop.Stop()
-			n.restartProcess()
-			c.waitUntil("ready node", func() bool { return n.Status().Phase == PhaseReady })
-			require.NoError(t, c.nodes[2].submitOperation(c.newTransfer(0, 1, 0)).Err)
+func TestKnownBugFullDiskIsFilledAgainIfTheQuorumNeedsTheReplica(t *testing.T) {
+	c := launchWithFullDisk(t, protocol.PublicKey{1})
+	n := c.nodes[0]
+	c.nodes[1].loop.Stop()
+	n.restartProcess()
+	firstHeight, nextHeight := n.log.FirstHeight(), n.log.NextHeight()
 
-			isDepleted = true
-			expectedHeight := n.log.NextHeight()
-			c.RunFor(4 * maxStalledWait)
-			if remedy == "archive report after a restart" {
-				n.restartProcess()
-				c.RunFor(4 * maxStalledWait)
-			}
-			require.Equal(t, expectedHeight, n.log.NextHeight())
+	hasFetched := c.RunUntil(virtualTimeout, func() bool { return n.log.NextHeight() > nextHeight })
 
-			if remedy == "larger disk" {
-				isDepleted = false
-			}
-			for deadline := c.Now().Add(virtualTimeout); n.log.NextHeight() <= expectedHeight+2; c.RunFor(n.options.MaintenanceInterval) {
-				require.True(t, c.Now().Before(deadline), "no batch was stored")
-				for _, node := range []*testNode{n, c.nodes[2], c.nodes[3]} {
-					if isDepleted {
-						node.HandleMessage(archive, peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(1, 2*expectedHeight)}))
-					}
-				}
-			}
-			require.Equal(t, isDepleted, n.log.FirstHeight() > 1)
-			require.NoError(t, c.nodes[2].submitOperation(c.newTransfer(0, 1, 0)).Err)
-		})
-	}
+	require.True(t, hasFetched && n.log.FirstHeight() == firstHeight, "the bug is fixed: require that the node frees space before it fetches")
 }
 
 func TestReplicaOnAFullDiskWaitsForTheOtherPartitions(t *testing.T) {

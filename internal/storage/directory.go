@@ -95,7 +95,7 @@ func OpenDirectory(
 		return nil, errors.Join(err, d.Close())
 	}
 	d.Store = NewStore(engine, faults)
-	d.Store.IsLowOnSpace, d.Store.IsReserveDepleted = d.IsLowOnSpace, d.IsReserveDepleted
+	d.Store.IsLowOnSpace = d.IsLowOnSpace
 	d.Store.declareExtents = sync.OnceValue(func() error { return d.writeIdentity(extentsLine) })
 	d.Store.PageCache, d.Store.writeBufferBytes = NewPageCache(options.PageCacheBytes), options.WriteBufferBytes
 	d.closers = append(d.closers, d.Store.PageCache, engine)

@@ -16,8 +16,6 @@ const (
 	reserveDivisor = 4
 	// lowSpaceReserves is the free space, in units of ReserveBytes, below which IsLowOnSpace reports true.
 	lowSpaceReserves = 2
-	// depletedReserveDivisor gives the part of ReserveBytes below which IsReserveDepleted reports true.
-	depletedReserveDivisor = 2
 	// segmentsPerRecovery is the free space, in units of SegmentBytes, that each concurrent
 	// recovery requires. A segment can exceed SegmentBytes by one write.
 	segmentsPerRecovery = 4
@@ -31,7 +29,6 @@ type spaceState struct {
 	// reservedBytes holds the size of each reserve, by FileSystem.Path.
 	reservedBytes map[string]int64
 	isLow         atomic.Bool
-	isDepleted    atomic.Bool
 }
 
 // FileSystem is one of the file systems that hold a data directory.
@@ -106,19 +103,17 @@ func (d *Directory) AllocateReserve() error {
 	if err != nil {
 		return err
 	}
-	isLow, isDepleted := false, false
+	isLow := false
 	for _, system := range systems {
 		reservedBytes := d.space.reservedBytes[system.Path]
 		usableBytes := int64(system.AvailBytes) + reservedBytes
 		targetBytes := max(reservedBytes, min(d.options.ReserveBytes, usableBytes/reserveDivisor))
 		isLow = isLow || usableBytes-targetBytes < lowSpaceReserves*d.options.ReserveBytes
-		isDepleted = isDepleted || usableBytes < d.options.ReserveBytes/depletedReserveDivisor
 		if targetBytes > reservedBytes {
 			err = errors.Join(err, d.extendReserve(system.Path, targetBytes))
 		}
 	}
 	d.space.isLow.Store(isLow)
-	d.space.isDepleted.Store(isDepleted)
 	return err
 }
 
@@ -137,10 +132,6 @@ func (d *Directory) extendReserve(directory string, targetBytes int64) error {
 
 // IsLowOnSpace reports whether the latest AllocateReserve left less than twice ReserveBytes free on a file system. It does no I/O.
 func (d *Directory) IsLowOnSpace() bool { return d.space.isLow.Load() }
-
-// IsReserveDepleted reports whether, at the latest AllocateReserve, a file system's free space and reserve together
-// were below half of ReserveBytes. That is all that the next start would have. It does no I/O.
-func (d *Directory) IsReserveDepleted() bool { return d.space.isDepleted.Load() }
 
 // acquireRecoverySpace waits until the last segment of the log at path may be copied.
 // Copies are concurrent only as far as the free space holds them all.

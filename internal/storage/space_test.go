@@ -89,13 +89,12 @@ func TestReserveGrowsWithTheFreeSpaceAndNeverShrinks(t *testing.T) {
 	require.NoError(t, err)
 	for _, step := range []struct {
 		unreservedMiB, expectedMiB int64
-		isLow, isDepleted          bool
-	}{{64, 16, true, false}, {32, 16, true, false}, {31, 16, true, true}, {1024, 64, false, false}, {65, 64, true, false}} {
+		isLow                      bool
+	}{{64, 16, true}, {1024, 64, false}, {65, 64, true}} {
 		files.unreservedBytes = step.unreservedMiB << 20
 		require.NoError(t, directory.AllocateReserve())
 		require.Equal(t, step.expectedMiB<<20, files.allocatedBytes)
 		require.Equal(t, step.isLow, directory.IsLowOnSpace())
-		require.Equal(t, step.isDepleted, directory.IsReserveDepleted())
 	}
 	require.NoError(t, directory.Close())
 }

@@ -15,8 +15,8 @@ import (
 type Store struct {
 	// PageCache holds pages of cold channels. It may be nil, and must be set before OpenPartition.
 	PageCache *PageCache
-	// IsLowOnSpace and IsReserveDepleted are the methods of the enclosing Directory. They must be set before OpenPartition.
-	IsLowOnSpace, IsReserveDepleted func() bool
+	// IsLowOnSpace is the method of the enclosing Directory. It must be set before OpenPartition.
+	IsLowOnSpace func() bool
 	// writeBufferBytes bounds the writes that each partition holds until its Sync. With 0 it holds none.
 	writeBufferBytes int
 
@@ -35,7 +35,6 @@ type Store struct {
 func NewStore(engine Engine, faults *fault.Injector) *Store {
 	s := &Store{engine: engine, faults: faults, partitions: new(sync.Map), declareExtents: func() error { return nil }}
 	s.damage, s.IsLowOnSpace = new(extentDamage), func() bool { return false }
-	s.IsReserveDepleted = func() bool { return false }
 	if e, isPebble := engine.(*pebbleEngine); isPebble {
 		s.pebble, s.writeBufferBytes = e, maxBufferedBytes
 	}

@@ -4,11 +4,13 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/test/harness"
@@ -66,6 +68,26 @@ func TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt(t *testing.T) {
 	s.WaitUntilReady(nodes)
 	s.waitUntilPruned(nodes)
 	s.finishWithAudit()
+}
+
+// An archive with a history store reports a batch only after a later one has sealed its segment, and that one needs the node's vote.
+func TestNodeWithLittleFreeSpaceKeepsVotingBesideAHistoryStore(t *testing.T) {
+	const diskBytes, checkpointCount = 30 << 20, 3 // diskBytes is below half of the default storage.reserve_bytes.
+	spec := newSpec()
+	spec.Chains, spec.StateBytes, spec.CheckpointInterval = 40, 0, 8*time.Second
+	spec.Config.History.StoreURLs = []string{"file://" + t.TempDir()}
+	s := startIdleScenario(t, spec)
+	nodes := s.ListValidatorNodes(3)
+	s.applyAction(s.EraseData, nodes)
+	harness.MountFileSystem(t, nodes[0].GetPath(testnet.DataDirectory), diskBytes)
+	s.applyAction(s.Start, nodes)
+	s.WaitUntilReady(nodes)
+
+	s.applyAction(s.Kill, s.ListValidatorNodes(2))
+
+	for start := time.Now(); time.Since(start) < checkpointCount*spec.CheckpointInterval; time.Sleep(time.Second) {
+		s.submitOperation(client.NewTransfer(1, client.Leg{Recipient: 2, Amount: 1}), client.WaitCredited)
+	}
 }
 
 // startOnSmallDisk moves one validator to a small file system that also holds the empty file filler.
