@@ -8,16 +8,24 @@
 - **Tests.** `TestEveryNodeExemptsTheStalledEventsThatTheLeaderLetPass`, `TestRelayAdmitsTransfersBesideEventsForStalledSubscribers` and `TestExemptEventsDoNotBlockARelaysOwnTransfers`.
 - **Cost** (estimated). While a partition has 49,152 messages without an ack, each node reads its large senders ten times per second. A node that has just restarted refuses as before for 4 s, and so do all
   from the subscribers' first ack until the outbox is below its limit. A node of an earlier release ignores the new field.
+- **Remains.** A subscriber that is 10,000 events behind still gets every transfer through its relay refused, and one full payroll takes it there. That limit is older than the regression, but with more than
+  four subscribers the slow payroll used to reach it only after minutes. `TestKnownBugFullPayrollPastAStoppedSubscriberBlocksTheRelayForAllPayers` shows it. It is the limit of every channel, and the attempt to drop it failed, as described below.
 - **Rejected, by reasoning.** Exempting all subscribers' events at admission lets small transfers store 640,000 for each relay, whatever the memory limit. Undoing the leader's exemption stalls payments that are
   already certified, which no client can withdraw, and reaches the same refusal after about two minutes.
 
-## A full payroll past one stopped subscriber
+## Failed attempt: no limit for one subscriber's events
 
-- **Found by** the model that made the fix above, by reading.
-- **Symptom.** One payroll of 10,000 legs filled a stopped subscriber's channel. Every later transfer through the relay got `BACKPRESSURE` until it expired, although the relay held under a sixth of its limit.
-- **Cause.** Admission applied the limit of one channel to events, which no payer chooses to send. That limit protects memory, and the limit of the relay's whole outbox already does so.
-- **Fix.** Admission and `payroll --dry-run` no longer have that rule. A subscriber's events count toward the outbox, or toward the memory for stalled events.
-  Nodes also find the relays to sample by their events. They had used a count that starts only with nine messages in one batch, so a slow stream of payments got no exemption.
-- **Tests.** `TestFullPayrollPastAStoppedSubscriberDoesNotBlockOtherPayers`, with processes, and `TestStalledEventsOfASlowStreamOfPaymentsAreExempt` fail without the fix.
-- **Cost** (estimated). A relay with few subscribers can now hold as many events as one with many: 65,536, and its partition's share of `memory_limit`. That share is then missing for the partition's other relays.
-- **Remains.** Once that share is full, [new transfers are refused and sent ones are slow](bug-stopped-subscribers-slow-sent-payroll.md).
+- **Tried** in 536f6c25. Admission and `payroll --dry-run` dropped the limit of 10,000 events for one subscriber, and relied on the limit of the relay's outbox and on the memory for stalled events.
+- **Regression, found by** an independent model tester of the recent fixes. With one stopped subscriber and a `memory_limit` of 256 MiB, the eighth payroll of 10,000 legs was sent, and over 4,000 of its legs
+  then advanced at 8 per second (measured by the tester). Before, the second was refused, and could be paid directly.
+- **Cause.** Admission compares the relay's present load with the limit, not the events that the transfer adds. The dropped rule had kept one subscriber's events far below the memory for stalled events.
+- **Reverted,** because a payer can reroute a refused payment, but cannot withdraw a sent one. `TestRelayRefusesAPayrollWhoseEventsForAStoppedSubscriberWouldCongestIt` fails with the attempt.
+- **Rejected, by reasoning.** Adding the transfer's events to the load needs the unused exemption of the relay's partition, which no lookup returns and which all its relays share.
+  Dropping the rule only for small transfers lets a stream of them reach the same stall.
+
+## A slow stream of payments got no exemption
+
+- **Found by** the model that made that attempt. This part of its commit stays.
+- **Cause.** Nodes chose the relays to sample by a count that starts only with nine messages in one batch.
+- **Fix.** They count each relay's events. It costs one map update per event and per ack (estimated).
+- **Test.** `TestStalledEventsOfASlowStreamOfPaymentsAreExempt`.

@@ -10,6 +10,6 @@
   Execution is unchanged, so this protects every protocol version. [The rules](../docs/internals/backlogs.md#relays).
 - **Tests.** `TestPayrollWaitsInItsPayersOutboxWhileTheRelayIsCongested` and `TestRelayRefusesTransfersByWhatItHasToSend`.
 - **Cost.** A payroll through a relay with 64 subscribers advances by about 400 legs every 2 s (measured on a loaded machine). A subscriber that is 10,000 events behind
-  stopped new payments through its relay, until [a later fix](bug-one-payroll-blocks-relay.md). While a relay's outbox stays congested by an outage, the rest of an admitted payroll advances by 16 legs per retry.
+  stops new payments through its relay until it catches up or the owner removes it. While a relay's outbox stays congested by an outage, the rest of an admitted payroll advances by 16 legs per retry.
 - **Rejected, by reasoning.** Taking nothing for a congested relay stalls every payer's certified payments, and deadlocks two relays that pay through each other.
   Refusing a transfer whose events alone exceed the limit would cap such a payroll at 1,008 legs for good.

@@ -9,7 +9,7 @@
 - **Cost.** A sent payroll pauses for 4 s per 49,152 events, and once more under a new leader. The events take memory: with 40 stopped subscribers and references of 140 bytes,
   a payroll took 30 s, and its 400,000 events raised the resident size from 80 MiB to between 640 and 880 MiB under a limit of 4 GiB (measured). Under 256 MiB it stayed below 190 MiB, and an unrelated payer was not refused.
 - **Remains.** The exemption ends at a tenth of `memory_limit`, at an estimated 512 bytes of live heap per event. Beyond it the payroll advances by 16 legs per retry, as the test's second case shows.
-  New transfers through the relay still get `BACKPRESSURE` once 65,536 more wait. Every forwarded credit must store its events, so some limit has to apply.
+  New transfers through the relay still get `BACKPRESSURE` once a subscriber is 10,000 events behind. Every forwarded credit must store its events, so some limit has to apply.
 - **Rejected, by reasoning.** Dropping a subscriber that is far behind loses events that it was promised. Storing an event once for all subscribers changes the outbox, its proofs and snapshots.
   Indexing only the oldest events of a channel would move the limit from memory to every validator's disk and snapshots, and acks, retries and the watch on leaders all rely on a complete index.
 

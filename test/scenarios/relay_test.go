@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -99,36 +98,4 @@ func (s *scenario) requireCheckpointsOnSchedule(chain client.ChainID) {
 		}
 		require.LessOrEqual(s.t, overdueBatchCount, maxOverdueBatchCount, "chain %d has no checkpoint at batch %d", chain, header.Height)
 	})
-}
-
-func TestFullPayrollPastAStoppedSubscriberDoesNotBlockOtherPayers(t *testing.T) {
-	s := startIdleScenario(t, newSpec())
-	chains := s.listQuietChains(0)
-	subscriber, payer, otherPayer, recipient := s.listQuietChains(1)[0], chains[0], chains[1], s.listQuietChains(1)[1]
-	s.submitOperation(client.NewApproveSubscriber(relayChain, subscriber), client.WaitSent)
-	s.submitOperation(client.NewSubscribe(subscriber, relayChain), client.WaitSent)
-	s.WaitUntilDrained(s.ListNodes())
-	stoppedNodes := s.ListValidatorNodes(2, 3) // f+1
-	s.stopChain(stoppedNodes, subscriber)
-
-	leg := client.Leg{Recipient: recipient, Amount: 1, HasVia: true, Via: relayChain}
-	s.submitOperation(client.NewTransfer(payer, slices.Repeat([]client.Leg{leg}, protocol.MaxLegs)...), client.WaitSent)
-	s.waitUntil("only the subscriber's events are undelivered", func(c *assert.CollectT) {
-		for _, node := range s.ListValidatorNodes(0, 1, 2, 3) {
-			relay, err := s.readChain(node, relayChain)
-			require.NoError(c, err)
-			require.EqualValues(c, protocol.MaxLegs, relay.Chain.OutboxMessages)
-			sender, err := s.readChain(node, payer)
-			require.NoError(c, err)
-			require.Zero(c, sender.Chain.OutboxMessages)
-		}
-	})
-
-	// A transfer above chain.RelayShare legs is never admitted from a cached lookup.
-	for _, legCount := range []int{100, 1} {
-		s.submitOperation(client.NewTransfer(otherPayer, slices.Repeat([]client.Leg{leg}, legCount)...), client.WaitCredited)
-	}
-	s.restartNodes(stoppedNodes)
-	s.WaitUntilDrained(s.ListNodes())
-	s.requireBalanceChange(recipient, protocol.MaxLegs+101)
 }

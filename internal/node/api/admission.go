@@ -193,6 +193,9 @@ func (c admissionCheck) findRefusal(backlogLimit uint64, mayCreatePlaceholders b
 		case isRelay && backlogLimit > 0 && state.Backlog >= backlogLimit:
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
 				"relay %d has %d undelivered messages for chain %d; the limit is %d", id, state.Backlog, *lookup.query.Recipient, backlogLimit)
+		case isRelay && backlogLimit > 0 && state.SubscriberBacklog >= backlogLimit:
+			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
+				"relay %d has %d undelivered events for one of its subscribers; the limit is %d", id, state.SubscriberBacklog, backlogLimit)
 		case isRelay && state.Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY && state.CountRelayLoad() >= outboxLimit:
 			return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE,
 				"relay %d has %d undelivered messages; the limit for this transfer is %d", id, state.CountRelayLoad(), outboxLimit)

@@ -94,6 +94,8 @@ func checkRelayState(query *cairnv1.ChannelQuery, state *cairnv1.ChannelState, l
 		return fmt.Errorf("read chain %d: %w", query.Chain, state.Error)
 	case state.Backlog >= limit:
 		return fmt.Errorf(format, query.Chain, state.Backlog, fmt.Sprint("messages for chain ", query.GetRecipient()), limit)
+	case state.SubscriberBacklog >= limit:
+		return fmt.Errorf(format, query.Chain, state.SubscriberBacklog, "events for one of its subscribers", limit)
 	case state.CountRelayLoad() >= outboxLimit:
 		return fmt.Errorf(format, query.Chain, state.CountRelayLoad(), "messages", outboxLimit)
 	}

@@ -10,10 +10,9 @@ import (
 
 func TestDryRunAppliesTheLimitsOfARelay(t *testing.T) {
 	query := &cairnv1.ChannelQuery{Chain: 1, Recipient: new(uint64(2))}
-	for _, state := range []*cairnv1.ChannelState{{Backlog: 10_000}, {SubscriberBacklog: 50_000, OutboxMessages: 50_000}, {OutboxMessages: 50_000}} {
+	for _, state := range []*cairnv1.ChannelState{{Backlog: 10_000}, {SubscriberBacklog: 10_000}, {OutboxMessages: 50_000}} {
 		require.ErrorContains(t, checkRelayState(query, state, 20, 10_000), "backpressure: relay 1")
 	}
-	require.NoError(t, checkRelayState(query, &cairnv1.ChannelState{SubscriberBacklog: 10_000, OutboxMessages: 10_000}, 20, 10_000))
 	require.NoError(t, checkRelayState(query, &cairnv1.ChannelState{OutboxMessages: 50_000}, 1, 10_000))
 	require.NoError(t, checkRelayState(query, &cairnv1.ChannelState{OutboxMessages: 50_000, RemovedSubscriberEvents: 40_000}, 20, 10_000))
 }
