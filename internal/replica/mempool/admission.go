@@ -54,11 +54,10 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 		return Result{Err: err}, true
 	}
 	sender, result, isDecided := p.findResult(&request)
-	isOverQuota := from == p.clients && isQuotaRefusal(result.Err)
-	if isDecided && !isOverQuota {
+	if isDecided {
 		return result, true
 	}
-	offered := &entry{Request: request, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess, isOverQuota: isOverQuota}
+	offered := &entry{Request: request, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
 	if err := p.checkAdmission(offered, sender, pending); err != nil {
 		return Result{Err: err}, true
 	}

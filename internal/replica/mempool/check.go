@@ -99,7 +99,6 @@ func (p *Pool) FinishCheck(results []error) {
 			earlier.addWaiters(checked.waiters)
 			checked.waiters = nil
 			p.finishEntry(checked, Result{})
-		case checked.isOverQuota && p.finishIfOverQuota(checked):
 		default:
 			delete(p.unverified, checked.Digest)
 			p.verified[checked.Digest], p.queue, added = checked, append(p.queue, checked), append(added, checked)

@@ -61,8 +61,6 @@ type entry struct {
 	backpressureTime time.Time
 	// isExcess is set if the chain had its share of operations in the pool when the entry arrived.
 	isExcess, isFinished bool
-	// isOverQuota is set if a quota refusal waits for the signature check.
-	isOverQuota bool
 }
 
 type resultWaiter struct {

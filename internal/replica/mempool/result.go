@@ -11,7 +11,6 @@ import (
 
 // findResult decides request from the certified state if it can. Otherwise it
 // returns the sender and sets request.Key, which must be zero or still current.
-// It also does both for a refusal that isQuotaRefusal accepts.
 func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result Result, isDecided bool) {
 	operation, header := request.Operation, p.header
 	sender, err := p.ledger.ReadChainOrPlaceholder(operation.Chain)
@@ -43,8 +42,11 @@ func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result R
 	case operation.Kind.GetFirstVersion() > epoch.ProtocolVersion:
 		err = fmt.Errorf("%w: a %s operation needs protocol version %d", ErrInvalidOperation, operation.Kind, operation.Kind.GetFirstVersion())
 	default:
-		request.Key, err = key, checkQuota(sender, operation, header)
-		return sender, Result{Err: err}, err != nil
+		if err = checkQuota(sender, operation, header); err != nil {
+			break
+		}
+		request.Key = key
+		return sender, Result{}, false
 	}
 	return nil, Result{Err: err}, true
 }
@@ -61,31 +63,11 @@ func checkQuota(sender *chain.Chain, operation *protocol.Operation, header *prot
 	}
 }
 
-// isQuotaRefusal reports a refusal that shows whether the sender's balance covers the
-// operation. A client receives it only after the signature check.
-func isQuotaRefusal(err error) bool {
-	return errors.Is(err, chain.ErrQuotaExceeded) || errors.Is(err, chain.ErrAwaitingRefunds)
-}
-
-// finishIfOverQuota ends an entry whose signature is valid, if the quota still refuses it.
-func (p *Pool) finishIfOverQuota(checked *entry) bool {
-	_, result, _ := p.findResult(&checked.Request)
-	if !isQuotaRefusal(result.Err) {
-		return false
-	}
-	p.finishEntry(checked, result)
-	return true
-}
-
 // finishIfDecided ends an admitted operation that the certified state decides,
 // or that this node can no longer follow.
 func (p *Pool) finishIfDecided(admitted *entry) bool {
 	_, result, isDecided := p.findResult(&admitted.Request)
 	if !isDecided {
-		return false
-	}
-	if isQuotaRefusal(result.Err) && len(admitted.waiters) > 0 && p.verified[admitted.Digest] != admitted {
-		admitted.isOverQuota = true
 		return false
 	}
 	if err := result.Err; err != nil && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrConflict) {
