@@ -12,5 +12,6 @@
   The last segment of every hosted partition is in memory at once, up to about 8 MiB of batches each.
 - **Rejected by reasoning.** Always waiting for the stores would let a dead one block the restart after a power loss. Waiting only once a partition has been continued misses the earlier
   partitions, and a restart of the archive forgets it. Continuing none after an outage conserves the supply, but silently gives up payments that the archive has just seen.
+- **A regression.** One unreadable segment [made that wait endless](bug-unreadable-segment-blocks-archive-start.md).
 - **Not sufficient.** A working store's partitions [can end at different times too](bug-unequal-uploads-change-supply.md).
 - **Limit.** A store that is down from the first request shows nothing, so the rollback [looks like a power loss](bug-machine-images-continue-silently.md) in every partition.

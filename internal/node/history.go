@@ -110,6 +110,22 @@ func (n *node) loadHistoryWithRetries(configs []*replica.Config) error {
 	}
 }
 
+// reportStoredEnd tells the replica at index, before its start, how its tip relates to the end of the history stores.
+func (n *node) reportStoredEnd(index int, opened *replica.Replica) error {
+	if !n.config.Archive {
+		return nil
+	}
+	if n.history != nil && n.history.loaded[index].StoredEnd != nil {
+		opened.SetStoredEnd(n.history.loaded[index].StoredEnd)
+	}
+	// The marker also counts after the store has been removed from history.store_urls.
+	isFromStore, err := offline.IsTipFromStore(n.config.DataDirectory, opened.GetInitialTip())
+	if isFromStore {
+		opened.MarkTipFromStore()
+	}
+	return err
+}
+
 // probeStores sets startStores and probeErr.
 func (h *historyService) probeStores() {
 	h.startStores, h.probeErr = nil, nil

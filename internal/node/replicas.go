@@ -79,8 +79,8 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	for index, opened := range set.ListReplicas() {
 		partition := n.partitionIDs[index]
 		set.partitions[partition] = hostedPartition{set.partitions[partition].loop, opened}
-		if n.history != nil && n.history.loaded[index].IsTipFromStore {
-			opened.MarkTipFromStore()
+		if err := n.reportStoredEnd(index, opened); err != nil {
+			return nil, err
 		}
 	}
 	if err := n.markUnhostedPartitions(directory); err != nil {

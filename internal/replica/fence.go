@@ -42,6 +42,14 @@ func (r *Replica) AddLostDiskStatement(statement *protocol.LostDiskStatement, do
 // MarkTipFromStore reports that the log of an archive ends with the last batch of a history store. It must precede Start.
 func (r *Replica) MarkTipFromStore() { r.machine.MarkTipFromStore() }
 
+// SetStoredEnd reports that a history store of an archive ends with the batch of certificate, above the log. It must precede Start.
+func (r *Replica) SetStoredEnd(certificate *protocol.Certificate) {
+	r.machine.SetStoredEnd(certificate)
+}
+
+// GetInitialTip returns the header of the last batch that the replica has recovered. It must precede Start.
+func (r *Replica) GetInitialTip() *protocol.Header { return &r.machine.HighestCertificate().Header }
+
 func (r *Replica) postMachineCall(call func(now time.Time) error, done func(error)) {
 	r.config.Loop.Post(func() {
 		err := r.failure

@@ -12,7 +12,9 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
@@ -106,17 +108,19 @@ func (n *testNetwork) resumeFromStore() {
 	n.waitUntilRolledBack()
 }
 
+// listStoredSegments returns the paths of the segments of partition, in ascending order.
+func (n *testNetwork) listStoredSegments(storePath string, partition protocol.PartitionID) []string {
+	paths, err := filepath.Glob(filepath.Join(storePath, fmt.Sprint("partition-", partition), "segments", "*", "*", "*.segment"))
+	require.NoError(n.t, err)
+	return paths
+}
+
 // saveStoredEnd returns a function that deletes the later segments of partition, as if its uploads had ended now.
 func (n *testNetwork) saveStoredEnd(storePath string, partition protocol.PartitionID) (deleteLaterSegments func()) {
-	listSegments := func() []string {
-		paths, err := filepath.Glob(filepath.Join(storePath, fmt.Sprint("partition-", partition), "segments", "*", "*", "*.segment"))
-		require.NoError(n.t, err)
-		return paths
-	}
 	n.waitUntilUploaded()
-	uploaded := listSegments()
+	uploaded := n.listStoredSegments(storePath, partition)
 	return func() {
-		for _, path := range listSegments() {
+		for _, path := range n.listStoredSegments(storePath, partition) {
 			if !slices.Contains(uploaded, path) {
 				require.NoError(n.t, os.Remove(path))
 			}
@@ -158,6 +162,88 @@ func TestRollbackOfEveryMachineEndsUnequalUploadsAtOneCut(t *testing.T) {
 			n.requireConsistentLedger(balance + test.keptPaymentCount)
 		})
 	}
+}
+
+func TestOperatorStepDoesNotCancelTheDemandForAResumeStatement(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"later store end", "removed store", "restart without records"} {
+		t.Run(step, func(t *testing.T) {
+			n, storePath := launchWithDirectoryStore(t)
+			validators, payerPartition := n.ListValidatorNodes(), n.client.Network().PartitionOf(1)
+			n.payAcrossPartitions()
+			restoreImages := n.saveMachineImages()
+			keptBalance := n.payAcrossPartitions()
+			deleteDebitSegments, deleteCreditSegments := n.saveStoredEnd(storePath, payerPartition), n.saveStoredEnd(storePath, 1-payerPartition)
+			n.waitUntilUploaded()
+			deleteLastDebitSegments := n.saveStoredEnd(storePath, payerPartition)
+			n.payAcrossPartitions()
+			n.waitUntilUploaded()
+			restoreImages()
+			deleteLastDebitSegments()
+			laterStorePath := t.TempDir()
+			switch step {
+			case "later store end":
+				require.NoError(t, os.CopyFS(laterStorePath, os.DirFS(storePath)))
+				deleteDebitSegments()
+				deleteCreditSegments()
+			case "restart without records":
+				for _, node := range n.ListNodes() {
+					require.NoError(t, os.RemoveAll(node.GetPath("launched")))
+				}
+			}
+			require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+			n.waitUntilRefusing(validators)
+
+			restarted := n.ListArchiveNodes()
+			switch step {
+			case "later store end":
+				require.NoError(t, n.Terminate(n.NewContext(), restarted))
+				require.NoError(t, os.RemoveAll(storePath))
+				require.NoError(t, os.CopyFS(storePath, os.DirFS(laterStorePath)))
+			case "removed store":
+				require.NoError(t, n.Terminate(n.NewContext(), restarted))
+				for _, archive := range restarted {
+					n.updateConfig(archive, func(node *config.Node) { node.History.StoreURLs = nil })
+				}
+			case "restart without records":
+				restarted = validators
+				require.NoError(t, n.Terminate(n.NewContext(), restarted))
+			}
+			require.NoError(t, n.Start(n.NewContext(), restarted))
+
+			n.waitUntilRefusing(validators)
+			if step == "removed store" { // Only restarted members show that the archives' new answers are marked.
+				require.NoError(t, n.Terminate(n.NewContext(), validators))
+				require.NoError(t, n.Start(n.NewContext(), validators))
+				n.waitForFailure(validators, "is from a history store")
+			}
+			n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
+			n.waitUntilRolledBack()
+			n.requireConsistentLedger(keptBalance)
+		})
+	}
+}
+
+// waitUntilRefusing returns when every partition of nodes demands a resume statement, and has the last batch of every archive.
+func (n *testNetwork) waitUntilRefusing(nodes []localnet.Node) {
+	n.t.Helper()
+	n.waitUntil(func() bool {
+		lastHeights := map[int]uint64{}
+		for _, node := range slices.Concat(n.ListArchiveNodes(), nodes) {
+			status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+			if err != nil || len(status.Partitions) < n.Spec.CountPartitions() {
+				return false
+			}
+			for index, partition := range status.Partitions {
+				if height := partition.Log.GetLastBatchHeight(); node.BuildEntry().Archive {
+					lastHeights[index] = max(lastHeights[index], height)
+				} else if height < lastHeights[index] || !strings.Contains(partition.Failure, "the state may be old") {
+					return false
+				}
+			}
+		}
+		return true
+	})
 }
 
 func TestRestartOfEveryNodeNeedsNoStore(t *testing.T) {

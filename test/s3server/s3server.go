@@ -47,6 +47,8 @@ const (
 	FaultBrokenSnapshots
 	// FaultSlowSegments delays each download of a segment by a second.
 	FaultSlowSegments
+	// FaultSlowRequests delays every request by half a second.
+	FaultSlowRequests
 )
 
 // Server is an S3 server with one bucket. It ends with its test.
@@ -151,6 +153,9 @@ func (s *Server) handleRequest(upstream http.Handler, writer http.ResponseWriter
 		panic(http.ErrAbortHandler)
 	case fault == FaultSlowSegments && request.Method == http.MethodGet && strings.Contains(request.URL.Path, ".segment"):
 		time.Sleep(time.Second)
+		upstream.ServeHTTP(writer, request)
+	case fault == FaultSlowRequests:
+		time.Sleep(500 * time.Millisecond)
 		upstream.ServeHTTP(writer, request)
 	default:
 		upstream.ServeHTTP(writer, request)

@@ -25,6 +25,9 @@ const (
 	tipMarkerPrefixFormat = "continued-from-store-%d-"
 )
 
+// maxForkCheckAttempts is the number of searches in which only a fork check fails, after which the archive starts with its old logs.
+const maxForkCheckAttempts = 2
+
 // ErrContinuationUnavailable reports that LoadHistory has continued no log, although a store is known to be ahead of one.
 var ErrContinuationUnavailable = errors.New("a history store with later batches than the logs is unavailable")
 
@@ -33,14 +36,16 @@ type StartingPartition struct {
 	ID    protocol.PartitionID
 	Store *storage.PartitionStore
 	Log   *storage.Log
-	// IsTipFromStore, which LoadHistory sets, reports that this start or an earlier one has taken the log's last batch from the end of a store.
-	IsTipFromStore bool
+	// StoredEnd, which LoadHistory sets, certifies the last batch of the stores if a failed read has kept the log below it.
+	// The replica must present it to its peers, which would otherwise take the log's end for the archive's latest state.
+	StoredEnd *protocol.Certificate
 
 	// requiredHeight is the end of the first verified segment that was found above the log, or 0.
 	requiredHeight protocol.BatchHeight
-	// storedHeight is the end of the latest search's segment, or 0. segment is that segment if it can extend the log.
-	storedHeight protocol.BatchHeight
-	segment      *historystore.Segment
+	// storedHeight is the end of the latest search's segment, or 0, and lastCertificate its certificate. segment is that segment if it can extend the log.
+	storedHeight    protocol.BatchHeight
+	lastCertificate *protocol.Certificate
+	segment         *historystore.Segment
 	// outages holds the failures of the stores in the current call of LoadHistory.
 	outages error
 }
@@ -48,7 +53,8 @@ type StartingPartition struct {
 // HistoryLoader brings the disk of a starting archive up to its history stores.
 //
 // It continues all logs from the same stores, or none. After a rollback of every machine, the members rely on the
-// archives' last batches, so a partition whose log stays old would otherwise continue from its backup.
+// archives' last batches, so a partition whose log stays old would otherwise continue from its backup. If only a fork
+// check keeps failing, it continues none and sets each StoredEnd, because one unreadable segment must not block the start.
 type HistoryLoader struct {
 	Node       *Node
 	Partitions []*StartingPartition
@@ -57,6 +63,9 @@ type HistoryLoader struct {
 	// CanUseGenesis suppresses ErrSnapshotUnavailable.
 	CanUseGenesis bool
 	Logger        *slog.Logger
+
+	// failedForkCheckCount counts the calls of LoadHistory in which listStoredEnds has had a result.
+	failedForkCheckCount int
 }
 
 // LoadHistory continues each log that is behind with the last segment of stores, and imports a snapshot into each partition without state.
@@ -82,9 +91,6 @@ func (l *HistoryLoader) LoadHistory(ctx context.Context, stores []*historystore.
 		return err
 	}
 	for _, p := range l.Partitions {
-		if err := l.readTipMarker(p); err != nil {
-			return err
-		}
 		err := l.Node.importLatestSnapshot(ctx, stores, p.ID, p.Store, p.Log, p.outages, l.Logger.With("partition", p.ID))
 		if err != nil && (!l.CanUseGenesis || !errors.Is(err, ErrSnapshotUnavailable)) {
 			return fmt.Errorf("partition %d: %w", p.ID, err)
@@ -96,8 +102,13 @@ func (l *HistoryLoader) LoadHistory(ctx context.Context, stores []*historystore.
 // continueLogs repeats the search without each store that fails in any partition, so that one store's outage does not block the others.
 func (l *HistoryLoader) continueLogs(ctx context.Context, stores []*historystore.Store, probeErr, epochErr error) error {
 	outages := probeErr
-	for {
-		failures := l.findContinuations(ctx, stores)
+	var storedEnds []*protocol.Certificate
+	for isFirstSearch := true; ; isFirstSearch = false {
+		searchErr, checkErr := l.findContinuations(ctx, stores)
+		if isFirstSearch {
+			storedEnds = l.listStoredEnds(stores, searchErr)
+		}
+		failures := errors.Join(searchErr, checkErr)
 		if errors.Is(failures, protocol.ErrUnknownEpoch) {
 			failures = errors.Join(failures, epochErr)
 		}
@@ -110,7 +121,7 @@ func (l *HistoryLoader) continueLogs(ctx context.Context, stores []*historystore
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	isInterrupted, err := l.hasMarker(continuationMarkerName)
+	isInterrupted, err := hasMarker(l.DataDirectory, continuationMarkerName)
 	if err != nil {
 		return err
 	}
@@ -119,7 +130,17 @@ func (l *HistoryLoader) continueLogs(ctx context.Context, stores []*historystore
 		return max(last, p.storedHeight) < p.requiredHeight
 	})
 	if outages != nil && (isBehind || isInterrupted && len(stores) == 0) {
-		return fmt.Errorf("%w: %w", ErrContinuationUnavailable, outages)
+		if storedEnds != nil {
+			l.failedForkCheckCount++
+		}
+		if storedEnds == nil || isInterrupted || l.failedForkCheckCount < maxForkCheckAttempts {
+			return fmt.Errorf("%w: %w", ErrContinuationUnavailable, outages)
+		}
+		l.Logger.Warn("starting below the end of the history store, so the peers must have the later batches", "error", outages)
+		for index, p := range l.Partitions {
+			p.StoredEnd, p.segment = storedEnds[index], nil
+		}
+		return nil
 	}
 	if !isInterrupted && !slices.ContainsFunc(l.Partitions, func(p *StartingPartition) bool { return p.segment != nil }) {
 		return nil
@@ -127,30 +148,48 @@ func (l *HistoryLoader) continueLogs(ctx context.Context, stores []*historystore
 	return l.appendSegments()
 }
 
-// findContinuations sets the segment of each partition, and returns the errors of the stores.
-func (l *HistoryLoader) findContinuations(ctx context.Context, stores []*historystore.Store) (failures error) {
+// listStoredEnds returns each partition's lastCertificate if those can replace the continuation in fence answers, or nil.
+// searchErr is the result of findContinuations.
+func (l *HistoryLoader) listStoredEnds(stores []*historystore.Store, searchErr error) (storedEnds []*protocol.Certificate) {
+	if errors.Is(searchErr, protocol.ErrUnknownEpoch) || slices.ContainsFunc(stores, func(store *historystore.Store) bool { return store.HasFailedRequest(searchErr) }) {
+		return nil // The end of some partition is unknown.
+	}
+	for _, p := range l.Partitions {
+		_, last := p.Log.Bounds()
+		// Peers can ignore a certificate of an earlier epoch, and a snapshot is imported only below the log's end.
+		isOldEpoch := p.lastCertificate != nil && p.lastCertificate.Header.Epoch < l.Node.Verifier.LatestEpoch().Epoch
+		if isOldEpoch || len(p.Store.ListSavepoints()) == 0 || max(last, p.storedHeight) < p.requiredHeight {
+			return nil
+		}
+		storedEnds = append(storedEnds, p.lastCertificate)
+	}
+	return storedEnds
+}
+
+// findContinuations sets the segment of each partition. It returns the errors of the searches for the last segments, and of the fork checks.
+func (l *HistoryLoader) findContinuations(ctx context.Context, stores []*historystore.Store) (searchErr, checkErr error) {
 	for _, p := range l.Partitions {
 		var err error
 		if p.segment, err = FindContinuation(ctx, stores, p.ID, p.Log); err != nil {
 			l.Logger.Warn("cannot read the end of the history store", "partition", p.ID, "error", err)
 		}
-		if failures = errors.Join(failures, err); isStoreOutage(err) {
+		if searchErr = errors.Join(searchErr, err); isStoreOutage(err) {
 			p.outages = errors.Join(p.outages, err)
 		}
-		if p.storedHeight = 0; p.segment == nil {
+		if p.storedHeight, p.lastCertificate = 0, nil; p.segment == nil {
 			continue
 		}
-		p.storedHeight = p.segment.Heights.Last
+		p.storedHeight, p.lastCertificate = p.segment.Heights.Last, p.segment.Certificates[len(p.segment.Certificates)-1]
 		p.requiredHeight = cmp.Or(p.requiredHeight, p.storedHeight)
 		if err := l.Node.checkContinuation(ctx, stores, p.Log, p.segment); err != nil {
 			l.Logger.Warn("cannot continue the log from the history store", "partition", p.ID, "error", err)
-			p.segment, failures = nil, errors.Join(failures, err)
+			p.segment, checkErr = nil, errors.Join(checkErr, err)
 			if isStoreOutage(err) && !errors.Is(err, errForkedLog) {
 				p.outages = errors.Join(p.outages, err)
 			}
 		}
 	}
-	return failures
+	return searchErr, checkErr
 }
 
 func (l *HistoryLoader) appendSegments() error {
@@ -192,20 +231,17 @@ func (l *HistoryLoader) appendMarkedSegment(p *StartingPartition) error {
 	return err
 }
 
-func (l *HistoryLoader) readTipMarker(p *StartingPartition) (err error) {
-	_, last := p.Log.Bounds()
-	if tip, _ := p.Log.ReadHeader(last); tip != nil {
-		p.IsTipFromStore, err = l.hasMarker(formatTipMarkerName(tip))
-	}
-	return err
+// IsTipFromStore reports whether any start of the archive with dataDirectory has taken tip from the end of a history store.
+func IsTipFromStore(dataDirectory string, tip *protocol.Header) (bool, error) {
+	return hasMarker(dataDirectory, formatTipMarkerName(tip))
 }
 
 func formatTipMarkerName(tip *protocol.Header) string {
 	return fmt.Sprintf(tipMarkerPrefixFormat, tip.Partition) + tip.ComputeHash().String()
 }
 
-func (l *HistoryLoader) hasMarker(name string) (bool, error) {
-	_, err := os.Stat(filepath.Join(l.DataDirectory, name))
+func hasMarker(dataDirectory, name string) (bool, error) {
+	_, err := os.Stat(filepath.Join(dataDirectory, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

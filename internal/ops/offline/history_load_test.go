@@ -156,6 +156,48 @@ func TestTipFromAStoreIsRecognizedAfterARestartUntilTheLogGrows(t *testing.T) {
 
 	require.NoError(t, a.loader.LoadHistory(t.Context(), a.stores, nil))
 
-	require.True(t, a.loader.Partitions[0].IsTipFromStore)
-	require.False(t, a.loader.Partitions[1].IsTipFromStore)
+	for _, p := range a.loader.Partitions {
+		_, last := p.Log.Bounds()
+		tip, err := p.Log.ReadHeader(last)
+		require.NoError(t, err)
+		isFromStore, err := IsTipFromStore(a.loader.DataDirectory, tip)
+		require.NoError(t, err)
+		require.Equal(t, p.ID == 0, isFromStore)
+	}
+}
+
+func TestUnreadableSegmentEndsTheWaitOnlyIfEveryStoredEndIsKnown(t *testing.T) {
+	formatName := func(height protocol.BatchHeight) string {
+		return historystore.FormatSegmentName(1, protocol.BatchRange{First: height, Last: height})
+	}
+	for name, test := range map[string]struct {
+		switchHeights [2]protocol.BatchHeight
+		failingName   string
+		hasNoState    bool
+		expectedErr   error
+	}{
+		"segment of the fork check":  {[2]protocol.BatchHeight{6, 6}, formatName(4), false, nil},
+		"last segment":               {[2]protocol.BatchHeight{6, 6}, formatName(7), false, ErrContinuationUnavailable},
+		"listing":                    {[2]protocol.BatchHeight{6, 6}, "partition-1", false, ErrContinuationUnavailable},
+		"one end is of an old epoch": {[2]protocol.BatchHeight{8, 6}, formatName(4), false, ErrContinuationUnavailable},
+		"one partition has no state": {[2]protocol.BatchHeight{6, 6}, formatName(4), true, ErrContinuationUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := createRolledBackArchive(t, test.switchHeights, 7)
+			if test.hasNoState {
+				require.NoError(t, a.loader.Partitions[0].Store.DeleteAll())
+			}
+			a.startOutage(0, test.failingName)
+			a.requireLoad(ErrContinuationUnavailable, 2)
+
+			a.requireLoad(test.expectedErr, 2)
+
+			for _, p := range a.loader.Partitions {
+				if test.expectedErr == nil {
+					require.EqualValues(t, 7, p.StoredEnd.Header.Height)
+					require.Equal(t, p.ID, p.StoredEnd.Header.Partition)
+				}
+			}
+		})
+	}
 }

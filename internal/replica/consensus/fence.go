@@ -41,6 +41,8 @@ type fence struct {
 	progress   progressCheck
 	// storedTipHash is the header hash of the tip that MarkTipFromStore has marked, or zero.
 	storedTipHash protocol.Hash
+	// storedEnd is the batch of SetStoredEnd, or a zero record.
+	storedEnd ProgressRecord
 
 	// tipTime is when the node reached its tip.
 	tipTime                  time.Time

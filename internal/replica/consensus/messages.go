@@ -373,6 +373,7 @@ type fenceAnswer struct {
 	timeoutCertificate *timeoutCertificate
 	// recorded certifies batches that the sender once logged, the last of which no node has in its view. It is
 	// encoded only if it is not empty. Earlier releases reject such an answer, and so keep waiting for the sender.
+	// An archive whose log is below the end of a history store can send that end instead: see SetStoredEnd.
 	// An archive whose certificate is the end of a history store repeats that one here. So does a member that is no witness of it.
 	recorded []protocol.Certificate
 }

@@ -76,6 +76,12 @@ func (f *fence) describeMissingWitness(summary *answerSummary) string {
 			addWitness(key, answer.height, answer.intact)
 		}
 	}
+	// The certificate of a batch that a peer has reported as lost can arrive before any answer at its height.
+	for _, record := range f.progress.peerRecords {
+		if !f.isRecordAhead(&record) && !f.isRecordDiscarded(&record) {
+			answeredHeight = max(answeredHeight, min(record.Height, f.highest.Header.Height))
+		}
+	}
 	// The end of a sole partition is always a consistent cut. The witnesses of an epoch's last batch may all have retired.
 	needsCut := f.network.PartitionCount > 1 && !f.highest.Header.SwitchesEpoch
 	// Members that have stayed up may still be certifying, so their answers need to reach only this node's record.

@@ -10,9 +10,19 @@ import "github.com/corvane-pay/cairn/internal/protocol"
 // MarkTipFromStore reports that the tip with which an archive has started is the end of a history store. It must precede every input.
 func (m *Machine) MarkTipFromStore() { m.fence.storedTipHash = m.highest.hash }
 
+// SetStoredEnd supplies the verified last certificate of a history store from which an archive could not continue its log. Until the archive
+// learns of that height from a peer, its answers present the certificate like a recorded one. It must precede every input.
+func (m *Machine) SetStoredEnd(certificate *protocol.Certificate) {
+	m.fence.storedEnd = NewProgressRecord(certificate, certificate.Header.ComputeHash())
+}
+
 // listRecordedCertificates returns fenceAnswer.recorded.
 func (f *fence) listRecordedCertificates() []protocol.Certificate {
-	if lost := f.listLostCertificates(); len(lost) > 0 || f.storedTipHash != f.highest.hash && !f.isHighestOnlyRelayed() {
+	lost := f.listLostCertificates()
+	if end := &f.storedEnd; f.isRecordAhead(end) && !f.isRecordDiscarded(end) && (len(lost) == 0 || end.isAboveHeader(&lost[len(lost)-1].Header)) {
+		return []protocol.Certificate{*end.Certificate}
+	}
+	if len(lost) > 0 || f.storedTipHash != f.highest.hash && !f.isHighestOnlyRelayed() {
 		return lost
 	}
 	return []protocol.Certificate{*f.highest.Certificate}

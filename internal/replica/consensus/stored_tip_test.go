@@ -49,3 +49,72 @@ func TestLaggingMemberAcceptsTheEndOfAStoreAfterAPowerLoss(t *testing.T) {
 
 	require.True(t, c.runBatches(3, 2*c.timing.LongFenceGrace))
 }
+
+func TestStoredEndAboveAnArchivesLogStopsOnlyMembersThatLackIt(t *testing.T) {
+	t.Parallel()
+	for name, areMembersRolledBack := range map[string]bool{"machine images": true, "power loss": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, members, archive := launchClusterWithArchive(t)
+			backups := c.createBackups()
+			var records []Progress
+			for _, n := range c.nodes {
+				records = append(records, n.progress)
+			}
+			require.True(t, c.runBatches(20, 5*time.Second))
+			storedEnd := c.certified[c.certifiedHeight-2]
+			c.killAllNodes()
+			for index, n := range c.nodes {
+				if areMembersRolledBack || n == archive {
+					n.progress, n.disk = records[index], backups[index]
+				}
+			}
+
+			c.startStoppedNodes()
+			archive.machine.SetStoredEnd(storedEnd)
+
+			if areMembersRolledBack {
+				c.requireOldStateRefusal(t, members, "which no node has now")
+				c.requireResume(t)
+			} else {
+				require.NoError(t, c.runUntilVoting(5*time.Second))
+			}
+		})
+	}
+}
+
+func TestMembersKeepRefusingAStoredEndWhoseCertificatePrecedesTheArchivesNextAnswer(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchOneOfTwoPartitions(t)
+	c.waitUntilStored(t, archive)
+	backups := c.createBackups()
+	var records []Progress
+	for _, n := range c.nodes {
+		records = append(records, n.progress)
+	}
+	require.True(t, c.runBatches(20, 5*time.Second))
+	c.waitUntilStored(t, archive)
+	c.killAllNodes()
+	continuedDisk := c.createBackups()[len(members)]
+	storedEnd := c.certified[continuedDisk.getHeight()]
+	for index, n := range c.nodes {
+		n.progress, n.disk = records[index], backups[index]
+	}
+	c.startStoppedNodes()
+	archive.machine.SetStoredEnd(storedEnd)
+	c.requireOldStateRefusal(t, members, "which no node has now")
+	c.filter = func(_, _ *node, sent message) bool {
+		_, isAnswer := sent.(*fenceAnswer)
+		return !isAnswer
+	}
+
+	archive.restartWithDisk(continuedDisk)
+	archive.machine.MarkTipFromStore()
+	for _, n := range members {
+		c.transmitPayload(archive, n, encodeMessage(&commitMessage{*storedEnd}))
+	}
+
+	c.requireOldStateRefusal(t, members, unwitnessedBatchCause)
+	c.filter = nil
+	c.requireResume(t)
+}
