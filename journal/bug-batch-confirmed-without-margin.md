@@ -28,6 +28,7 @@ A wait that grows with the round timeout would let a late voter raise each with 
 ## The remainder: no fix is possible
 
 A batch that is confirmed after the report is still lost if all its voters are wiped before another node has it.
+`record/mass_wipe_loses_confirmed_payment.py` in `test/knownbugs` shows it, and is expected to fail.
 
 1. Payments must continue with a bare quorum, so 27 of 40 members must confirm a batch while the other 13 and the archives are unreachable.
 2. Nothing that the 27 send then arrives, so every byte of that batch is on their machines.

@@ -1,4 +1,4 @@
-# Concurrent forwarded reads of a large block starve each other (open)
+# Concurrent forwarded reads of a large block starve each other: the first report
 
 **Found by** an independent model tester of the fixes that [charge forwarded responses](bug-forwarded-blocks-charged-after-decoding.md). It is a regression of those.
 
@@ -8,7 +8,7 @@ is answered, against 72 in f5c4ce1 (measured by the tester). No answer is wrong.
 **Cause**, by reading. Each call holds a first charge, and then part of its message, while it waits for the rest. Those holdings can exceed the half of the budget
 in which a large charge must fit, so none grows.
 
-**Not fixed.** No fix has been built. Dropping the first charge would leave the partial ones. Letting each client's oldest call always grow should work, but changes
+**Options at that time.** Dropping the first charge would leave the partial ones. Letting each client's oldest call always grow should work, but changes
 the shares of every budget. The charges were kept, because without them one client takes the node above `memory_limit`.
 
-**Test.** `api/concurrent_forwarded_reads_starve_each_other.py` in `test/knownbugs`, expected to fail.
+**[Fixed later](bug-forwarded-reads-starve-each-other.md).** `TestGrowingReservationsDoNotWaitForEachOther` has replaced the tester's script.

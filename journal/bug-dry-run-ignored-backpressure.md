@@ -6,4 +6,4 @@
 
 **Test.** `TestDryRunAppliesQuotasAndTheAdmissionWindow`. **Cost** (estimated). One more read for a sender with 10,000 undelivered messages.
 
-**Not fixed.** Nodes do not report their tuning, so the check is wrong for another limit. The limits per chain and per relay are not checked.
+**Fixed later.** The check was wrong for [a configured limit](bug-dry-run-ignored-configured-backlog-limit.md), and omitted [the limits per chain](bug-dry-run-ignored-chain-backlog.md) and per relay.

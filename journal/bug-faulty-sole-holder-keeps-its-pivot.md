@@ -13,7 +13,7 @@
 
 ## A holder that lacks a chain
 
-- **Found by** the same developer, as the price of that rule. Its later fixer found the second case by reading.
+- **Found by** the same developer, as the price of that rule. Another model developer found the second case by reading.
 - **How it showed.** The only correct holder lacked one chain, and the restore had not finished after an hour of simulated time. The faulty peer either kept offering a newer pivot,
   or offered the same pivot and stayed silent, so that the holder's answer was never that of a majority.
 - **Cause.** The joiner waited without bound for a peer that might have the chain.

@@ -10,4 +10,5 @@
 - **Tests.** `TestOneMemberCannotAlterForwardedState`, `TestForwardedReadOfStateThatChangesInEveryBatch`.
 - **Cost** (estimated). f more calls and one round trip for each read that the validator cannot answer itself, and a few batches for state that changes
   in each. Such a read fails while fewer than f+1 members answer, so an archive no longer answers it for a network's only validator.
-- **Not checked.** A position's timestamp, the proofs that the caller has requested for its own verification, and a relay's advice on congestion, which differs between nodes.
+- **Open.** Nothing checks a position's timestamp, the proofs that the caller has requested for its own verification, or the advice on congestion, which differs between nodes.
+  `TestKnownBugOneMemberSetsTheTimestampProofAndSubscriberBacklogOfAForwardedRead` shows all three.

@@ -9,7 +9,8 @@
 - **Tests.** `TestOneMemberCannotAlterForwardedHistory`, `TestWatchChainFromAnArchiveMayPrecedeTheTrustRoot`.
 - **Cost** (estimated). One certificate check for each response. Without a current replica, f calls up to four times a second for each idle stream.
   History from before the trust root is refused if no node has the earlier committees.
-- **Not checked.** A checkpoint block that is omitted after an ordinary block of the same batch, which moves no money, is noticed only at the chain's next block, and only from protocol version 3 on.
+- **Open.** A checkpoint block that is omitted after an ordinary block of the same batch, which moves no money, is noticed only at the chain's next block, and only from protocol version 3 on.
+  `TestKnownBugOneMemberOmitsACheckpointFromAForwardedWatch` shows the omission.
 
 ## Open: statements
 

@@ -33,4 +33,4 @@ in a committee that had grown to seven.
 **No fix is possible** if no later member reaches the founder during the wait. Every input then equals that of a sole member after a
 power loss, which must resume, and any longer wait can be outlasted. The second history ends when a later member connects.
 A committee of four or more does not accept unknown keys, so a quorum of it on images with old nodes files is not covered.
-`TestKnownBugIsolatedFounderOnAMachineImageCertifiesASecondHistory` shows the case of the sole member.
+`TestKnownBugIsolatedFounderOnAMachineImageCertifiesASecondHistory` shows the case of the sole member, and so does `operations/isolated_founder_image_forks.py` in `test/knownbugs`.

@@ -41,7 +41,7 @@ A model that had not written the code read it. The tests are in `internal/replic
 |---|---|---|
 | Only the last certificate of a fetched run had its votes checked, against the epoch that it named. A quorum of retired keys could sign a child of an unsigned batch of the current epoch. The parent then counted as certified. | Epochs must be consecutive within a run. | `TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch` |
 | Any peer's batch response cleared the fetch deadline. Two invalid responses a second kept a node on a silent source indefinitely. | One response is verified per request. | `TestUnsolicitedResponsesDoNotPostponeFetchTimeout` |
-| Any read error during replay, such as `EMFILE`, discarded the whole log with its unarchived history. | Errors that report a shortage are retried. | `TestReplayDiscardsLogOnlyIfReadErrorIsPermanent` |
+| Any read error during replay, such as `EMFILE`, discarded the whole log with its unarchived history. | Errors that report a shortage are retried. | `TestReplayKeepsLogAfterAReadError` |
 | Operations of a chain without a quorum filled the mempool until they expired, so the partition refused every chain. | They are admitted only while the mempool is under an eighth full. | `TestBlockedChainLeavesMempoolCapacityForOtherChains` |
 | Without a quorum nothing expires, and each retry of a pending operation added a waiter without limit. | The oldest beyond 64 is interrupted. | `TestRepeatsWithoutQuorumKeepBoundedWaiters` |
 | One stopped chain halted garbage collection of its partition: 38 keys became 130 after 30 payments (measured). | The store defers only that chain's deletions. It used to forget them, which leaked the keys. | `TestStoppedChainDoesNotHaltGarbageCollectionAndRecoversWithoutPeers` |

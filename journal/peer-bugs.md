@@ -10,7 +10,7 @@ on real processes. The others are under `internal/`.
 | linera-protocol 6551 | Every field on a restored node and on a genesis replay | `TestValidatorWipedUnderLoadEqualsArchiveAndVotes` |
 | linera-protocol 6792 | A restored node is the only source of the next | `statesync.TestRestoredNodeIsTheOnlySourceOfTheNext`, `TestRetryNeverPaysTwiceAfterEveryValidatorIsRestored` |
 | linera-protocol 6799 | One payment, a long outage, no more traffic | `delivery.TestPaymentArrivesAfterALongOutageWithNoFurtherTraffic`, `TestPaymentArrivesAfterRecipientPartitionMissesThreeCheckpoints` |
-| linera-protocol 6776 | Eviction and reload during a delayed save | `worker.TestEvictionDuringDelayedSaveKeepsOneWorkerAndLosesNoUpdate` |
+| linera-protocol 6776 | Eviction and reload during a delayed save | `ledger.TestEvictionDuringDelayedSaveKeepsOneSlotAndLosesNoUpdate` |
 | linera-protocol 6053, 6508 | A write is applied but reported as failed | `TestRestartIsConsistentAfterEachKindOfFailedWrite`, `worker.TestRestartIsConsistentAfterFailureOfEachCheckpointWrite`, `storage.TestLogRecoversFromFailureOfEachCall`, `storage.TestPebbleStoreRecoversFromFailureOfEachCall` |
 | linera-protocol 6090 | The client cancels as the write commits | `TestCancellationAroundTheCommitLeavesMemoryAndDiskEqual` |
 | linera-protocol 6465 | 900 recipients stay undeliverable | `worker.TestBytesWrittenPerBlockDoNotGrowWithUndeliverableBacklog`, `delivery.TestRetryTrafficDoesNotGrowWithTheBacklog` |

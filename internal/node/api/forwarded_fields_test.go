@@ -4,8 +4,10 @@ import (
 	"context"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -58,4 +60,36 @@ func TestKnownBugOneMemberSetsTheTimestampProofAndSubscriberBacklogOfAForwardedR
 	channels, err := service.GetChannels(t.Context(), &cairnv1.GetChannelsRequest{Queries: []*cairnv1.ChannelQuery{{}}, Options: options})
 	require.NoError(t, err, "the bug is fixed: require this error")
 	require.Equal(t, faulty.subscriberBacklog, channels.States[0].SubscriberBacklog, "the bug is fixed: require the honest backlog")
+}
+
+// partlyPrunedLedgerStub serves WatchChain only after the batch at prunedHeight.
+type partlyPrunedLedgerStub struct {
+	ledgerStub
+	prunedHeight uint64
+}
+
+func (n partlyPrunedLedgerStub) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
+	if request.AfterBatchHeight < n.prunedHeight {
+		return newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)
+	}
+	return n.ledgerStub.WatchChain(ctx, request, stream)
+}
+
+// This test passes while its bug shows. See journal/bug-one-member-altered-forwarded-history.md.
+func TestKnownBugOneMemberOmitsACheckpointFromAForwardedWatch(t *testing.T) {
+	const checkpointHeight = 6
+	f := newForwardingFixture(4)
+	faulty := newLedgerStub(f) // It sends only the first block of each batch.
+	batch, next := faulty.batches[checkpointHeight-1], faulty.batches[checkpointHeight]
+	block := &batch.Body.Blocks[0]
+	batch.Body.Checkpoints = []protocol.Block{{
+		Chain: payerID, Height: block.Height + 1, Previous: block.ComputeHash(), PreviousBatch: checkpointHeight, Checkpoint: &protocol.Checkpoint{},
+	}}
+	*batch = *f.committee.CertifyBatch(batch.Certificate.Header, batch.Body)
+	next.Certificate.Header.Parent = batch.Certificate.Header.ComputeHash()
+	*next = *f.committee.CertifyBatch(next.Certificate.Header, next.Body)
+	// The honest members have pruned that batch, so the order of the candidates does not matter.
+	_, service := f.startWithFaultyMember(t, faulty, partlyPrunedLedgerStub{faulty, checkpointHeight})
+
+	require.Equal(t, []uint64{1, 2, 3}, listWatchedHeights(t, service), "the bug is fixed: require block 4 or an error")
 }
