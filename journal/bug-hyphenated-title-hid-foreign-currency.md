@@ -9,4 +9,5 @@
 - **Tests.** `TestCurrencyNamesInTitlesAreToldFromOtherNames`, `TestAmbiguousLegalFormCountsOnlyAtTheEndOfAName`.
 - **Cost.** `Sterling Foods Inc. Staff` is refused, with the word to remove. It has the same form as `Euro Engineering Inc. Overtime`.
 - **Regression**, found by an independent model tester of this fix. `Sterling Foods Limited,31/03/2027` and `Sterling Holdings UK Ltd` were refused. A comma before a date now ends
-  the phrase, and one word may stand before the next legal form. `Sterling Foods Inc. Payroll Register` stays refused.
+  the phrase, and one word may stand before the next legal form. A second tester showed other date forms after the comma, which now always ends the phrase directly after the legal form.
+  `Sterling Foods Inc. Payroll Register` stays refused.

@@ -64,8 +64,8 @@ var (
 		manufacturing motors foods pharma healthcare hospital hotel hotels stores shop general tree academy school university foundation media`)
 	// ambiguousLegalForm matches the legal forms that can also start a term, such as "INC VAT", "Limited-Term" or "CO2", where they
 	// end a name: at most one word before another legal form, or with nothing but "payroll" and a date up to the end of the phrase.
-	ambiguousLegalForm = regexp.MustCompile(`(?:` + ambiguousLegalWord + ` +)*` + ambiguousLegalWord +
-		`((?: +\p{Lu}\pL*)? +(?i:` + strings.Join(legalForms, "|") + `)\b|(?: +(?i:payroll|for|` + dateWord + `)\.?)*` + phraseEnd + `)`)
+	ambiguousLegalForm = regexp.MustCompile(`(?:\bH(?i:oldings) +\p{Lu}\pL* +)?(?:` + ambiguousLegalWord + ` +)*` + ambiguousLegalWord +
+		`((?: +\p{Lu}\pL*)? +(?i:` + strings.Join(legalForms, "|") + `)\b|(?: +(?i:payroll))? *,|(?: +(?i:payroll|for|` + dateWord + `)\.?)*` + phraseEnd + `)`)
 	titleWord = regexp.MustCompile(`(?i)u\.s\b|\pL+|[^\pL\s.]`)
 )
 

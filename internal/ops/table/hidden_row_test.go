@@ -109,6 +109,7 @@ func TestAmbiguousLegalFormCountsOnlyAtTheEndOfAName(t *testing.T) {
 		"Sterling Foods Limited payroll", "Sterling Foods Inc. Payroll for Q1 2027", "Sterling Foods Inc.", "Sterling Inc\tBonuses", "Sterling AG 2027-03",
 		"Sterling Holdings Ltd staff", "Sterling Holdings Inc. - staff", "Sterling Foods Co., Ltd.", "Sterling Foods Limited Mar 31, 2027\r\n",
 		"Sterling Foods Limited,31/03/2027", "Sterling Foods Inc,1.3.27,", "Sterling Foods Limited,31-Mar-27", "Sterling Holdings UK Ltd", "Sterling Holdings Group plc",
+		"Sterling Foods Limited,31st March 2027", "Sterling Foods Limited,03/2027", "Sterling Foods Limited payroll,202703", "Sterling Holdings UK Limited",
 	} {
 		assert.NoError(t, checkTitleCurrency(title, "EUR"), title)
 	}
