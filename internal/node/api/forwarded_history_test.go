@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -244,4 +245,83 @@ func TestForwardedReadOfStateThatChangesInEveryBatch(t *testing.T) {
 	state, err := service.GetChain(t.Context(), &cairnv1.GetChainRequest{})
 	require.NoError(t, err)
 	require.Equal(t, state.Position.BatchHeight, state.Chain.Balance)
+}
+
+// chainsStub returns the first chainCount chains of a GetChains request.
+type chainsStub struct {
+	stubNode
+	chainCount int
+}
+
+func (n chainsStub) GetChains(_ context.Context, request *cairnv1.GetChainsRequest) (*cairnv1.GetChainsResponse, error) {
+	response := &cairnv1.GetChainsResponse{Position: &cairnv1.Position{BatchHeight: request.Options.MinBatchHeight}}
+	for _, id := range request.Chains[:n.chainCount] {
+		response.Chains = append(response.Chains, &cairnv1.ProvenChain{Chain: &cairnv1.Chain{Id: id}})
+	}
+	return response, nil
+}
+
+func TestOnlyProofsEndAForwardedListOfChainsEarly(t *testing.T) {
+	for includesProof, expectedCount := range map[bool]int{false: 3, true: 1} {
+		f := newForwardingFixture(4)
+		_, service := f.startWithFaultyMember(t, chainsStub{stubNode{fixture: f}, 1}, chainsStub{stubNode{fixture: f}, 3})
+		response, err := service.GetChains(t.Context(), &cairnv1.GetChainsRequest{Chains: []uint64{1, 2, 3}, Options: &cairnv1.ReadOptions{IncludeProof: includesProof}})
+		require.NoError(t, err)
+		require.Len(t, response.Chains, expectedCount)
+	}
+}
+
+// hungReadStub never answers GetChain.
+type hungReadStub struct{ stubNode }
+
+func (hungReadStub) GetChain(ctx context.Context, _ *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+// idleChainStub refuses a minimum more than two batches after the latest. Until its first refusal, every call certifies two batches.
+type idleChainStub struct {
+	balanceStub
+	latest *atomic.Uint64
+	isIdle *atomic.Bool
+}
+
+func (n idleChainStub) GetChain(ctx context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	if request.Options.MinBatchHeight > n.latest.Load()+2 {
+		n.isIdle.Store(true)
+		return nil, newStatus(cairnv1.ErrorReason_ERROR_REASON_NOT_READY)
+	}
+	return n.balanceStub.GetChain(ctx, request)
+}
+
+func TestForwardedReadOfChangingStateDoesNotWaitForAPausedMember(t *testing.T) {
+	for name, becomesIdle := range map[string]bool{"the answers differ": false, "the requested batch does not come": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newForwardingFixture(4)
+			var latest atomic.Uint64
+			var isIdle atomic.Bool
+			latest.Store(200)
+			busy := balanceStub{stubNode{fixture: f}, func(minimum uint64) (uint64, uint64) {
+				if isIdle.Load() {
+					return max(latest.Load(), minimum), 0
+				}
+				height := max(latest.Add(2), minimum)
+				return height, height
+			}}
+			var live cairnv1.CairnServiceHandler = busy
+			if becomesIdle {
+				live = idleChainStub{busy, &latest, &isIdle}
+			}
+			// The second hung member stands for a drained forwarder, which votes but cannot answer.
+			for index, handler := range []cairnv1.CairnServiceHandler{live, live, hungReadStub{busy.stubNode}, hungReadStub{busy.stubNode}} {
+				f.addNode(t, nodepool.Node{Key: f.committee.Members[index].PublicKey()}, handler)
+			}
+			_, service := f.startForwarder(t, forwarderSigner)
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+			defer cancel()
+			_, err := service.GetChain(ctx, &cairnv1.GetChainRequest{})
+			require.NoError(t, err)
+		})
+	}
 }

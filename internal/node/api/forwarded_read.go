@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,7 +36,7 @@ func buildCheckedCall[Request, Response any](ctx context.Context, s *Server, to 
 			response, err := s.fetchVerifiedBlock(ctx, to, source, typed)
 			return any(response).(*Response), err
 		case stateRequest:
-			read := confirmedRead[Response]{server: s, to: to, source: source}
+			read := confirmedRead[Response]{server: s, to: to, source: source, includesProof: typed.GetOptions().GetIncludeProof()}
 			read.call = func(ctx context.Context, endpoint *nodepool.Endpoint, minimum uint64) (*Response, error) {
 				cloned := any(proto.Clone(typed.(proto.Message)))
 				options := cloned.(stateRequest).GetOptions()
@@ -57,6 +58,8 @@ type confirmedRead[Response any] struct {
 	server *Server
 	to     destination
 	source *nodepool.Endpoint
+	// includesProof is the option of the request.
+	includesProof bool
 	// call acknowledges the height of its answer. Only that of source has proofs.
 	call func(ctx context.Context, endpoint *nodepool.Endpoint, minimum uint64) (*Response, error)
 }
@@ -78,8 +81,14 @@ func (r *confirmedRead[Response]) runRound(ctx context.Context, minimum uint64, 
 	members := s.listOtherMembers(r.to, r.source.Key)
 	answerCount := countMembers(committee, []protocol.PublicKey{r.source.Key})
 	missingCount, width := committee.FaultLimit()+1-answerCount, len(members)
+	sourceFailure := make(chan error, 1)
 	if isRepeated {
-		sourceCall.Go(func() { _, _ = getResponse() })
+		sourceCall.Go(func() {
+			if _, err := getResponse(); err != nil {
+				sourceFailure <- err
+				cancel() // There is nothing to confirm, and the others may be paused.
+			}
+		})
 	} else {
 		response, err := getResponse()
 		if err != nil || missingCount == 0 {
@@ -102,14 +111,20 @@ func (r *confirmedRead[Response]) runRound(ctx context.Context, minimum uint64, 
 		}
 		discountForwardedResponse(ctx, answer.Value)
 		highest = max(highest, getShownHeight(response), getShownHeight(answer.Value))
-		if getShownHeight(answer.Value) < getShownHeight(response) || !hasSameState(response, answer.Value) {
-			differenceCount++
+		if getShownHeight(answer.Value) < getShownHeight(response) || !hasSameState(response, answer.Value, r.includesProof) {
+			if differenceCount++; differenceCount == 1 {
+				// The others may be paused: with a drained forwarder, one such member leaves fewer than a quorum of answers.
+				defer time.AfterFunc(nodepool.ReadHedgeDelay, cancel).Stop()
+			}
 		} else if missingCount--; missingCount == 0 {
 			return response, highest, nil
 		}
 		if answerCount++; answerCount >= committee.Quorum() || !isRepeated && differenceCount > 1 {
 			break // The others may be paused, and those that have not been called would answer later still.
 		}
+	}
+	if len(sourceFailure) > 0 {
+		return nil, 0, <-sourceFailure
 	}
 	if differenceCount > 0 {
 		response, _ := getResponse()
@@ -132,18 +147,19 @@ func discountForwardedResponse(ctx context.Context, response any) {
 
 // hasSameState reports whether confirmation, which has no proofs, shows the state in response.
 // It disregards positions, and the fields that depend on the node or that f5c4ce1 lacks.
-func hasSameState(response, confirmation any) bool {
+func hasSameState(response, confirmation any, includesProof bool) bool {
 	isSameChain := func(a, b *cairnv1.Chain) bool { // Only a listing's hash covers all fields.
-		return a != nil && b != nil && hasSameState(&cairnv1.ListChainsResponse{Chains: []*cairnv1.Chain{a}}, &cairnv1.ListChainsResponse{Chains: []*cairnv1.Chain{b}})
+		return a != nil && b != nil && hasSameState(&cairnv1.ListChainsResponse{Chains: []*cairnv1.Chain{a}}, &cairnv1.ListChainsResponse{Chains: []*cairnv1.Chain{b}}, false)
 	}
 	switch response := response.(type) {
 	case *cairnv1.GetChainResponse:
 		return isSameChain(response.Chain, confirmation.(*cairnv1.GetChainResponse).Chain)
 	case *cairnv1.GetChainsResponse:
-		// Proofs can end a page after its first chain.
 		confirmed := confirmation.(*cairnv1.GetChainsResponse).Chains
-		return slices.EqualFunc(response.Chains, confirmed[:min(len(confirmed), max(len(response.Chains), 1))],
-			func(a, b *cairnv1.ProvenChain) bool { return isSameChain(a.Chain, b.Chain) })
+		if includesProof { // Proofs can end a page after its first chain.
+			confirmed = confirmed[:min(len(confirmed), max(len(response.Chains), 1))]
+		}
+		return slices.EqualFunc(response.Chains, confirmed, func(a, b *cairnv1.ProvenChain) bool { return isSameChain(a.Chain, b.Chain) })
 	case *cairnv1.GetChannelsResponse:
 		return slices.EqualFunc(response.States, confirmation.(*cairnv1.GetChannelsResponse).States, func(a, b *cairnv1.ChannelState) bool {
 			return a.Error.GetReason() == b.Error.GetReason() && a.Kind == b.Kind && a.LastRefundMs == b.LastRefundMs && a.OutboxMessages == b.OutboxMessages &&
