@@ -325,3 +325,52 @@ func TestForwardedReadOfChangingStateDoesNotWaitForAPausedMember(t *testing.T) {
 		})
 	}
 }
+
+// labelStub answers at height with state that has changed in batch 150.
+type labelStub struct {
+	stubNode
+	height uint64
+}
+
+func (n labelStub) GetChain(_ context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	return &cairnv1.GetChainResponse{Position: &cairnv1.Position{BatchHeight: max(n.height, request.Options.MinBatchHeight)}, Chain: &cairnv1.Chain{BatchHeight: 150}}, nil
+}
+
+func (n labelStub) GetRecord(_ context.Context, request *cairnv1.GetRecordRequest) (*cairnv1.GetRecordResponse, error) {
+	return &cairnv1.GetRecordResponse{Position: &cairnv1.Position{BatchHeight: max(n.height, request.Options.MinBatchHeight)}, Value: []byte("from batch 150")}, nil
+}
+
+func startWithLowPosition(t *testing.T) cairnv1.CairnServiceClient {
+	f := newForwardingFixture(4)
+	f.addNode(t, nodepool.Node{Key: f.committee.Members[0].PublicKey()}, labelStub{stubNode{fixture: f}, 120})
+	for _, member := range f.committee.Members[1:] {
+		f.addNode(t, nodepool.Node{Key: member.PublicKey()}, confirmingLabelStub{labelStub{stubNode{fixture: f}, 160}})
+	}
+	_, service := f.startForwarder(t, forwarderSigner)
+	return service
+}
+
+// confirmingLabelStub refuses to be the source of a record, so the order of the candidates does not matter.
+type confirmingLabelStub struct{ labelStub }
+
+func (n confirmingLabelStub) GetRecord(ctx context.Context, request *cairnv1.GetRecordRequest) (*cairnv1.GetRecordResponse, error) {
+	if request.Options.MinBatchHeight < 120 {
+		return nil, newStatus(cairnv1.ErrorReason_ERROR_REASON_OVERLOADED)
+	}
+	return n.labelStub.GetRecord(ctx, request)
+}
+
+func TestOneMemberCannotLowerThePositionOfAForwardedChain(t *testing.T) {
+	f := newForwardingFixture(4)
+	_, service := f.startWithFaultyMember(t, labelStub{stubNode{fixture: f}, 120}, labelStub{stubNode{fixture: f}, 160})
+	response, err := service.GetChain(t.Context(), &cairnv1.GetChainRequest{})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, response.Position.BatchHeight, response.Chain.BatchHeight)
+}
+
+// See journal/bug-one-member-lowered-a-forwarded-position.md.
+func TestKnownBugOneMemberLowersThePositionOfAForwardedRecord(t *testing.T) {
+	response, err := startWithLowPosition(t).GetRecord(t.Context(), &cairnv1.GetRecordRequest{})
+	require.NoError(t, err)
+	require.EqualValues(t, 120, response.Position.BatchHeight, "the bug is fixed: require at least batch 150")
+}

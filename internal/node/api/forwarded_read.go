@@ -111,7 +111,7 @@ func (r *confirmedRead[Response]) runRound(ctx context.Context, minimum uint64, 
 		}
 		discountForwardedResponse(ctx, answer.Value)
 		highest = max(highest, getShownHeight(response), getShownHeight(answer.Value))
-		if getShownHeight(answer.Value) < getShownHeight(response) || !hasSameState(response, answer.Value, r.includesProof) {
+		if getShownHeight(answer.Value) < getShownHeight(response) || hasBlockAfterPosition(response) || !hasSameState(response, answer.Value, r.includesProof) {
 			if differenceCount++; differenceCount == 1 {
 				// The others may be paused: with a drained forwarder, one such member leaves fewer than a quorum of answers.
 				defer time.AfterFunc(nodepool.ReadHedgeDelay, cancel).Stop()
@@ -143,6 +143,21 @@ var errNoOtherMember = errors.New("no other member is known")
 // discountForwardedResponse undoes the charge of runChargedForwarding for a response that is not passed on.
 func discountForwardedResponse(ctx context.Context, response any) {
 	discountResponseBytes(ctx, computeChargedBytes(int64(proto.Size(response.(proto.Message))), true))
+}
+
+// hasBlockAfterPosition reports whether a chain in response is newer than the position. A read with that minimum could then go backward.
+func hasBlockAfterPosition(response any) bool {
+	isNewer := func(chain *cairnv1.Chain) bool { return chain.GetBatchHeight() > getShownHeight(response) }
+	switch response := response.(type) {
+	case *cairnv1.GetChainResponse:
+		return isNewer(response.Chain)
+	case *cairnv1.GetChainsResponse:
+		return slices.ContainsFunc(response.Chains, func(proven *cairnv1.ProvenChain) bool { return isNewer(proven.Chain) })
+	case *cairnv1.ListChainsResponse:
+		return slices.ContainsFunc(response.Chains, isNewer)
+	default:
+		return false
+	}
 }
 
 // hasSameState reports whether confirmation, which has no proofs, shows the state in response.
