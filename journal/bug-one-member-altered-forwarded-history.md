@@ -12,11 +12,20 @@
 - **Open.** A checkpoint block that is omitted after an ordinary block of the same batch, which moves no money, is noticed only at the chain's next block, and only from protocol version 3 on.
   `TestKnownBugOneMemberOmitsACheckpointFromAForwardedWatch` shows the omission.
 
-## Open: statements
+## Statements
 
-The rows of a forwarded `StreamStatement` still come from one node. The Go client and the commands check them; a JSON or gRPC caller does not.
-`TestKnownBugOneMemberRemovesARowFromAForwardedStatement` shows it. Two designs were considered, and neither was built:
+- **Symptom.** The rows of a forwarded `StreamStatement` came from one node. The Go client and the commands check them; a JSON or gRPC caller does not.
+- **Fix.** If the source is a validator, the node reads the statement from f+1 members in lockstep, and passes on the period, each page and the end only
+  once they agree. The other streams stay open between pages, because a resumed one searches the period again. An open period must include the
+  latest batch that another node has proved. The requests are unchanged, so nodes of earlier releases can confirm.
+- **Tests.** `TestOneMemberCannotAlterAForwardedStatement`, `TestForwardedStatementOfAPrunedPeriodNeedsAnArchive`.
+- **Cost** (estimated). f more members read the period, and their search starts after that of the source. Each of their streams is charged 4 MiB of the response
+  budget once it has a full page. A period that at most f members have, and no archive, fails with `UNAVAILABLE` unless the caller asks such a member itself.
 
-- Comparing f+1 streams fails for a pruned period, the usual reason to forward, which often only one archive has.
+### Open: an archive's rows
+
+They are still passed on unchecked. `TestKnownBugArchiveRemovesARowFromAForwardedStatement` shows it. Two designs were considered, and neither was built:
+
+- Comparing streams fails for a pruned period, the usual reason to forward, which often only one archive has.
 - Deriving the rows from verified blocks proves the opening balance only with every block from the period's start until now. The forwarder would read
   those before its first row, without the archive's index.

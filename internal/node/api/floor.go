@@ -59,6 +59,8 @@ type heightFloor struct {
 	acknowledged atomic.Uint64
 	// certified is the highest height that another node has proved.
 	certified atomic.Uint64
+	// certifiedMs is the latest timestamp that another node has proved.
+	certifiedMs atomic.Uint64
 	// published is the height below which the validator's host of the partition, if it is another node, cannot answer.
 	published atomic.Uint64
 
@@ -218,6 +220,7 @@ func (s *Server) fetchCertifiedHeight(ctx context.Context, endpoint *nodepool.En
 			endpoint.Name, header.Height, header.Partition, minimum, id)
 	}
 	raiseHeight(&s.getFloor(id).certified, uint64(certificate.Header.Height))
+	raiseHeight(&s.getFloor(id).certifiedMs, uint64(certificate.Header.Timestamp))
 	return uint64(certificate.Header.Height), nil
 }
 

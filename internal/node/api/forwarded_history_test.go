@@ -98,16 +98,6 @@ func (n ledgerStub) StreamBatches(_ context.Context, request *cairnv1.StreamBatc
 	return nil
 }
 
-func (n ledgerStub) StreamStatement(_ context.Context, _ *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
-	response := &cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: 1}}
-	for _, batch := range n.listBatches(0) {
-		for _, block := range batch.Body.Blocks {
-			response.Rows = append(response.Rows, &cairnv1.StatementRow{BlockHeight: uint64(block.Height)})
-		}
-	}
-	return stream.Send(response)
-}
-
 func listWatchedHeights(t *testing.T, service cairnv1.CairnServiceClient) (heights []uint64) {
 	stream, err := service.WatchChain(t.Context(), &cairnv1.WatchChainRequest{Chain: uint64(payerID)})
 	require.NoError(t, err)
@@ -173,26 +163,6 @@ func TestWatchChainFromAnArchiveMayPrecedeTheTrustRoot(t *testing.T) {
 	f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, epochStub{archive, change})
 	_, service := f.startForwarder(t, forwarderSigner)
 	require.Equal(t, []uint64{1, 2, 3}, listWatchedHeights(t, service))
-}
-
-// See journal/bug-one-member-altered-forwarded-history.md.
-func TestKnownBugOneMemberRemovesARowFromAForwardedStatement(t *testing.T) {
-	f := newForwardingFixture(4)
-	honest := newLedgerStub(f)
-	faulty := honest
-	faulty.omittedHeight = 4
-	// The honest members have pruned the period, so the order of the candidates does not matter.
-	_, service := f.startWithFaultyMember(t, faulty, prunedStatementStub{honest})
-	stream, err := service.StreamStatement(t.Context(), &cairnv1.StreamStatementRequest{Chain: uint64(payerID), ToMs: 1})
-	require.NoError(t, err)
-	require.True(t, stream.Receive(), "the bug is fixed: require an error, got %v", stream.Err())
-	require.Len(t, stream.Msg().Rows, 2, "the bug is fixed: require 3 rows or an error")
-}
-
-type prunedStatementStub struct{ ledgerStub }
-
-func (prunedStatementStub) StreamStatement(context.Context, *cairnv1.StreamStatementRequest, *connect.ServerStream[cairnv1.StreamStatementResponse]) error {
-	return newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)
 }
 
 // balanceStub answers reads of state with the result of getState for the requested minimum height.

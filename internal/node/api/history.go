@@ -21,7 +21,7 @@ import (
 )
 
 // forwardStream returns a function that continues a stream on other nodes. An error of send ends it.
-// verifier, if not nil, checks the stream of every node but the validator's own.
+// verifier checks the stream of every node but the validator's own.
 func forwardStream[Request, Response any](ctx context.Context, s *Server, to destination, request *Request, send func(*Response) error,
 	verifier streamVerifier[Request, Response],
 	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
@@ -35,7 +35,7 @@ func forwardStream[Request, Response any](ctx context.Context, s *Server, to des
 		denials := s.newDenialCounter(to.partition)
 		var pruned error
 		mayAnswerLater := false
-		needsVerification := func() bool { return verifier != nil && source.Key != s.config.Self.Key }
+		needsVerification := func() bool { return source.Key != s.config.Self.Key }
 		err := nodepool.Stream[Response]{
 			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
 				prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)

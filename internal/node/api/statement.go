@@ -35,8 +35,10 @@ func (s *Server) StreamStatement(ctx context.Context, request *cairnv1.StreamSta
 	}
 	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
 	writer := &statementWriter{request: request, stream: stream}
+	verifier := &statementVerifier{server: s, to: to, writer: writer}
+	defer verifier.closeComparisons()
 	return s.serveOrForward(to, func(p *partition) error { return writer.writeStatement(ctx, p) },
-		forwardStream(ctx, s, to, request, writer.sendResponse, nil, cairnv1.CairnServiceClient.StreamStatement))
+		forwardStream(ctx, s, to, request, writer.sendResponse, verifier, cairnv1.CairnServiceClient.StreamStatement))
 }
 
 func (w *statementWriter) sendResponse(response *cairnv1.StreamStatementResponse) error {
