@@ -344,3 +344,40 @@ func TestKnownBugOneMemberLowersThePositionOfAForwardedRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 120, response.Position.BatchHeight, "the bug is fixed: require at least batch 150")
 }
+
+// earlierEndStub serves WatchChain from its start as it was at batch 5, before the payer's last block.
+// If hidesBlock, it omits the block in batch 4 as well.
+type earlierEndStub struct {
+	ledgerStub
+	hidesBlock bool
+}
+
+func (n earlierEndStub) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
+	if n.hidesBlock {
+		n.omittedHeight = 4
+	}
+	if request.AfterBatchHeight > 0 {
+		return n.ledgerStub.WatchChain(ctx, request, stream)
+	}
+	n.lastHeight = 5
+	if err := n.ledgerStub.WatchChain(ctx, request, stream); err != nil {
+		return err
+	}
+	return stream.Send(&cairnv1.WatchChainResponse{BatchHeight: n.lastHeight})
+}
+
+func TestLaterBlockProvesTheEndOfAWatchThatMembersHavePruned(t *testing.T) {
+	for _, hidesBlock := range []bool{false, true} {
+		f := newForwardingFixture(4)
+		archive := newLedgerStub(f)
+		f.height.Store(4)
+		f.addMembers(t, prunedLedgerStub{archive})
+		f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, earlierEndStub{archive, hidesBlock})
+		_, service := f.startForwarder(t, forwarderSigner)
+		if hidesBlock {
+			requireReason(t, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, receiveAll(service.WatchChain(t.Context(), &cairnv1.WatchChainRequest{Chain: uint64(payerID)})))
+		} else {
+			require.Equal(t, []uint64{1, 2}, listWatchedHeights(t, service))
+		}
+	}
+}

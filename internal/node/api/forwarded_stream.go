@@ -26,6 +26,9 @@ type streamVerifier[Request, Response any] interface {
 	verifyEnd(ctx context.Context, source *nodepool.Endpoint) error
 }
 
+// idleRangeTimeout bounds each way of asking other nodes about a range without blocks.
+const idleRangeTimeout = minHeightTimeout + heightQueryTimeout
+
 var errFollowingEnded = errors.New("the stream has ended although it has follow set")
 
 // batchStreamVerifier is the streamVerifier of StreamBatches.
@@ -160,24 +163,25 @@ func (v *chainStreamVerifier) verifyEnd(ctx context.Context, source *nodepool.En
 	return v.confirmIdleRange(ctx, source, v.minimum)
 }
 
-// confirmIdleRange returns nil if this node's replica or f+1 members, with source, know no block of the chain after the cursor up to height.
+// confirmIdleRange returns nil if this node's replica or f+1 members, with source, know no block of the chain after the cursor up to height,
+// or if source has a later block that proves it.
 func (v *chainStreamVerifier) confirmIdleRange(ctx context.Context, source *nodepool.Endpoint, height uint64) error {
 	s, after := v.server, v.request.AfterBatchHeight
 	if height <= after {
 		return nil
 	}
 	if !v.isIdleLocally(ctx, height) {
-		ctx, cancel := context.WithTimeout(ctx, minHeightTimeout+heightQueryTimeout)
+		membersCtx, cancel := context.WithTimeout(ctx, idleRangeTimeout)
 		defer cancel()
 		request := &cairnv1.WatchChainRequest{
 			Chain: v.request.Chain, AfterBatchHeight: after, MinBatchHeight: height, AllowStale: true,
 			Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: cairnv1.Routing_ROUTING_LOCAL,
 		}
 		compare := func(ctx context.Context, endpoint *nodepool.Endpoint) ([]bool, error) {
-			isIdle, err := isIdleOnMember(ctx, endpoint, request)
-			return []bool{isIdle}, err
+			next, err := fetchNextUpdate(ctx, endpoint, request)
+			return []bool{err == nil && (len(next.Proofs) == 0 || next.BatchHeight > height)}, err
 		}
-		if !s.confirmItems(ctx, v.to, source.Key, 1, nodepool.ReadHedgeDelay, compare)[0] {
+		if !s.confirmItems(membersCtx, v.to, source.Key, 1, nodepool.ReadHedgeDelay, compare)[0] && !v.isIdleByNextBlock(ctx, source, request) {
 			return fmt.Errorf("fewer than f+1 members confirm that chain %d has no block in batches %d to %d", v.request.Chain, after+1, height)
 		}
 	}
@@ -212,24 +216,35 @@ func (v *chainStreamVerifier) isIdleLocally(ctx context.Context, height uint64) 
 	return uint64(latest) <= v.request.AfterBatchHeight
 }
 
-// isIdleOnMember reports whether the stream of request on endpoint passes request.MinBatchHeight without a block.
-func isIdleOnMember(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.WatchChainRequest) (bool, error) {
+// isIdleByNextBlock reports whether source has a certified block after request.MinBatchHeight that links to the cursor.
+// The members cannot confirm a range once they have pruned that block, which a long stream gives them time to do.
+func (v *chainStreamVerifier) isIdleByNextBlock(ctx context.Context, source *nodepool.Endpoint, request *cairnv1.WatchChainRequest) bool {
+	ctx, cancel := context.WithTimeout(ctx, idleRangeTimeout)
+	defer cancel()
+	next, err := fetchNextUpdate(ctx, source, request)
+	if err != nil || len(next.Proofs) == 0 || next.BatchHeight <= request.MinBatchHeight {
+		return false
+	}
+	proof, err := v.server.verifyRemoteBlock(ctx, source, next.Proofs[0], request.Chain, next.BatchHeight)
+	return err == nil && uint64(proof.Block.PreviousBatch) <= request.AfterBatchHeight
+}
+
+// fetchNextUpdate returns the first response of endpoint to request that has a block or reaches request.MinBatchHeight.
+func fetchNextUpdate(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.WatchChainRequest) (*cairnv1.WatchChainResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := endpoint.Service.WatchChain(ctx, request)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	defer func() {
 		cancel() // Close would otherwise wait for the end of the stream.
 		_ = stream.Close()
 	}()
 	for stream.Receive() {
-		if response := stream.Msg(); len(response.Proofs) > 0 {
-			return response.BatchHeight > request.MinBatchHeight, nil
-		} else if response.BatchHeight >= request.MinBatchHeight {
-			return true, nil
+		if response := stream.Msg(); len(response.Proofs) > 0 || response.BatchHeight >= request.MinBatchHeight {
+			return response, nil
 		}
 	}
-	return false, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+	return nil, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 }
