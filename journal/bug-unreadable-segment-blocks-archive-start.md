@@ -16,3 +16,5 @@
   would let rolled-back members give up the stored payments silently.
 - **Limit.** The archive still waits if the unreadable segment is a partition's last, if a partition's last segment is of an earlier epoch, or if a partition has no state. It could then
   not warn the members of every partition, or not import a snapshot. The first two end with another archive's next uploads.
+
+`TestKnownBugUnreadableLastSegmentBlocksAnArchivesStart` shows the wait that remains.
