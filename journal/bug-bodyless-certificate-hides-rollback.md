@@ -9,8 +9,9 @@
 - **The same mistake elsewhere.** A running survivor that had been cut off relayed the archive's certificate to wiped members. While at most f members are intact, the rule therefore also applies
   if no intact answer reaches the node's record. A running member marks its answer once it has been below the highest certificate with a tip older than 250 ms, or 1.75 s if it lacks only one batch. A first limit of 3 s failed the test. Marking every lag would disturb
   a rolling upgrade, because earlier releases reject the mark.
-- **Open.** A survivor whose tip is younger than that when the others have been wiped and restarted still vouches for the certificate. The partition halts, and tells the others that they may continue.
+- **Open.** A survivor whose tip is younger than that, and has a [timestamp](bug-reconnected-survivor-vouches-for-certificate.md) under 1.75 s old, when the others have been wiped and restarted still vouches for the certificate. The partition halts, and tells the others that they may continue.
   A second restart of the wiped members makes them refuse. `TestKnownBugRecentlyDisconnectedSurvivorVouchesForACertificateWithoutABody` shows both, and
   `TestSurvivorThatLacksOneBatchStopsVouchingAfterAnIdleInterval` is its control.
 - **Tests.** `TestCertificateWithoutABodyDoesNotHideARollback`, `TestDisconnectedSurvivorDoesNotVouchForACertificateWithoutABody`, `TestRollbackSuspendsOtherPartitionsAlthoughAnArchiveHasTheLastCertificate`.
 - **Cost.** While restored members fetch an archive's batches, they show that message and the other partitions pause. Both end without an operator.
+  The fix also made a restored quorum [wait for its slowest member](bug-restored-quorum-waits-for-slowest-member.md), which is repaired.

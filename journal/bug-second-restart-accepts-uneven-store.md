@@ -7,3 +7,4 @@
 - **Tests.** `TestOperatorStepDoesNotCancelTheDemandForAResumeStatement/restart_without_records`, `TestRestoredMembersRefuseAnArchivesEndThatNoneHasRecorded`.
 - **Cost.** That of the witness rule.
 - **Limit** (by reading). The rule has [two exemptions](bug-later-store-end-passes-stale-answer.md), in which the second restart still ends the demand.
+  A test [confirms that](bug-second-restart-accepts-store-at-epoch-end.md) for the last batch of an epoch.

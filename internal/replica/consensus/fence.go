@@ -403,9 +403,10 @@ func (f *fence) summarizeTimeouts() answerSummary {
 
 // mayDenyLock reports whether the node, which cannot sign a timeout, may instead say that it holds no lock at
 // height. Like a lost-disk statement, that promises nothing: adoption relies only on the intact members' timeouts.
+// A node that lacks only the highest batch need not wait for it, because a member that adopts a lock above that batch has applied it.
 func (f *fence) mayDenyLock(height protocol.BatchHeight) bool {
-	return f.state != FenceQuerying && !f.intact && f.highest.Header.Height < height &&
-		(f.locks.lock == nil || f.position.Height < height)
+	return !f.intact && f.highest.Header.Height < height && (f.locks.lock == nil || f.position.Height < height) &&
+		(f.state != FenceQuerying || f.lacksOnlyHighestBatch())
 }
 
 // adoptLock lets the node vote at the current height once its lock is the highest

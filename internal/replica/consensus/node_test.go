@@ -50,6 +50,8 @@ type node struct {
 	clockOffset time.Duration
 	pausedUntil time.Time
 	excluded    []protocol.ChainID
+	// isFetchDisabled keeps fetchBatches from copying batches.
+	isFetchDisabled bool
 
 	tickTime, writeTime time.Time
 	proposalScheduled   bool
@@ -220,7 +222,7 @@ func (n *node) applyBatch(batch Certified) {
 // highest certificate that the Machine knows.
 func (n *node) fetchBatches() {
 	n.scheduleInput(catchUpInterval, n.fetchBatches)
-	if peer := n.cluster.nodes[n.cluster.random.IntN(len(n.cluster.nodes))]; n.canReach(peer) {
+	if peer := n.cluster.nodes[n.cluster.random.IntN(len(n.cluster.nodes))]; n.canReach(peer) && !n.isFetchDisabled {
 		end := min(peer.disk.getHeight(), n.machine.HighestCertificate().Header.Height)
 		for height := n.disk.getHeight(); height < end; height++ {
 			n.applyBatch(peer.disk.batches[height])

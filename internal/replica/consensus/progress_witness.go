@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -12,6 +13,9 @@ import (
 
 // unwitnessedBatchCause is part of the error of a partition whose members have not recorded its last known batch. "cairn resume" searches for it.
 const unwitnessedBatchCause = "no member has logged the last known batch before its restart"
+
+// unfetchedBatchCause is part of the error of a node that can continue once it has fetched the last known batch.
+const unfetchedBatchCause = "no intact member has the last known batch, and this node has not fetched it from another peer yet"
 
 // stalledTipAge is the age of a tip beyond which a member that lacks several certified batches is not merely about to apply them.
 const stalledTipAge = 250 * time.Millisecond
@@ -34,7 +38,9 @@ func (f *fence) isHighestOnlyRelayed() bool {
 		if f.highest.Header.Height == f.tip.Header.Height+1 {
 			maxAge += MaxIdle // That batch can have ended an idle interval just now.
 		}
-		return !f.isCurrent() && f.now.Sub(f.tipTime) > maxAge && f.isRecentMember(f.key)
+		// Fetching old batches resets tipTime, so the tip's certified timestamp counts too.
+		isTipOld := f.now.Sub(f.tipTime) > maxAge || f.now.Sub(f.tip.Header.Timestamp.Time()) > stalledTipAge+MaxIdle
+		return !f.isCurrent() && isTipOld && f.isRecentMember(f.key)
 	}
 	return f.state == FenceQuerying && f.getWitnessedHeight() < f.highest.Header.Height &&
 		f.isRecentMember(f.key) && !f.summarizeFenceAnswers().anyPassed
@@ -95,7 +101,19 @@ func (f *fence) describeMissingWitness(summary *answerSummary) string {
 	case witnessedHeight < requiredHeight && needsCut:
 		return unwitnessedBatchCause + ", so the remaining partitions can end at different times"
 	case intactHeight < requiredHeight && f.tip.Header.Height < answeredHeight:
-		return "no intact member has the last known batch, and this node has not fetched it from another peer yet"
+		return unfetchedBatchCause
 	}
 	return ""
+}
+
+// lacksOnlyHighestBatch reports that every peer has answered, and that only unfetchedBatchCause keeps the node in FenceQuerying.
+func (f *fence) lacksOnlyHighestBatch() bool {
+	if f.state != FenceQuerying || !errors.As(f.err, new(oldStateError)) {
+		return false
+	}
+	summary := f.summarizeFenceAnswers()
+	if !summary.sufficient || len(summary.missing) > 0 || f.describeOldState(&summary) != unfetchedBatchCause {
+		return false
+	}
+	return f.config.DescribeFenceDelay == nil || f.config.DescribeFenceDelay(&f.highest.Header, f.guard.hasRunningMembers) == ""
 }

@@ -161,3 +161,65 @@ func TestDisconnectedSurvivorDoesNotVouchForACertificateWithoutABody(t *testing.
 
 	c.requireOldStateRefusal(t, wiped, "no intact member has the last known batch")
 }
+
+func TestSurvivorThatHasJustFetchedOldBatchesDoesNotVouchForACertificateWithoutABody(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	survivor, wiped := members[0], members[1:]
+	survivor.side = 1
+	c.leaveOnlyCertificate(t, archive, wiped)
+	c.runFor(MaxIdle)
+	require.Less(t, survivor.disk.getHeight(), archive.disk.getHeight())
+	survivor.side = 0
+	c.transmitPayload(archive, survivor, encodeMessage(&commitMessage{*c.certified[c.certifiedHeight]}))
+	require.True(t, c.runUntil(time.Second, func() bool { return survivor.disk.getHeight() == archive.disk.getHeight() }))
+
+	wipeNodes(wiped)
+
+	c.requireOldStateRefusal(t, wiped, "no intact member has the last known batch")
+}
+
+// restoreMembersWithOneThatCannotFetch restarts every member with a backup and its current record. Only the archive has the later batches.
+func restoreMembersWithOneThatCannotFetch(t *testing.T) (c *cluster, slowMember *node) {
+	c, members, archive := launchClusterWithArchive(t)
+	backups := c.createBackups()
+	require.True(t, c.runBatches(20, 5*time.Second))
+	c.waitUntilStored(t, archive)
+	c.killAllNodes()
+	for index, n := range members {
+		n.disk = backups[index]
+	}
+	members[3].isFetchDisabled = true
+	c.startStoppedNodes()
+	return c, members[3]
+}
+
+func TestRestoredQuorumDoesNotWaitForAMemberThatStillFetches(t *testing.T) {
+	t.Parallel()
+	c, slowMember := restoreMembersWithOneThatCannotFetch(t)
+
+	require.True(t, c.runBatches(5, 10*time.Second))
+
+	slowMember.isFetchDisabled = false
+	require.NoError(t, c.runUntilVoting(10*time.Second))
+}
+
+func TestFetchingMemberWithAnotherObjectionDoesNotDenyALock(t *testing.T) {
+	t.Parallel()
+	for name, addObjection := range map[string]func(*Machine){
+		"replaced record": func(m *Machine) { m.fence.progress.isRecordReplaced = true },
+		"fence delay": func(m *Machine) {
+			m.config.DescribeFenceDelay = func(*protocol.Header, bool) string { return "a record check is pending" }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, slowMember := restoreMembersWithOneThatCannotFetch(t)
+
+			addObjection(slowMember.machine)
+
+			require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+			require.NoError(t, c.violation)
+		})
+	}
+}
