@@ -16,5 +16,7 @@
   would let rolled-back members give up the stored payments silently.
 - **Limit.** The archive still waits if the unreadable segment is a partition's last, if a partition's last segment is of an earlier epoch, or if a partition has no state. It could then
   not warn the members of every partition, or not import a snapshot. The first two end with another archive's next uploads.
+  If the validators restart meanwhile, they wait for this archive and nothing is uploaded, so payments halt until the object is repaired, as a second tester showed. The wait is kept, because the bug without it changed the supply.
+- **A harmful remedy.** The manual first advised to repair or delete the object. That tester showed that deleting the only copy makes `resume propose` fail.
 
 `TestKnownBugUnreadableLastSegmentBlocksAnArchivesStart` shows the wait that remains.

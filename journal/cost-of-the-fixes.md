@@ -32,3 +32,18 @@ The same command and method, with three new runs of each. Every run was valid.
 | Duration of the whole command | 75.7, 71.6, 72.5 s | 80.1, 76.7, 78.5 s |
 
 Only the duration differs by more than the ranges, by about 6 s outside the 54 s of load. Its cause was not isolated. The first run of each waited for the host's cores.
+
+## Repeated at 8a5daf1
+
+The same command and method, with three new runs of each. Every run was valid. The later fixes change only forwarded calls and the fence after a rollback.
+
+| Measure | f5c4ce1 | 8a5daf1 |
+|---|---|---|
+| Rejoin | 3.03, 1.82, 2.02 s | 2.44, 2.03, 2.22 s |
+| Settlement p50, whole run | 28.5, 25.9, 25.7 ms | 37.7, 28.7, 24.3 ms |
+| Settlement p99, whole run | 70.3, 67.5, 54.7 ms | 133.5, 65.5, 50.9 ms |
+| Settlement p99 during the rejoin | 114, 97, 96 ms | 170, 130, 122 ms |
+| CPU time of the whole command | 765, 782, 743 s | 741, 783, 762 s |
+| Duration of the whole command | 74.7, 74.6, 72.7 s | 79.8, 76.7, 78.0 s |
+
+The p99 during the rejoin is again about 30 ms higher, and the command about 3 s longer. The first run of 8a5daf1 waited longest for the host's cores.

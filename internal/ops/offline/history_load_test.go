@@ -210,3 +210,34 @@ func TestKnownBugUnreadableLastSegmentBlocksAnArchivesStart(t *testing.T) {
 		a.requireLoad(ErrContinuationUnavailable, 2) // Once the bug is fixed, require that the archive starts.
 	}
 }
+
+// See journal/bug-unreadable-committee-change-hides-rollback.md.
+func TestKnownBugUnreadableCommitteeChangeHidesTheLaterBatchesOfAStore(t *testing.T) {
+	a := createRolledBackArchive(t, [2]protocol.BatchHeight{6, 6}, 7)
+	a.startOutage(0, "epochs")
+	a.requireLoad(nil, 2)
+	for _, p := range a.loader.Partitions {
+		require.Nil(t, p.StoredEnd, "the bug is fixed: require a wait or a StoredEnd")
+	}
+}
+
+// See journal/bug-restart-forgets-a-stored-end.md.
+func TestKnownBugRestartDuringAnOutageForgetsAStoredEnd(t *testing.T) {
+	a := createRolledBackArchive(t, [2]protocol.BatchHeight{6, 6}, 7)
+	a.startOutage(0, historystore.FormatSegmentName(1, protocol.BatchRange{First: 4, Last: 4}))
+	a.requireLoad(ErrContinuationUnavailable, 2)
+	a.requireLoad(nil, 2)
+	restarted := &HistoryLoader{Node: a.loader.Node, DataDirectory: a.loader.DataDirectory, Logger: a.loader.Logger}
+	for _, p := range a.loader.Partitions {
+		require.NotNil(t, p.StoredEnd)
+		restarted.Partitions = append(restarted.Partitions, &StartingPartition{ID: p.ID, Store: p.Store, Log: p.Log})
+	}
+
+	a.loader = restarted
+	a.startOutage(0, "")
+	a.requireLoad(nil, 2)
+
+	for _, p := range restarted.Partitions {
+		require.Nil(t, p.StoredEnd, "the bug is fixed: require the StoredEnd of the first start")
+	}
+}
