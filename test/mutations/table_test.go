@@ -56,7 +56,7 @@ var mutations = []mutation{
 	},
 	{
 		"a chain continues after a failed save",
-		Substitution{ledgerDirectory, `\) finishSaves\(.*\{`, `${0} failed = nil`},
+		Substitution{ledgerDirectory, `\) stopFailedChains\(.*\{`, `${0} failed = nil`},
 		ledgerDirectory, "TestFailedSaveStopsOneChainUntilRestart", `chain is stopped until restart`,
 	},
 	{

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -21,7 +22,7 @@ const statementStubRows = 2500
 // statementStub serves rows with the block heights 1 to statementStubRows. Its zero options are honest.
 type statementStub struct {
 	stubNode
-	omittedHeight, addedCount, openingBalance uint64
+	omittedHeight, addedCount, openingBalance, amount uint64
 	// toMs, if positive, replaces the end of an open period, and pageRows the size of a page.
 	toMs, pageRows   int64
 	isPruned, isHung bool
@@ -43,7 +44,7 @@ func (n statementStub) StreamStatement(ctx context.Context, request *cairnv1.Str
 	var rows []*cairnv1.StatementRow
 	for height := request.SkipRows + 1; height <= statementStubRows+n.addedCount && int64(height) < period.ToMs; height++ {
 		if height != n.omittedHeight {
-			rows = append(rows, &cairnv1.StatementRow{BlockHeight: height})
+			rows = append(rows, &cairnv1.StatementRow{BlockHeight: height, Amount: n.amount})
 		}
 	}
 	for page := range slices.Chunk(rows, int(cmp.Or(n.pageRows, maxPageItems))) {
@@ -61,6 +62,7 @@ func readStubStatement(t *testing.T, service cairnv1.CairnServiceClient) (rowCou
 		for _, row := range stream.Msg().Rows {
 			rowCount++
 			require.EqualValues(t, rowCount, row.BlockHeight)
+			require.Zero(t, row.Amount)
 		}
 	}
 	return rowCount, stream.Err()
@@ -76,6 +78,7 @@ func TestOneMemberCannotAlterAForwardedStatement(t *testing.T) {
 	for name, faulty := range map[string]statementStub{
 		"omits a row": {omittedHeight: 1500}, "omits the last row": {omittedHeight: statementStubRows}, "adds a row": {addedCount: 1},
 		"changes the opening balance": {openingBalance: 1}, "ends the period early": {toMs: 2000}, "uses other pages": {pageRows: 700},
+		"changes the amounts": {amount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newForwardingFixture(7)
@@ -130,4 +133,15 @@ func TestKnownBugArchiveRemovesARowFromAForwardedStatement(t *testing.T) {
 	rowCount, err := readStubStatement(t, service)
 	require.NoError(t, err, "the bug is fixed: require an error")
 	require.Equal(t, statementStubRows-1, rowCount)
+}
+
+// See journal/bug-forwarded-statements-exhaust-their-budget.md.
+func TestKnownBugComparisonsOfAForwardedStatementExhaustTheResponseBudget(t *testing.T) {
+	t.Parallel()
+	f := newForwardingFixture(7)
+	f.addMembers(t, statementStub{stubNode: stubNode{fixture: f}})
+	server, service := f.startForwarder(t, forwarderSigner)
+	server.budgets.responseBytes = budget.New("response_bytes", 3*receiveWindowBytes)
+	_, err := readStubStatement(t, service)
+	require.Error(t, err, "the bug is fixed: require the whole statement")
 }
