@@ -194,3 +194,51 @@ func restartTwiceBelowAStoredEpochEnd(t *testing.T, hasRecords bool) *cluster {
 	archive.machine.MarkTipFromStore()
 	return c
 }
+
+// requireHaltWithoutRefusal requires that wiped certify nothing, and yet let the other partitions continue.
+func (c *cluster) requireHaltWithoutRefusal(t *testing.T, wiped []*node) {
+	t.Helper()
+	require.False(t, c.runBatches(1, 2*c.timing.LongFenceGrace))
+	require.NoError(t, c.violation)
+	for _, n := range wiped {
+		require.Equal(t, ContinuationAllowed, n.machine.GetContinuation(), "the bug is fixed: require ContinuationRefused")
+	}
+}
+
+// See journal/bug-certificate-without-a-body-still-passes.md.
+func TestKnownBugMembersWithoutRecordsAcceptACertificateWithoutABody(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	survivor, wiped := members[0], members[1:]
+	survivor.side = 1
+	c.leaveOnlyCertificate(t, archive, wiped)
+	survivor.side = 0
+	for _, n := range wiped {
+		n.progress = Progress{}
+	}
+
+	wipeNodes(wiped)
+
+	c.requireHaltWithoutRefusal(t, wiped)
+}
+
+// See journal/bug-certificate-without-a-body-still-passes.md.
+func TestKnownBugRestartedSurvivorVouchesForACertificateWithoutABody(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchClusterWithArchive(t)
+	survivor, wiped := members[0], members[1:]
+	survivor.killProcess()
+	require.True(t, c.runBatches(5, time.Minute))
+	survivor.isFetchDisabled = true
+	survivor.restartWithDisk(survivor.disk)
+	require.True(t, c.runUntil(time.Minute, func() bool { return survivor.machine.Fence() == FenceWaiting }))
+	survivor.side = 1
+	c.leaveOnlyCertificate(t, archive, wiped)
+	survivor.side = 0
+	c.transmitPayload(archive, survivor, encodeMessage(&commitMessage{*c.certified[c.certifiedHeight]}))
+	c.runFor(2 * MaxIdle)
+
+	wipeNodes(wiped)
+
+	c.requireHaltWithoutRefusal(t, wiped)
+}
