@@ -22,10 +22,10 @@ import (
 )
 
 // launchSplitNetwork returns a network with one archive, in which each validator has one node for each of two partitions.
-func launchSplitNetwork(t *testing.T) *testNetwork {
-	return launchNetwork(t, func(spec *testnet.Spec) {
-		spec.Archives, spec.NodesPerValidator, spec.Config.Testing.TraceFile = 1, 2, ""
-	})
+func launchSplitNetwork(t *testing.T) *testNetwork { return launchNetwork(t, splitValidators) }
+
+func splitValidators(spec *testnet.Spec) {
+	spec.Archives, spec.NodesPerValidator, spec.Config.Testing.TraceFile = 1, 2, ""
 }
 
 // splitNodes returns the validators' nodes that host the partition of chain, and the others.

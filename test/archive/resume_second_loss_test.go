@@ -8,13 +8,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/replica"
 )
 
 func TestStatementIsRefusedAfterASecondLossOfEveryMachine(t *testing.T) {
-	n := launchSplitNetwork(t)
+	n := launchNetwork(t, func(spec *testnet.Spec) {
+		splitValidators(spec)
+		spec.Config.History.ArchiveQuorum = 2 // The archive returns to a backup, so the validators must keep the batches after it.
+	})
 	keptBalance := n.payWithoutArchive()
 	lost, intact := n.splitNodes(1)
 	loseMachines := func() {

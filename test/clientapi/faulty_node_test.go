@@ -133,7 +133,10 @@ func TestOneNodeCannotFalsifyRecordsOrListings(t *testing.T) {
 const statementRowCount = 2500
 
 func TestOneArchiveCannotFalsifyAStatement(t *testing.T) {
-	n := startNetwork(t, func(spec *testnet.Spec) { useOnePartition(spec); spec.Archives = 1 })
+	n := startNetwork(t, func(spec *testnet.Spec) {
+		useOnePartition(spec)
+		spec.Archives, spec.Config.History.ArchiveQuorum = 1, 2 // The validators must not prune the only true statement.
+	})
 	legs := slices.Repeat([]client.Leg{{Recipient: 2, Amount: 1}}, statementRowCount)
 	legs[statementRowCount-1].Recipient = 3
 	n.requireStatus(client.StatusCredited, client.NewTransfer(1, legs...))
