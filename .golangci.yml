@@ -42,7 +42,7 @@ linters:
               pkg: github.com/corvane-pay/cairn
               desc: imports point downward only
         formats:
-          files: ["**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go", "!$test"]
+          files: ["**/internal/{protocol,protocol/merkle,protocol/protocoltest,replica/timing}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
@@ -56,6 +56,7 @@ linters:
           files: ["**/internal/{ledger/chain,replica/consensus}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
@@ -113,6 +114,7 @@ linters:
           files: ["**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
@@ -166,6 +168,7 @@ linters:
           files: ["**/internal/node/api/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/budget$
@@ -190,6 +193,7 @@ linters:
           files: ["**/internal/{node,node/host,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/internal/ops/maintenance$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
@@ -278,7 +282,7 @@ linters:
             - "**/internal/**/*.go"
             - "!$test"
             - "!**/internal/{async,cpucache,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
-            - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest}/*.go"
+            - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest,replica/timing}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"

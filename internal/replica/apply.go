@@ -189,6 +189,7 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 	r.resolveCheckpointRequests()
 	r.notifySubscribers(batch)
 	r.traffic.recordBatch(batch.Body, r.config.Loop.Now())
+	r.timing.FinishBatch(batch.Certificate, len(executed.execution.Authorizations))
 	r.publishStatus()
 	return nil
 }

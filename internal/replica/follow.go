@@ -6,6 +6,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
 const (
@@ -93,6 +94,7 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 }
 
 func (r *Replica) handleDurableBatch() {
+	r.timing.Record(timing.Logged, r.log.DurableHeight())
 	r.server.ServeWaitingRequests()
 	r.applyNextBatch()
 }

@@ -27,6 +27,7 @@ func (r *Replica) processOutput() {
 		r.sendConsensusMessages(output.ImmediateMessages) // The evidence of a conflict halts the peers too.
 		return
 	}
+	r.timing.RecordEvents(output.Events...)
 	r.log.PersistThenSend(&output)
 	r.sendConsensusMessages(output.ImmediateMessages)
 	for _, key := range output.UnknownEpochFrom {
@@ -90,6 +91,7 @@ func (r *Replica) castVote() {
 
 func (r *Replica) sendConsensusMessages(messages []consensus.Message) {
 	for _, message := range messages {
+		r.timing.Record(message.SendEvent, message.Height)
 		recipients := message.To
 		if message.Broadcast {
 			recipients = r.listPeerKeys()

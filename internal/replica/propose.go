@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
 const (
@@ -109,6 +110,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 		return nil, nil
 	}
 	r.policy.RecordProposal(r.config.Loop.Now())
+	r.timing.Record(timing.BuildStarted, height)
 	// A leader that cannot serve a chain with waiting work ends its term.
 	mustSkip, mustResign := r.machine.NewSkipFilter(), false
 	skipChain := func(id protocol.ChainID) bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
 // Replica is one partition on one node.
@@ -76,6 +77,7 @@ type Replica struct {
 	servingLedger atomic.Pointer[ledger.Ledger]
 	status        atomic.Pointer[Status]
 	queue         messageQueue
+	timing        *timing.Recorder
 	endorsements  endorsementCache
 }
 
@@ -85,7 +87,7 @@ func New(config Config) (*Replica, error) {
 	config.Loop = gate
 	r := &Replica{
 		config: config, network: config.Verifier.Network(), self: config.Signer.PublicKey(),
-		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate,
+		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate, timing: timing.NewRecorder(gate.Now),
 	}
 	r.options = &r.config.Options
 	r.registry = delivery.NewRegistry(config.Verifier, r.self, r.sendDeliveryMessage)
@@ -121,6 +123,9 @@ func (r *Replica) Start() {
 		r.runMaintenance()
 	})
 }
+
+// Timing returns the record of the steps of recent batches.
+func (r *Replica) Timing() *timing.Recorder { return r.timing }
 
 func (r *Replica) runMaintenance() {
 	if err := r.config.Store.Err(); err != nil {

@@ -47,8 +47,8 @@ func (r *Replica) recoverLog() error {
 	}
 	var err error
 	r.log, err = batchlog.Open(batchlog.Config{
-		Storage: config.Log, Offload: r.offloadVotingTask, Send: r.sendConsensusMessages, OnDurable: r.handleDurableBatch,
-		RecordProgress: config.RecordProgress,
+		Storage: config.Log, Offload: r.timing.MeasureWrites(r.offloadVotingTask), Send: r.sendConsensusMessages,
+		OnDurable: r.handleDurableBatch, RecordProgress: config.RecordProgress,
 	}, config.Recovered.VotingState)
 	if err != nil {
 		return err

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
 // queueValidation first handles the messages that wait for the loop. If they
@@ -49,11 +50,13 @@ func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime t
 		return nil, nil
 	}
 	r.policy.RecordProposal(r.gate.Now())
+	r.timing.Record(timing.ExecutionStarted, proposal.Header.Height)
 	proposal.Prepared = proposal.Prepared || r.machine.IsPrepared(proposal.HeaderHash)
 	executed := &candidate{headerHash: proposal.HeaderHash, arrivalTime: arrivalTime}
 	var missingSources []protocol.Hash
 	var err error
 	return func() { missingSources, err = r.executeProposal(proposal, executed) }, func() {
+		r.timing.Record(timing.Executed, proposal.Header.Height)
 		if err == nil && len(missingSources) > 0 && r.delivery == nil {
 			err = ErrNotReady
 		}
@@ -175,5 +178,6 @@ func (r *Replica) sendVerdict(headerHash protocol.Hash, err error) {
 	if err != nil {
 		r.config.Logger.Warn("rejecting a proposal", "height", r.ledger.NextHeight(), "error", err)
 	}
+	r.timing.Record(timing.Validated, r.follower.machineTip.Header.Height+1)
 	r.machine.HandleValidation(r.gate.Now(), headerHash, err == nil)
 }

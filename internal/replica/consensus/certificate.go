@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
 // handleCertificate verifies a commit certificate if it is above the highest known
@@ -99,6 +100,7 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 	default:
 		certified.Body = m.buffer.findDeferredBody(certificate)
 	}
+	m.output.Events = append(m.output.Events, timing.Event{Kind: timing.Certified, Height: certificate.Header.Height, Time: m.now})
 	m.outputCertified(certified)
 	m.highest = certificate
 	m.highestTime = m.now

@@ -1,6 +1,9 @@
 package consensus
 
-import "github.com/corvane-pay/cairn/internal/protocol"
+import (
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
+)
 
 // Output is the work that a Machine gives to its driver.
 type Output struct {
@@ -27,6 +30,8 @@ type Output struct {
 	ObservedVotes []ObservedVote
 	// Conflicts lists equivocations to log and count.
 	Conflicts []Conflict
+	// Events lists the steps of batches that have ended.
+	Events []timing.Event
 }
 
 // Message is a payload for HandleMessage on other nodes. The driver must modify
@@ -38,6 +43,9 @@ type Message struct {
 	// validators outside the committee.
 	Broadcast bool
 	Payload   []byte
+	// SendEvent, unless it is 0, occurs for the batch at Height when the message is sent.
+	SendEvent timing.Kind
+	Height    protocol.BatchHeight
 }
 
 // Body is a validated batch body. Each is output once.
@@ -115,6 +123,12 @@ func (m *Machine) TakeOutput() Output {
 // sendDurably queues a message that carries a signature of this node.
 func (e *environment) sendDurably(signed message, to ...protocol.PublicKey) {
 	e.output.Messages = append(e.output.Messages, Message{To: to, Payload: encodeMessage(signed)})
+}
+
+// recordEvent notes that a step of the batch at the current height has ended.
+func (v *view) recordEvent(event timing.Event) {
+	event.Height = v.position.Height
+	v.output.Events = append(v.output.Events, event)
 }
 
 func (e *environment) sendImmediately(sent message, to ...protocol.PublicKey) {

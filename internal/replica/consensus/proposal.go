@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
 // ErrCannotPropose is returned by Propose when CanPropose reports false.
@@ -84,6 +85,7 @@ func (m *Machine) proposeLockedBatch() {
 // That is safe: a proposal is no vote, and the fence keeps a restarted leader from
 // proposing in this round again.
 func (m *Machine) sendProposal(headerHash protocol.Hash, message *proposalMessage) {
+	m.recordEvent(timing.Event{Kind: timing.Proposed, Time: m.now})
 	message.timeoutCertificate = m.timeouts.certificate
 	m.proposalHash = headerHash
 	m.timer.recordProgress(m.now)
@@ -135,6 +137,7 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 		return err
 	}
 	m.proposalHash = headerHash
+	m.recordEvent(timing.Event{Kind: timing.ProposalReceived, Time: receiveTime})
 	m.votes.countEarlyVotes()
 	m.timer.recordProgress(m.now)
 	// A lock that is not above this node's own was not verified, and justifies nothing.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
 // FindPendingVote returns the batch for which the node is about to send a vote, and
@@ -66,7 +67,14 @@ func (m *Machine) signVote(phase protocol.Phase, headerHash protocol.Hash, exclu
 	message.vote.Signature = m.config.Signer.Sign(m.computeVoteDigest(phase, headerHash, excluded))
 	m.round.vote = message
 	m.stateChanged = true
-	m.sendDurably(message, m.voteTree.listRecipients()...)
+	signed, sent := timing.PrepareSigned, timing.PrepareSent
+	if phase == protocol.PhaseCommit {
+		signed, sent = timing.CommitSigned, timing.CommitSent
+	}
+	m.recordEvent(timing.Event{Kind: signed, Time: m.now})
+	m.output.Messages = append(m.output.Messages, Message{
+		To: m.voteTree.listRecipients(), Payload: encodeMessage(message), SendEvent: sent, Height: m.position.Height,
+	})
 }
 
 // resendVote repeats the node's latest vote, unless a chain that the vote covers
@@ -132,6 +140,7 @@ func (m *Machine) collectVotes() {
 	// A lock moves no member's position, so it needs no durability margin.
 	if lock := m.votes.buildCertificate(&m.votes.prepares, protocol.PhasePrepare, proposal); lock != nil {
 		m.locks.offered[m.committee.self] = lock
+		m.recordEvent(timing.Event{Kind: timing.Locked, Time: m.now, LastVoter: m.getLastVoter(&m.votes.prepares)})
 		m.recordSplitWait(proposal.header)
 		m.timer.recordProgress(m.now)
 		if m.isLeader() {
@@ -143,6 +152,8 @@ func (m *Machine) collectVotes() {
 		if m.votes.commits.hasMarginWaitExpired {
 			m.activity.recordMissingVotes()
 		}
+		commits := &m.votes.commits
+		m.recordEvent(timing.Event{Kind: timing.CommitQuorumReached, Time: commits.quorumTime, LastVoter: m.getLastVoter(commits)})
 		m.config.Verifier.MarkVerified(certificate.Certificate)
 		if m.isLeader() {
 			m.voteTree.sendCertificate(certificate.Certificate)
@@ -150,6 +161,11 @@ func (m *Machine) collectVotes() {
 		}
 		m.raiseHighest(m.committee.keys[m.leader], certificate)
 	}
+}
+
+// getLastVoter requires a collector with a vote.
+func (v *view) getLastVoter(votes *collector) protocol.PublicKey {
+	return v.committee.keys[votes.votes[len(votes.votes)-1].Member]
 }
 
 // handleLock makes a leader pass on a lock that a voter has collected before it.
