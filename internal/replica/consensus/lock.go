@@ -23,6 +23,9 @@ type lockSet struct {
 	// offered holds the latest lock of each member, by member index.
 	offered []*hashedCertificate
 	fetch   bodyFetch
+	// lockedPosition is the latest round whose lock the node has seen in that round, at lockTime.
+	lockedPosition Position
+	lockTime       time.Time
 }
 
 func (l *lockSet) startHeight() {
@@ -93,6 +96,9 @@ func (l *lockSet) isPrepared(headerHash protocol.Hash) bool {
 func (l *lockSet) raiseLock() {
 	l.candidates.loadLoggedBody(l.lock)
 	for _, offered := range l.offered {
+		if offered != nil && offered.Round == l.position.Round && l.lockedPosition != l.position {
+			l.lockedPosition, l.lockTime = l.position, l.now
+		}
 		if offered == nil || l.lock != nil && offered.Round <= l.lock.Round {
 			continue
 		}
@@ -103,6 +109,15 @@ func (l *lockSet) raiseLock() {
 		}
 	}
 	l.requestMissingBody()
+}
+
+// GetCommitDuration returns the time from the arrival of the lock to that of the certificate at height.
+// It returns 0 unless that certificate is the highest, and the node has seen the lock of its round.
+func (m *Machine) GetCommitDuration(height protocol.BatchHeight) time.Duration {
+	if height != m.highest.Header.Height || m.locks.lockedPosition != (Position{height, m.highest.Round}) {
+		return 0
+	}
+	return max(m.highestTime.Sub(m.locks.lockTime), 0)
 }
 
 // requestMissingBody asks one member at a time, since bodies are large.

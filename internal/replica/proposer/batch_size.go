@@ -16,25 +16,23 @@ const (
 	roundTripPerMinBatch = 10 * time.Millisecond
 	// maxRoundHalvings bounds how often failed rounds halve the limit at one height.
 	maxRoundHalvings = 4
+	// maxExtrapolation bounds the estimate that one batch gives, as a multiple of its cost.
+	maxExtrapolation = 5
+	// variableToFixedRatio keeps two thirds of the throughput that unlimited batches would have.
+	variableToFixedRatio = 2
 )
 
 // batchSizer limits a proposal to what the committee can certify well within a round
-// timeout, so that a backlog drains in many short batches. Every node learns from
+// timeout, so that a backlog drains in many short batches. A smaller batch shortens only the
+// variable part of the duration, so only that part counts against the limit. Every node learns from
 // every batch, so a new leader starts with a current limit. See docs/internals/backlogs.md#batch-size.
 type batchSizer struct {
 	// extraCost is the limit above MinBatchCost.
 	extraCost int
-	// baseDuration follows the fastest batches without a backlog.
-	baseDuration time.Duration
+	// typicalFixedDuration follows the lowest fixed durations of recent batches.
+	typicalFixedDuration time.Duration
 	// roundTrip is the round trip time to the committee.
 	roundTrip time.Duration
-	// isDegraded is set from a batch without spare voters until one that has them and is not full.
-	isDegraded bool
-	// fixedDuration is the part of a degraded batch's duration that does not depend on its cost, or 0.
-	fixedDuration time.Duration
-	// slowCost and slowDuration describe an earlier degraded batch that took more than a round timeout.
-	slowCost     int
-	slowDuration time.Duration
 }
 
 func computeBatchCost(body *protocol.Body) int {
@@ -45,56 +43,34 @@ func computeBatchCost(body *protocol.Body) int {
 	return cost
 }
 
-// getLimit returns the largest cost of a proposal in round.
+// estimateFixedDuration returns the part of duration that does not depend on the batch's size. The commit phase
+// carries no body, and has two of the batch's five one-way delays, so every batch measures that part.
+func estimateFixedDuration(duration, commitDuration time.Duration) time.Duration {
+	return min(commitDuration*5/2, duration)
+}
+
+// computeTargetDuration returns how long a full batch should take if fixedDuration does not depend on its size.
+func (c *Config) computeTargetDuration(fixedDuration time.Duration) time.Duration {
+	variableDuration := min(variableToFixedRatio*fixedDuration, c.RoundTimeout)
+	return max(fixedDuration+variableDuration, c.RoundTimeout*2/5, 2*c.getNominalInterval())
+}
+
+// getLimit returns the largest cost of a proposal in round. The round trip time sets it after an idle period.
 func (s *batchSizer) getLimit(round protocol.Round) int {
 	return (MinBatchCost + max(s.extraCost, MinBatchCost*int(s.roundTrip/roundTripPerMinBatch))) >> min(round, maxRoundHalvings)
 }
 
-// getTargetDuration returns how long a full batch should take. Without spare voters, every batch waits
-// for the slowest member. Smaller batches would not shorten that wait, and would only lower the throughput.
-func (s *batchSizer) getTargetDuration(config *Config) time.Duration {
-	if s.isDegraded {
-		timeout := config.RoundTimeout
-		return max(s.getNormalTargetDuration(config), timeout, min(s.fixedDuration+timeout/4, 2*timeout))
-	}
-	return s.getNormalTargetDuration(config)
-}
-
-// getNormalTargetDuration grows where round trips are long, so that they remain a minor part of it.
-func (s *batchSizer) getNormalTargetDuration(config *Config) time.Duration {
-	const baseFactor = 3
-	timeout := config.RoundTimeout
-	return max(min(baseFactor*s.baseDuration, timeout*3/2), timeout*2/5, 2*config.getNominalInterval())
-}
-
-// recordBatch adapts the limit to a batch that took duration from proposal to
-// application. It reports whether the batch was near the limit.
-func (s *batchSizer) recordBatch(cost int, duration time.Duration, config *Config) (isFull bool) {
-	const baseRiseDivisor, baseFallDivisor, limitDivisor = 32, 4, 4
+// recordBatch adapts the limit to a batch that took duration from proposal to application, of
+// which fixedDuration did not depend on its cost. It reports whether the batch was near the limit.
+func (s *batchSizer) recordBatch(cost int, duration, fixedDuration time.Duration, config *Config) (isFull bool) {
+	const riseDivisor, fallDivisor, limitDivisor = 32, 4, 4
 	isFull = 2*cost >= s.getLimit(0)
-	switch {
-	case duration < s.baseDuration:
-		s.baseDuration += (duration - s.baseDuration) / baseFallDivisor
-	case !isFull || cost <= MinBatchCost:
-		s.baseDuration += (duration - s.baseDuration) / baseRiseDivisor
-	}
-	s.updateFixedDuration(cost, duration, config)
-	estimate := int(time.Duration(cost) * s.getTargetDuration(config) / max(duration, config.getNominalInterval()))
+	change := fixedDuration - s.typicalFixedDuration
+	s.typicalFixedDuration += min(change/riseDivisor, change/fallDivisor)
+
+	allowedDuration := config.computeTargetDuration(fixedDuration) - fixedDuration
+	variableDuration := max(duration-fixedDuration, allowedDuration/maxExtrapolation)
+	estimate := int(time.Duration(cost) * allowedDuration / variableDuration)
 	s.extraCost += (estimate - s.extraCost) / limitDivisor
 	return isFull
-}
-
-// updateFixedDuration extrapolates to a cost of 0 from two slow batches whose costs differ by half. A backlog has no small batch to measure.
-func (s *batchSizer) updateFixedDuration(cost int, duration time.Duration, config *Config) {
-	s.fixedDuration = min(s.fixedDuration, duration)
-	switch {
-	case !s.isDegraded:
-		s.fixedDuration, s.slowCost = 0, 0
-	case duration <= config.RoundTimeout:
-	case s.slowCost == 0:
-		s.slowCost, s.slowDuration = cost, duration
-	case 2*max(cost, s.slowCost) >= 3*min(cost, s.slowCost):
-		variableDuration := (duration - s.slowDuration) * time.Duration(cost) / time.Duration(cost-s.slowCost)
-		s.fixedDuration, s.slowCost, s.slowDuration = max(duration-max(variableDuration, 0), 0), cost, duration
-	}
 }

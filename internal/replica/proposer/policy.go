@@ -97,13 +97,14 @@ func (p *Policy) ProgressTime() time.Time { return p.progressTime }
 // GetCostLimit returns the largest cost of a proposal in round.
 func (p *Policy) GetCostLimit(round protocol.Round) int { return p.sizer.getLimit(round) }
 
-// GetTargetDuration returns how long a batch at the cost limit should take while there are spare voters.
-func (p *Policy) GetTargetDuration() time.Duration { return p.sizer.getNormalTargetDuration(&p.config) }
+// GetTargetDuration returns how long a batch at the cost limit should typically take.
+func (p *Policy) GetTargetDuration() time.Duration {
+	return p.config.computeTargetDuration(p.sizer.typicalFixedDuration)
+}
 
 // GetUnloadedTargetDuration is GetTargetDuration without the growth that slow members cause.
 func (p *Policy) GetUnloadedTargetDuration() time.Duration {
-	unloaded := batchSizer{baseDuration: min(p.sizer.baseDuration, expectedRoundTrips*p.sizer.roundTrip)}
-	return unloaded.getNormalTargetDuration(&p.config)
+	return p.config.computeTargetDuration(min(p.sizer.typicalFixedDuration, expectedRoundTrips*p.sizer.roundTrip))
 }
 
 // FindProposalTime returns when the proposal of round 0 is due, or a time after now at which to ask again.
@@ -127,8 +128,8 @@ func (p *Policy) FindProposalTime(now time.Time, hasUrgentWork, hasDeferrableWor
 type AppliedBatch struct {
 	*protocol.CertifiedBatch
 	IsOwnProposal bool
-	// HasSpareVoters reports that the active members reach the durability margin.
-	HasSpareVoters bool
+	// CommitDuration is the time from the batch's lock to its certificate, or 0 if the node has seen no lock.
+	CommitDuration time.Duration
 	// Lag is the certified time from the batch to the highest known certificate.
 	Lag time.Duration
 	// RoundTrip is the round trip time to the committee.
@@ -146,8 +147,8 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	// The header's timestamp adds the time to build and send the proposal. Local times bound its skew.
 	totalDuration = min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(p.applyTime), timeout)
 	p.applyTime, p.sizer.roundTrip = now, batch.RoundTrip
-	p.wasFull = p.sizer.recordBatch(cost, totalDuration, &p.config)
-	p.sizer.isDegraded = !batch.HasSpareVoters || p.sizer.isDegraded && p.wasFull
+	fixedDuration := estimateFixedDuration(totalDuration, batch.CommitDuration)
+	p.wasFull = p.sizer.recordBatch(cost, totalDuration, fixedDuration, &p.config)
 	if p.wasFull || batch.Lag > timeout/2 {
 		p.progressTime = now
 	}
@@ -159,7 +160,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	}
 	expectedDuration := max(p.typicalDuration, p.config.getNominalInterval(), expectedRoundTrips*batch.RoundTrip)
 	if cost > max(2*p.typicalCost, MinBatchCost) {
-		expectedDuration = max(expectedDuration, p.sizer.getTargetDuration(&p.config))
+		expectedDuration = max(expectedDuration, p.GetTargetDuration())
 	}
 	p.ownBatchCount++
 	slowDuration := max(slownessFactor*expectedDuration, p.predecessorDuration*3/2)

@@ -24,7 +24,7 @@ func TestLeaderIsSlowOnlyInComparisonWithItsPredecessor(t *testing.T) {
 			policy.RecordProposal(now.Add(transferTime))
 			now = now.Add(transferTime + votingTime)
 			_, isSlow = policy.RecordBatch(now, AppliedBatch{
-				CertifiedBatch: &protocol.CertifiedBatch{Certificate: certificate, Body: &protocol.Body{}}, IsOwnProposal: isOwnProposal, HasSpareVoters: true,
+				CertifiedBatch: &protocol.CertifiedBatch{Certificate: certificate, Body: &protocol.Body{}}, IsOwnProposal: isOwnProposal,
 			})
 			return isSlow
 		}
