@@ -135,11 +135,26 @@ func (c *Client) decodeCertificate(ctx context.Context, encoded []byte, partitio
 	return certificate, c.verifyWithEpochs(ctx, certificate, func() error { return c.verifier.VerifyCertificate(certificate) })
 }
 
+// GetPosition returns the latest certified batch of partition on one node.
+func (c *Client) GetPosition(ctx context.Context, partition PartitionID, options ReadOptions) (*cairnv1.Position, error) {
+	return c.readPosition(ctx, partition, options, false)
+}
+
+// readPosition asks for the certificate if needsCertificate is set or the client verifies it.
+func (c *Client) readPosition(ctx context.Context, partition PartitionID, options ReadOptions, needsCertificate bool) (*cairnv1.Position, error) {
+	response, err := readState(ctx, c, partition, options,
+		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetPositionResponse, error) {
+			common.IncludeProof = common.IncludeProof || needsCertificate
+			return service.GetPosition(ctx, &cairnv1.GetPositionRequest{Partition: uint32(partition), Options: common})
+		})
+	return response.GetPosition(), err
+}
+
 // GetBatchHeight returns the current batch height of partition, such as for the
 // cursor of a stream that starts now.
 func (c *Client) GetBatchHeight(ctx context.Context, partition PartitionID, options ReadOptions) (BatchHeight, error) {
-	response, err := c.GetChannels(ctx, partition, nil, options)
-	return BatchHeight(response.GetPosition().GetBatchHeight()), err
+	position, err := c.GetPosition(ctx, partition, options)
+	return BatchHeight(position.GetBatchHeight()), err
 }
 
 // ListChains calls visit for each page of the chains of partition, in ID order. Pages
@@ -189,13 +204,9 @@ func (c *Client) ListOutbox(ctx context.Context, id ChainID, after *cairnv1.Mess
 
 // GetCertificate returns the certificate of a recent batch of partition.
 func (c *Client) GetCertificate(ctx context.Context, partition PartitionID, options ReadOptions) (*Certificate, error) {
-	response, err := readState(ctx, c, partition, options,
-		func(ctx context.Context, service cairnv1.CairnServiceClient, common *cairnv1.ReadOptions) (*cairnv1.GetChannelsResponse, error) {
-			common.IncludeProof = true
-			return service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: common})
-		})
+	position, err := c.readPosition(ctx, partition, options, true)
 	if err != nil {
 		return nil, err
 	}
-	return c.decodeCertificate(ctx, response.GetPosition().GetCertificate(), partition, response.GetPosition().GetBatchHeight())
+	return c.decodeCertificate(ctx, position.GetCertificate(), partition, position.GetBatchHeight())
 }

@@ -34,11 +34,11 @@ func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.
 		return query.streamUnverified(ctx, visit)
 	}
 	if to.IsZero() {
-		response, err := c.GetChannels(ctx, query.partition, nil, ReadOptions{})
+		position, err := c.GetPosition(ctx, query.partition, ReadOptions{})
 		if err != nil {
 			return nil, err
 		}
-		query.minToMs = response.Position.TimestampMs + 1
+		query.minToMs = position.TimestampMs + 1
 	}
 	agreed, err := callWithDiscovery(ctx, c, query.findAgreedStatement)
 	if err != nil {
@@ -168,7 +168,7 @@ func (q *statementQuery) selectEnd(ctx context.Context, endpoint *nodepool.Endpo
 			return true, nil
 		}
 		options := q.client.buildReadOptions(endpoint, ReadOptions{AllowStale: true})
-		response, err := endpoint.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(q.partition), Options: options})
+		response, err := endpoint.Service.GetPosition(ctx, &cairnv1.GetPositionRequest{Partition: uint32(q.partition), Options: options})
 		if err == nil {
 			_, err = q.client.verifyPosition(ctx, response.Position, q.partition, 0)
 		}

@@ -94,19 +94,19 @@ func (q *statementQuery) proveStatement(ctx context.Context, digest *statementDi
 // readStateAfterPeriod returns a batch height that follows the period, and the chain's state at or after it, which source has too.
 func (q *statementQuery) readStateAfterPeriod(ctx context.Context, source *PublicKey) (*cairnv1.Chain, BatchHeight, error) {
 	c, local := q.client, ReadOptions{Validator: source, AllowStale: true}
-	latest, err := c.GetChannels(ctx, q.partition, nil, local)
+	latest, err := c.GetPosition(ctx, q.partition, local)
 	if err != nil {
 		return nil, 0, err
 	}
-	if toMs := q.toMs.Load(); latest.Position.TimestampMs < toMs {
-		return nil, 0, newProofError("the latest batch is from %d ms, before the period's end at %d ms", latest.Position.TimestampMs, toMs)
+	if toMs := q.toMs.Load(); latest.TimestampMs < toMs {
+		return nil, 0, newProofError("the latest batch is from %d ms, before the period's end at %d ms", latest.TimestampMs, toMs)
 	}
-	endHeight := BatchHeight(latest.Position.BatchHeight)
+	endHeight := BatchHeight(latest.BatchHeight)
 	attestationContext, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	if attested, err := c.GetChain(attestationContext, q.chain, ReadOptions{MinBatchHeight: endHeight, skipsSurvey: true}); err == nil {
 		if local.MinBatchHeight = BatchHeight(attested.Chain.BatchHeight); local.MinBatchHeight > endHeight {
-			_, err = c.GetChannels(ctx, q.partition, nil, local)
+			_, err = c.GetPosition(ctx, q.partition, local)
 		}
 		if err == nil {
 			return attested.Chain, endHeight, nil

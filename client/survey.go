@@ -103,10 +103,10 @@ func (c *Client) runSurvey(ctx context.Context, partition PartitionID) (height u
 }
 
 // fetchCurrentPosition also gets the position of a drained node, which still votes. That answers only with allow_stale, and does not mark the answer as stale.
-func (c *Client) fetchCurrentPosition(ctx context.Context, endpoint *nodepool.Endpoint, partition PartitionID) (*cairnv1.GetChannelsResponse, PublicKey, error) {
-	fetchPosition := func(options ReadOptions) (*cairnv1.GetChannelsResponse, PublicKey, error) {
-		request := &cairnv1.GetChannelsRequest{Partition: uint32(partition), Options: c.buildReadOptions(endpoint, options)}
-		return callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetChannels)
+func (c *Client) fetchCurrentPosition(ctx context.Context, endpoint *nodepool.Endpoint, partition PartitionID) (*cairnv1.GetPositionResponse, PublicKey, error) {
+	fetchPosition := func(options ReadOptions) (*cairnv1.GetPositionResponse, PublicKey, error) {
+		request := &cairnv1.GetPositionRequest{Partition: uint32(partition), Options: c.buildReadOptions(endpoint, options)}
+		return callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetPosition)
 	}
 	response, attester, refusal := fetchPosition(ReadOptions{})
 	if cairnv1.ConvertError(refusal).GetReason() != cairnv1.ErrorReason_ERROR_REASON_NOT_READY {

@@ -331,6 +331,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.GetPaymentResponse'
+  /cairn.v1.CairnService/GetPosition:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetPosition
+      description: GetPosition returns a partition's latest certified batch on the node.
+      operationId: cairn.v1.CairnService.GetPosition
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetPositionRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetPositionResponse'
   /cairn.v1.CairnService/GetRecord:
     post:
       tags:
@@ -1459,6 +1495,14 @@ components:
           title: first_available_batch_height
           format: int64
           description: 'With ERROR_REASON_PRUNED: the lowest batch height that the node still has.'
+        otherNodes:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Node'
+          title: other_nodes
+          description: |-
+            Up to three nodes of other validators or archives that may be able to answer,
+             best first. Only a retryable error of a request without a routing option has them.
       title: Error
       additionalProperties: false
       description: |-
@@ -1851,6 +1895,29 @@ components:
           title: receipt
           $ref: '#/components/schemas/cairn.v1.Receipt'
       title: GetPaymentResponse
+      additionalProperties: false
+    cairn.v1.GetPositionRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: GetPositionRequest
+      additionalProperties: false
+    cairn.v1.GetPositionResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        hasNoLaterCommitVote:
+          type: boolean
+          title: has_no_later_commit_vote
+          description: The node has sent no commit vote for a batch after the position.
+      title: GetPositionResponse
       additionalProperties: false
     cairn.v1.GetRecordRequest:
       type: object
@@ -3137,6 +3204,7 @@ components:
         - ROUTING_UNSPECIFIED
         - ROUTING_VALIDATOR
         - ROUTING_LOCAL
+        - ROUTING_HOST
       description: Routing limits the nodes to which a request may be forwarded.
     cairn.v1.StatementPeriod:
       type: object

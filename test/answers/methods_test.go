@@ -89,6 +89,9 @@ func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.
 		"Submit":       func() error { return joinItemError(nil, n.submitOperation(node, s.record, routing).Error) },
 		"WaitCredits":  func() error { return waitForCredit(ctx, service, query, routing) },
 		"SubmitStream": func() error { return waitForStreamedCredit(ctx, service, query, routing) },
+		"GetPosition": func() error {
+			return getError(service.GetPosition(ctx, &cairnv1.GetPositionRequest{Options: options}))
+		},
 		"GetChain": func() error {
 			return getError(service.GetChain(ctx, &cairnv1.GetChainRequest{Chain: subjectChain, Options: options}))
 		},
@@ -170,7 +173,7 @@ func TestStoppedChainIsRefusedByEveryMethod(t *testing.T) {
 	node := n.ListNodes()[0]
 	n.stopChain(node, subjectChain)
 	s := n.createSubject()
-	n.requireEveryMethodRefused(node, s, client.ErrStopped, "CheckpointPartition")
+	n.requireEveryMethodRefused(node, s, client.ErrStopped, "CheckpointPartition", "GetPosition")
 	height := uint64(s.recordResult.BatchHeight)
 	_, err := n.connectNode(node).GetRecoveryLog(n.ctx, &cairnv1.GetRecoveryLogRequest{FirstBatchHeight: height, LastBatchHeight: height})
 	require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrStopped, "GetRecoveryLog of a batch with a block of the chain")
@@ -237,6 +240,6 @@ func TestChainWithACorruptSnapshotIsRefusedByEveryMethod(t *testing.T) {
 	n := startNetwork(t, nil)
 	n.refuseSubjectChain()
 	s := n.createSubject()
-	n.requireEveryMethodRefused(n.ListNodes()[0], s, client.ErrChainRefused, "StreamBatches", "CheckpointPartition")
+	n.requireEveryMethodRefused(n.ListNodes()[0], s, client.ErrChainRefused, "StreamBatches", "CheckpointPartition", "GetPosition")
 	n.requireCertifiedBatchStreamed(n.ListNodes()[0], n.ListNodes()[1], s)
 }

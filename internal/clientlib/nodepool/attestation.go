@@ -93,6 +93,8 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 		writeRead("ListChains", request.Options, "%d %d %d", request.Partition, request.Limit, request.StartChain)
 	case *cairnv1.GetChannelsRequest: // Only the position is attested.
 		writeRead("GetChannels", request.Options, "%d", request.Partition)
+	case *cairnv1.GetPositionRequest: // The same lines, so that positionFallback keeps the attestation valid.
+		writeRead("GetChannels", request.Options, "%d", request.Partition)
 	case *cairnv1.GetNetworkRequest:
 		t.writeLine("GetNetwork")
 	case *cairnv1.StreamStatementRequest:
@@ -153,6 +155,8 @@ func (t transcript) writeResponse(response any) {
 			t.writeLine("quota %d %d %d", c.Quota.GetRecordBytes(), c.Quota.GetUnpaidBytesPerHour(), c.Quota.GetPlaceholdersPerHour())
 		}
 	case *cairnv1.GetChannelsResponse:
+		t.writeLine("position %d", response.Position.GetBatchHeight())
+	case *cairnv1.GetPositionResponse:
 		t.writeLine("position %d", response.Position.GetBatchHeight())
 	case *cairnv1.GetNetworkResponse:
 		for _, node := range response.Nodes {

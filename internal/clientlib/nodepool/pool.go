@@ -108,9 +108,10 @@ func New(credentials *apitls.Credentials, preferred *protocol.PublicKey) *Pool {
 // NewEndpoint returns an endpoint on the pool's transport without adding it to the pool.
 func (p *Pool) NewEndpoint(node Node) *Endpoint {
 	// Hashes and signatures do not compress, so gzip would only cost CPU.
-	return &Endpoint{Node: node, Service: cairnv1.NewCairnServiceClient(p.transports.getClient(node), apitls.FormatURL(node.Address),
+	service := cairnv1.NewCairnServiceClient(p.transports.getClient(node), apitls.FormatURL(node.Address),
 		connect.WithGRPC(), connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(maxResponseBytes),
-		connect.WithInterceptors(newReservationSigner(p.transports.credentials.Token, node.Key)))}
+		connect.WithInterceptors(newReservationSigner(p.transports.credentials.Token, node.Key)))
+	return &Endpoint{Node: node, Service: positionFallback{service}}
 }
 
 // SetNodes replaces the known nodes. An unchanged list keeps its health and order.

@@ -13,7 +13,7 @@ import (
 // a type that is not listed here. It runs before routing, so forwarding cannot widen a scope.
 func authorizeRequest(caller *access.Caller, request any) error {
 	switch request := request.(type) {
-	case *cairnv1.GetNetworkRequest, *cairnv1.ListEpochChangesRequest:
+	case *cairnv1.GetNetworkRequest, *cairnv1.ListEpochChangesRequest, *cairnv1.GetPositionRequest:
 		return nil
 	case *cairnv1.SubmitRequest, *cairnv1.SubmitStreamRequest, *cairnv1.WaitCreditsRequest:
 		return caller.RequireSubmit()

@@ -186,6 +186,10 @@ func (n *fakeNode) ListOutbox(_ context.Context, request *cairnv1.ListOutboxRequ
 	return &cairnv1.ListOutboxResponse{Position: buildPosition(n.listHeight), Entries: n.computeChain(request.Chain).outbox}, nil
 }
 
+func (n *fakeNode) GetPosition(context.Context, *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
+	return &cairnv1.GetPositionResponse{Position: buildPosition(len(n.network.batches))}, nil
+}
+
 func (n *fakeNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
 	response := &cairnv1.GetChannelsResponse{Position: buildPosition(len(n.network.batches))}
 	for _, query := range request.Queries {

@@ -123,7 +123,7 @@ func (p *partition) buildReadOptions() *cairnv1.ReadOptions {
 }
 
 func (p *partition) readPosition(ctx context.Context, target *node) (*cairnv1.Position, error) {
-	response, err := target.Service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(p.id), Options: p.buildReadOptions()})
+	response, err := target.Service.GetPosition(ctx, &cairnv1.GetPositionRequest{Partition: uint32(p.id), Options: p.buildReadOptions()})
 	return response.GetPosition(), err
 }
 

@@ -162,8 +162,8 @@ func formatSummary(lines map[client.ChainID]string) []byte {
 // Its reads are monotonic, so the later ones include every batch of the period, on any node.
 func waitForPeriodEnd(ctx context.Context, network *connection, partition client.PartitionID, to time.Time) error {
 	for deadline := time.Now().Add(readTimeout); ; {
-		response, err := network.GetChannels(ctx, partition, nil, client.ReadOptions{})
-		timestampMs := response.GetPosition().GetTimestampMs()
+		position, err := network.GetPosition(ctx, partition, client.ReadOptions{})
+		timestampMs := position.GetTimestampMs()
 		if err != nil || timestampMs >= to.UnixMilli() {
 			return err
 		}

@@ -211,13 +211,16 @@ func (ErrorReason) EnumDescriptor() ([]byte, []int) {
 type Routing int32
 
 const (
-	// The validator's node that hosts the partition or, if that one cannot
-	// answer, any other validator's or an archive's.
+	// The validator's node that hosts the partition. That node can fetch blocks and
+	// batches from other validators and archives, and verifies their proofs.
 	Routing_ROUTING_UNSPECIFIED Routing = 0
 	// Only nodes of the validator that received the request.
 	Routing_ROUTING_VALIDATOR Routing = 1
 	// Only the node that received the request.
 	Routing_ROUTING_LOCAL Routing = 2
+	// As ROUTING_UNSPECIFIED, but the node that received the request must host the
+	// partition. The nodes of one validator use it among themselves.
+	Routing_ROUTING_HOST Routing = 3
 )
 
 // Enum value maps for Routing.
@@ -226,11 +229,13 @@ var (
 		0: "ROUTING_UNSPECIFIED",
 		1: "ROUTING_VALIDATOR",
 		2: "ROUTING_LOCAL",
+		3: "ROUTING_HOST",
 	}
 	Routing_value = map[string]int32{
 		"ROUTING_UNSPECIFIED": 0,
 		"ROUTING_VALIDATOR":   1,
 		"ROUTING_LOCAL":       2,
+		"ROUTING_HOST":        3,
 	}
 )
 
@@ -273,8 +278,11 @@ type Error struct {
 	Message   string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	// With ERROR_REASON_PRUNED: the lowest batch height that the node still has.
 	FirstAvailableBatchHeight uint64 `protobuf:"varint,5,opt,name=first_available_batch_height,json=firstAvailableBatchHeight,proto3" json:"first_available_batch_height,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// Up to three nodes of other validators or archives that may be able to answer,
+	// best first. Only a retryable error of a request without a routing option has them.
+	OtherNodes    []*Node `protobuf:"bytes,6,rep,name=other_nodes,json=otherNodes,proto3" json:"other_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -340,6 +348,13 @@ func (x *Error) GetFirstAvailableBatchHeight() uint64 {
 		return x.FirstAvailableBatchHeight
 	}
 	return 0
+}
+
+func (x *Error) GetOtherNodes() []*Node {
+	if x != nil {
+		return x.OtherNodes
+	}
+	return nil
 }
 
 // ReadOptions are common to all reads of current state.
@@ -517,13 +532,15 @@ var File_cairn_v1_common_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_common_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/common.proto\x12\bcairn.v1\"\xde\x01\n" +
+	"\x15cairn/v1/common.proto\x12\bcairn.v1\x1a\x16cairn/v1/network.proto\"\x8f\x02\n" +
 	"\x05Error\x12-\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x15.cairn.v1.ErrorReasonR\x06reason\x12-\n" +
 	"\x06effect\x18\x02 \x01(\x0e2\x15.cairn.v1.ErrorEffectR\x06effect\x12\x1c\n" +
 	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x18\n" +
 	"\amessage\x18\x04 \x01(\tR\amessage\x12?\n" +
-	"\x1cfirst_available_batch_height\x18\x05 \x01(\x04R\x19firstAvailableBatchHeight\"\xaa\x01\n" +
+	"\x1cfirst_available_batch_height\x18\x05 \x01(\x04R\x19firstAvailableBatchHeight\x12/\n" +
+	"\vother_nodes\x18\x06 \x03(\v2\x0e.cairn.v1.NodeR\n" +
+	"otherNodes\"\xaa\x01\n" +
 	"\vReadOptions\x12(\n" +
 	"\x10min_batch_height\x18\x01 \x01(\x04R\x0eminBatchHeight\x12+\n" +
 	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12#\n" +
@@ -566,11 +583,12 @@ const file_cairn_v1_common_proto_rawDesc = "" +
 	"\x1aERROR_REASON_INVALID_PROOF\x10\x12\x12\x1f\n" +
 	"\x1bERROR_REASON_QUOTA_EXCEEDED\x10\x19\x12 \n" +
 	"\x1cERROR_REASON_UNAUTHENTICATED\x10\x1e\x12\"\n" +
-	"\x1eERROR_REASON_PERMISSION_DENIED\x10\x1f*L\n" +
+	"\x1eERROR_REASON_PERMISSION_DENIED\x10\x1f*^\n" +
 	"\aRouting\x12\x17\n" +
 	"\x13ROUTING_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11ROUTING_VALIDATOR\x10\x01\x12\x11\n" +
-	"\rROUTING_LOCAL\x10\x02B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\rROUTING_LOCAL\x10\x02\x12\x10\n" +
+	"\fROUTING_HOST\x10\x03B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_common_proto_rawDescOnce sync.Once
@@ -593,16 +611,18 @@ var file_cairn_v1_common_proto_goTypes = []any{
 	(*Error)(nil),       // 3: cairn.v1.Error
 	(*ReadOptions)(nil), // 4: cairn.v1.ReadOptions
 	(*Position)(nil),    // 5: cairn.v1.Position
+	(*Node)(nil),        // 6: cairn.v1.Node
 }
 var file_cairn_v1_common_proto_depIdxs = []int32{
 	1, // 0: cairn.v1.Error.reason:type_name -> cairn.v1.ErrorReason
 	0, // 1: cairn.v1.Error.effect:type_name -> cairn.v1.ErrorEffect
-	2, // 2: cairn.v1.ReadOptions.routing:type_name -> cairn.v1.Routing
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 2: cairn.v1.Error.other_nodes:type_name -> cairn.v1.Node
+	2, // 3: cairn.v1.ReadOptions.routing:type_name -> cairn.v1.Routing
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_common_proto_init() }
@@ -610,6 +630,7 @@ func file_cairn_v1_common_proto_init() {
 	if File_cairn_v1_common_proto != nil {
 		return
 	}
+	file_cairn_v1_network_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -86,7 +86,7 @@ func (e *Error) AssumeEarlierAttempt() *Error {
 	if e.GetEffect() != effectNotApplied {
 		return e
 	}
-	return &Error{Reason: e.Reason, Effect: effectUnknown, Retryable: e.Retryable, Message: e.Message}
+	return &Error{Reason: e.Reason, Effect: effectUnknown, Retryable: e.Retryable, Message: e.Message, OtherNodes: e.OtherNodes}
 }
 
 // BuildStatus returns the RPC status that carries e.

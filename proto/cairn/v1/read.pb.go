@@ -1177,6 +1177,111 @@ func (x *ChannelState) GetStalledSubscriberEvents() uint64 {
 	return 0
 }
 
+type GetPositionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Options       *ReadOptions           `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetPositionRequest) Reset() {
+	*x = GetPositionRequest{}
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPositionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPositionRequest) ProtoMessage() {}
+
+func (x *GetPositionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPositionRequest.ProtoReflect.Descriptor instead.
+func (*GetPositionRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GetPositionRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *GetPositionRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type GetPositionResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The node has sent no commit vote for a batch after the position.
+	HasNoLaterCommitVote bool `protobuf:"varint,2,opt,name=has_no_later_commit_vote,json=hasNoLaterCommitVote,proto3" json:"has_no_later_commit_vote,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *GetPositionResponse) Reset() {
+	*x = GetPositionResponse{}
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetPositionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetPositionResponse) ProtoMessage() {}
+
+func (x *GetPositionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetPositionResponse.ProtoReflect.Descriptor instead.
+func (*GetPositionResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetPositionResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *GetPositionResponse) GetHasNoLaterCommitVote() bool {
+	if x != nil {
+		return x.HasNoLaterCommitVote
+	}
+	return false
+}
+
 type GetChannelsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The partition of every query's chain.
@@ -1189,7 +1294,7 @@ type GetChannelsRequest struct {
 
 func (x *GetChannelsRequest) Reset() {
 	*x = GetChannelsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1306,7 @@ func (x *GetChannelsRequest) String() string {
 func (*GetChannelsRequest) ProtoMessage() {}
 
 func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1319,7 @@ func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetChannelsRequest) GetPartition() uint32 {
@@ -1251,7 +1356,7 @@ type GetChannelsResponse struct {
 
 func (x *GetChannelsResponse) Reset() {
 	*x = GetChannelsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1368,7 @@ func (x *GetChannelsResponse) String() string {
 func (*GetChannelsResponse) ProtoMessage() {}
 
 func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1381,7 @@ func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetChannelsResponse) GetPosition() *Position {
@@ -1310,7 +1415,7 @@ type CheckpointChainRequest struct {
 
 func (x *CheckpointChainRequest) Reset() {
 	*x = CheckpointChainRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1427,7 @@ func (x *CheckpointChainRequest) String() string {
 func (*CheckpointChainRequest) ProtoMessage() {}
 
 func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1440,7 @@ func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointChainRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckpointChainRequest) GetChain() uint64 {
@@ -1366,7 +1471,7 @@ type CheckpointChainResponse struct {
 
 func (x *CheckpointChainResponse) Reset() {
 	*x = CheckpointChainResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[20]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1483,7 @@ func (x *CheckpointChainResponse) String() string {
 func (*CheckpointChainResponse) ProtoMessage() {}
 
 func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[20]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1496,7 @@ func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointChainResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckpointChainResponse) GetHeight() uint64 {
@@ -1446,7 +1551,7 @@ type CheckpointPartitionRequest struct {
 
 func (x *CheckpointPartitionRequest) Reset() {
 	*x = CheckpointPartitionRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[21]
+	mi := &file_cairn_v1_read_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1563,7 @@ func (x *CheckpointPartitionRequest) String() string {
 func (*CheckpointPartitionRequest) ProtoMessage() {}
 
 func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[21]
+	mi := &file_cairn_v1_read_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1576,7 @@ func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckpointPartitionRequest) GetPartition() uint32 {
@@ -1498,7 +1603,7 @@ type CheckpointPartitionResponse struct {
 
 func (x *CheckpointPartitionResponse) Reset() {
 	*x = CheckpointPartitionResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[22]
+	mi := &file_cairn_v1_read_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1615,7 @@ func (x *CheckpointPartitionResponse) String() string {
 func (*CheckpointPartitionResponse) ProtoMessage() {}
 
 func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[22]
+	mi := &file_cairn_v1_read_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1628,7 @@ func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckpointPartitionResponse) GetBatchHeight() uint64 {
@@ -1628,7 +1733,13 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x12subscriber_backlog\x18\t \x01(\x04R\x11subscriberBacklog\x12:\n" +
 	"\x19removed_subscriber_events\x18\n" +
 	" \x01(\x04R\x17removedSubscriberEvents\x12:\n" +
-	"\x19stalled_subscriber_events\x18\v \x01(\x04R\x17stalledSubscriberEvents\"\x95\x01\n" +
+	"\x19stalled_subscriber_events\x18\v \x01(\x04R\x17stalledSubscriberEvents\"c\n" +
+	"\x12GetPositionRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12/\n" +
+	"\aoptions\x18\x02 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"}\n" +
+	"\x13GetPositionResponse\x12.\n" +
+	"\bposition\x18\x01 \x01(\v2\x12.cairn.v1.PositionR\bposition\x126\n" +
+	"\x18has_no_later_commit_vote\x18\x02 \x01(\bR\x14hasNoLaterCommitVote\"\x95\x01\n" +
 	"\x12GetChannelsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x120\n" +
 	"\aqueries\x18\x02 \x03(\v2\x16.cairn.v1.ChannelQueryR\aqueries\x12/\n" +
@@ -1666,7 +1777,7 @@ func file_cairn_v1_read_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_read_proto_rawDescData
 }
 
-var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_cairn_v1_read_proto_goTypes = []any{
 	(*GetChainRequest)(nil),             // 0: cairn.v1.GetChainRequest
 	(*GetChainResponse)(nil),            // 1: cairn.v1.GetChainResponse
@@ -1685,54 +1796,58 @@ var file_cairn_v1_read_proto_goTypes = []any{
 	(*ListOutboxResponse)(nil),          // 14: cairn.v1.ListOutboxResponse
 	(*ChannelQuery)(nil),                // 15: cairn.v1.ChannelQuery
 	(*ChannelState)(nil),                // 16: cairn.v1.ChannelState
-	(*GetChannelsRequest)(nil),          // 17: cairn.v1.GetChannelsRequest
-	(*GetChannelsResponse)(nil),         // 18: cairn.v1.GetChannelsResponse
-	(*CheckpointChainRequest)(nil),      // 19: cairn.v1.CheckpointChainRequest
-	(*CheckpointChainResponse)(nil),     // 20: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionRequest)(nil),  // 21: cairn.v1.CheckpointPartitionRequest
-	(*CheckpointPartitionResponse)(nil), // 22: cairn.v1.CheckpointPartitionResponse
-	(*ReadOptions)(nil),                 // 23: cairn.v1.ReadOptions
-	(*Position)(nil),                    // 24: cairn.v1.Position
-	(*Chain)(nil),                       // 25: cairn.v1.Chain
-	(*OutboxEntry)(nil),                 // 26: cairn.v1.OutboxEntry
-	(*Error)(nil),                       // 27: cairn.v1.Error
-	(ChainKind)(0),                      // 28: cairn.v1.ChainKind
-	(Routing)(0),                        // 29: cairn.v1.Routing
+	(*GetPositionRequest)(nil),          // 17: cairn.v1.GetPositionRequest
+	(*GetPositionResponse)(nil),         // 18: cairn.v1.GetPositionResponse
+	(*GetChannelsRequest)(nil),          // 19: cairn.v1.GetChannelsRequest
+	(*GetChannelsResponse)(nil),         // 20: cairn.v1.GetChannelsResponse
+	(*CheckpointChainRequest)(nil),      // 21: cairn.v1.CheckpointChainRequest
+	(*CheckpointChainResponse)(nil),     // 22: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionRequest)(nil),  // 23: cairn.v1.CheckpointPartitionRequest
+	(*CheckpointPartitionResponse)(nil), // 24: cairn.v1.CheckpointPartitionResponse
+	(*ReadOptions)(nil),                 // 25: cairn.v1.ReadOptions
+	(*Position)(nil),                    // 26: cairn.v1.Position
+	(*Chain)(nil),                       // 27: cairn.v1.Chain
+	(*OutboxEntry)(nil),                 // 28: cairn.v1.OutboxEntry
+	(*Error)(nil),                       // 29: cairn.v1.Error
+	(ChainKind)(0),                      // 30: cairn.v1.ChainKind
+	(Routing)(0),                        // 31: cairn.v1.Routing
 }
 var file_cairn_v1_read_proto_depIdxs = []int32{
-	23, // 0: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
-	24, // 1: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
-	25, // 2: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
+	25, // 0: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 1: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
+	27, // 2: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
 	2,  // 3: cairn.v1.GetChainResponse.proof:type_name -> cairn.v1.ChainProof
-	23, // 4: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	24, // 5: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
+	25, // 4: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 5: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
 	5,  // 6: cairn.v1.GetChainsResponse.chains:type_name -> cairn.v1.ProvenChain
-	25, // 7: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
+	27, // 7: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
 	2,  // 8: cairn.v1.ProvenChain.proof:type_name -> cairn.v1.ChainProof
-	23, // 9: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	24, // 10: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
-	25, // 11: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
-	23, // 12: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
-	24, // 13: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
-	23, // 14: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
-	24, // 15: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
+	25, // 9: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 10: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
+	27, // 11: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
+	25, // 12: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 13: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
+	25, // 14: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 15: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
 	8,  // 16: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
-	23, // 17: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
-	24, // 18: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
-	26, // 19: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
-	27, // 20: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
-	28, // 21: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
-	15, // 22: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
-	23, // 23: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
-	24, // 24: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
-	16, // 25: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
-	29, // 26: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
-	29, // 27: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 17: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 18: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
+	28, // 19: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
+	29, // 20: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
+	30, // 21: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
+	25, // 22: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 23: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
+	15, // 24: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
+	25, // 25: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 26: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
+	16, // 27: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
+	31, // 28: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
+	31, // 29: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_read_proto_init() }
@@ -1750,7 +1865,7 @@ func file_cairn_v1_read_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_read_proto_rawDesc), len(file_cairn_v1_read_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,9 @@ const (
 	// CairnServiceSubmitStreamProcedure is the fully-qualified name of the CairnService's SubmitStream
 	// RPC.
 	CairnServiceSubmitStreamProcedure = "/cairn.v1.CairnService/SubmitStream"
+	// CairnServiceGetPositionProcedure is the fully-qualified name of the CairnService's GetPosition
+	// RPC.
+	CairnServiceGetPositionProcedure = "/cairn.v1.CairnService/GetPosition"
 	// CairnServiceGetChainProcedure is the fully-qualified name of the CairnService's GetChain RPC.
 	CairnServiceGetChainProcedure = "/cairn.v1.CairnService/GetChain"
 	// CairnServiceGetChainsProcedure is the fully-qualified name of the CairnService's GetChains RPC.
@@ -100,6 +103,8 @@ type CairnServiceClient interface {
 	WaitCredits(context.Context, *WaitCreditsRequest) (*WaitCreditsResponse, error)
 	// SubmitStream pipelines Submit and WaitCredits. It needs HTTP/2.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error)
+	// GetPosition returns a partition's latest certified batch on the node.
+	GetPosition(context.Context, *GetPositionRequest) (*GetPositionResponse, error)
 	// GetChain returns a chain's current state.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
 	// GetChains is GetChain for several chains of one partition, at one position.
@@ -174,6 +179,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+CairnServiceSubmitStreamProcedure,
 			connect.WithSchema(cairnServiceMethods.ByName("SubmitStream")),
+			connect.WithClientOptions(opts...),
+		),
+		getPosition: connect.NewClient[GetPositionRequest, GetPositionResponse](
+			httpClient,
+			baseURL+CairnServiceGetPositionProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("GetPosition")),
 			connect.WithClientOptions(opts...),
 		),
 		getChain: connect.NewClient[GetChainRequest, GetChainResponse](
@@ -304,6 +315,7 @@ type cairnServiceClient struct {
 	submit              *connect.Client[SubmitRequest, SubmitResponse]
 	waitCredits         *connect.Client[WaitCreditsRequest, WaitCreditsResponse]
 	submitStream        *connect.Client[SubmitStreamRequest, SubmitStreamResponse]
+	getPosition         *connect.Client[GetPositionRequest, GetPositionResponse]
 	getChain            *connect.Client[GetChainRequest, GetChainResponse]
 	getChains           *connect.Client[GetChainsRequest, GetChainsResponse]
 	listChains          *connect.Client[ListChainsRequest, ListChainsResponse]
@@ -347,6 +359,15 @@ func (c *cairnServiceClient) WaitCredits(ctx context.Context, req *WaitCreditsRe
 // SubmitStream calls cairn.v1.CairnService.SubmitStream.
 func (c *cairnServiceClient) SubmitStream(ctx context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error) {
 	return c.submitStream.CallBidiStreamSimple(ctx)
+}
+
+// GetPosition calls cairn.v1.CairnService.GetPosition.
+func (c *cairnServiceClient) GetPosition(ctx context.Context, req *GetPositionRequest) (*GetPositionResponse, error) {
+	response, err := c.getPosition.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetChain calls cairn.v1.CairnService.GetChain.
@@ -526,6 +547,8 @@ type CairnServiceHandler interface {
 	WaitCredits(context.Context, *WaitCreditsRequest) (*WaitCreditsResponse, error)
 	// SubmitStream pipelines Submit and WaitCredits. It needs HTTP/2.
 	SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error
+	// GetPosition returns a partition's latest certified batch on the node.
+	GetPosition(context.Context, *GetPositionRequest) (*GetPositionResponse, error)
 	// GetChain returns a chain's current state.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
 	// GetChains is GetChain for several chains of one partition, at one position.
@@ -596,6 +619,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		CairnServiceSubmitStreamProcedure,
 		svc.SubmitStream,
 		connect.WithSchema(cairnServiceMethods.ByName("SubmitStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cairnServiceGetPositionHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceGetPositionProcedure,
+		svc.GetPosition,
+		connect.WithSchema(cairnServiceMethods.ByName("GetPosition")),
 		connect.WithHandlerOptions(opts...),
 	)
 	cairnServiceGetChainHandler := connect.NewUnaryHandlerSimple(
@@ -726,6 +755,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceWaitCreditsHandler.ServeHTTP(w, r)
 		case CairnServiceSubmitStreamProcedure:
 			cairnServiceSubmitStreamHandler.ServeHTTP(w, r)
+		case CairnServiceGetPositionProcedure:
+			cairnServiceGetPositionHandler.ServeHTTP(w, r)
 		case CairnServiceGetChainProcedure:
 			cairnServiceGetChainHandler.ServeHTTP(w, r)
 		case CairnServiceGetChainsProcedure:
@@ -785,6 +816,10 @@ func (UnimplementedCairnServiceHandler) WaitCredits(context.Context, *WaitCredit
 
 func (UnimplementedCairnServiceHandler) SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.SubmitStream is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) GetPosition(context.Context, *GetPositionRequest) (*GetPositionResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetPosition is not implemented"))
 }
 
 func (UnimplementedCairnServiceHandler) GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error) {

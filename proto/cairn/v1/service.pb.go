@@ -24,11 +24,12 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x17cairn/v1/recovery.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\x87\x0e\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x17cairn/v1/recovery.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xd3\x0e\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
-	"\fSubmitStream\x12\x1d.cairn.v1.SubmitStreamRequest\x1a\x1e.cairn.v1.SubmitStreamResponse(\x010\x01\x12A\n" +
+	"\fSubmitStream\x12\x1d.cairn.v1.SubmitStreamRequest\x1a\x1e.cairn.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
+	"\vGetPosition\x12\x1c.cairn.v1.GetPositionRequest\x1a\x1d.cairn.v1.GetPositionResponse\x12A\n" +
 	"\bGetChain\x12\x19.cairn.v1.GetChainRequest\x1a\x1a.cairn.v1.GetChainResponse\x12D\n" +
 	"\tGetChains\x12\x1a.cairn.v1.GetChainsRequest\x1a\x1b.cairn.v1.GetChainsResponse\x12G\n" +
 	"\n" +
@@ -59,99 +60,103 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*SubmitRequest)(nil),               // 0: cairn.v1.SubmitRequest
 	(*WaitCreditsRequest)(nil),          // 1: cairn.v1.WaitCreditsRequest
 	(*SubmitStreamRequest)(nil),         // 2: cairn.v1.SubmitStreamRequest
-	(*GetChainRequest)(nil),             // 3: cairn.v1.GetChainRequest
-	(*GetChainsRequest)(nil),            // 4: cairn.v1.GetChainsRequest
-	(*ListChainsRequest)(nil),           // 5: cairn.v1.ListChainsRequest
-	(*GetRecordRequest)(nil),            // 6: cairn.v1.GetRecordRequest
-	(*ListRecordsRequest)(nil),          // 7: cairn.v1.ListRecordsRequest
-	(*ListOutboxRequest)(nil),           // 8: cairn.v1.ListOutboxRequest
-	(*GetChannelsRequest)(nil),          // 9: cairn.v1.GetChannelsRequest
-	(*GetBlockRequest)(nil),             // 10: cairn.v1.GetBlockRequest
-	(*StreamBatchesRequest)(nil),        // 11: cairn.v1.StreamBatchesRequest
-	(*WatchChainRequest)(nil),           // 12: cairn.v1.WatchChainRequest
-	(*GetPaymentRequest)(nil),           // 13: cairn.v1.GetPaymentRequest
-	(*FindBlockRequest)(nil),            // 14: cairn.v1.FindBlockRequest
-	(*StreamStatementRequest)(nil),      // 15: cairn.v1.StreamStatementRequest
-	(*CheckpointChainRequest)(nil),      // 16: cairn.v1.CheckpointChainRequest
-	(*CheckpointPartitionRequest)(nil),  // 17: cairn.v1.CheckpointPartitionRequest
-	(*GetNetworkRequest)(nil),           // 18: cairn.v1.GetNetworkRequest
-	(*ListEpochChangesRequest)(nil),     // 19: cairn.v1.ListEpochChangesRequest
-	(*GetStatusRequest)(nil),            // 20: cairn.v1.GetStatusRequest
-	(*StoreReservationsRequest)(nil),    // 21: cairn.v1.StoreReservationsRequest
-	(*GetRecoveryLogRequest)(nil),       // 22: cairn.v1.GetRecoveryLogRequest
-	(*SubmitResponse)(nil),              // 23: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 24: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 25: cairn.v1.SubmitStreamResponse
-	(*GetChainResponse)(nil),            // 26: cairn.v1.GetChainResponse
-	(*GetChainsResponse)(nil),           // 27: cairn.v1.GetChainsResponse
-	(*ListChainsResponse)(nil),          // 28: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 29: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 30: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 31: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 32: cairn.v1.GetChannelsResponse
-	(*GetBlockResponse)(nil),            // 33: cairn.v1.GetBlockResponse
-	(*StreamBatchesResponse)(nil),       // 34: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 35: cairn.v1.WatchChainResponse
-	(*GetPaymentResponse)(nil),          // 36: cairn.v1.GetPaymentResponse
-	(*FindBlockResponse)(nil),           // 37: cairn.v1.FindBlockResponse
-	(*StreamStatementResponse)(nil),     // 38: cairn.v1.StreamStatementResponse
-	(*CheckpointChainResponse)(nil),     // 39: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 40: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 41: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 42: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 43: cairn.v1.GetStatusResponse
-	(*StoreReservationsResponse)(nil),   // 44: cairn.v1.StoreReservationsResponse
-	(*GetRecoveryLogResponse)(nil),      // 45: cairn.v1.GetRecoveryLogResponse
+	(*GetPositionRequest)(nil),          // 3: cairn.v1.GetPositionRequest
+	(*GetChainRequest)(nil),             // 4: cairn.v1.GetChainRequest
+	(*GetChainsRequest)(nil),            // 5: cairn.v1.GetChainsRequest
+	(*ListChainsRequest)(nil),           // 6: cairn.v1.ListChainsRequest
+	(*GetRecordRequest)(nil),            // 7: cairn.v1.GetRecordRequest
+	(*ListRecordsRequest)(nil),          // 8: cairn.v1.ListRecordsRequest
+	(*ListOutboxRequest)(nil),           // 9: cairn.v1.ListOutboxRequest
+	(*GetChannelsRequest)(nil),          // 10: cairn.v1.GetChannelsRequest
+	(*GetBlockRequest)(nil),             // 11: cairn.v1.GetBlockRequest
+	(*StreamBatchesRequest)(nil),        // 12: cairn.v1.StreamBatchesRequest
+	(*WatchChainRequest)(nil),           // 13: cairn.v1.WatchChainRequest
+	(*GetPaymentRequest)(nil),           // 14: cairn.v1.GetPaymentRequest
+	(*FindBlockRequest)(nil),            // 15: cairn.v1.FindBlockRequest
+	(*StreamStatementRequest)(nil),      // 16: cairn.v1.StreamStatementRequest
+	(*CheckpointChainRequest)(nil),      // 17: cairn.v1.CheckpointChainRequest
+	(*CheckpointPartitionRequest)(nil),  // 18: cairn.v1.CheckpointPartitionRequest
+	(*GetNetworkRequest)(nil),           // 19: cairn.v1.GetNetworkRequest
+	(*ListEpochChangesRequest)(nil),     // 20: cairn.v1.ListEpochChangesRequest
+	(*GetStatusRequest)(nil),            // 21: cairn.v1.GetStatusRequest
+	(*StoreReservationsRequest)(nil),    // 22: cairn.v1.StoreReservationsRequest
+	(*GetRecoveryLogRequest)(nil),       // 23: cairn.v1.GetRecoveryLogRequest
+	(*SubmitResponse)(nil),              // 24: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 25: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 26: cairn.v1.SubmitStreamResponse
+	(*GetPositionResponse)(nil),         // 27: cairn.v1.GetPositionResponse
+	(*GetChainResponse)(nil),            // 28: cairn.v1.GetChainResponse
+	(*GetChainsResponse)(nil),           // 29: cairn.v1.GetChainsResponse
+	(*ListChainsResponse)(nil),          // 30: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 31: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 32: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 33: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 34: cairn.v1.GetChannelsResponse
+	(*GetBlockResponse)(nil),            // 35: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 36: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 37: cairn.v1.WatchChainResponse
+	(*GetPaymentResponse)(nil),          // 38: cairn.v1.GetPaymentResponse
+	(*FindBlockResponse)(nil),           // 39: cairn.v1.FindBlockResponse
+	(*StreamStatementResponse)(nil),     // 40: cairn.v1.StreamStatementResponse
+	(*CheckpointChainResponse)(nil),     // 41: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 42: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 43: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 44: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 45: cairn.v1.GetStatusResponse
+	(*StoreReservationsResponse)(nil),   // 46: cairn.v1.StoreReservationsResponse
+	(*GetRecoveryLogResponse)(nil),      // 47: cairn.v1.GetRecoveryLogResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
 	1,  // 1: cairn.v1.CairnService.WaitCredits:input_type -> cairn.v1.WaitCreditsRequest
 	2,  // 2: cairn.v1.CairnService.SubmitStream:input_type -> cairn.v1.SubmitStreamRequest
-	3,  // 3: cairn.v1.CairnService.GetChain:input_type -> cairn.v1.GetChainRequest
-	4,  // 4: cairn.v1.CairnService.GetChains:input_type -> cairn.v1.GetChainsRequest
-	5,  // 5: cairn.v1.CairnService.ListChains:input_type -> cairn.v1.ListChainsRequest
-	6,  // 6: cairn.v1.CairnService.GetRecord:input_type -> cairn.v1.GetRecordRequest
-	7,  // 7: cairn.v1.CairnService.ListRecords:input_type -> cairn.v1.ListRecordsRequest
-	8,  // 8: cairn.v1.CairnService.ListOutbox:input_type -> cairn.v1.ListOutboxRequest
-	9,  // 9: cairn.v1.CairnService.GetChannels:input_type -> cairn.v1.GetChannelsRequest
-	10, // 10: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
-	11, // 11: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
-	12, // 12: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
-	13, // 13: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
-	14, // 14: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
-	15, // 15: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
-	16, // 16: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
-	17, // 17: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
-	18, // 18: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
-	19, // 19: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
-	20, // 20: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
-	21, // 21: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
-	22, // 22: cairn.v1.CairnService.GetRecoveryLog:input_type -> cairn.v1.GetRecoveryLogRequest
-	23, // 23: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	24, // 24: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	25, // 25: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	26, // 26: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	27, // 27: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
-	28, // 28: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	29, // 29: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	30, // 30: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	31, // 31: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	32, // 32: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	33, // 33: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
-	34, // 34: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	35, // 35: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	36, // 36: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
-	37, // 37: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
-	38, // 38: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
-	39, // 39: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	40, // 40: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	41, // 41: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	42, // 42: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	43, // 43: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	44, // 44: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
-	45, // 45: cairn.v1.CairnService.GetRecoveryLog:output_type -> cairn.v1.GetRecoveryLogResponse
-	23, // [23:46] is the sub-list for method output_type
-	0,  // [0:23] is the sub-list for method input_type
+	3,  // 3: cairn.v1.CairnService.GetPosition:input_type -> cairn.v1.GetPositionRequest
+	4,  // 4: cairn.v1.CairnService.GetChain:input_type -> cairn.v1.GetChainRequest
+	5,  // 5: cairn.v1.CairnService.GetChains:input_type -> cairn.v1.GetChainsRequest
+	6,  // 6: cairn.v1.CairnService.ListChains:input_type -> cairn.v1.ListChainsRequest
+	7,  // 7: cairn.v1.CairnService.GetRecord:input_type -> cairn.v1.GetRecordRequest
+	8,  // 8: cairn.v1.CairnService.ListRecords:input_type -> cairn.v1.ListRecordsRequest
+	9,  // 9: cairn.v1.CairnService.ListOutbox:input_type -> cairn.v1.ListOutboxRequest
+	10, // 10: cairn.v1.CairnService.GetChannels:input_type -> cairn.v1.GetChannelsRequest
+	11, // 11: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
+	12, // 12: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
+	13, // 13: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
+	14, // 14: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
+	15, // 15: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
+	16, // 16: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
+	17, // 17: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
+	18, // 18: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
+	19, // 19: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
+	20, // 20: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
+	21, // 21: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
+	22, // 22: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
+	23, // 23: cairn.v1.CairnService.GetRecoveryLog:input_type -> cairn.v1.GetRecoveryLogRequest
+	24, // 24: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	25, // 25: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	26, // 26: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	27, // 27: cairn.v1.CairnService.GetPosition:output_type -> cairn.v1.GetPositionResponse
+	28, // 28: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	29, // 29: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
+	30, // 30: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	31, // 31: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	32, // 32: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	33, // 33: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	34, // 34: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	35, // 35: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	36, // 36: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	37, // 37: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	38, // 38: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
+	39, // 39: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
+	40, // 40: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
+	41, // 41: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	42, // 42: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	43, // 43: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	44, // 44: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	45, // 45: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	46, // 46: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
+	47, // 47: cairn.v1.CairnService.GetRecoveryLog:output_type -> cairn.v1.GetRecoveryLogResponse
+	24, // [24:48] is the sub-list for method output_type
+	0,  // [0:24] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
