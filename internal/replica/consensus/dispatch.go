@@ -62,7 +62,7 @@ func (m *Machine) routeRoundMessage(received deferredMessage) error {
 	switch {
 	case position.Height <= m.highest.Header.Height:
 		if message.getKind() == kindTimeout {
-			m.recovery.sendPositionProof(from, position)
+			m.positions.sendPositionProof(from, position)
 		}
 		return nil
 	case position.Height == m.position.Height:
@@ -70,7 +70,7 @@ func (m *Machine) routeRoundMessage(received deferredMessage) error {
 	default:
 		m.buffer.deferMessage(received)
 	}
-	m.recovery.requestPositionProof(from, position)
+	m.positions.requestPositionProof(from, position)
 	return err
 }
 

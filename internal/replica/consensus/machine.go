@@ -31,7 +31,7 @@ type Machine struct {
 	votes      voteTally
 	timeouts   timeoutSet
 	fence      fence
-	recovery   recovery
+	positions  positionExchange
 	tree       proposalTree
 	voteTree   voteTree
 	reports    reportSet
@@ -97,8 +97,8 @@ func (m *Machine) connectParts() {
 	m.votes = voteTally{view: shared, timer: &m.timer, activity: &m.activity, reports: &m.reports}
 	m.timeouts = timeoutSet{view: shared}
 	m.fence = newFence(shared, &m.locks, &m.timeouts)
-	m.recovery = recovery{view: shared, fence: &m.fence, timeouts: &m.timeouts}
-	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, recovery: &m.recovery, leadership: &m.leadership}
+	m.positions = positionExchange{view: shared, fence: &m.fence, timeouts: &m.timeouts}
+	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, positions: &m.positions, leadership: &m.leadership}
 	m.voteTree = voteTree{view: shared, activity: &m.activity, votes: &m.votes}
 	m.leadership = leadership{view: shared, activity: &m.activity, reports: &m.reports}
 	m.buffer = messageBuffer{view: shared}
@@ -182,7 +182,7 @@ func (m *Machine) applyRules() {
 	m.applyResumeStatements()
 	if m.fence.state == FenceQuerying && m.fence.establishFence() {
 		m.timer.startRound(m.now)
-		m.recovery.announceAwaitedBatch()
+		m.positions.announceAwaitedBatch()
 	}
 	m.fence.passIfCleared()
 	if m.committee.isMember && m.isCurrent() {

@@ -39,7 +39,7 @@ func (m *Machine) checkRoundTimeout() {
 	m.stateChanged = true
 	m.timeoutReason = reason
 	m.counters.Timeouts++
-	m.recovery.retransmitTime = m.now
+	m.positions.retransmitTime = m.now
 	m.sendTimeout(m.committee.keys...)
 }
 

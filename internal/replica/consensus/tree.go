@@ -21,7 +21,7 @@ type proposalTree struct {
 	activity   *activity
 	reports    *reportSet
 	timeouts   *timeoutSet
-	recovery   *recovery
+	positions  *positionExchange
 	leadership *leadership
 
 	// payload is the encoded proposal, on the leader only.
@@ -206,6 +206,6 @@ func (t *proposalTree) requestDirectProposal() {
 	if t.awaitsForwarder() {
 		t.leaf.requested = true
 		t.counters.TreeFallbacks++
-		t.recovery.sendPosition(purposeProposalRequest, t.committee.keys[t.leader])
+		t.positions.sendPosition(purposeProposalRequest, t.committee.keys[t.leader])
 	}
 }

@@ -10,8 +10,8 @@ import (
 // small messages and sends its position. A peer answers a position with whatever
 // the sender lacks, so large messages are repeated only on request.
 
-// recovery exchanges positions with peers.
-type recovery struct {
+// positionExchange exchanges positions with peers.
+type positionExchange struct {
 	*view
 	fence    *fence
 	timeouts *timeoutSet
@@ -25,16 +25,16 @@ type recovery struct {
 	pollCount int
 }
 
-func (r *recovery) describePosition(purpose positionPurpose) *positionMessage {
+func (r *positionExchange) describePosition(purpose positionPurpose) *positionMessage {
 	return &positionMessage{position: r.getKnownPosition(), purpose: purpose, awaitsBatch: r.fence.awaitsBatch()}
 }
 
-func (r *recovery) sendPosition(purpose positionPurpose, to ...protocol.PublicKey) {
+func (r *positionExchange) sendPosition(purpose positionPurpose, to ...protocol.PublicKey) {
 	r.sendImmediately(r.describePosition(purpose), to...)
 }
 
 // announceAwaitedBatch tells every peer if the node needs more batches to pass its fence.
-func (r *recovery) announceAwaitedBatch() {
+func (r *positionExchange) announceAwaitedBatch() {
 	if r.fence.awaitsBatch() {
 		r.broadcastImmediately(r.describePosition(purposePoll))
 	}
@@ -44,9 +44,9 @@ func (m *Machine) retransmitMessages() {
 	leading := m.canSign() && m.isLeader() && !m.timeouts.timedOut
 	heartbeatInterval := m.config.Timing.HeartbeatInterval
 	if leading && m.tree.payload == nil && m.isDue(m.timer.roundStart.Add(heartbeatInterval)) &&
-		m.startInterval(&m.recovery.heartbeatTime, heartbeatInterval) {
+		m.startInterval(&m.positions.heartbeatTime, heartbeatInterval) {
 		m.recordHeartbeat()
-		m.recovery.sendPosition(purposeHeartbeat, m.committee.otherKeys...)
+		m.positions.sendPosition(purposeHeartbeat, m.committee.otherKeys...)
 	}
 
 	if leading && m.voteTree.isReminderDue() {
@@ -61,12 +61,12 @@ func (m *Machine) retransmitMessages() {
 		interval = m.config.Timing.RetransmitInterval
 		stallTime = m.timer.roundStart
 	}
-	if !m.isDue(stallTime.Add(interval)) || !m.startInterval(&m.recovery.retransmitTime, interval) {
+	if !m.isDue(stallTime.Add(interval)) || !m.startInterval(&m.positions.retransmitTime, interval) {
 		return
 	}
-	m.recovery.pollNextMember()
+	m.positions.pollNextMember()
 	if adopting {
-		m.recovery.sendPosition(purposeTimeoutRequest, m.fence.summarizeTimeouts().missing...)
+		m.positions.sendPosition(purposeTimeoutRequest, m.fence.summarizeTimeouts().missing...)
 	}
 	switch {
 	case !m.canSign():
@@ -77,13 +77,13 @@ func (m *Machine) retransmitMessages() {
 		m.remindVoters()
 	default:
 		m.round.isResendDue = m.round.vote != nil
-		m.recovery.sendPosition(purposePoll, m.committee.keys[m.leader])
+		m.positions.sendPosition(purposePoll, m.committee.keys[m.leader])
 	}
 }
 
 // pollNextMember sends the node's position to each member of the latest epoch in
 // turn. Whichever of the two is behind then learns the other's certificates.
-func (r *recovery) pollNextMember() {
+func (r *positionExchange) pollNextMember() {
 	members := r.config.Verifier.LatestEpoch().Members
 	r.pollCount++
 	if key := members[(int(r.committee.self)+r.pollCount)%len(members)].Key; key != r.key {
@@ -98,7 +98,7 @@ func (m *Machine) remindVoters() {
 	if lock != nil && lock.Round == m.position.Round {
 		m.sendImmediately(&lockMessage{*lock.Certificate}, m.votes.listMissingVoters(protocol.PhaseCommit)...)
 	} else {
-		m.recovery.sendPosition(purposeProposalNotice, m.votes.listMissingVoters(protocol.PhasePrepare)...)
+		m.positions.sendPosition(purposeProposalNotice, m.votes.listMissingVoters(protocol.PhasePrepare)...)
 	}
 }
 
@@ -120,8 +120,8 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 	if message.awaitsBatch {
 		m.fence.awaitedHeight = max(m.fence.awaitedHeight, min(message.position.Height, m.getKnownPosition().Height+1)+1)
 	}
-	m.recovery.sendPositionProof(from, message.position)
-	m.recovery.requestPositionProof(from, message.position)
+	m.positions.sendPositionProof(from, message.position)
+	m.positions.requestPositionProof(from, message.position)
 	if message.purpose == purposeTimeoutRequest && !m.canSign() && m.fence.mayDenyLock(message.position.Height) {
 		m.sendImmediately(&positionMessage{position: message.position, purpose: purposeNoLock}, from)
 	}
@@ -135,7 +135,7 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 		m.activity.markReachable(member)
 		m.recordHeartbeat()
 	case message.purpose == purposeProposalNotice && fromLeader && m.proposalHash == protocol.Hash{} && !m.timeouts.timedOut:
-		m.recovery.sendPosition(purposeProposalRequest, from)
+		m.positions.sendPosition(purposeProposalRequest, from)
 	case message.purpose == purposeProposalNotice && fromLeader:
 		m.voteDirectly()
 	case message.purpose == purposeProposalRequest && m.tree.payload != nil && m.candidates.allowBodyTransfer(member):
@@ -149,7 +149,7 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 
 // sendPositionProof sends peer the certificates that lead from its position to
 // this node's.
-func (r *recovery) sendPositionProof(peer protocol.PublicKey, peerPosition Position) {
+func (r *positionExchange) sendPositionProof(peer protocol.PublicKey, peerPosition Position) {
 	known := r.getKnownPosition()
 	if peerPosition.Compare(known) >= 0 || peer == r.key {
 		return
@@ -164,7 +164,7 @@ func (r *recovery) sendPositionProof(peer protocol.PublicKey, peerPosition Posit
 
 // requestPositionProof polls peer if it claims a higher position. It does so at
 // most once per retransmit interval while this node's position stays the same.
-func (r *recovery) requestPositionProof(peer protocol.PublicKey, peerPosition Position) {
+func (r *positionExchange) requestPositionProof(peer protocol.PublicKey, peerPosition Position) {
 	known := r.getKnownPosition()
 	if peerPosition.Compare(known) <= 0 {
 		return
