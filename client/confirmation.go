@@ -27,6 +27,10 @@ type confirmation struct {
 // countAnswer ignores a refusal, and an answer that does not come from the member's own state.
 func (c *confirmation) countAnswer(answer *cairnv1.SubmitResult, faultLimit int) {
 	summary := nodepool.SummarizeResult(answer)
+	// A node of 0e0bb7a also reports this status for a partial refund.
+	if summary.Status == cairnv1.Status_STATUS_REFUNDED && len(answer.Credits) > 1 {
+		summary.Status, _ = apiconv.CombineCredits(answer.Credits)
+	}
 	if answer.Error.GetRetryable() || summary.IsIndirect || c.answer != nil {
 		return
 	}
@@ -74,7 +78,7 @@ func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, erro
 	if err != nil {
 		return nil, err
 	}
-	own.answer.Repeated = s.answer.Repeated
+	own.answer.RetryHint = s.answer.RetryHint
 	if creditsFailed && own.answer.Status == cairnv1.Status_STATUS_SENT {
 		own.answer.Error = s.answer.Error
 	}

@@ -39,7 +39,7 @@ func (c *Client) fetchReceipt(ctx context.Context, sender ChainID, id OperationI
 		_, _ = c.SyncEpochs(ctx, options.FirstEpoch) // The receipt omits those changes. After a failure, it may not need them.
 	}
 	request := &cairnv1.GetPaymentRequest{
-		Sender: uint64(sender), Id: id.String(), IncludeReceipt: true,
+		Sender: new(uint64(sender)), Id: id.String(), IncludeReceipt: true,
 		Leg: options.Leg, DiscloseBlocks: options.DiscloseBlocks, FirstEpoch: options.FirstEpoch,
 	}
 	for partition := range c.heights {
@@ -61,7 +61,7 @@ func (c *Client) fetchReceipt(ctx context.Context, sender ChainID, id OperationI
 
 // findPayment returns the first proven answer to request, or the error on which enough members agree.
 func (c *Client) findPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
-	partition := c.network.PartitionOf(ChainID(request.Sender))
+	partition := c.network.PartitionOf(ChainID(request.GetSender()))
 	invoke := nodepool.LimitDownloads(1, func(ctx context.Context, endpoint *nodepool.Endpoint) (lookupAnswer, error) {
 		return c.lookUpPayment(ctx, endpoint, request)
 	})
@@ -147,7 +147,7 @@ func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint,
 	if response.Payment, err = receipt.VerifyLeg(c.verifier, response.Receipt, request.Leg); err != nil {
 		return lookupAnswer{}, newProofError("receipt of operation %s: %v", request.Id, err)
 	}
-	if response.Payment.Sender != request.Sender || response.Payment.Id != request.Id {
+	if response.Payment.Sender != request.GetSender() || response.Payment.Id != request.Id {
 		return lookupAnswer{}, newProofError("receipt is for operation %s of chain %d", response.Payment.Id, response.Payment.Sender)
 	}
 	if err := checkReceiptScope(request, response); err != nil {
@@ -199,7 +199,7 @@ func (s *submission) convertPayment(payment *cairnv1.Payment) *cairnv1.SubmitRes
 func (s *submission) describeOutcome(payment *cairnv1.Payment) *cairnv1.SubmitResult {
 	answer := &cairnv1.SubmitResult{
 		Status: cairnv1.Status_STATUS_SENT, DeclineReason: payment.DeclineReason, BlockHeight: payment.BlockHeight, BatchHeight: payment.BatchHeight,
-		Repeated: s.answer.Repeated || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED,
+		RetryHint: s.answer.RetryHint || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED,
 	}
 	if payment.Status == cairnv1.Status_STATUS_DECLINED {
 		answer.Status = payment.Status

@@ -38,7 +38,7 @@ func (r *request) appendTo(message *cairnv1.SubmitStreamRequest) int {
 	s := r.submission
 	if r.leg != wholeOperation {
 		query := apiconv.BuildCreditQuery(s.operation, r.leg, BatchHeight(s.answer.BatchHeight))
-		query.Tag, query.Retry = r.tag, s.answer.Repeated || r.ambiguous
+		query.Tag, query.Retry = r.tag, s.answer.RetryHint || r.ambiguous
 		message.CreditQueries = append(message.CreditQueries, query)
 		return creditQueryBytes
 	}

@@ -87,5 +87,4 @@ func TestOutcomeThatIsDroppedBeforeItsConfirmationIsLookedUp(t *testing.T) {
 	result, err := newTestClient(t, config).Submit(t.Context(), operation, SubmitOptions{})
 	require.NoError(t, err)
 	require.Equal(t, StatusSent, result.Status)
-	require.False(t, result.Repeated)
 }

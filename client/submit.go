@@ -24,7 +24,7 @@ const (
 // Status is what is known about an operation.
 type Status string
 
-// The first four statuses come without an error, except that StatusSent comes with
+// The first five statuses come without an error, except that StatusSent comes with
 // one if only the wait for credits failed.
 const (
 	// StatusSent means that the operation was applied in a certified block.
@@ -33,8 +33,11 @@ const (
 	StatusCredited Status = "credited"
 	// StatusDeclined means that the operation was certified without effect.
 	StatusDeclined Status = "declined"
-	// StatusRefunded means that at least one leg was returned to the payer.
+	// StatusRefunded means that every leg was returned to the payer.
 	StatusRefunded Status = "refunded"
+	// StatusPartiallyRefunded means that some legs were credited, and the others were returned
+	// to the payer. Result.Credits says which. Paying a credited leg again pays it twice.
+	StatusPartiallyRefunded Status = "partially_refunded"
 	// StatusExpired means that the time to live ended before the operation executed.
 	StatusExpired Status = "expired"
 	// StatusRejected means any other error with EffectNotApplied or EffectFinal. Without
@@ -45,10 +48,11 @@ const (
 )
 
 var statuses = map[cairnv1.Status]Status{
-	cairnv1.Status_STATUS_SENT:     StatusSent,
-	cairnv1.Status_STATUS_CREDITED: StatusCredited,
-	cairnv1.Status_STATUS_DECLINED: StatusDeclined,
-	cairnv1.Status_STATUS_REFUNDED: StatusRefunded,
+	cairnv1.Status_STATUS_SENT:               StatusSent,
+	cairnv1.Status_STATUS_CREDITED:           StatusCredited,
+	cairnv1.Status_STATUS_DECLINED:           StatusDeclined,
+	cairnv1.Status_STATUS_REFUNDED:           StatusRefunded,
+	cairnv1.Status_STATUS_PARTIALLY_REFUNDED: StatusPartiallyRefunded,
 }
 
 // SubmitOptions apply to one operation.
@@ -72,8 +76,6 @@ type Result struct {
 	// BlockHeight and BatchHeight locate the operation's block.
 	BlockHeight BlockHeight
 	BatchHeight BatchHeight
-	// Repeated reports that an earlier attempt executed the operation.
-	Repeated bool
 	// Validator and ValidatorKey identify the node that reported the operation's outcome.
 	Validator    string
 	ValidatorKey PublicKey
@@ -161,7 +163,7 @@ func (s *submission) handleResult(validator string, validatorKey PublicKey, answ
 	if s.options.OnSent != nil {
 		s.options.OnSent(s.buildResult())
 	}
-	if answer.Repeated && s.isLargeTransfer() { // For each credit of an earlier attempt, a node may have to search history.
+	if answer.RetryHint && s.isLargeTransfer() { // For each credit of an earlier attempt, a node may have to search history.
 		s.client.tasks.Go(s.confirmCredits)
 		return
 	}
@@ -234,7 +236,7 @@ func (s *submission) finish() {
 		// The validators have dropped the outcome since one of them reported it. Verifying their answer consults history.
 		if reported.Status != cairnv1.Status_STATUS_UNSPECIFIED && s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED && s.answer.Error.Is(ErrOutcomeUnknown) {
 			s.answer = s.verifyAnswer()
-			s.answer.Repeated = reported.Repeated
+			s.answer.RetryHint = reported.RetryHint
 		}
 		s.reportResult()
 	})
@@ -275,6 +277,6 @@ func (s *submission) buildResult() Result {
 	}
 	return Result{
 		Status: status, DeclineReason: answer.DeclineReason, BlockHeight: BlockHeight(answer.BlockHeight),
-		BatchHeight: BatchHeight(answer.BatchHeight), Repeated: answer.Repeated, Validator: s.validator, ValidatorKey: s.validatorKey, Credits: answer.Credits,
+		BatchHeight: BatchHeight(answer.BatchHeight), Validator: s.validator, ValidatorKey: s.validatorKey, Credits: answer.Credits,
 	}
 }

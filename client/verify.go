@@ -129,7 +129,7 @@ func (s *submission) confirmExpiry() (*cairnv1.SubmitResult, error) {
 
 // needsBlockProof reports a repetition that the validators may mistake for another operation with its ID, as they can before protocol version 3.
 func (s *submission) needsBlockProof() bool {
-	return s.answer.Repeated && !s.client.LatestEpoch().HasVersion(protocol.Version3)
+	return s.answer.RetryHint && !s.client.LatestEpoch().HasVersion(protocol.Version3)
 }
 
 // confirmInOverload returns the outcome that f+1 validators confirm, or nil. A group costs them
@@ -201,7 +201,7 @@ func (s *submission) isExpiryProven() bool {
 		return true
 	}
 	request := &cairnv1.GetPaymentRequest{
-		Sender: uint64(s.operation.Chain), Id: s.operation.ID.String(), IncludeReceipt: true, DiscloseBlocks: true, AttestProvenExpiry: true,
+		Sender: new(uint64(s.operation.Chain)), Id: s.operation.ID.String(), IncludeReceipt: true, DiscloseBlocks: true, AttestProvenExpiry: true,
 	}
 	return !c.config.TrustNodes && errors.Is(s.runLookup(metadataTimeout, func(ctx context.Context) error {
 		_, err := c.findPayment(ctx, request)

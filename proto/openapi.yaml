@@ -1564,8 +1564,10 @@ components:
           type:
             - integer
             - string
+            - "null"
           title: chain
           format: int64
+          description: Required, also if it is 0.
         operationId:
           type: string
           title: operation_id
@@ -1838,8 +1840,10 @@ components:
           type:
             - integer
             - string
+            - "null"
           title: sender
           format: int64
+          description: Required, also if it is 0.
         id:
           type: string
           title: id
@@ -2815,7 +2819,9 @@ components:
           title: id
         status:
           title: status
-          description: STATUS_SENT while any leg is neither credited nor refunded.
+          description: |-
+            The combined status of the listed legs. It is STATUS_SENT while any of them is neither
+             credited nor refunded.
           $ref: '#/components/schemas/cairn.v1.Status'
         declineReason:
           type: string
@@ -3293,6 +3299,7 @@ components:
         - STATUS_CREDITED
         - STATUS_DECLINED
         - STATUS_REFUNDED
+        - STATUS_PARTIALLY_REFUNDED
       description: Status is the progress of an operation or of one leg.
     cairn.v1.StoreReservationsRequest:
       type: object
@@ -3529,10 +3536,12 @@ components:
             - string
           title: batch_height
           format: int64
-        repeated:
+        retryHint:
           type: boolean
-          title: repeated
-          description: Whether the operation had executed before this submission.
+          title: retry_hint
+          description: |-
+            The value for CreditQuery.retry: the outcome may be old. It does not identify the
+             first submission, because it is false for all that arrive before the execution.
         proof:
           type: string
           title: proof

@@ -138,6 +138,9 @@ def main():
     operation["signature"] = sign_transfer(operation, network_id, arguments.key_file.read_text().strip())
     result = submit_operation(node, operation)
     print(operation["id"], result["status"], result["declineReason"] or result.get("error", ""))
+    if result["status"] == "STATUS_PARTIALLY_REFUNDED":  # Paying the whole transfer again would pay its credited legs twice.
+        for leg, credit in zip(operation["legs"], result["credits"], strict=True):
+            print(f"  {leg['amount']} to chain {leg['recipient']}: {credit['status']}")
     sys.exit(result["status"] != "STATUS_CREDITED")
 
 

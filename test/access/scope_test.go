@@ -50,6 +50,7 @@ var expectedPermissions = map[protoreflect.Name]struct{ request, scopes string }
 	"StreamStatement":     {`{"chain": 1}`, chainReaders},
 	"CheckpointChain":     {`{"chain": 1}`, "operate"},
 	"CheckpointPartition": {`{}`, "operate"},
+	"GetPosition":         {`{}`, anyScope},
 	"GetNetwork":          {`{}`, anyScope},
 	"ListEpochChanges":    {`{}`, anyScope},
 	"StoreReservations":   {`{}`, "operate"},
@@ -115,9 +116,9 @@ func TestScopeHoldsThroughProofsAndForwarding(t *testing.T) {
 			require.NotEmpty(t, result.Proof)
 			require.Equal(t, isFull && result.Credits[0].BlockHeight > 0, len(result.Credits[0].Proof) > 0, "the recipient's block")
 
-			_, err = service.GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: 1, Id: transfer.ID.String()})
+			_, err = service.GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(1)), Id: transfer.ID.String()})
 			require.NoError(t, err)
-			_, err = service.GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: 1, Id: transfer.ID.String(), IncludeReceipt: true, DiscloseBlocks: true})
+			_, err = service.GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(1)), Id: transfer.ID.String(), IncludeReceipt: true, DiscloseBlocks: true})
 			requireAllowedIf(t, isFull, err)
 			_, err = service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 2})
 			requireAllowedIf(t, isFull, err)

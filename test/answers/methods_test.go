@@ -127,10 +127,10 @@ func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.
 			return drainStream(service.WatchChain(ctx, &cairnv1.WatchChainRequest{Chain: subjectChain, Routing: routing}))
 		},
 		"GetPayment": func() error {
-			return getError(service.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: subjectChain, Id: s.record.ID.String(), Routing: routing}))
+			return getError(service.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(subjectChain)), Id: s.record.ID.String(), Routing: routing}))
 		},
 		"FindBlock": func() error {
-			return getError(service.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: subjectChain, OperationId: s.record.ID[:], Routing: routing}))
+			return getError(service.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: new(uint64(subjectChain)), OperationId: s.record.ID[:], Routing: routing}))
 		},
 		"StreamStatement": func() error {
 			return drainStream(service.StreamStatement(ctx, &cairnv1.StreamStatementRequest{Chain: subjectChain, Routing: routing}))
@@ -179,7 +179,7 @@ func TestStoppedChainIsRefusedByEveryMethod(t *testing.T) {
 	require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrStopped, "GetRecoveryLog of a batch with a block of the chain")
 
 	// The payer's chain runs, so its requests succeed, and the Go client gets the batches from another node.
-	payment, err := n.connectNode(node).GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: 1, Id: s.transfer.ID.String(), IncludeReceipt: true})
+	payment, err := n.connectNode(node).GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(1)), Id: s.transfer.ID.String(), IncludeReceipt: true})
 	require.NoError(t, err)
 	require.Len(t, payment.Receipt.Entries, 2)
 	submitted, err := n.connectNode(node).Submit(n.ctx, &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{

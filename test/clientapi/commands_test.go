@@ -74,7 +74,7 @@ func TestPayrollReceiptAndStatement(t *testing.T) {
 	require.Len(t, n.requireReport("delivery explain --chain 1", 0, `{"messages": 2}`)["channels"], 2)
 
 	n.setFaults(n.ListNodes(), fault.Settings{})
-	n.requireReport(payroll+" --decimal --id "+id, 0, `{"status": "credited", "repeated": true}`)
+	n.requireReport(payroll+" --decimal --id "+id, 0, `{"status": "credited"}`)
 	n.requireReport("payroll --from 1 "+writeFile(t, "to,amount\n2,1\n4,100000\n"), 1, `{"status": "declined"}`)
 	refundedID := n.requireReport("pay --from 1 --to 999 --amount 010 --skip-recipient-check", 1, `{"status": "refunded"}`)["id"].(string)
 	n.waitUntilDrained()

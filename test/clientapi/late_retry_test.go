@@ -76,7 +76,7 @@ func TestLateRetryIsAnsweredOneLegAtATime(t *testing.T) {
 		require.NoError(t, err)
 		node.Address = serveNode(t, legOnlyNode{source: n.client.ConnectNode(node), refusal: test.refusal, answer: func() *cairnv1.SubmitResult {
 			if test.isRemembered {
-				return &cairnv1.SubmitResult{Status: cairnv1.Status_STATUS_SENT, Repeated: true, BlockHeight: uint64(first.BlockHeight), BatchHeight: uint64(first.BatchHeight)}
+				return &cairnv1.SubmitResult{Status: cairnv1.Status_STATUS_SENT, RetryHint: true, BlockHeight: uint64(first.BlockHeight), BatchHeight: uint64(first.BatchHeight)}
 			}
 			return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "scripted")}
 		}})

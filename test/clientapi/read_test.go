@@ -93,7 +93,7 @@ func TestExistingBlockIsFoundBelowMinimumHeight(t *testing.T) {
 	minimum := uint64(n.requireStatus(client.StatusSent, operation).BatchHeight)
 	service := n.connectNode(n.ListNodes()[0])
 	findBlock := func(id client.OperationID, minimum uint64) (*cairnv1.FindBlockResponse, error) {
-		return service.FindBlock(n.ctx, &cairnv1.FindBlockRequest{Chain: 1, OperationId: id[:], MinBatchHeight: minimum, Routing: cairnv1.Routing_ROUTING_LOCAL})
+		return service.FindBlock(n.ctx, &cairnv1.FindBlockRequest{Chain: new(uint64(1)), OperationId: id[:], MinBatchHeight: minimum, Routing: cairnv1.Routing_ROUTING_LOCAL})
 	}
 	for _, height := range []uint64{minimum, minimum + 1_000_000} {
 		response, err := findBlock(operation.ID, height)

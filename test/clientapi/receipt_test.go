@@ -32,7 +32,7 @@ func TestReceiptProvesOneLegOfAPayrollAndContainsNoOther(t *testing.T) {
 	require.NoError(t, err)
 
 	service := n.connectNode(n.ListNodes()[0])
-	request := &cairnv1.GetPaymentRequest{Sender: 1, Id: payroll.ID.String(), IncludeReceipt: true}
+	request := &cairnv1.GetPaymentRequest{Sender: new(uint64(1)), Id: payroll.ID.String(), IncludeReceipt: true}
 	for index, expected := range map[uint32]struct {
 		status cairnv1.Status
 		route  []uint64

@@ -32,11 +32,10 @@ func TestOutcomesAndRetries(t *testing.T) {
 		client.NewTransfer(5, client.Leg{Recipient: unopenedChain, Amount: 1, HasVia: true, Via: relayChain}):                          client.StatusRefunded,
 		client.NewTransfer(6, client.Leg{Recipient: 2, Amount: 1, HasVia: true, Via: 7}):                                               client.StatusRefunded,
 	}
-	for _, isRetry := range []bool{false, true} {
-		for transfer, expected := range transfers {
-			result := n.requireStatus(expected, transfer)
-			require.True(t, result.Repeated || !isRetry)
-		}
+	for transfer, expected := range transfers {
+		first := n.requireStatus(expected, transfer)
+		retry := n.requireStatus(expected, transfer)
+		require.Equal(t, first.BlockHeight, retry.BlockHeight)
 	}
 	require.Equal(t, initialBalance+11, n.getBalance(2))
 
@@ -157,14 +156,14 @@ func TestJSONAndPlainGRPC(t *testing.T) {
 		{"Submit", `{"submissions": [{}]}`, http.StatusOK, "ERROR_EFFECT_NOT_APPLIED"},
 		{"Submit", `{"submissions": [{}` + strings.Repeat(",{}", 10_000) + `]}`, http.StatusBadRequest, "limit of 10000"},
 		{"Submit", strings.Repeat(" ", 16<<20+1), http.StatusTooManyRequests, "larger than"},
-		{"WaitCredits", `{"queries": [{}]}`, http.StatusOK, "expected 16"},
+		{"WaitCredits", `{"queries": [{"payer": 1, "recipient": 2}]}`, http.StatusOK, "expected 16"},
 		{"GetChain", `{"chain": 1}`, http.StatusOK, `"balance":\s*"0"`},
 		{"GetChain", `{"chain": 1, "minHieght": 2}`, http.StatusBadRequest, "minHieght"},
 		{"GetChain", `{"chain": 1, "minHeight": 99, "options": {"routing": "ROUTING_LOCAL"}}`, http.StatusServiceUnavailable, "minimum height 99"},
 		{"GetChain", `{"chain": 999}`, http.StatusNotFound, "cairn.v1.Error"},
 		{"ListChains", `{"partition": 65536}`, http.StatusBadRequest, "does not exist"},
-		{"GetPayment", `{"id": "7"}`, http.StatusBadRequest, "UUIDv7"},
-		{"FindBlock", `{}`, http.StatusBadRequest, "operation_id"},
+		{"GetPayment", `{"sender": 1, "id": "7"}`, http.StatusBadRequest, "UUIDv7"},
+		{"FindBlock", `{"chain": 1}`, http.StatusBadRequest, "operation_id"},
 	} {
 		request, err := http.NewRequestWithContext(n.ctx, http.MethodPost, "http://"+address+"/cairn.v1.CairnService/"+call.method, strings.NewReader(call.body))
 		require.NoError(t, err)

@@ -172,7 +172,7 @@ func (f *fixture) measureService(b *testing.B, s cairnv1.CairnServiceClient) {
 	measureCall(b, "GetChain", func() (any, error) { return s.GetChain(ctx, &cairnv1.GetChainRequest{Chain: drawID()}) })
 	measureCall(b, "GetPayment", func() (any, error) {
 		p := f.drawPayment()
-		return checkCredited(s.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: uint64(p.Chain), Id: p.ID.String(), IncludeReceipt: true}))
+		return checkCredited(s.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(p.Chain)), Id: p.ID.String(), IncludeReceipt: true}))
 	})
 	measureCall(b, "GetBlock", func() (any, error) {
 		p := f.drawPayment()
@@ -180,7 +180,7 @@ func (f *fixture) measureService(b *testing.B, s cairnv1.CairnServiceClient) {
 	})
 	measureCall(b, "FindBlock", func() (any, error) {
 		p := f.drawPayment()
-		return s.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(p.Chain), OperationId: p.ID[:]})
+		return s.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: new(uint64(p.Chain)), OperationId: p.ID[:]})
 	})
 	measureCall(b, "WaitCredits", func() (any, error) {
 		p := f.drawPayment()

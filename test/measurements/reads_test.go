@@ -80,7 +80,7 @@ func (f *fixture) listAPIReads() map[string]readCall {
 			return service.GetChain(f.ctx, &cairnv1.GetChainRequest{Chain: uint64(p.Sender)})
 		}
 		calls[name+"-lookup"] = func(p loadhistory.Payment) (any, error) {
-			return checkCredited(service.GetPayment(f.ctx, &cairnv1.GetPaymentRequest{Sender: uint64(p.Sender), Id: p.ID.String()}))
+			return checkCredited(service.GetPayment(f.ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(p.Sender)), Id: p.ID.String()}))
 		}
 	}
 	return calls

@@ -47,7 +47,7 @@ func (w *workload) checkLookups(submitter *client.Client, payment *loadhistory.P
 	heights := make([]uint64, submitter.Network().PartitionCount)
 	heights[submitter.Network().PartitionOf(payment.Sender)] = credited.BatchHeight
 	heights[submitter.Network().PartitionOf(payment.Recipient)] = credited.Legs[0].Steps[0].BatchHeight
-	response, err := submitter.ConnectNode(node).GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: credited.Sender, Id: credited.Id, MinBatchHeights: heights})
+	response, err := submitter.ConnectNode(node).GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: new(credited.Sender), Id: credited.Id, MinBatchHeights: heights})
 	if err != nil {
 		err = cairnv1.ConvertError(err)
 	}

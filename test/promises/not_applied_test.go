@@ -126,7 +126,7 @@ func (w *workload) checkWriteVisible(ctx context.Context, node client.Node, writ
 	requireNoDenial(call, checkPosition(call, record, err))
 
 	call = w.beginCall(node, "GetPayment", write.Chain)
-	_, err = call.service.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: uint64(write.Chain), Id: write.ID.String()})
+	_, err = call.service.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(write.Chain)), Id: write.ID.String()})
 	requireNoDenial(call, err)
 }
 

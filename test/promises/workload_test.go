@@ -175,7 +175,7 @@ func (w *workload) submitPayment(connection *client.Client, transfer *client.Ope
 	payment := &loadhistory.Payment{
 		ID: transfer.ID, Sender: transfer.Chain, Recipient: leg.Recipient, Amount: leg.Amount,
 		SubmittedAt: submittedAt.UnixMicro(), CompletedAt: time.Now().UnixMicro(),
-		Status: string(result.Status), Repeated: result.Repeated, BlockHeight: result.BlockHeight, BatchHeight: result.BatchHeight,
+		Status: string(result.Status), BlockHeight: result.BlockHeight, BatchHeight: result.BatchHeight,
 	}
 	if leg.HasVia {
 		payment.Via = &leg.Via

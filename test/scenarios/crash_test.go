@@ -54,7 +54,6 @@ func TestRetryNeverPaysTwiceAfterEveryValidatorIsRestored(t *testing.T) {
 	s.restoreEveryValidator()
 
 	retry := s.submitOperation(payment, client.WaitSent)
-	require.True(t, retry.Repeated)
 	require.Equal(t, first.BlockHeight, retry.BlockHeight)
 	altered := client.NewTransfer(sender, client.Leg{Recipient: recipient, Amount: amount + 1})
 	altered.ID = payment.ID

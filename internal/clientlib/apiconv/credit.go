@@ -65,16 +65,29 @@ func getMessageKey(block *protocol.Block, message *protocol.Message) CreditKey {
 // CombineCredits returns the status of a sent transfer given the results of all its
 // legs. If the wait for one failed, the status stays STATUS_SENT, with an error.
 func CombineCredits(credits []*cairnv1.CreditResult) (cairnv1.Status, *cairnv1.Error) {
-	status := cairnv1.Status_STATUS_CREDITED
+	refundCount := 0
 	for leg, credit := range credits {
 		switch {
 		case credit.Error != nil:
 			return cairnv1.Status_STATUS_SENT, credit.Error.AssumeEarlierAttempt()
 		case credit.Status == cairnv1.Status_STATUS_REFUNDED:
-			status = credit.Status
+			refundCount++
 		case credit.Status != cairnv1.Status_STATUS_CREDITED:
 			return cairnv1.Status_STATUS_SENT, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "node reported leg %d as %v", leg, credit.Status)
 		}
 	}
-	return status, nil
+	return GetSettledStatus(len(credits), refundCount), nil
+}
+
+// GetSettledStatus returns the status of a transfer with legCount legs, of which
+// refundCount were refunded and the others credited.
+func GetSettledStatus(legCount, refundCount int) cairnv1.Status {
+	switch refundCount {
+	case 0:
+		return cairnv1.Status_STATUS_CREDITED
+	case legCount:
+		return cairnv1.Status_STATUS_REFUNDED
+	default:
+		return cairnv1.Status_STATUS_PARTIALLY_REFUNDED
+	}
 }

@@ -73,7 +73,7 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 			t.writeLine("submission %x %t %d %t", submission.EncodedOperation, submission.Operation != nil, submission.Wait, submission.SkipRecipientCheck)
 		}
 	case *cairnv1.GetPaymentRequest:
-		t.writeLine("GetPayment %d %d %q %d", request.Routing, request.Sender, request.Id, request.MinBatchHeights)
+		t.writeLine("GetPayment %d %d %q %d", request.Routing, request.GetSender(), request.Id, request.MinBatchHeights)
 		if request.AttestProvenExpiry { // A release that trusts an archive's claim signs a transcript without this line.
 			t.writeLine("proven expiry")
 		}

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -150,12 +151,9 @@ func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHo
 		pending = append(pending, e.followLeg(leg, getOptionalHop(e.credits[uint16(leg.Index)]))...)
 		statusCounts[leg.Status]++
 	}
-	switch {
-	case statusCounts[cairnv1.Status_STATUS_SENT] > 0:
-	case statusCounts[cairnv1.Status_STATUS_REFUNDED] > 0:
-		payment.Status = cairnv1.Status_STATUS_REFUNDED
-	case statusCounts[cairnv1.Status_STATUS_CREDITED] > 0:
-		payment.Status = cairnv1.Status_STATUS_CREDITED
+	refundCount := statusCounts[cairnv1.Status_STATUS_REFUNDED]
+	if legCount := len(payment.Legs); legCount > 0 && refundCount+statusCounts[cairnv1.Status_STATUS_CREDITED] == legCount {
+		payment.Status = apiconv.GetSettledStatus(legCount, refundCount)
 	}
 	return payment, pending, nil
 }

@@ -132,7 +132,7 @@ func (s *Session) fetchProvenPayment(ctx context.Context, attempt *loadhistory.P
 	defer cancel()
 	partition := s.directory.Genesis.PartitionOf(attempt.Sender)
 	hosts := slices.DeleteFunc(s.monitor.listExpectedNodes(), func(node netdir.Node) bool { return !slices.Contains(node.Partitions, partition) })
-	request := &cairnv1.GetPaymentRequest{Sender: uint64(attempt.Sender), Id: attempt.ID.String(), IncludeReceipt: true}
+	request := &cairnv1.GetPaymentRequest{Sender: new(uint64(attempt.Sender)), Id: attempt.ID.String(), IncludeReceipt: true}
 	response, err := s.client.ConnectNode(netclient.ConvertNode(hosts[rand.IntN(len(hosts))])).GetPayment(ctx, request)
 	if err != nil {
 		return nil, cairnv1.ConvertError(err)

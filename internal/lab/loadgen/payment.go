@@ -106,7 +106,7 @@ func (r *Run) finishPayment(payment *Payment, result attemptResult) {
 func describeAttempt(payment *Payment, id client.OperationID, result attemptResult) *loadhistory.Payment {
 	record := &loadhistory.Payment{
 		ID: id, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount,
-		Status: string(result.Status), Reason: result.reason, Validator: result.Validator, ValidatorKey: result.ValidatorKey, Repeated: result.Repeated,
+		Status: string(result.Status), Reason: result.reason, Validator: result.Validator, ValidatorKey: result.ValidatorKey,
 		BlockHeight: result.BlockHeight, BatchHeight: result.BatchHeight,
 	}
 	if payment.HasVia {

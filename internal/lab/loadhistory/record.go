@@ -57,7 +57,6 @@ type Payment struct {
 	// Validator and ValidatorKey identify the validator that reported the sender's block.
 	Validator    string               `json:"validator,omitempty"`
 	ValidatorKey protocol.PublicKey   `json:"validator_key,omitzero"`
-	Repeated     bool                 `json:"repeated,omitempty"`
 	BlockHeight  protocol.BlockHeight `json:"block_height,omitempty"`
 	BatchHeight  protocol.BatchHeight `json:"batch_height,omitempty"`
 	// CreditBlockHeight is the recipient's block that consumed the credit, or 0 if

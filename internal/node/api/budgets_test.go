@@ -71,7 +71,7 @@ func TestCreditQueryLooksUpOnlyItsLeg(t *testing.T) {
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := server.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: payroll.ID.String()})
+	_, err := server.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: payroll.ID.String()})
 	require.ErrorIs(t, err, context.Canceled)
 }
 
@@ -172,7 +172,7 @@ func TestPaymentLookupIsChargedAndNeedsAReadSlot(t *testing.T) {
 	server, _, payroll := executePayroll(t, 1000)
 	c := &call{budgets: server.budgets, response: server.budgets.responseBytes.NewReservation("")}
 	ctx := context.WithValue(t.Context(), callKey{}, c)
-	request := &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: payroll.ID.String(), Leg: new(uint32)}
+	request := &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: payroll.ID.String(), Leg: new(uint32)}
 	_, err := server.GetPayment(ctx, request)
 	require.NoError(t, err)
 	assert.GreaterOrEqual(t, server.budgets.responseBytes.GetUsage().Used, int64(len(codec.Encode(payroll))*responseBytesPerByte))
@@ -182,7 +182,7 @@ func TestPaymentLookupIsChargedAndNeedsAReadSlot(t *testing.T) {
 	for slotCtx.Err() == nil {
 		_, _ = acquireReadSlot(slotCtx)
 	}
-	proof, _, err := server.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(payerID), OperationId: payroll.ID[:]}, false)
+	proof, _, err := server.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: new(uint64(payerID)), OperationId: payroll.ID[:]}, false)
 	require.NoError(t, err, "the node's own search waited for the client's slot")
 	require.NotNil(t, proof)
 	ctx, cancel = context.WithTimeout(ctx, 100*time.Millisecond)

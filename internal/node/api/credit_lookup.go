@@ -262,14 +262,14 @@ func (l creditLookup) fetchPayment(ctx context.Context, query *cairnv1.CreditQue
 	minimums := make([]uint64, s.network.PartitionCount)
 	minimums[s.network.PartitionOf(protocol.ChainID(query.Payer))] = query.SentBatchHeight
 	response, err := s.lookUpPayment(ctx, &cairnv1.GetPaymentRequest{
-		Sender: query.Payer, Id: protocol.OperationID(query.OperationId).String(), Leg: &query.Leg, MinBatchHeights: minimums,
+		Sender: new(query.Payer), Id: protocol.OperationID(query.OperationId).String(), Leg: &query.Leg, MinBatchHeights: minimums,
 	})
 	if errors.Is(err, receipt.ErrNoLeg) {
 		return nil, nil
 	}
 	failure := convertError(err)
 	if failure.GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED {
-		if origin, _, _ := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: query.Payer, OperationId: query.OperationId}, false); origin != nil {
+		if origin, _, _ := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: new(query.Payer), OperationId: query.OperationId}, false); origin != nil {
 			failure = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "%v", failure)
 		}
 	}

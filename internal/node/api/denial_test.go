@@ -131,11 +131,11 @@ func TestOneMemberCannotDenyABlock(t *testing.T) {
 			stub.fixture, stub.proof = f, proof
 			f.addMembers(t, stub)
 			_, service := f.startForwarder(t, forwarderSigner)
-			_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: operation.ID.String()})
+			_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 			require.NoError(t, err)
 
 			stub.hasAnswered.Store(false)
-			response, err := service.FindBlock(t.Context(), &cairnv1.FindBlockRequest{Chain: uint64(payerID), OperationId: operation.ID[:]})
+			response, err := service.FindBlock(t.Context(), &cairnv1.FindBlockRequest{Chain: new(uint64(payerID)), OperationId: operation.ID[:]})
 			require.NoError(t, err)
 			require.Equal(t, proof, response.Proof)
 		})
@@ -219,7 +219,7 @@ func TestArchiveMustProveAnExpiry(t *testing.T) {
 			f.addMembers(t, archiveStub{stubNode: archive.stubNode, err: newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)})
 			f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, archive)
 			_, service := f.startForwarder(t, forwarderSigner)
-			_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: operation.ID.String()})
+			_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 			requireReason(t, test.expected, err)
 		})
 	}
@@ -238,7 +238,7 @@ func TestBlockFromBeforeTheTrustRootIsVerified(t *testing.T) {
 		f.addMembers(t, archiveStub{stubNode: stubNode{fixture: f}, err: newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)})
 		f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, epochStub{archiveStub{stubNode: stubNode{fixture: f}, proof: codec.Encode(proof)}, change})
 		_, service := f.startForwarder(t, forwarderSigner)
-		_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: operation.ID.String()})
+		_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 		require.Equal(t, isForged, err != nil, "%v", err)
 	}
 }

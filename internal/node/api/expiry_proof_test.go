@@ -39,7 +39,7 @@ func TestExpiryProofsShareTheirDownloads(t *testing.T) {
 	f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, archive)
 	_, service := f.startForwarder(t, forwarderSigner)
 	getPayment := func(operation *protocol.Operation) error {
-		_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: operation.ID.String()})
+		_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 		return err
 	}
 

@@ -41,7 +41,7 @@ func TestForwardedAnswerWithoutAPositionRaisesTheFloor(t *testing.T) {
 			require.NoError(t, err)
 		},
 		"FindBlock": func(t *testing.T, service cairnv1.CairnServiceClient) {
-			_, err := service.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(payerID), OperationId: operation.ID[:]})
+			_, err := service.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: new(uint64(payerID)), OperationId: operation.ID[:]})
 			require.NoError(t, err)
 		},
 		"StreamStatement": func(t *testing.T, service cairnv1.CairnServiceClient) {

@@ -43,7 +43,7 @@ func (s *Server) forwardBlockSearch(ctx context.Context, to destination, candida
 		case err == nil:
 			return s.verifyFoundBlock(ctx, to.partition, endpoint, request, response.Proof)
 		case failure.Reason == cairnv1.ErrorReason_ERROR_REASON_EXPIRED && endpoint.Archive && endpoint.Key != s.config.Self.Key && len(request.OperationId) > 0:
-			if err = s.proveExpiry(ctx, endpoint, protocol.ChainID(request.Chain), protocol.OperationID(request.OperationId)); err != nil {
+			if err = s.proveExpiry(ctx, endpoint, protocol.ChainID(request.GetChain()), protocol.OperationID(request.OperationId)); err != nil {
 				return forwardedBlock{}, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "the archive's batches do not prove its answer: %v", err)
 			}
 			provenExpiry.Store(new(endpoint.WrapError(reclassifyError(failure))))
@@ -80,7 +80,7 @@ func (s *Server) verifyFoundBlock(ctx context.Context, id protocol.PartitionID, 
 			return answer, err
 		}
 		leg := proof.Entry.LegID
-		isMatch = uint64(proof.Entry.Chain) == request.Chain && uint64(leg.Payer) == selector.Payer &&
+		isMatch = uint64(proof.Entry.Chain) == request.GetChain() && uint64(leg.Payer) == selector.Payer &&
 			bytes.Equal(leg.OperationID[:], selector.OperationId) && uint32(leg.Index) == selector.Index
 		epoch, height = proof.Header.Epoch, proof.Header.Height
 		verifyProof = func(verifier *protocol.Verifier) error { return verifier.VerifyEntryProof(proof) }
@@ -109,7 +109,7 @@ func (s *Server) verifyFoundBlock(ctx context.Context, id protocol.PartitionID, 
 }
 
 func matchesSearch(block *protocol.Block, request *cairnv1.FindBlockRequest) bool {
-	if uint64(block.Chain) != request.Chain {
+	if uint64(block.Chain) != request.GetChain() {
 		return false
 	}
 	if len(request.OperationId) > 0 {

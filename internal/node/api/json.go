@@ -8,6 +8,7 @@ import (
 // jsonCodec is a connect.Codec, named after its content subtype. Unlike the
 // default, it writes zero values, so that an empty account has a balance, and it
 // rejects unknown fields, so that a misspelled minimum height is not ignored.
+// It also rejects a request that omits its chain or partition.
 type jsonCodec string
 
 func (c jsonCodec) Name() string { return string(c) }
@@ -20,5 +21,9 @@ func (jsonCodec) Unmarshal(data []byte, message any) error {
 	if err := checkJSONElements(data); err != nil {
 		return wrapParseError(err)
 	}
-	return wrapParseError(protojson.Unmarshal(data, message.(proto.Message)))
+	request := message.(proto.Message)
+	if err := protojson.Unmarshal(data, request); err != nil {
+		return wrapParseError(err)
+	}
+	return wrapParseError(checkRequiredFields(request.ProtoReflect(), data))
 }

@@ -28,7 +28,7 @@ type payrollNode struct {
 
 func (n *payrollNode) FindBlock(_ context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
 	n.searchCount.Add(1)
-	batch, chain := n.batches[request.Chain], protocol.ChainID(request.Chain)
+	batch, chain := n.batches[request.GetChain()], protocol.ChainID(request.GetChain())
 	if entry := request.Entry; entry != nil {
 		leg := protocol.LegID{Payer: payerID, OperationID: protocol.OperationID(entry.OperationId), Index: uint16(entry.Index)}
 		return &cairnv1.FindBlockResponse{Proof: codec.Encode(batch.ProveEntry(chain, leg))}, nil
@@ -63,7 +63,7 @@ func startPayrollForwarder(t *testing.T) (*Server, *payrollNode, *cairnv1.GetPay
 	}
 	f.addMembers(t, node)
 	server, _ := f.startForwarder(t, forwarderSigner)
-	return server, node, &cairnv1.GetPaymentRequest{Sender: uint64(payerID), Id: operation.ID.String()}
+	return server, node, &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()}
 }
 
 func TestSearchesForAPayrollsRecipientsShareTheReadsOfItsBatches(t *testing.T) {
@@ -86,7 +86,7 @@ func TestSearchesForAPayrollsRecipientsShareTheReadsOfItsBatches(t *testing.T) {
 
 		certificates := map[*protocol.Certificate]bool{} // Each read of the log decodes its own.
 		for index, leg := range operation.Legs {
-			proof, err := p.searchBlock(t.Context(), &cairnv1.FindBlockRequest{Chain: uint64(leg.Recipient), Sender: uint64(payerID), Sequence: 1})
+			proof, err := p.searchBlock(t.Context(), &cairnv1.FindBlockRequest{Chain: new(uint64(leg.Recipient)), Sender: uint64(payerID), Sequence: 1})
 			require.NoError(t, err)
 			if index == 0 && !hasFingerprints { // Its own block has no later leg, so only the scan can have cached the batch.
 				require.NotNil(t, p.provers.findProver(proof.Certificate.Header.Height))

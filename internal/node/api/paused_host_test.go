@@ -37,7 +37,7 @@ func TestRepeatedTransferIsTracedWhileItsForwardedQueryIsUnanswered(t *testing.T
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	results := make(chan *cairnv1.SubmitResult, 1)
-	sent := &cairnv1.SubmitResult{Status: cairnv1.Status_STATUS_SENT, BatchHeight: 1, Repeated: true}
+	sent := &cairnv1.SubmitResult{Status: cairnv1.Status_STATUS_SENT, BatchHeight: 1, RetryHint: true}
 
 	server.waitForLegs(ctx, newTransfer(time.Now(), payerID+1), cairnv1.Routing_ROUTING_UNSPECIFIED, sent, func(result *cairnv1.SubmitResult) { results <- result })
 

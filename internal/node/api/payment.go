@@ -27,12 +27,15 @@ const (
 
 // GetPayment implements cairnv1.CairnServiceHandler.
 func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
-	if err := s.checkChainNotStopped(protocol.ChainID(request.Sender)); err != nil {
+	if err := s.checkChainNotStopped(protocol.ChainID(request.GetSender())); err != nil {
 		return nil, err
 	}
 	response, err := s.lookUpPayment(ctx, request)
 	if errors.Is(err, receipt.ErrNoLeg) {
 		return nil, newRequestError("%v", err)
+	}
+	if request.Sender == nil {
+		err = replaceFinalError(err, "sender")
 	}
 	return response, err
 }
@@ -46,7 +49,7 @@ func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentR
 	ctx = recordArrivalTime(ctx)
 	response := &cairnv1.GetPaymentResponse{}
 	collector := &proofCollector{
-		evidence: receipt.NewEvidence(protocol.ChainID(request.Sender), id), searched: map[receipt.Hop]bool{},
+		evidence: receipt.NewEvidence(protocol.ChainID(request.GetSender()), id), searched: map[receipt.Hop]bool{},
 		keepsBlocks:     request.IncludeReceipt && request.DiscloseBlocks,
 		minBatchHeights: request.MinBatchHeights, routing: request.Routing,
 	}
@@ -74,7 +77,7 @@ func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentR
 		return response, nil
 	}
 	var err error
-	response.Receipt = &cairnv1.Receipt{Version: receipt.VersionEntries, NetworkId: s.network.ID.String(), Sender: request.Sender, Id: id.String()}
+	response.Receipt = &cairnv1.Receipt{Version: receipt.VersionEntries, NetworkId: s.network.ID.String(), Sender: request.GetSender(), Id: id.String()}
 	if request.DiscloseBlocks {
 		response.Receipt.Version, response.Receipt.Blocks = receipt.VersionBlocks, collector.blocks
 	} else {
@@ -105,7 +108,7 @@ type proofCollector struct {
 // findOrigin adds the block that executed operation id, if there is one. Only the receipt of one leg uses the
 // originCache, because proveLeg then repeats the search, with its checks of the sender's chain.
 func (c *proofCollector) findOrigin(ctx context.Context, s *Server, request *cairnv1.GetPaymentRequest, id protocol.OperationID) error {
-	key, search := originKey{protocol.ChainID(request.Sender), id}, &cairnv1.FindBlockRequest{Chain: request.Sender, OperationId: id[:]}
+	key, search := originKey{protocol.ChainID(request.GetSender()), id}, &cairnv1.FindBlockRequest{Chain: new(request.GetSender()), OperationId: id[:]}
 	usesCache := request.IncludeReceipt && !request.DiscloseBlocks && request.GetLeg() >= minCachedLegIndex
 	if cached := s.origins.findOrigin(key); usesCache && cached != nil {
 		search.Routing, search.MinBatchHeight = c.routing, uint64(cached.height)
@@ -131,7 +134,7 @@ func (c *proofCollector) planSearches(pending []receipt.PendingHop) (searches []
 		if !channels[channel] && !c.searched[hop.Hop] {
 			c.searched[hop.Hop] = true
 			searches = append(searches, &cairnv1.FindBlockRequest{
-				Chain: uint64(hop.Recipient), Sender: uint64(hop.Sender), Sequence: uint64(hop.Sequence), SentMs: int64(hop.SentAt),
+				Chain: new(uint64(hop.Recipient)), Sender: uint64(hop.Sender), Sequence: uint64(hop.Sequence), SentMs: int64(hop.SentAt),
 			})
 		}
 		channels[channel] = true
@@ -155,7 +158,7 @@ func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairn
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if partition := int(s.network.PartitionOf(protocol.ChainID(search.Chain))); partition < len(c.minBatchHeights) {
+	if partition := int(s.network.PartitionOf(protocol.ChainID(search.GetChain()))); partition < len(c.minBatchHeights) {
 		search.MinBatchHeight = c.minBatchHeights[partition]
 	}
 	search.Routing = c.routing
@@ -174,7 +177,7 @@ func (c *proofCollector) runSearch(ctx context.Context, s *Server, search *cairn
 	}
 	// restrictResponse would refuse this receipt too, but only after a search for each recipient.
 	if remote, isRemote := ctx.Value(callKey{}).(*call); isRemote && c.keepsBlocks {
-		if err := remote.caller.RequireChains(search.Chain); err != nil {
+		if err := remote.caller.RequireChains(search.GetChain()); err != nil {
 			return fmt.Errorf("the receipt consists of whole blocks: %w", err)
 		}
 	}

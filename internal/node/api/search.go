@@ -21,12 +21,18 @@ func (s *Server) FindBlock(ctx context.Context, request *cairnv1.FindBlockReques
 	if size := len(request.OperationId); size != len(protocol.OperationID{}) && (size > 0 || request.Sequence == 0) {
 		return nil, newRequestError("request needs an operation_id of 16 bytes or a positive sequence")
 	}
-	return s.routeBlockSearch(ctx, s.locateChain(request.Chain, takeRouting(&request.Routing)), request)
+	isChainOmitted := request.Chain == nil
+	request.Chain = new(request.GetChain()) // The request may be forwarded.
+	response, err := s.routeBlockSearch(ctx, s.locateChain(request.GetChain(), takeRouting(&request.Routing)), request)
+	if isChainOmitted {
+		err = replaceFinalError(err, "chain")
+	}
+	return response, err
 }
 
 // locateSearch returns the destination of a search that this server makes for another request.
 func (s *Server) locateSearch(request *cairnv1.FindBlockRequest) destination {
-	return destination{partition: s.network.PartitionOf(protocol.ChainID(request.Chain)), routing: takeRouting(&request.Routing)}
+	return destination{partition: s.network.PartitionOf(protocol.ChainID(request.GetChain())), routing: takeRouting(&request.Routing)}
 }
 
 func (s *Server) routeBlockSearch(ctx context.Context, to destination, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
@@ -103,7 +109,7 @@ func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockR
 }
 
 func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.FindBlockRequest, minBatchHeight uint64) (*protocol.BlockProof, error) {
-	current, position, err := p.readChainOrPlaceholder(exemptFromLease(ctx, exemptIfStale), protocol.ChainID(request.Chain), newHistoryOptions(minBatchHeight))
+	current, position, err := p.readChainOrPlaceholder(exemptFromLease(ctx, exemptIfStale), protocol.ChainID(request.GetChain()), newHistoryOptions(minBatchHeight))
 	if err != nil {
 		return nil, err
 	}

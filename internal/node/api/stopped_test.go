@@ -29,7 +29,7 @@ func TestDrainedNodeForwardsNoRequestForItsStoppedChain(t *testing.T) {
 	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_STOPPED, convertError(route(server.locateChain(uint64(payerID), cairnv1.Routing_ROUTING_UNSPECIFIED))))
 	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_STOPPED, convertError(route(wholePartition)))
 	require.NoError(t, route(server.locateChain(uint64(payerID+1), cairnv1.Routing_ROUTING_UNSPECIFIED)))
-	require.NoError(t, route(server.locateSearch(&cairnv1.FindBlockRequest{Chain: uint64(payerID)})))
+	require.NoError(t, route(server.locateSearch(&cairnv1.FindBlockRequest{Chain: new(uint64(payerID))})))
 }
 
 // The Go client of f5c4ce1 leaves a node only for not_serving.

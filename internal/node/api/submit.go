@@ -189,7 +189,7 @@ func describeOutcome(result replica.Result) *cairnv1.SubmitResult {
 		DeclineReason: apiconv.FormatDeclineReason(result.Outcome.Result),
 		BlockHeight:   uint64(result.Outcome.BlockHeight),
 		BatchHeight:   uint64(result.Outcome.BatchHeight),
-		Repeated:      result.Repeated,
+		RetryHint:     result.Repeated,
 	}
 	if described.DeclineReason != "" {
 		described.Status = cairnv1.Status_STATUS_DECLINED
@@ -255,7 +255,7 @@ func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation,
 	queries := make([]*cairnv1.CreditQuery, len(operation.Legs))
 	for leg := range queries {
 		queries[leg] = apiconv.BuildCreditQuery(operation, leg, protocol.BatchHeight(result.BatchHeight))
-		queries[leg].Tag, queries[leg].Retry = uint64(leg), result.Repeated
+		queries[leg].Tag, queries[leg].Retry = uint64(leg), result.RetryHint
 	}
 	result.Credits = make([]*cairnv1.CreditResult, len(queries))
 	var answerCount atomic.Int64

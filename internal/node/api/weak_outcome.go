@@ -27,7 +27,7 @@ func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition) *forwardQu
 		fetchBlock := func(operation *protocol.Operation) (*protocol.BlockProof, error) {
 			ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 			defer cancel()
-			proof, _, err := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: uint64(operation.Chain), OperationId: operation.ID[:]}, false)
+			proof, _, err := s.fetchBlock(ctx, &cairnv1.FindBlockRequest{Chain: new(uint64(operation.Chain)), OperationId: operation.ID[:]}, false)
 			return proof, err
 		}
 		s.startTask(func() { p.answerWeakMatches(matches, fetchBlock) })

@@ -26,9 +26,10 @@ type operationReport struct {
 	Chain         client.ChainID       `json:"chain"`
 	Height        uint64               `json:"height,omitempty"`
 	BatchHeight   uint64               `json:"batch_height,omitempty"`
-	Repeated      bool                 `json:"repeated"`
 	DeclineReason string               `json:"decline_reason,omitempty"`
 	Error         *errorReport         `json:"error,omitempty"`
+	// Legs is set if the transfer was partially refunded.
+	Legs []legReport `json:"legs,omitempty"`
 }
 
 type errorReport struct {
@@ -101,7 +102,7 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 	}
 	report := operationReport{
 		ID: operation.ID, Status: result.Status, Chain: operation.Chain, Height: uint64(result.BlockHeight),
-		BatchHeight: uint64(result.BatchHeight), Repeated: result.Repeated, DeclineReason: result.DeclineReason,
+		BatchHeight: uint64(result.BatchHeight), DeclineReason: result.DeclineReason,
 	}
 	switch failure := cairnv1.ConvertError(err); {
 	case failure != nil:
@@ -116,17 +117,40 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 		err = fmt.Errorf("operation %v was declined: %s", operation.ID, result.DeclineReason)
 	case result.Status == client.StatusRefunded:
 		err = fmt.Errorf("payment %v was refunded: its recipient or relay has not been opened", operation.ID)
+	case result.Status == client.StatusPartiallyRefunded:
+		report.Legs = describeLegs(operation, result)
+		err = fmt.Errorf("payment %v was partially refunded, because a recipient or relay has not been opened: "+
+			"pay only the refunded legs again", operation.ID)
 	}
 	outputErr := printResult(c.command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "id\t%v\nstatus\t%s\n", report.ID, report.Status)
 		if report.Height > 0 {
 			fmt.Fprintf(output, "block\theight %d of chain %d, in batch %d\n", report.Height, report.Chain, report.BatchHeight)
 		}
+		for _, leg := range report.Legs {
+			fmt.Fprintf(output, "leg %d\t%s to chain %d: %s\n", leg.Index, formatAmount(c.Genesis(), uint64(leg.Amount)), leg.Recipient, leg.Status)
+		}
 	})
 	if outputErr != nil {
 		outputErr = fmt.Errorf("operation %v is %s, but its result could not be printed: %w", report.ID, report.Status, outputErr)
 	}
 	return errors.Join(err, outputErr)
+}
+
+// describeLegs returns the legs of transfer, with the statuses of their credits in result.
+func describeLegs(transfer *client.Operation, result client.Result) []legReport {
+	reports := make([]legReport, len(transfer.Legs))
+	for index, credit := range result.Credits {
+		leg := &transfer.Legs[index]
+		reports[index] = legReport{
+			Index: uint32(index), Recipient: leg.Recipient, Amount: leg.Amount, Reference: leg.Reference,
+			Status: apiconv.FormatEnum(credit.Status, "STATUS_"),
+		}
+		if leg.HasVia {
+			reports[index].Via = &leg.Via
+		}
+	}
+	return reports
 }
 
 // checkLocalClock returns an error if this machine's clock, which new operation IDs carry, differs from certified time.

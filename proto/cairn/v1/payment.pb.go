@@ -86,7 +86,8 @@ type Payment struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Sender uint64                 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	// STATUS_SENT while any leg is neither credited nor refunded.
+	// The combined status of the listed legs. It is STATUS_SENT while any of them is neither
+	// credited nor refunded.
 	Status        Status        `protobuf:"varint,3,opt,name=status,proto3,enum=cairn.v1.Status" json:"status,omitempty"`
 	DeclineReason string        `protobuf:"bytes,4,opt,name=decline_reason,json=declineReason,proto3" json:"decline_reason,omitempty"`
 	BlockHeight   uint64        `protobuf:"varint,5,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
@@ -463,9 +464,10 @@ func (x *Receipt) GetEntries() [][]byte {
 }
 
 type GetPaymentRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Sender uint64                 `protobuf:"varint,1,opt,name=sender,proto3" json:"sender,omitempty"`
-	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required, also if it is 0.
+	Sender *uint64 `protobuf:"varint,1,opt,name=sender,proto3,oneof" json:"sender,omitempty"`
+	Id     string  `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Asks for a receipt that proves one leg and reveals no other payment.
 	IncludeReceipt bool `protobuf:"varint,3,opt,name=include_receipt,json=includeReceipt,proto3" json:"include_receipt,omitempty"`
 	// The min_batch_height of ReadOptions for each partition, from partition 0. It may end early.
@@ -516,8 +518,8 @@ func (*GetPaymentRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *GetPaymentRequest) GetSender() uint64 {
-	if x != nil {
-		return x.Sender
+	if x != nil && x.Sender != nil {
+		return *x.Sender
 	}
 	return 0
 }
@@ -632,7 +634,8 @@ func (x *GetPaymentResponse) GetReceipt() *Receipt {
 
 type FindBlockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Required, also if it is 0.
+	Chain *uint64 `protobuf:"varint,1,opt,name=chain,proto3,oneof" json:"chain,omitempty"`
 	// If set, the 16 bytes of the ID of an operation that the block executed.
 	OperationId []byte `protobuf:"bytes,2,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	// Otherwise, the sender and sequence number of a credit or refund that the block
@@ -680,8 +683,8 @@ func (*FindBlockRequest) Descriptor() ([]byte, []int) {
 }
 
 func (x *FindBlockRequest) GetChain() uint64 {
-	if x != nil {
-		return x.Chain
+	if x != nil && x.Chain != nil {
+		return *x.Chain
 	}
 	return 0
 }
@@ -1186,32 +1189,34 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\fR\x06blocks\x12#\n" +
 	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\x12\x18\n" +
-	"\aentries\x18\a \x03(\fR\aentries\"\xd8\x02\n" +
-	"\x11GetPaymentRequest\x12\x16\n" +
-	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x0e\n" +
+	"\aentries\x18\a \x03(\fR\aentries\"\xe8\x02\n" +
+	"\x11GetPaymentRequest\x12\x1b\n" +
+	"\x06sender\x18\x01 \x01(\x04H\x00R\x06sender\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
 	"\x0finclude_receipt\x18\x03 \x01(\bR\x0eincludeReceipt\x12*\n" +
 	"\x11min_batch_heights\x18\x04 \x03(\x04R\x0fminBatchHeights\x12\x15\n" +
-	"\x03leg\x18\x05 \x01(\rH\x00R\x03leg\x88\x01\x01\x12'\n" +
+	"\x03leg\x18\x05 \x01(\rH\x01R\x03leg\x88\x01\x01\x12'\n" +
 	"\x0fdisclose_blocks\x18\x06 \x01(\bR\x0ediscloseBlocks\x12\x1f\n" +
 	"\vfirst_epoch\x18\a \x01(\x04R\n" +
 	"firstEpoch\x120\n" +
 	"\x14attest_proven_expiry\x18\v \x01(\bR\x12attestProvenExpiry\x12+\n" +
 	"\arouting\x18\n" +
-	" \x01(\x0e2\x11.cairn.v1.RoutingR\aroutingB\x06\n" +
+	" \x01(\x0e2\x11.cairn.v1.RoutingR\aroutingB\t\n" +
+	"\a_senderB\x06\n" +
 	"\x04_leg\"n\n" +
 	"\x12GetPaymentResponse\x12+\n" +
 	"\apayment\x18\x01 \x01(\v2\x11.cairn.v1.PaymentR\apayment\x12+\n" +
-	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\x9c\x02\n" +
-	"\x10FindBlockRequest\x12\x14\n" +
-	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12!\n" +
+	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\xab\x02\n" +
+	"\x10FindBlockRequest\x12\x19\n" +
+	"\x05chain\x18\x01 \x01(\x04H\x00R\x05chain\x88\x01\x01\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12\x16\n" +
 	"\x06sender\x18\x03 \x01(\x04R\x06sender\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x17\n" +
 	"\asent_ms\x18\x05 \x01(\x03R\x06sentMs\x12+\n" +
 	"\arouting\x18\x06 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12(\n" +
 	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\x12+\n" +
-	"\x05entry\x18\b \x01(\v2\x15.cairn.v1.LegSelectorR\x05entry\"\\\n" +
+	"\x05entry\x18\b \x01(\v2\x15.cairn.v1.LegSelectorR\x05entryB\b\n" +
+	"\x06_chain\"\\\n" +
 	"\vLegSelector\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\x04R\x05payer\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12\x14\n" +
@@ -1314,6 +1319,7 @@ func file_cairn_v1_payment_proto_init() {
 	file_cairn_v1_submit_proto_init()
 	file_cairn_v1_payment_proto_msgTypes[1].OneofWrappers = []any{}
 	file_cairn_v1_payment_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cairn_v1_payment_proto_msgTypes[6].OneofWrappers = []any{}
 	file_cairn_v1_payment_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -86,8 +86,11 @@ const (
 	Status_STATUS_CREDITED Status = 2
 	// The operation was certified without effect.
 	Status_STATUS_DECLINED Status = 3
-	// At least one leg was returned to the payer.
+	// Every leg was returned to the payer.
 	Status_STATUS_REFUNDED Status = 4
+	// Some legs were credited, and the others were returned to the payer. Each leg's
+	// own status says which. Paying a credited leg again pays it twice.
+	Status_STATUS_PARTIALLY_REFUNDED Status = 5
 )
 
 // Enum value maps for Status.
@@ -98,13 +101,15 @@ var (
 		2: "STATUS_CREDITED",
 		3: "STATUS_DECLINED",
 		4: "STATUS_REFUNDED",
+		5: "STATUS_PARTIALLY_REFUNDED",
 	}
 	Status_value = map[string]int32{
-		"STATUS_UNSPECIFIED": 0,
-		"STATUS_SENT":        1,
-		"STATUS_CREDITED":    2,
-		"STATUS_DECLINED":    3,
-		"STATUS_REFUNDED":    4,
+		"STATUS_UNSPECIFIED":        0,
+		"STATUS_SENT":               1,
+		"STATUS_CREDITED":           2,
+		"STATUS_DECLINED":           3,
+		"STATUS_REFUNDED":           4,
+		"STATUS_PARTIALLY_REFUNDED": 5,
 	}
 )
 
@@ -227,8 +232,9 @@ type SubmitResult struct {
 	DeclineReason string `protobuf:"bytes,4,opt,name=decline_reason,json=declineReason,proto3" json:"decline_reason,omitempty"`
 	BlockHeight   uint64 `protobuf:"varint,5,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
 	BatchHeight   uint64 `protobuf:"varint,6,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
-	// Whether the operation had executed before this submission.
-	Repeated bool `protobuf:"varint,7,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The value for CreditQuery.retry: the outcome may be old. It does not identify the
+	// first submission, because it is false for all that arrive before the execution.
+	RetryHint bool `protobuf:"varint,7,opt,name=retry_hint,json=retryHint,proto3" json:"retry_hint,omitempty"`
 	// The proof of the operation's block in canonical encoding.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// With WAIT_CREDITED: one result for each leg, in order.
@@ -309,9 +315,9 @@ func (x *SubmitResult) GetBatchHeight() uint64 {
 	return 0
 }
 
-func (x *SubmitResult) GetRepeated() bool {
+func (x *SubmitResult) GetRetryHint() bool {
 	if x != nil {
-		return x.Repeated
+		return x.RetryHint
 	}
 	return false
 }
@@ -905,17 +911,18 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\toperation\x18\x02 \x01(\v2\x13.cairn.v1.OperationR\toperation\x12+\n" +
 	"\x11encoded_operation\x18\x03 \x01(\fR\x10encodedOperation\x12\"\n" +
 	"\x04wait\x18\x04 \x01(\x0e2\x0e.cairn.v1.WaitR\x04wait\x120\n" +
-	"\x14skip_recipient_check\x18\x05 \x01(\bR\x12skipRecipientCheck\"\xc2\x02\n" +
+	"\x14skip_recipient_check\x18\x05 \x01(\bR\x12skipRecipientCheck\"\xcf\x02\n" +
 	"\fSubmitResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.cairn.v1.StatusR\x06status\x12%\n" +
 	"\x05error\x18\x03 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12%\n" +
 	"\x0edecline_reason\x18\x04 \x01(\tR\rdeclineReason\x12!\n" +
 	"\fblock_height\x18\x05 \x01(\x04R\vblockHeight\x12!\n" +
-	"\fbatch_height\x18\x06 \x01(\x04R\vbatchHeight\x12\x1a\n" +
-	"\brepeated\x18\a \x01(\bR\brepeated\x12\x14\n" +
+	"\fbatch_height\x18\x06 \x01(\x04R\vbatchHeight\x12\x1d\n" +
+	"\n" +
+	"retry_hint\x18\a \x01(\bR\tretryHint\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x120\n" +
-	"\acredits\x18\t \x03(\v2\x16.cairn.v1.CreditResultR\acredits\"\x9b\x01\n" +
+	"\acredits\x18\t \x03(\v2\x16.cairn.v1.CreditResultR\acreditsR\brepeated\"\x9b\x01\n" +
 	"\rSubmitRequest\x126\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x14.cairn.v1.SubmissionR\vsubmissions\x12+\n" +
 	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12%\n" +
@@ -961,13 +968,14 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tWAIT_SENT\x10\x01\x12\x11\n" +
-	"\rWAIT_CREDITED\x10\x02*p\n" +
+	"\rWAIT_CREDITED\x10\x02*\x8f\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTATUS_SENT\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_CREDITED\x10\x02\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x03\x12\x13\n" +
-	"\x0fSTATUS_REFUNDED\x10\x04B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\x0fSTATUS_REFUNDED\x10\x04\x12\x1d\n" +
+	"\x19STATUS_PARTIALLY_REFUNDED\x10\x05B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_submit_proto_rawDescOnce sync.Once
