@@ -36,17 +36,18 @@ linters:
     depguard:
       rules:
         utilities:
-          files: ["**/internal/{async,cpucache,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
+          files: ["**/internal/{async,cpucache,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
           deny:
             - &other-packages
               pkg: github.com/corvane-pay/cairn
               desc: imports point downward only
         formats:
-          files: ["**/internal/{protocol,protocol/merkle,protocol/protocoltest,replica/timing}/*.go", "!$test"]
+          files: ["**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,replica/timing}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/multihash$
+            - github.com/corvane-pay/cairn/internal/ring$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
@@ -281,8 +282,8 @@ linters:
           files:
             - "**/internal/**/*.go"
             - "!$test"
-            - "!**/internal/{async,cpucache,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,version}/*.go"
-            - "!**/internal/{protocol,protocol/merkle,protocol/protocoltest,replica/timing}/*.go"
+            - "!**/internal/{async,cpucache,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
+            - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,replica/timing}/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
