@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/corvane-pay/cairn/internal/hostdial"
 )
 
 // An http.Transport dials for each request that finds no connection, and does not cancel that dial with
@@ -75,7 +77,7 @@ type dialLimiter struct {
 // newDialLimiter sets the dial functions of transport, which client must use.
 func newDialLimiter(client http.Client, transport *http.Transport) *dialLimiter {
 	l := &dialLimiter{
-		client: client, transport: transport, handshakeCount: &processHandshakeCount, connectTCP: new(net.Dialer).DialContext,
+		client: client, transport: transport, handshakeCount: &processHandshakeCount, connectTCP: new(hostdial.Dialer).DialContext,
 		slots: make(chan struct{}, maxPendingDials), probeSlot: make(chan struct{}, 1),
 		serverTurn: make(chan struct{}, 1), processTurn: processHandshakeTurn,
 	}

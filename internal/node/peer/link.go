@@ -1,8 +1,8 @@
 package peer
 
 import (
+	"context"
 	"errors"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/corvane-pay/cairn/internal/hostdial"
 )
 
 // probeAttempts bounds the dials that try to find out why a connection ended. The
@@ -20,6 +22,7 @@ const probeAttempts = 4
 type remote struct {
 	endpoint
 	control, bulk link
+	dialer        hostdial.Dialer
 	// isFailing reports that a dial has failed since the last connection was established.
 	isFailing atomic.Bool
 }
@@ -119,6 +122,7 @@ func (l *link) attachConnection(attached *connection) {
 	defer l.mutex.Unlock()
 	l.connection, l.remainingProbes = attached, 0
 	l.remote.isFailing.Store(false)
+	l.remote.dialer.SetFallback(l.remote.address, attached.socket.RemoteAddr())
 	attached.wakeWriter()
 }
 
@@ -193,8 +197,9 @@ func (l *link) continueDialing() bool {
 
 func (l *link) dialRemote() error {
 	t := l.transport
-	dialer := net.Dialer{Timeout: t.options.DialTimeout}
-	socket, err := dialer.DialContext(t.ctx, "tcp", l.remote.address)
+	ctx, cancel := context.WithTimeout(t.ctx, t.options.DialTimeout)
+	defer cancel()
+	socket, err := l.remote.dialer.DialContext(ctx, "tcp", l.remote.address)
 	if err != nil {
 		return err
 	}
