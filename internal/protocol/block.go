@@ -15,9 +15,27 @@ const (
 	ResultAlreadyOpen
 	ResultEpochMismatch
 	ResultQuotaExceeded
+	// The remaining results exist from Version4 on.
+	ResultChainFrozen
+	ResultChainClosed
+	// ResultHoldNotOpen means that the hold has been captured or voided, has expired, or never existed.
+	ResultHoldNotOpen
+	// ResultHoldExceeded means that the amounts of a capture do not fit the hold's legs.
+	ResultHoldExceeded
+	ResultNoRecovery
+	// ResultRepeated means that an earlier operation with the same idempotency key and fields was applied.
+	ResultRepeated
+	// ResultKeyConflict means that an earlier operation with the same idempotency key had other fields.
+	ResultKeyConflict
 )
 
-var resultNames = []string{"", "applied", "insufficient_funds", "already_open", "epoch_mismatch", "quota_exceeded"}
+var resultNames = []string{
+	"", "applied", "insufficient_funds", "already_open", "epoch_mismatch", "quota_exceeded",
+	"chain_frozen", "chain_closed", "hold_not_open", "hold_exceeded", "no_recovery", "repeated", "key_conflict",
+}
+
+// IsValid reports whether r is one of the results.
+func (r Result) IsValid() bool { return r != 0 && int(r) < len(resultNames) }
 
 func (r Result) String() string { return formatEnum(resultNames, r) }
 

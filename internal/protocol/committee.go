@@ -43,11 +43,16 @@ type EpochRecord struct {
 	// NotAfter, unless it is 0, is the latest timestamp of a batch that may apply the change
 	// to this record. Only an epoch of Version3 or later can certify a record that has one.
 	NotAfter Timestamp `json:"not_after_ms,omitempty"`
+	// EpochExtension is zero unless genesis or an epoch of Version4 has started this one.
+	EpochExtension
 }
 
 // flagNotAfter is added to the encoded governance threshold of a record that has NotAfter. A record without
 // one keeps the encoding of Version2, so that a build without Version3 can decode the switch and report it.
 const flagNotAfter = 0x80
+
+// flagExtension is added likewise if the record ends with an EpochExtension.
+const flagExtension = 0x100
 
 // The default and the range of EpochRecord.LeaderTerm.
 const (
@@ -66,6 +71,13 @@ func (r *EpochRecord) CheckSuccessor(next *EpochRecord) error {
 	}
 	if next.NotAfter != 0 && !r.HasVersion(Version3) {
 		return fmt.Errorf("a deadline needs protocol version %d, but the current version is %d", Version3, r.ProtocolVersion)
+	}
+	if err := next.checkVersion(r.ProtocolVersion); err != nil {
+		return err
+	}
+	if next.Generation != r.Generation || len(next.Cut) > 0 {
+		return fmt.Errorf("record has generation %d and a cut of %d partitions, expected generation %d and no cut",
+			next.Generation, len(next.Cut), r.Generation)
 	}
 	return next.Validate()
 }
@@ -127,6 +139,9 @@ func (r *EpochRecord) Validate() error {
 			return fmt.Errorf("governance key %s is zero or repeated", key)
 		}
 	}
+	if err := r.validateExtension(r.ProtocolVersion); err != nil {
+		return err
+	}
 	if r.HasVersion(Version2) {
 		return r.ValidateKeys()
 	}
@@ -160,6 +175,9 @@ func (r *EpochRecord) AppendTo(buffer []byte) []byte {
 	if r.NotAfter != 0 {
 		threshold |= flagNotAfter
 	}
+	if r.hasExtension() {
+		threshold |= flagExtension
+	}
 	buffer = codec.AppendCount(codec.AppendArrays(buffer, r.GovernanceKeys), threshold)
 	buffer = codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.ProtocolVersion)
 	if r.HasVersion(Version2) {
@@ -167,6 +185,9 @@ func (r *EpochRecord) AppendTo(buffer []byte) []byte {
 	}
 	if r.NotAfter != 0 {
 		buffer = codec.AppendInt64(buffer, r.NotAfter)
+	}
+	if r.hasExtension() {
+		buffer = r.appendExtension(buffer)
 	}
 	return buffer
 }
@@ -176,19 +197,24 @@ func (r *EpochRecord) Decode(reader *codec.Reader) {
 	r.Epoch = Epoch(reader.ReadUvarint())
 	r.Members = codec.ReadList[Member](reader, MaxMembers)
 	r.GovernanceKeys = codec.ReadArrays[PublicKey](reader, MaxGovernanceKeys)
-	threshold := codec.ReadUnsigned[uint8](reader)
-	r.GovernanceThreshold = int(threshold &^ flagNotAfter)
+	threshold := codec.ReadUnsigned[uint16](reader)
+	if threshold >= 2*flagExtension {
+		reader.Failf("governance threshold %#x has unknown flags", threshold)
+	}
+	r.GovernanceThreshold = int(threshold &^ (flagNotAfter | flagExtension))
 	reader.ReadFixed(r.RegistrarKey[:])
 	r.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
 	if r.HasVersion(Version2) {
 		r.LeaderTerm = time.Duration(reader.ReadInt64())
 	}
-	if threshold&flagNotAfter == 0 {
-		return
+	if threshold&flagNotAfter != 0 {
+		r.NotAfter = Timestamp(reader.ReadInt64())
+		if r.NotAfter == 0 {
+			reader.Failf("record of epoch %d has the deadline 0", r.Epoch)
+		}
 	}
-	r.NotAfter = Timestamp(reader.ReadInt64())
-	if r.NotAfter == 0 {
-		reader.Failf("record of epoch %d has the deadline 0", r.Epoch)
+	if threshold&flagExtension != 0 {
+		r.decodeExtension(reader)
 	}
 }
 

@@ -102,8 +102,11 @@ func listUnhashedFields(value any, computeHash func() protocol.Hash) (paths []st
 func TestHashesCoverEveryField(t *testing.T) {
 	header := &protocol.Header{ManifestRoot: sampleRef}
 	version2Fields := []string{".Leadership.PastLeaders", ".ProtocolVersion", ".Nonce", ".PaymentsRoot"}
-	require.Equal(t, version2Fields, slices.Compact(listUnhashedFields(header, header.ComputeHash)))
+	version4Fields := []string{".Generation", ".StateHash", ".CongestionHash"}
+	require.Equal(t, slices.Concat(version2Fields, version4Fields), slices.Compact(listUnhashedFields(header, header.ComputeHash)))
 	header.ProtocolVersion = protocol.Version2
+	require.Equal(t, version4Fields, listUnhashedFields(header, header.ComputeHash))
+	header.ProtocolVersion = protocol.Version4
 	require.Empty(t, listUnhashedFields(header, header.ComputeHash))
 
 	block := &protocol.Block{Consumed: []protocol.Message{newLargestMessage()}, Outgoing: []protocol.Message{newLargestMessage()}}

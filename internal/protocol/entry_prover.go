@@ -4,11 +4,10 @@ import "github.com/corvane-pay/cairn/internal/protocol/merkle"
 
 // EntryProver proves many entries of one batch with one pass of hashing. It is immutable.
 type EntryProver struct {
-	Batch   *CertifiedBatch
-	entries []PaymentEntry
-	// indexes holds the position in entries of the first entry with each key.
+	certificate *Certificate
+	list        *PaymentList
+	// indexes holds the index in list of the first entry with each key.
 	indexes map[entryKey]int
-	salts   []byte
 	tree    merkle.ListTree
 }
 
@@ -19,20 +18,23 @@ type entryKey struct {
 
 // NewEntryProver returns the prover of batch, which it retains.
 func NewEntryProver(batch *CertifiedBatch) *EntryProver {
-	prover, header := &EntryProver{Batch: batch, indexes: map[entryKey]int{}}, &batch.Certificate.Header
+	header := &batch.Certificate.Header
 	if !header.HasVersion(Version2) {
-		return prover
+		return &EntryProver{}
 	}
-	for entry := range batch.Body.iteratePaymentEntries() {
-		key := entryKey{entry.Chain, entry.LegID}
-		if _, exists := prover.indexes[key]; !exists {
-			prover.indexes[key] = len(prover.entries)
-		}
-		prover.entries = append(prover.entries, entry)
+	list := new(PaymentList)
+	batch.Body.listPayments(list, header.Nonce)
+	return list.NewProver(batch.Certificate)
+}
+
+// NewProver returns the prover of l, whose root is in the header of certificate. It retains both.
+func (l *PaymentList) NewProver(certificate *Certificate) *EntryProver {
+	l.computeLeaves()
+	indexes := make(map[entryKey]int, len(l.entries))
+	for index := len(l.entries) - 1; index >= 0; index-- {
+		indexes[entryKey{l.entries[index].Chain, l.entries[index].LegID}] = index
 	}
-	prover.salts = batch.Body.deriveSalts(header.Nonce)
-	prover.tree = merkle.NewListTree(batch.Body.computePaymentLeaves(prover.salts))
-	return prover
+	return &EntryProver{certificate: certificate, list: l, indexes: indexes, tree: merkle.NewListTree(l.leaves)}
 }
 
 // ProveEntry is CertifiedBatch.ProveEntry in logarithmic time.
@@ -41,9 +43,5 @@ func (p *EntryProver) ProveEntry(chain ChainID, leg LegID) *EntryProof {
 	if !exists {
 		return nil
 	}
-	certificate := p.Batch.Certificate
-	return &EntryProof{
-		Header: certificate.Header.redact(), Round: certificate.Round, Votes: certificate.Votes, Entry: p.entries[index],
-		Salt: Salt(p.salts[index*saltBytes:]), Path: p.tree.ProveRange(index, index+1),
-	}
+	return p.list.newProof(p.certificate, p.tree, index)
 }

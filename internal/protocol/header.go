@@ -86,6 +86,15 @@ type Header struct {
 	Nonce Salt
 	// PaymentsRoot is the list root of the salted payment entries, which receipts prove.
 	PaymentsRoot Hash
+
+	// The remaining fields exist from Version4 on, and are otherwise zero. MessagesRoot then commits to the streams.
+
+	// Generation repeats that of the epoch's record, so that every vote signs it.
+	Generation Generation
+	// StateHash covers the partition's state that belongs to no chain and no stream.
+	StateHash Hash
+	// CongestionHash covers the partition's congested chains. It is zero if there are none.
+	CongestionHash Hash
 }
 
 // The bits of a header's flags byte.
@@ -124,7 +133,7 @@ func (h *Header) ComputeHash() Hash {
 }
 
 func (h *Header) computeContentHash() Hash {
-	return computeHash(domainHeader, h.AppendTo(make([]byte, 0, 384)))
+	return computeHash(domainHeader, h.AppendTo(make([]byte, 0, 512)))
 }
 
 // NextEpoch returns the epoch whose committee certifies the next batch.
@@ -152,6 +161,10 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 		buffer = append(codec.AppendUvarint(buffer, h.ProtocolVersion), h.Nonce[:]...)
 		buffer = append(buffer, h.PaymentsRoot[:]...)
 		buffer = h.Leadership.PastLeaders.AppendTo(buffer)
+	}
+	if h.HasVersion(Version4) {
+		buffer = append(codec.AppendUvarint(buffer, h.Generation), h.StateHash[:]...)
+		buffer = append(buffer, h.CongestionHash[:]...)
 	}
 	return buffer
 }
@@ -190,6 +203,7 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.Leadership.TermStart = Timestamp(reader.ReadInt64())
 	h.Leadership.Active.Decode(reader)
 	h.Leadership.PastLeaders = MemberSet{}
+	h.Generation, h.StateHash, h.CongestionHash = 0, Hash{}, Hash{}
 	if flags&flagVersion2 == 0 {
 		h.ProtocolVersion, h.Nonce, h.PaymentsRoot = 0, Salt{}, Hash{}
 		return
@@ -201,4 +215,9 @@ func (h *Header) Decode(reader *codec.Reader) {
 	reader.ReadFixed(h.Nonce[:])
 	reader.ReadFixed(h.PaymentsRoot[:])
 	h.Leadership.PastLeaders.Decode(reader)
+	if h.HasVersion(Version4) {
+		h.Generation = codec.ReadUnsigned[Generation](reader)
+		reader.ReadFixed(h.StateHash[:])
+		reader.ReadFixed(h.CongestionHash[:])
+	}
 }

@@ -67,7 +67,7 @@ func (r *EpochRecord) ValidateKeys() error {
 // ValidateKeys checks the keys to which o gives authority. Each costs about as much as a signature check.
 func (o *Operation) ValidateKeys() error {
 	switch o.Kind {
-	case OperationChangeOwner, OperationOpenChain:
+	case OperationChangeOwner, OperationOpenChain, OperationRecoverOwner, OperationCreateHold:
 		if err := o.Owner.Validate(); err != nil {
 			return fmt.Errorf("owner %w", err)
 		}

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // Limits on a network.
 const (
 	MaxMembers        = 256
@@ -17,6 +19,10 @@ const (
 	MaxEventBytes       = 1 << 10
 	MaxOperationBytes   = 2 << 20
 	MaxSubscribers      = 64
+	// MaxHoldLegs bounds the legs of one hold, which the payer's state stores.
+	MaxHoldLegs            = 16
+	MaxIdempotencyKeyBytes = 255
+	MaxIdempotencyLifetime = 24 * time.Hour
 )
 
 // Limits on a batch and its proofs.

@@ -1,11 +1,13 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/bits"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // ChainKind selects how a chain treats the messages that it consumes.
@@ -41,12 +43,21 @@ const (
 	OperationApproveSubscriber                              // Target
 	OperationRemoveSubscriber                               // Target
 	OperationSetSubscriptionPolicy                          // Policy
+	OperationFreeze                                         // the controller signs
+	OperationUnfreeze                                       // the controller signs
+	OperationRecoverOwner                                   // Owner; the controller signs
+	OperationCancelRecovery                                 // no fields
+	OperationCloseChain                                     // Target receives the balance; the controller signs
+	OperationCreateHold                                     // Legs, Hold.Deadline; Owner may capture or void
+	OperationCaptureHold                                    // Hold.ID, Hold.Amounts; the hold's key signs
+	OperationVoidHold                                       // Hold.ID; the hold's key signs
 )
 
 var operationKindNames = []string{
 	"", "transfer", "set_record", "delete_record", "publish", "subscribe", "unsubscribe",
 	"change_owner", "open_chain", "change_committee",
 	"set_quota", "approve_subscriber", "remove_subscriber", "set_subscription_policy",
+	"freeze", "unfreeze", "recover_owner", "cancel_recovery", "close_chain", "create_hold", "capture_hold", "void_hold",
 }
 
 func (k OperationKind) String() string { return formatEnum(operationKindNames, k) }
@@ -101,27 +112,52 @@ type Operation struct {
 	Key       []byte
 	Value     []byte
 	Change    *CommitteeChange
-	Target    ChainID
-	Owner     PublicKey
-	Signature Signature
+	Hold      *HoldTerms
+	// Idempotency is optional, for a transfer or a new hold, from Version4 on.
+	Idempotency *Idempotency
+	Target      ChainID
+	Owner       PublicKey
+	Signature   Signature
 }
 
 // ComputeDigest returns the hash that Signature signs.
 func (o *Operation) ComputeDigest(networkID Hash) Hash {
-	buffer := append(make([]byte, 0, 256), networkID[:]...)
-	return computeHash(domainOperation, o.appendSignedFields(buffer))
+	return merkle.ComputeHash(o.AppendDigestPreimage(make([]byte, 0, 256), networkID))
 }
 
+// AppendDigestPreimage appends the bytes whose SHA-256 hash is the result of ComputeDigest.
+func (o *Operation) AppendDigestPreimage(buffer []byte, networkID Hash) []byte {
+	buffer = append(append(buffer, byte(domainOperation), formatVersion), networkID[:]...)
+	return o.appendSignedFields(codec.AppendUvarint(buffer, o.Chain))
+}
+
+// AppendLegs appends a list of legs. Unlike codec.AppendList, it lets buffer stay on its caller's stack.
+func AppendLegs(buffer []byte, legs []Leg) []byte {
+	buffer = codec.AppendCount(buffer, len(legs))
+	for index := range legs {
+		buffer = legs[index].AppendTo(buffer)
+	}
+	return buffer
+}
+
+// ReadLegs reads a value written by AppendLegs, into memory from arena.
+func ReadLegs(reader *codec.Reader, arena *codec.Arena[Leg]) []Leg {
+	return arena.ReadList(reader, MaxLegs, func(leg *Leg) { leg.Decode(reader) })
+}
+
+// appendSignedFields appends the signed fields that follow the chain.
 func (o *Operation) appendSignedFields(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(buffer, o.Chain)
 	buffer = append(buffer, o.ID[:]...)
+	if o.Idempotency != nil {
+		buffer = o.Idempotency.appendTo(append(buffer, prefixIdempotency))
+	}
 	buffer = append(buffer, byte(o.Kind))
 	switch o.Kind {
 	case OperationTransfer:
-		buffer = codec.AppendCount(buffer, len(o.Legs))
-		for index := range o.Legs {
-			buffer = o.Legs[index].AppendTo(buffer)
-		}
+		buffer = AppendLegs(buffer, o.Legs)
+	case OperationCreateHold, OperationCaptureHold, OperationVoidHold:
+		buffer = o.appendHoldFields(buffer)
+	case OperationFreeze, OperationUnfreeze, OperationCancelRecovery:
 	case OperationSetRecord:
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, o.Key), o.Value)
 	case OperationDeleteRecord:
@@ -132,9 +168,9 @@ func (o *Operation) appendSignedFields(buffer []byte) []byte {
 		buffer = o.Quota.AppendTo(buffer)
 	case OperationSetSubscriptionPolicy:
 		buffer = append(buffer, byte(o.Policy))
-	case OperationSubscribe, OperationUnsubscribe, OperationApproveSubscriber, OperationRemoveSubscriber:
+	case OperationSubscribe, OperationUnsubscribe, OperationApproveSubscriber, OperationRemoveSubscriber, OperationCloseChain:
 		buffer = codec.AppendUvarint(buffer, o.Target)
-	case OperationChangeOwner:
+	case OperationChangeOwner, OperationRecoverOwner:
 		buffer = append(buffer, o.Owner[:]...)
 	case OperationOpenChain:
 		buffer = append(append(buffer, o.Owner[:]...), byte(o.ChainKind))
@@ -146,6 +182,11 @@ func (o *Operation) appendSignedFields(buffer []byte) []byte {
 
 // AppendTo implements codec.Encoder.
 func (o *Operation) AppendTo(buffer []byte) []byte {
+	return o.AppendWithoutChain(codec.AppendUvarint(buffer, o.Chain))
+}
+
+// AppendWithoutChain appends the part of the encoding that follows the chain.
+func (o *Operation) AppendWithoutChain(buffer []byte) []byte {
 	buffer = o.appendSignedFields(buffer)
 	if o.Kind == OperationChangeCommittee {
 		return o.Change.appendAuthorization(buffer)
@@ -158,10 +199,23 @@ func (o *Operation) Decode(reader *codec.Reader) { o.decodeWithArena(reader, new
 
 func (o *Operation) decodeWithArena(reader *codec.Reader, legs *codec.Arena[Leg]) {
 	o.Chain = ChainID(reader.ReadUvarint())
+	o.DecodeWithoutChain(reader, legs)
+}
+
+// DecodeWithoutChain reads a value written by AppendWithoutChain, with the memory of its legs from legs.
+func (o *Operation) DecodeWithoutChain(reader *codec.Reader, legs *codec.Arena[Leg]) {
 	reader.ReadFixed(o.ID[:])
-	switch o.Kind = readEnum[OperationKind](reader, operationKindNames); o.Kind {
+	kind := reader.ReadUint8()
+	if kind == prefixIdempotency {
+		o.Idempotency = readIdempotency(reader)
+		kind = reader.ReadUint8()
+	}
+	switch o.Kind = checkEnum[OperationKind](reader, operationKindNames, kind); o.Kind {
 	case OperationTransfer:
-		o.Legs = legs.ReadList(reader, MaxLegs, func(leg *Leg) { leg.Decode(reader) })
+		o.Legs = ReadLegs(reader, legs)
+	case OperationCreateHold, OperationCaptureHold, OperationVoidHold:
+		o.decodeHoldFields(reader, legs)
+	case OperationFreeze, OperationUnfreeze, OperationCancelRecovery:
 	case OperationSetRecord:
 		o.Key = reader.ReadBytes(MaxRecordKeyBytes)
 		o.Value = reader.ReadBytes(MaxRecordValueBytes)
@@ -173,9 +227,9 @@ func (o *Operation) decodeWithArena(reader *codec.Reader, legs *codec.Arena[Leg]
 		o.Quota = new(ReadQuota(reader))
 	case OperationSetSubscriptionPolicy:
 		o.Policy = readEnum[SubscriptionPolicy](reader, subscriptionPolicyNames)
-	case OperationSubscribe, OperationUnsubscribe, OperationApproveSubscriber, OperationRemoveSubscriber:
+	case OperationSubscribe, OperationUnsubscribe, OperationApproveSubscriber, OperationRemoveSubscriber, OperationCloseChain:
 		o.Target = ChainID(reader.ReadUvarint())
-	case OperationChangeOwner:
+	case OperationChangeOwner, OperationRecoverOwner:
 		reader.ReadFixed(o.Owner[:])
 	case OperationOpenChain:
 		reader.ReadFixed(o.Owner[:])
@@ -198,7 +252,7 @@ func (o *Operation) EncodedSize() int {
 	if o.Change != nil {
 		size += len(codec.Encode(o.Change))
 	}
-	return size
+	return size + o.measureAccountFields()
 }
 
 // Validate applies, to a new operation, every check that needs neither state nor a signature.
@@ -209,9 +263,12 @@ func (o *Operation) ValidateForVersion(version uint32) error {
 	if first := o.Kind.GetFirstVersion(); first > max(version, Version1) {
 		return fmt.Errorf("a %s operation needs protocol version %d, but the version is %d", o.Kind, first, version)
 	}
+	if o.Idempotency != nil && version < Version4 {
+		return fmt.Errorf("an idempotency key needs protocol version %d, but the version is %d", Version4, version)
+	}
 	err := o.ValidateFields()
 	if err == nil && o.Kind == OperationChangeCommittee {
-		err = o.Change.Record.Validate()
+		err = cmp.Or(o.Change.Record.Validate(), o.Change.Record.checkVersion(version))
 	}
 	if err != nil || version < Version2 {
 		return err
@@ -231,9 +288,21 @@ func (o *Operation) ValidateFields() error {
 	if err := checkLength("operation", o.EncodedSize(), 0, MaxOperationBytes); err != nil {
 		return err
 	}
+	if o.Idempotency != nil {
+		if err := o.Idempotency.validate(o.Kind); err != nil {
+			return err
+		}
+	}
 	switch o.Kind {
 	case OperationTransfer:
 		return validateLegs(o.Legs)
+	case OperationCreateHold, OperationCaptureHold, OperationVoidHold:
+		return o.validateHoldFields()
+	case OperationCloseChain:
+		if o.Target == o.Chain || o.Target == AdminChain {
+			return fmt.Errorf("chain %d cannot be swept to chain %d", o.Chain, o.Target)
+		}
+	case OperationFreeze, OperationUnfreeze, OperationCancelRecovery:
 	case OperationSetRecord, OperationDeleteRecord:
 		return errors.Join(checkLength("record key", len(o.Key), 1, MaxRecordKeyBytes),
 			checkLength("record value", len(o.Value), 0, MaxRecordValueBytes))
@@ -252,7 +321,7 @@ func (o *Operation) ValidateFields() error {
 		if o.Policy != SubscriptionsOpen && o.Policy != SubscriptionsApproved {
 			return fmt.Errorf("subscription policy is %s, expected open or approved", o.Policy)
 		}
-	case OperationChangeOwner, OperationOpenChain:
+	case OperationChangeOwner, OperationOpenChain, OperationRecoverOwner:
 		if o.Kind == OperationOpenChain && o.ChainKind != ChainAccount && o.ChainKind != ChainRelay {
 			return fmt.Errorf("chain kind is %s, expected account or relay", o.ChainKind)
 		}

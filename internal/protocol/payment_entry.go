@@ -1,10 +1,6 @@
 package protocol
 
-import (
-	"iter"
-
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
-)
+import "github.com/corvane-pay/cairn/internal/protocol/codec"
 
 // EntryKind says what a block did with one leg of a transfer.
 type EntryKind uint8
@@ -29,7 +25,8 @@ type LegID struct {
 	Index       uint16
 }
 
-func (m *Message) getLegID() LegID { return LegID{m.Payer, m.OperationID, m.Leg} }
+// GetLegID returns the leg that caused m.
+func (m *Message) GetLegID() LegID { return LegID{m.Payer, m.OperationID, m.Leg} }
 
 // PaymentEntry is what one block did with one leg. It is a leaf of Header.PaymentsRoot.
 type PaymentEntry struct {
@@ -72,20 +69,22 @@ func (e *PaymentEntry) Decode(reader *codec.Reader) {
 	}
 }
 
-// iteratePaymentEntries yields the leaves of Header.PaymentsRoot in order.
-func (b *Body) iteratePaymentEntries() iter.Seq[PaymentEntry] {
-	return func(yield func(PaymentEntry) bool) {
-		for index := range b.Blocks {
-			if block := &b.Blocks[index]; !block.yieldConsumedEntries(yield) || !block.yieldExecutedEntries(yield) {
-				return
-			}
+// listPayments resets list to the payments of b.
+func (b *Body) listPayments(list *PaymentList, nonce Salt) {
+	list.Reset(nonce)
+	for blockIndex := range b.Blocks {
+		block := &b.Blocks[blockIndex]
+		block.addConsumedEntries(list)
+		for index := range block.Operations {
+			executed := &block.Operations[index]
+			list.AddLegs(&executed.Operation, executed.Operation.Legs, executed.Result, block.Height)
 		}
 	}
 }
 
-// yieldConsumedEntries relies on the order of Outgoing, whose payments start with
+// addConsumedEntries relies on the order of Outgoing, whose payments start with
 // the forwarded and refunded credits, in the order of Consumed.
-func (b *Block) yieldConsumedEntries(yield func(PaymentEntry) bool) bool {
+func (b *Block) addConsumedEntries(list *PaymentList) {
 	replies := b.Outgoing
 	for index := range b.Consumed {
 		message := &b.Consumed[index]
@@ -95,37 +94,17 @@ func (b *Block) yieldConsumedEntries(yield func(PaymentEntry) bool) bool {
 		for len(replies) > 0 && !replies[0].IsPayment() {
 			replies = replies[1:]
 		}
-		entry := PaymentEntry{LegID: message.getLegID(), Chain: b.Chain, Height: b.Height}
+		entry := PaymentEntry{LegID: message.GetLegID(), Chain: b.Chain, Height: b.Height}
 		switch {
 		case message.Kind == MessageRefund:
 			entry.Kind = EntryRefundReceived
-		case len(replies) == 0 || replies[0].getLegID() != entry.LegID:
+		case len(replies) == 0 || replies[0].GetLegID() != entry.LegID:
 			entry.Kind = EntryReceived
 		case replies[0].Kind == MessageRefund:
 			entry.Kind, replies = EntryRefundSent, replies[1:]
 		default:
 			entry.Kind, replies = EntryForwarded, replies[1:]
 		}
-		if !yield(entry) {
-			return false
-		}
+		list.AddEntry(entry)
 	}
-	return true
-}
-
-func (b *Block) yieldExecutedEntries(yield func(PaymentEntry) bool) bool {
-	for operationIndex := range b.Operations {
-		executed := &b.Operations[operationIndex]
-		legs := executed.Operation.Legs
-		for index := range legs {
-			entry := PaymentEntry{
-				LegID: LegID{executed.Operation.Chain, executed.Operation.ID, uint16(index)}, Kind: EntryExecuted,
-				Chain: b.Chain, Height: b.Height, Result: executed.Result, IsOnlyLeg: len(legs) == 1, Leg: &legs[index],
-			}
-			if !yield(entry) {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -1,10 +1,9 @@
 package protocol
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -19,30 +18,6 @@ type Salt [saltBytes]byte
 
 const saltBytes = 16
 
-// deriveSalts returns saltBytes for each payment entry of b. The key covers a part
-// of each transfer's signature, so that the header alone does not determine it.
-func (b *Body) deriveSalts(nonce Salt) []byte {
-	entryCount, material := 0, append(make([]byte, 0, saltBytes*(1+len(b.Blocks))), nonce[:]...)
-	for blockIndex := range b.Blocks {
-		block := &b.Blocks[blockIndex]
-		entryCount += len(block.Consumed) // An upper bound: events have no entry.
-		for index := range block.Operations {
-			if operation := &block.Operations[index].Operation; operation.Kind == OperationTransfer {
-				entryCount += len(operation.Legs)
-				material = append(material, operation.Signature[:saltBytes]...)
-			}
-		}
-	}
-	key := computeHash(domainSaltKey, material)
-	blockCipher, err := aes.NewCipher(key[:])
-	if err != nil {
-		panic(err) // A Hash has the size of an AES-256 key.
-	}
-	salts := make([]byte, entryCount*saltBytes)
-	cipher.NewCTR(blockCipher, make([]byte, aes.BlockSize)).XORKeyStream(salts, salts)
-	return salts
-}
-
 func (e *PaymentEntry) appendSalted(buffer []byte, salt Salt) []byte {
 	return e.AppendTo(append(buffer, salt[:]...))
 }
@@ -51,18 +26,17 @@ func (e *PaymentEntry) computeLeaf(salt Salt) Hash {
 	return computeHash(domainPaymentEntry, e.appendSalted(nil, salt))
 }
 
-func (b *Body) computePaymentLeaves(salts []byte) []Hash {
-	leaves := newHashQueue(len(salts) / saltBytes)
-	for entry := range b.iteratePaymentEntries() {
-		leaves.AddMessage(entry.appendSalted(leaves.startEncoding(domainPaymentEntry), Salt(salts)))
-		salts = salts[saltBytes:]
-	}
-	return leaves.Finish()
-}
+// paymentListPool holds the memory of ComputePaymentsRoot.
+var paymentListPool = sync.Pool{New: func() any { return new(PaymentList) }}
 
 // ComputePaymentsRoot returns Header.PaymentsRoot for a header with the given Nonce.
 func (b *Body) ComputePaymentsRoot(nonce Salt) Hash {
-	return merkle.ComputeListRoot(b.computePaymentLeaves(b.deriveSalts(nonce)))
+	list := paymentListPool.Get().(*PaymentList)
+	b.listPayments(list, nonce)
+	root := list.ComputeRoot()
+	list.Reset(Salt{}) // The entries must not keep b reachable.
+	paymentListPool.Put(list)
+	return root
 }
 
 // EntryProof certifies one PaymentEntry, and reveals no other content of its batch.
@@ -99,18 +73,9 @@ func (b *CertifiedBatch) ProveEntry(chain ChainID, leg LegID) *EntryProof {
 	if !header.HasVersion(Version2) {
 		return nil
 	}
-	index := 0
-	for entry := range b.Body.iteratePaymentEntries() {
-		if entry.Chain == chain && entry.LegID == leg {
-			salts := b.Body.deriveSalts(header.Nonce)
-			return &EntryProof{
-				Header: header.redact(), Round: b.Certificate.Round, Votes: b.Certificate.Votes, Entry: entry,
-				Salt: Salt(salts[index*saltBytes:]), Path: merkle.ProveRange(b.Body.computePaymentLeaves(salts), index, index+1),
-			}
-		}
-		index++
-	}
-	return nil
+	var list PaymentList
+	b.Body.listPayments(&list, header.Nonce)
+	return list.ProveEntry(b.Certificate, chain, leg)
 }
 
 // TrimVotes keeps only quorum votes that name no excluded chain, if there are that many.

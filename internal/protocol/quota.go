@@ -67,7 +67,10 @@ func (p SubscriptionPolicy) String() string { return formatEnum(subscriptionPoli
 
 // GetFirstVersion returns the protocol version that introduced k.
 func (k OperationKind) GetFirstVersion() uint32 {
-	if k >= OperationSetQuota {
+	switch {
+	case k >= OperationFreeze:
+		return Version4
+	case k >= OperationSetQuota:
 		return Version2
 	}
 	return Version1

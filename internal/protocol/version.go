@@ -6,7 +6,9 @@ const (
 	Version1 = 1
 	Version2 = 2
 	Version3 = 3
-	// Version is the highest protocol version that this build executes, and that of a new network.
+	// Version4 has its own batch body and state, which package v4 defines.
+	Version4 = 4
+	// Version is the highest protocol version that a node of this build executes, and that of a new network.
 	Version = Version3
 )
 

@@ -1,5 +1,7 @@
 package codec
 
+import "slices"
+
 // maxPreallocatedElements bounds the allocation that an element count causes
 // before the elements themselves have been decoded.
 const maxPreallocatedElements = 4096
@@ -34,3 +36,6 @@ func (a *Arena[T]) ReadList(reader *Reader, limit int, decode func(element *T)) 
 
 // Reset lets later lists overwrite the earlier ones.
 func (a *Arena[T]) Reset() { a.values = a.values[:0] }
+
+// Reserve is Reset, and also makes room for count elements in one array.
+func (a *Arena[T]) Reserve(count int) { a.values = slices.Grow(a.values[:0], count) }

@@ -1,0 +1,139 @@
+package v4
+
+import (
+	"math"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/multihash"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+)
+
+// UnfinishedRef commits to an unfinished record: a chain's messages that have no ack, by
+// destination partition and then sequence. The zero UnfinishedRef is the empty record.
+type UnfinishedRef struct {
+	Count uint64
+	// Root is the hash of the only chunk, or the list root of the hashes of several.
+	Root Hash
+}
+
+// AppendChunkPreimage appends the bytes whose SHA-256 hash is that of one chunk of an unfinished
+// record. Every chunk but the last has UnfinishedChunkMessages messages.
+func AppendChunkPreimage(buffer []byte, chunk []Message) []byte {
+	buffer = append(buffer, tagUnfinishedChunk)
+	for index := range chunk {
+		buffer = chunk[index].AppendTo(buffer)
+	}
+	return buffer
+}
+
+// ComputeUnfinishedRef returns the commitment to an unfinished record.
+func ComputeUnfinishedRef(messages []Message) UnfinishedRef {
+	if len(messages) == 0 {
+		return UnfinishedRef{}
+	}
+	if len(messages) <= UnfinishedChunkMessages {
+		return UnfinishedRef{uint64(len(messages)), merkle.ComputeHash(AppendChunkPreimage(make([]byte, 0, 512), messages))}
+	}
+	var chunks multihash.Queue[Hash]
+	for chunk := range slices.Chunk(messages, UnfinishedChunkMessages) {
+		chunks.AddMessage(AppendChunkPreimage(chunks.StartMessage(), chunk))
+	}
+	return UnfinishedRef{uint64(len(messages)), merkle.ComputeListRoot(chunks.Finish())}
+}
+
+// AppendTo implements codec.Encoder.
+func (r *UnfinishedRef) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(buffer, r.Count)
+	if r.Count == 0 {
+		return buffer
+	}
+	return append(buffer, r.Root[:]...)
+}
+
+// Decode reads a value written by AppendTo.
+func (r *UnfinishedRef) Decode(reader *codec.Reader) {
+	if *r = (UnfinishedRef{Count: reader.ReadUvarint()}); r.Count > 0 {
+		reader.ReadFixed(r.Root[:])
+	}
+}
+
+// Checkpoint is what the manifest certifies about one chain. It follows from a batch without the chain's state.
+type Checkpoint struct {
+	Chain       protocol.ChainID
+	Height      protocol.BlockHeight
+	BatchHeight protocol.BatchHeight
+	BlockHash   Hash
+	StateHash   Hash
+	Unfinished  UnfinishedRef
+}
+
+// AppendLeafPreimage appends the bytes whose SHA-256 hash is the chain's leaf in the manifest.
+func (c *Checkpoint) AppendLeafPreimage(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(append(buffer, tagCheckpoint), c.Chain)
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, c.Height), c.BatchHeight)
+	return c.Unfinished.AppendTo(append(append(buffer, c.BlockHash[:]...), c.StateHash[:]...))
+}
+
+// ComputeLeaf returns the chain's leaf in the manifest.
+func (c *Checkpoint) ComputeLeaf() Hash {
+	return merkle.ComputeHash(c.AppendLeafPreimage(make([]byte, 0, 160)))
+}
+
+// Snapshot is a chain at a checkpoint, without the pages of its maps.
+type Snapshot struct {
+	Row
+	// Extension is nil if ExtensionHash is zero.
+	Extension  *Extension
+	Unfinished []Message
+}
+
+// ComputeCheckpoint returns what the manifest must certify for s to be valid.
+func (s *Snapshot) ComputeCheckpoint() Checkpoint {
+	return s.NewCheckpoint(s.ComputeHash(s.Chain), ComputeUnfinishedRef(s.Unfinished))
+}
+
+// NewCheckpoint returns the checkpoint of r, given the hashes of its state and of its unfinished record.
+func (r *Row) NewCheckpoint(stateHash Hash, unfinished UnfinishedRef) Checkpoint {
+	return Checkpoint{r.Chain, r.Height, r.BatchHeight, r.BlockHash, stateHash, unfinished}
+}
+
+// AppendTo implements codec.Encoder. It omits ExtensionHash, and BlockHash at height 0.
+func (s *Snapshot) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, s.Chain), s.Height)
+	if s.Height > 0 {
+		buffer = append(codec.AppendUvarint(buffer, s.BatchHeight), s.BlockHash[:]...)
+	}
+	buffer = s.appendScalars(buffer)
+	if !s.ExtensionHash.IsZero() {
+		buffer = s.Extension.AppendTo(buffer)
+	}
+	buffer = codec.AppendCount(buffer, len(s.Unfinished))
+	for index := range s.Unfinished {
+		buffer = s.Unfinished[index].AppendTo(buffer)
+	}
+	return buffer
+}
+
+// Decode reads a value written by AppendTo, and computes ExtensionHash. It reuses the
+// memory of s.Unfinished, whose messages then alias the input.
+func (s *Snapshot) Decode(reader *codec.Reader) {
+	*s = Snapshot{Unfinished: s.Unfinished[:0]}
+	s.Chain = protocol.ChainID(reader.ReadUvarint())
+	if s.Height = protocol.BlockHeight(reader.ReadUvarint()); s.Height > 0 {
+		s.BatchHeight = protocol.BatchHeight(reader.ReadUvarint())
+		reader.ReadFixed(s.BlockHash[:])
+	}
+	if s.decodeScalars(reader) {
+		s.Extension = new(Extension)
+		s.Extension.Decode(reader)
+		if s.ExtensionHash = s.Extension.ComputeHash(); s.ExtensionHash.IsZero() {
+			reader.Failf("chain %d has an empty extension", s.Chain)
+		}
+	}
+	for count := reader.ReadCount(math.MaxInt32); count > 0 && reader.Err() == nil; count-- {
+		s.Unfinished = append(s.Unfinished, Message{})
+		s.Unfinished[len(s.Unfinished)-1].Decode(reader)
+	}
+}

@@ -1,0 +1,25 @@
+package v4
+
+import "time"
+
+// These limits are rules of the protocol, beside those of package protocol.
+const (
+	// CongestionThreshold is the number of parked messages at which their recipient is congested.
+	CongestionThreshold = 10_000
+	// MaxCongestedChains bounds each list of a Congestion, which then has the lowest IDs.
+	MaxCongestedChains = 1 << 14
+	// MaxStreamBytes is the unacknowledged size from which a stream accepts no message of an operation.
+	MaxStreamBytes = 64 << 20
+	// MaxBatchMessages and MaxBatchMessageBytes bound the messages that one batch sends. The largest input fits both.
+	MaxBatchMessages, MaxBatchMessageBytes = 1 << 18, 32 << 20
+	// UnfinishedChunkMessages is the number of messages in one leaf of an unfinished record.
+	UnfinishedChunkMessages = 256
+	// OutcomeBucketInterval is the unit of time in which outcomes expire.
+	OutcomeBucketInterval = 10 * time.Second
+	// ShortDigestBytes of an operation's digest tell a retry from a conflict. The chain's owner
+	// chooses both operations, so the size must withstand a birthday search.
+	ShortDigestBytes = 24
+
+	// maxPeaks bounds the peaks of a frontier: one for each bit of its length.
+	maxPeaks = 64
+)
