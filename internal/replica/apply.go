@@ -173,7 +173,6 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 	if !r.isParticipating() {
 		return nil
 	}
-	r.signatures.forgetChangedKeys(executed.execution.Authorizations)
 	r.recordBatchDuration(batch, executed)
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)

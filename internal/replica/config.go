@@ -135,6 +135,8 @@ type Config struct {
 	IsKeyUnlisted func() bool
 	// GetRoundTrip, if set, returns the network's round trip time to a peer, or 0 if it is unknown.
 	GetRoundTrip func(protocol.PublicKey) time.Duration
+	// GetWireVersion, if set, returns the version of the wire format that a peer's node speaks, or 0 if it is unknown.
+	GetWireVersion func(protocol.PublicKey) peer.WireVersion
 	// GetSpareCores, if set, returns the positive number of cores that the node, with its
 	// HostedPartitionCount partitions, leaves idle. The batch interval follows from it.
 	GetSpareCores        func() float64

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -14,6 +15,8 @@ type machineRequests struct {
 	// certified holds at most maxBufferedBatches. The replica fetches those that it drops.
 	certified   []consensus.Certified
 	validations []consensus.Validation
+	// signatureList is the latest one, or nil.
+	signatureList *consensus.SignatureList
 }
 
 // processOutput acts on the machine's output: it persists, then sends. It uses only the voting state.
@@ -44,6 +47,7 @@ func (r *Replica) processOutput() {
 	certified := slices.Concat(r.requests.certified, output.Certified)
 	r.requests.certified = certified[max(0, len(certified)-maxBufferedBatches):]
 	r.requests.validations = append(r.requests.validations, output.Validate...)
+	r.requests.signatureList = cmp.Or(output.SignatureList, r.requests.signatureList)
 }
 
 // findVotingFailure returns the failed log write or the conflict for which the partition must stop, or nil.
@@ -65,6 +69,9 @@ func (r *Replica) processRequest() bool {
 		certified := requests.certified[0]
 		requests.certified = requests.certified[1:]
 		r.handleCertified(certified)
+	case requests.signatureList != nil:
+		r.signatures.startEarlyJob(requests.signatureList, r.mempool.IsSignatureVerified)
+		requests.signatureList = nil
 	case len(requests.validations) > 0:
 		validation := requests.validations[0]
 		requests.validations = slices.Delete(requests.validations, 0, 1)

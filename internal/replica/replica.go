@@ -95,7 +95,7 @@ func New(config Config) (*Replica, error) {
 	r.policy = r.newPolicy()
 	r.siblings = siblingState{reports: make([]receivedSiblingReport, r.network.PartitionCount), startTime: config.Loop.Now()}
 	r.siblings.evidence = make([]runningEvidence, r.network.PartitionCount)
-	r.signatures = signatureStage{loop: gate, verifier: config.Verifier}
+	r.signatures = signatureStage{loop: gate, verifier: config.Verifier, onJobDone: func() { r.runTask(func() {}) }}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.catchUp = r.newCatchUp()
 	r.refiller = newLogRefiller(r)

@@ -17,39 +17,40 @@ import (
 const (
 	smallSignatureGroup, largeSignatureGroup = 64, 512
 	maxSmallGroupSignatures                  = 3 * smallSignatureGroup
-	// maxPredictedKeys bounds signatureStage.predictedKeys to about 10 MB.
-	maxPredictedKeys = 100_000
 )
 
 // signatureStage checks owner signatures outside the loop.
 type signatureStage struct {
 	loop     eventloop.Loop
 	verifier *protocol.Verifier
-	// predictedKeys holds the key of each chain's latest checked transfer, so that a signature can be
-	// checked before the execution names its key. No verdict depends on a prediction.
-	predictedKeys map[protocol.ChainID]protocol.PublicKey
+	// onJobDone runs on the loop.
+	onJobDone func()
+	// early belongs to the latest signature list, until a validation takes it. validatedHeight is that of the latest validation.
+	early           *earlyJob
+	validatedHeight protocol.BatchHeight
 }
 
 // signatureJob is one offloaded check. Its results may be read once isDone is set.
 type signatureJob struct {
-	requests []chain.Request
-	results  []error
-	isDone   bool
+	checks  []protocol.SignatureCheck
+	results []error
+	// changes holds committee changes, and changeError the first failure among them.
+	changes     []*protocol.Operation
+	changeError error
+
+	isDone     bool
+	isCanceled atomic.Bool
 }
 
-// proposalSignatures is the check of one proposal. The early job runs beside
-// the execution, with predicted keys. The late job has what that one lacks.
+// proposalSignatures is the check of one proposal. The early job, which may be nil, has begun
+// before the execution. The late job has what that one lacks.
 type proposalSignatures struct {
-	// isAssigned reports this voter's share of the digests, and isVerified what admission has checked.
-	isAssigned func(protocol.Hash) bool
-	isVerified func(chain.Request) bool
-	// onJobDone runs on the loop.
-	onJobDone func()
-
-	early, late signatureJob
-	// confirmedIndexes lists the early requests that the execution turned out to need.
+	early *earlyJob
+	late  signatureJob
+	// confirmedIndexes lists the early checks that the vote needs.
 	confirmedIndexes []int
-	isCanceled       atomic.Bool
+	// listedCount is the number of early checks that are in the batch, whether or not the vote needs them.
+	listedCount int
 }
 
 // verifyRequests returns, for each request, nil or why it is not authorized. Any goroutine may call it.
@@ -58,7 +59,26 @@ func (s *signatureStage) verifyRequests(requests []chain.Request) []error {
 	if len(requests) <= maxSmallGroupSignatures {
 		groupSize = smallSignatureGroup
 	}
-	return s.verifyInGroups(requests, groupSize, new(atomic.Bool))
+	ownerResults := s.verifyInGroups(listSignatureChecks(requests), groupSize, new(atomic.Bool))
+	results := make([]error, len(requests))
+	for index, request := range requests {
+		if request.Operation.Kind == protocol.OperationChangeCommittee {
+			results[index] = s.verifyCommitteeChange(request.Operation)
+			continue
+		}
+		if ownerResults[0] != nil {
+			results[index] = fmt.Errorf("%w: chain %d requires key %s", ownerResults[0], request.Operation.Chain, request.Key)
+		}
+		ownerResults = ownerResults[1:]
+	}
+	return results
+}
+
+func (s *signatureStage) verifyCommitteeChange(operation *protocol.Operation) error {
+	if err := s.verifier.VerifyCommitteeChange(operation.Change); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidSignature, err)
+	}
+	return nil
 }
 
 // verifyCheck is verifyRequests for the mempool's operations. It also validates the keys of those that are authorized.
@@ -116,140 +136,121 @@ func (s *signatureStage) checkApprovals(change *protocol.CommitteeChange) error 
 	return nil
 }
 
-// verifyInGroups gives ErrInterrupted for the groups that have not begun when isCanceled is set.
-func (s *signatureStage) verifyInGroups(requests []chain.Request, groupSize int, isCanceled *atomic.Bool) []error {
-	results := make([]error, len(requests))
-	groupCount := (len(requests) + groupSize - 1) / groupSize
+// verifyInGroups returns nil or ErrInvalidSignature for each check, and ErrInterrupted for
+// the groups that have not begun when isCanceled is set.
+func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupSize int, isCanceled *atomic.Bool) []error {
+	results := slices.Repeat([]error{ErrInterrupted}, len(checks))
+	groupCount := (len(checks) + groupSize - 1) / groupSize
 	s.loop.RunParallel(groupCount, func(group int) {
-		start, end := group*len(requests)/groupCount, (group+1)*len(requests)/groupCount
-		if !isCanceled.Load() {
-			s.verifyGroup(requests[start:end], results[start:end])
+		if isCanceled.Load() {
 			return
 		}
+		start, end := group*len(checks)/groupCount, (group+1)*len(checks)/groupCount
+		allValid, valid := s.verifier.Scheme().VerifyBatch(checks[start:end])
 		for index := start; index < end; index++ {
-			results[index] = ErrInterrupted
+			results[index] = ErrInvalidSignature
+			if allValid || valid[index-start] {
+				results[index] = nil
+			}
 		}
 	})
 	return results
-}
-
-func (s *signatureStage) verifyGroup(requests []chain.Request, results []error) {
-	checks, indexes := make([]protocol.SignatureCheck, 0, len(requests)), make([]int, 0, len(requests))
-	for index := range requests {
-		request := &requests[index]
-		if request.Operation.Kind != protocol.OperationChangeCommittee {
-			checks, indexes = append(checks, newSignatureCheck(request)), append(indexes, index)
-		} else if err := s.verifier.VerifyCommitteeChange(request.Operation.Change); err != nil {
-			results[index] = fmt.Errorf("%w: %w", ErrInvalidSignature, err)
-		}
-	}
-	allValid, valid := s.verifier.Scheme().VerifyBatch(checks)
-	for checkIndex, index := range indexes {
-		if !allValid && !valid[checkIndex] {
-			results[index] = fmt.Errorf("%w: chain %d requires key %s", ErrInvalidSignature, requests[index].Operation.Chain, requests[index].Key)
-		}
-	}
 }
 
 func newSignatureCheck(request *chain.Request) protocol.SignatureCheck {
 	return protocol.SignatureCheck{Key: request.Key, Digest: request.Digest, Signature: request.Operation.Signature}
 }
 
-// forgetChangedKeys must receive the authorizations of each committed batch. Any operation but
-// a transfer may change the owner, and a wrong prediction makes its whole group expensive.
-func (s *signatureStage) forgetChangedKeys(authorizations []chain.Request) {
-	for index := range authorizations {
-		if operation := authorizations[index].Operation; operation.Kind != protocol.OperationTransfer {
-			delete(s.predictedKeys, operation.Chain)
-		}
-	}
-}
-
-func (s *signatureStage) learnKey(request *chain.Request) {
-	if s.predictedKeys == nil || len(s.predictedKeys) >= maxPredictedKeys {
-		s.predictedKeys = map[protocol.ChainID]protocol.PublicKey{}
-	}
-	if request.Operation.Kind == protocol.OperationTransfer {
-		s.predictedKeys[request.Operation.Chain] = request.Key
-	}
-}
-
-// startEarlyJob starts to check the transfers of body that have a predicted key.
-func (s *signatureStage) startEarlyJob(signatures *proposalSignatures, body *protocol.Body) {
-	networkID := s.verifier.Network().ID
-	for blockIndex := range body.Blocks {
-		block := &body.Blocks[blockIndex]
-		for index := range block.Operations {
-			request := chain.Request{Operation: &block.Operations[index].Operation}
-			if request.Operation.Kind != protocol.OperationTransfer {
-				break
-			}
-			request.Digest = request.Operation.ComputeDigest(networkID)
-			if !signatures.isAssigned(request.Digest) {
-				continue
-			}
-			request.Key = s.predictedKeys[block.Chain]
-			if !request.Key.IsZero() && !signatures.isVerified(request) {
-				signatures.early.requests = append(signatures.early.requests, request)
-			}
-		}
-	}
-	s.startJob(signatures, &signatures.early)
-}
-
-// startLateJob starts to check the authorizations of the executed body, except for those
-// whose key, digest and signature are in the early job. Both lists are in block order.
-func (s *signatureStage) startLateJob(signatures *proposalSignatures, authorizations []chain.Request) {
-	early, earlyIndex := signatures.early.requests, 0
+// startLateJob runs outside the loop, after the execution. It starts to check the committee changes of
+// authorizations, and the owner signatures that isAssigned selects, except for those that the early job has or that isVerified reports.
+func (s *signatureStage) startLateJob(
+	signatures *proposalSignatures, authorizations []chain.Request,
+	isAssigned func(protocol.Hash) bool, isVerified func(protocol.SignatureCheck) bool,
+) {
 	for index := range authorizations {
 		request := &authorizations[index]
-		for earlyIndex < len(early) && early[earlyIndex].Operation.Chain < request.Operation.Chain {
-			earlyIndex++
+		if request.Operation.Kind == protocol.OperationChangeCommittee {
+			signatures.late.changes = append(signatures.late.changes, request.Operation)
+			continue
+		}
+		check := newSignatureCheck(request)
+		earlyIndex, isListed := signatures.early.findCheck(check)
+		if isListed {
+			signatures.listedCount++
 		}
 		switch {
-		case request.Operation.Kind != protocol.OperationChangeCommittee && !signatures.isAssigned(request.Digest):
-		case earlyIndex < len(early) && newSignatureCheck(&early[earlyIndex]) == newSignatureCheck(request):
+		case !isAssigned(check.Digest):
+		case isListed:
 			signatures.confirmedIndexes = append(signatures.confirmedIndexes, earlyIndex)
-			earlyIndex++
-		case !signatures.isVerified(*request):
-			signatures.late.requests = append(signatures.late.requests, *request)
-			s.learnKey(request)
+		case !isVerified(check):
+			signatures.late.checks = append(signatures.late.checks, check)
 		}
 	}
-	s.startJob(signatures, &signatures.late)
+	s.startJob(&signatures.late)
 }
 
-func (s *signatureStage) startJob(signatures *proposalSignatures, job *signatureJob) {
-	if len(job.requests) == 0 {
+func (s *signatureStage) startJob(job *signatureJob) {
+	if len(job.checks)+len(job.changes) == 0 {
 		job.isDone = true
 		return
 	}
-	s.loop.Offload(func() { job.results = s.verifyInGroups(job.requests, largeSignatureGroup, &signatures.isCanceled) }, func() {
+	s.loop.Offload(func() { s.runJob(job) }, func() {
 		job.isDone = true
-		signatures.onJobDone()
+		s.onJobDone()
 	})
+}
+
+func (s *signatureStage) runJob(job *signatureJob) {
+	job.results = s.verifyInGroups(job.checks, largeSignatureGroup, &job.isCanceled)
+	for _, operation := range job.changes {
+		job.changeError = ErrInterrupted
+		if !job.isCanceled.Load() {
+			job.changeError = s.verifyCommitteeChange(operation)
+		}
+		if job.changeError != nil {
+			return
+		}
+	}
 }
 
 // cancel accepts a nil receiver.
 func (p *proposalSignatures) cancel() {
 	if p != nil {
-		p.isCanceled.Store(true)
+		p.early.cancel()
+		p.late.isCanceled.Store(true)
 	}
 }
 
-func (p *proposalSignatures) isDone() bool { return p.early.isDone && p.late.isDone }
+func (p *proposalSignatures) isDone() bool {
+	return p.late.isDone && (len(p.confirmedIndexes) == 0 || p.early.isDone)
+}
 
-// findError returns the first failure among the signatures that the execution needs.
+// hasUselessList reports that the early job has an invalid signature, or mostly ones that the batch lacks. It accepts a nil receiver.
+func (p *proposalSignatures) hasUselessList() bool {
+	if p == nil || p.early == nil {
+		return false
+	}
+	return 2*p.listedCount < len(p.early.checks) || p.early.isDone && slices.Contains(p.early.results, ErrInvalidSignature)
+}
+
+// findError returns the first failure among the signatures that the vote needs.
 func (p *proposalSignatures) findError() error {
 	for _, index := range p.confirmedIndexes {
-		if err := p.early.results[index]; err != nil {
-			return fmt.Errorf("operation %s: %w", p.early.requests[index].Operation.ID, err)
+		if err := p.early.findError(index); err != nil {
+			return err
 		}
 	}
-	for index, err := range p.late.results {
-		if err != nil {
-			return fmt.Errorf("operation %s: %w", p.late.requests[index].Operation.ID, err)
+	for index := range p.late.checks {
+		if err := p.late.findError(index); err != nil {
+			return err
 		}
+	}
+	return p.late.changeError
+}
+
+func (j *signatureJob) findError(index int) error {
+	if err := j.results[index]; err != nil {
+		return fmt.Errorf("operation with digest %s requires key %s: %w", j.checks[index].Digest, j.checks[index].Key, err)
 	}
 	return nil
 }

@@ -11,44 +11,46 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
-func TestVerdictDependsOnTheExecutedKeyAndNotOnThePredictedOne(t *testing.T) {
+func TestVerdictDependsOnTheExecutedSignatureAndNotOnTheListedOne(t *testing.T) {
 	other := protocoltest.NewSigner("other")
 	for name, test := range map[string]struct {
-		predicted, signer protocol.Signer
-		expectedLateCount int
-		expected          error
+		listedOwner, listedSigner, signer protocol.Signer
+		expectedLateCount                 int
+		expected                          error
 	}{
-		"right prediction":               {ownerSigner, ownerSigner, 0, nil},
-		"right prediction, forged":       {ownerSigner, other, 0, ErrInvalidSignature},
-		"no prediction":                  {nil, ownerSigner, 1, nil},
-		"no prediction, forged":          {nil, other, 1, ErrInvalidSignature},
-		"former owner predicted":         {other, ownerSigner, 1, nil},
-		"former owner predicted, signed": {other, other, 1, ErrInvalidSignature},
+		"listed":                          {ownerSigner, ownerSigner, ownerSigner, 0, nil},
+		"listed, forged":                  {ownerSigner, other, other, 0, ErrInvalidSignature},
+		"not listed":                      {nil, nil, ownerSigner, 1, nil},
+		"not listed, forged":              {nil, nil, other, 1, ErrInvalidSignature},
+		"valid under the listed key only": {other, other, other, 1, ErrInvalidSignature},
+		"valid only in the list":          {ownerSigner, ownerSigner, other, 1, ErrInvalidSignature},
+		"invalid only in the list":        {ownerSigner, other, ownerSigner, 1, nil},
+		"listed with a wrong key":         {other, ownerSigner, ownerSigner, 1, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			scheduler, committee := eventloop.NewScheduler(1, time.Unix(0, 0)), protocoltest.NewCommittee(4, 1)
-			stage := signatureStage{loop: scheduler.NewLoop(), verifier: committee.NewVerifier(t)}
+			stage := signatureStage{loop: scheduler.NewLoop(), verifier: committee.NewVerifier(t), onJobDone: func() {}}
 			operation := protocol.Operation{Chain: 7, Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 1, Amount: 1}}}
 			digest := operation.ComputeDigest(committee.Network.ID)
 			operation.Signature = test.signer.Sign(digest)
-			if test.predicted != nil {
-				stage.learnKey(&chain.Request{Operation: &operation, Key: test.predicted.PublicKey()})
-			}
-			body := &protocol.Body{Blocks: []protocol.Block{{Chain: 7, Operations: []protocol.ExecutedOperation{{Operation: operation}}}}}
-			signatures := &proposalSignatures{
-				isAssigned: func(protocol.Hash) bool { return true }, isVerified: func(chain.Request) bool { return false }, onJobDone: func() {},
+			isVerified := func(protocol.SignatureCheck) bool { return false }
+			if test.listedOwner != nil {
+				check := protocol.SignatureCheck{Key: test.listedOwner.PublicKey(), Digest: digest, Signature: test.listedSigner.Sign(digest)}
+				stage.startEarlyJob(&consensus.SignatureList{Height: 1, Checks: []protocol.SignatureCheck{check}}, isVerified)
 			}
 
-			stage.startEarlyJob(signatures, body)
-			stage.startLateJob(signatures, []chain.Request{{Operation: &operation, Digest: digest, Key: ownerSigner.PublicKey()}})
+			signatures := &proposalSignatures{early: stage.takeEarlyJob(1)}
+			authorizations := []chain.Request{{Operation: &operation, Digest: digest, Key: ownerSigner.PublicKey()}}
+			stage.startLateJob(signatures, authorizations, func(protocol.Hash) bool { return true }, isVerified)
 
 			require.True(t, scheduler.RunUntil(time.Second, signatures.isDone))
 			require.ErrorIs(t, signatures.findError(), test.expected)
-			require.Len(t, signatures.late.requests, test.expectedLateCount)
-			require.Equal(t, ownerSigner.PublicKey(), stage.predictedKeys[7])
+			require.Len(t, signatures.late.checks, test.expectedLateCount)
+			require.Nil(t, stage.takeEarlyJob(1), "a later round must not get a job that may be canceled")
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
@@ -86,6 +87,9 @@ func (r *Replica) recoverLog() error {
 		ListValidators: config.ListValidators, DescribeFenceDelay: r.describeFenceDelay, LaunchDeadline: launchDeadline,
 		Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		GetRoundTrip: config.GetRoundTrip, ListHostedTips: config.ListHostedTips, ObserveVotes: config.Observer != nil,
+		SupportsSignatureLists: func(member protocol.PublicKey) bool {
+			return config.GetWireVersion != nil && config.GetWireVersion(member) >= peer.WireVersion4
+		},
 	}, consensus.Recovered{
 		Tip: follower.machineTip, VotingState: r.log.VotingState(), Bodies: config.Recovered.Bodies,
 		Empty: config.Recovered.Empty, Damaged: config.Recovered.Damaged, Progress: config.Progress,

@@ -53,6 +53,7 @@ func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime t
 	r.timing.Record(timing.ExecutionStarted, proposal.Header.Height)
 	proposal.Prepared = proposal.Prepared || r.machine.IsPrepared(proposal.HeaderHash)
 	executed := &candidate{headerHash: proposal.HeaderHash, arrivalTime: arrivalTime}
+	executed.signatures = &proposalSignatures{early: r.signatures.takeEarlyJob(proposal.Header.Height)}
 	var missingSources []protocol.Hash
 	var err error
 	return func() { missingSources, err = r.executeProposal(proposal, executed) }, func() {
@@ -83,7 +84,7 @@ func (r *Replica) validateAgain(proposal consensus.Validation) {
 	}
 }
 
-// executeProposal runs outside the loop, and sets the execution and the signatures of result. The node may vote
+// executeProposal runs outside the loop, and sets the execution of result and starts to check its signatures. The node may vote
 // for the batch if those signatures are valid, and the source headers in missingSources turn out to be certified.
 func (r *Replica) executeProposal(proposal consensus.Validation, result *candidate) (missingSources []protocol.Hash, err error) {
 	header := proposal.Header
@@ -100,13 +101,11 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 		}
 	}
 	if proposal.Prepared {
+		result.signatures.cancel()
+		result.signatures = nil
 		result.execution, err = r.ledger.Execute(header, batch.Body, batch.Summary)
 		return nil, err
 	}
-	result.signatures = &proposalSignatures{
-		isAssigned: proposal.MustCheckSignature, isVerified: r.mempool.IsVerified, onJobDone: func() { r.runTask(func() {}) },
-	}
-	r.signatures.startEarlyJob(result.signatures, batch.Body)
 	if missingSources, err = delivery.VerifyEvidence(r.config.Verifier, header, batch.Body, proposal.Evidence); err != nil {
 		return nil, err
 	}
@@ -118,7 +117,7 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 			return nil, fmt.Errorf("committee change starts epoch %d, expected %d", request.Operation.Change.Record.Epoch, header.Epoch+1)
 		}
 	}
-	r.signatures.startLateJob(result.signatures, result.execution.Authorizations)
+	r.signatures.startLateJob(result.signatures, result.execution.Authorizations, proposal.MustCheckSignature, r.mempool.IsSignatureVerified)
 	return missingSources, nil
 }
 
@@ -157,6 +156,9 @@ func (r *Replica) finishValidation() bool {
 				r.rejectCandidate(pending, err)
 				return true
 			}
+		}
+		if pending.signatures.hasUselessList() {
+			r.machine.PenalizeSignatureList(r.gate.Now(), pending.signatures.early.sender)
 		}
 		pending.signatures.cancel()
 		pending.signatures, pending.localDuration = nil, r.gate.Now().Sub(pending.arrivalTime)

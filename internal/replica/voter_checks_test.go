@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
@@ -20,9 +20,9 @@ func TestAdmissionCheckCoversOnlyItsOwnKeyAndSignature(t *testing.T) {
 	digest, forged := transfer.ComputeDigest(n.network.ID), *transfer
 	forged.Signature[0]++
 
-	require.True(t, n.mempool.IsVerified(chain.Request{Operation: transfer, Digest: digest, Key: ownerSigner.PublicKey()}))
-	require.False(t, n.mempool.IsVerified(chain.Request{Operation: transfer, Digest: digest, Key: protocoltest.NewSigner("next owner").PublicKey()}))
-	require.False(t, n.mempool.IsVerified(chain.Request{Operation: &forged, Digest: digest, Key: ownerSigner.PublicKey()}))
+	require.True(t, n.mempool.IsSignatureVerified(protocol.SignatureCheck{Signature: transfer.Signature, Digest: digest, Key: ownerSigner.PublicKey()}))
+	require.False(t, n.mempool.IsSignatureVerified(protocol.SignatureCheck{Signature: transfer.Signature, Digest: digest, Key: protocoltest.NewSigner("next owner").PublicKey()}))
+	require.False(t, n.mempool.IsSignatureVerified(protocol.SignatureCheck{Signature: forged.Signature, Digest: digest, Key: ownerSigner.PublicKey()}))
 }
 
 func TestVoterWithoutTheSourceVotesCompletesNoQuorum(t *testing.T) {

@@ -160,6 +160,7 @@ func (p *process) configureReplica(config *replica.Config) error {
 	s, n := p.simulation, p.node
 	p.stores = append(p.stores, config.Store)
 	config.Loop, config.GetRoundTrip, config.Observer = p.loop, p.getRoundTrip, p
+	config.GetWireVersion = func(protocol.PublicKey) peer.WireVersion { return peer.WireVersion4 }
 	config.Signer = observedSigner{signer(n.Key), func(digest protocol.Hash) { s.checker.observeSignature(p, digest) }}
 	config.Archive, config.ListArchives = n.Archive, func() []protocol.PublicKey { return s.archives }
 	config.ArchiveQuorum, config.PruneWithoutArchive = len(s.archives), len(s.archives) == 0

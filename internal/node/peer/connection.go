@@ -22,6 +22,8 @@ type connection struct {
 	socket *batchingSocket
 	stream *tls.Conn
 	peer   *hello
+	// wireVersion is 0 if the negotiated version is not accepted.
+	wireVersion WireVersion
 
 	wakeup        chan struct{}
 	controlFrames chan frame

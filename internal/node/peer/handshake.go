@@ -30,7 +30,7 @@ func newTLSConfig(privateKey ed25519.PrivateKey, isAuthorized func(protocol.Publ
 	return &tls.Config{
 		Certificates:                []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: privateKey}},
 		MinVersion:                  tls.VersionTLS13,
-		NextProtos:                  []string{wireProtocol, outdatedWireProtocol},
+		NextProtos:                  []string{wireProtocol, previousWireProtocol, outdatedWireProtocol},
 		ClientAuth:                  tls.RequireAnyClientCert,
 		InsecureSkipVerify:          true,
 		SessionTicketsDisabled:      true,
@@ -99,12 +99,13 @@ func (t *Transport) negotiateWireProtocol(c *connection) error {
 	if err != nil {
 		return err
 	}
+	c.wireVersion = wireVersions[state.NegotiatedProtocol]
 	if !t.isAuthorized(key) {
 		return nil // checkAuthorization refuses it.
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if state.NegotiatedProtocol != wireProtocol {
+	if c.wireVersion == 0 {
 		t.outdated[key] = time.Now()
 		return fmt.Errorf("peer %s speaks %s, expected %s", t.describePeer(key), state.NegotiatedProtocol, wireProtocol)
 	}
@@ -112,11 +113,25 @@ func (t *Transport) negotiateWireProtocol(c *connection) error {
 	return nil
 }
 
+// GetWireVersion returns the version of the connection to the node of peer that hosts partition, or 0 without one.
+func (t *Transport) GetWireVersion(peer protocol.PublicKey, partition protocol.PartitionID) WireVersion {
+	destination := t.findRemote(route{peer, partition})
+	if destination == nil {
+		return 0
+	}
+	control := &destination.control
+	control.mutex.Lock()
+	defer control.mutex.Unlock()
+	if control.connection == nil {
+		return 0
+	}
+	return control.connection.wireVersion
+}
+
 // checkAuthorization refuses an unknown key, which TLS admits while acceptsSuccessors holds.
 func (t *Transport) checkAuthorization(c *connection, isInbound bool) error {
-	state := c.stream.ConnectionState()
-	key, err := extractPeerKey(state)
-	if err != nil || state.NegotiatedProtocol == wireProtocol && t.isAuthorized(key) {
+	key, err := extractPeerKey(c.stream.ConnectionState())
+	if err != nil || c.wireVersion != 0 && t.isAuthorized(key) {
 		return err
 	}
 	if isInbound {

@@ -190,6 +190,35 @@ func TestPeerWithTheReleasedWireFormatIsNamed(t *testing.T) {
 	require.Zero(t, upgraded.Status().Connections)
 }
 
+func TestConnectionUsesTheLowerWireVersionWhicheverSideDials(t *testing.T) {
+	for name, test := range map[string]struct {
+		dialerProtocols, listenerProtocols []string
+		expected                           WireVersion
+	}{
+		"both current":      {nil, nil, WireVersion4},
+		"previous dialer":   {[]string{previousWireProtocol, outdatedWireProtocol}, nil, WireVersion3},
+		"previous listener": {nil, []string{previousWireProtocol, outdatedWireProtocol}, WireVersion3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			dialer, listener := startNode(t, "test", 'a', 0), startNode(t, "test", 'b', 0)
+			if test.dialerProtocols != nil {
+				dialer.tlsConfig.NextProtos = test.dialerProtocols
+			}
+			if test.listenerProtocols != nil {
+				listener.tlsConfig.NextProtos = test.listenerProtocols
+			}
+			require.Zero(t, dialer.GetWireVersion(listener.entry.Key, 0))
+
+			dialer.SetNodes([]Node{listener.entry})
+			sendUntilReceived(t, dialer, listener)
+
+			waitUntil(t, func() bool {
+				return dialer.GetWireVersion(listener.entry.Key, 0) == test.expected && listener.GetWireVersion(dialer.entry.Key, 0) == test.expected
+			})
+		})
+	}
+}
+
 func TestClockOffsetsOfConnectedPeersAreMeasured(t *testing.T) {
 	observer := startNode(t, "test", 'a', 0)
 	ahead := startNode(t, "test", 'b', 0, func(config *Config) { config.Now = func() time.Time { return time.Now().Add(time.Hour) } })

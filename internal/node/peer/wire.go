@@ -11,12 +11,25 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
+// WireVersion numbers the sets of messages that nodes know. The two ends of a connection use the lower of their versions.
+type WireVersion uint8
+
 const (
-	// wireProtocol is the ALPN name of this version of the wire format.
-	wireProtocol = "cairn-peer/3"
-	// outdatedWireProtocol is negotiated only to name the peers that need an upgrade.
+	// WireVersion3 is the oldest version that a node accepts.
+	WireVersion3 WireVersion = 3
+	// WireVersion4 adds the signature lists of package consensus.
+	WireVersion4 WireVersion = 4
+)
+
+// The ALPN names of the versions. outdatedWireProtocol is negotiated only to name the peers that need an upgrade.
+const (
+	wireProtocol         = "cairn-peer/4"
+	previousWireProtocol = "cairn-peer/3"
 	outdatedWireProtocol = "cairn-peer/2"
 )
+
+// wireVersions has the accepted ALPN names.
+var wireVersions = map[string]WireVersion{wireProtocol: WireVersion4, previousWireProtocol: WireVersion3}
 
 // frameHeaderBytes is the size of a frame's payload length, partition and kind.
 const frameHeaderBytes = 4 + 2 + 1

@@ -31,6 +31,8 @@ type Config struct {
 	// GetRoundTrip, if set, returns the network's round trip time to a member, or 0
 	// if it is unknown. It selects the routes of votes and proposals.
 	GetRoundTrip func(member protocol.PublicKey) time.Duration
+	// SupportsSignatureLists, if set, reports whether the node of a member knows that message.
+	SupportsSignatureLists func(member protocol.PublicKey) bool
 	// ListHostedTips, if set, returns the latest applied header of each partition that the node hosts, in a new slice.
 	ListHostedTips func() []*protocol.Header
 	// ObserveVotes makes the Machine fill Output.ObservedVotes.
@@ -98,6 +100,9 @@ type ProposalOptions struct {
 	// SplitSpareVoters is the number of voting members, beyond the f+1 that a lock
 	// needs, that each half must have for a split.
 	SplitSpareVoters int
+	// ListMinOperations is the number of operations from which a leader lists the owner signatures of a
+	// batch ahead of its proposal. With 0 it never does. See docs/internals/consensus.md#signature-lists.
+	ListMinOperations int
 	// TreeMinTotalBytes is the size of a proposal, times the number of other
 	// members, from which voters forward it. With 0 the leader always sends every
 	// copy. See docs/internals/consensus.md#the-tree.
@@ -123,7 +128,8 @@ type ProposalOptions struct {
 // DefaultProposalOptions returns the production settings.
 func DefaultProposalOptions() ProposalOptions {
 	return ProposalOptions{
-		SplitMinOperations: 16, SplitSpareVoters: 1, TreeMinTotalBytes: 6 << 20, ForwarderWait: 30 * time.Millisecond,
+		SplitMinOperations: 16, SplitSpareVoters: 1, ListMinOperations: 32,
+		TreeMinTotalBytes: 6 << 20, ForwarderWait: 30 * time.Millisecond,
 		BroadcastRoundTripPerMember: time.Millisecond,
 	}
 }

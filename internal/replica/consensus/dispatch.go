@@ -30,6 +30,8 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 		m.reports.handleOverflow(from, message)
 	case *voteBundle:
 		m.voteTree.handleBundle(from, message)
+	case *signatureListMessage:
+		m.lists.handleList(from, message, m.ready)
 	case *bodyRequest:
 		m.candidates.handleBodyRequest(from, message)
 	case *bodyResponse:

@@ -20,7 +20,7 @@ func TestEveryQuorumHasCorrectCheckerOfEachSignature(t *testing.T) {
 		header.Leadership.Leader = protocol.MemberIndex(rapid.IntRange(0, 63).Draw(t, "leader"))
 		digest, skipCount := rapid.Make[protocol.Hash]().Draw(t, "digest"), 0
 		for member := range protocol.MemberIndex(len(committee.Members)) {
-			validation := Validation{Header: header, exemption: computeExemption(committee, header, member)}
+			validation := Validation{share: signatureShare{exemption: computeExemption(committee, header, member)}}
 			if !validation.MustCheckSignature(digest) {
 				skipCount++
 			}
@@ -37,7 +37,7 @@ func TestExactQuorumChecksHalfOfTheSignatures(t *testing.T) {
 		header.Leadership.Active.Add(member)
 	}
 	for member, expectedShare := range map[protocol.MemberIndex]float64{header.Leadership.Leader: 1, 1: 0.5, 14: 0.5, 26: 0.5, 27: 1} {
-		validation, checkCount := Validation{Header: header, exemption: computeExemption(committee, header, member)}, 0
+		validation, checkCount := Validation{share: signatureShare{exemption: computeExemption(committee, header, member)}}, 0
 		for prefix := range digestCount {
 			var digest protocol.Hash
 			binary.BigEndian.PutUint16(digest[:], uint16(prefix))

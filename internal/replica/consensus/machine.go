@@ -34,6 +34,7 @@ type Machine struct {
 	positions  positionExchange
 	tree       proposalTree
 	voteTree   voteTree
+	lists      signatureLists
 	reports    reportSet
 	leadership leadership
 	buffer     messageBuffer
@@ -100,6 +101,7 @@ func (m *Machine) connectParts() {
 	m.positions = positionExchange{view: shared, fence: &m.fence, timeouts: &m.timeouts}
 	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, positions: &m.positions, leadership: &m.leadership}
 	m.voteTree = voteTree{view: shared, activity: &m.activity, votes: &m.votes}
+	m.lists = signatureLists{view: shared, activity: &m.activity, tree: &m.tree, penaltyTimes: map[protocol.PublicKey]time.Time{}}
 	m.leadership = leadership{view: shared, activity: &m.activity, reports: &m.reports}
 	m.buffer = messageBuffer{view: shared}
 }

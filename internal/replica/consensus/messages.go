@@ -28,6 +28,7 @@ const (
 	kindVoteBundle
 	kindResume
 	kindReportOverflow
+	kindSignatureList
 )
 
 type message interface {
@@ -45,7 +46,7 @@ type roundMessage interface {
 
 // IsVotingMessage reports whether payload, which a Machine has output, is of use only to a member that can vote on its batch.
 func IsVotingMessage(payload []byte) bool {
-	return slices.Contains([]messageKind{kindProposal, kindTreeNotice, kindVote, kindLock}, messageKind(payload[1]))
+	return slices.Contains([]messageKind{kindSignatureList, kindProposal, kindTreeNotice, kindVote, kindLock}, messageKind(payload[1]))
 }
 
 // IsCertificateMessage reports whether such a payload is a commit certificate.
@@ -85,6 +86,8 @@ func newMessage(kind messageKind) message {
 		return &resumeMessage{}
 	case kindVoteBundle:
 		return &voteBundle{}
+	case kindSignatureList:
+		return &signatureListMessage{}
 	}
 	return nil
 }

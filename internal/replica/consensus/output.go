@@ -30,6 +30,8 @@ type Output struct {
 	ObservedVotes []ObservedVote
 	// Conflicts lists equivocations to log and count.
 	Conflicts []Conflict
+	// SignatureList, if set, holds owner signatures that the driver may check before their proposal arrives.
+	SignatureList *SignatureList
 	// Events lists the steps of batches that have ended.
 	Events []timing.Event
 }
@@ -71,8 +73,7 @@ type Validation struct {
 	// IsVoteExpected reports that the leader may wait for this node's vote even if it has a quorum.
 	IsVoteExpected bool
 
-	half      protocol.Half
-	exemption exemption
+	share signatureShare
 }
 
 // Certified is a verified commit certificate above the tip.

@@ -13,13 +13,32 @@ import (
 
 var errSplitAfterRoundZero = errors.New("fresh proposal splits signature checks in a round above 0")
 
+// signatureShare selects the owner signatures that one member checks in one batch. The zero value selects all.
+type signatureShare struct {
+	isSplit   bool
+	half      protocol.Half
+	exemption exemption
+}
+
+func (v *view) computeSignatureShare(header *protocol.Header) signatureShare {
+	share := signatureShare{isSplit: header.SplitsChecks, half: protocol.GetMemberHalf(v.committee.self)}
+	if v.config.Proposals.SplitMinOperations > 0 {
+		share.exemption = computeExemption(v.committee.record, header, v.committee.self)
+	}
+	return share
+}
+
+func (s signatureShare) containsOperation(operationDigest protocol.Hash) bool {
+	if s.isSplit {
+		return protocol.GetOperationHalf(operationDigest) == s.half
+	}
+	return !s.exemption.coversOperation(operationDigest)
+}
+
 // MustCheckSignature reports whether this node must check the owner's or
 // registrar's signature over operationDigest, in a batch that is not Prepared.
 func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
-	if v.Header.SplitsChecks {
-		return protocol.GetOperationHalf(operationDigest) == v.half
-	}
-	return !v.exemption.coversOperation(operationDigest)
+	return v.share.containsOperation(operationDigest)
 }
 
 // canSplitChecks reports whether a proposal with SplitsChecks can expect a lock.

@@ -78,18 +78,28 @@ func (c *committee) listLeaves(leader protocol.PublicKey, forwarders []protocol.
 	return leaves
 }
 
-// selectForwarders returns the forwarders for a proposal of proposalBytes, or nil to send
-// it directly. Forwarders change with the height, and have voted on the previous batch. Slow members come last.
+// selectForwarders returns the forwarders for a proposal of proposalBytes, or nil to send it directly.
 func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberIndex {
 	c, minTotalBytes := t.committee, t.config.Proposals.TreeMinTotalBytes
 	isLarge := minTotalBytes > 0 && proposalBytes*len(c.otherKeys) >= minTotalBytes
 	if !isLarge && !t.shouldShareTree() || t.position.Round > 0 {
 		return nil
 	}
-	var forwarders, slowForwarders []protocol.MemberIndex
-	order, forwarderCount := newRotation(len(c.keys)), c.countForwarders()
+	candidates := t.listForwarderCandidates()
+	if len(candidates) < c.countForwarders() {
+		return nil
+	}
+	return candidates[:c.countForwarders()]
+}
+
+// listForwarderCandidates returns the near members that have voted on the previous batch. Their
+// order changes with the height, and slow members come last.
+func (t *proposalTree) listForwarderCandidates() []protocol.MemberIndex {
+	var candidates, slowCandidates []protocol.MemberIndex
+	c := t.committee
+	order := newRotation(len(c.keys))
 	for step := range order.size {
-		member := order.getSuccessor(c.self, uint64(t.position.Height)*uint64(forwarderCount)+step)
+		member := order.getSuccessor(c.self, uint64(t.position.Height)*uint64(c.countForwarders())+step)
 		if member == c.self || t.activity.isUnreachable(member) || t.activity.members[member].lastVoteHeight < t.tip.Header.Height {
 			continue
 		}
@@ -101,15 +111,12 @@ func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberInde
 			continue
 		}
 		if t.leadership.missesCertificates(member) {
-			slowForwarders = append(slowForwarders, member)
-		} else if forwarders = append(forwarders, member); len(forwarders) == forwarderCount {
-			break
+			slowCandidates = append(slowCandidates, member)
+		} else {
+			candidates = append(candidates, member)
 		}
 	}
-	if forwarders = append(forwarders, slowForwarders...); len(forwarders) < forwarderCount {
-		return nil
-	}
-	return forwarders[:forwarderCount]
+	return append(candidates, slowCandidates...)
 }
 
 // sendThroughForwarders sends the round's proposal to forwarders and a notice to their leaves.

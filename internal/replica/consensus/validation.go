@@ -18,10 +18,7 @@ func (m *Machine) requestValidations() {
 		validation := Validation{
 			Header: candidate.header, HeaderHash: candidate.hash, Body: candidate.body, Prepared: m.IsPrepared(candidate.hash),
 			IsVoteExpected: m.activity.isOwnVoteExpected(),
-			half:           protocol.GetMemberHalf(m.committee.self),
-		}
-		if m.config.Proposals.SplitMinOperations > 0 {
-			validation.exemption = computeExemption(m.committee.record, candidate.header, m.committee.self)
+			share:          m.computeSignatureShare(candidate.header),
 		}
 		if !validation.Prepared {
 			validation.Evidence = candidate.evidence

@@ -122,11 +122,10 @@ func (p *Pool) CountVerified() int { return len(p.verified) }
 // CountUnverified returns the number of operations whose signature check has not ended.
 func (p *Pool) CountUnverified() int { return p.count - len(p.verified) }
 
-// IsVerified reports whether a Check has covered the owner signature of request.
-func (p *Pool) IsVerified(request chain.Request) bool {
-	found := p.verified[request.Digest]
-	return found != nil && request.Operation.Change == nil && found.Key == request.Key &&
-		found.Operation.Signature == request.Operation.Signature
+// IsSignatureVerified reports whether a Check has covered the owner signature of check.
+func (p *Pool) IsSignatureVerified(check protocol.SignatureCheck) bool {
+	found := p.verified[check.Digest]
+	return found != nil && found.Operation.Change == nil && found.Key == check.Key && found.Operation.Signature == check.Signature
 }
 
 // SelectRequests returns the oldest verified operations, at most maxCount, without those of the chains

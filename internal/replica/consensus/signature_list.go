@@ -1,0 +1,168 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+)
+
+// A leader lists the owner signatures of a batch before it builds that batch, so that voters check their share
+// while the proposal is built, sent and executed. A list needs no authentication: the driver uses a result only
+// for the key, digest and signature that its own execution names. See docs/internals/consensus.md#signature-lists.
+
+const (
+	// maxListedSignatures bounds the work that one list can cause.
+	maxListedSignatures = 4096
+	// listPenalty is how long a node ignores the lists of a member that has sent a useless one.
+	listPenalty = 10 * time.Second
+)
+
+// SignatureList is this node's share of the owner signatures that the batch at Height will probably need.
+type SignatureList struct {
+	Height protocol.BatchHeight
+	Sender protocol.PublicKey
+	Checks []protocol.SignatureCheck
+}
+
+// signatureListMessage needs a recipient for which Config.SupportsSignatureLists holds.
+type signatureListMessage struct {
+	height protocol.BatchHeight
+	// splitsChecks predicts that field of the header.
+	splitsChecks bool
+	// leaves lists the members to which the recipient forwards the message.
+	leaves []protocol.MemberIndex
+	checks []protocol.SignatureCheck
+}
+
+func (*signatureListMessage) getKind() messageKind { return kindSignatureList }
+
+func (m *signatureListMessage) AppendTo(buffer []byte) []byte {
+	const checkBytes = len(protocol.PublicKey{}) + len(protocol.Hash{}) + len(protocol.Signature{})
+	buffer = slices.Grow(buffer, smallMessageBytes+checkBytes*len(m.checks))
+	buffer = codec.AppendBool(codec.AppendUvarint(buffer, m.height), m.splitsChecks)
+	buffer = codec.AppendCount(codec.AppendUvarints(buffer, m.leaves), len(m.checks))
+	for index := range m.checks {
+		check := &m.checks[index]
+		buffer = append(append(append(buffer, check.Key[:]...), check.Digest[:]...), check.Signature[:]...)
+	}
+	return buffer
+}
+
+func (m *signatureListMessage) Decode(reader *codec.Reader) {
+	m.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
+	m.splitsChecks = reader.ReadBool()
+	m.leaves = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+	m.checks = codec.ReadListFunc(reader, maxListedSignatures, func(check *protocol.SignatureCheck) {
+		reader.ReadFixed(check.Key[:])
+		reader.ReadFixed(check.Digest[:])
+		reader.ReadFixed(check.Signature[:])
+	})
+}
+
+// signatureLists sends, forwards and accepts at most one list per height. It affects only latency.
+type signatureLists struct {
+	*view
+	activity *activity
+	tree     *proposalTree
+
+	forwardedHeight, acceptedHeight protocol.BatchHeight
+	// penaltyTimes holds the time of each member's latest useless list.
+	penaltyTimes map[protocol.PublicKey]time.Time
+}
+
+// SendSignatureList announces the owner signatures of the batch that this node is about to build.
+func (m *Machine) SendSignatureList(now time.Time, checks []protocol.SignatureCheck) {
+	m.now = now
+	minCount := m.config.Proposals.ListMinOperations
+	if round, canPropose := m.CanPropose(); !canPropose || round > 0 || minCount == 0 || len(checks) < minCount {
+		return
+	}
+	splitsChecks := m.config.Proposals.ShouldSplitChecks(len(checks)) && m.canSplitChecks()
+	m.lists.sendLists(checks[:min(len(checks), maxListedSignatures)], splitsChecks)
+}
+
+// PenalizeSignatureList reports that the list of sender had an invalid signature, or mostly ones that the batch did not need.
+func (m *Machine) PenalizeSignatureList(now time.Time, sender protocol.PublicKey) {
+	m.lists.penaltyTimes[sender] = now
+}
+
+// sendLists sends each half of the committee only its own share, if splitsChecks is set.
+func (s *signatureLists) sendLists(checks []protocol.SignatureCheck, splitsChecks bool) {
+	recipients := slices.DeleteFunc(s.tree.listForwarderCandidates(), s.lacksSupport)
+	if !splitsChecks {
+		s.sendThroughForwarders(&signatureListMessage{height: s.position.Height, checks: checks}, recipients)
+		return
+	}
+	var shares [protocol.HalfCount][]protocol.SignatureCheck
+	for index := range checks {
+		half := protocol.GetOperationHalf(checks[index].Digest)
+		shares[half] = append(shares[half], checks[index])
+	}
+	var halves [protocol.HalfCount][]protocol.MemberIndex
+	for _, member := range recipients {
+		half := protocol.GetMemberHalf(member)
+		halves[half] = append(halves[half], member)
+	}
+	for half, members := range halves {
+		s.sendThroughForwarders(&signatureListMessage{height: s.position.Height, splitsChecks: true, checks: shares[half]}, members)
+	}
+}
+
+// sendThroughForwarders divides recipients into branches of the proposal tree's size. The first ones forward.
+func (s *signatureLists) sendThroughForwarders(message *signatureListMessage, recipients []protocol.MemberIndex) {
+	branchSize := 1 + s.committee.countForwarders()
+	branchCount := (len(recipients) + branchSize - 1) / branchSize
+	for branch, forwarder := range recipients[:branchCount] {
+		message.leaves = message.leaves[:0]
+		for index := branch + branchCount; index < len(recipients); index += branchCount {
+			message.leaves = append(message.leaves, recipients[index])
+		}
+		s.sendImmediately(message, s.committee.keys[forwarder])
+	}
+}
+
+func (s *signatureLists) lacksSupport(member protocol.MemberIndex) bool {
+	return s.config.SupportsSignatureLists == nil || !s.config.SupportsSignatureLists(s.committee.keys[member])
+}
+
+// handleList does not wait until the node has applied the parent batch. A node that lags further, or
+// whose vote no leader expects, will probably skip the batch's signatures, and so skips the list too.
+func (s *signatureLists) handleList(from protocol.PublicKey, message *signatureListMessage, isReady bool) {
+	_, isFromMember := s.committee.record.FindMember(from)
+	if !isFromMember || !s.committee.isMember || s.getKnownPosition() != (Position{Height: message.height}) {
+		return
+	}
+	if from == s.getLeaderKey() && message.height > s.forwardedHeight {
+		s.forwardedHeight = message.height
+		s.forwardList(message)
+	}
+	isPenalized := s.now.Sub(s.penaltyTimes[from]).Abs() < listPenalty
+	isLagging := !isReady || message.height > s.position.Height+1
+	if message.height <= s.acceptedHeight || isPenalized || isLagging || !s.activity.isOwnVoteExpected() {
+		return
+	}
+	s.acceptedHeight = message.height
+	// The parent has the same active members and leader as most proposals.
+	predicted := s.highest.Header
+	predicted.SplitsChecks = message.splitsChecks
+	share := s.computeSignatureShare(&predicted)
+	s.output.SignatureList = &SignatureList{
+		Height: message.height, Sender: from,
+		Checks: slices.DeleteFunc(message.checks, func(check protocol.SignatureCheck) bool { return !share.containsOperation(check.Digest) }),
+	}
+}
+
+func (s *signatureLists) forwardList(message *signatureListMessage) {
+	var keys []protocol.PublicKey
+	for _, leaf := range message.leaves[:min(len(message.leaves), s.committee.countForwarders())] {
+		if int(leaf) < len(s.committee.keys) && !s.lacksSupport(leaf) {
+			keys = append(keys, s.committee.keys[leaf])
+		}
+	}
+	if len(keys) > 0 {
+		message.leaves = nil
+		s.sendImmediately(message, keys...)
+	}
+}
