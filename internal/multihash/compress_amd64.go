@@ -20,3 +20,16 @@ var roundConstants = [64]uint32{ //nolint:unused // The assembly code reads it.
 //
 //go:noescape
 func compressPair(firstState, secondState *state, firstBlocks, secondBlocks *byte, byteCount int)
+
+var canUseVectors = cpuid.CPU.Supports(cpuid.AVX512F, cpuid.AVX512BW, cpuid.AVX512VL)
+
+// initialWords is H(0) of FIPS 180-4, section 5.3.3.
+var initialWords = [8]uint32{ //nolint:unused // The assembly code reads it.
+	0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+}
+
+// hashVector sets digests[i] to the digest of messages[i], for each i in indexes, which may repeat. It pads the
+// messages itself, and takes the time of the longest. None may exceed maxCallBytes.
+//
+//go:noescape
+func hashVector(digests *[32]byte, messages *[]byte, indexes *[vectorLanes]int)

@@ -7,7 +7,7 @@ import (
 )
 
 // queuedBytes is the size at which a Queue hashes its messages, which are then still in the CPU cache.
-const queuedBytes = 8 << 10
+const queuedBytes = 32 << 10
 
 // Queue hashes messages that its caller encodes one at a time. The zero Queue is empty.
 type Queue[Digest ~[sha256.Size]byte] struct {
